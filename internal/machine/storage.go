@@ -124,6 +124,13 @@ type State interface {
 	Scanner
 }
 
+// Parts is what a State may also offer, so that a little of a large value costs little.
+type Parts interface {
+	// GetPart is like Get from an offset, and returns the size of the whole value. That is
+	// zero if the key is absent, and also if it is not in memory.
+	GetPart(dst, key []byte, hash uint64, from, limit int) (part []byte, size int)
+}
+
 // Scanner reads saved data.
 type Scanner interface {
 	// Scan visits the saved keys of a space in [from, to) in order, all as of

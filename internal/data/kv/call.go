@@ -48,6 +48,10 @@ type call struct {
 	memory  Memory
 	cramped bool
 
+	// These are set only for a Reader, whose state may have no parts. See excerpt.
+	parts     machine.Parts
+	outermost *Command
+
 	scratch []byte
 	starts  []uint32 // for an index of a collection
 
@@ -338,7 +342,8 @@ type Reader struct {
 // NewReader returns a Reader for one goroutine at a time. The clock serves only to
 // say how long a key has left, never whether it exists.
 func (m *Machine) NewReader(state machine.State, clock func() wire.Time) *Reader {
-	return &Reader{call{state: state, clock: clock, scriptRoom: scriptRoom{scripts: &m.scripts}}, maxWork}
+	parts, _ := state.(machine.Parts)
+	return &Reader{call{state: state, parts: parts, clock: clock, scriptRoom: scriptRoom{scripts: &m.scripts}}, maxWork}
 }
 
 // ActFor gives the next reads' scripts a user's rights. Nil gives them all rights.
@@ -375,5 +380,6 @@ func (r *Reader) Read(dst []byte, version resp.Version, command *Command, args [
 	c := &r.call
 	c.version, c.args, c.keys, c.hashes = version, args, command.Keys.Of(args), hashes
 	c.account = account{allowance: r.allowance}
+	c.outermost = command
 	return c.run(dst, command)
 }

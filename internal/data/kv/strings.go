@@ -46,32 +46,6 @@ func mget(c *call) error {
 	return c.replyEach(len(c.keys), func(i int) error { return c.replyIf(stringIn(c.fetch(i))) })
 }
 
-func strlen(c *call, v value) error { return c.replyCount(len(v.payload)) }
-
-func getRange(c *call) error {
-	start, ok1 := resp.ParseInt(c.args[2])
-	end, ok2 := resp.ParseInt(c.args[3])
-	if !ok1 || !ok2 {
-		return errNotInteger
-	}
-	v, err := c.loadAs(0, typeString)
-	if err != nil {
-		return err
-	}
-	size := int64(len(v.payload))
-	index := func(i int64) int64 {
-		if i < 0 {
-			return max(i+size, 0)
-		}
-		return i
-	}
-	first, last := index(start), min(index(end), size-1)
-	if first > last || start < 0 && end < start {
-		return c.replyBulk(nil)
-	}
-	return c.replyBulk(v.payload[first : last+1])
-}
-
 type condition uint8
 
 const (

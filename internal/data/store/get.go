@@ -49,6 +49,13 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 	return value[:len(dst)+min(size, limit)], answer == catalog.Present
 }
 
+var _ machine.Parts = (*Store)(nil)
+
+// GetPart implements machine.Parts.
+func (s *Store) GetPart(dst, key []byte, hash uint64, from, limit int) (part []byte, size int) {
+	return s.view.Load().table.GetPart(dst, hash, key, from, limit)
+}
+
 // GetFromMemory implements kv.Memory.
 func (s *Store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	v := s.view.Load()

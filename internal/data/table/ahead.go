@@ -8,6 +8,9 @@ import (
 const (
 	// fetchedTogether is more misses than a processor keeps in flight.
 	fetchedTogether = 64
+
+	// Copying more than piecesTogether pieces would push the last of them out of the nearest cache.
+	piecesTogether = 16
 )
 
 // A guess is where a key's slot may be.
@@ -26,28 +29,44 @@ type guess struct {
 // A writer may be changing what Prefetch reads. Then it fetches the wrong memory, which costs only time.
 func (t *Table) Prefetch(hashes []uint64, keys [][]byte) {
 	var room [fetchedTogether]guess
-	var records [fetchedTogether]address
 	for len(keys) > 0 {
 		guesses := room[:min(len(keys), len(room))]
 		for i := range guesses {
 			s, f := t.locate(hashes[i], keys[i])
 			guesses[i] = s.guess(f)
 		}
-		for _, g := range guesses {
-			if g.leaf != nil {
-				prefetch(unsafe.Pointer(&g.leaf.slots[g.home]))
-			}
-		}
-		for i, g := range guesses {
-			records[i] = g.record()
-		}
-		for _, at := range records[:len(guesses)] {
-			if at != 0 && at < address(len(t.arena.mem)) {
-				prefetch(unsafe.Pointer(&t.arena.mem[at]))
-			}
-		}
+		t.arena.prefetch(guesses)
 		keys = keys[len(guesses):]
 		hashes = hashes[len(guesses):]
+	}
+}
+
+// prefetchPieces is Prefetch for a large value's pieces in [first, end), which are at most piecesTogether.
+func (s *shard) prefetchPieces(p pieces, first, end uint32) {
+	var room [piecesTogether]guess
+	guesses := room[:0]
+	for i := first; i < end; i++ {
+		key := p.key(i)
+		guesses = append(guesses, s.guess(fingerprintOf(key[:])))
+	}
+	s.arena.prefetch(guesses)
+}
+
+// prefetch asks for the slots of some guesses, and then for their records.
+func (a *arena) prefetch(guesses []guess) {
+	var records [fetchedTogether]address
+	for _, g := range guesses {
+		if g.leaf != nil {
+			prefetch(unsafe.Pointer(&g.leaf.slots[g.home]))
+		}
+	}
+	for i, g := range guesses {
+		records[i] = g.record()
+	}
+	for _, at := range records[:len(guesses)] {
+		if at != 0 && at < address(len(a.mem)) {
+			prefetch(unsafe.Pointer(&a.mem[at]))
+		}
 	}
 }
 

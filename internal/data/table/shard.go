@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"slices"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
@@ -51,27 +52,40 @@ func (s *shard) piece(p pieces, i uint32) cursor {
 	return c
 }
 
-func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int, notesUse bool) ([]byte, Answer) {
+// use returns the record of a key that has a value, for a read.
+func (s *shard) use(f fingerprint, key []byte, notesUse bool) (record, Answer) {
 	c, ok := s.lookup(f, key, 0)
 	if !ok {
-		return dst, Unknown
+		return nil, Unknown
 	}
 	r := s.record(c.slot().address())
 	if notesUse && !r.header().has(flagReferenced) {
 		r.set(flagReferenced)
 	}
 	if r.header().has(flagAbsent) {
-		return dst, Absent
+		return nil, Absent
 	}
+	return r, Present
+}
+
+// appendPart appends up to limit bytes of a record's value, from an offset. It touches only the pieces that have them.
+func (s *shard) appendPart(dst []byte, r record, from, limit int) []byte {
 	p, rest := r.value()
-	for i := range p.count {
-		piece := s.record(s.piece(p, i).slot().address()).body()
-		if len(piece) >= limit {
-			return append(dst, piece[:limit]...), Present
+	inPieces := int(p.count) * pieceSize
+	from = min(from, inPieces+len(rest))
+	to := from + min(limit, inPieces+len(rest)-from)
+	dst = slices.Grow(dst, to-from)
+	first := uint32(from / pieceSize)
+	end := min(uint32((to+pieceSize-1)/pieceSize), p.count)
+	for i := first; i < end; i++ {
+		if (i-first)%piecesTogether == 0 && end-i > 1 {
+			s.prefetchPieces(p, i, min(i+piecesTogether, end))
 		}
-		dst, limit = append(dst, piece...), limit-len(piece)
+		start := int(i) * pieceSize
+		piece := s.record(s.piece(p, i).slot().address()).body()
+		dst = append(dst, piece[max(from-start, 0):min(to-start, pieceSize)]...)
 	}
-	return append(dst, rest[:min(len(rest), limit)]...), Present
+	return append(dst, rest[max(from-inPieces, 0):max(to-inPieces, 0)]...)
 }
 
 // put stores an entry. If it fails, nothing has changed.
