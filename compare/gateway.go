@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -85,11 +86,14 @@ func toStrings(args [][]byte) []string {
 	return words
 }
 
+// onceWords make up the prefix ONCE. Each has one argument.
+var onceWords = []string{"ONCE", "TICK", "SEQ", "FLOOR"}
+
 func (g gateway) answer(ctx context.Context, words []string) (out []byte) {
 	if words[0] == "TAGGED" {
 		out, words = resp.AppendBulk(resp.AppendArray(nil, 2), words[1]), words[2:]
 	}
-	if words[0] == "ONCE" { // only loading uses it, and may be repeated anyway
+	for slices.Contains(onceWords, words[0]) { // only loading uses them, and may be repeated anyway
 		words = words[2:]
 	}
 	reply, err := g.run(ctx, out, words[0], words[1:])
