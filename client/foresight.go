@@ -35,8 +35,7 @@ func (c *Client) Foresee(cmd Command) Foresight {
 	if words == nil {
 		return f
 	}
-	var reply [1 << 10]byte
-	if _, f.IsCached = c.cache.Peek(reply[:0], c.version(), words); f.IsCached {
+	if f.IsCached = c.cache.Has(words); f.IsCached {
 		return f
 	}
 	// Reads that are not fetched must all go to one node, to stay in order. It would have most of their keys only on its disk.

@@ -53,6 +53,9 @@ func (p *parent) ask() {
 	var room [32]byte
 	p.command.Reset("SUBLEASE").Add(p.asked.Cursor.Append(room[:0]))
 	p.command.Add(strconv.AppendUint(room[:0], hits, 10))
+	if example := c.cache.Example(p.number, hits); example != nil {
+		p.command.Add(example)
+	}
 	p.command.effect = reads
 
 	k := c.newCall(context.Background(), &p.command, p)

@@ -123,7 +123,7 @@ var replyNoSubLease = resp.AppendBulk(nil, (&sublease.Grant{Refusal: "it uses an
 
 // asksForSubLease leaves a malformed request to a node, which says what is wrong.
 func (w *words) asksForSubLease() bool {
-	if len(w.args) != 3 || !w.is(sublease.RenewCommand) {
+	if len(w.args) < 3 || len(w.args) > 4 || !w.is(sublease.RenewCommand) {
 		return false
 	}
 	_, isCursor := sublease.ParsePosition(w.args[1])

@@ -75,6 +75,10 @@ func (r *request) appendLoan(out []byte) []byte {
 
 // grantSubLease answers SUBLEASE.
 func (c *conn) grantSubLease(r *request) {
+	if len(r.args) > 4 {
+		c.fail(kv.WrongArity(sublease.RenewCommand))
+		return
+	}
 	cursor, ok := sublease.ParsePosition(r.args[1])
 	if !ok {
 		c.fail(errCursor)
@@ -88,7 +92,11 @@ func (c *conn) grantSubLease(r *request) {
 	grant := r.account.Grant(c.now().Mono, cursor)
 	var room [2 << 10]byte
 	c.out = resp.AppendBulk(c.out, grant.Append(room[:0]))
-	c.server.options.Reads.NoteHits(&c.dice, hits, r.account.Example)
+	example := r.account.Example
+	if len(r.args) == 4 && r.account.NoteHit(r.args[3]) {
+		example = func(uint32) []byte { return r.args[3] }
+	}
+	c.server.options.Reads.NoteHits(&c.dice, hits, example)
 }
 
 func (s *Server) lendingFields() []infoField {

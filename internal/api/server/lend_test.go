@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,7 +74,7 @@ func TestBadRequestsToBorrow(t *testing.T) {
 	c := startNode(t, Options{}).lends().dial()
 	for _, command := range []string{
 		"LEND", "LEND GET", "LEND SET a 1", "LEND PING", "LEND LEND GET a", "LEND ONCE t GET a", "ONCE t LEND GET a", "LEND SCAN 0",
-		"SUBLEASE", "SUBLEASE 0 0", "SUBLEASE " + strings.Repeat("z", 32) + " 0", firstRenewal + "x", firstRenewal + " more",
+		"SUBLEASE", "SUBLEASE 0 0", "SUBLEASE " + strings.Repeat("z", 32) + " 0", firstRenewal + "x", firstRenewal + " key more",
 	} {
 		c.send(command).expect("-ERR ...")
 	}
@@ -96,6 +97,21 @@ func TestEachUserBorrowsOnItsOwnAccount(t *testing.T) {
 	game.expect("+OK")
 	if after := game.grant(); before.Next != own || after.Next.Ring == own.Ring {
 		t.Errorf("the first user has %v, and the grants were %+v and %+v", own, before, after)
+	}
+}
+
+func TestHitsCountForTheKeyThatTheCacheNames(t *testing.T) {
+	n := startGuarded(t).lends()
+	c := n.as("game")
+	start := c.renew(sublease.Position{}).Next
+	c.send("LEND GET ent:1").expect(withLoan(start, "$-1"))
+	c.send("SUBLEASE " + string(start.Append(nil)) + " 2 ban:1").grant()
+	c.send("SUBLEASE " + string(start.Append(nil)) + " 1 secret").grant()
+	if got := strings.Join(n.options.Reads.Local.Take(500).Keys, " "); got != "ent:1 ban:1 ban:1 ent:1" {
+		t.Errorf("the planner hears of %s", got)
+	}
+	if got := fmt.Sprintf("%s", n.options.Lender.Examples(0)); got != "[ent:1 ban:1]" {
+		t.Errorf("stop times are wanted for %s", got)
 	}
 }
 

@@ -27,7 +27,7 @@ var localCommands []localCommand
 func init() {
 	localCommands = []localCommand{
 		{"PING", -1, ping},
-		{sublease.RenewCommand, 3, func(*conn, [][]byte) {}}, // It needs more than its arguments: see grantSubLease.
+		{sublease.RenewCommand, -3, func(*conn, [][]byte) {}}, // It needs more than its arguments: see grantSubLease.
 		{"ECHO", 2, echo},
 		{"HELLO", -1, hello},
 		{"AUTH", -2, auth},

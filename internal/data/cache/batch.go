@@ -65,7 +65,7 @@ func (c *Cache) AnswerAll(b *Batch, v resp.Version) {
 	row := takeRow()
 	for i := range b.reads {
 		if r := &b.reads[i]; r.end > 0 && r.read.IsCurrent(now) {
-			c.hits.addIn(row, r.parent, len(r.keys))
+			c.hits.addIn(row, r.parent, r.keys)
 		} else {
 			r.end = 0
 		}

@@ -7,6 +7,7 @@
 //	memory.go    the entries' memory, with entry.go and index.go
 //	thrift.go    whether caching pays, and which keys to borrow; no answer rests on it
 //	tally.go     counting hits without sharing a cache line
+//	example.go   telling a node which keys hit
 //
 // It has no goroutines or sockets. The Go client carries its requests.
 package cache
@@ -62,7 +63,7 @@ func (c *Cache) Get(key []byte) []byte {
 	if !read.IsCurrent(c.memory.now()) {
 		return nil
 	}
-	c.hits.add(parentOf(e), 1)
+	c.hits.add(parentOf(e), [][]byte{key})
 	return e.reply()
 }
 
@@ -71,7 +72,7 @@ func parentOf(e entry) int { return sublease.Epoch(e.epoch()).Parent() }
 // Answer appends the reply to a command, if the cache has all of it.
 func (c *Cache) Answer(dst []byte, v resp.Version, args [][]byte) (_ []byte, isHit bool) {
 	reply, keys, parent := c.look(dst, v, args)
-	if keys == 0 {
+	if keys == nil {
 		return dst, false
 	}
 	c.hits.add(parent, keys)
@@ -81,14 +82,31 @@ func (c *Cache) Answer(dst []byte, v resp.Version, args [][]byte) (_ []byte, isH
 // Peek is Answer, but counts no hit.
 func (c *Cache) Peek(dst []byte, v resp.Version, args [][]byte) (_ []byte, isHit bool) {
 	reply, keys, _ := c.look(dst, v, args)
-	if keys == 0 {
+	if keys == nil {
 		return dst, false
 	}
 	return reply, true
 }
 
+// Has reports whether a command would probably hit. It copies nothing, and no answer may rest on it.
+func (c *Cache) Has(args [][]byte) bool {
+	q, read := questionOf(args), c.child.Begin()
+	for _, key := range q.keys {
+		var e entry
+		if q.form == ofOneKey {
+			e = c.findAnswer(&read, args)
+		} else {
+			e = c.findValue(&read, key, c.labelOf(sublease.TagOf(key)))
+		}
+		if e == nil || q.form == get && e.replySize() == 0 {
+			return false
+		}
+	}
+	return q.form != uncached && read.IsCurrent(c.memory.now())
+}
+
 // look returns no keys for a miss. The parent is the one that lent the first.
-func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys, parent int) {
+func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys [][]byte, parent int) {
 	q := questionOf(args)
 	var room [maxWarmed]label
 	labels := c.appendLabels(room[:0], q.keys)
@@ -98,9 +116,9 @@ func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys,
 	read := c.child.Begin()
 	dst, first := c.gather(dst, v, &read, &q, labels)
 	if first == nil || !read.IsCurrent(c.memory.now()) {
-		return nil, 0, 0
+		return nil, nil, 0
 	}
-	return dst, len(q.keys), parentOf(first)
+	return dst, q.keys, parentOf(first)
 }
 
 func (c *Cache) appendLabels(dst []label, keys [][]byte) []label {
@@ -228,6 +246,9 @@ func (c *Cache) putAnswer(epoch sublease.Epoch, args [][]byte, reply []byte) {
 func (c *Cache) Ask(parent int) (_ sublease.Request, hits uint64) {
 	return c.child.Ask(parent, c.memory.now()), c.unreportedHits(parent)
 }
+
+// Example follows each Ask, and takes its count of hits. It returns the start of a key that has hit of late, or nil.
+func (c *Cache) Example(parent int, hits uint64) []byte { return c.hits.examples[parent].take(hits) }
 
 // Granted takes the answer to that request.
 func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {

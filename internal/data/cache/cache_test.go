@@ -82,6 +82,9 @@ func (f *family) read(line string) string {
 	if strings.HasPrefix(line, "GET ") && len(args) == 2 && !bytes.Equal(f.Get(args[1]), reply) {
 		f.t.Fatalf("Get and Answer disagree on %s", line)
 	}
+	if f.Has(args) != isHit {
+		f.t.Fatalf("Has and Answer disagree on %s", line)
+	}
 	var b Batch
 	for _, each := range [][][]byte{words("MGET not cached"), args, nil, args} {
 		b.Add(each)

@@ -59,13 +59,15 @@ type index struct {
 	counts []int
 }
 
+// Multiples of golden are spread evenly over 64 bits.
+const golden = 0x9e3779b97f4a7c15
+
 type part []bucket // a power of two of them
 
 // choices is how many buckets a label has.
 const choices = 2
 
 func (p part) bucketOf(l label, choice int) *bucket {
-	const golden = 0x9e3779b97f4a7c15
 	n := uint64(l)
 	if choice > 0 {
 		n = n * golden >> 32

@@ -27,7 +27,8 @@ type Account struct {
 	readable []string // prefixes
 
 	ring     atomic.Pointer[ring] // nil while no child asks; changed under the lender's lock
-	examples examples
+	examples examples             // of loans
+	hits     examples
 
 	// The rest is under the lender's lock.
 	debt      time.Duration // when the last of its sub-leases ends

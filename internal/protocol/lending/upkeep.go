@@ -85,19 +85,38 @@ func (l *Lender) Tend(now time.Duration, memory int64) {
 	}
 }
 
-// examples are some keys that were lent of late. A node never sees its children's reads, so these stand for them
+// examples are some keys that were lent or have hit of late. A node never sees its children's reads, so these stand for them
 // when the leader decides who responds for which keys, and which writes get stop times.
 type examples [64]atomic.Pointer[[]byte]
 
-// maxExample is as much of a key as the planner looks at.
-const maxExample = 96
-
 // offer replaces an example for only one key in sixteen, to spare the others an allocation.
 func (e *examples) offer(tag sublease.Tag, key []byte) {
-	place := &e[int(tag)%len(e)]
-	if int(tag)/len(e)%16 == 0 || place.Load() == nil {
-		place.Store(new(bytes.Clone(key[:min(len(key), maxExample)])))
+	if int(tag)/len(e)%16 == 0 || e[int(tag)%len(e)].Load() == nil {
+		e.put(tag, key)
 	}
+}
+
+func (e *examples) put(tag sublease.Tag, key []byte) {
+	e[int(tag)%len(e)].Store(new(bytes.Clone(key[:min(len(key), sublease.MaxExample)])))
+}
+
+func (e *examples) appendTo(keys [][]byte) [][]byte {
+	for i := range e {
+		if key := e[i].Load(); key != nil {
+			keys = append(keys, *key)
+		}
+	}
+	return keys
+}
+
+// NoteHit takes a child's word that it has answered a read of a key, and reports whether that can be so.
+// The key may have been lent long ago, and its range still needs stop times.
+func (a *Account) NoteHit(key []byte) bool {
+	if a.isNeverLent(key) {
+		return false
+	}
+	a.hits.put(sublease.TagOf(key), key)
+	return true
 }
 
 // Example returns the start of some key that was lent to the user, chosen by a random number, or nil.
@@ -119,11 +138,7 @@ func (l *Lender) Examples(now time.Duration) (keys [][]byte) {
 		if now > a.askedAt+activeTime {
 			continue
 		}
-		for i := range a.examples {
-			if key := a.examples[i].Load(); key != nil {
-				keys = append(keys, *key)
-			}
-		}
+		keys = a.hits.appendTo(a.examples.appendTo(keys))
 	}
 	return keys
 }

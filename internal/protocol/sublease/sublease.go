@@ -21,6 +21,9 @@ const (
 	// Length is that of a full sub-lease.
 	Length = 50 * time.Millisecond
 
+	// MaxExample is as much of a key as the planner looks at.
+	MaxExample = 96
+
 	// refusedInterval is how often a child asks a parent that does not lend.
 	refusedInterval = 100 * time.Millisecond
 )

@@ -11,8 +11,9 @@ import (
 
 // The commands of a child:
 //
-//	SUBLEASE cursor hits   The reply is a bulk string with a Grant. hits counts the keys read from the cache since the last.
-//	LEND read…             If the keys are lent, the reply is [LENT position, reply]. If not, it is the read's own.
+//	SUBLEASE cursor hits [key]  The reply is a bulk string with a Grant. hits counts the keys read from the cache since
+//	                            the last, and key is the start of one of them, drawn at random. Both are for the planner.
+//	LEND read…                  If the keys are lent, the reply is [LENT position, reply]. If not, it is the read's own.
 const (
 	RenewCommand = "SUBLEASE"
 	LendCommand  = "LEND"
