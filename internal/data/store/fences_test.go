@@ -36,3 +36,20 @@ func TestSetsAreCutAtTheSameKeys(t *testing.T) {
 		t.Errorf("new keys were cut at %q", sorted)
 	}
 }
+
+// Pebble hides the deletions of a file that was written for the last level, wherever that ends up.
+func TestADeletionCountsAfterASortedImport(t *testing.T) {
+	options := gatherOptions(vfs.NewMem())
+	options.Memory = 128 << 20
+	d := start(t, options).found()
+	d.fill(5000, 1<<10)
+	must(t, d.flush())
+	if !d.state().getsLoneFiles {
+		t.Fatal("the keys did not count as an import")
+	}
+	d.fill(1000, 1<<10)
+	d.put(keyOf(2000), nil)
+	d.save()
+	d.expectSaved(d.data)
+	d.restart().expectReads(5000)
+}

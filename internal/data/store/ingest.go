@@ -129,11 +129,7 @@ func (w *fileWriter) startFile() (err error) {
 	path := w.state.incomingPath(len(w.paths))
 	w.paths = append(w.paths, path)
 	w.room, w.isRange = w.store.options.fileSize(), false
-	level := 0
-	if w.state.getsLoneFiles { // They go to the last level as they are, so they need its smaller filters.
-		level = len(w.state.options.Levels) - 1
-	}
-	w.file, err = w.state.createTable(w.state.options.FS, path, level)
+	w.file, err = w.state.createTable(w.state.options.FS, path)
 	return err
 }
 
@@ -159,15 +155,18 @@ func (d *stateDB) incomingPath(number int) string {
 	return d.folder.path(stateName(d.generation), fmt.Sprint(incomingPrefix, "-", number, ".sst"))
 }
 
-// createTable starts a sorted file like those of one of the database's levels.
-func (d *stateDB) createTable(disk vfs.FS, path string, level int) (*sstable.Writer, error) {
+// createTable starts a sorted file like those of the first level. With the last level's options, Pebble would ignore its deletions.
+func (d *stateDB) createTable(disk vfs.FS, path string) (*sstable.Writer, error) {
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	// Writing back as it goes keeps one large sync from delaying the log's.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	options := d.options.MakeWriterOptions(level, d.db.TableFormat())
+	options := d.options.MakeWriterOptions(0, d.db.TableFormat())
+	if d.getsLoneFiles { // They go to the last level as they are, so they need its smaller filters.
+		options.FilterPolicy = d.options.Levels[len(d.options.Levels)-1].FilterPolicy
+	}
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 

@@ -31,6 +31,9 @@ func init() {
 		{"cold/a_deleted_range_hides_older_versions", agrees, unitTest, []patch{
 			{"catalog.Catalog.get", `found.sequence < deletedAt`, `deletedAt < 0`},
 		}},
+		{"cold/ingested_deletions_count", "store.TestADeletionCountsAfterASortedImport", unitTest, []patch{
+			{"store.stateDB.createTable", `MakeWriterOptions(0,`, `MakeWriterOptions(6,`},
+		}},
 		{"cold/blocks_are_checked", "catalog.TestDamageIsAnError", unitTest, []patch{
 			{"catalog.file.check", `err != nil`, `false`},
 		}},
