@@ -265,7 +265,7 @@ func (c *conn) take(r *request) (taken bool) {
 	default:
 		c.postponeOrRefuse(r)
 	}
-	if c.pending > 0 && !c.batch.writeFollows() {
+	if c.pending > 0 && !c.mayGatherMore() {
 		c.handOver()
 	}
 	c.streak.calls++

@@ -27,6 +27,11 @@ type outbox struct {
 	billed      int // of the connection's pendingBytes, to its share
 }
 
+// mayGatherMore keeps what is not yet counted within the allowance that every connection has anyway.
+func (c *conn) mayGatherMore() bool {
+	return c.pendingBytes-c.outbox.billed < allowance && c.batch.writeFollows()
+}
+
 // writeFollows reports whether the request after the next is a write that can be taken without waiting.
 func (b *batch) writeFollows() bool {
 	if b.taken+1 == len(b.requests) {

@@ -69,7 +69,7 @@ type op struct {
 	*opScripts                          // nil unless it has an EVAL or a SCRIPT
 
 	room struct {
-		args    [3][]byte
+		args    [5][]byte // as for SET with EX or IFEQ
 		hashes  [1]uint64
 		changes [1]change
 	}

@@ -79,6 +79,9 @@ func (p *parser) parseMetered(command []byte) staged {
 
 // opOf returns the op that a command is or wraps, or nil.
 func opOf(parsed staged) *op {
+	if o, ok := parsed.(*op); ok { // This is quicker.
+		return o
+	}
 	if o, ok := parsed.(interface{ self() *op }); ok {
 		return o.self()
 	}

@@ -182,7 +182,9 @@ type tip struct {
 
 // publish stores the slot first, so that one loaded after a position covers that.
 func (t *tip) publish(s *stream) {
-	t.slot.Store(uint64(s.slot))
+	if t.slot.Load() != uint64(s.slot) {
+		t.slot.Store(uint64(s.slot))
+	}
 	t.position.Store(s.last)
 	if t.grown.Load() != nil {
 		close(*t.grown.Swap(nil))
