@@ -63,14 +63,16 @@ type gatherer struct {
 
 // A writing is a sealed set on its way to the disk.
 type writing struct {
-	done chan struct{}
-	err  error
+	done    chan struct{}
+	err     error
+	leisure *leisure
 }
 
 func (w *writing) wait() error {
 	if w == nil {
 		return nil
 	}
+	defer w.leisure.hurry()()
 	<-w.done
 	return w.err
 }
@@ -165,11 +167,11 @@ func (g *gatherer) seal() error {
 	if err := g.lastSeal.wait(); err != nil {
 		return err
 	}
-	set, w := g.open, &writing{done: make(chan struct{}), err: errUnwritten}
+	set, w := g.open, &writing{done: make(chan struct{}), err: errUnwritten, leisure: &g.store.leisure}
 	g.open, g.lastSeal = nil, w
 	go func() {
 		defer close(w.done)
-		g.store.must(g.store.writeSet(g.state, set))
+		w.leisure.spread(func() { g.store.must(g.store.writeSet(g.state, set)) })
 		g.show(set)
 		g.blocks.putBack(g.store, set)
 		g.store.unpin()
@@ -223,6 +225,7 @@ func (g *gatherer) review() error {
 	if g.noteChanges(0); g.isWanted() {
 		return nil
 	}
+	g.store.leisure.setFactor(0)
 	return errors.Join(g.seal(), g.blocks.free())
 }
 

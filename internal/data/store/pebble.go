@@ -76,7 +76,7 @@ func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
 func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 	o := &pebble.Options{
-		FS:                          orderedFS{bufferedFS{sparingFS{failFastFS{freshFS{s.options.FS}, s}, s}}},
+		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{s.options.FS}, s}, s}, s}}},
 		Cache:                       s.cache,
 		ErrorIfNotExists:            mustExist,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -110,6 +110,7 @@ type Store struct {
 
 	scrubs  atomic.Uint64 // passes finished
 	behind  atomic.Bool
+	leisure leisure
 	space   space
 	flushed queue.Bell // rung when the state has new files
 	refiled queue.Bell // rung when its files have changed in any way, or the view has
