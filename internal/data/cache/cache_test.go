@@ -329,3 +329,17 @@ func TestNoReadFindsAnEntryThatWasDroppedBeforeItBegan(t *testing.T) {
 	done.Store(true)
 	readers.Wait()
 }
+
+// This is for the race detector. The bytes after the newest entry are being written.
+func TestAReadKeepsWithinItsEntries(t *testing.T) {
+	f := newFamily(t, MinSize)
+	f.lend(0, "MGET a b", "*2 $1 1 $1 2")
+	f.expect("MGET a b", "*2 $1 1 $1 2") // A first read writes to the index, which would order the two.
+	var filler sync.WaitGroup
+	filler.Go(func() { f.lend(0, "GET next", bulk(strings.Repeat("v", 200))) })
+	reply, _ := f.Peek(nil, resp.V2, words("MGET a b"))
+	filler.Wait()
+	if !bytes.Equal(reply, wire("*2 $1 1 $1 2")) {
+		t.Errorf("got %q", reply)
+	}
+}

@@ -152,8 +152,14 @@ func (m *Memory) warmFew(labels []label, choice int) (sum byte) {
 		}
 	}
 	for _, e := range entries {
-		if len(e) > 2*line {
-			sum += e[0] + e[line] + e[2*line]
+		if e != nil {
+			sum += e[0] + e[headerSize-1]
+		}
+	}
+	for _, e := range entries {
+		if e != nil {
+			last := e.size() - 1 // A fill may be writing what comes after it.
+			sum += e[min(line, last)] + e[min(2*line, last)]
 		}
 	}
 	return sum
