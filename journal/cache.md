@@ -72,8 +72,8 @@ So `Get` misses the aim of 200 ns. It probably scales badly because the benchmar
 
 | | commit | keys a second | hits | read p99, ms | write p99, ms |
 |---|---|---|---|---|---|
-| `players`, 25 million offered, about 45 clients by `Queue` | 780a70a | 17.9 million | 99.90% | overloaded | overloaded |
-| the same by `QueueAll` | abffd413 | **25.0 million** | 99.87% | 7.6 | 377 |
+| `players`, 25 million offered, 85 clients by `Queue` | 780a70a | 17.9 million | 99.90% | overloaded | overloaded |
+| the same, 45 clients by `QueueAll` | abffd413 | **25.0 million** | 99.87% | 7.6 | 377 |
 | `players`, 15 million offered, 1,000 clients | 780a70a | did not keep up | | | |
 | `steady`, 3 million offered, 10 clients | abffd413 | 3.0 million, and 240,634 requests failed | 8.9% | overloaded | overloaded |
 
