@@ -74,7 +74,7 @@ type restingFS struct {
 func (r restingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := r.FS.Create(name, category)
 	isSet := strings.HasPrefix(r.PathBase(name), incomingPrefix)
-	if err != nil || !isSet && category != "pebble-compaction" {
+	if err != nil || !isSet && category != compactionWrites {
 		return file, err
 	}
 	return &restingFile{File: file, store: r.store, isSet: isSet, since: time.Now()}, nil

@@ -38,10 +38,42 @@ const (
 type freshFS struct{ vfs.FS }
 
 func (f freshFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Remove(old); err != nil {
+	// Every vote waits for this. To free the old file's pages takes 10 ms, and is put off for as long as it is open.
+	held, err := f.Open(old)
+	if err != nil {
 		return nil, err
 	}
-	return f.Create(name, category)
+	err = f.Remove(old)
+	go func() { _ = held.Close() }() // It was not even read.
+	if err != nil {
+		return nil, err
+	}
+	file, err := f.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &growingFile{File: file}, nil
+}
+
+// A growingFile takes the space that it is asked to a step at a time, with each write. All of
+// it at once would hold up the first vote, by 36 ms on a file system that clears what it hands out.
+type growingFile struct {
+	vfs.File
+	taken, wanted int64
+}
+
+func (f *growingFile) Preallocate(offset, length int64) error {
+	f.wanted = offset + length
+	return nil
+}
+
+func (f *growingFile) Write(p []byte) (int, error) {
+	const step = 1 << 20
+	if more := min(f.wanted-f.taken, step+int64(len(p))); more > 0 {
+		_ = f.File.Preallocate(f.taken, more) // Pebble ignores this error too. The write will tell.
+		f.taken += more
+	}
+	return f.File.Write(p)
 }
 
 func (f freshFS) Unwrap() vfs.FS { return f.FS }

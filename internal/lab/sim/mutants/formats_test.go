@@ -25,7 +25,7 @@ func init() {
 			{"store.Store.checkChains", `s.log.noteLoss`, `s.log.forget`},
 		}},
 		{"disk/no_file_is_reused", "store.TestNoCrashReplaysAUsersOldValueAsABatch", unitTest, []patch{
-			{"store.freshFS.ReuseForWrite", `if err := f.Remove(old); err != nil {`, `if true { return f.FS.ReuseForWrite(old, name, category) } else if err := f.Remove(old); err != nil {`},
+			{"store.freshFS.ReuseForWrite", `held, err :=`, `if true { return f.FS.ReuseForWrite(old, name, category) }; held, err :=`},
 		}},
 		{"disk/a_split_mark_counts", "store.TestDamageIsFoundWhereverTheLastBatchBegins", unitTest, []patch{
 			{"store.walWalk.findsLaterBatch", `w.hasSplitMark(block)`, `false`},
