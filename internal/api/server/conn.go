@@ -277,17 +277,22 @@ func (c *conn) take(r *request) (taken bool) {
 }
 
 func (c *conn) postponeOrRefuse(r *request) {
-	if !r.tagged || !c.congested() {
+	isShed := c.shedsColdRead(r)
+	if !isShed && (!r.tagged || !c.congested()) {
 		c.outbox.isGathering = true
 		c.postpone(r)
 		c.outbox.isGathering = false
 		return
 	}
 	r.tally.Errors.Add(1)
-	if c.beginReply(r); r.is(kv.Write) {
+	switch c.beginReply(r); {
+	case r.is(kv.Write):
 		c.counters.writesRefused.Add(1)
 		c.fail(errNoRoomToWrite)
-	} else {
+	case isShed:
+		c.counters.refused.Add(uint64(len(r.keys)))
+		c.fail(errDiskIsBusy)
+	default:
 		c.counters.refused.Add(uint64(len(r.keys)))
 		c.fail(errNoRoomToRead)
 	}

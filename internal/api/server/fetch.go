@@ -32,6 +32,9 @@ const (
 	// A tagged read cannot be slowed like that without the reads that hit. It is refused sooner instead.
 	taggedPatience   = 100 * time.Millisecond
 	untaggedPatience = time.Second
+
+	// For this long after a refusal, a connection refuses such tagged reads without copying them or asking the loaders.
+	shedTime = time.Millisecond
 )
 
 var errDiskIsBusy = errors.New("TRYAGAIN this node is overloaded: a key is not in memory, and too many reads are waiting for the disk")
@@ -126,9 +129,14 @@ func (c *conn) fetch(p *pending) {
 		p.err = errDiskIsBusy
 		c.counters.refused.Add(uint64(len(p.keys)))
 		p.keys = nil
+		c.shedsUntil = c.now().Mono + shedTime
 	case !p.tagged:
 		c.fetching += len(p.keys)
 	}
+}
+
+func (c *conn) shedsColdRead(r *request) bool {
+	return r.cold && r.tagged && r.watches == nil && c.now().Mono < c.shedsUntil
 }
 
 // resume is for the finisher, when a read's keys have been fetched.

@@ -48,7 +48,8 @@ var (
 type backlog struct {
 	pending      int
 	pendingBytes int
-	fetching     int // keys of the untagged reads that wait for the disk
+	fetching     int           // keys of the untagged reads that wait for the disk
+	shedsUntil   time.Duration // see shedTime
 
 	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
 	watchingInbox bool          // see watchInbox
