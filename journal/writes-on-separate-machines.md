@@ -25,3 +25,8 @@ In the last run a node took 2.1 to 2.5 cores. Read p99 was 3 to 9 ms over `PING`
 - Processors and disks are not the limit. Two and a half cores of the eight carry the target's writes.
 - **Small datagrams are.** The leader's tunnel took 86 to 89% of its core at both rates, and at the higher one it lost up to 1.7% of the packets. A real network card would do better. But the target allows large packets, and the transport could not use them.
 - Over TCP, 4 MiB in flight on a round trip of 175 ms is 24 MB a second, which is less than the log. Where UDP is blocked at such rates, the operator must raise that limit.
+
+## Larger datagrams were considered, and not built
+The simplest form lays several sealed packets end to end in one datagram, so that chunks and parity stay as they are. But one loss then takes most of a block, which parity cannot repair,
+so it would suit only links that lose nothing. It would also need probes of the path's size, whose loss looks like an outage. A network card already gets runs of datagrams from the kernel in one piece,
+so only tunnels like these would gain. Over them, TCP is the way to use large packets.
