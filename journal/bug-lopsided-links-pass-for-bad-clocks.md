@@ -20,3 +20,7 @@ and the p99 of reads of one busy key was 127 to 260 ms.
 
 Good clocks on such a link, and bad clocks on an even one, give the same exchanges. Only the operator knows which it is, and says so with a larger bound.
 Those twenty geographies needed 2 to 9 ms. The node's warning now names this cause too.
+
+**Why no rule can give both.** Take a round trip of 260 ms that divides 42 to 58. Its exchanges are those of an even link whose clocks are 21 ms apart.
+A node that is right in both worlds must keep 21 ms between its own stop time and the other's release, so some reads wait that long. A node whose reads wait only 1 ms is stale for 20 ms in the second world.
+Today's margin allows 15. So reads within 2 ms of a `PING`, on such links, need a weaker defence against a broken promise. We did not weaken it.

@@ -129,8 +129,28 @@ Batches broke the rule that told a burst by its number of slots. The leader now 
 
 On real links of 10 Mbit/s with 3,000 writes a second, four pauses of the leader took 729 to 900 ms. Before the three steps they took 736 to 1,188.
 
+## Repairs that filled the link
+A log that by arithmetic fills 55% of 10 Mbit/s over TCP filled all of it over datagrams. A block of 4 ms holds two or three packets of such a log, and gets two of parity, each as long as the longest.
+Writes that had queued were not joined either, so a backlog of small ones never got cheaper. `TestRepairsLeaveRoomOnALinkThatIsNearlyFull` has that link, and three bursts that each need 245 ms of it.
+The table has the slowest message behind a burst, in ms, and the share of the link that is used afterwards.
+
+| each adds to the last | a batch every 0.5 ms | 1 ms | 2 ms |
+|---|---|---|---|
+| before | 2,374; 99% | 873; 98% | 482; 99% |
+| queued writes are joined | 546; 99% | 424; 99% | 464; 99% |
+| **for 30 s after a link was full, blocks last 25 ms and take the log's small chunks too** | 546; 85% | 434; 80% | 434; 81% |
+| one repeat less for reports (not kept) | 384; 79% | 401; 73% | 397; 73% |
+
+The last row failed two older tests: reports came later than allowed on a link that narrows, and a TCP flow got a fourteenth of a shared link.
+The test leaves out the first column, since a node's rounds are at least 1 ms apart at this rate. With a round trip of 300 ms, that column's first burst took 876 ms.
+The cost: on a link that is both nearly full and lossy, a repair takes up to 25 ms in place of 7.
+
+On real processes, the worst stall then had another cause. A follower that was catching up gave up its link as one that trickles, and its detour filled a healthy voter's link.
+A link counted as busy by its last quarter of a second, and a sender stops for longer than that to let a queue empty. The logs fit that, but do not show the pause itself.
+A link now stays busy for a second (`TestAVoterThatCatchesUpKeepsALinkThatPauses`).
+
 ## What is still open
-- **A follower's pause costs more over datagrams than over TCP.** We paused one for 3 s, on links of 10 Mbit/s with queues of 100 ms, under 3,500 writes a second. The processes had two cores of a busy machine.
+- **A follower's pause can still cost a takeover.** We paused one for 3 s, on links of 10 Mbit/s with queues of 100 ms, under 3,500 writes a second. The processes had two cores of a busy machine.
 
   | | pauses | with a takeover | with failed writes | longest stall as it woke |
   |---|---|---|---|---|
@@ -138,9 +158,13 @@ On real links of 10 Mbit/s with 3,000 writes a second, four pauses of the leader
   | after them | 13 | 6 | 4 | 3.6 s |
   | and bursts counted in bytes | 13 | 4 | 3 | 3.3 s |
   | the same with UDP blocked | 7 | 2 | 0 | 0.8 s |
+  | later: with cheaper repairs | 12 | 2 | 2 | 3.4 s |
+  | the same with UDP blocked | 4 | 0 | 2 | 1.5 s |
+  | **cheaper repairs, and a link stays busy for a second** | 12 | 1 | 0 | 0.95 s |
 
-  The runs are too few to rank the first three rows, and other code changed between them. Parity makes the same link fuller. The logs also show two gaps in `route`: a link stops counting as full while it is still late,
-  and a standing queue of under 100 ms never counts, although it adds up to a suspicion. One voter once heard no report for 218 ms. The simulator shows none of this, since its narrow links lose nothing.
+  The runs are too few to rank the rows well, and other code changed between them. In the last, the generator was 12 ms late, so `perch bench` calls it void.
+  Its takeover fits two gaps in `route`: a link stops counting as full while it is still late,
+  and a standing queue of under 100 ms never counts, although it adds up to a suspicion. The simulator shows none of this, since its narrow links lose nothing.
 - Where UDP is blocked, a takeover on such links is slow, since voters must first take the leader's silence for lost packets. On real processes it stalled writes for 1 to 6 s.
   `TestLeaderPausesBehindABurstOverTCP` shows 1.8 s, and is expected to fail.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,

@@ -33,6 +33,7 @@ Between regions, nodes now use [a transport that repairs loss with parity](trans
 
 ## What is still open
 All of this holds only where UDP is blocked. There a lost packet stops its lane for over a round trip. A takeover on `far` has 150 ms to spare, and one loss costs 385.
+On `kestrel` it has 450, and a loss costs 90 to 335. At 5,000 writes a second a new leader sends each voter a backlog of about 200 packets, so at 1% seven of its links in eight lose one.
 
 - **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
   A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.

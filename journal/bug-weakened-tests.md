@@ -30,7 +30,9 @@ Found by the review that listed the bugs of 580e070.
 We did not trace them.
 
 **What is left.** Trial 32 of `TestHotKeys/wide/50ms` fails, at 580e070 too, and lay beyond what CI played. Its lead moves to `syd`, and writes take 409 ms against 375. The other 31 skews pass.
-That is a miss of speed, which we did not try to mend. `TestHotKeysWithASkewThatFailed` now plays it in CI, and is expected to fail.
+With that skew, the limit on writes can only be bought with reads. By the plan's arithmetic, `syd` cannot meet it at all: its floor is 372.5 ms, before about 9 ms of jitter and batching.
+`aps` meets it if reads of hot keys wait 84 ms, and `use` if they wait 104. Under `syd` they wait 46. Reads come first, so we left the choice as it is.
+`TestHotKeysWithASkewThatFailed` now plays it in CI, and is expected to fail.
 
 **The cost.** CI takes about two minutes longer.
 

@@ -73,4 +73,4 @@ Five runs do not show that [that bug](bug-many-keys-take-leases.md) is gone, so 
 - The budget covers neither read-only scripts that go through the log, which hold up only their own node, nor scripts while the clocks are in doubt.
 - A tick now counts when it is released, and not when it is chosen. While releases stall, the leader proposes it again four times a second. The copies have no effect.
 - That moved the simulator's draws, and showed five faults in tests: two in comparing checkpoints from before an upgrade, a load that was never stopped, a wait for a slot of a lost log, and a node that was judged while frozen.
-  Seed 3 of `TestANodeThatLosesDatagramsKeepsItsLease` also began to fail, with one stall of 441 ms at 5% loss. We have not found its cause.
+  Seed 3 of `TestANodeThatLosesDatagramsKeepsItsLease` also began to fail, with one stall of 441 ms at 5% loss. [All four copies of one message were lost](one-sick-node.md#four-copies-were-too-few).

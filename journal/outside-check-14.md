@@ -11,7 +11,7 @@ No run showed a lost write, a fork, a write that applied twice, a stale read or 
 |---|---|---|
 | P135 | Under `CLIENT TRACKING ON BCAST`, an invalidation passed the reply of a read in flight, and was not repeated. The client then kept the old value until the key changed again. C1 and C3 each met it once. With no faults, a script got 26 and 9 stale keys of 400 at a node, and 1 at an edge. Default tracking had none. Such a connection's reads were not noted as in flight. | Fixed in 027df92. The script then got none. |
 | P54 | In F2 an emptied voter took one snapshot after another, and was not back in 140 s. They took 24 s, 37 s and over 60 s. With `--log-retention 1MiB`, its source keeps only 16 MiB of log meanwhile, as documented. But snapshots over UDP were slow: 60 MB took 16 s in an idle cluster, and 7.6 s with UDP blocked. | dccdd85 speeds them up. The same run then passed (F9), on six cores in place of four. It still took two snapshots, of 27 s and 7 s. |
-| P49, P128 | On four busy cores, writes resumed after 1.01 s in F2, and after 1.2 to 2.2 s in F3. The logs fit an overload, which should add only 0.3 s. The paused leader was barred after 1.7 to 1.9 s. The likely cause is that an overload excuses even a silent holder until it lags by 1 s, and that the new ballot starts this lag afresh. | Open at 8273fdf. It did not show on six cores. |
+| P49, P128 | On four busy cores, writes resumed after 1.01 s in F2, and after 1.2 to 2.2 s in F3. The logs fit an overload, which should add only 0.3 s. The paused leader was barred after 1.7 to 1.9 s. The likely cause is that an overload excuses even a silent holder until it lags by 1 s, and that the new ballot starts this lag afresh. | Open at 8273fdf. It did not show on six cores. [That guess at the cause was wrong](takeovers-in-an-overload.md). |
 
 ## The tools
 

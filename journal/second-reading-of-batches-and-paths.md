@@ -48,3 +48,5 @@ Most are. Those that were not are strict again, and the system passed without an
 - Over datagrams, 300 ms of silence behind a burst unseats a healthy leader, in four seeds of four. At 18a8f9c it did not. Only package `datagram`'s simulated link shows that a burst causes no such silence.
 - About ten mutants moved to narrower tests, because a second guard hides them from the old scenarios. Those scenarios are unchanged. We could not make `TestAFullDiskRefusesOnlyTheUserWhoFillsIt` fail by removing two guards.
 - `TestLossyRecoverySeeds` demands that some seed sets data aside, and that is luck. It happened once in 300 seeds at 18a8f9c and three times now, but not in the first 100.
+  That demand has since moved to `TestLossyRecoverySeedsThatSetDataAside`. Its seeds begin with a recovery that loses a write, and each must set data aside amid the same faults. The old seeds are played as before.
+  Two first attempts missed in a third to a half of the seeds, because a crash took the holder's unsynced knowledge that the write was chosen. It then rightly crosses over with its data.

@@ -22,7 +22,8 @@ Probes are then not late, for as long as the tail would take at 64 KiB a second.
 
 No single link matters. When the direct way is silent, messages go through a peer. So they do when it **trickles**: when in 2 s it
 brings neither the log or writes that were waiting nor 512 KiB, while another voter returns that much padding in that time. A link that is bringing part of a large message does not trickle. Padding also shows when it is mended: it must then come back at the log's present rate.
-A voter also goes round its link with the leader if its probes take over 2 s there, and either nothing much is ahead of them, or it has been falling behind for 10 s while another voter's link is clearly wider.
+A link that is silent one way is left both ways, since it brings no acknowledgements.
+A voter also goes round its link with the leader if its probes take over 2 s there, and either nothing much has been ahead of them for a second, or it has been falling behind for 10 s while another voter's link is clearly wider.
 A restart or a recovery may need every voter that runs. So a voter that hears no joined majority tests a link with padding once its probes have taken 2 s there, or a recovery has fetched nothing over it for 2 s. It goes round if that link fails and another passes. Probes to a leader whose process has ended do not count.
 If the leader and a peer that others hear stay silent to each other for 2 s, copies of the reports take each other detour in turn, since its last hop may be dead.
 A change of way sends again all that was in flight. So the log takes no detour to a peer that is silent, and waits before it takes one to a peer that is far behind on a busy log or has 512 KiB in flight, unless its present way is known to trickle.

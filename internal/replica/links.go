@@ -157,7 +157,7 @@ func (r *Replica) stuckHop() *peer {
 		return nil
 	}
 	load := r.logLoad()
-	onlyBusy := load.IsBusy() && !r.links.router.IsOutrun(r.awake, r.lead)
+	onlyBusy := r.links.router.WasBusy(r.awake) && !r.links.router.IsOutrun(r.awake, r.lead)
 	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= route.MinCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
 	draining := load.BallotAge <= route.BallotDrain && load.BestRate >= route.MinCarried

@@ -20,6 +20,9 @@ const (
 	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
 	fullMemory = 600 * time.Millisecond
 
+	// A link that was busy counts as such for this long. Its sender stops now and then, to let a queue empty.
+	busyMemory = time.Second
+
 	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
 	lossRepair = 250 * time.Millisecond
 
@@ -69,6 +72,7 @@ type Path struct {
 // The sender knows its own queue best. But behind a proxy or a deep buffer it sees its bytes taken, and
 // a sick leader is no judge of its own case. So the receiver judges, by what comes and how late.
 type gauge struct {
+	busyUntil time.Duration
 	fullUntil time.Duration
 	fullFor   time.Duration // for how long it has been seen to be full, since it last was not
 
@@ -93,6 +97,9 @@ func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 // is queued ahead of them, although it comes at about its best rate or because it holds a burst.
 func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Load) (isFull bool) {
 	g := &r.gauge
+	if load.IsBusy() {
+		g.busyUntil = now + busyMemory
+	}
 	if !g.isFull(now, load) {
 		g.fullFor = 0
 	}
@@ -109,6 +116,9 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 	g.fullFor += elapsed
 	return true
 }
+
+// WasBusy reports whether the link from the leader has lately carried too much to be a degraded one.
+func (r *Router) WasBusy(now time.Duration) bool { return now < r.gauge.busyUntil }
 
 // isFull reports whether the link is full, and no better one is known.
 func (g *gauge) isFull(now time.Duration, load Load) bool {

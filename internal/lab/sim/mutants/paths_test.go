@@ -15,6 +15,9 @@ func init() {
 		{"stalls/a_parcel_is_no_surge", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", timing, []patch{
 			{"replica.Replica.noteOrdered", `!wentAhead(r, w.Command)`, `true`},
 		}},
+		{"R11/a_busy_link_may_pause", "sim.TestAVoterThatCatchesUpKeepsALinkThatPauses", timing, []patch{
+			{"replica.Replica.stuckHop", `r.links.router.WasBusy(r.awake)`, `load.IsBusy()`},
+		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
 			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
 		}},

@@ -1,0 +1,38 @@
+# Reads beside one sick node
+
+While one node has a sick disk, a broken link or 5% loss, under 5% of the other regions' reads should take over 2 ms.
+
+## In the simulator
+One key is written 500 times a second on `kestrel`, with clocks within 1 ms, so any late release holds reads. Each fault struck each of the five nodes in turn.
+The table has the greatest share of any other region's reads that took over 2 ms, in any one second.
+
+| fault | first second | second | third to eighth |
+|---|---|---|---|
+| syncs take 200 ms or 1.5 s, or never end | 1% | 1% | 1% |
+| 5% loss on all its links | 7% | 2% | 2%; once 6% |
+| a link is cut one way | 84% | 48% | 1% |
+| a link is cut both ways | 90% | 42% | 2%; once 21% and 15%, in a trial where the lead moved |
+| the node is cut off | 66% | 4% | 1% |
+
+A cut must hold some reads. The writes in flight have their stop times, and cannot be released until a detour brings the receipts or the lease has ended.
+
+## A link that is cut one way
+On real processes, a cut from the leader to one voter failed 611 of that voter's 778 writes. The way back still passed reports, which are sent whatever happens.
+So the leader said that it heard the voter, and the voter kept that way. But its writes need acknowledgements, and those came by the way that was cut.
+The simulator's two ways were independent, so it had never shown this.
+
+A node now also goes round when a peer's messages reach it only by a detour. The same run then failed no write. `TestALinkThatIsCutOneWayIsLeftBothWays` stops the other way as a transport would.
+Before, it stalled for 2.4 s, or failed writes if the cut was toward the leader. Now writes stall once, for under 0.9 s.
+
+- **The first version went by the node's own last report,** which is a round old. It now goes by each message as it comes.
+- **A voter whose link to the leader was cut lost its lease** while the log found its way round. Grantors now allow for that detour too.
+  To allow it whenever the leader missed a peer made a node whose links had all turned slow look chronically late, and its lease came back after 4.4 s in place of 1.7. So the grantor must not have missed it too.
+
+The choice of a relay does not yet ask whether each hop works both ways. With a second link cut one way, a detour may be dead for the log until the tests of trickling links find that, after 2 s or more.
+
+## Four copies were too few
+Seed 3 of `TestANodeThatLosesDatagramsKeepsItsLease` once failed with a stall of 441 ms. It does so every time at 2368158: all four copies of one small message of the log are lost, and the lane waits 188 ms for the next.
+At 5% loss that befalls one message in 160,000, and it failed one trial in 100. Any change to the simulator's draws picked another seed.
+
+A small chunk that others must wait for is now repeated until it is lost once in a million times, which is five copies at 5%. That costs nothing below 1% loss.
+No number of copies makes the test certain. By arithmetic it should now fail a twentieth as often.
