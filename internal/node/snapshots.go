@@ -92,19 +92,29 @@ func (s *snapshots) fetch(ctx context.Context, peers *transport.Transport, from 
 		return
 	}
 	s.log.Info("fetching a snapshot", "peer", from)
-	ctx, hangUp := context.WithCancel(ctx)
+	transfer, hangUp := context.WithCancel(ctx)
 	s.source, s.hangUp = from, hangUp
 	go func() {
-		defer hangUp()
-		staged, err := s.download(ctx, peers, from)
+		staged, err := s.download(transfer, peers, from)
+		hangUp()
 		if err != nil {
 			s.log.Warn("could not fetch a snapshot", "peer", from, "error", err)
-			time.AfterFunc(refetchDelay, func() { s.fetching.Store(false) })
+			s.restAfter(ctx, err)
+			s.fetching.Store(false)
 			return
 		}
 		s.staged.Store(staged)
 		s.notify.Ring()
 	}()
+}
+
+func (s *snapshots) restAfter(ctx context.Context, failure error) {
+	start := time.Now()
+	for clock.Sleep(ctx, refetchDelay) {
+		if !s.store.StillRefuses(failure, time.Since(start)) {
+			return
+		}
+	}
 }
 
 func (s *snapshots) download(ctx context.Context, peers *transport.Transport, from wire.NodeID) (*store.Staged, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
@@ -38,13 +39,33 @@ func newArrival(s *Store, name string) *arrival {
 
 // prepare makes the folder, unless an image of that size would fill the disk and so stop the node.
 func (a *arrival) prepare(size int64) error {
-	s := a.store
-	needed := size - a.bytes + s.space.headroom.Load()/compactionShare
-	if free, total := s.diskUsage(); total > 0 && free < needed {
-		const advice = "give the disk more room or, if the other nodes are healthy, start this one with an empty data folder"
-		return fmt.Errorf("it needs %s, and %s is free: %s", humanize.IBytes(uint64(needed)), humanize.IBytes(uint64(free)), advice)
+	if err := a.store.checkRoomFor(size, a.bytes); err != nil {
+		return err
 	}
-	return s.options.FS.MkdirAll(a.dir, 0o700)
+	return a.store.options.FS.MkdirAll(a.dir, 0o700)
+}
+
+// A tooLargeError refuses an image of some size.
+type tooLargeError struct{ size, needed, free int64 }
+
+func (e tooLargeError) Error() string {
+	const advice = "give the disk more room or, if the other nodes are healthy, start this one with an empty data folder"
+	return fmt.Sprintf("it needs %s, and %s is free: %s", humanize.IBytes(uint64(e.needed)), humanize.IBytes(uint64(e.free)), advice)
+}
+
+func (s *Store) checkRoomFor(size, arrived int64) error {
+	needed := size - arrived + s.space.headroom.Load()/compactionShare
+	if free, total := s.diskUsage(); total > 0 && free < needed {
+		return tooLargeError{size, needed, free}
+	}
+	return nil
+}
+
+// StillRefuses reports whether it is too soon for another FetchSnapshot, given the error of the last and its age.
+// Each request has the source keep an image, and the log after it, for the resume window.
+func (s *Store) StillRefuses(err error, age time.Duration) bool {
+	refusal, isRefusal := errors.AsType[tooLargeError](err)
+	return isRefusal && age < resumeWindow && s.checkRoomFor(refusal.size, 0) != nil
 }
 
 // add takes a chunk of Store.sendFile.

@@ -178,7 +178,7 @@ func (s *Store) stagedFor(r *backup.Reader) (*Staged, error) {
 // receiveFiles goes on until the input ends or breaks.
 func (st *Staged) receiveFiles(ctx context.Context, r *backup.Reader) (err error) {
 	if err := st.arrival.prepare(r.Header.Estimate); err != nil {
-		return err
+		return unusable(err)
 	}
 	err = st.store.readShowing(ctx, r, func(chunk []byte) (int64, error) {
 		if r.Place().Chunks <= st.place.Chunks { // A restore goes on where the last of its nodes stopped.

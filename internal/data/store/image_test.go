@@ -242,12 +242,41 @@ func TestBadFilesAreRefusedAndHarmNothing(t *testing.T) {
 }
 
 func TestASnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
-	from := start(t, testOptions(vfs.NewMem()))
-	from.fill(3000, 1<<10)
-	to, disk := startOnSmallDisk(t)
-	disk.foreign.Store(smallDiskSize - 6<<20)
-	if _, err := to.fetch(from.Store, &link{}); err == nil || !strings.Contains(err.Error(), "more room") {
+	if _, _, _, err := refusing(t); err == nil || !strings.Contains(err.Error(), "more room") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// refusing returns a store that has just refused another's snapshot for want of room.
+func refusing(t *testing.T) (to, from *driver, disk *smallDisk, refusal error) {
+	from = start(t, testOptions(vfs.NewMem()))
+	from.fill(3000, 1<<10)
+	to, disk = startOnSmallDisk(t)
+	disk.foreign.Store(smallDiskSize - 6<<20)
+	_, refusal = to.fetch(from.Store, &link{})
+	return to, from, disk, refusal
+}
+
+// To ask for it again would have the source keep its files, and all the log since.
+func TestARefusedSnapshotIsNotAskedForAgain(t *testing.T) {
+	to, from, disk, _ := refusing(t)
+	from.fill(1, 10)
+	disk.foreign.Store(0)
+	if to.catchUp(from); to.slot != from.slot {
+		t.Errorf("it took a snapshot of slot %d, and the source has %d", to.slot, from.slot)
+	}
+}
+
+func TestARefusalStandsUntilThereIsRoomOrItsOfferHasExpired(t *testing.T) {
+	to, _, disk, refusal := refusing(t)
+	if !to.StillRefuses(refusal, 0) {
+		t.Errorf("it would ask again at once after %v", refusal)
+	}
+	if to.StillRefuses(refusal, resumeWindow) {
+		t.Error("it would never learn that the data has shrunk")
+	}
+	if disk.foreign.Store(0); to.StillRefuses(refusal, 0) {
+		t.Error("it waits although the disk has room")
 	}
 }
 

@@ -30,6 +30,9 @@ func init() {
 		{"image/log_is_kept", keptLog, unitTest, []patch{
 			{"store.Store.trimLog", `durable = min(durable, s.offers.oldest())`, `retention *= 16`},
 		}},
+		{"image/a_refused_one_is_forgotten", "store.TestARefusedSnapshotIsNotAskedForAgain", unitTest, []patch{
+			{"store.Store.stage", `errors.Is(err, errUnusable)`, `false`},
+		}},
 		{"image/log_gives_way", "store.TestANearlyFullDiskKeepsNoLogForASnapshot", unitTest, []patch{
 			{"store.Store.trimLog", `s.hasRoomToSpare()`, `true`},
 		}},
