@@ -67,8 +67,11 @@ func (l *loop) Status() *replica.Status { return l.status.Load() }
 func (l *loop) Operate(ctx context.Context, operation admin.Operation) error {
 	result := make(chan error, 1)
 	// The answer waits for the next status, so that an operator who looks at once
-	// sees what was done.
-	done := func(_ []byte, err error) { l.afterPublish = append(l.afterPublish, func() { result <- err }) }
+	// sees what was done. That of a command comes on the applier's goroutine.
+	done := func(_ []byte, err error) {
+		answer := func() { result <- err }
+		l.applier.Tell(func() { l.afterPublish = append(l.afterPublish, answer) })
+	}
 	if !l.tasks.Offer(func() { operation(l.replica, done) }, 1) {
 		return errOverloaded
 	}
