@@ -45,6 +45,18 @@ One node with `--memory 1GiB`, on three cores of a busy machine. Another client 
 No lease lapsed. The disk had given back only a fifth of the space after that minute, since the rest waits for compactions.
 The limit on one command's work is near at this size. New scores for 1,000 random members pass, and for 5,000 do not. Nor does removing 100,000, or an `LREM` that searches the whole list.
 
+## A leaderboard
+`DURATION=15 internal/lab/cases/leaderboard.sh ./perch` gives a million members 25,000 `ZINCRBY`s a second from the five regions of `kestrel`, by the Go client. Each node had four cores, and clocks were within 1 ms.
+All six runs carried that rate. No read left its node, and every score and place was right afterwards. A node used 2.1 to 2.5 cores. Loading took 38 s.
+
+| ranks read a second | worst region, in ms, in three runs: rank p50 | rank p99 | `PING` p99 | update p99 |
+|---|---|---|---|---|
+| 25,000 | 5.1, 4.8, 3.8 | 49, 60, 48 | 9.5, 13, 11 | 366, 379, 372 |
+| 100,000 | 7.6, 5.6, 3.7 | 66, 44, 46 | 11, 9.5, 7.5 | 371, 343, 338 |
+
+**That misses the limits:** `PING`'s p99 + 5 ms for contended reads, and 300 ms for writes. The machine's virtual processors waited for their host a quarter to two fifths as long as they ran, which `PING` shows. How much of the miss is due to that is not known.
+A write to the key is always in flight, so 95% of the reads were held, and any delay of a release reaches them. A rank depends on every member, so marking members in place of the key would not help.
+
 ## Beside Valkey
 `go test ./internal/lab/compat -run TimeCollections -v -timed . -members 500000` prints every command. These are µs of the server's processor time in long pipelines, from one run on a busy machine.
 Perch's include its log, its stream and its disk, and Valkey has none of those.
@@ -73,6 +85,7 @@ The last row stays. Nothing behind an untagged blocking pop may start before it 
 - Ten mutants are caught. Fuzzing found nothing in 430,000 commands and 9,000 mixtures of wrong pages.
 
 ## Still open
+- The tail of rank reads on a busy leaderboard, above.
 - Loaders do not rehearse scripts. A script on a cold collection makes the applier wait for each page.
 - A pop answered `UNKNOWN` or `REPLYLOST` may have taken an element. `BLMOVE` keeps it in a second list.
 - The round of all generations looks at 512 for each round of chores, but reads the disk only four times. Among a million cold collections, a plain `SET`'s orphan may wait for a day or two.
