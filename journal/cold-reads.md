@@ -31,7 +31,7 @@ One node of four cores, with 8 million keys in 512 MiB. Keys are even, 256 reads
 | from the disk, with the catalog and rounds | 73,000 | 34 | 45,000 | 54 |
 | from the disk, with direct reads too | 91,000 | 25 | 80,000 | 34 |
 
-The page cache still had about a third of the blocks in the third and fourth rows, which flatters them. An absent key costs 3 to 4 µs, and one in a hundred reads the disk.
+The page cache still had half or more of the blocks in the third and fourth rows, which flatters them. An absent key costs 3 to 4 µs, and one in a hundred reads the disk.
 
 On an idle machine, at cc4caecd:
 
@@ -75,7 +75,11 @@ A tagged read is refused if it would wait over 100 ms. An in-order connection is
 
 One tagged connection offered 300,000 reads and 25,000 writes a second to four cores. It got 163,000 reads and every write. `PING` on it had a median of 16 ms while a refusal was made like a pending read, and has 2.2 now. On another connection it took 0.8 ms.
 
-Loaders ask for keys on half of the cores at most. Without that they starved the connections, and `PING` failed too.
+Loaders ask for keys on half of the cores at most. Before that limit they took 55% of an overloaded node, and `PING` failed too. Its gain was not measured by itself.
+
+## Faults
+
+Three nodes of 256 MiB had 2.5 million keys, 15,000 reads and 25,000 writes a second, with their files cached. The leader was killed five times. Writes resumed within 471 ms, and no request failed or had a wrong answer. In a lighter run, a node that was paused for 8 s had its lease again 2.6 s after it woke.
 
 ## Mistakes
 
