@@ -24,6 +24,8 @@ type Options struct {
 	// Indexes get memory before filters do, and new files before old ones. So the first
 	// to go without are the filters of the last level, which only absent keys need.
 	MaxBytes int64
+
+	// MaxFiles bounds the descriptors. Until the previous catalog is closed, the two may have an eighth more.
 	MaxFiles int
 
 	// Patience is about how long Build may spend on files that the previous catalog lacks.
@@ -67,6 +69,7 @@ type builder struct {
 	Options
 	*Catalog
 	deadline time.Time
+	opened   int // descriptors that the previous catalog lacks
 
 	// These have, by name, all that this catalog or the previous one has loaded.
 	files   map[string]*file
@@ -80,7 +83,7 @@ func (b *builder) addFiles() error {
 		if count >= b.MaxFiles || b.bytes >= b.MaxBytes {
 			break
 		}
-		if b.files[e.name] == nil && b.hasTime() {
+		if b.files[e.name] == nil && b.mayOpenMore() && b.hasTime() {
 			f, err := openFile(b.FS, b.FS.PathJoin(b.Dir, e.name), b.Reader)
 			if errors.Is(err, fs.ErrNotExist) { // It has been compacted since it was listed.
 				b.rushed = true
@@ -91,7 +94,7 @@ func (b *builder) addFiles() error {
 			if f != nil && !f.alwaysWaits.Load() && 2*len(b.entries)+forRounds <= b.MaxFiles {
 				f.direct, _ = direct.Open(f.path) // Without it, reads go through the cache.
 			}
-			b.files[e.name] = f
+			b.keep(e.name, f)
 		}
 		if e.file = b.files[e.name]; e.file != nil {
 			e.deletes = len(e.file.deletions) > 0
@@ -119,6 +122,19 @@ func (b *builder) addFilters() (err error) {
 		b.bytes += e.filter.memory.size()
 	}
 	return nil
+}
+
+func (b *builder) keep(name string, f *file) {
+	b.files[name] = f
+	if f != nil {
+		b.opened += f.descriptors()
+	}
+}
+
+func (b *builder) mayOpenMore() bool {
+	hasEnough := b.opened > b.MaxFiles/8
+	b.rushed = b.rushed || hasEnough
+	return !hasEnough
 }
 
 func (b *builder) hasTime() bool {

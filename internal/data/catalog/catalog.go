@@ -155,5 +155,5 @@ func (c *Catalog) Bytes() int64 {
 	return c.bytes
 }
 
-// IsRushed reports whether Build ran out of time. The next one will know more files.
+// IsRushed reports whether Build ran out of time, or of spare descriptors. The next one will know more files.
 func (c *Catalog) IsRushed() bool { return c.rushed }

@@ -295,3 +295,22 @@ func TestAFilterIsReadAsPebbleReadsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestABuildOpensFewFilesBesideThoseOfThePreviousCatalog(t *testing.T) {
+	d := open(t, vfs.NewMem(), "db", pebble.DBCompressionNone)
+	defer d.close()
+	d.options.MaxFiles = 16
+	for range d.options.MaxFiles {
+		must(t, errors.Join(d.Set([]byte("k"), nil, pebble.NoSync), d.Flush()))
+	}
+	for before := 0; before < d.options.MaxFiles; {
+		d.rebuild()
+		files, _ := d.catalog.parts()
+		if opened := len(files) - before; opened == 0 || opened > 3 {
+			t.Fatalf("it opened %d files beside %d", opened, before)
+		}
+		if before = len(files); d.catalog.IsRushed() != (before < d.options.MaxFiles) {
+			t.Fatalf("with %d files, IsRushed is %v", before, d.catalog.IsRushed())
+		}
+	}
+}

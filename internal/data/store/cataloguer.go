@@ -135,7 +135,7 @@ func (c *cataloguer) options() catalog.Options {
 	s, state := c.store, c.view.state
 	return catalog.Options{
 		FS: s.options.FS, Dir: s.folder.path(stateName(state.generation)), Reader: state.options.MakeReaderOptions(),
-		MaxBytes: s.options.tableSize() / 2, MaxFiles: stateFiles() - state.options.MaxOpenFiles, Patience: buildPatience,
+		MaxBytes: s.options.tableSize() / 2, MaxFiles: stateFiles() - state.options.MaxOpenFiles - compactionFiles, Patience: buildPatience,
 	}
 }
 

@@ -111,6 +111,9 @@ func stateFiles() int {
 	return int(min(limit.Cur/4, 1<<20))
 }
 
+// compactionFiles is the part of stateFiles that is left for what compactions open beside Pebble's cache of files.
+const compactionFiles = 64
+
 func maxOpenFiles() int { return min(stateFiles(), 16<<10) }
 
 func (s *Store) logOptions(mustExist bool) *pebble.Options {
@@ -120,7 +123,8 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	o.Levels[0].BlockSize = 32 << 10
 	// In files of their own, entries overlap nothing. Only the small files with the vote
 	// and the chain pile up, and compacting those would drag the entries along.
-	o.L0CompactionThreshold = 256
+	// That compaction has them all open twice, so the log's share of descriptors bounds the pile.
+	o.L0CompactionThreshold = min(o.MaxOpenFiles/2, 256)
 	o.DisableAutomaticCompactions = s.options.isCopy
 	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		if bytes.Compare(start, entriesEnd) < 0 {
