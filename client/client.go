@@ -247,6 +247,9 @@ func (c *Client) watch() {
 			}
 			if c.cache != nil {
 				c.cache.Review()
+				for _, cn := range c.conns[:len(c.opts.Addrs)] {
+					cn.parent.tendBypass(now)
+				}
 			}
 		case now := <-probes.C:
 			for _, cn := range c.conns {

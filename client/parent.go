@@ -9,12 +9,17 @@ import (
 	"github.com/perchdb/perch/internal/protocol/sublease"
 )
 
+// crowd is how many commands in flight may be what delays a renewal.
+const crowd = 256
+
 // A parent is a node, as the cache sees it. While the cache wants sub-leases from it, it has
 // one request on its way, or a timer for the next. Otherwise it costs nothing.
 type parent struct {
-	number   int
-	conn     *conn // the first to that node
-	isAsking atomic.Bool
+	number      int
+	conn        *conn                // the first to that node
+	bypass      atomic.Pointer[conn] // nil until it is needed: see route
+	isAsking    atomic.Bool
+	wantsBypass atomic.Bool
 
 	// These belong to whoever has set isAsking.
 	timer   *time.Timer
@@ -60,15 +65,52 @@ func (p *parent) ask() {
 
 	k := c.newCall(context.Background(), &p.command, p)
 	k.isRenewal = true
-	k.home = p.conn
+	cn := p.route()
+	k.home = cn
 	k.spell(&p.command)
-	k.dispatch(p.conn)
-	p.conn.flush()
+	k.dispatch(cn)
+	cn.flush()
+}
+
+// route returns the connection for a renewal.
+//
+// That is usually the one with the misses, since a grant that passes a loan spoils it. But once a sub-lease
+// lapses, all reads miss. If renewals waited behind those, each would come too late, and the flood would never end.
+func (p *parent) route() *conn {
+	if cn := p.bypass.Load(); cn != nil && cn.up.Load() && p.wantsBypass.Load() {
+		return cn
+	}
+	return p.conn
+}
+
+// noteDelay wants the bypass from a renewal that was late in a crowd, until the crowd has gone.
+func (p *parent) noteDelay(wasLate bool) {
+	if !wasLate && !p.wantsBypass.Load() {
+		return
+	}
+	p.conn.mu.Lock()
+	defer p.conn.mu.Unlock()
+	p.wantsBypass.Store(p.conn.pending.count >= crowd)
+}
+
+// tendBypass is for Client.watch.
+func (p *parent) tendBypass(now time.Time) {
+	c, cn := p.conn.client, p.bypass.Load()
+	switch {
+	case cn != nil:
+		cn.expire(now)
+		cn.probe(now)
+	case p.wantsBypass.Load():
+		cn = newConn(c, p.conn.addr)
+		p.bypass.Store(cn)
+		c.tasks.Go(func() { cn.run(make(chan error, 1)) })
+	}
 }
 
 // Handle takes the answer to ask.
 func (p *parent) Handle(reply Reply, err error) {
 	c := p.conn.client
+	p.noteDelay(err != nil || time.Since(p.askedAt) > sublease.Length/2)
 	wasGranting := p.grant.Length > 0
 	if err == nil {
 		err = p.grant.Parse(reply.Bytes)
