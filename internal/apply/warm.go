@@ -8,6 +8,9 @@ import (
 // warmKeys is how many keys have their memory fetched together. Many more would leave the cache again before their turn.
 const warmKeys = 48
 
+// A lone command, such as an expiry, has this many fetched. It runs without a break in which to fetch more.
+const loneWarmKeys = 512
+
 // warmth fetches the memory of the keys whose commands are about to run.
 //
 // Each key costs a few misses of the processor's caches. Taken one command at a time they
@@ -34,8 +37,12 @@ func (w *warmth) prepare(slots []*Slot, hints machine.Hints) {
 	if w.ahead > 0 || hints == nil {
 		return
 	}
-	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < warmKeys; i++ {
-		w.gather(&slots[i].Footprint)
+	room := warmKeys
+	if slots[0].Commands == 1 {
+		room = min(max(len(slots[0].Footprint.Keys), room), loneWarmKeys)
+	}
+	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < room; i++ {
+		w.gather(&slots[i].Footprint, room)
 	}
 	hints.Prefetch(w.keys, w.hashes)
 	w.ahead = len(w.keys)
@@ -45,9 +52,9 @@ func (w *warmth) prepare(slots []*Slot, hints machine.Hints) {
 }
 
 // gather takes the next keys of one slot, as far as there is room.
-func (w *warmth) gather(f *machine.Footprint) {
+func (w *warmth) gather(f *machine.Footprint, room int) {
 	from := w.key
-	w.key = min(from+warmKeys-len(w.keys), len(f.Keys))
+	w.key = min(from+room-len(w.keys), len(f.Keys))
 	w.keys = append(w.keys, f.Keys[from:w.key]...)
 	w.hashes = append(w.hashes, f.Hashes[from:w.key]...)
 	if w.key == len(f.Keys) {

@@ -171,10 +171,12 @@ func (g *gatherer) seal() error {
 	g.open, g.lastSeal = nil, w
 	go func() {
 		defer close(w.done)
-		w.leisure.spread(func() { g.store.must(g.store.writeSet(g.state, set)) })
-		g.show(set)
-		g.blocks.putBack(g.store, set)
-		g.store.unpin()
+		w.leisure.spread(func() {
+			g.store.must(g.store.writeSet(g.state, set))
+			g.show(set)
+			g.blocks.putBack(g.store, set)
+			g.store.unpin() // After many deletions, this is a third of the work.
+		})
 		w.err = nil
 	}()
 	return nil

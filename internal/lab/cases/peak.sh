@@ -41,7 +41,7 @@ write() { # flags of valkey-benchmark
 			SET ent:0000__rand_int__ "$(head -c 48 /dev/urandom | base64)" "${words[@]}" >"$dir/n$i.csv" 2>&1 &
 		pids+=($!)
 	done
-	for i in 0 1 2; do wait "${pids[i]}" || { tail -1 "$dir/n$i.csv" >&2 && exit 1; }; done
+	for i in 0 1 2; do wait "${pids[i]}" || { cat "$dir/n$i.csv" >&2 && exit 1; }; done
 }
 ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 
