@@ -1,5 +1,7 @@
 # Where a write's time goes, with batches
 
+This is from before [the applier had a goroutine of its own](applier.md), which has later figures.
+
 **The target of 275,000 `ONCE` writes a second in five regions is missed.** On four cores for each node, the cluster refuses nothing at 200,000, and peaks at 210,000 to 230,000. Its writes meet their limit at 100,000. The limit is the loop, which still runs every command.
 
 ## Five regions
