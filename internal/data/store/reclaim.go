@@ -2,7 +2,10 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -17,6 +20,7 @@ type garbage struct {
 	mu      sync.Mutex
 	written int64           // bytes of records since the last reclaiming
 	before  map[byte][]byte // for each kind of record, the end of the last range dropped
+	cleared bool            // all keys have been dropped
 }
 
 // note is for garbage that no other goroutine has yet.
@@ -24,6 +28,7 @@ func (g *garbage) note(save *machine.Save) {
 	for i := range save.Mutations {
 		switch m := &save.Mutations[i]; {
 		case m.Space != machine.Records:
+			g.cleared = g.cleared || m.Ranged
 		case !m.Ranged:
 			g.written += int64(len(m.Value))
 		case len(m.Key) > 0 && len(m.End) > 0 && m.Key[0] == m.End[0]:
@@ -44,6 +49,7 @@ func (g *garbage) add(later *garbage) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.written += later.written
+	g.cleared = g.cleared || later.cleared
 	for _, end := range later.before {
 		g.dropBefore(end)
 	}
@@ -57,6 +63,13 @@ func (g *garbage) take(bytes int64) (before map[byte][]byte) {
 		before, g.before, g.written = g.before, nil, 0
 	}
 	return before
+}
+
+func (g *garbage) takeCleared() (cleared bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	cleared, g.cleared = g.cleared, false
+	return cleared
 }
 
 // reclaim has a goroutine of its own, as it may wait behind other compactions.
@@ -76,5 +89,30 @@ func (s *Store) reclaimOnce() (err error) {
 			err = errors.Join(err, s.compact(state.db, lower, upper))
 		}
 	}
+	if state.garbage.takeCleared() {
+		err = errors.Join(err, s.reclaimCleared(state))
+	}
 	return err
+}
+
+// reclaimCleared keeps cleared keys out of snapshots and backups. Pebble drops their files by itself,
+// but not those of the first level. That is small, so this rewrites nothing if there is much more.
+func (s *Store) reclaimCleared(state *stateDB) error {
+	if s.Room() != machine.Ample { // A sweep does it then.
+		return nil
+	}
+	if err := state.db.Flush(); err != nil {
+		return err
+	}
+	clock.Sleep(s.ctx, choreInterval) // for Pebble to do its part
+	lower, upper := bounds(machine.Data, nil, nil)
+	levels, err := state.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	var size int64
+	for _, file := range slices.Concat(levels...) {
+		size += int64(file.Size)
+	}
+	if err != nil || size > 2*easyDepth*s.options.layerSize() {
+		return err
+	}
+	return s.compact(state.db, lower, upper)
 }

@@ -36,3 +36,17 @@ func TestDroppedRecordsGiveTheirSpaceBack(t *testing.T) {
 		t.Fatalf("%d records are left, not %d", left, kept)
 	}
 }
+
+// Backups and snapshots are copies of the files, so they would have all of it too.
+func TestClearedKeysLeaveTheFirstLevel(t *testing.T) {
+	const size, count = 1 << 10, 100
+	d := start(t, testOptions(vfs.NewMem()))
+	for range 4 {
+		d.fill(count, size)
+		must(t, d.state().db.Flush())
+	}
+	d.clear()
+	d.save()
+	must(t, d.state().db.Flush())
+	eventually(t, "the files to shrink", func() bool { return d.state().db.Metrics().Total().TablesSize < count*size/2 })
+}
