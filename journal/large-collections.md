@@ -30,6 +30,8 @@ A node calls one waiter for each element. Otherwise one job would send a thousan
 - **A walk of 2,000 pages counted as one read of the disk.** Once a load had passed the node's memory, at 6.2 million members, the rest was refused. Counted by its pages, the same load ran to the end.
 - **A `STORE` was estimated by its target's growth in flight,** so a pipeline of them went one at a time. This was the worst gap to Valkey: see below.
 - **RESP2 cannot be derived from RESP3.** `WITHSCORES` is flat in one and paired in the other, and there are two nulls. `kv/shapes.go` goes by the command.
+  It missed a held read under `LEND`, whose reply begins with the loan. Caches then kept and repeated nested pairs for RESP2 clients. A check from outside found that, in 2,058 of 2,901 reads at an edge.
+  `TestAReadHasOneReplyOnEveryPath` now compares every such read when answered at once, held, fetched and forwarded.
 
 ## Ten million members
 One node with `--memory 1GiB`, on three cores of a busy machine. Another client sent a `SET` every 20 ms.

@@ -91,6 +91,8 @@ func (c *conn) sendReply(p *pending) {
 		new(localSteps).replyAmong(c, p.reply, p.shapes)
 	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
 		c.out = c.version.AppendNullArray(c.out)
+	case p.borrows:
+		c.appendReply(c.passLoan(p.reply), p.shapes.At(0))
 	default:
 		c.appendReply(p.reply, p.shapes.At(0))
 	}

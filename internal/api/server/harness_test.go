@@ -305,6 +305,8 @@ func (c *client) reply() string {
 		return string(value[:n])
 	case kind == '%':
 		return "%" + c.elements(2*n)
+	case kind == '~':
+		return "~" + c.elements(n)
 	case kind == '>':
 		return ">" + c.elements(n)
 	case kind == '*' && n >= 0:

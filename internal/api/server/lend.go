@@ -73,6 +73,13 @@ func (r *request) appendLoan(out []byte) []byte {
 	return out
 }
 
+// passLoan sends the loan that a held read's reply may begin with, and returns the read's own reply. Only that has the command's kv.Shape.
+func (c *conn) passLoan(reply []byte) []byte {
+	_, own, _ := sublease.CutLoan(reply)
+	c.out = append(c.out, reply[:len(reply)-len(own)]...)
+	return own
+}
+
 // grantSubLease answers SUBLEASE.
 func (c *conn) grantSubLease(r *request) {
 	if len(r.args) > 4 {
