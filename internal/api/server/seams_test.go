@@ -21,7 +21,7 @@ func TestAHeldReadThatIsSentElsewhereVoidsTheTicketsBehindIt(t *testing.T) {
 	n := startNode(t, Options{})
 	n.manual.Store(true)
 	held := n.receiveWrite("a", gate.Stamp{})
-	c := n.dial().send("MGET c a" + strings.Repeat(" cold", cheapHeldKeys) + "; GET b")
+	c := n.dial().send("MGET c a" + strings.Repeat(" evicted", cheapHeldKeys) + "; GET b")
 	c.sync()
 	earlier := n.receiveWrite("b", gate.Stamp{})
 	held.carryOut("new")
