@@ -17,6 +17,8 @@ Six cores, 10 million keys, 30 million writes, and sets of 95 MiB. Sets are held
 
 **Allowing more compactions did next to nothing.** Each set ended its files at other keys, so their overlaps chained, and one compaction had to take the whole level. The last row costs more because it does the work that the others left undone. It took 920,000 writes a second, beside a run of tests; the others took 970,000 to 990,000.
 
+A later run of 60 million writes took 994,000 a second, and ended at a depth of 8, with 2.6 µs and 360 bytes for each.
+
 Compactions may use half of the cores, and one while the disk is nearly full.
 
 ## A small node
