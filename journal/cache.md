@@ -36,6 +36,25 @@ A sub-lease costs 80 requests a second. A table of recent misses counts repeats,
 
 A wrong guess: that hits alone could judge a trial. A client reading 250 of 10,000 keys a second failed its first trials, and after 150 s still missed 21%. Repeats that were kept now count too, and it misses under 15%.
 
+## A flood of misses
+
+Renewals share the connection of the misses, because a grant that passes a loan spoils it. But when a sub-lease lapses, all reads miss, and the next renewal waits behind them.
+A client made 550,000 hits a second, and its node was frozen for 200 ms. It had no more hits in the 7 s that the run had left.
+
+| option | verdict |
+|---|---|
+| Always renew on a second connection | It would halve the caches that a node's 10,000 connections can serve. Not built. |
+| Put renewals first in the client's buffer | The line is in the kernel's buffers too. Not built. |
+| **Open a second one when a renewal is late behind 256 commands, and use it until they have gone** | Chosen. The same client had 472,000 hits in the second second, and then 520,000 or more. |
+
+A cache that seldom hits still costs a little. This is `steady` at 200,000 keys a second, with three nodes on four busy cores:
+
+| cache | hits | nodes' cores | generator's cores | median read, ms |
+|---|---|---|---|---|
+| none | | 1.21, 1.31 | 0.86, 1.03 | 0.72, 0.45 |
+| 256 MiB, 10 s old | 47% | 1.18, 1.19 | 0.98, 1.04 | 0.23, 0.20 |
+| 1 MiB | 27% | 1.42 | 1.13 | 0.50 |
+
 ## What a hit costs
 
 With 200 caches of 20,000 keys, every lookup waits for main memory. On a busy machine, two runs each, in ns (`BenchmarkHitInMainMemory`):
@@ -78,7 +97,7 @@ So `Get` misses the aim of 200 ns. It probably scales badly because the benchmar
 | `steady`, 3 million offered, 10 clients | abffd413 | 3.0 million, and 240,634 requests failed | 8.9% | overloaded | overloaded |
 
 All are void for latency: in the second, the generator used 25.4 of its 26 cores, and was 7.4 ms late at p99.
-`steady` has no usable figure. Renewals share a connection with the misses, so overload probably lets sub-leases lapse, which makes more misses. That is not mended.
+`steady` has no usable figure. That run came before the change in "A flood of misses", and had no control without a cache.
 
 **A miss by way of the edge** adds more than the 0.3 ms that we aimed for. Workload `cold`, 20,000 keys a second in one region, 1 to 4% hits, three runs in turn, in ms:
 

@@ -119,13 +119,23 @@ case_flock() {
 		local load=$!
 		sleep 9
 		printf 'caches=%s ' "$count"
-		meter node "$node_pid" freeze_if "$count" "$flock"
+		local waited
+		waited=$(withheld)
+		meter network "$dev" meter generator "$(pgrep -n -f -- "bench --config $dir/")" \
+			meter other_node "$(pgrep -P "$dev" -f -- '--node sae-1$')" meter node "$node_pid" freeze_if "$count" "$flock"
+		printf 'receipts_withheld=%s ' $(($(withheld) - waited))
 		wait "$load"
-		{ grep -oE 'VOID|WRONG|\b(write_p99_ms|failed)=\S+' "$dir/report.txt" && tail -1 "$dir/flock.txt"; } | xargs
+		{ grep -oE 'VOID|WRONG|\b((write|late)_p99_ms|hits_percent|leader_changes|failed)=\S+' "$dir/report.txt" && tail -1 "$dir/flock.txt"; } | xargs
 		kill "$flock"
 		rm "$dir/flock.txt"
 	done
 	stop_dev
+}
+
+# withheld counts the receipts that have waited for caches, at all nodes.
+withheld() {
+	awk '$3 == "voter" { sub(/.*:/, "", $4); print $4 }' "$dir/dev.txt" | xargs -I{} redis-cli -p {} INFO lending |
+		awk -F: '/withheld/ { sum += $2 } END { print sum }'
 }
 
 freeze_if() {
