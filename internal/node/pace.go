@@ -11,7 +11,7 @@ import (
 const (
 	// Rounds are this share of the round trip to a majority apart, within these bounds.
 	roundsPerTrip                     = 32
-	shortestInterval, longestInterval = time.Millisecond, 3 * time.Millisecond
+	shortestInterval, longestInterval = time.Millisecond, 2 * time.Millisecond
 
 	roundBurst = 8
 
