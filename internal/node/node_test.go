@@ -25,7 +25,7 @@ func TestPacer(t *testing.T) {
 		{0, 0, ms, 0},
 		{10 * ms, 0, ms, 0},
 		{64 * ms, busyRate / 1000, 2 * ms, 4 * ms},
-		{300 * ms, 0, 3 * ms, 6 * ms},
+		{300 * ms, 0, 2 * ms, 4 * ms},
 		{300 * ms, busyRate / 200, ms, 0},
 	} {
 		p, now := pacer{distance: c.distance}, time.Hour
