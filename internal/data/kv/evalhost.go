@@ -34,7 +34,10 @@ var (
 )
 
 // ErrNoSuchDB is the reply to a SELECT of any database but 0.
-var ErrNoSuchDB = errors.New("ERR DB index is out of range: numbered databases are left out of Perch, so use database 0, and a prefix for your keys")
+var ErrNoSuchDB = fmt.Errorf("%w: numbered databases are left out of Perch, so use database 0, and a prefix for your keys", errDBIndex)
+
+// errDBIndex is Redis's own text, which a script may compare or store.
+var errDBIndex = errors.New("ERR DB index is out of range")
 
 var errScriptUndated = errors.New("ERR the script had no effect: it needs the time, and too few of the voters' clocks are seen to agree: send it again")
 
@@ -327,7 +330,7 @@ func calledPing(c *call) error {
 
 func calledSelect(c *call) error {
 	if string(c.args[1]) != "0" {
-		return ErrNoSuchDB
+		return errDBIndex
 	}
 	return c.replyOK()
 }
