@@ -90,7 +90,7 @@ Readers that move wait a second for the planner to add their region, where the b
 one poll of 100 ms later than in any of the baseline's.
 
 ## Beside etcd and Redis
-194cfde, on two machines of the same kind: runs 1 to 3 on one, and 4 to 6 on the other. [performance.md](../docs/performance.md#beside-etcd-and-redis) describes the set-up, and its charts show run 4.
+194cfde, on two machines of the same kind: runs 1 to 3 on one, and 4 to 6 on the other. [performance.md](earlier-figures.md#beside-etcd-and-redis) describes the set-up, and its charts show run 4.
 Before each of the first three, the baseline's binary ran under the same generator (`--systems perch --perch`). No answer was wrong.
 
     go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s

@@ -4,7 +4,7 @@ Status: fixed.
 
 Found by a tester of the clients, on real processes.
 
-**How it showed.** A `use` of node-redis 6.4 kept a watch open for over 3 s while its node got SIGTERM, and then ended without `EXEC`. Its event loop was busy, so it had not yet read the node's [farewell](../docs/clients.md#where-a-pipeline-ends).
+**How it showed.** A `use` of node-redis 6.4 kept a watch open for over 3 s while its node got SIGTERM, and then ended without `EXEC`. Its event loop was busy, so it had not yet read the node's [farewell](details-of-clients.md#where-a-pipeline-ends).
 In three runs of three it failed with "Socket closed unexpectedly", and the later calls of `use` hung. If that client also made plain writes, they hung too. No answer was wrong, and no data was lost.
 
 **Cause.** node-redis never lends a connection again if the `RESET` with which it ends an open watch fails. So [`sendOnce`](bug-node-redis-resends-writes.md) sent a `RESET` first, but only once, and ignored its failure.

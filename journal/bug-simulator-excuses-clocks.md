@@ -30,7 +30,7 @@ That can raise no false alarm: each try is a read of one key, as for any other e
 
 Two nodes were still excused if only a steady link, or a voter's comparison of two readers, showed them apart. The record now keeps each node's last ten exchanges with each voter. It excuses nothing
 if any choice among those shows the two apart, and two readers get a second to hear of that. It does not ask which of the two should give way.
-`TestReadersThatAVoterHasSetApartAreNotExcused` is now an ordinary test, and `TestNodesThatASteadyLinkShowsApartAreNotExcused` is new. What is still excused is what [cannot be noticed](../docs/hot-keys.md#what-cannot-be-noticed).
+`TestReadersThatAVoterHasSetApartAreNotExcused` is now an ordinary test, and `TestNodesThatASteadyLinkShowsApartAreNotExcused` is new. What is still excused is what [cannot be noticed](details-of-clocks.md#what-cannot-be-noticed).
 
 The nodes did not meet that demand. Each went by the median of the voters that *it* heard, so two that heard different voters could each leave it to the other. Both cases gave stale reads in every seed, for as long as the cut lasted.
 

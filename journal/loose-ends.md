@@ -35,7 +35,7 @@ A write could wait 0.1 s for its turn, 0.4 s for the loop, 3.4 s in the replica 
 In one run from outside since, of three overloads of `seven` on four cores (`-mix flushes -rate 150 -seed 97`), the slowest of 9,877 writes was answered in 3.22 s.
 
 ## Reads that miss the table
-The node is that of [performance.md](../docs/performance.md#data-beyond-memory), at 69c5cb4. Uniform reads, from `redis-benchmark -c 8 -r 23000000 GET ent:0000__rand_int__`, nearly all miss the table. They ran at 34,000 a second and cost 108 µs of CPU each, 20 s after the loading. In three runs
+The node is that of [performance.md](earlier-figures.md#data-beyond-memory), at 69c5cb4. Uniform reads, from `redis-benchmark -c 8 -r 23000000 GET ent:0000__rand_int__`, nearly all miss the table. They ran at 34,000 a second and cost 108 µs of CPU each, 20 s after the loading. In three runs
 after a restart, they ran at 37,000 to 39,000 a second and cost **86 to 89 µs** on 32 cores, or **59 to 61 µs** with the node kept to four. Over a third of the former is system calls.
 
 That is 86 to 108 µs of CPU on 32 cores, against 41 µs for 1cba982 in another sitting. It was not the setting of `malloc` in 69c5cb4: the commit before it was no quicker.

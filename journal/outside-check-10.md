@@ -10,7 +10,7 @@ No run showed a fork or a lost write. Three showed stale reads, each with a cloc
 
 | promise | what was seen | state |
 |---|---|---|
-| P12, P13 | A node's clock was 200 ms slow, under a bound of 50 ms, and the node had noticed. When links turned slow one way it trusted that clock again for a moment, and reads there were stale (C13, K2, K5). | [Since addressed](bug-slow-links-clear-a-bad-clock.md): in two shorter runs at 7fc04fc the clock was never trusted again (K7, K8). The operator's promise was broken, and [lopsided links are a stated limit](../docs/hot-keys.md#what-cannot-be-noticed). But slow exchanges overruled quick ones that had shown the clock wrong, which can be avoided. It passes with a right clock (K4), and with no bound (K6). |
+| P12, P13 | A node's clock was 200 ms slow, under a bound of 50 ms, and the node had noticed. When links turned slow one way it trusted that clock again for a moment, and reads there were stale (C13, K2, K5). | [Since addressed](bug-slow-links-clear-a-bad-clock.md): in two shorter runs at 7fc04fc the clock was never trusted again (K7, K8). The operator's promise was broken, and [lopsided links are a stated limit](details-of-clocks.md#what-cannot-be-noticed). But slow exchanges overruled quick ones that had shown the clock wrong, which can be avoided. It passes with a right clock (K4), and with no bound (K6). |
 | P77 | A removed node was started again, and its sentinel named it as master. Stock clients got no service, and four reads of ioredis hung for 180 s (C7, G1). | [Since fixed](bug-removed-node-names-itself-master.md). The same script passes at ef4f23d (R12). |
 | P54, as the brief has it | A restart beside voters that had lost their data stopped the cluster (C1, C10, R4, R5, R7, R11). So did one with removed voters in the cluster files (C0). | Known issues: [the first](bug-restart-with-a-voter-down-stops-all.md), [the second](bug-stale-file-holds-up-a-restart.md). After the first, `perch recover` lost nothing. C counts it as a failure only if the command was not yet due, as in C1. |
 | P49 | With seven voters, one node's writes resumed after 1,065 ms (C14). | Not traced. The run shared its cores with five others. Alone, at ef4f23d, its seed took 456 ms at worst (C15). |

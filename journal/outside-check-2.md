@@ -2,7 +2,7 @@
 
 The first release (b12bfda) passed [the check from outside](outside-check.md), and yet gave wrong answers. Both `perch verify` and `blackbox` had missed them.
 This page says why, what the two do now, what they find in b12bfda, and which promises they hold the mended code to. Its author wrote none of the server.
-[benchmarking.md](../docs/benchmarking.md#checking-whole-histories) says how to run them.
+[benchmarking.md](details-of-benchmarks.md#checking-whole-histories) says how to run them.
 
 ## Why they were missed
 

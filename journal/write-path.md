@@ -180,7 +180,7 @@ cores were idle: that kernel packs threads onto few virtual processors. Asking i
 - A sorted load's data was still rewritten once in that run, a few files at a time.
 
 ## Runs on the way
-The latest are in [performance.md](../docs/performance.md#writes).
+The latest are in [performance.md](earlier-figures.md#writes).
 ```sh
 GOMAXPROCS=8 perch bench --keys 14000000 --reads 50000 --writes 100000 --duration 15s --warm-up 4s --serve-arg=--memory=20GiB
 ```

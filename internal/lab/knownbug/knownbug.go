@@ -8,7 +8,7 @@
 //		})
 //	}
 //
-// The name is that of journal/bug-NAME.md, which "Known issues" in the README must link to.
+// The name is that of journal/bug-NAME.md, which docs/known-issues.md must link to.
 // The body runs in a child process, so it may also show its bug by crashing. To see it fail as
 // an ordinary test, set PERCH_KNOWN_BUGS=fail.
 package knownbug
@@ -33,7 +33,7 @@ const variable = "PERCH_KNOWN_BUGS"
 func Shows(t *testing.T, bug, symptom string, body func(*testing.T)) {
 	t.Helper()
 	if play(t, bug, symptom, body) == passed {
-		t.Errorf("the bug %s no longer shows: make this an ordinary test, and take the bug out of the README", bug)
+		t.Errorf("the bug %s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", bug)
 	}
 }
 

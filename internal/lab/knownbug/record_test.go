@@ -38,9 +38,8 @@ func markedBugs(t *testing.T) map[string]bool {
 	return bugs
 }
 
-func TestEachOpenBugHasItsTestItsPageAndItsLineInTheReadme(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
+	issues := read(t, root+"/docs/known-issues.md")
 	marked := markedBugs(t)
 
 	pages, _ := filepath.Glob(root + "/journal/bug-*.md") // the pattern is well formed

@@ -16,7 +16,7 @@ type Cluster struct {
 
 	// MaxClockOffset is the operator's promise about any two nodes' wall clocks. Zero means no promise, and wall
 	// clocks are then never trusted. On kestrel with clocks within 1 ms, it cuts a read's longest wait from 150 to
-	// 2 ms, and the slowest write goes from 275 to 295 ms (docs/hot-keys.md). It is off because a broken promise can
+	// 2 ms, and the slowest write goes from 275 to 295 ms (journal/details-of-clocks.md). It is off because a broken promise can
 	// make reads stale. Set it if reads meet writes, you can keep the bound, and you have no chronyd. See
 	// journal/stop-times.md.
 	MaxClockOffset time.Duration
@@ -33,7 +33,7 @@ type Cluster struct {
 	// WriteBudget is the write latency that the planner tries to keep within. Zero means its default. If set, it also
 	// limits stop times, in place of 35 ms over the quickest that a write could be: a larger budget favours reads (not
 	// measured). Unset, the limit follows the distances by itself. Set it if you have a target for write latency. No
-	// journal entry covers the setting: see docs/hot-keys.md, and journal/stop-times.md for the 35 ms.
+	// journal entry covers the setting: see journal/details-of-clocks.md, and journal/stop-times.md for the 35 ms.
 	WriteBudget time.Duration
 
 	// The log stream is trimmed down to LogMaxSize bytes. Zero means the default size.

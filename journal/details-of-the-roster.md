@@ -1,43 +1,9 @@
-# The roster and its planner
+# Details of the roster
 
-The roster says which nodes *respond* for each range of keys. A responder answers reads of the range from its own memory, and
-each write to the range waits for it. Any other node forwards those reads to the nearest responder. Every answer is
-linearizable either way: the roster decides only who waits.
-
-A new cluster has one range, for which every node responds. The leader's planner then fits the roster to the traffic. It needs
-no configuration.
-
-```
-$ perch roster show --config cluster.toml
-From the start up to "match:apn:": every node
-  why         read in every region
-  reads/s     apn 3620, euw 3658, sae 3616, use 3564, usw 3600
-  writes/s    apn 4.9, euw 5.2, sae 5.2, use 5, usw 5.1
-  a write     292 ms at worst, of a budget of 300 ms
-  a read      waits for 1 ms at most, if it meets a write
-  stop times  yes; they add 22 ms to the slowest write, and without them a read would wait for up to 152 ms
-
-From "match:apn:" up to "match:apn;": apn
-  why         read in apn
-  reads/s     apn 385
-  writes/s    apn 50
-  a write     292 ms at worst, of a budget of 300 ms
-  log order   they wait behind earlier writes to the keys from the start up to "match:apn:"; alone they would take 161 ms
-  a read      waits for 142 ms at most, if it meets a write
-  stop times  none, as no read has met a write of late
-
-Leader: use-1
-  rule   it hands over to a healthy voter whose cost is lower by 20 ms
-  cost   the latency of the slowest 5% of writes, plus half the mean of all, with their stop times
-  for    the writes of the last 30 s
-  in ms  use-1 421, usw-1 443, euw-1 519, apn-1 566, sae-1 568
-```
-
-The rates are means over the last 30 s. The latency is predicted from round trips, for the worst placed region that writes the range,
-and leaves out disks and queues. `perch status --json` has the same figures, and the leader logs each change.
+The rare cases, thresholds and reasons behind [the manual's page](../docs/operations.md#the-roster). They were written for 754e7f0. Where the two differ, the manual is right.
 
 ## Writes wait for earlier writes
-Writes take effect in log order, whatever their keys. So a write waits for its own responders, and also for those of every earlier write that is still in flight.
+This section holds while [notices](notices.md) are off. Writes take effect in log order, whatever their keys. So a write waits for its own responders, and also for those of every earlier write that is still in flight.
 A narrow range gains about the gap between the writes that wait for a far region: 100 ms if there are ten a second, and 2 ms if there are five hundred.
 Its slowest writes are as slow as theirs, unless they are very rare. Writes to different narrow ranges hold each other up in the same way.
 
@@ -51,14 +17,14 @@ Twice a second, each node sends the leader a bounded random sample of the keys t
 - **It drops a region** from a prefix that takes at least 0.2% of the writes, once the samples show that the region hardly reads it. That takes
   5 s if the region reads 400 keys a second or more, and up to 30 s if fewer. Readers that move away are dropped after 30 s.
 - **It drops no region for nothing.** A prefix leaves the range of every node only if its writes gain 5 ms on average, counting their wait for earlier writes.
-  So while every region is awaited by over about 200 writes a second, the roster stays wide, and reads stay local wherever their readers move.
+  So without notices, while every region is awaited by over about 200 writes a second, the roster stays wide, and reads stay local wherever their readers move.
 - **It leaves reads local.** It never sets out to forward more than 0.15% of a region's reads, over all ranges, and repairs the
-  roster if 0.3% are. Below that, [the cost model](../journal/planner.md#the-cost-of-a-set-of-responders) decides.
+  roster if 0.3% are. Below that, [the cost model](planner.md#the-cost-of-a-set-of-responders) decides.
 - **It finds prefixes** wherever the written keys branch, in their first 96 bytes, and knows no delimiters. Keys that it has not seen
   written stay with every node, unless they share a prefix with those that it has. A range that is no longer written goes back to every node.
 - **It does not flap.** A drop must win by a factor of two. A region that was added stays for at least 15 s, and twice as long each
   time that it has to be added again, up to an hour. A new leader starts from the roster as it is.
-- **It decides which ranges get [stop times](hot-keys.md)**, and counts what those add to a write.
+- **It decides which ranges get [stop times](details-of-clocks.md)**, and counts what those add to a write.
 - **It places the leader** where the slowest writes, and then all writes, are quickest, stop times included. Below about ten writes a second it goes by distance alone.
   So `perch leader move NODE` lasts only if no other voter is clearly better placed.
 
@@ -66,7 +32,7 @@ Twice a second, each node sends the leader a bounded random sample of the keys t
 ```toml
 write_budget = "300ms"   # in the cluster file; this is the default
 ```
-If the file sets it, it also limits [stop times](hot-keys.md#what-they-cost). The budget never takes local reads from a region that makes real use of them. `perch status` lists the ranges that are over it, and why:
+If the file sets it, it also limits [stop times](details-of-clocks.md#what-they-cost). The budget never takes local reads from a region that makes real use of them. `perch status` lists the ranges that are over it, and why:
 
 ```
 Over budget, from the start up to the end: writes from aps take 322 ms, over the budget of 300 ms: they wait for sae, which reads 990 of these keys a second.

@@ -1,20 +1,9 @@
-# Reads that meet a write
+# Details of clocks
 
-A read waits while a write to its key is in flight. On `kestrel`, the five regions of `perch dev`, that is for up to 150 ms. Few reads meet a write, but Redis
-replies come in order, so every read behind one that does waits too. One line in the cluster file shortens the wait to the error of your clocks:
-
-```toml
-max_clock_offset = "50ms"   # a promise: any two nodes' wall clocks are this close
-```
-
-That is twice the error of one clock. If each of yours may be 50 ms from true time, set `"100ms"`.
-
-The leader then gives each write a *stop time*. Reads go on showing the old value until then, and the new one is revealed only once that time has passed on every
-clock ([rule R9](protocol.md#hot-keys)). A read that comes in between waits, for about `max_clock_offset` at most. An `MGET` or a pipeline of reads waits once for all its keys. So state the smallest bound that you can keep,
-or set `clock_source = "daemon"` in its place, and Perch takes each machine's actual error from chronyd. The measurements are in [the journal](../journal/stop-times-from-releases.md).
+The rare cases, thresholds and reasons behind [the manual's page](../docs/design.md#stop-times). They were written for 754e7f0. Where the two differ, the manual is right.
 
 ## Which writes get stop times
-All writes to a [range](roster.md) do, from about 200 ms after any of them first meets a read. These ranges get none, and their writes pay only for those ahead of them in the log:
+All writes to a [range](details-of-the-roster.md) do, from about 200 ms after any of them first meets a read, and while caches hold its keys. These ranges get none, and their writes pay only for those ahead of them in the log:
 - one in which no write has met a read for 30 s, as during a bulk load;
 - one that is hardly read. On `kestrel` that means less than about one read in ten writes, and less still on a cluster that is busy with other reads;
 - one whose reads would wait no less, because the bound is longer than the wait without it.
@@ -68,7 +57,7 @@ While a node distrusts its clock, its reads wait as if the bound were not set, a
 take up to a round trip more; if it leads, all nodes' reads wait that long. No key is blocked for over a second. If there is evidence against the clock, its log and `perch status` say "clock is outside max_clock_offset", `INFO` has `perch_clock:bad`, and the metric `perch_bad_clock` is 1.
 
 ## When a time daemon fails
-With `clock_source = "daemon"`, a node asks chronyd twenty times a second ([how to set it up](operations.md#clocks)). Its error is the sum of:
+With `clock_source = "daemon"`, a node asks chronyd twenty times a second ([how to set it up](details-of-operations.md#clocks)). Its error is the sum of:
 - chronyd's root dispersion and half its root delay, and the rounding of its correction, which is 0.4 ms for each hour that the clock is out;
 - 15 ppm of the time since chronyd last heard from its sources, and 500 ppm of the age of its answer;
 - how far chronyd's time has moved against the monotonic clock in the last second, since it may be slewing the clock.
@@ -97,7 +86,7 @@ The checks are a defence, and the bound remains your promise. A read can be stal
 to a majority of voters since it last stepped. That leaves these cases:
 
 - **An excess within the margin**, which is 15 ms across a round trip of 260. Between two readers it is the sum of their margins to a voter.
-- **Lopsided links.** A measurement is wrong by half the difference between a link's two ways. That can hide a bad clock, so an excess of under half a round trip may go unseen. It can also [make a good one seem bad](../journal/bug-lopsided-links-pass-for-bad-clocks.md). A clock that has once been proved wrong is not cleared by a change of route.
+- **Lopsided links.** A measurement is wrong by half the difference between a link's two ways. That can hide a bad clock, so an excess of under half a round trip may go unseen. It can also [make a good one seem bad](bug-lopsided-links-pass-for-bad-clocks.md). A clock that has once been proved wrong is not cleared by a change of route.
 - **Two nodes that do not measure each other**, while each is close to a majority. That takes a voter, and another node that is cut off from it. Their clocks can then be
   about two bounds and two margins apart.
 - **Drift, until it is measured.** That takes about half a second on a steady link. On a link with much jitter it takes until the excess passes half the round trip.
