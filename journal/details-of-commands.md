@@ -272,6 +272,25 @@ If trimming overtakes a long reply, its remaining elements are errors. There is 
 
 `perch:log` is the only stream. Writing to it as a key is a `WRONGTYPE` error, and `GET` and `EXISTS` see it as absent.
 
+## Fields of `INFO`
+
+| `INFO perch` | |
+|---|---|
+| `perch_node`, `perch_region` | This node. |
+| `perch_leader`, `perch_backup` | The node that orders writes, and the first to take over. Empty if there is none. The leader is also empty at a node that has heard no majority of working voters for half a second. |
+| `perch_ballot` | The round of the present ballot. |
+| `perch_lease`, `perch_lease_lapses` | `held` or `none`, and how often the lease has lapsed. |
+| `perch_warming` | 1 while the node reads its data into memory after a start. It answers meanwhile, from its disk, and the Go client prefers its neighbours. |
+| `perch_backlogged` | The nodes whose disks are not keeping up, or that run but are far behind in the log. [An import](details-of-imports.md#speed) waits for them. |
+| `perch_clock`, `perch_writes_stamped` | `ok` or `bad`, and how many writes this node has given a stop time: see [hot keys](details-of-clocks.md). |
+| `perch_writes_announced` | How many batches had a [notice](notices.md). |
+| `perch_position` | The last position of the stream that this node has applied. |
+| `perch_tick` | The latest tick that this node knows, as `LASTTICK` gives it. |
+| `perch_writes` | Writes that this node has acknowledged to its own clients. |
+| `perch_reads_local`, `_held`, `_forwarded`, `_refused` | Keys read: at once, after waiting for a write in flight, by way of another node or the log, or not at all. |
+
+`INFO notifications` has `perch_subscriptions`, `perch_listeners_dropped` and `tracking_total_keys`.
+
 ## Differences from Redis
 
 A test sends random commands, transactions and mistakes to Perch and to Redis 7.0, in both protocols, and demands equal replies

@@ -67,6 +67,11 @@ driftfile /var/lib/chrony/chrony.drift
 `INFO` has the same as `perch_clock_source`, `perch_clock_bound_us`, `perch_clock_read_wait_us` and `perch_clock_fault`. The metrics are `perch_clock_bounded`,
 `perch_clock_error_seconds` and `perch_clock_read_wait_seconds`.
 
+## Size
+
+Notifications take up to 128 MiB when used, and large writes on their way up to 32 MiB beyond `--memory`. `perch_table_bytes` and `perch_table_complete` show whether the data fits.
+The disk needs three times the data because a node that takes a snapshot holds two copies while it compacts. Under eight cores, compaction can fall behind the heaviest writes.
+
 ## Watch
 
 Each admin port serves the status page at `/`, for any user who may monitor. `perch status` prints the same, and says why
