@@ -14,7 +14,7 @@ type entryWriter struct {
 	userName func(machine.User) string
 
 	body
-	effects []byte // nil unless it ran a script
+	effects []byte // nil unless it ran a script or an SPOP
 
 	text   []byte
 	fields []byte // names and values, as they are sent
@@ -35,9 +35,7 @@ func (w *entryWriter) append(dst []byte, e *savedEntry) []byte {
 	w.add("hash", w.text)
 	w.addTime()
 	own := w.addOwnFields()
-	if w.effects != nil {
-		w.add("effects", w.effects)
-	}
+	w.addEffects()
 	if !slices.Contains(own, "result") {
 		w.addResult(e)
 	}
@@ -63,6 +61,12 @@ func (w *entryWriter) addWords(name string, words [][]byte) {
 func (w *entryWriter) addTime() {
 	w.text = strconv.AppendInt(w.text[:0], w.time, 10)
 	w.add("time", w.text)
+}
+
+func (w *entryWriter) addEffects() {
+	if w.effects != nil {
+		w.add("effects", w.effects)
+	}
 }
 
 func (w *entryWriter) addResult(e *savedEntry) {

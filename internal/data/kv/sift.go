@@ -107,6 +107,7 @@ func (s *sieve) appendPart(dst []byte, w *entryWriter, e *savedEntry) []byte {
 		w.addWords("command", append(w.args[:1], keys...))
 	} else if s.mayShow(w.args) {
 		w.addWords("command", w.args)
+		w.addEffects()
 		w.addResult(e)
 	}
 	w.addTime()

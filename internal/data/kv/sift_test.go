@@ -30,6 +30,15 @@ func TestAFollowerSeesOnlyItsOwnKeysExpire(t *testing.T) {
 	}
 }
 
+func TestAFollowerLearnsWhatAnSPOPTook(t *testing.T) {
+	n, member := newNode(t), strings.Repeat("m", maxResult)
+	n.do("SADD s " + member)
+	n.do("SPOP s")
+	if got := n.sift("XREAD STREAMS perch:log:s 1"); !strings.Contains(got, "effects SREM s "+member) {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestBookmarksKeepAQuietFollowerAheadOfTrimming(t *testing.T) {
 	const kept = 100
 	n := newNode(t)
