@@ -41,7 +41,7 @@ func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region str
 		return err
 	}
 	ctx := cmd.Context()
-	source, err := movein.Connect(ctx, options)
+	source, err := movein.ConnectSource(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type item struct {
 
 	page   []string // members, as the command that writes them takes them
 	cursor uint64   // of the next page; zero after the last
+	count  uint64   // of members to ask for
 }
 
 func (it *item) pageCommand() []any {
@@ -42,12 +43,17 @@ func (it *item) pageCommand() []any {
 	case "string":
 		return command
 	case "list":
-		return append(command, it.cursor, it.cursor+membersPerPage-1)
+		return append(command, it.cursor, it.cursor+it.count-1)
 	}
-	return append(command, it.cursor, "COUNT", membersPerPage)
+	return append(command, it.cursor, "COUNT", it.count)
 }
 
-func (it *item) takePage(reply *redis.Cmd) {
+// takePage asks again for fewer members if they did not fit in one of Perch's replies.
+func (it *item) takePage(ctx context.Context, reply *redis.Cmd) {
+	for it.count > 1 && redis.HasErrorPrefix(reply.Err(), "reply is over") {
+		it.count /= 2
+		reply = it.server.Do(ctx, it.pageCommand()...)
+	}
 	it.page = nil
 	switch {
 	case errors.Is(reply.Err(), redis.Nil):
@@ -59,8 +65,8 @@ func (it *item) takePage(reply *redis.Cmd) {
 		it.page = []string{value}
 	case it.kind == "list":
 		it.page, it.err = reply.StringSlice()
-		it.cursor += membersPerPage
-		if len(it.page) < membersPerPage {
+		it.cursor += it.count
+		if uint64(len(it.page)) < it.count {
 			it.cursor = 0
 		}
 	default:
@@ -84,6 +90,9 @@ func (it *item) takeScan(reply *redis.Cmd) (err error) {
 		if err != nil {
 			return err
 		}
+		if score == 0 {
+			score = 0 // Perch has no minus zero.
+		}
 		it.page[i], it.page[i+1] = strconv.FormatFloat(score, 'g', -1, 64), it.page[i]
 	}
 	return nil
@@ -101,7 +110,7 @@ func (it *item) members(ctx context.Context) iter.Seq[[]string] {
 			if it.cursor == 0 {
 				return
 			}
-			it.takePage(it.server.Do(ctx, it.pageCommand()...))
+			it.takePage(ctx, it.server.Do(ctx, it.pageCommand()...))
 		}
 	}
 }

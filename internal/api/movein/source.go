@@ -66,6 +66,21 @@ func Connect(ctx context.Context, options *redis.Options) (Server, error) {
 	return s, nil
 }
 
+// ConnectSource refuses Perch, whose edge takes over Redis's address when applications move.
+// A copy onto itself would delete each collection with only its first page read.
+func ConnectSource(ctx context.Context, options *redis.Options) (Server, error) {
+	s, err := Connect(ctx, options)
+	if err != nil {
+		return Server{}, err
+	}
+	hello, _ := s.Do(ctx, "HELLO", 2).Slice() // Redis 5 has no HELLO.
+	if len(hello) > 1 && hello[1] == "perch" {
+		err := fmt.Errorf("%s is a node or an edge of Perch: give the address of the Redis, or use perch backup and perch restore to copy a cluster", options.Addr)
+		return Server{}, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
 // LeftOut says what the server has, or knows of, that is not read.
 func (s Server) LeftOut(ctx context.Context) []string {
 	return leftOut(s.Info(ctx).Val(), s.Options().DB) // Some services allow no INFO.
@@ -122,12 +137,12 @@ func (s Server) read(ctx context.Context, keys []string) ([]*item, error) {
 	pages := make([]*redis.Cmd, len(keys))
 	for i, key := range keys {
 		kind, lifetime, size := headers[3*i].(*redis.StatusCmd), headers[3*i+1].(*redis.Cmd), headers[3*i+2].(*redis.IntCmd)
-		it := &item{server: s, key: key, kind: kind.Val()}
+		it := &item{server: s, key: key, kind: kind.Val(), count: membersPerPage}
 		millis, err := lifetime.Int64()
 		if millis >= 0 {
 			it.deadline = asked.UnixMilli() + millis
 		}
-		it.err = cmp.Or(kind.Err(), err, checkFits(it.kind, size.Val()))
+		it.err = cmp.Or(kind.Err(), err, checkFits(key, it.kind, size.Val()))
 		if it.err == nil && it.kind != absent {
 			pages[i] = pipe.Do(ctx, it.pageCommand()...)
 		}
@@ -138,7 +153,7 @@ func (s Server) read(ctx context.Context, keys []string) ([]*item, error) {
 	}
 	for i, page := range pages {
 		if page != nil {
-			items[i].takePage(page)
+			items[i].takePage(ctx, page)
 		}
 	}
 	return items, nil
@@ -155,7 +170,10 @@ func (s Server) exec(ctx context.Context, pipe redis.Pipeliner) ([]redis.Cmder, 
 	return commands, nil
 }
 
-func checkFits(kind string, size int64) error {
+func checkFits(key, kind string, size int64) error {
+	if key == kv.StreamKey {
+		return errors.New("that name is reserved for Perch's log")
+	}
 	if _, known := kinds[kind]; !known && kind != absent {
 		return fmt.Errorf("its type is %s, which Perch lacks", kind)
 	}

@@ -87,3 +87,23 @@ func TestMovingInFromRedis(t *testing.T) {
 		})
 	}
 }
+
+func TestMovingInAwkwardKeys(t *testing.T) {
+	t.Parallel()
+	const fill = `
+for i = 1, 2100 do redis.call('RPUSH', 'jobs', string.rep('j', 9000) .. i) end
+for i = 1, 40 do redis.call('HSET', 'pictures', i, string.rep('p', 1000000)) end
+for i = 1, 40 do redis.call('RPUSH', 'frames', string.rep('f', 1000000)) end
+for i = 1, 200 do redis.call('ZADD', 'board', '-0', i) end
+return redis.call('SET', 'perch:log', 'x')`
+	socket := tool.Valkey9.Start(t)
+	c, addresses := startCluster(t, 0, "use")
+	_, err := connect(t, "unix", socket).pipeline(patience, []string{"EVAL", fill, "0"})
+	check(t, err)
+	run, from := importer(t, c.ConfigPath()), "--from unix://"+socket
+
+	run(from, false, `"perch:log": that name is reserved`, "copied 4 keys, but not the 1 above")
+	run("--from redis://"+addresses[0], false, "is a node or an edge of Perch")
+	run("--compare --from redis://"+addresses[0], false, "is a node or an edge of Perch")
+	run(from+" --compare", false, "1 of 5 keys differ")
+}
