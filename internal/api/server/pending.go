@@ -48,6 +48,7 @@ var (
 type backlog struct {
 	pending      int
 	pendingBytes int
+	blocking     int           // those of the commands that may wait for later writes
 	fetching     int           // keys of the untagged reads that wait for the disk
 	shedsUntil   time.Duration // see shedTime
 
@@ -76,6 +77,7 @@ type pending struct {
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
+	mayBlock bool
 
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
@@ -94,6 +96,10 @@ type pending struct {
 func (c *conn) postpone(r *request) {
 	p := c.keep(r)
 	p.beginTrail(r)
+	p.mayBlock = p.query != nil || p.pop != nil || p.is(kv.Await)
+	if p.mayBlock {
+		c.blocking++
+	}
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+p.size
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
@@ -211,6 +217,9 @@ func (p *pending) copyArgs(args [][]byte) {
 
 func (c *conn) discard(p *pending) {
 	c.endTrail(p)
+	if p.mayBlock {
+		c.blocking--
+	}
 	if !p.tagged {
 		c.lull.Answer()
 	}

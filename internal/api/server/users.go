@@ -53,12 +53,15 @@ func (s *Server) UsersChanged(changes []access.Change) {
 
 // leaveIfWaiting ends a connection that may have a blocked command, whose reply would show later writes.
 func (c *conn) leaveIfWaiting() {
-	c.mu.Lock()
-	isWaiting := c.pending > 0
-	c.mu.Unlock()
-	if isWaiting {
+	if c.mayBeBlocked() {
 		c.leave(true)
 	}
+}
+
+func (c *conn) mayBeBlocked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.blocking > 0
 }
 
 // sever ends a connection without the replies that it is owed. It does not wait.

@@ -153,3 +153,22 @@ func TestPlacesAreDividedAmongTheUsersOfTheMoment(t *testing.T) {
 		t.Errorf("the users took %d places of %d", taken, places)
 	}
 }
+
+func TestAWriteInFlightOutlastsTheLossOfAnotherRight(t *testing.T) {
+	n := startReloadable(t, Options{})
+	writer := n.as("game")
+	n.manual.Store(true)
+	writer.send("INCR a")
+	write := n.nextCall()
+	n.manual.Store(false)
+	for _, c := range n.connections(func(Client) bool { return true }) {
+		if c.mayBeBlocked() {
+			t.Error("the connection would be closed")
+		}
+	}
+	n.game.Write = []string{"a"}
+	n.reload(n.root, n.game)
+	n.carryOut(write)
+	writer.expect(":1")
+	writer.send("INCR a").expect(":2")
+}
