@@ -94,4 +94,4 @@ Seeds seldom reach a gap in a run, or a snapshot that hides a sweep, so those ha
 
 `perch verify --seed 2800075954` ran on two cores, with a build that always sends notices. With five nodes and 600 requests a second, it passed 32 faults.
 With ten nodes, five edges and 6,000 requests it gave no wrong answer, but **failed**: after the first faults, one node did not get ready in six minutes.
-The ordinary build was starved there too, and refused requests throughout, but got ready after 40 s. So notices may slow the recovery of a starved cluster. That is not settled.
+The ordinary build was starved there too, and refused requests throughout, but got ready after 40 s. [Later runs](testing-core.md#the-node-that-was-not-ready-for-six-minutes) found the same lack of leases with and without notices.
