@@ -14,4 +14,5 @@ Simulated rounds are 1 ms apart. A real loop naps for up to 3 ms between rounds,
 The first is at 500 writes a second, and the others at 2,000. So naps can explain the whole gap. The longest nap is now 2 ms. An earlier stop time would have saved as much, but reads would have waited for it.
 
 **The cost.** Five nodes at 2,000 writes a second took 1.32 to 1.50 cores with naps of 3 ms, and 1.45 to 1.52 with 2, in three runs each.
-They shared two cores of a busy machine, so those runs' latencies are void. **The gain has not been timed on real processes.** Nor do we know why writes were 1 to 2 ms slower than at 4277865.
+They shared two cores of a busy machine, so those runs' latencies are void. Nine runs on a larger machine were void too. The best of three gave 308.2, 307.7 and 300.3 ms, with naps of 3, 2 and 1.5 ms.
+**So the gain has not been shown on real processes.** Nor do we know why writes were 1 to 2 ms slower than at 4277865.

@@ -16,6 +16,25 @@ The table has the greatest share of any other region's reads that took over 2 ms
 
 A cut must hold some reads. The writes in flight have their stop times, and cannot be released until a detour brings the receipts or the lease has ended.
 
+## On real processes
+These are single runs of 8 s at 77a7fee, with 20,000 reads and 2,000 writes a second from `in-order` clients, from 3 s after the fault. Each fault struck `use`, `sae` and `apn` in turn.
+**All were void:** four clusters shared 32 cores, the host withheld processors, and the generator was late. Over 2 ms were 2.6 to 81% of the `PING`s themselves, so the 5% is not shown.
+The table has by how many points the worst other region's share of such reads exceeded the worst share of such `PING`s, at most.
+
+| | slow syncs | a cut link | 5% loss |
+|---|---|---|---|
+| `steady` | 0.4 | 0.2 | 0.7 |
+| `hot` | 2.0 | 1.1 | 2.6 |
+
+The same sitting ran `steady` on ten random geographies, with equal clocks. All but four of these runs were void too. Each cell has the p99 of reads and of `PING`, in ms.
+
+| `random-` | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| a bound of 1 ms | 3.1; 3.0 | 105; 1.9 | 172; 5.1 | 82; 2.8 | 1.7; 1.7 | 63; 5.7 | 2.1; 2.2 | 121; 2.0 | 154; 5.3 | 61; 3.4 |
+| [the least that nodes can check](stop-times-from-releases.md#results) | 6.5; 6.6 | 4.5; 4.4 | 3.1; 3.4 | 18; 5.6 | 7.8; 8.4 | 2.9; 3.0 | 6.7; 6.6 | 9.8; 9.1 | 6.1; 3.6 | 6.6; 6.8 |
+
+The first row's seven misses fit [lopsided links that pass for bad clocks](bug-lopsided-links-pass-for-bad-clocks.md).
+
 ## A link that is cut one way
 On real processes, a cut from the leader to one voter failed 611 of that voter's 778 writes. The way back still passed reports, which are sent whatever happens.
 So the leader said that it heard the voter, and the voter kept that way. But its writes need acknowledgements, and those came by the way that was cut.
