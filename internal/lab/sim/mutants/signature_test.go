@@ -113,6 +113,7 @@ func init() {
 			{"fork.Log.Lacks", `lineage.Milestones(l.Milestones).Digest(s.Slot)`, `l.Digest(s.Slot)&0`},
 		}},
 		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
+			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`}, // a second guard
 			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
 		}},
 		{"R21/incomparable_log_is_not_followed", "sim.TestR21AnOldSideBeyondComparisonIsNotFollowed", wrongAnswer, []patch{
