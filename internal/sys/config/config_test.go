@@ -121,3 +121,11 @@ func TestErrorsQuoteNoPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileSavedOnWindowsReadsTheSame(t *testing.T) {
+	want, _ := Parse([]byte(sample))
+	got, err := Parse([]byte("\uFEFF" + strings.ReplaceAll(sample, "\n", "\r\n")))
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -122,6 +122,7 @@ var secretLine = regexp.MustCompile(`(?i)(password\w*).*`)
 // that v lacks is an error, since it is most likely a misspelt setting that
 // would otherwise be ignored; knownFields tells the user what is allowed.
 func DecodeStrict(text []byte, v any, knownFields string) error {
+	text = bytes.TrimPrefix(text, []byte("\uFEFF")) // Some editors begin with a byte order mark.
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var found []string
