@@ -130,8 +130,6 @@ func (l *loop) run(ctx context.Context) error {
 	defer stopApplier()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var seat seat
-	defer seat.keep(false)
 	defer l.peerPort.Relieve(false)
 	for ctx.Err() == nil {
 		wake, err := l.round(ctx)
@@ -140,7 +138,6 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		s := l.status.Load()
 		inFlight, busy := s.Highest-s.Released, l.pace.isBusy(l.now().Mono)
-		seat.keep(busy)
 		l.disk.spacing.Store(int64(l.pace.syncSpacing(s.Announcing)))
 		if wake > 0 && inFlight >= worthBatching {
 			if wake -= l.nap(wake, busy); wake <= 0 || len(l.bell) > 0 {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -99,18 +98,4 @@ func toMajority(s *replica.Status) time.Duration {
 		return 0
 	}
 	return trips[len(trips)/2]
-}
-
-// A seat keeps the loop on one thread, which the kernel keeps on one core. Otherwise
-// each round starts wherever Go wakes it, with nothing in that core's caches. Waking
-// a particular thread costs more, so an idle loop does without.
-type seat struct{ kept bool }
-
-func (s *seat) keep(keep bool) {
-	if keep && !s.kept {
-		runtime.LockOSThread()
-	} else if s.kept && !keep {
-		runtime.UnlockOSThread()
-	}
-	s.kept = keep
 }
