@@ -1,6 +1,6 @@
 # What a local read costs, and why writes lengthened its tail
 
-The targets were 1.5 times Valkey 9's reads from a CPU-second, and a read p99 within 1.5 times Valkey's under 25,000 writes a second. **The first is missed.**
+The targets were 1.5 times Valkey 9's reads from a CPU-second, and a read p99 within 1.5 times Valkey's under 25,000 writes a second. **The first is missed.** [reads-beside-writes.md](reads-beside-writes.md) has later figures.
 
 Figures are from four cores of a 32-core AMD EPYC virtual machine with a load of 40 to 130, unless they say *idle*. Two runs of one binary differ there by a fifth.
 So changes were judged by the share of a profile that lies outside the kernel, since the kernel's work for a packet stays the same.
