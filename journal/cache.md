@@ -116,7 +116,10 @@ All are void for latency: in the second, the generator used 25.4 of its 26 cores
 | 5,000 | | | 7.41 | 5,468 | 8.3% |
 
 So 1,000 caches cost 0.5 to 1.2 cores, and 5,000 overload eight. A node refuses connections beyond 10,000.
-**That caches leave write p99 alone is not shown.** The two series disagree, all their runs are void, and we did not find out why. The runs of a series share one cluster, so its age is a suspect, as is the toll of late writes.
+**That caches leave write p99 alone is not shown.** The two series disagree, and all their runs are void. The pinned one probably measured its own generator, which had four cores and times a write from when it was due.
+We repeated it six times on fresh clusters, on a machine whose host was short of processors. With **no** flock, five runs had a write p99 of 7.3 to 9.0 s. In all six, that was the generator's own lateness
+plus 300 to 316 ms, and no receipt waited for a cache. The runs with a frozen flock were cut short. In the one that got far enough, no receipt waited either, nor did any beside 300 frozen caches on a busy machine.
+The generator now has eight cores, and the case prints its lateness. It has not been run since.
 
 **Clients of one edge**, by `redis-benchmark` on five busy cores that also ran the cluster:
 

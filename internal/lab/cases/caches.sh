@@ -109,11 +109,11 @@ case_flock() {
 	pin "$(cores 8 15)" "$node_pid"
 	bench --load-only
 	for count in ${FLOCKS:-0 1000 1000f 3000 6000}; do
-		taskset -c "$(cores 20 31)" "$dir/flock" -node "$node" -clients "${count%f}" >"$dir/flock.txt" &
+		taskset -c "$(cores 24 31)" "$dir/flock" -node "$node" -clients "${count%f}" >"$dir/flock.txt" &
 		local flock=$!
 		until [[ -s $dir/flock.txt ]]; do kill -0 "$flock" && sleep 0.1 || exit 1; done
 		(
-			pin "$(cores 16 19)" "$BASHPID"
+			pin "$(cores 16 23)" "$BASHPID"
 			bench --workload players --skip-load --reads 500000 --clients 25 --writes 25000 --warm-up 8s --duration 12s
 		) >"$dir/report.txt" &
 		local load=$!
