@@ -217,7 +217,7 @@ func TestARoundBringsInSmallValues(t *testing.T) {
 	d.rebuild()
 	var round Round
 	defer func() { must(t, round.Close()) }()
-	if d.ask(awkwardKeys[0], new(Round)); d.catalog.entries[0].file.alwaysWaits.Load() {
+	if d.ask(awkwardKeys[0], new(Round)); d.catalog.first.covering(awkwardKeys[0])[0].file.alwaysWaits.Load() {
 		t.Skip("every read waits on this file system")
 	}
 	for keys := range slices.Chunk(slices.Clone(awkwardKeys), 20) {

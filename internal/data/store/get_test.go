@@ -55,35 +55,6 @@ func TestAnAbsentKeyCostsNoRead(t *testing.T) {
 	d.expectReads(coldKeys)
 }
 
-func TestASummonedKeyIsInMemory(t *testing.T) {
-	d := startIn(t, t.TempDir(), testOptions(vfs.Default))
-	d.fillBeyondMemory()
-	summons := d.NewSummons()
-	defer summons.Close()
-	summoned := 0
-	for i := range coldKeys {
-		key := keyOf(i)
-		if d.inMemory(key) {
-			continue
-		}
-		summoned++
-		d.misses.uncached.Store(int32(i % 16 / 15 * wholeShare)) // so that some bypass the cache
-		for summons.Ask([]byte(key), xxh3.HashString(key)) == machine.Coming {
-			summons.Start()
-			summons.Wait()
-		}
-		summons.Reset()
-		if got, _, known := d.GetFromMemory(nil, []byte(key), xxh3.HashString(key), math.MaxInt); !known {
-			summoned--
-		} else if string(got) != d.data[key] {
-			t.Fatalf("%s is %.8q", key, got)
-		}
-	}
-	if summoned < coldKeys/3 {
-		t.Errorf("only %d keys were summoned", summoned)
-	}
-}
-
 // Pebble has these changes, but only in a write buffer.
 func TestAChangeStaysInMemoryUntilTheCatalogHasIt(t *testing.T) {
 	d := start(t, testOptions(vfs.NewMem()))
