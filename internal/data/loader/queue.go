@@ -55,7 +55,7 @@ type Source interface {
 //
 // Connections put here the keys of local reads, so that those hold up no other command.
 //
-// Users take turns, a few keys each. One user's ten thousand keys then hardly delay another's few.
+// Users take turns, one key each. One user's ten thousand keys then hardly delay another's few.
 //
 // The Queue has no goroutines or clock. A [Pool] gives it real loaders, and the simulator has its own.
 type Queue struct {
@@ -74,15 +74,18 @@ type Queue struct {
 type line struct {
 	lineID
 	tasks []Task
-	taken int
+	rests int // turns that it has yet to sit out
 }
 
-// keysPerTurn is higher for writes. A read can be refused, but a write whose keys come late holds up all behind it.
-func (l *line) keysPerTurn() int {
+// A cycle has so many turns for each line.
+const cycle = 4
+
+// keysPerCycle is higher for writes. A read can be refused, but a write whose keys come late holds up all behind it.
+func (l *line) keysPerCycle() int {
 	if l.isRead {
 		return 1
 	}
-	return 4
+	return cycle
 }
 
 // A lineID keeps a user's long loads from delaying its short ones, and its reads from delaying its writes.
@@ -191,7 +194,7 @@ func (q *Queue) isTooLong(l *line, now, patience time.Duration) bool {
 	}
 	ahead := 0 // keys that will be taken before a new one
 	for _, other := range q.lines {
-		ahead += min(len(other.tasks), len(l.tasks)*other.keysPerTurn())
+		ahead += min(len(other.tasks), len(l.tasks)*other.keysPerCycle())
 	}
 	return len(l.tasks) > fewKeys && max(time.Duration(ahead)*q.TimePerKey(), now-l.tasks[0].job.since) > patience
 }
@@ -225,13 +228,18 @@ func (q *Queue) Take() (task Task, found bool) {
 		return Task{}, false
 	}
 	q.turn %= len(q.lines)
+	for q.lines[q.turn].rests > 0 {
+		q.lines[q.turn].rests--
+		q.turn = (q.turn + 1) % len(q.lines)
+	}
 	l := q.lines[q.turn]
 	task = l.tasks[0]
 	l.tasks[0] = Task{}
 	l.tasks = l.tasks[1:]
 	if len(l.tasks) == 0 {
 		q.lines = slices.Delete(q.lines, q.turn, q.turn+1)
-	} else if l.taken++; l.taken%l.keysPerTurn() == 0 {
+	} else {
+		l.rests = cycle/l.keysPerCycle() - 1
 		q.turn++
 	}
 	return task, true

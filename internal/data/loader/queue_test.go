@@ -51,7 +51,7 @@ func TestUsersTakeTurns(t *testing.T) {
 		t.Errorf("%d keys are on disk, and %d are left", onDisk, loading.Left())
 	}
 	drain(q)
-	if string(order) != "abcdXYe" || loading.Left() != 0 {
+	if string(order) != "aXbYcde" || loading.Left() != 0 {
 		t.Errorf("read %s, with %d left", order, loading.Left())
 	}
 }
