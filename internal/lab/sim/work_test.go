@@ -322,6 +322,7 @@ func TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes(t *testing.T) {
 			if figures.FailedWrites+figures.Refused > 0 || a.answers["ok"] < 4 {
 				w.Failf("no progress: the other user had %v, and the offender %v", figures, a.answers)
 			}
+			w.atMost("the other user's slowest write", figures.WriteMax, 500*ms)
 		})
 	})
 }

@@ -50,8 +50,7 @@ func init() {
 		{"stalls/stopped_backup_is_passed", "sim.TestAStoppedBackupIsPassedWithoutAskingTheOthers", timing, []patch{
 			{"leadership.Adviser.backupHasStopped", `!a.suspects`, `true`},
 		}},
-		{"stalls/large_write_is_excused", "sim.TestOneMiddlingValueUnseatsNoLeader", stall, []patch{
-			{"replica.Replica.sendAhead", `!p.route.HasDatagrams()`, `false`}, // a second guard
+		{"stalls/large_write_is_excused", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", stall, []patch{
 			{"route.largeWriteDelay", `!leader.is(wire.LargeWrite)`, `true`},
 		}},
 		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{

@@ -59,7 +59,7 @@ func init() {
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
 			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
 		}},
-		{"work/wide_writes_are_timed", "replica.TestAWideWriteIsChargedByItsTime", unitTest, []patch{
+		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
 			{"replica.intake.charge", `outcome.Took`, `0`},
 		}},
 		{"work/wide_writes_have_a_window", "sim.TestAUsersFirstWriteOfManyKeysGoesAlone", stall, []patch{
