@@ -38,3 +38,19 @@ It is out of the tree, and 255ab88 has it.
 ## Takeovers
 The same sitting paused the leader 24 times on `rough`, at 25,000 writes a second: 12 times with that worker and 12 without.
 Writes resumed within 622 ms, the longest stall was 703 ms, and no request failed.
+
+## After the applier, caches and the shorter nap
+The same load for 8 s, with `perch bench` starting its own cluster, and the versions in turn. The host withheld processors from the middle of the fourth run on. No request failed, and no answer was wrong.
+
+| | | read | `PING` | write |
+|---|---|---|---|---|
+| `kestrel`, `steady` | 754e7f0 | 1.53, 1.59, 7.93* | 1.55, 1.65, 7.76* | 300, 300, 322* |
+| | f771b13 | 1.45, 1.62, 26.9* | 1.40, 1.63, 25.3* | 297, 298, 359* |
+| `rough`, `steady` | 754e7f0 | 1.38, 1.42, 5.61* | 1.38, 1.36, 5.79* | 308, 308, 317* |
+| | f771b13 | 1.18, 1.31, 11.2* | 1.20, 1.41, 11.5* | 306, 306, 336* |
+| `rough`, `hot` | 754e7f0 | 1.98, 1.87, 38.5* | 1.49, 1.46, 34.1* | 308, 309, 387* |
+| | f771b13 | 1.76, 1.79, 6.36* | 1.40, 1.37, 5.88* | 306, 306, 315* |
+| `rough`, `steady`, 25,000 writes a second | 754e7f0 | 3.19*, 2.07, 475* | 3.22*, 2.14, 132* | 308*, 308, 948* |
+| | f771b13 | 2.56*, 55.0*, 31.2* | 2.82*, 35.9*, 18.9* | 308*, 412*, 381* |
+
+In the valid runs reads are no slower, and writes are 2 to 3 ms quicker. That puts a clean network back within its limit of 300.
