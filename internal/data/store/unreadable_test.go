@@ -50,16 +50,28 @@ func TestAFileThatOpenCanNeverReadIsDamage(t *testing.T) {
 	fail(3)
 }
 
+// badForTheScrub keeps Pebble from meeting the bad sector first. Only Pebble opens a sorted file with options.
+type badForTheScrub struct {
+	vfs.FS
+	bad vfs.FS
+}
+
+func (b badForTheScrub) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if len(options) == 0 {
+		return b.bad.Open(name)
+	}
+	return b.FS.Open(name, options...)
+}
+
 func TestAFileThatTheScrubCanNeverReadIsDamage(t *testing.T) {
 	f, _ := closedFolder(t)
 	path := f.largestFile(t, logName)
 	for run := 1; run <= 3; run++ {
-		options := testOptions(f.fs)
+		options := testOptions(badForTheScrub{f.fs, f.withBadSector(path).FS})
 		failures := trap(&options)
 		s, err := openIdle(f.dir, options)
 		must(t, err)
-		s.options.FS = f.withBadSector(path).FS // Only the scrub uses this from now on.
-		for range 2 {                           // One run counts once, however often it fails.
+		for range 2 { // One run counts once, however often it fails.
 			apart(s.scrub)
 			if err := <-failures; !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCondemned) != (run == 3) {
 				t.Errorf("run %d ended with %v", run, err)
