@@ -100,3 +100,17 @@ The applier is the one serial stage, and would be full at 430,000 such writes a 
 - 400,000 keys that fall due together ended 1.6 s late without distance and 2.2 s on `kestrel`. It was 5.7 s. The limit between regions is the leader's 2 MiB of chores in flight.
 - With three nodes of two processors taking `SET … PX 1000` as fast as they could, 70,000 to 115,000 a second, a lock ended at most 1.0 s late. Before, the brake refused such writers.
 - One node with `--memory 4GiB` took 70,000 writes a second under tokens for seven minutes. From the fourth minute on, it stayed between 1,481 and 1,497 MiB.
+
+## Later runs at 275,000
+These are of `TMPDIR=/dev/shm DURATION=15 internal/lab/cases/writes.sh ./perch --keys 2000000`, with two builds in turn on a 32-core virtual machine that ran nothing else. No answer was wrong.
+A star marks a run that is void, because the generator was late. The first sitting's host withheld more processor time than the second's.
+
+| sitting | build | thousands carried a second | write p99, ms | read p99 | `PING` p99 |
+|---|---|---|---|---|---|
+| first | 754e7f0 | 174*, 204*, 204* | all with failures | 127, 137, 104 | 128, 34, 16 |
+| first | 2fa5e69 | 239*, 257*, 275* | failures, failures, 822 | 668, 107, 84 | 668, 115, 47 |
+| second | 2fa5e69 | 275, 275, 275 | 375, 317, 323 | 29, 17, 13 | 11, 4.3, 4.2 |
+| second | 2fa5e69 without a185977 | 275*, 275, 275 | 357, 325, 326 | 22, 11, 9.3 | 10, 4.9, 3.7 |
+
+So four cores carry the rate with no room to spare, and miss both limits. In each of the three pairs, reads were quicker without a185977, which lets a busy loop run on any thread.
+That commit was made for the peak of one node, and should be weighed again.

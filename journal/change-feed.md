@@ -19,6 +19,14 @@ That also bounds one read's work. We first thought of giving one in place of eve
 | Each read put a barrier of its own in the log. With 2,000 followers of the whole log, reads were refused for too many writes in flight. We had not expected that. | Beyond 32 in flight for a user, reads share the next one. |
 | Pages of entries were built on any number of processors, 10 ms at a time. | They take the scans' short turns, on a quarter of the processors. |
 
+**Figures** for 2fa5e69, from two runs of `go test ./internal/lab/compat -run XXX -bench Followers -benchtime 8x`. One node of `kestrel` had 2,000 followers and 2,000 writes a second, on 32 otherwise idle cores.
+
+| the followers follow | entries delivered a second | another client's read p99, ms |
+|---|---|---|
+| nothing | 0 | 1.5, 1.5 |
+| a prefix each | 1,950 | 2.3, 1.8 |
+| the whole log | 3.9 million | 8.0, 7.9 |
+
 Followers of the whole log still each build their own pages. Sharing those was not tried.
 
 **The user in each entry** is the 32 bits that the log already had for fairness. The node that answers turns them into a name, so a removed user shows as a number. The hash of the stream does not cover it.
