@@ -27,15 +27,15 @@ var (
 	historyFile = flag.String("history", "", "a saved record to judge again")
 	geoName     = flag.String("geography", "three", "with -perch: three, five, seven, pairs, thin or twenty")
 	// -mix flushes also checks FLUSHALL; its gain was not measured. It is off because it deletes every key. Use it
-	// only on a cluster whose data you can lose. See journal/outside-check.md.
+	// only on a cluster whose data you can lose. See journal/runs/outside-check.md.
 	mixName = flag.String("mix", "reads", "the traffic: reads, bulky, chases, or flushes, which deletes every key of the cluster")
 	// -timeline adds the checks of promise 4 and of the real-time limits to a record made with -cluster. It is off
 	// because only whoever caused the faults knows their times. Give it whenever you do. Its gain was not measured.
-	// See journal/outside-check.md.
+	// See journal/runs/outside-check.md.
 	timeline  = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see learnFaults in attach.go")
 	faultList = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds    = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
-	// The long faults outlast ONCE tokens: on b12bfda, long-cut alone ran 4 tokens twice (journal/outside-check-2.md).
+	// The long faults outlast ONCE tokens: on b12bfda, long-cut alone ran 4 tokens twice (journal/runs/outside-check-2.md).
 	// They are off in a single round because each takes minutes. Set -long after a change to ONCE or to anything that
 	// expires.
 	long      = flag.Duration("long", 0, "with -perch: the length of long-pause, long-cut and long-outage (default: 3m to 10m); without -faults, they run only if this is set or -rounds is over 1")
@@ -48,7 +48,7 @@ var (
 	seed      = flag.Uint64("seed", rand.Uint64N(1e9), "decides the faults and the clients' choices")
 	// -real-time makes a late answer fail the run; without it, lateness is only printed. There is no gain to measure.
 	// It is off because a busy machine misses the limits by itself. Pass it on one with cores to spare. See
-	// journal/outside-check.md.
+	// journal/runs/outside-check.md.
 	realTime = flag.Bool("real-time", false, "fail on the limits of 1 s and 4 s too; needs a machine with cores to spare")
 	dir      = flag.String("dir", "", "where the nodes' data, their logs and the record go (default: a new folder)")
 )

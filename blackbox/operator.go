@@ -171,7 +171,7 @@ func (c *cluster) importThroughTakeover() {
 	go func() {
 		_, err := perch(*patience, operatorsFile(), "import", file)
 		if err != nil && *mixName == "flushes" && strings.Contains(err.Error(), "this cluster lacks") {
-			// A FLUSHALL has deleted what the first run loaded, and journal/details-of-imports.md says to start again.
+			// A FLUSHALL has deleted what the first run loaded, and journal/details/imports.md says to start again.
 			c.must(os.Remove(file + ".place"))
 			_, err = perch(*patience, operatorsFile(), "import", file)
 		}

@@ -125,7 +125,7 @@ func (t *trial) checkSittingOut(f Fault) {
 	}
 }
 
-// checkMove allows only the refusal that journal/details-of-commands.md gives a write that has waited 2.8 s for its turn.
+// checkMove allows only the refusal that journal/details/commands.md gives a write that has waited 2.8 s for its turn.
 // Writes travel together, so only a read holds one up, or the WATCH of a transaction.
 func (t *trial) checkMove(f Fault) {
 	turns := map[int64]time.Duration{} // by pipeline: when the last such command so far was answered

@@ -3,7 +3,7 @@
 ## The problem
 
 At 4277865, `.ci/run` took 38 minutes on 32 cores, and the README's test command 28. Both ran one package at a time, because the simulator takes every core and
-[stock clients time out](bug-flaky-tests.md) unless they get one at once. So most cores were idle most of the time. The aim was 15 minutes, with every test, seed and mutant still run at the same limits.
+[stock clients time out](bugs/flaky-tests.md) unless they get one at once. So most cores were idle most of the time. The aim was 15 minutes, with every test, seed and mutant still run at the same limits.
 
 All figures below come from a 32-core virtual machine that other work kept at a load of 20 to 80. Each is from one run unless it says otherwise.
 
@@ -40,7 +40,7 @@ Each lane was timed by itself. The sum is an estimate.
 | the simulator | any | 517 s on about 16 | 8,550 |
 
 That is about 24,400 core-seconds, or 13 minutes of 32 cores if none is left idle. It leaves out tests that were added after their lane was timed.
-The machine's load made each figure somewhat too high. The first whole run on an idle machine took 12 min 13 s, with 17,368 seeds and 827 mutants. It failed one seed and two mutants, [which](bug-a-cut-passes-for-freezes.md) were [mended](recovery-by-seal-and-commit.md#two-mutants-that-came-to-survive).
+The machine's load made each figure somewhat too high. The first whole run on an idle machine took 12 min 13 s, with 17,368 seeds and 827 mutants. It failed one seed and two mutants, [which](bugs/a-cut-passes-for-freezes.md) were [mended](recovery-by-seal-and-commit.md#two-mutants-that-came-to-survive).
 
 Much of what remains is cores that a job holds and does not use: `api/server` sleeps, and `kv` under the race detector has one goroutine for four minutes.
 Two cores for packages without sockets would save an estimated 50 s. We kept four, since nobody had run those tests on fewer beside a full machine.

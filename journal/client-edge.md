@@ -184,7 +184,7 @@ Tokens lie in a queue of byte chunks under an index without pointers, so the col
 
 ## Why Perch trails Redis when writes are many
 
-This explains the table of reads for each CPU-second in [performance.md](earlier-figures.md#beside-etcd-and-redis), from 6348d55.
+This explains the table of reads for each CPU-second in [performance.md](runs/earlier-figures.md#beside-etcd-and-redis), from 6348d55.
 Both servers' rates wander from run to run: the 1.62 and the 0.97 are Redis's bad runs, and the 0.62 is Perch's. Two things hold Perch back.
 
 - **The rest of the node.** Leases, reports and synced writes take 0.2 to 0.3 of a core at up to 1,000 writes a second, and a little less of one that is busy with reads. That counts also while

@@ -27,5 +27,5 @@ A write to any key must wait for a stopped node's lease, whatever the client doe
 | deaf | 3,465 ms | 425 ms |
 
 ## A node that is still warming
-At [full load](full-load.md), a restarted node took its lease at once and its share of reads queued for its disk: a p99 of 1.8 s. Withholding the lease was not tried. Instead
+At [full load](runs/full-load.md), a restarted node took its lease at once and its share of reads queued for its disk: a p99 of 1.8 s. Withholding the lease was not tried. Instead
 the node says `perch_warming` and the client prefers its neighbours. With three nodes rebuilding and warming, reads in their regions stayed at `PING`'s latency.

@@ -4,7 +4,7 @@
 
 An exchange with a voter gives the clocks' offset only to within half its round trip. Usually a node takes the middle, which is an *estimate*. If even the nearer end is outside the bound, the
 exchange is a *proof*. Four rules in a row let a later estimate overrule a proof under some condition, and a tester met each condition with a change of route, and got
-[stale reads](bug-slow-links-clear-a-bad-clock.md). The last rule also left the proof with the innocent node, which then [blamed its own clock](bug-old-proof-blames-a-good-clock.md).
+[stale reads](bugs/slow-links-clear-a-bad-clock.md). The last rule also left the proof with the innocent node, which then [blamed its own clock](bugs/old-proof-blames-a-good-clock.md).
 
 ## What we tried
 

@@ -45,7 +45,7 @@ A third of the seeds draw each node's bound apart, unset included. One fault rol
 A quarter of the seeds have a hot key and such steps throughout.
 
 Some of those errors cannot be noticed, so the audit must excuse some reads. `internal/lab/sim/unnoticed.go` works out from the true clocks and the messages whether both nodes had the reason for trust that
-[the documents](details-of-clocks.md#what-cannot-be-noticed) state. If so, it lets a `GET` be stale by the excess and no more, and leaves out a pipelined read or one of several keys. About 2% of reads get some allowance.
+[the documents](details/clocks.md#what-cannot-be-noticed) state. If so, it lets a `GET` be stale by the excess and no more, and leaves out a pipelined read or one of several keys. About 2% of reads get some allowance.
 Its first version failed a correct run, since it gave a sole voter no credit.
 
 | fix removed | seeds that fail, of 1,000 |

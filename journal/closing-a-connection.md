@@ -4,7 +4,7 @@
 
 Several clients send a whole pipeline again if its connection ends before the last reply. The Redis protocol does not say where a pipeline ends.
 Up to 4277865 a node kept its replies back until a client had been silent for 0.4 s, and then sent three libraries a *farewell*, which they take for an error that they do not retry.
-It recognised them by name and by spelling. That [missed other clients](bug-clean-stop-repeats-pipeline.md), [crashed some](bug-farewell-crashes-other-clients.md), and [failed plain ones](bug-handover-fails-plain-clients.md).
+It recognised them by name and by spelling. That [missed other clients](bugs/clean-stop-repeats-pipeline.md), [crashed some](bugs/farewell-crashes-other-clients.md), and [failed plain ones](bugs/handover-fails-plain-clients.md).
 
 One rule must serve every client, apply no write twice, and refuse nothing to a pool that sends one command at a time.
 
@@ -49,7 +49,7 @@ The 0.7 s were a wrong guess. We took 2.5 s for the longest that a write may wai
 These runs kept a connection open for 2.1 s. It is now 3 s, since a tester's pipeline that stalled for 2.8 s applied twice in 8 stops of 8. Only a write that waits needs the shorter time.
 In one more stop and hand-back with 3 s, no write applied twice, ioredis and node-redis failed 62 in each, and the gaps were as above.
 
-**The cost** is [an open bug](bug-one-rule-for-closing-costs-some-clients.md). A connection that many callers share is never silent, so it gets 3 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
+**The cost** is [an open bug](bugs/one-rule-for-closing-costs-some-clients.md). A connection that many callers share is never silent, so it gets 3 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
 redis-py failed 34 at a stop and 3 at a hand-back, against none, because it does not wait for a sentinel's answer, or retry a closed connection. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
 A write that has waited has 0.8 s left to run. With three times the world's round trips, 16 of 16 such writes got `UNKNOWN` at a stop. The wait also counts against a client's time-out if the stopping node then freezes.
 A stall of over 3 s, or of over 2.1 s behind a write that waits, is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
@@ -58,5 +58,5 @@ A stall of over 3 s, or of over 2.1 s behind a write that waits, is no longer co
 
 A client that stalls between two commands has sent the same bytes as one that is idle. A node that stops must leave the idle one at some time. Only a reply that the client did not ask for could warn it, and that crashes other clients.
 
-One thing still goes by the library, and closes nothing: go-redis gets [a tab after `TRYAGAIN`](bug-late-packet-repeats-pipeline.md). A wrong guess changes one space.
+One thing still goes by the library, and closes nothing: go-redis gets [a tab after `TRYAGAIN`](bugs/late-packet-repeats-pipeline.md). A wrong guess changes one space.
 Without the tab, `server.TestGoRedisResendsNoPipelineHoweverLateItsPackets` fails, as its mutant shows. A tab for all would break programs that cut an error at its first space.

@@ -25,7 +25,7 @@ disk, since a heap of every deadline would not fit the memory budget.
 At first the leader's own clock said what was due, so a leader an hour fast would have ended every short ban. Renewals already
 measure the voters' clocks, and deadlines now go by their median. A node that had only just started had no measurements yet, and refused all writes meanwhile.
 
-That was not enough. The [check from outside](outside-check.md) (J) saw keys end 3 s early while only four voters of seven ran: two of the four had slow clocks, and
+That was not enough. The [check from outside](runs/outside-check.md) (J) saw keys end 3 s early while only four voters of seven ran: two of the four had slow clocks, and
 when no majority agreed within a second, a node took the median of those that it heard. The options:
 
 | | |

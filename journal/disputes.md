@@ -1,7 +1,7 @@
 # Nodes whose results differ, with no majority on either side, answer nobody
 
 **The problem.** One voter against a source and its copy is one state against another. Swap which of the two was altered, and no message changes. Perch used to raise an alert and let all three answer,
-so one side gave wrong answers until an operator acted ([the bug](bug-no-node-notices-a-fork.md)).
+so one side gave wrong answers until an operator acted ([the bug](bugs/no-node-notices-a-fork.md)).
 
 **The rule.** Such nodes vote, but refuse clients. They vote so that `perch member remove` still works, which is the way out. The code is package `agreement`, which took 20 methods out of `Replica`.
 

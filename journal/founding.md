@@ -72,4 +72,4 @@ A cluster that the first release has already forked stays so, and nothing detect
 
 - Making empty nodes wait blunted a test of R14: its emptied voters no longer got a snapshot, so the mutant that lets them vote survived. A new scenario lets them copy a stale peer.
 - A seed emptied a member and ran `perch init` with a file of that node and two spare ones. That forms a second cluster. No rule can stop it, since an empty node that is cut off knows nothing.
-- A node that restarted with a file that still had a name's old address dialled that address. That has since been [mended](bug-old-address-stops-majority.md).
+- A node that restarted with a file that still had a name's old address dialled that address. That has since been [mended](bugs/old-address-stops-majority.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 Every node reported to every other, at a fixed number of reports a second. So each peer got fewer as the cluster grew, and every write waited for the rarer reports. In the simulator write p99 passed 300 ms at about 70
-nodes, and from 125 on the traffic between regions grew with the square ([many-nodes.md](many-nodes.md)). We first left it so, for fear of putting a second party between a holder and its receipt.
+nodes, and from 125 on the traffic between regions grew with the square ([many-nodes.md](runs/many-nodes.md)). We first left it so, for fear of putting a second party between a holder and its receipt.
 
 ## Options
 | | why not |

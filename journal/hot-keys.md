@@ -103,9 +103,9 @@ Comparing clocks with peers notices a step only at the next grant, and that was 
 A node now also watches its wall clock against its monotonic one, and trusts it only after a majority of voters have been compared with it. No trial gives a wrong answer.
 With real processes started at `--clock-offset 1h` and `-1h`, both were reported, no answer was wrong, and the slowest request took 459 ms.
 
-That caught clocks that are far out. A clock that had *drifted* 18 ms out was not caught, and gave stale reads on real machines: see [full-load.md](full-load.md). A node now also goes
+That caught clocks that are far out. A clock that had *drifted* 18 ms out was not caught, and gave stale reads on real machines: see [full-load.md](runs/full-load.md). A node now also goes
 by its estimate of each voter's clock (`strayFrom`). Estimates taken during packet loss made it cry wolf, so it judges only while a link is steady. The price is that a link whose two ways differ
 by over a tenth of its round trip can make a good clock seem bad under a tight bound.
 
-Real runs of the later code, alternately with the baseline, are in [baseline.md](baseline.md). With clocks within 1 ms and 5,000 writes a second, 2d58ac0 gave read p99s of 2.81, 2.50 and 2.63 ms (the baseline
+Real runs of the later code, alternately with the baseline, are in [baseline.md](runs/baseline.md). With clocks within 1 ms and 5,000 writes a second, 2d58ac0 gave read p99s of 2.81, 2.50 and 2.63 ms (the baseline
 4.37, 3.61, 3.33) and writes of 295. On two slower machines nearly every run was void, at up to 11.7 ms.

@@ -61,7 +61,7 @@ the floor of the *other* nodes, 192 ms without `apn`. Now a voter whose disk has
 writes wait for. That is a real price, its region's local reads, and we would revisit it if such disks turn out to be common.
 
 ## A noisy host
-At [full load](full-load.md) one machine of fifteen lost 20 to 40% of its time in bursts, and write p99 was 555 ms against 307 without it. Nothing above catches such a node.
+At [full load](runs/full-load.md) one machine of fifteen lost 20 to 40% of its time in bursts, and write p99 was 555 ms against 307 without it. Nothing above catches such a node.
 Its peers forget lateness at a tenth, excuse 300 ms of it while the log is heavy, and readmit it within 16 s. Its own watch excuses a process that is using a third of a core. And a p99 allows 1% to *all* nodes together.
 
 Being stricter with everyone would cost regions their local reads. But a node with leased neighbours is cheap to do without. So a node keeps a record of its own freezes over
@@ -103,7 +103,7 @@ The rule first assumed that the voters' beats come evenly spread. In an idle clu
 The lull that is excused now grows as fewer peers are heard. That was not enough: in one seed of 100,000, sparse writes set seven near peers in step, and lulls of 36 ms kept a mended node out for good.
 Allowing every gap a whole beat hid real noise from two tests. Below 300 writes a second, a gap of under a beat now counts for nothing.
 
-An outage of the network goes on every node's record, and then excused four times its length for minutes ([finding G](outside-check.md)). So a peer now also counts as steadier if this node has lost twice
+An outage of the network goes on every node's record, and then excused four times its length for minutes ([finding G](runs/outside-check.md)). So a peer now also counts as steadier if this node has lost twice
 as much, and 1.4 s of it since the peer's last freezes. With all fifteen noisy, four runs of each kind, only the rare bursts then sent any out: for 0 to 54 s in all, of 75 minutes.
 
 Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. At full load the hosts were then quiet, so the rule is not shown there; it acted once, for 21 s.
@@ -116,7 +116,7 @@ The fault was the test's: in the failures that we read (11 trials of 60 failed),
 
 ## A link that trickles
 Reports are small, and have their own connection. So a link could pass them, and never count as dead, while the log or a node's writes hardly moved on it
-([finding I](outside-check.md)). The node that suffers now calls that peer silent, and R11 does the rest, both ways (`replica/trickle.go`).
+([finding I](runs/outside-check.md)). The node that suffers now calls that peer silent, and R11 does the rest, both ways (`replica/trickle.go`).
 
 | choice | why |
 |---|---|

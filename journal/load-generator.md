@@ -76,7 +76,7 @@ returned the previous version, it objected to 800 of 800 histories with one gene
 
 ## Stock clients
 Until now the generator spoke only `TAGGED`, which no stock client does. So it could not see that one held read delays all those behind it on a connection.
-[`--client`](details-of-benchmarks.md#clients) adds three kinds that speak plain Redis. These were the choices:
+[`--client`](details/benchmarks.md#clients) adds three kinds that speak plain Redis. These were the choices:
 
 - **Connections of our own, not go-redis.** A blocking client needs a goroutine for each request in flight, and has no way to pipeline an open-loop load. This was not measured.
 - **The pacer writes to the socket itself.** The Go client wakes a writing goroutine for each packet. The stock kinds try a write that cannot block, and start a goroutine only if the kernel's buffer is full.

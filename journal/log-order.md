@@ -56,7 +56,7 @@ The 8,000 to 10,000 a second that were once measured did not recur, even on 18a8
 | rests and gaps | 0 of 5 | 361 to 581 ms |
 
 We had guessed that a node which is quick enough needs no rest, and the simulator agreed. That was wrong for wide writes, probably since most of their cost comes after they have run. They rest again.
-Five runs do not show that [that bug](bug-many-keys-take-leases.md) is gone, so it stays open.
+Five runs do not show that [that bug](bugs/many-keys-take-leases.md) is gone, so it stays open.
 
 ## Options that we reasoned about and left
 

@@ -35,7 +35,7 @@ Three things followed from entries that never change.
 - A slow look needs the marks that were applied meanwhile. A node keeps about the last 65,000, which is 0.2 s at 275,000 writes a second. A look that takes longer is made again, and in the end
   by the applier or through the log. To let each reader hold on to its pages would have been exact, but a stuck one would then keep memory without bound.
 
-Buckets now go by the secret id. So a key with another's public hash shares nothing with it in the gate, which closes what [that bug](bug-collision-shows-writes.md) had left.
+Buckets now go by the secret id. So a key with another's public hash shares nothing with it in the gate, which closes what [that bug](bugs/collision-shows-writes.md) had left.
 
 ## Figures
 From `go test ./internal/protocol/gate -bench .` on four cores of a busy AMD EPYC virtual machine, one run each, in ns. The flood keeps 80,000 of a million keys marked.

@@ -4,7 +4,7 @@
 
 go-redis, node-redis and ioredis hang up when they hear of a new master, and send their unanswered writes again. Up to 4277865 a master claimed its region in gossip, and each sentinel
 [worked the master out for itself](sentinel.md). A sentinel that was cut off had to guess, and correcting a guess was a change of master with no handover. Four batches of patches added timers for each
-such case, and still left [three](bug-late-news-repeats-go-redis-writes.md) [open](bug-lost-majority-shuffles-masters.md) [bugs](bug-healed-sentinel-corrects-its-guess.md), and [a sentinel that named a dead master](bug-cut-off-sentinel-names-a-dead-master.md).
+such case, and still left [three](bugs/late-news-repeats-go-redis-writes.md) [open](bugs/lost-majority-shuffles-masters.md) [bugs](bugs/healed-sentinel-corrects-its-guess.md), and [a sentinel that named a dead master](bugs/cut-off-sentinel-names-a-dead-master.md).
 
 That page rejected the log, because it "needs a majority just when one may be missing". That was the wrong guess. Without a majority no write succeeds, so there is nothing to gain from moving a client.
 

@@ -1,6 +1,6 @@
 # Where a write's last ten milliseconds go
 
-On a clean `kestrel` with clocks within 1 ms, write p99 was [300 to 303 ms on real processes](runs-on-rough.md), against a limit of 300. The simulator gave 290.
+On a clean `kestrel` with clocks within 1 ms, write p99 was [300 to 303 ms on real processes](runs/runs-on-rough.md), against a limit of 300. The simulator gave 290.
 
 If no read is to wait, distance takes 280 ms: 75 to the leader, 75 to `apn`, and 130 for its receipt to reach `sae`. Jitter adds up to 6.
 A write also waits for a round of four loops: its origin's, the leader's, a responder's, and that of the node that hears the receipt. The stop time covers nearly the worst of the last two.

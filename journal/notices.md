@@ -1,6 +1,6 @@
 # Notices: quick regional writes in one order
 
-**The problem.** Since [writes take effect in log order](bug-log-order-release.md), a write that one region reads waits behind everyone else's. On `regional` its p99 was 221 to 301 ms, and had been 99 to 205.
+**The problem.** Since [writes take effect in log order](bugs/log-order-release.md), a write that one region reads waits behind everyone else's. On `regional` its p99 was 221 to 301 ms, and had been 99 to 205.
 So the planner left every range wide, and Perch had no answer to coverage creep. Figures are for `kestrel`, in ms, unless they say otherwise.
 
 ## Options
@@ -94,4 +94,4 @@ Seeds seldom reach a gap in a run, or a snapshot that hides a sweep, so those ha
 
 `perch verify --seed 2800075954` ran on two cores, with a build that always sends notices. With five nodes and 600 requests a second, it passed 32 faults.
 With ten nodes, five edges and 6,000 requests it gave no wrong answer, but **failed**: after the first faults, one node did not get ready in six minutes.
-The ordinary build was starved there too, and refused requests throughout, but got ready after 40 s. [Later runs](testing-core.md#the-node-that-was-not-ready-for-six-minutes) found the same lack of leases with and without notices.
+The ordinary build was starved there too, and refused requests throughout, but got ready after 40 s. [Later runs](runs/testing-core.md#the-node-that-was-not-ready-for-six-minutes) found the same lack of leases with and without notices.

@@ -33,7 +33,7 @@ The same sitting ran `steady` on ten random geographies, with equal clocks. All 
 | a bound of 1 ms | 3.1; 3.0 | 105; 1.9 | 172; 5.1 | 82; 2.8 | 1.7; 1.7 | 63; 5.7 | 2.1; 2.2 | 121; 2.0 | 154; 5.3 | 61; 3.4 |
 | [the least that nodes can check](stop-times-from-releases.md#results) | 6.5; 6.6 | 4.5; 4.4 | 3.1; 3.4 | 18; 5.6 | 7.8; 8.4 | 2.9; 3.0 | 6.7; 6.6 | 9.8; 9.1 | 6.1; 3.6 | 6.6; 6.8 |
 
-The first row's seven misses fit [lopsided links that pass for bad clocks](bug-lopsided-links-pass-for-bad-clocks.md).
+The first row's seven misses fit [lopsided links that pass for bad clocks](bugs/lopsided-links-pass-for-bad-clocks.md).
 
 ## A link that is cut one way
 On real processes, a cut from the leader to one voter failed 611 of that voter's 778 writes. The way back still passed reports, which are sent whatever happens.

@@ -28,7 +28,7 @@ Real processes over datagrams, `kestrel`, links of 30 Mbit/s, two cores of a bus
 | after | 534 to 588 | 1,105 to 1,514 |
 
 Leaving out the tail gained less than we guessed. Behind a burst on narrow links, it took the simulator's 1,171 ms to 1,153, because the takeover began so late that no tail was left.
-It matters once [the takeover begins on time](bug-one-pause-stops-writes-for-minutes.md#over-datagrams): the promises then took 380 ms whole, and 200 without their tails.
+It matters once [the takeover begins on time](bugs/one-pause-stops-writes-for-minutes.md#over-datagrams): the promises then took 380 ms whole, and 200 without their tails.
 
 ## The cost
 - A write of 512 KiB or more takes a round trip to the farthest voter longer. So do the later writes of its connection. Its origin sends one copy to each voter, and the leader none.

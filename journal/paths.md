@@ -64,15 +64,15 @@ A promise on one voter's own word would save the rest of that trip. It was not t
 ## The stalls
 | case | before, ms | after | what did it |
 |---|---|---|---|
-| [2% loss on `kestrel`, 0.3% on `far`](bug-packet-loss-breaks-promise-5.md) | up to 1,473 | under 1,000 | datagrams |
-| [a megabyte on quiet TCP](bug-large-value-breaks-promise-5.md) | 2,176 | under 1,000 | [parcels](parcels.md) |
-| [a burst on narrow links](bug-one-pause-stops-writes-for-minutes.md) | 1,772 | 859 | see that page |
-| [two links cut on `wide`](bug-detour-through-the-paused-leader.md) | 1,223 | 954 | misses, and no detour through the leader |
-| [a backup that was cut off](bug-takeover-with-a-second-sick-voter.md) | 1,052 | under 1,000 | a steady ranking; misses alone left 1,044 |
-| [a voter that hears only a relay](bug-relay-keeps-a-leader-without-a-majority.md) | 1,153 | 791 | it counts as served only while it keeps up |
-| [two relays from the leader](bug-voter-two-relays-from-the-leader.md) | no writes | writes | detours through two peers |
-| [a slow backup on `wide`](bug-slow-backup-takes-over.md) | 15 of 24 over 1,000 | 2 of 24 | misses |
-| [the backup pauses 400 ms after the leader](bug-takeover-with-a-second-sick-voter.md) | 1,200 | 1,192 | **still open** |
+| [2% loss on `kestrel`, 0.3% on `far`](bugs/packet-loss-breaks-promise-5.md) | up to 1,473 | under 1,000 | datagrams |
+| [a megabyte on quiet TCP](bugs/large-value-breaks-promise-5.md) | 2,176 | under 1,000 | [parcels](parcels.md) |
+| [a burst on narrow links](bugs/one-pause-stops-writes-for-minutes.md) | 1,772 | 859 | see that page |
+| [two links cut on `wide`](bugs/detour-through-the-paused-leader.md) | 1,223 | 954 | misses, and no detour through the leader |
+| [a backup that was cut off](bugs/takeover-with-a-second-sick-voter.md) | 1,052 | under 1,000 | a steady ranking; misses alone left 1,044 |
+| [a voter that hears only a relay](bugs/relay-keeps-a-leader-without-a-majority.md) | 1,153 | 791 | it counts as served only while it keeps up |
+| [two relays from the leader](bugs/voter-two-relays-from-the-leader.md) | no writes | writes | detours through two peers |
+| [a slow backup on `wide`](bugs/slow-backup-takes-over.md) | 15 of 24 over 1,000 | 2 of 24 | misses |
+| [the backup pauses 400 ms after the leader](bugs/takeover-with-a-second-sick-voter.md) | 1,200 | 1,192 | **still open** |
 
 Each page says what is left.
 

@@ -1,7 +1,7 @@
 # Who responds: everyone, the leader, or a plan
 
 With every node a responder, each write waits for the farthest region, even a write to keys that only its own region reads.
-[docs/roster.md](details-of-the-roster.md) says what the planner does about that. This is how it was chosen.
+[docs/roster.md](details/roster.md) says what the planner does about that. This is how it was chosen.
 
 ## The alternatives
 Real processes on `kestrel`, leader in `use`, at commit 7a919f2:

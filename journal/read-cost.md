@@ -73,7 +73,7 @@ Each row takes one change out of the final code. The figure is the percentage ou
 ## The tail under writes
 4f822e3's `journal/read-tail.md` traced the kernel's scheduler. For 2.4% of the time the reading thread was queued behind another of the node's threads, or preempted by one, often while a core was idle.
 It had a worker wait in the kernel itself, with a short time slice and a lower nice value while its load is light. Its p99 fell from 2.0 ms to 0.7, where Redis had 0.6.
-That was brought over, with `compare one-node`, and [taken out again](runs-on-rough.md#dedicated-reading-threads-made-reads-slower). A socket also stays with the workers when input comes during its round.
+That was brought over, with `compare one-node`, and [taken out again](runs/runs-on-rough.md#dedicated-reading-threads-made-reads-slower). A socket also stays with the workers when input comes during its round.
 
 Here, on three cores with 60,000 reads and 25,000 writes a second, most steps were void. Those that were not had a p99 of 2.9 ms before, 0.73 with such workers, and 0.62 and 0.67 with their priority too.
 

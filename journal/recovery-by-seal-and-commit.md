@@ -6,9 +6,9 @@ This replaces the design in [forced-recovery.md](forced-recovery.md). The code i
 
 `perch recover` used to give the voters a consent, and they then ran a forced ballot among themselves. Four batches of patches had not closed its bugs, since three things were wrong in the design:
 
-- An attempt overwrote logs before it took effect. So one that failed on an old disk could lose a write. The rescue of such writes took four readings, and [still had two holes](bug-failed-recovery-on-an-old-disk.md).
+- An attempt overwrote logs before it took effect. So one that failed on an old disk could lose a write. The rescue of such writes took four readings, and [still had two holes](bugs/failed-recovery-on-an-old-disk.md).
 - The nodes had to agree among themselves who starts an attempt, when it has failed, and whose disk counts in it. That was consents, elders, latecomers, namesakes, trials, stranded voters and overtaking, each with a timer.
-- Eras formed a tree, and a node could move up or down it. Comparing two took branches, ancestors and prefixes in every report, and [sometimes could not be done](bug-logs-cannot-be-compared.md).
+- Eras formed a tree, and a node could move up or down it. Comparing two took branches, ancestors and prefixes in every report, and [sometimes could not be done](bugs/logs-cannot-be-compared.md).
 
 ## The design
 
@@ -59,7 +59,7 @@ We considered letting a founder that has not yet staged lift its own seal, as a 
 - Where logs differ, we first went on only with the highest era. With a wrong clock that refused the side which had the majority and the latest writes. A side is now barred only by one that provably went on from it, and otherwise the operator is asked.
 - A command that was still waiting for its new leader to be ready went on to recover from the next outage too, on a disk that had been swapped. It now stops once it has seen a leader and lost it.
 - A survey waits a second for each node that does not answer, and a recovery needs about eight. The command now asks only those that answered, except before the commit.
-- Fetching from one source did not by itself end the [stall on narrow links](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
+- Fetching from one source did not by itself end the [stall on narrow links](bugs/recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
 - Two commands that saw different nodes each began a new attempt for its own set, again and again. The one that sees fewer now waits a little first.
 - A founder could take a snapshot only from the keeper. Snapshots are not relayed, so one dead link held a sealed cluster up for good. A tester found that on real processes. Any founder within reach will now do, and it also supplies the log after its snapshot.
 

@@ -2,9 +2,9 @@
 
 **The problem.** A name could be removed and added again, so a disk that knew of a removal proved nothing about today. Three bugs came of that.
 
-- A node had to listen to a removed name whenever it doubted its own log. So [a removed key](bug-removed-node-keeps-its-key.md) got all data from a node that was cut off for 5 s, could hold up a restart, and with a few others could stop a cluster.
-- A restart had to wait for [a removed voter in the cluster file](bug-stale-file-holds-up-a-restart.md). Three attempts to pass over it had forked the log.
-- A name could mean several machines, so nodes kept [former addresses](bug-former-address-blocks-a-restart.md) and refused to dial them.
+- A node had to listen to a removed name whenever it doubted its own log. So [a removed key](bugs/removed-node-keeps-its-key.md) got all data from a node that was cut off for 5 s, could hold up a restart, and with a few others could stop a cluster.
+- A restart had to wait for [a removed voter in the cluster file](bugs/stale-file-holds-up-a-restart.md). Three attempts to pass over it had forked the log.
+- A name could mean several machines, so nodes kept [former addresses](bugs/former-address-blocks-a-restart.md) and refused to dial them.
 
 **The rule.** The log refuses to add a name that it has removed. Any disk's list of removed names is then true for ever. Its node shuts those names out whatever its file says, and ignores them in that file.
 A voter that only moves keeps its name and its folder, and the files say where it is. The code is package `removal`.

@@ -38,4 +38,4 @@ Two live processes under one name can still give a stale read, at a holder that 
 Closing that needs the `Join` to be released by the *other* voters, which can hang a cluster that has just lost a second one. We chose
 the rule instead: replace a machine that may still be running under a new name.
 
-That was [closed later](bug-two-processes-one-name.md), by a wait that cannot hang.
+That was [closed later](bugs/two-processes-one-name.md), by a wait that cannot hang.

@@ -2,7 +2,7 @@
 
 **The problem.** If all voters of an earlier day come back on that day's disks and files, and hear no later voter, they go on alone. No system can prevent that: it is exactly what the old cluster sees after a power cut.
 When the sides met, Perch stopped the one with fewer changes of members. That was a guess. An old side with as many changes went on serving, and one with more made the true voters set their data aside
-([the bug](bug-old-disks-go-on-alone.md)). The count also had to believe removed names, so a few stolen keys could stop a healthy cluster.
+([the bug](bugs/old-disks-go-on-alone.md)). The count also had to believe removed names, so a few stolen keys could stop a healthy cluster.
 
 **What can be known.** The two logs are symmetrical, but one folder is not. The forgetful voter was on the true side first, and on the other afterwards. If it can be shown something that it made and has forgotten, it knows which side it is on.
 
@@ -57,7 +57,7 @@ Our test had sent that report by hand, and so hid the fault. A node now answers 
 
 Only a node that a majority of its own voters outvotes. Every other loser stops with its data in place, and the operator empties it.
 
-An [earlier attempt](bug-old-disks-go-on-alone.md) at stopping in place failed, since the old log came back in six ways. The stop is now saved in `data/FINDINGS`, and nothing clears it.
+An [earlier attempt](bugs/old-disks-go-on-alone.md) at stopping in place failed, since the old log came back in six ways. The stop is now saved in `data/FINDINGS`, and nothing clears it.
 The node hears nothing, reports nothing, and shows no data to the operator's commands. The six tests pass with it.
 
 One count of changes stays. A side with none since the logs parted stops for a running side that has some. That is no guess, since a true side has always changed its members. It serves copies from before the upgrade, which have no secret.
@@ -87,4 +87,4 @@ The old side's search does not restart often enough to age a lineage, which is w
 - It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
 - If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
   The evidence is the same as in the first case, with the sides swapped.
-- A copy from before the upgrade has no secret, and a side with 64 changes of members has forgotten what it signed. Those are [not always stopped](bug-old-side-is-not-always-stopped.md).
+- A copy from before the upgrade has no secret, and a side with 64 changes of members has forgotten what it signed. Those are [not always stopped](bugs/old-side-is-not-always-stopped.md).

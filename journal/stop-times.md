@@ -2,7 +2,7 @@
 
 Redis replies come in order, so one held read delays every read behind it on its connection. b12bfda gave stop times only to keys that it found to be hot
 ([hot-keys.md](hot-keys.md)). But most reads that meet a write are of keys that nobody writes twice. On `steady` a client that shares its connections therefore had a read p99 of over 100 ms,
-where `TAGGED` had a few. All figures here are p99 in the worst region, in ms. The runs are in [reads-runs.md](reads-runs.md).
+where `TAGGED` had a few. All figures here are p99 in the worst region, in ms. The runs are in [reads-runs.md](runs/reads-runs.md).
 
 ## Which writes get them
 

@@ -5,7 +5,7 @@ A [forced recovery](forced-recovery.md) starts an era, which claims to share its
 once the era had a majority without it. An era that had chosen a slot could not be undone. So if such an era needed that voter, both sides waited
 for ever, although every disk was good. The only way on was a backup.
 
-[A review](operator-review.md) found this in 2 of 1,000 recovery seeds. Of seeds in which every outage comes during a change of voters, 14 of 1,000 failed. There were five causes:
+[A review](runs/operator-review.md) found this in 2 of 1,000 recovery seeds. Of seeds in which every outage comes during a change of voters, 14 of 1,000 failed. There were five causes:
 
 | | How the era comes to need the voter | Scenario, `TestR14...` |
 |---|---|---|
@@ -99,12 +99,12 @@ One of the 20,000 fails for another reason. In seed 11778 the recovery succeeds,
 
 ## What remains
 - Logs that really differ, after an old disk, still need a majority on one side. Otherwise the operator must choose a side, by a backup.
-- A voter that is ahead of a recovery by slots of an older release [cannot be compared](bug-logs-cannot-be-compared.md).
-- A write from before a failed recovery on an old disk [may be lost by the next](bug-failed-recovery-on-an-old-disk.md), although that has good disks.
+- A voter that is ahead of a recovery by slots of an older release [cannot be compared](bugs/logs-cannot-be-compared.md).
+- A write from before a failed recovery on an old disk [may be lost by the next](bugs/failed-recovery-on-an-old-disk.md), although that has good disks.
 - If both sides of a split have changed their members as often, the higher ballot prevails, whichever side that is.
 - A good disk that holds proposals of a failed recovery is still set aside if the old era prevails and has changed its members. If that era loses a voter before the node is rebuilt, it is one disk short.
 
 ## Two earlier changes to tests, checked afresh
 - **Emptying a machine that is down with another cluster's data** is right. In 800 operator seeds it happened 8 times, and never to a member.
 - **Running `perch recover` again unless all voters serve** is right: in seed 16140 one voter's last lease had passed for health, and the cluster did need the command. It is a little less strict.
-  A straggler has 15 s longer, and may be helped by the command. In 8,000 seeds the command was run again beside a serving voter twice. It has since been [made strict again](bug-two-good-disks-stranded.md).
+  A straggler has 15 s longer, and may be helped by the command. In 8,000 seeds the command was run again beside a serving voter twice. It has since been [made strict again](bugs/two-good-disks-stranded.md).

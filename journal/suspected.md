@@ -9,7 +9,7 @@ Each of these was admitted, suspected or never attacked. We tried each briefly, 
 | A restore onto some nodes only | Two of three nodes were emptied, while the third was paused or running. Three of five were emptied and given a file that named only them, while the other two ran. | Each restore was refused. We did not try it with the old nodes cut off, which [guarantees.md](../docs/guarantees.md) lists as an assumption. |
 | Files that differ in regions | One node restarted with other regions for itself and a peer. | It served, and `perch status` said that the cluster has it in another region. |
 | Files that differ in users | One node restarted with the users in another order, and another prefix for one. | Each node enforced its own file, as documented. A user's token was known at both nodes, and not to another user. All nodes had the same data. Nothing warns that the files differ. |
-| Long replies that wait | Twenty connections each pipelined 300 writes that return 1 MB, with and without `ONCE`, and read nothing, at `--memory 256MiB`. | No node passed 132 MiB in 18 rounds of 4 s. Before [the leak behind a hang-up](bug-hung-up-writes-flood-a-node.md) was fixed, one grew to 230 MiB in six. We did not hold up settling meanwhile, nor fill the heap's other shares. |
+| Long replies that wait | Twenty connections each pipelined 300 writes that return 1 MB, with and without `ONCE`, and read nothing, at `--memory 256MiB`. | No node passed 132 MiB in 18 rounds of 4 s. Before [the leak behind a hang-up](bugs/hung-up-writes-flood-a-node.md) was fixed, one grew to 230 MiB in six. We did not hold up settling meanwhile, nor fill the heap's other shares. |
 | `costly-surprises` takes leases | That row of `TestAbuse`, for 10 s, once on four cores and twice on three. | It passed each time. |
 | A voter without a lease behind two bad links | In the simulator, one of five voters had bad links for the log to the leader and to each other voter in turn. They carried 1 KiB a second, or were 3 s or an hour late. | In all nine runs it went round them, and held its lease from 30 s to 60 s. We tried no readers, and no links that go bad at different times. |
 
@@ -21,11 +21,11 @@ We ran `BenchmarkOverload/crowd` once, with three nodes on four cores: 2,000 con
 The node answered at 110% of its peak, refused nothing, stayed at 248 MiB and kept its lease. The wait was in the sockets: their receive queues held up to 540 MiB, and their send queues 1,750 MiB, which drained at a steady rate.
 So the connections wait behind their own requests, most of which their sender's kernel still holds. The node could shorten that only by closing them. We changed nothing.
 
-These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-files.md), [writes behind which a user hangs up](bug-hung-up-writes-flood-a-node.md),
-[writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md),
-[a snapshot that keeps a disk full](bug-snapshot-keeps-deleted-data.md) and [a flood of hellos](bug-hellos-evict-a-caller.md).
+These suspicions proved true: [a low limit on open files](bugs/low-limit-on-open-files.md), [writes behind which a user hangs up](bugs/hung-up-writes-flood-a-node.md),
+[writes of many keys](bugs/many-keys-take-leases.md), [a restart with less memory](bugs/restart-loads-every-token.md), [a flood on one slow disk](bugs/flood-outruns-one-slow-disk.md),
+[a snapshot that keeps a disk full](bugs/snapshot-keeps-deleted-data.md) and [a flood of hellos](bugs/hellos-evict-a-caller.md).
 
-One more was seen once, in [the check from outside](outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bug-one-user-leaves-too-few-connections.md).
+One more was seen once, in [the check from outside](runs/outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bugs/one-user-leaves-too-few-connections.md).
 
 In the row `mass-expiry` of `TestAbuse`, on four cores of a machine with a load average of about 100, a lease lapsed in two runs of three, both at 9c4e987 and since.
 In the one run whose logs we read, the leader stood still for about 0.25 s as the keys expired. We did not trace it further, or try a quiet machine.
@@ -43,10 +43,10 @@ After some of those faults it took 15 to 38 s until every node took writes again
 
 A tester of the clients showed a cost of the rule that a failed `WATCH` makes the next `EXEC` reply null. redis-py and go-redis put such a connection back in their pool, and a later caller's unwatched transaction gets the null.
 That transaction has had no effect, so the reply is true. We kept the rule: a node cannot tell that caller from one that ignored the error, whose transaction would run without its watch.
-The documented blocks for redis-py and node-redis [now end such a watch](bug-failed-watch-stays-in-a-pool.md).
+The documented blocks for redis-py and node-redis [now end such a watch](bugs/failed-watch-stays-in-a-pool.md).
 
 Two messages may mislead, and we have not changed them. During an ordinary restart, a node points to `perch recover` until it has heard the last voter, since it cannot know that this one will come.
-Errors of `perch backup folder` name a scratch folder that is gone by then. [Three others are mended](bug-unclear-refusals.md).
+Errors of `perch backup folder` name a scratch folder that is gone by then. [Three others are mended](bugs/unclear-refusals.md).
 
 ## The whole of TestAbuse
 
@@ -56,9 +56,9 @@ for each second on one. No node passed 412 MiB of its 512. 61 rows passed, among
 | row that failed | why | later runs |
 |---|---|---|
 | `token-flood` | In 10 s the offender did not fill its share, and so was never refused. No request of the victim failed. | It passed with the documented 20 s. |
-| `futile-writes` | [A fault in admission](bug-futile-writes-crowd-out-a-light-user.md), now fixed. | It failed 2 of 6 before the fix, and none of 7 after it. |
-| `sentinel-flood` | [A lease lapsed](bug-sentinel-flood-takes-a-lease.md). The likely cause is fixed. | It failed none of 6 before the fix, and none of 7 after it. |
-| `every-subscriber` | [A handover fails plain clients' commands](bug-handover-fails-plain-clients.md). That is open. | It failed 4 of 4. |
+| `futile-writes` | [A fault in admission](bugs/futile-writes-crowd-out-a-light-user.md), now fixed. | It failed 2 of 6 before the fix, and none of 7 after it. |
+| `sentinel-flood` | [A lease lapsed](bugs/sentinel-flood-takes-a-lease.md). The likely cause is fixed. | It failed none of 6 before the fix, and none of 7 after it. |
+| `every-subscriber` | [A handover fails plain clients' commands](bugs/handover-fails-plain-clients.md). That is open. | It failed 4 of 4. |
 
 After those fixes we ran 31 rows once more, without `every-subscriber`, at a load average of about 250 to 320. All passed but `costly-surprises`.
 There a third of the victim's writes were refused because a node's disk was too far behind, and 86% of its `SCAN`s failed. No lease lapsed. The disk was shared with much other work, but we did not

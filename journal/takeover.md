@@ -90,7 +90,7 @@ Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 
 | 3 | 360 | 490 | 608 | 932 |
 | 5 | 358 | 688 | 799 | 907 |
 
-**One pattern still missed, rarely.** With three voters on `far`, pause each leader in the very instant that the last one wakes. The fourth pause once took about 1,420 ms, and we gave the test a round trip between pauses, arguing that there was no healthy majority. That was wrong: it hid the case, so it is undone. Without the allowance, 40 trials now pass (worst 963 ms; the table's 932 was with it), and one of 400 fails: seed 358, at 1,075 ms (`-run PauseInTurn/far/3 -trials 400`). That failure has since been [traced and fixed](bug-late-survey-splits-takeover.md). We never found what removed the 1,420.
+**One pattern still missed, rarely.** With three voters on `far`, pause each leader in the very instant that the last one wakes. The fourth pause once took about 1,420 ms, and we gave the test a round trip between pauses, arguing that there was no healthy majority. That was wrong: it hid the case, so it is undone. Without the allowance, 40 trials now pass (worst 963 ms; the table's 932 was with it), and one of 400 fails: seed 358, at 1,075 ms (`-run PauseInTurn/far/3 -trials 400`). That failure has since been [traced and fixed](bugs/late-survey-splits-takeover.md). We never found what removed the 1,420.
 
 Random seeds now also repeat a fault on whichever node leads, within a second, with a chance of 0.5 or 0.8 in half of the runs.
 

@@ -1,6 +1,6 @@
 # Takeovers in an overload
 
-[A check from outside](outside-check-14.md#what-broke) flooded five voters on four busy cores, and writes resumed up to 2.2 s after the leader paused.
+[A check from outside](runs/outside-check-14.md#what-broke) flooded five voters on four busy cores, and writes resumed up to 2.2 s after the leader paused.
 
 ## A wrong guess
 The logs showed that the paused leader was barred only after 1.8 s, since an overload excuses a holder until it lags by a second. We saw the same, but no write waits for that.

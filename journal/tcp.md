@@ -1,7 +1,7 @@
 # TCP between regions
 
 ## The problem
-The [first run at full load](full-load.md) had a write p99 of 539 ms against a floor of 265, and a takeover that stalled writes for 1.6 s. Neither showed on one machine,
+The [first run at full load](runs/full-load.md) had a write p99 of 539 ms against a floor of 265, and a takeover that stalled writes for 1.6 s. Neither showed on one machine,
 where a proxy makes the distance and TCP itself sees none. We suspected lost packets. That was wrong.
 
 All figures are from five virtual machines of 8 cores, one in each site, with the `kestrel` delays, 25,000 writes and 200,000 reads a second, and a generator on each machine:
@@ -23,7 +23,7 @@ may not carry the log at all. A second copy of the log by another way would hide
 We first left the choice to a flag (b0cb035). Then an import on 15 machines made losses of its own, 0.3% of packets, and CUBIC held the farthest link to 15 MB a second. No one setting suits both, so a lane
 now turns to BBR for 30 s whenever losses keep bytes waiting for its window (`transport/congestion.go`), and snapshots always ask for it.
 
-That now holds only for near lanes and narrow links. Other lanes have BBR at all times, and [start it afresh before it would pause](bug-packet-loss-breaks-promise-5.md#the-fix).
+That now holds only for near lanes and narrow links. Other lanes have BBR at all times, and [start it afresh before it would pause](bugs/packet-loss-breaks-promise-5.md#the-fix).
 That was measured on one machine, by `internal/lab/takeover`, and not on the five above. At 25,000 writes a second, the p99 of three spells was 383 to 468 ms, against 345 to 777 before, with both short of cores.
 
 ## The stall was slow start
@@ -49,4 +49,4 @@ The leader is paused for 3 s; the stall is that of the worst other region.
 
 The simulator now has slow start (`Faults.FirstWindow`). Without the fillers its stall is 2,964 ms for a paused leader, and 1,110 for a paused voter whose reader must take the log from afar.
 
-At first only the first backup's ways were kept open, and a takeover without it took about 1.7 s. [All ways between voters are now](bug-takeover-is-cold-when-backup-is-down.md).
+At first only the first backup's ways were kept open, and a takeover without it took about 1.7 s. [All ways between voters are now](bugs/takeover-is-cold-when-backup-is-down.md).

@@ -46,7 +46,7 @@ On real machines that was still not enough: write p99 was 369 and 370 ms in burs
 Late parity had shared the snapshots' limit, which a busy host is enough to lower. The three shards take a link with outages from 2.5 to 2.7 times its payload, which broke the test's budget of bytes for such links.
 Paying for them with less prompt parity gave 2.6, but twice the resendings.
 
-We raised the budget at first (fec2951), which was a mistake: the test was right. It is back as it was, and **one spare shard** fits it. In turn on one machine, with `--lose-bursts 1%` and the command in [transport-runs.md](transport-runs.md#loss-on-one-machine):
+We raised the budget at first (fec2951), which was a mistake: the test was right. It is back as it was, and **one spare shard** fits it. In turn on one machine, with `--lose-bursts 1%` and the command in [transport-runs.md](runs/transport-runs.md#loss-on-one-machine):
 
 | spare shards | write p99, ms | read p99, ms | MB/s between regions |
 |---|---|---|---|
@@ -115,7 +115,7 @@ A path in doubt asks one question over TCP, and gives up only if that is answere
 
 If UDP is blocked on all links at once under load, writes stall for 2.0 to 2.1 s, and leases lapse. Sending renewals both ways all the time would save the leases but not the writes, so it was not built.
 
-[The runs](transport-runs.md) have the figures on real machines.
+[The runs](runs/transport-runs.md) have the figures on real machines.
 
 ## The review
 

@@ -1,6 +1,6 @@
 # Writes wait for room
 
-**The problem.** Once an origin's oldest write was 100 ms overdue, it refused all writes beyond its window at once. A pause of 150 ms at one follower made writes fail at 80,000 a second. One long pipeline made its own writes overdue, so [an idle cluster refused most of it](bug-one-pipeline-is-mostly-refused.md).
+**The problem.** Once an origin's oldest write was 100 ms overdue, it refused all writes beyond its window at once. A pause of 150 ms at one follower made writes fail at 80,000 a second. One long pipeline made its own writes overdue, so [an idle cluster refused most of it](bugs/one-pipeline-is-mostly-refused.md).
 
 ## What was built
 
@@ -28,7 +28,7 @@ An origin also takes nothing while over 8,192 released commands wait to be run. 
 
 Lines that all find no room keep their order, so the first would have taken all the room that came free in each round. A line that got nothing now stays in front (`TestLinesShareRoomThatComesALittleAtATime`).
 
-**The price.** The server cannot tell a long pipeline from an untagged client that sends faster than the cluster can write. Such a client is now slowed by TCP, as at Redis, and not refused. Its writes can be answered over 4 s after it sent them, which [was already so](bug-late-answers.md) beyond 16,384.
+**The price.** The server cannot tell a long pipeline from an untagged client that sends faster than the cluster can write. Such a client is now slowed by TCP, as at Redis, and not refused. Its writes can be answered over 4 s after it sent them, which [was already so](bugs/late-answers.md) beyond 16,384.
 
 ## Measured
 

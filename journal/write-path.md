@@ -61,7 +61,7 @@ over 3 ms late: five nodes at 3.5 cores each, the proxies and the generator fill
 the target of 2 ms has to be judged on separate machines.
 
 ## The second round
-After the run on 15 machines ([full-load.md](full-load.md)). "Busy" figures are from one node on six cores of a machine with a load average of 15 to 40,
+After the run on 15 machines ([full-load.md](runs/full-load.md)). "Busy" figures are from one node on six cores of a machine with a load average of 15 to 40,
 one run each, so they show direction only. The others are from five nodes with the `kestrel` delays on a quiet 32-core machine, three runs in turn.
 
 ### The loop's misses were mostly the page tables'
@@ -180,7 +180,7 @@ cores were idle: that kernel packs threads onto few virtual processors. Asking i
 - A sorted load's data was still rewritten once in that run, a few files at a time.
 
 ## Runs on the way
-The latest are in [performance.md](earlier-figures.md#writes).
+The latest are in [performance.md](runs/earlier-figures.md#writes).
 ```sh
 GOMAXPROCS=8 perch bench --keys 14000000 --reads 50000 --writes 100000 --duration 15s --warm-up 4s --serve-arg=--memory=20GiB
 ```

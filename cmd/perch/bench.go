@@ -86,7 +86,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.Uint64Var(&b.load.Seed, "seed", 0, "repeat the requests of an earlier run (default: a new one)")
 	f.BoolVar(&b.load.SkipLoad, "skip-load", false, "use the keys that an earlier run loaded")
 	// --load-only lets several generators share one loading, by --skip-load. It is off because it measures nothing.
-	// Pass it once before such runs, as in journal/full-load.md. For the time saved, see bench.Options.SkipLoad.
+	// Pass it once before such runs, as in journal/runs/full-load.md. For the time saved, see bench.Options.SkipLoad.
 	f.BoolVar(&b.loadOnly, "load-only", false, "load the keys and stop")
 	f.DurationVar(&b.load.LoadQueue, "load-queue", bulk.DefaultQueue, "how long loading may make writes wait; more is faster, and may cost a node its lease")
 	f.StringSliceVar(&b.load.Regions, "regions", nil, "drive only these `regions`, while other generators drive the rest")
@@ -106,7 +106,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringArrayVar(&b.dev.ServeArgs, "serve-arg", nil, "an `argument` for each node's perch serve; may be repeated")
 
 	// --fault measures how long writes stall, and gains no speed. It is off so that a plain run measures a healthy
-	// cluster. Pass it after a change to takeovers or leases, and compare with journal/fault-runs.md.
+	// cluster. Pass it after a change to takeovers or leases, and compare with journal/runs/fault-runs.md.
 	f.StringVar(&b.fault, "fault", "", "run trials of `KIND[:TARGET][:DURATION]`; kinds: "+strings.Join(bench.FaultKinds(), ", "))
 	f.IntVar(&b.trials.Count, "trials", 5, "how often to inject the fault")
 	f.DurationVar(&b.trials.Calm, "calm", 3*time.Second, "how long the cluster must be undisturbed between trials")
@@ -115,7 +115,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&b.load.Client.Timeout, "timeout", 5*time.Second, "when a request counts as failed")
 	// --once shows what tokens cost, and --resilient what an application sees in a fault. Both are off so that the
 	// figures are the server's own (docs/benchmarking.md). Pass them to predict what the Go client gets.
-	// journal/write-path.md has runs with --once, and journal/full-load.md with --resilient; the gain of --resilient
+	// journal/write-path.md has runs with --once, and journal/runs/full-load.md with --resilient; the gain of --resilient
 	// over a plain run was not measured.
 	f.BoolVar(&b.once, "once", false, "send writes under ONCE: in a session if the client is tagged, and otherwise each with a token")
 	f.BoolVar(&b.resilient, "resilient", false, "retry, hedge and use other regions, as the Go client does by default")

@@ -25,7 +25,7 @@ on SIGHUP.`,
 	path := configFlag(cmd)
 	// --renew gives every node a new certificate; there is no gain to measure. It is off so that a run after adding a
 	// node leaves the others' files alone. Pass it before the certificates' two years end (docs/security.md).
-	// journal/first-use.md records a trial.
+	// journal/runs/first-use.md records a trial.
 	renew := cmd.Flags().Bool("renew", false, "replace every node's certificate, and keep the authority")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cluster, err := config.Load(*path)

@@ -25,7 +25,7 @@ func newRosterCommand() *cobra.Command {
 	// A pin chooses between quick writes and local reads by hand. On kestrel, pinning all keys to the leader's region
 	// and not to every node took write p99 from 278–281 to 195–198 ms, and read p99 from 1.9–3.0 to 160–162 ms (worst
 	// region; five of six runs void; journal/planner.md). Nothing is pinned by default, because the planner follows
-	// the traffic and a pin does not. Pin a prefix where the planner falls short: see "Limits" in journal/details-of-the-roster.md.
+	// the traffic and a pin does not. Pin a prefix where the planner falls short: see "Limits" in journal/details/roster.md.
 	pin := &cobra.Command{
 		Use:   "pin PREFIX RESPONDER...",
 		Short: "Choose the nodes or regions that respond for a prefix",
@@ -49,7 +49,7 @@ writes that come before them in the log.`,
 
 // newStrictCommand puts a prefix's writes before its local reads. The gain was not measured. No prefix is strict
 // by default, because a region that is dropped must forward its reads. Use it where write latency matters more.
-// Slower writes to other keys can still break the budget: see journal/bug-log-order-release.md and journal/details-of-the-roster.md.
+// Slower writes to other keys can still break the budget: see journal/bugs/log-order-release.md and journal/details/roster.md.
 func newStrictCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "strict PREFIX [BUDGET]",

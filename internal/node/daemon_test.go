@@ -174,7 +174,7 @@ func (c *timedCluster) restartVictim(flags string) {
 
 // -idle also checks that a poor clock slows only its own node's reads; there is no gain to measure. It is off
 // because on a busy machine reports are late, and reads wait for that at every node. Pass it on an idle one. The
-// simulator holds the same rule whatever the machine is doing. See journal/bug-weakened-tests.md.
+// simulator holds the same rule whatever the machine is doing. See journal/bugs/weakened-tests.md.
 var idleFlag = flag.Bool("idle", false, "the machine is otherwise idle, so that real times can be compared")
 
 func TestClocksFromRealDaemons(t *testing.T) {

@@ -24,7 +24,7 @@ type BackupOptions struct {
 	// Salvage takes what the node has, without a majority's word that this is everything. By default it asks the node
 	// that has the most. It gains a backup where there would be none (nothing was measured), and is off because
 	// acknowledged writes may be missing. Use it when the majority is lost for good and the survivors cannot be
-	// stopped for perch backup folder. See docs/operations.md, and journal/bug-salvage-ignores-eras.md for the choice
+	// stopped for perch backup folder. See docs/operations.md, and journal/bugs/salvage-ignores-eras.md for the choice
 	// of node.
 	Salvage bool
 }

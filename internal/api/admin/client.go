@@ -30,7 +30,7 @@ const (
 type Client struct {
 	// AllowRegionMajority lets a change of members leave most voters in one of several regions. No other gain was
 	// measured. It is off because that region can take acknowledged writes with it: 100 of 100 in
-	// journal/bug-member-puts-majority-in-one-region.md. Use it for a step that cannot be avoided, such as replacing a
+	// journal/bugs/member-puts-majority-in-one-region.md. Use it for a step that cannot be avoided, such as replacing a
 	// voter in a cluster of two regions.
 	AllowRegionMajority bool
 

@@ -11,7 +11,7 @@ import (
 // ErrSuperseded ends an import when another has advanced its fence.
 var ErrSuperseded = errors.New("another import by the same user has begun, and this one can write no more (give unrelated imports each their own --lane)")
 
-// A fence is one of the cluster's counters (see FENCE in journal/details-of-commands.md), and the number that
+// A fence is one of the cluster's counters (see FENCE in journal/details/commands.md), and the number that
 // this run believes it to have. Every write of the run states that number, and has no effect
 // if the counter has moved on.
 type fence struct {

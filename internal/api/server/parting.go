@@ -29,7 +29,7 @@ const (
 	// With this part in its name, a connection runs no transaction that has lost its watch, even in a crash. Without it,
 	// ioredis and node-redis each ran one in a test that kills their node; with it, neither did. Its cost in speed was not
 	// measured. It is off because such a connection can make no other write. Give it to each ioredis or node-redis
-	// client that uses WATCH, and keep that client for nothing else. See journal/bug-handover-drops-a-watch.md.
+	// client that uses WATCH, and keep that client for nothing else. See journal/bugs/handover-drops-a-watch.md.
 	onlyWatched = "only-watched"
 )
 

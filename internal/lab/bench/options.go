@@ -54,14 +54,14 @@ type Options struct {
 	RegionalReads  float64
 	// MixedPipelines adds a client to each region in the regional workload. So many times a second it pipelines a
 	// write to a key that all regions read, and then one to its region's prefix. It gains no speed, and is off because
-	// it makes the workload harder. Set it to measure a narrow write behind a wide one, as in journal/reads-runs.md.
+	// it makes the workload harder. Set it to measure a narrow write behind a wide one, as in journal/runs/reads-runs.md.
 	MixedPipelines float64
 	// HotRegions gives the hot workload a second ranking, under a prefix that only these regions read. It gains no
 	// speed, and is off because it makes the workload harder. Set it to measure two busy ranges on one connection, as
-	// in journal/reads-runs.md.
+	// in journal/runs/reads-runs.md.
 	HotRegions []string
 	// SkipLoad uses the keys that an earlier run loaded. For 200 million keys, that saves 9 min 34 s
-	// (journal/full-load.md). It is off because a new cluster has no keys. Set it for further runs on one cluster.
+	// (journal/runs/full-load.md). It is off because a new cluster has no keys. Set it for further runs on one cluster.
 	SkipLoad bool
 	// LoadQueue is how long loading may make writes wait: see bulk.NewLoader.
 	LoadQueue time.Duration
@@ -69,11 +69,11 @@ type Options struct {
 	// if only some are driven.
 	Reads, Writes float64
 	// Skew names the region that brings 60% of the reads. If it is empty, all bring the same, as in the standard
-	// workloads. It gains no speed. Set it to see whether one busy region keeps up, as in journal/full-load.md.
+	// workloads. It gains no speed. Set it to see whether one busy region keeps up, as in journal/runs/full-load.md.
 	Skew string
 	// Regions are those to drive; all if it is empty. Other generators may then be driving the others, so it needs
 	// SkipLoad, and each can check less. Set it to put a generator in each region of a real cluster, as in
-	// journal/full-load.md. Its gain was not measured.
+	// journal/runs/full-load.md. Its gain was not measured.
 	Regions []string
 
 	WarmUp, Duration time.Duration

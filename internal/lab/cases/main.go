@@ -1,5 +1,5 @@
 // Cases runs a list of benchmarks against one or more perch binaries in turn, each run on a
-// fresh `perch dev`, and prints one line for each run. See journal/details-of-benchmarks.md.
+// fresh `perch dev`, and prints one line for each run. See journal/details/benchmarks.md.
 //
 //	go run ./internal/lab/cases -perch ./perch -cases internal/lab/cases/reads.txt ./perch-old ./perch
 package main

@@ -27,7 +27,7 @@ import (
 
 // -hard-faults checks that stock clients leave a node that is killed or stays frozen. Its gain was not measured,
 // and no reason for leaving it off is recorded. Pass it after a change to Sentinel or to a client's version.
-// journal/outside-check-5.md has a run (K1).
+// journal/runs/outside-check-5.md has a run (K1).
 var hardFaults = flag.Bool("hard-faults", false, "also run the stock clients through a crash and a freeze that does not end")
 
 // faults is what both kinds of cluster can suffer.

@@ -33,7 +33,7 @@ type Options struct {
 
 	// ReadersPerRegion is how many more nodes each region has. Readers add read capacity (not measured on one
 	// machine). There are none by default, and each is one more process on this machine. Add them to try a region with
-	// several nodes. journal/many-nodes.md has their cost.
+	// several nodes. journal/runs/many-nodes.md has their cost.
 	ReadersPerRegion int
 
 	// MaxClockOffset goes into the cluster file unless it is zero: see config.Cluster for what it gains. The nodes'
@@ -48,7 +48,7 @@ type Options struct {
 	// Clocks, if set, places the wall clocks by settings of the form TARGET=OFFSET, of which a later one overrides an
 	// earlier. TARGET is a node, a region or "all". OFFSET is a duration, or "ahead" or "behind" for half the bound.
 	// Other clocks are true, and none drifts. It gains no speed, and is off because no one placing is the worst for
-	// everything. Set it to measure a chosen skew, as in journal/reads-runs.md.
+	// everything. Set it to measure a chosen skew, as in journal/runs/reads-runs.md.
 	Clocks []string
 
 	// BasePort is the first node's client port. Peer ports start 1000 higher,

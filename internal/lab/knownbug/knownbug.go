@@ -8,7 +8,7 @@
 //		})
 //	}
 //
-// The name is that of journal/bug-NAME.md, which docs/known-issues.md must link to.
+// The name is that of journal/bugs/NAME.md, which docs/known-issues.md must link to.
 // The body runs in a child process, so it may also show its bug by crashing. To see it fail as
 // an ordinary test, set PERCH_KNOWN_BUGS=fail.
 package knownbug

@@ -42,12 +42,12 @@ func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
 	issues := read(t, root+"/docs/known-issues.md")
 	marked := markedBugs(t)
 
-	pages, _ := filepath.Glob(root + "/journal/bug-*.md") // the pattern is well formed
+	pages, _ := filepath.Glob(root + "/journal/bugs/*.md") // the pattern is well formed
 	for _, page := range pages {
 		file := filepath.Base(page)
-		bug := strings.TrimSuffix(strings.TrimPrefix(file, "bug-"), ".md")
+		bug := strings.TrimSuffix(file, ".md")
 		open := !strings.Contains(read(t, page), "\nStatus: fixed.")
-		if listed := strings.Contains(issues, file); listed != open {
+		if listed := strings.Contains(issues, "bugs/"+file); listed != open {
 			t.Errorf("%s: open is %v, but listed under Known issues is %v", bug, open, listed)
 		}
 		if marked[bug] != open {

@@ -10,7 +10,7 @@ import (
 )
 
 // A voter that stopped cleanly gets no more trust than one that crashed. These two histories forked
-// the log while it did: see journal/bug-restart-with-a-voter-down-stops-all.md.
+// the log while it did: see journal/bugs/restart-with-a-voter-down-stops-all.md.
 
 // stop stops a node cleanly.
 func (n *Node) stop() {

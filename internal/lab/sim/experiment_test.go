@@ -12,7 +12,7 @@ import (
 // These experiments assert nothing. They make the tables in journal/takeover.md and
 // journal/lease-length.md.
 
-// -experiments makes those tables again, and those of journal/many-nodes.md and journal/gathering.md. There is no
+// -experiments makes those tables again, and those of journal/runs/many-nodes.md and journal/gathering.md. There is no
 // gain to measure. It is off because the experiments give figures, and some take minutes. Pass it before you
 // change a value that a table justifies.
 var experimentsFlag = flag.Bool("experiments", false, "run the experiments behind the journal's tables")

@@ -87,7 +87,7 @@ func TestReadersBarelySlowWrites(t *testing.T) {
 	})
 }
 
-// TestExperimentScale makes the table in journal/many-nodes.md.
+// TestExperimentScale makes the table in journal/runs/many-nodes.md.
 func TestExperimentScale(t *testing.T) {
 	if !*experimentsFlag {
 		t.Skip("needs -experiments")

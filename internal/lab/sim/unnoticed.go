@@ -15,7 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// clockRecord excuses the stale reads that journal/details-of-clocks.md admits, and no others.
+// clockRecord excuses the stale reads that journal/details/clocks.md admits, and no others.
 //
 // Those take two nodes whose clocks break the promise, and that both have reason to trust
 // them. The reason is this: with its clock as it is now, the node has had an exchange with each

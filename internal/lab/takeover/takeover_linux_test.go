@@ -19,13 +19,13 @@ import (
 
 var (
 	// -idle demands the 1 s of promise 5, and runs TestWhilePacketsAreLost. One run had 12 pauses, 682 ms at worst
-	// (journal/outside-check-5.md, W1). It is off because a busy machine can miss the limit by itself. Pass it with
+	// (journal/runs/outside-check-5.md, W1). It is off because a busy machine can miss the limit by itself. Pass it with
 	// four idle cores, after a change to takeovers or the transport.
 	idle      = flag.Bool("idle", false, "the machine is otherwise idle, so that writes must resume within 1 s")
 	pauses    = flag.Int("pauses", 2, "how many leaders are paused, one after another")
 	writeRate = flag.Float64("writes", 200, "writes a second, at all nodes together")
 	// -loss and -large gain no speed. They are off so that TestLeaderPauses plays the plain case. Set them to vary the
-	// cases of journal/bug-packet-loss-breaks-promise-5.md and journal/bug-large-value-breaks-promise-5.md.
+	// cases of journal/bugs/packet-loss-breaks-promise-5.md and journal/bugs/large-value-breaks-promise-5.md.
 	loss     = flag.Float64("loss", 0, "the share of packets that each link loses")
 	megabits = flag.Int("megabits", 1000, "what each link carries in a second")
 	// See -loss.

@@ -1,6 +1,6 @@
 // Package planner chooses the roster from samples of the traffic. It has no
 // clock, goroutine or randomness, and nothing that it decides can make an answer
-// wrong: R8 sees to that. journal/details-of-the-roster.md is the operator's account of it.
+// wrong: R8 sees to that. journal/details/roster.md is the operator's account of it.
 //
 //	window.go   the samples of the last half minute
 //	cost.go     what a set of responders costs

@@ -16,13 +16,13 @@ type Cluster struct {
 
 	// MaxClockOffset is the operator's promise about any two nodes' wall clocks. Zero means no promise, and wall
 	// clocks are then never trusted. On kestrel with clocks within 1 ms, it cuts a read's longest wait from 150 to
-	// 2 ms, and the slowest write goes from 275 to 295 ms (journal/details-of-clocks.md). It is off because a broken promise can
+	// 2 ms, and the slowest write goes from 275 to 295 ms (journal/details/clocks.md). It is off because a broken promise can
 	// make reads stale. Set it if reads meet writes, you can keep the bound, and you have no chronyd. See
 	// journal/stop-times.md.
 	MaxClockOffset time.Duration
 
 	// UsesDaemon (clock_source = "daemon") takes each clock's error from its machine's chronyd instead. On kestrel, in
-	// one run, a hot key's read p99 was 6 to 8 ms with good clocks (journal/bug-fast-slew.md); an earlier run had
+	// one run, a hot key's read p99 was 6 to 8 ms with good clocks (journal/bugs/fast-slew.md); an earlier run had
 	// 214 ms at a node whose chronyd was stopped (journal/time-daemon.md). It is off because it needs chronyd, and one
 	// that understates its error can make reads stale. Prefer it to MaxClockOffset wherever chronyd runs.
 	UsesDaemon bool
@@ -33,7 +33,7 @@ type Cluster struct {
 	// WriteBudget is the write latency that the planner tries to keep within. Zero means its default. If set, it also
 	// limits stop times, in place of 35 ms over the quickest that a write could be: a larger budget favours reads (not
 	// measured). Unset, the limit follows the distances by itself. Set it if you have a target for write latency. No
-	// journal entry covers the setting: see journal/details-of-clocks.md, and journal/stop-times.md for the 35 ms.
+	// journal entry covers the setting: see journal/details/clocks.md, and journal/stop-times.md for the 35 ms.
 	WriteBudget time.Duration
 
 	// The log stream is trimmed down to LogMaxSize bytes. Zero means the default size.
