@@ -14,9 +14,10 @@ import (
 )
 
 var colors = map[string]color.Color{
-	"Perch": color.RGBA{0x00, 0x72, 0xb2, 0xff},
-	"etcd":  color.RGBA{0x99, 0x99, 0x99, 0xff},
-	"Redis": color.RGBA{0xd5, 0x5e, 0x00, 0xff},
+	"Perch":   color.RGBA{0x00, 0x72, 0xb2, 0xff},
+	"etcd":    color.RGBA{0x99, 0x99, 0x99, 0xff},
+	"Valkey":  color.RGBA{0xd5, 0x5e, 0x00, 0xff},
+	"Kvrocks": color.RGBA{0x00, 0x9e, 0x73, 0xff},
 }
 
 func (r *results) draw(dir string) error {
@@ -46,7 +47,7 @@ func (r *results) draw(dir string) error {
 
 // chart draws a bar for each system in each group, unless nothing was measured.
 func (r *results) chart(path, title string, groups []string, values func(*result) []float64) error {
-	const width = 26
+	const width = 22
 	p := plot.New()
 	p.Title.Text, p.Legend.Top, p.Legend.Left = title, true, true
 	for i := range r.Systems {

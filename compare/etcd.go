@@ -64,7 +64,9 @@ func startEtcd(ctx context.Context, s *setting, h *host) (*system, error) {
 		}
 	}
 	leader := members[slices.Index(s.geography.Regions, central(s.geography))]
-	sys.pid, sys.readers = leader.pid, []reader{{"gRPC", leader.readAtPeak}}
+	sys.pid = leader.pid
+	sys.readers = []driver{leader.driver("gRPC", func(number string) etcd.Op { return etcd.OpGet(peakPrefix + number) })}
+	sys.writer = leader.driver("writes", func(number string) etcd.Op { return etcd.OpPut(writtenPrefix+number, peakValue) })
 	return sys, await(ctx, func(ctx context.Context) error { return leader.takeLead(ctx, members) })
 }
 
@@ -128,12 +130,18 @@ func (m *member) takeLead(ctx context.Context, members []*member) error {
 	return fmt.Errorf("%s does not lead", m.region)
 }
 
-// readAtPeak keeps many reads in flight, since each waits for a majority.
-func (m *member) readAtPeak(ctx context.Context, keys uint64, d time.Duration) (int64, error) {
-	const connections, inFlight = 8, 8192
+func (m *member) driver(name string, op func(number string) etcd.Op) driver {
+	return driver{name, func(ctx context.Context, keys uint64, d time.Duration) (int64, error) {
+		return m.runAtPeak(ctx, d, func() etcd.Op { return op(fmt.Sprintf("%012d", rand.Uint64N(keys))) })
+	}}
+}
+
+// runAtPeak keeps many requests in flight, since each waits for a majority.
+func (m *member) runAtPeak(ctx context.Context, d time.Duration, next func() etcd.Op) (int64, error) {
+	const connections, inFlight = 8, 4096 // etcd refuses writes when 5,000 wait
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var reads atomic.Int64
+	var done atomic.Int64
 	var group errgroup.Group
 	end := time.Now().Add(d)
 	for range connections {
@@ -143,15 +151,15 @@ func (m *member) readAtPeak(ctx context.Context, keys uint64, d time.Duration) (
 		}
 		for range inFlight / connections {
 			group.Go(func() (err error) {
-				for ; err == nil && time.Now().Before(end); reads.Add(1) {
-					_, err = s.Get(ctx, fmt.Sprintf("%s%012d", peakPrefix, rand.Uint64N(keys)))
+				for ; err == nil && time.Now().Before(end); done.Add(1) {
+					_, err = s.Do(ctx, next())
 				}
 				return err
 			})
 		}
 	}
 	err := group.Wait()
-	return reads.Load(), err
+	return done.Load(), err
 }
 
 type etcdStore struct{ *etcd.Client }

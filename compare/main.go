@@ -1,6 +1,6 @@
-// Compare runs one workload and geography against Perch, etcd and Redis on this
+// Compare runs one workload and geography against Perch, etcd, Valkey and Kvrocks on this
 // machine, and draws the charts. It is a module of its own, so that Perch does not
-// depend on etcd. It needs Linux, taskset, redis-server and redis-benchmark.
+// depend on etcd. It needs Linux, taskset, valkey-server, valkey-benchmark and kvrocks.
 //
 //	go run -C compare . --out ../docs/charts
 //
@@ -30,11 +30,13 @@ import (
 
 // A setting is what all systems have in common.
 type setting struct {
-	geography *geo.Geography
-	load      bench.Options // without the cluster
-	cores     []string      // each a list for taskset
-	peakTime  time.Duration
-	perch     string // the binary, if it is not to be built
+	geography      *geo.Geography
+	load           bench.Options // without the cluster
+	cores          []string      // each a list for taskset
+	peakTime       time.Duration
+	maxClockOffset time.Duration // Perch's
+	serverCores    string        // a list for taskset, if servers are to start on those alone
+	perch          string        // the binary, if it is not to be built
 }
 
 func main() {
@@ -62,9 +64,10 @@ func run(ctx context.Context) (err error) {
 	flag.DurationVar(&s.load.Duration, "duration", 30*time.Second, "how long to measure latency (0: do not)")
 	flag.DurationVar(&s.peakTime, "peak", 10*time.Second, "how long to measure each peak read rate (0: do not)")
 	flag.StringVar(&s.perch, "perch", "", "the perch `binary` (default: build this checkout's)")
+	flag.DurationVar(&s.maxClockOffset, "max-clock-offset", time.Millisecond, "how far apart Perch's clocks may be")
 	geography := flag.String("geography", "kestrel", "kestrel, wide, far or a TOML `file`")
 	cores := flag.String("cores", "0 0-3", "the sets of cores on which to measure a server's peak")
-	only := flag.String("systems", "perch etcd redis", "the systems to run")
+	only := flag.String("systems", "perch etcd valkey kvrocks", "the systems to run")
 	out := flag.String("out", "charts", "the `folder` for results.json and the charts")
 	// Output only: pass it after a change to the charts, to save a run (not measured). No journal entry covers it.
 	redraw := flag.Bool("redraw", false, "run nothing, and draw the results.json that is there")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -22,6 +23,11 @@ const (
 	peakPrefix  = "ent:0000"
 	peakPercent = 89
 )
+
+// The peak of writes goes to keys of its own, since its values cannot be checked.
+const writtenPrefix = "put:0000"
+
+var peakValue = (rand.Text() + rand.Text() + rand.Text())[:64]
 
 type results struct {
 	Seed    uint64   `json:"seed"`
@@ -52,7 +58,7 @@ type peak struct {
 // measure starts a system, has drive measure it, and stops it. It keeps the system's folder
 // if anything goes wrong, for its logs.
 func (s *setting) measure(ctx context.Context, k kind, drive func(context.Context, *system, *result) error) (r result, err error) {
-	var h host
+	h := host{cores: s.serverCores}
 	if h.dir, err = os.MkdirTemp("", "perch-compare-"); err != nil {
 		return r, err
 	}
@@ -141,18 +147,25 @@ func (s *setting) measurePeaks(ctx context.Context, sys *system, r *result) erro
 		}
 		time.Sleep(1500 * time.Millisecond) // Go looks at its cores once a second
 		for _, reader := range sys.readers {
-			start := time.Now()
-			before, err1 := cpuSeconds(sys.pid)
-			reads, err2 := reader.run(ctx, s.load.Keys*peakPercent/100, s.peakTime)
-			after, err3 := cpuSeconds(sys.pid)
-			if err := errors.Join(err1, err2, err3); err != nil {
+			if err := s.measurePeak(ctx, sys, cores, reader, r); err != nil {
 				return err
 			}
-			p := peak{cores, reader.name, int(float64(reads) / time.Since(start).Seconds()), int(float64(reads) / (after - before))}
-			log.Printf("%s: %+v", r.Name, p)
-			r.Peaks = append(r.Peaks, p)
 		}
 	}
+	return nil
+}
+
+func (s *setting) measurePeak(ctx context.Context, sys *system, cores string, d driver, r *result) error {
+	start := time.Now()
+	before, err1 := cpuSeconds(sys.pid)
+	done, err2 := d.run(ctx, s.load.Keys*peakPercent/100, s.peakTime)
+	after, err3 := cpuSeconds(sys.pid)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return err
+	}
+	p := peak{cores, d.name, int(float64(done) / time.Since(start).Seconds()), int(float64(done) / (after - before))}
+	log.Printf("%s: %+v", r.Name, p)
+	r.Peaks = append(r.Peaks, p)
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,21 +17,20 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/bench"
+	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
-// A oneNode sets single servers side by side on the same cores, with no distance and no
-// gateway in the way. So it shows what a server's own writes do to its reads, which the
+// A oneNode sets single servers side by side on the same cores, with no distance, and no
+// gateway in the way but etcd's. So it shows what a server's own writes do to its reads, which the
 // round trips of the other comparison would hide. Keep this program off the server's cores:
 //
 //	taskset -c 4-11 go run -C compare . one-node --cores 0-3 --systems "perch valkey"
 type oneNode struct {
 	setting
-	serverCores string // a list for taskset
-	steps       int
-	memory      string // Perch's bound
-	valkey      string // the binary
-	ioThreads   int    // Valkey's
+	steps     int
+	memory    string // Perch's bound
+	ioThreads int    // Valkey's
 }
 
 // A step is one stretch of load. Its times are in milliseconds.
@@ -48,6 +46,7 @@ type step struct {
 
 func runOneNode(ctx context.Context) error {
 	var o oneNode
+	o.geography = &geo.Geography{Regions: []string{"here"}}
 	o.load = bench.Options{Workload: bench.Steady, WarmUp: time.Second, MaxLateness: time.Millisecond}
 	flags := flag.NewFlagSet("one-node", flag.ExitOnError)
 	flags.Uint64Var(&o.load.Keys, "keys", 10_000_000, "keys to load")
@@ -57,13 +56,12 @@ func runOneNode(ctx context.Context) error {
 	flags.IntVar(&o.load.Client.ConnsPerNode, "connections", 0, "connections for reads (default: as in perch bench)")
 	flags.IntVar(&o.steps, "steps", 6, "how often to measure latency")
 	flags.DurationVar(&o.load.Duration, "duration", 10*time.Second, "how long a step is")
-	flags.DurationVar(&o.peakTime, "peak", 0, "how long to measure each peak read rate (0: do not)")
+	flags.DurationVar(&o.peakTime, "peak", 0, "how long to measure each peak rate of reads or writes (0: do not)")
 	flags.StringVar(&o.serverCores, "cores", "0-3", "the server's cores")
 	flags.StringVar(&o.perch, "perch", "", "the perch `binary` (default: build this checkout's)")
 	flags.StringVar(&o.memory, "memory", "16GiB", "Perch's bound on its memory")
-	flags.StringVar(&o.valkey, "valkey", "valkey-server", "Valkey's `binary`")
 	flags.IntVar(&o.ioThreads, "io-threads", 1, "Valkey's threads, the main one included")
-	only := flags.String("systems", "perch valkey", "the systems to run: perch, valkey or valkey-aof")
+	only := flags.String("systems", "perch valkey", "the systems to run: perch, valkey, valkey-aof, kvrocks or etcd")
 	asJSON := flags.Bool("json", false, "print every step, as JSON")
 	_ = flags.Parse(os.Args[2:]) // it exits on an error
 	o.cores = []string{o.serverCores}
@@ -85,38 +83,26 @@ func runOneNode(ctx context.Context) error {
 	return nil
 }
 
-// kinds has Valkey sync its append-only file once a second, which is its default. Perch
-// syncs before it answers.
 func (o *oneNode) kinds() []kind {
+	threads := []string{"--io-threads", strconv.Itoa(o.ioThreads)}
 	return []kind{
 		{"Perch", o.startPerch},
-		{"Valkey", o.starter(o.valkey, "--io-threads", strconv.Itoa(o.ioThreads))},
-		{"Valkey-AOF", o.starter(o.valkey, "--io-threads", strconv.Itoa(o.ioThreads), "--appendonly", "yes")},
+		{"Valkey", slices.Concat(valkey, threads).startAlone},
+		{"Valkey-AOF", slices.Concat(durableValkey, threads).startAlone},
+		{"Kvrocks", kvrocks.startAlone},
+		{"etcd", startEtcd},
 	}
 }
 
-// spawn starts the server on its cores, so that it sizes itself for them.
-func (o *oneNode) spawn(ctx context.Context, h *host, address string, command ...string) (*system, error) {
-	pid, err := h.spawn(ctx, "server", nil, append([]string{"taskset", "-c", o.serverCores}, command...)...)
-	return &system{direct: address, pid: pid, readers: redisReaders(address)}, err
-}
-
-// starter returns the start of a Valkey. Its gateway only loads the keys.
-func (o *oneNode) starter(command ...string) func(context.Context, *setting, *host) (*system, error) {
-	return func(ctx context.Context, _ *setting, h *host) (*system, error) {
-		address, err := freeAddress()
-		if err != nil {
-			return nil, err
-		}
-		_, port, _ := net.SplitHostPort(address)
-		sys, err := o.spawn(ctx, h, address, append(command, "--bind", "127.0.0.1", "--port", port, "--save", "")...)
-		if err != nil {
-			return nil, err
-		}
-		sys.cluster = &config.Cluster{Name: "redis"}
-		const loaders = 16
-		return sys, addRedisGateway(ctx, sys.cluster, "here", address, loaders)
+// startAlone gives the server a gateway that only loads the keys.
+func (r redisServer) startAlone(ctx context.Context, _ *setting, h *host) (*system, error) {
+	sys, address, err := r.spawn(ctx, h)
+	if err != nil {
+		return nil, err
 	}
+	sys.direct = address
+	const loaders = 16
+	return sys, addRedisGateway(ctx, sys.cluster, "here", address, loaders)
 }
 
 func (o *oneNode) startPerch(ctx context.Context, _ *setting, h *host) (*system, error) {
@@ -132,11 +118,11 @@ func (o *oneNode) startPerch(ctx context.Context, _ *setting, h *host) (*system,
 	if err := errors.Join(err1, err2, err3, os.WriteFile(file, cluster.Marshal(), 0o644)); err != nil {
 		return nil, err
 	}
-	sys, err := o.spawn(ctx, h, client, binary, "serve", "--config", file, "--node", "only", "--data", "data", "--memory", o.memory)
+	sys := &system{cluster: cluster, direct: client, readers: redisReaders(client), writer: redisWriter(client)}
+	sys.pid, err = h.spawn(ctx, "server", nil, binary, "serve", "--config", file, "--node", "only", "--data", "data", "--memory", o.memory)
 	if err != nil {
 		return nil, err
 	}
-	sys.cluster = cluster
 	return sys, await(ctx, func(ctx context.Context) error {
 		return exec.CommandContext(ctx, binary, "init", "--config", file).Run()
 	})
@@ -144,6 +130,9 @@ func (o *oneNode) startPerch(ctx context.Context, _ *setting, h *host) (*system,
 
 func (o *oneNode) drive(ctx context.Context, sys *system, r *result) error {
 	load := o.loadFor(sys)
+	if sys.direct == "" {
+		load.Kind = bench.Tagged // a gateway answers in any order
+	}
 	log.Printf("%s: loading %d keys", r.Name, load.Keys)
 	if err := bench.Preload(ctx, &load); err != nil {
 		return err
@@ -157,7 +146,10 @@ func (o *oneNode) drive(ctx context.Context, sys *system, r *result) error {
 		}
 		r.Steps = append(r.Steps, s)
 	}
-	return o.measurePeaksUnderWrites(ctx, sys, r)
+	if err := o.measurePeaksUnderWrites(ctx, sys, r); err != nil || o.peakTime == 0 {
+		return err
+	}
+	return o.measurePeak(ctx, sys, o.serverCores, sys.writer, r)
 }
 
 func measureStep(ctx context.Context, sys *system, load *bench.Options) (step, error) {

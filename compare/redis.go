@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,17 +15,37 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
-// startRedis runs one primary in the central region, which is the only way in which
-// Redis gives no stale answers. It saves nothing and has no replica, so it does less
-// for a write than the others, and survives no failure.
-func startRedis(ctx context.Context, s *setting, h *host) (*system, error) {
-	address, err := freeAddress()
-	if err != nil {
-		return nil, err
+// A redisServer is the command line of a server that speaks Redis's protocol, less its address.
+type redisServer []string
+
+var (
+	// valkey saves nothing.
+	valkey = redisServer{"valkey-server", "--save", ""}
+
+	// durableValkey syncs before it answers a write, as Perch and etcd do.
+	durableValkey = append(valkey, "--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0")
+
+	// kvrocks does not sync, which is its default. With a sync for each write it took 3,000 a second.
+	// It refuses SET IFEQ, so without a gateway a tenth of the workload's writes fail.
+	kvrocks = redisServer{"kvrocks", "--dir", "data", "--workers", "4"}
+)
+
+func (r redisServer) spawn(ctx context.Context, h *host) (sys *system, address string, err error) {
+	if address, err = freeAddress(); err != nil {
+		return nil, "", err
 	}
 	_, port, _ := net.SplitHostPort(address)
-	sys := &system{cluster: &config.Cluster{Name: "redis"}, readers: redisReaders(address)}
-	if sys.pid, err = h.spawn(ctx, "redis", nil, "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", ""); err != nil {
+	sys = &system{cluster: &config.Cluster{Name: "redis"}, readers: redisReaders(address), writer: redisWriter(address)}
+	sys.pid, err = h.spawn(ctx, "server", nil, slices.Concat(r, []string{"--bind", "127.0.0.1", "--port", port})...)
+	return sys, address, err
+}
+
+// startCentral runs one primary in the central region, which is the only way in which such a
+// server gives no stale answers. It has no replica, so it does less for a write than the
+// others, and survives no failure.
+func (r redisServer) startCentral(ctx context.Context, s *setting, h *host) (*system, error) {
+	sys, address, err := r.spawn(ctx, h)
+	if err != nil {
 		return nil, err
 	}
 	for _, region := range s.geography.Regions {
@@ -88,29 +109,33 @@ func (s redisStore) remove(ctx context.Context, keys []string) error {
 	return s.Del(ctx, keys...).Err()
 }
 
-// redisReaders use Redis's own benchmark, on Redis and Perch alike.
-func redisReaders(address string) (readers []reader) {
-	for _, perPacket := range []int{1, 16} {
-		readers = append(readers, reader{fmt.Sprint(perPacket, " a packet"), func(ctx context.Context, keys uint64, d time.Duration) (reads int64, err error) {
-			// It takes a number of requests and not a time, so a short run gives the rate.
-			start, count := time.Now(), int64(20_000*perPacket)
-			for err == nil && time.Since(start) < d*3/4 {
-				err = redisBenchmark(ctx, address, keys, perPacket, count)
-				reads += count
-				count = int64(float64(reads) / time.Since(start).Seconds() * (d - time.Since(start)).Seconds())
-			}
-			return reads, err
-		}})
+// redisReaders use Valkey's own benchmark, on all servers alike.
+func redisReaders(address string) []driver {
+	const key = peakPrefix + "__rand_int__"
+	return []driver{
+		redisDriver("1 a packet", address, 200, 1, "GET", key),
+		redisDriver("16 a packet", address, 200, 16, "GET", key),
 	}
-	return readers
 }
 
-func redisBenchmark(ctx context.Context, address string, keys uint64, perPacket int, count int64) error {
+func redisWriter(address string) driver {
+	return redisDriver("writes", address, 16, 250, "SET", writtenPrefix+"__rand_int__", peakValue)
+}
+
+func redisDriver(name, address string, connections, perPacket int, command ...string) driver {
 	host, port, _ := net.SplitHostPort(address)
-	out, err := exec.CommandContext(ctx, "redis-benchmark", "-h", host, "-p", port, "-q", "-c", "200", "--threads", "8",
-		"-P", strconv.Itoa(perPacket), "-n", fmt.Sprint(count), "-r", fmt.Sprint(keys), "GET", peakPrefix+"__rand_int__").CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("redis-benchmark: %w: %s", err, out)
-	}
-	return nil
+	flags := []string{"-h", host, "-p", port, "-q", "--threads", "8", "-c", strconv.Itoa(connections), "-P", strconv.Itoa(perPacket)}
+	return driver{name, func(ctx context.Context, keys uint64, d time.Duration) (done int64, err error) {
+		// It is given a number of requests, so that their count is exact. A short run finds the rate.
+		start, count := time.Now(), int64(20*connections*perPacket)
+		for time.Since(start) < d*3/4 {
+			size := []string{"-n", fmt.Sprint(count), "-r", fmt.Sprint(keys)}
+			if out, err := exec.CommandContext(ctx, "valkey-benchmark", slices.Concat(flags, size, command)...).CombinedOutput(); err != nil {
+				return 0, fmt.Errorf("valkey-benchmark: %w: %s", err, out)
+			}
+			done += count
+			count = int64(float64(done) / time.Since(start).Seconds() * (d - time.Since(start)).Seconds())
+		}
+		return done, nil
+	}}
 }

@@ -27,7 +27,7 @@ type kind struct {
 	start func(ctx context.Context, s *setting, host *host) (*system, error)
 }
 
-var systems = []kind{{"Perch", startPerch}, {"etcd", startEtcd}, {"Redis", startRedis}}
+var systems = []kind{{"Perch", startPerch}, {"etcd", startEtcd}, {"Valkey", valkey.startCentral}, {"Kvrocks", kvrocks.startCentral}}
 
 func findKind(kinds []kind, name string) (kind, error) {
 	var names []string
@@ -50,18 +50,20 @@ type system struct {
 
 	// The peak is measured on one server, the one in the central region.
 	pid     int
-	readers []reader
+	readers []driver
+	writer  driver
 }
 
-// A reader reads one server as fast as it can, in that server's own protocol.
-type reader struct {
+// A driver sends one server requests as fast as it can, in that server's own protocol.
+type driver struct {
 	name string
-	run  func(ctx context.Context, keys uint64, d time.Duration) (reads int64, err error)
+	run  func(ctx context.Context, keys uint64, d time.Duration) (done int64, err error)
 }
 
 // A host is the folder and the processes of one system.
 type host struct {
 	dir     string
+	cores   string // if set, processes start on these, and so size themselves for them
 	running sync.WaitGroup
 }
 
@@ -70,6 +72,9 @@ func (h *host) spawn(ctx context.Context, name string, env []string, command ...
 	log, err := os.Create(filepath.Join(h.dir, name+".log"))
 	if err != nil {
 		return 0, err
+	}
+	if h.cores != "" {
+		command = append([]string{"taskset", "-c", h.cores}, command...)
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.Env = h.dir, log, log, append(os.Environ(), env...)
@@ -130,7 +135,7 @@ func startPerch(ctx context.Context, s *setting, h *host) (*system, error) {
 		return nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: binary, Dir: filepath.Join(h.dir, "cluster"), Geography: s.geography, MaxClockOffset: 50 * time.Millisecond, NoSlowSync: true,
+		Binary: binary, Dir: filepath.Join(h.dir, "cluster"), Geography: s.geography, MaxClockOffset: s.maxClockOffset, NoSlowSync: true,
 	})
 	if err != nil {
 		return nil, err
