@@ -99,6 +99,7 @@ func (s scrape) peers(v View) {
 		if t.UDP {
 			s.gauge("peer_loss_ratio", "The share of datagrams to the peer that were lately lost, before repair.", t.Loss, peer...)
 			s.gauge("peer_capacity_bytes", "What the link to the peer carried in a second when it was full, or 0 if it has not been for a minute.", t.Capacity, peer...)
+			s.gauge("peer_large_datagrams", "Whether the path to the peer takes datagrams of 8 KiB, which a heavy log then uses.", bit(t.TakesLarge), peer...)
 			s.counter("peer_resent_datagrams_total", "Datagrams that parity could not repair, and that cost a round trip.", t.Resent, peer...)
 		}
 	}

@@ -41,6 +41,7 @@ type arrivals struct {
 
 	newest   arrival // the highest number
 	newestAt time.Duration
+	bundled  time.Duration // when the last full bundle was sent
 
 	packets, bytes, lost uint64
 
@@ -89,6 +90,9 @@ func (a *arrivals) add(packet arrival, size int, now, roundTrip time.Duration) {
 	}
 	a.newest = packet
 	a.newestAt = now
+	if size == LargeSize {
+		a.bundled = packet.sent
+	}
 	for number := a.unjudged; number < packet.number; number++ {
 		if !a.has(number) {
 			continue
@@ -125,12 +129,21 @@ func (a *arrivals) judgeGap(before, after arrival, now, roundTrip time.Duration)
 	if before.isRush || after.isRush || a.isChance(run) {
 		return
 	}
+	if a.bundlesEndedBefore(after) {
+		return
+	}
 	// From the first lost packet to the last, if they were evenly spread.
 	length := time.Duration(float64(after.sent-before.sent) * float64(run-1) / float64(run+1))
 	if length < roundTrip { // After a longer outage, resending is as quick as a late repair.
 		a.outages.add(length, now, outageSpan)
 		a.outageUntil = now + outageMemory
 	}
+}
+
+// bundlesEndedBefore reports whether what is lost about a packet may have been too large for the path.
+func (a *arrivals) bundlesEndedBefore(packet arrival) bool {
+	since := packet.sent - a.bundled
+	return a.bundled > 0 && since >= 0 && since < largeNews
 }
 
 func (a *arrivals) isChance(run uint64) bool {

@@ -12,9 +12,11 @@ import (
 //	padding   0 | zeros to the end of the packet
 //	probe     1
 //	chunk     2 | lane | sequence | passes | length | bytes
-//	shard     3 | block | index | a chunk, or a shard of a slower tier
+//	shard     3 | block | index | a chunk, a bundle, or a shard of a slower tier
 //	parity    4 | block | index | data shards | parity shards | length | bytes
 //	ack       5 | see report
+//	bundle    6 | count | so many chunk frames
+//	large     7 | see report.large. It follows an ack.
 //
 // A shard wraps a frame that belongs to a block of parity. A block's number is doubled, and is odd
 // in the late tier. A packet has at most one shard or parity frame, or a block could lose two at once.
@@ -25,12 +27,20 @@ const (
 	shardFrame
 	parityFrame
 	ackFrame
+	bundleFrame
+	largeFrame
+	frameKinds
 )
 
 const (
-	// MaxSize is the size of the largest datagram. It fits the least MTU that IPv6 allows, and
-	// so the tunnels of clouds and VPNs too. Larger ones would save only 1% of the bytes.
+	// MaxSize is the size of the largest datagram that every path must take. It fits the least MTU
+	// that IPv6 allows, and so the tunnels of clouds and VPNs too.
 	MaxSize = 1232
+
+	// LargeSize is that of the largest on any path: see sizer. It fits an MTU of 8,500, which is the
+	// least that clouds call jumbo. Larger ones would leave a block of the full log too few packets.
+	LargeSize = MaxSize + bundleHeaderSize + (maxBundle-1)*(chunkHeaderSize+maxChunk)
+	maxBundle = 7 // chunks
 
 	// ipOverhead is what IP and UDP add to a datagram.
 	ipOverhead = 28
@@ -41,6 +51,7 @@ const (
 	parityHeaderSize = 1 + 6 + 3 + 2
 	shardHeaderSize  = 1 + 6 + 1
 	chunkHeaderSize  = 1 + 1 + 7 + 3 + 2
+	bundleHeaderSize = 1 + 1
 
 	// chunkOverhead is what a chunk's bytes leave free in a packet, so that its parity fits in one too.
 	chunkOverhead = parityHeaderSize + shardHeaderSize + chunkHeaderSize
@@ -49,9 +60,15 @@ const (
 	maxShard = maxFrame - parityHeaderSize
 	maxChunk = maxFrame - chunkOverhead
 
+	maxLargeFrame = maxFrame + LargeSize - MaxSize
+	maxLargeShard = maxLargeFrame - parityHeaderSize
+
 	// A packet that is this close to MaxSize is padded. The kernel sends a run of datagrams far
 	// more cheaply if they have one size.
 	maxPadding = timeSize + chunkOverhead
+
+	// So is one that is this close to LargeSize.
+	maxLargePadding = maxPadding + (maxBundle-1)*chunkHeaderSize
 )
 
 // A piece is a chunk as it travels.
@@ -66,6 +83,17 @@ type piece struct {
 func (p piece) append(b []byte) []byte {
 	b = appendNumbers(b, chunkFrame, uint64(p.lane), p.sequence, p.passes, uint64(len(p.data)))
 	return append(b, p.data...)
+}
+
+// appendPieces appends a bundle frame, or a chunk frame if there is only one piece.
+func appendPieces(b []byte, pieces []piece) []byte {
+	if len(pieces) > 1 {
+		b = appendNumbers(b, bundleFrame, uint64(len(pieces)))
+	}
+	for _, p := range pieces {
+		b = p.append(b)
+	}
+	return b
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -9,7 +9,7 @@ import (
 func TestTheLargestFramesFitInAPacket(t *testing.T) {
 	const huge = maxNumber - 1
 	const longest = huge * time.Microsecond
-	r := report{number: huge, sent: longest, arrived: longest, held: longest, outage: longest}
+	r := report{number: huge, sent: longest, arrived: longest, held: longest, outage: longest, large: longest}
 	r.packets, r.bytes, r.lost, r.probes = huge, huge, huge, huge
 	for range MaxLanes {
 		lane := laneReport{taken: huge - MaxWindow, complete: huge}

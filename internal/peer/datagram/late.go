@@ -102,7 +102,7 @@ func (l *lateRepairs) close() {
 	for _, stripe := range l.stripes[:min(l.width, l.count)] {
 		sent := stripe.sent
 		parity := len(sent) + lateMargin
-		for i, frame := range stripe.close(parity, make([]byte, parity*maxFrame)) {
+		for i, frame := range stripe.close(parity, make([]byte, stripe.roomFor(parity))) {
 			// Chunks that left at one moment must not have their parity leave at one too.
 			evenly := l.opened + l.length()*time.Duration(i)/time.Duration(parity)
 			l.queue = append(l.queue, l.repairOf(frame, max(sent[min(i, len(sent)-1)], evenly)))

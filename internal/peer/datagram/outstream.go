@@ -22,6 +22,7 @@ type outStream struct {
 	taken    uint64 // see laneReport
 	toResend []uint64
 
+	gauge          gauge
 	unacknowledged int    // bytes, cut or not
 	servedAt       uint64 // the sender's count of turns when this lane last had one
 }

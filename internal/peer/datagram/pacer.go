@@ -93,7 +93,8 @@ type pacer struct {
 	steadyLoss float64                  // leaves out what a full link drops
 	shortest   recentMax[time.Duration] // of round trips, negated
 
-	idleAt time.Duration // when it last had under minPacedBytes
+	excusedUntil time.Duration // losses that are reported with earlier packets do not count
+	idleAt       time.Duration // when it last had under minPacedBytes
 
 	sample    sample
 	lastDelay time.Duration
@@ -152,6 +153,15 @@ func (p *pacer) inherit(earlier limit, now time.Duration) {
 func (p *pacer) expect(rate float64) {
 	if p.firm.capacity == 0 {
 		p.firm.rate = max(p.firm.rate, catchUpGain*rate)
+	}
+}
+
+// excuse says that the packets sent so far were lost for their size, and show no congestion.
+func (p *pacer) excuse(now time.Duration) {
+	p.excusedUntil = now + reorderTime
+	for _, l := range [...]*limit{&p.firm, &p.spare} {
+		l.backedOffAt = now
+		l.loss = 0
 	}
 }
 
@@ -241,6 +251,9 @@ func (p *pacer) observe(last, r *report, roundTrip time.Duration, packetsInFligh
 		return
 	}
 	lost := float64(r.lost - last.lost)
+	if last.sent < p.excusedUntil {
+		lost = 0
+	}
 	packets := float64(r.packets-last.packets) + lost
 	weight := 1 - math.Exp(-packets/lossPackets)
 	elapsed := max(r.arrived-last.arrived, 0)

@@ -15,6 +15,7 @@ type packer struct {
 	spend  func(bytes int) // told of each datagram
 
 	start    int // of the open packet in the batch
+	size     int // that it may reach
 	open     bool
 	hasShard bool
 }
@@ -24,26 +25,48 @@ func (p *packer) room(isShard bool) int {
 	if !p.open || (isShard && p.hasShard) {
 		return 0
 	}
-	return MaxSize - tagSize - (len(p.batch.Data) - p.start)
+	return p.size - tagSize - (len(p.batch.Data) - p.start)
 }
 
-// add adds a frame. It must fit in an empty packet.
+// add adds a frame. One that is longer than maxFrame gets a large packet to itself.
 func (p *packer) add(frame []byte) {
+	if len(frame) > maxFrame {
+		p.addLarge(frame)
+		return
+	}
 	isShard := frame[0] == shardFrame || frame[0] == parityFrame
 	if len(frame) > p.room(isShard) {
-		p.close()
-		p.begin()
+		p.begin(MaxSize)
 	}
 	p.hasShard = p.hasShard || isShard
 	p.batch.Data = append(p.batch.Data, frame...)
 }
 
-func (p *packer) begin() {
+func (p *packer) addLarge(frame []byte) {
+	p.begin(LargeSize)
+	p.batch.Data = append(p.batch.Data, frame...)
+	if p.room(false) <= maxLargePadding {
+		p.pad()
+	}
+	p.close()
+}
+
+// addLargeProbe adds a packet of LargeSize that holds only its time.
+func (p *packer) addLargeProbe() {
+	p.begin(LargeSize)
+	p.pad()
+	p.sealer.sealProbe(p.batch.Data[p.start:])
+	p.end()
+}
+
+func (p *packer) begin(size int) {
+	p.close()
 	b := p.batch
 	p.start = len(b.Data)
+	p.size = size
 	p.open = true
 	p.hasShard = false
-	b.Data = slices.Grow(b.Data, MaxSize)[:p.start+headerSize]
+	b.Data = slices.Grow(b.Data, size)[:p.start+headerSize]
 	b.Data = binary.AppendUvarint(b.Data, withFlag(micros(p.now), p.isRush))
 }
 
@@ -57,8 +80,13 @@ func (p *packer) close() {
 	if p.room(false) <= maxPadding {
 		p.pad()
 	}
+	p.sealer.seal(p.batch.Data[p.start:])
+	p.end()
+}
+
+// end takes a packet that has been sealed into the batch.
+func (p *packer) end() {
 	b := p.batch
-	p.sealer.seal(b.Data[p.start:])
 	b.Data = b.Data[:len(b.Data)+tagSize]
 	b.Sizes = append(b.Sizes, len(b.Data)-p.start)
 	p.spend(len(b.Data) - p.start + ipOverhead)

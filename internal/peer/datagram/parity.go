@@ -120,8 +120,10 @@ func (e *encoder) wrap(b, frame []byte, now time.Duration) []byte {
 	return append(appendNumbers(b, shardFrame, e.label, uint64(index)), frame...)
 }
 
-// close ends the block, and returns so many parity frames. It lays them out in room, which must
-// have maxFrame bytes for each.
+// roomFor returns the bytes that so many parity frames of the block may take.
+func (e *encoder) roomFor(parity int) int { return parity * (parityHeaderSize + e.size) }
+
+// close ends the block, and returns so many parity frames. It lays them out in room: see roomFor.
 func (e *encoder) close(parity int, room []byte) (frames [][]byte) {
 	s := shape{len(e.sent), parity}
 	all := make([][]byte, 0, s.data+2*s.parity)
@@ -131,7 +133,7 @@ func (e *encoder) close(parity int, room []byte) (frames [][]byte) {
 	}
 	frames = all[s.data+s.parity : s.data+s.parity]
 	for i := range s.parity {
-		header := appendNumbers(room[i*maxFrame:][:0], parityFrame, e.label, uint64(s.data+i))
+		header := appendNumbers(room[e.roomFor(i):][:0], parityFrame, e.label, uint64(s.data+i))
 		header = appendNumbers(header, uint64(s.data), uint64(s.parity), uint64(e.size))
 		frame := header[:len(header)+e.size]
 		frames = append(frames, frame)

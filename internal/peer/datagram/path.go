@@ -11,7 +11,8 @@
 //	resending    What is still missing a round trip later is sent again.           outstream.go
 //
 // Since those hide loss, congestion is recognised by growing delay: see pacer.go. The
-// layout of a packet is in frame.go, and its encryption in seal.go.
+// layout of a packet is in frame.go, and its encryption in seal.go. A busy lane gets larger
+// packets where the path takes them: see large.go.
 //
 // The package has no goroutines, sockets or clocks. Datagrams and the time go in, and
 // Flush says what to send, so its tests run on simulated time.
@@ -159,6 +160,15 @@ func (p *Path) Expect(rate float64) {
 	}
 }
 
+// AllowLarge says whether the sending half may try datagrams of up to LargeSize. The caller must see to it
+// that those are dropped, and not fragmented, where they do not fit.
+func (p *Path) AllowLarge(isAllowed bool) {
+	if p.out != nil {
+		p.out.sizer.isAllowed = isAllowed
+		p.out.sizer.passes = p.out.sizer.passes && isAllowed
+	}
+}
+
 // Wants reports whether the caller should Write to a lane. Until then its messages are better
 // kept in its own queue, where they can still be dropped or sent by another way.
 func (p *Path) Wants(lane int) bool { return p.Works() && p.out.streams[lane].wants() }
@@ -233,11 +243,12 @@ func (p *Path) Unacknowledged(lane int) int {
 
 // View is what the sending half has measured.
 type View struct {
-	RoundTrip time.Duration
-	Loss      float64       // the share of packets lately lost, before repair
-	LateDelay time.Duration // zero while no late repairs are sent
-	Capacity  float64       // bytes a second; zero unless the link has lately been full
-	Resent    uint64        // chunks, since StartSending
+	RoundTrip  time.Duration
+	Loss       float64       // the share of packets lately lost, before repair
+	LateDelay  time.Duration // zero while no late repairs are sent
+	Capacity   float64       // bytes a second; zero unless the link has lately been full
+	Resent     uint64        // chunks, since StartSending
+	TakesLarge bool          // a busy lane's datagrams are of LargeSize
 }
 
 // View returns the zero View if there is no sending half.
@@ -247,11 +258,12 @@ func (p *Path) View() View {
 		return View{}
 	}
 	return View{
-		RoundTrip: s.roundTrip,
-		Loss:      s.pacer.loss,
-		LateDelay: s.repairs.late.delay,
-		Capacity:  s.pacer.firm.capacity,
-		Resent:    s.resent,
+		RoundTrip:  s.roundTrip,
+		Loss:       s.pacer.loss,
+		LateDelay:  s.repairs.late.delay,
+		Capacity:   s.pacer.firm.capacity,
+		Resent:     s.resent,
+		TakesLarge: s.sizer.passes,
 	}
 }
 

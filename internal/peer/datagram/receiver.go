@@ -15,6 +15,9 @@ type receiver struct {
 
 	probes, full uint64 // see report
 
+	large      time.Duration // see report
+	largeUntil time.Duration // when that is no longer news
+
 	hasNews bool          // a packet has come since the last report
 	ackDue  time.Duration // Never unless one of those wants an answer
 
@@ -32,7 +35,7 @@ func newReceiver(lanes []Lane, secret Secret) *receiver {
 
 // receive returns the report in a datagram, unless a later one has overtaken it.
 func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_ *report, ok bool) {
-	if len(datagram) < headerSize+tagSize || len(datagram) > MaxSize {
+	if len(datagram) < headerSize+tagSize || len(datagram) > LargeSize {
 		return nil, false
 	}
 	number := numberOf(datagram)
@@ -46,8 +49,16 @@ func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_
 	p := parser{rest: contents}
 	sent, isRush := p.flagged(maxNumber)
 	packet := arrival{number: number, sent: time.Duration(sent) * time.Microsecond, isRush: isRush}
+	isNewestLarge := len(datagram) == LargeSize && packet.sent > r.large
+	if isNewestLarge {
+		r.large = packet.sent
+		r.largeUntil = arrived + largeNews
+	}
+	if number >= firstProbeNumber {
+		return nil, isNewestLarge
+	}
 	r.arrivals.add(packet, len(datagram), arrived, roundTrip)
-	if len(datagram) == MaxSize {
+	if len(datagram) >= MaxSize {
 		r.full++
 	}
 	r.hasNews = true
@@ -60,13 +71,18 @@ func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_
 
 func (r *receiver) takeFrames(p *parser, size int, arrived time.Duration) (hasReport bool) {
 	for len(p.rest) > 0 {
-		switch p.below(ackFrame + 1) {
+		switch p.below(frameKinds) {
 		case paddingFrame:
 			return hasReport
 		case ackFrame:
 			r.incoming.parse(p)
 			hasReport = true
 			continue
+		case largeFrame:
+			r.incoming.large = p.duration()
+			continue
+		case bundleFrame:
+			r.takeBundle(p)
 		case probeFrame:
 			if size == MaxSize {
 				r.probes++
@@ -89,6 +105,15 @@ func (r *receiver) takeChunk(p *parser) {
 	}
 }
 
+func (r *receiver) takeBundle(p *parser) {
+	for range p.below(maxBundle + 1) {
+		if p.number() != chunkFrame {
+			p.fail()
+		}
+		r.takeChunk(p)
+	}
+}
+
 // takeShard takes a shard of at least some tier.
 func (r *receiver) takeShard(p *parser, least tier) {
 	number, t := p.block()
@@ -108,6 +133,8 @@ func (r *receiver) takeWrapped(p *parser, t tier) {
 	switch p.number() {
 	case chunkFrame:
 		r.takeChunk(p)
+	case bundleFrame:
+		r.takeBundle(p)
 	case shardFrame:
 		r.takeShard(p, t+1)
 	default:
@@ -119,7 +146,7 @@ func (r *receiver) takeParity(p *parser) {
 	number, t := p.block()
 	index := int(p.below(maxDataShards + maxParityShards))
 	s := shape{data: int(p.below(maxDataShards + 1)), parity: int(p.below(maxParityShards + 1))}
-	contents := p.bytes(maxShard)
+	contents := p.bytes(maxLargeShard)
 	if s.data == 0 || index < s.data || index >= s.data+s.parity {
 		p.fail()
 	}
@@ -150,6 +177,9 @@ func (r *receiver) appendReport(frame []byte, now time.Duration) []byte {
 		full:    r.full,
 		outage:  a.outage(now),
 		lanes:   r.outgoing.lanes[:0],
+	}
+	if now < r.largeUntil {
+		r.outgoing.large = r.large
 	}
 	spans := maxSpans
 	for i := range r.streams {

@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A chunk up to this size is repeated. That costs more bytes than parity, but no packets.
@@ -42,8 +45,8 @@ type repairer struct {
 	late lateRepairs
 
 	// These are kept for their memory.
-	chunk, lateShard, shard [maxFrame]byte
-	parity                  [maxPromptShards * maxFrame]byte
+	chunk, lateShard, shard [maxLargeFrame]byte
+	parity                  []byte
 }
 
 // parityFor adds a margin on a link that loses packets all the time. It may have 400 blocks and small
@@ -56,13 +59,14 @@ func (r *repairer) parityFor(data int) int {
 	return parityFor(data, max(r.loss, margin*r.steadyLoss))
 }
 
-// send sends a chunk, and returns when the last of its repairs will have left.
-func (r *repairer) send(p piece, priority Priority, isBacklog bool, out *packer) (repairedBy time.Duration) {
+// send sends a chunk or a bundle, and returns when the last of its repairs will have left.
+func (r *repairer) send(pieces []piece, priority Priority, isBacklog bool, out *packer) (repairedBy time.Duration) {
 	mayRepeat := priority == Urgent || !r.isTight
-	if len(p.data) <= smallChunk && mayRepeat {
-		return r.sendSmall(p, priority, out)
+	isSmall := len(pieces) == 1 && len(pieces[0].data) <= smallChunk
+	if isSmall && mayRepeat {
+		return r.sendSmall(pieces[0], priority, out)
 	}
-	frame := p.append(r.chunk[:0])
+	frame := appendPieces(r.chunk[:0], pieces)
 	repairedBy = out.now + parityBy
 	if isBacklog || r.isTight {
 		repairedBy = out.now + backlogParityBy
@@ -130,7 +134,10 @@ func (r *repairer) reviewBlock(isBacklog bool, out *packer) {
 }
 
 func (r *repairer) closeBlock(out *packer) {
-	for _, frame := range r.block.close(r.parityFor(len(r.block.sent)), r.parity[:]) {
+	parity := r.parityFor(len(r.block.sent))
+	room := r.block.roomFor(parity)
+	r.parity = slices.Grow(r.parity[:0], room)[:room]
+	for _, frame := range r.block.close(parity, r.parity) {
 		out.add(frame)
 	}
 	r.blockDue = Never

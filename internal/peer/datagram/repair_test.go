@@ -178,7 +178,7 @@ func TestASmallChunkOfTheLogHasFiveCopiesAtFivePercentLoss(t *testing.T) {
 		r := repairer{loss: 0.05}
 		sealer := newSealer(newSecret(), 0)
 		out := packer{sealer: &sealer, batch: &Batch{}, spend: func(int) {}}
-		repeats := int(r.send(piece{data: []byte("x")}, priority, false, &out) / repeatBy)
+		repeats := int(r.send([]piece{{data: []byte("x")}}, priority, false, &out) / repeatBy)
 		if cover := CoverFor(1, priority, r.loss, false); repeats != want || cover.Spare != want {
 			t.Errorf("priority %d has %d repeats, and %d in the simulator; want %d", priority, repeats, cover.Spare, want)
 		}

@@ -21,6 +21,9 @@ type report struct {
 
 	outage time.Duration // see arrivals.outage
 
+	// large is when the newest packet of LargeSize was sent. It is zero unless one has lately arrived.
+	large time.Duration
+
 	lanes []laneReport
 }
 
@@ -49,6 +52,9 @@ func (r *report) append(b []byte) []byte {
 			b = appendNumbers(b, s.first-end, s.end-s.first)
 			end = s.end
 		}
+	}
+	if r.large > 0 {
+		b = appendNumbers(b, largeFrame, micros(r.large))
 	}
 	return b
 }

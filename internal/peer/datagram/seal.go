@@ -19,6 +19,7 @@ import (
 // The first 16 bytes are authenticated with the contents. The session tells the receiver whose
 // datagram this is, whatever address it came from. The number counts the session's packets, and
 // with the epoch it is the nonce. A packet is never sent twice, so no nonce is used twice.
+// Large probes are counted apart, from firstProbeNumber on.
 //
 // The epoch counts changes of key, modulo 256. Each key is derived from the one before it.
 const (
@@ -28,8 +29,11 @@ const (
 
 	numberBits = 56
 
+	// Other packets would reach this number after a thousand years at a million a second.
+	firstProbeNumber = 1 << (numberBits - 1)
+
 	// A key is replaced after this many packets, or this much time. AES-GCM would allow
-	// 2^28 packets of this size (RFC 9001, appendix B).
+	// 2^24 packets of LargeSize (RFC 9001, appendix B).
 	packetsPerKey = 1 << 22
 	timePerKey    = 10 * time.Minute
 )
@@ -97,6 +101,7 @@ func (k *key) nonceOf(header []byte) []byte {
 type sealer struct {
 	session Session
 	number  uint64 // of the next packet
+	probes  uint64 // large ones, so far
 
 	key      *key
 	keyFrom  uint64 // the first packet that it sealed
@@ -110,10 +115,20 @@ func newSealer(secret Secret, now time.Duration) sealer {
 // seal fills in the header of a packet, encrypts the rest in place, and appends the tag.
 // The packet must have room for that.
 func (s *sealer) seal(packet []byte) {
+	s.sealAs(s.number, packet)
+	s.number++
+}
+
+// sealProbe is seal for a large probe.
+func (s *sealer) sealProbe(packet []byte) {
+	s.sealAs(firstProbeNumber+s.probes, packet)
+	s.probes++
+}
+
+func (s *sealer) sealAs(number uint64, packet []byte) {
 	header, contents := packet[:headerSize], packet[headerSize:]
 	binary.BigEndian.PutUint64(header, uint64(s.session))
-	binary.BigEndian.PutUint64(header[sessionSize:], uint64(s.key.epoch)<<numberBits|s.number)
-	s.number++
+	binary.BigEndian.PutUint64(header[sessionSize:], uint64(s.key.epoch)<<numberBits|number)
 	s.key.cipher.Seal(contents[:0], s.key.nonceOf(header), contents, header)
 }
 

@@ -133,6 +133,9 @@ func FuzzContents(f *testing.F) {
 	ack.lanes[log] = laneReport{taken: 1, complete: 1, beyond: []span{{2, 3}}}
 	f.Add(bytes.Join([][]byte{first, shard, parity[0], {probeFrame}, ack.append(nil)}, separator), uint32(1))
 	f.Add(piece{lane: control, sequence: 5, passes: 5, data: []byte("early")}.append(nil), uint32(1<<31))
+	bundle := appendPieces(nil, []piece{{lane: log, data: make([]byte, maxChunk)}, {lane: log, sequence: 1, data: []byte("x")}})
+	ack.large = ms
+	f.Add(bytes.Join([][]byte{bundle, e.wrap(nil, bundle, 0), ack.append(nil)}, separator), uint32(0))
 
 	f.Fuzz(func(t *testing.T, input []byte, stride uint32) {
 		tap := newTap()
@@ -141,7 +144,7 @@ func FuzzContents(f *testing.F) {
 		var now time.Duration
 		var batch Batch
 		for frames := range bytes.SplitSeq(input, separator) {
-			if len(frames) == 0 || len(frames) > maxShard {
+			if len(frames) == 0 || len(frames) > maxLargeShard {
 				continue
 			}
 			now += 10 * ms

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,7 @@ type sender struct {
 	sealer    sealer
 	health    health
 	watch     watch
+	sizer     sizer
 	pacer     pacer
 	repairs   repairer
 	inherited limit // see pacer.inherit
@@ -36,7 +38,9 @@ type sender struct {
 	rushUntil  time.Duration
 	isBacklog  bool // the last flush left work waiting, and not only in spare lanes
 
-	frame [maxFrame]byte // kept for its memory
+	// These are kept for their memory.
+	frame  [maxLargeFrame]byte
+	pieces [maxBundle]piece
 }
 
 func newSender(lanes []Lane, secret Secret, now time.Duration) *sender {
@@ -86,7 +90,7 @@ func (s *sender) due(now time.Duration) time.Duration {
 			due = min(due, s.allowedAt(&s.streams[i], now))
 		}
 	}
-	return min(due, s.repairs.due())
+	return min(due, s.repairs.due(), s.sizer.probeDue())
 }
 
 // allowedAt returns when a stream that has work may next send.
@@ -127,6 +131,11 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 	s.pacer.refill(now)
 	wantsProbe := now >= s.probeDue(now)
 	out := packer{sealer: &s.sealer, batch: batch, now: now, isRush: s.isRushing(now), spend: s.pacer.spend}
+	if s.health.works && now >= s.sizer.probeDue() {
+		out.addLargeProbe()
+		s.sizer.noteProbe(now)
+		wantsProbe = true // It draws no report by itself.
+	}
 	if in != nil && in.hasNews {
 		out.add(in.appendReport(s.frame[:0], now))
 	}
@@ -194,13 +203,52 @@ func (s *sender) hasBacklog() bool {
 	return false
 }
 
-// sendChunk sends a lane's next chunk. A new one is cut to fill the open packet.
+// sendChunk sends a lane's next chunk, or a bundle of them.
 func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 	stream := &s.streams[lane]
-	size := min(out.room(true)-chunkOverhead, maxChunk)
-	if size <= smallChunk {
-		size = maxChunk
+	pieces := s.takePieces(lane, now, out.room(true))
+	s.turns++
+	stream.servedAt = s.turns
+
+	repairedBy := now
+	if stream.Priority == Spare || s.isSilent(now) {
+		out.add(appendPieces(s.frame[:0], pieces))
+	} else {
+		repairedBy = s.repairs.send(pieces, stream.Priority, s.isBacklog, out)
 	}
+	for _, p := range pieces {
+		stream.chunk(p.sequence).repairedBy = repairedBy + reorderTime
+	}
+	clear(pieces)
+	s.noteSent(now)
+}
+
+// takePieces returns what a lane sends in its next packet. A single new chunk is cut to fill the room
+// that the open packet has.
+func (s *sender) takePieces(lane int, now time.Duration, room int) []piece {
+	stream := &s.streams[lane]
+	stream.gauge.review(now)
+	pieces := s.pieces[:0]
+	if !s.bundles(stream) {
+		size := min(room-chunkOverhead, maxChunk)
+		if size <= smallChunk {
+			size = maxChunk
+		}
+		return append(pieces, s.takePiece(lane, size, now))
+	}
+	for len(pieces) < maxBundle && stream.hasWork() {
+		pieces = append(pieces, s.takePiece(lane, maxChunk, now))
+	}
+	s.sizer.noteBundle(now)
+	return pieces
+}
+
+func (s *sender) bundles(stream *outStream) bool {
+	return s.sizer.passes && stream.gauge.isBusy && stream.Priority != Urgent
+}
+
+func (s *sender) takePiece(lane, size int, now time.Duration) piece {
+	stream := &s.streams[lane]
 	sequence := stream.next(size)
 	c := stream.chunk(sequence)
 	if c.sends > 0 {
@@ -209,18 +257,8 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 		c.firstSent = now
 	}
 	c.sends++
-	s.turns++
-	stream.servedAt = s.turns
-
-	p := piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
-	repairedBy := now
-	if stream.Priority == Spare || s.isSilent(now) {
-		out.add(p.append(s.frame[:0]))
-	} else {
-		repairedBy = s.repairs.send(p, stream.Priority, s.isBacklog, out)
-	}
-	c.repairedBy = repairedBy + reorderTime
-	s.noteSent(now)
+	stream.gauge.bytes += float64(len(c.data))
+	return piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
 }
 
 // noteSent is told of each packet that wants an answer.
@@ -262,11 +300,36 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 	}
 	s.roundTrip += (roundTrip - s.roundTrip) / 8
 	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
+	if s.sizer.observe(r, s.pacer.steadyLoss, s.lostAt(), now) {
+		s.leaveBlackHole(now)
+	}
 	s.repairs.loss = s.pacer.loss
 	s.repairs.isTight = s.pacer.isTight(now)
 	s.repairs.steadyLoss = s.pacer.steadyLoss
 	s.lastReport = *r
 	s.lastReport.lanes = nil
+}
+
+// leaveBlackHole sends again what is in flight in bundles. To hear of each loss would take a round trip more.
+func (s *sender) leaveBlackHole(now time.Duration) {
+	s.pacer.excuse(now)
+	for i := range s.streams {
+		if stream := &s.streams[i]; stream.gauge.isBusy {
+			stream.findLosses(span{stream.first, stream.end()}, Never-1)
+			slices.Sort(stream.toResend)
+		}
+	}
+}
+
+// lostAt returns when the oldest chunk that waits to be sent again first left, or Never.
+func (s *sender) lostAt() time.Duration {
+	at := Never
+	for i := range s.streams {
+		if stream := &s.streams[i]; len(stream.toResend) > 0 {
+			at = min(at, stream.chunk(stream.toResend[0]).firstSent)
+		}
+	}
+	return at
 }
 
 // isPossible reports whether a report is of this session, is later than the last, and claims
@@ -276,7 +339,7 @@ func (s *sender) isPossible(r *report, now time.Duration) bool {
 	switch {
 	case r.session != s.sealer.session:
 		return false
-	case r.number >= s.sealer.number, r.sent > now:
+	case r.number >= s.sealer.number, r.sent > now, r.large > now:
 		return false
 	case r.packets <= last.packets, r.bytes < last.bytes, r.lost < last.lost:
 		return false

@@ -44,8 +44,10 @@ type conditions struct {
 	duplicate, overtake float64
 	overtakenBy         time.Duration // 10 ms, if it is zero
 	rate                float64       // bytes a second, if there is a bottleneck
+	packetTime          time.Duration // that it takes for each packet besides
 	queue               time.Duration // that it can hold
 	maxSize             int           // of a datagram, if not zero
+	fragments           bool          // a datagram is cut into packets of 1,500 bytes, and lost with any of them
 	blocked             bool
 	stalledUntil        time.Duration // a host on the way holds all packets until then
 }
@@ -61,6 +63,7 @@ type end struct {
 	freeAt, lastArrival time.Duration
 	outage              struct{ from, until time.Duration }
 	bytesSent           int
+	packetsSent         int
 	wakeAt              time.Duration
 
 	frozenUntil time.Duration
@@ -180,9 +183,10 @@ func (e *end) pump() {
 }
 
 func (e *end) transmit(datagram []byte) {
-	if len(datagram) > MaxSize {
+	if len(datagram) > LargeSize || (len(datagram) > MaxSize && !e.out.sizer.isAllowed) {
 		e.t.Fatalf("a datagram has %d bytes", len(datagram))
 	}
+	e.packetsSent++
 	e.bytesSent += len(datagram) + ipOverhead
 	leaves, ok := e.enqueue(len(datagram) + ipOverhead)
 	if !ok || e.loses(len(datagram)) {
@@ -201,13 +205,16 @@ func (e *end) transmit(datagram []byte) {
 
 // enqueue returns when a packet will have passed the bottleneck, unless its queue is full.
 func (e *end) enqueue(size int) (leaves time.Duration, ok bool) {
-	if e.rate == 0 {
+	if e.rate == 0 && e.packetTime == 0 {
 		return e.now, true
 	}
 	if e.freeAt > e.now+e.queue {
 		return 0, false
 	}
-	e.freeAt = max(e.freeAt, e.now) + time.Duration(float64(size)/e.rate*1e9)
+	e.freeAt = max(e.freeAt, e.now) + e.packetTime
+	if e.rate > 0 {
+		e.freeAt += time.Duration(float64(size) / e.rate * 1e9)
+	}
 	return e.freeAt, true
 }
 
@@ -216,6 +223,11 @@ func (e *end) loses(size int) bool {
 	for e.bursts > 0 && e.outage.until <= e.now {
 		e.outage.from = e.outage.until + time.Duration(e.rng.ExpFloat64()*float64(meanBurst)/e.bursts)
 		e.outage.until = e.outage.from + time.Duration(e.rng.ExpFloat64()*float64(meanBurst))
+	}
+	for ; e.fragments && size > 1500; size -= 1500 {
+		if e.rng.Float64() < e.loss {
+			return true
+		}
 	}
 	inBurst := e.bursts > 0 && e.now >= e.outage.from
 	tooLarge := e.maxSize > 0 && size > e.maxSize
@@ -342,6 +354,7 @@ func (e *end) flood(lane int) *load {
 func (w *world) measure(length time.Duration) {
 	for _, e := range []*end{w.a, w.b} {
 		e.bytesSent = 0
+		e.packetsSent = 0
 		for lane := range e.flows {
 			e.flows[lane].bytes = 0
 			e.flows[lane].latencies = nil

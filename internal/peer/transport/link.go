@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -180,7 +179,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 		return false, errors.Join(err, conn.Close())
 	}
 	segment := prepareLane(raw)
-	reached := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	reached := destinationOf(conn)
 	h := l.peer.t.hello(l.peer.name, l.lane)
 	h.Series = l.peer.series
 	h.First = l.outbox.reconnect()
@@ -211,7 +210,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 }
 
 // serveDatagrams lets the path use the control lane's connection, until that breaks.
-func (l *link) serveDatagrams(conn net.Conn, to netip.AddrPort) error {
+func (l *link) serveDatagrams(conn net.Conn, to destination) error {
 	path := l.peer.path
 	path.connect(to)
 	defer path.disconnect()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -45,12 +46,27 @@ type path struct {
 	in     *inSession
 	series *series
 
-	to netip.AddrPort // where the control lane's connection last led
+	to destination // where the control lane's connection last led
 	chooser
 
 	// These belong to the pump's sending goroutine.
 	datagrams datagram.Batch
 	batch     batch
+}
+
+// A destination is where a peer's datagrams are sent.
+type destination struct {
+	address netip.AddrPort
+
+	// isLocal says that the address is on this machine, although the peer is in another region. So it is
+	// a relay or an emulator. Loopback would pass large probes, whatever the network behind it takes.
+	isLocal bool
+}
+
+func destinationOf(conn net.Conn) destination {
+	from := conn.LocalAddr().(*net.TCPAddr).AddrPort()
+	to := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	return destination{address: to, isLocal: to.Addr().IsLoopback() || to.Addr() == from.Addr()}
 }
 
 // An outSession is what starts afresh with each secret of this node's.
@@ -108,7 +124,7 @@ func (p *path) flush() udp.Run {
 	p.state.Flush(p.pump.now(), &p.datagrams)
 	p.due.Store(int64(p.nextDue()))
 	p.peer.sent.Add(uint64(len(p.datagrams.Data)))
-	return udp.Run{To: p.to, Data: p.datagrams.Data, Sizes: p.datagrams.Sizes}
+	return udp.Run{To: p.to.address, Data: p.datagrams.Data, Sizes: p.datagrams.Sizes}
 }
 
 // nextDue returns when flush has something to do. The caller holds p.mu.

@@ -27,15 +27,19 @@ type firewall struct {
 	*net.UDPConn
 	lossPercent atomic.Int32
 	dropsFrom   atomic.Int32 // the size from which it drops all, unless it is zero
+	sawLarge    atomic.Bool
 	last        atomic.Pointer[[]byte]
 }
 
 func (f *firewall) run(to netip.AddrPort) {
 	for {
-		b := make([]byte, datagram.MaxSize)
+		b := make([]byte, datagram.MaxSize+1)
 		n, err := f.Read(b)
 		if err != nil {
 			return
+		}
+		if n > datagram.MaxSize {
+			f.sawLarge.Store(true)
 		}
 		f.last.Store(new(b[:n]))
 		if limit := int(f.dropsFrom.Load()); limit > 0 && n >= limit {
@@ -107,6 +111,14 @@ func TestNeighboursUseTCP(t *testing.T) {
 			t.Errorf("from region %q: %+v, %v", region, v, err)
 		}
 		_ = conn.Close()
+	}
+}
+
+func TestLoopbackIsSentNoLargeDatagram(t *testing.T) {
+	a, b := farPair(t)
+	(&feed{t: t, a: a, b: b}).runUntil("the end", usesUDP)
+	if b.wall.sawLarge.Load() {
+		t.Error("a relay on loopback was sent a large datagram")
 	}
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/perchdb/perch/internal/peer/datagram"
@@ -50,7 +49,7 @@ type chooser struct {
 
 // connect is told that the control lane has been welcomed by a peer that takes datagrams.
 // A session outlasts its connection, which on a lossy link may break while UDP does well.
-func (p *path) connect(to netip.AddrPort) {
+func (p *path) connect(to destination) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.to = to
@@ -58,6 +57,7 @@ func (p *path) connect(to netip.AddrPort) {
 	if p.out == nil {
 		p.startSending()
 	} else {
+		p.state.AllowLarge(!to.isLocal)
 		p.ask()
 	}
 }
@@ -78,6 +78,7 @@ func (p *path) startSending() {
 		return
 	}
 	p.offer = &offer{Secret: p.state.StartSending(p.pump.now())}
+	p.state.AllowLarge(!p.to.isLocal)
 	for lane, l := range p.peer.links {
 		p.offer.Acknowledged[lane] = l.outbox.lastAcknowledged()
 	}

@@ -17,6 +17,10 @@ import (
 // may allow less.
 const socketBuffer = 8 << 20
 
+// maxFragmented is the longest datagram that is sent in fragments where the path is too narrow for it.
+// It is what Ethernet takes. A longer one arrives whole or not at all, so that it can probe the path.
+const maxFragmented = 1472
+
 // A Socket may have one goroutine that sends, and one that receives.
 type Socket struct {
 	conn *net.UDPConn
@@ -70,9 +74,12 @@ func (s *Socket) HasSmallBuffer() (small bool) {
 	return small
 }
 
-func (s *Socket) sendEach(run Run) {
+// sendEach sends the datagrams of up to some size, one at a time.
+func (s *Socket) sendEach(run Run, maxSize int) {
 	for _, size := range run.Sizes {
-		_, _ = s.conn.WriteToUDPAddrPort(run.Data[:size], run.To) // one that is refused is lost
+		if size <= maxSize {
+			_, _ = s.conn.WriteToUDPAddrPort(run.Data[:size], run.To) // one that is refused is lost
+		}
 		run.Data = run.Data[size:]
 	}
 }

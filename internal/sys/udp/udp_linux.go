@@ -45,10 +45,10 @@ type batch struct {
 		length uint32
 	}
 	parts [batchSize]struct {
-		segmented Run // if the message is several datagrams
-		vector    unix.Iovec
-		address   unix.RawSockaddrInet6 // or a RawSockaddrInet4
-		control   [8]uint64             // room for the time of arrival and the size of a segment
+		run     Run // if the message is being sent
+		vector  unix.Iovec
+		address unix.RawSockaddrInet6 // or a RawSockaddrInet4
+		control [8]uint64             // room for the time of arrival and the size of a segment
 	}
 
 	// These are of the call in progress. They and step are kept here to spare allocations.
@@ -77,6 +77,7 @@ func (s *Socket) prepare(maxSize int) (err error) {
 		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 		s.isV6 = family == unix.AF_INET6
 		s.segments = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
+		setDiscovery(fd, unix.IP_PMTUDISC_DO)
 		// The socket works without these. The last two need a privilege.
 		_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
@@ -88,7 +89,6 @@ func (s *Socket) prepare(maxSize int) (err error) {
 // point makes a message of a buffer.
 func (b *batch) point(i int, data []byte) {
 	part := &b.parts[i]
-	part.segmented = Run{}
 	part.vector.Base = unsafe.SliceData(data)
 	part.vector.SetLen(len(data))
 	b.headers[i].Msghdr = unix.Msghdr{Iov: &part.vector, Iovlen: 1}
@@ -166,8 +166,9 @@ func (s *Socket) Send(runs []Run) {
 			datagrams, bytes := s.nextMessage(run.Sizes)
 			s.out.point(count, run.Data[:bytes])
 			s.out.address(count, run.To, s.isV6)
+			s.out.parts[count].run = Run{run.To, run.Data[:bytes], run.Sizes[:datagrams]}
 			if datagrams > 1 {
-				s.out.segment(count, Run{run.To, run.Data[:bytes], run.Sizes[:datagrams]})
+				s.out.segment(count, run.Sizes[0])
 			}
 			run.Data, run.Sizes = run.Data[bytes:], run.Sizes[datagrams:]
 			if count++; count == batchSize {
@@ -215,15 +216,14 @@ func (b *batch) address(i int, to netip.AddrPort, isV6 bool) {
 	binary.BigEndian.PutUint16(unsafe.Slice((*byte)(unsafe.Pointer(&address.Port)), 2), to.Port())
 }
 
-func (b *batch) segment(i int, run Run) {
-	b.parts[i].segmented = run
+func (b *batch) segment(i, size int) {
 	control := (*struct {
 		unix.Cmsghdr
 		size uint16
 	})(unsafe.Pointer(&b.parts[i].control))
 	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	control.SetLen(unix.CmsgLen(2))
-	control.size = uint16(run.Sizes[0])
+	control.size = uint16(size)
 	b.headers[i].Control = (*byte)(unsafe.Pointer(control))
 	b.headers[i].SetControllen(unix.CmsgSpace(2))
 }
@@ -237,12 +237,28 @@ func (s *Socket) flush(count int) {
 		if b.errno == 0 {
 			continue
 		}
-		if part := &b.parts[b.first]; part.segmented.Sizes != nil {
-			// A device may be unable to segment. Nor does the kernel fragment segments, if
-			// the path has turned out to be narrower than they are.
-			s.segments = s.segments && b.errno != unix.EIO
-			s.sendEach(part.segmented)
-		}
+		s.retry(b.parts[b.first].run, b.errno)
 		b.transferred = 1
 	}
+}
+
+// retry takes a message that the kernel has refused. A device may be unable to segment, or the path
+// may have turned out to be narrower than the datagrams are.
+func (s *Socket) retry(run Run, refusal syscall.Errno) {
+	if len(run.Sizes) == 1 && refusal != unix.EMSGSIZE {
+		return
+	}
+	s.segments = s.segments && refusal != unix.EIO
+	if run.Sizes[0] <= maxFragmented {
+		_ = s.raw.Control(func(fd uintptr) { setDiscovery(int(fd), unix.IP_PMTUDISC_WANT) })
+		defer func() { _ = s.raw.Control(func(fd uintptr) { setDiscovery(int(fd), unix.IP_PMTUDISC_DO) }) }()
+	}
+	s.sendEach(run, run.Sizes[0])
+}
+
+// setDiscovery says whether the kernel fragments a datagram that the path cannot take, or refuses it.
+// The modes have the same numbers in both families, and a socket may lack one family.
+func setDiscovery(fd, mode int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, mode)
 }

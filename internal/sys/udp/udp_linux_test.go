@@ -2,9 +2,11 @@ package udp
 
 import (
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +22,35 @@ func TestARunThatCannotBeSegmentedIsSentAllTheSame(t *testing.T) {
 			t.Fatal(err)
 		}
 		left -= len(got)
+	}
+}
+
+// A socket of IPv6 can be given an MTU of its own.
+func TestOnlyOrdinaryDatagramsAreFragmented(t *testing.T) {
+	s, err := Listen("[::1]:0", 9000)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer s.Close()
+	_ = s.conn.SetReadDeadline(time.Now().Add(time.Minute))
+	for mtu, want := range map[int][]int{1280: {1400, 1400, 1400, 1}, 8500: {1400, 1400, 8000, 8000, 1400, 8000, 1}} {
+		_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU, mtu) })
+		for _, sizes := range [][]int{{1400, 1400}, {8000, 8000}, {1400}, {8000}, {1}} {
+			s.Send([]Run{{To: s.Address(), Data: make([]byte, 16000), Sizes: sizes}})
+		}
+		var sizes []int
+		for !slices.Contains(sizes, 1) {
+			got, err := s.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, d := range got {
+				sizes = append(sizes, len(d.Data))
+			}
+		}
+		if !slices.Equal(sizes, want) {
+			t.Errorf("an MTU of %d passed %v, want %v", mtu, sizes, want)
+		}
 	}
 }
 

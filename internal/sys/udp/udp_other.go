@@ -25,9 +25,10 @@ func (s *Socket) Receive() ([]Datagram, error) {
 	return s.received[:], nil
 }
 
-// Send drops the datagrams that the system refuses, as the network might have.
+// Send drops the datagrams that the system refuses, as the network might have. It also drops
+// all that are longer than maxFragmented.
 func (s *Socket) Send(runs []Run) {
 	for _, run := range runs {
-		s.sendEach(run)
+		s.sendEach(run, maxFragmented)
 	}
 }
