@@ -20,6 +20,7 @@ func (r release) debian() (string, error) {
 	info.Contents = files.Contents{
 		{Source: r.binary, Destination: "/usr/bin/perch"},
 		{Source: path.Join(checkout, "deploy/*.service"), Destination: "/usr/lib/systemd/system/"},
+		{Source: path.Join(checkout, "deploy/30-perch.conf"), Destination: "/usr/lib/sysctl.d/30-perch.conf"},
 		{Source: path.Join(checkout, "deploy/{alerts.yml,*.json}"), Destination: "/usr/share/perch/"},
 		{Source: path.Join(checkout, "*.md"), Destination: "/usr/share/doc/perch/"},
 		{Source: path.Join(checkout, "docs/*.*"), Destination: "/usr/share/doc/perch/docs/"},

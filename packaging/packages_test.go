@@ -147,7 +147,7 @@ func TestTheDebianPackage(t *testing.T) {
 		run(t, root, "dpkg", "--root", root, "--log=/dev/null", "--force-depends,script-chrootless", "--install", debianPath)
 	}
 	run(t, root, "grep", "^perch:", "etc/passwd")
-	run(t, root, "ls", "usr/share/perch/alerts.yml")
+	run(t, root, "ls", "usr/share/perch/alerts.yml", "usr/lib/sysctl.d/30-perch.conf")
 	s := newSite(t, filepath.Join(root, "usr/bin/perch"), filepath.Join(root, "etc/perch"))
 	edgeFlags := fmt.Sprintf("--nodes %s --listen %s --ca %s/etc/perch/ca.crt", s.client, s.edge, root)
 	commandOf := func(unit string) *exec.Cmd {
