@@ -12,7 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 )
 
-// The files here were written by the first release, and are never made again. They hold
+// The files here were written by b12bfda, the first release, and are never made again. They hold
 // strings, hashes, sets, deadlines, ONCE tokens, watches and transactions, both in the saved
 // state and in an unsettled tail of the log. See make.py.
 const firstRelease = "testdata/first-release/"
@@ -24,8 +24,11 @@ const lastOfFormat3 = "testdata/580e070/"
 // And these by 9c4e987, the only release with disk format 4.
 const lastOfFormat4 = "testdata/9c4e987/"
 
-// And these by 4277865, the only release with disk format 5. These three also left folders after a clean stop.
+// And these by 4277865, the only release with disk format 5.
 const lastOfFormat5 = "testdata/4277865/"
+
+// And these by 6106633, the first with disk format 6. They also hold batches, large collections, sessions and scripts.
+const firstOfFormat6 = "testdata/6106633/"
 
 // firstReleaseCluster returns three stopped voters with the first release's data folders.
 func firstReleaseCluster(t *testing.T) *cluster { return clusterOfRelease(t, firstRelease) }
@@ -65,20 +68,9 @@ func (c *cluster) answersAsRecorded(name, record string) {
 	}
 }
 
-func TestDataFoldersOfTheFirstReleaseOpen(t *testing.T) {
-	c := firstReleaseCluster(t)
-	c.start(c.names()...)
-	c.await(ready, c.names()...)
-	c.agree("after", "b", "a", "c")
-	c.answersAsFirstRelease("b", "folders.json")
-}
+func TestDataFoldersOfTheFirstReleaseOpen(t *testing.T) { foldersOpen(t, firstRelease) }
 
-func TestBackupOfTheFirstReleaseRestores(t *testing.T) {
-	c := newCluster(t, "solo")
-	c.start("solo")
-	c.must("restore", firstRelease+"backup.perch")
-	c.answersAsFirstRelease("solo", "backup.json")
-}
+func TestBackupOfTheFirstReleaseRestores(t *testing.T) { restoreRelease(t, firstRelease) }
 
 func TestDataFoldersOf580e070Open(t *testing.T) { foldersOpen(t, lastOfFormat3) }
 
@@ -86,12 +78,16 @@ func TestBackupOf580e070RestoresAndCannotGoBack(t *testing.T) {
 	restoresAndCannotGoBack(t, lastOfFormat3, 3)
 }
 
-func restoresAndCannotGoBack(t *testing.T, release string, formatOfRelease int) {
+func restoreRelease(t *testing.T, release string) *cluster {
 	c := newCluster(t, "solo")
 	c.start("solo")
 	c.must("restore", release+"backup.perch")
 	c.answersAsRecorded("solo", release+"backup.json")
+	return c
+}
 
+func restoresAndCannotGoBack(t *testing.T, release string, formatOfRelease int) {
+	c := restoreRelease(t, release)
 	c.must("backup", c.path("new.perch"))
 	file, err := admin.CheckBackup(t.Context(), c.path("new.perch"), io.Discard)
 	c.check(err)
@@ -123,3 +119,7 @@ func foldersOpen(t *testing.T, release string) {
 func TestBackupOf4277865RestoresAndCannotGoBack(t *testing.T) {
 	restoresAndCannotGoBack(t, lastOfFormat5, 5)
 }
+
+func TestDataFoldersOf6106633Open(t *testing.T) { foldersOpen(t, firstOfFormat6) }
+
+func TestBackupOf6106633Restores(t *testing.T) { restoreRelease(t, firstOfFormat6) }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Wrote stopped.tar.gz for 580e070 and for 9c4e987: their folders.tar.gz, after a restart and then a clean stop.
+# Wrote stopped.tar.gz for first-release, 580e070 and 9c4e987: their folders.tar.gz, after a restart and then a clean stop.
 # Give it a release, and a binary built from that release in $PERCH.
 set -eu
 here=$(cd "$(dirname "$0")/$1" && pwd)
