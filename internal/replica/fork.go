@@ -20,7 +20,7 @@ func (r *Replica) chosenLog() wire.ChosenLog {
 }
 
 func (r *Replica) ownLog() fork.Log {
-	return fork.Log{ChosenLog: r.chosenLog(), View: r.chosen.view, MembersAt: r.chosen.membersAt}
+	return fork.Log{ChosenLog: r.chosenLog(), View: r.chosen.view, MembersAt: r.chosen.membersAt, Archive: r.chosen.archive}
 }
 
 func hasForked(p *peer) bool { return p.fork != nil }
@@ -92,7 +92,7 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 			r.answer(m, &wire.Proof{Signatures: shown, Serves: serves, Voters: roster.VotersOf(r.chosen.view.Members)})
 		}
 	case *wire.Proof:
-		r.stopForGood(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt))
+		r.stopForGood(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt, r.shutsOut))
 		return true
 	case *wire.Stop:
 		_, isMember := r.chosen.view.Member(m.From.Node)

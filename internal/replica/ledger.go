@@ -34,6 +34,7 @@ type ledger struct {
 
 	removed    removal.List
 	milestones lineage.Milestones
+	archive    wire.Archive
 	signatures signature.Book
 	membersAt  wire.Slot // as in wire.Checkpoint
 	levels     wire.Levels
@@ -52,6 +53,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
 	l.removed = removal.List{Names: c.Removed, Final: c.RemovedForGood}
 	l.milestones = c.Milestones
+	l.archive = c.Archive
 	l.signatures = c.Signatures
 	l.levels = c.Levels
 	if c.Version > 0 {
@@ -76,7 +78,9 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
 		l.removed = l.removed.After(w, l.view, view)
-		l.milestones = l.milestones.After(l.slot, w, l.lineage)
+		milestones := l.milestones.After(l.slot, w, l.lineage)
+		l.archive = l.milestones.Archive(l.archive, milestones)
+		l.milestones = milestones
 		if w.Members != nil {
 			l.membersAt = l.slot
 		}
@@ -123,7 +127,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions, Removed: l.removed.Names, RemovedForGood: l.removed.Final,
-		MembersAt: l.membersAt, Milestones: l.milestones, Signatures: l.signatures,
+		MembersAt: l.membersAt, Milestones: l.milestones, Archive: l.archive, Signatures: l.signatures,
 		Source: l.source, Levels: l.levels,
 	}
 	for _, m := range l.view.Members {

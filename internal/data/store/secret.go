@@ -12,9 +12,12 @@ import (
 
 const secretName = "SECRET"
 
-// secret returns the folder's secret, and draws one if there is none. A damaged one is replaced too. No answer rests
+// firstFormatWithSecret is that of 6106633.
+const firstFormatWithSecret = 6
+
+// secret returns the folder's secret, and makes one if there is none. A damaged one is replaced too. No answer rests
 // on it, and the voter signs again. Only the copies of the folder that have the damage too then go unrecognised.
-func (s *Store) secret() (secret wire.Secret, err error) {
+func (s *Store) secret(isInherited bool) (secret wire.Secret, err error) {
 	if s.options.isCopy {
 		return secret, nil
 	}
@@ -27,6 +30,10 @@ func (s *Store) secret() (secret wire.Secret, err error) {
 	if err == nil && len(saved) == len(secret) && bytes.Equal(text, withChecksum(line)) {
 		return wire.Secret(saved), nil
 	}
-	_, _ = rand.Read(secret[:]) // It never fails.
+	if isInherited {
+		secret = wire.InheritedSecret(s.options.NodeSecret)
+	} else {
+		_, _ = rand.Read(secret[:]) // It never fails.
+	}
 	return secret, s.folder.write(secretName, withChecksum(hex.AppendEncode(nil, secret[:])))
 }

@@ -26,6 +26,10 @@ type Options struct {
 	// Cluster and Node name the owner of the data folder.
 	Cluster, Node string
 
+	// NodeSecret is known only to this node, and is kept outside the folder. A folder that an earlier release
+	// has left makes its secret of that, so that its copies get the same. It is empty without TLS.
+	NodeSecret []byte
+
 	// Irreplaceable says that no other voter has the log. Open then takes the loss of its last writes for damage.
 	Irreplaceable bool
 
@@ -206,7 +210,7 @@ func (s *Store) load() (*stateDB, error) {
 	exists := format != 0
 	state, err := s.openDatabases(exists)
 	if err == nil {
-		err = s.readBoot(state)
+		err = s.readBoot(state, format)
 	}
 	if err != nil {
 		return state, s.folder.diagnose(err)
@@ -253,11 +257,11 @@ func (s *Store) openDatabases(mustExist bool) (_ *stateDB, err error) {
 	return s.openState(generation, mustExist)
 }
 
-func (s *Store) readBoot(state *stateDB) (err error) {
+func (s *Store) readBoot(state *stateDB, format int) (err error) {
 	if s.boot.Vote, err = s.log.vote(); err != nil {
 		return err
 	}
-	if s.boot.Secret, err = s.secret(); err != nil {
+	if s.boot.Secret, err = s.secret(format != 0 && format < firstFormatWithSecret); err != nil {
 		return err
 	}
 	if s.boot.Findings, err = s.folder.findings(); err != nil {

@@ -290,12 +290,13 @@ func TestR14RecoveryOfFormerVotersYieldsToARunningMajority(t *testing.T) {
 	})
 }
 
-// The same with a folder of an earlier release, which has no signature to stop it. The running voters
+// The same with a folder of an earlier release, and no signature to stop it. The running voters
 // must keep their data by themselves, and the other is told what to do.
 func TestR14RunningMajorityOutlivesARecoveryOfFormerVoters(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		forgetful, replaced, running, links := recoverFormerVoters(w)
+		withhold(forgetful, is[*wire.Proof])
 		withhold(replaced, sentBy(anything, running...))
 		links.Mend()
 		w.Run(5 * time.Second)

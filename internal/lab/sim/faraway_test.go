@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -44,6 +44,7 @@ func meetBeyondComparison(w *World) (first *Node, promoted []*Node) {
 
 func TestR21AnOldSideBeyondComparisonIsNotFollowed(t *testing.T) {
 	playSeeds(t, 2, even(1, 2, replica.Tuning{KeepEntries: 4}), func(w *World) {
+		withhold(w.Nodes()[0], is[*wire.Proof]) // which would stop it
 		first, promoted := meetBeyondComparison(w)
 		for _, n := range promoted {
 			if r := n.get("k"); !strings.Contains(r.Reply, "new") || !differsFromAny(n) {
@@ -70,38 +71,134 @@ func TestR21AReaderThatIsBehindBeyondComparisonCopiesTheCluster(t *testing.T) {
 }
 
 func TestR21AnOldSideBeyondComparisonStops(t *testing.T) {
-	knownbug.Shows(t, "old-side-is-not-always-stopped", "still serves its own log", func(t *testing.T) {
-		playSeeds(t, 1, even(1, 2, replica.Tuning{KeepEntries: 4}), func(w *World) {
-			first, _ := meetBeyondComparison(w)
-			mustStopForGood(first)
-		})
+	playSeeds(t, 1, even(1, 2, replica.Tuning{KeepEntries: 4}), func(w *World) {
+		first, promoted := meetBeyondComparison(w)
+		mustStopForGood(first)
+		for _, n := range promoted {
+			if r := n.get("k"); !strings.Contains(r.Reply, "new") {
+				w.Failf("wrong answer: %s has lost its data: %v", n, r)
+			}
+		}
 	})
 }
 
-// The copy is from before the upgrade, and so has no secret. It takes both of the other voters for removed.
+// The copy is from before the upgrade. It takes both of the other voters for removed, so only a secret can convince it.
 func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
-	knownbug.Shows(t, "old-side-is-not-always-stopped", "still serves its own log", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			w.earlierRelease = true
-			first, disk, _ := returnBesideAnOldDisk(w)
-			first.goOnAlone(disk).Mend()
-			w.Run(5 * time.Second)
-			mustStopForGood(first)
-		})
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		first, disk, _ := returnBesideAnOldDisk(w)
+		first.upgrade()
+		first.goOnAlone(disk).Mend()
+		w.Run(5 * time.Second)
+		mustStopForGood(first)
 	})
 }
 
-// The copy has no secret, and its side has changed its members too.
+// The copy cannot check the cluster's signature, as if its node's key had been replaced. Its side has changed its members too.
 func TestR21AnOldDiskFromBeforeTheUpgradeStopsAfterChanges(t *testing.T) {
-	knownbug.Shows(t, "old-side-is-not-always-stopped", "still serves its own log", func(t *testing.T) {
-		scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
-			w.earlierRelease = true
-			first, disk, _ := outgrowACopy(w)
-			links := first.goOnAlone(disk)
-			first.disown(w.Nodes()[3:])
-			links.Mend()
-			w.Run(5 * time.Second)
-			mustStopForGood(first)
-		})
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		first, disk, _ := outgrowACopy(w)
+		links := first.goOnAlone(disk)
+		first.disown(w.Nodes()[3:])
+		links.Mend()
+		w.Run(5 * time.Second)
+		mustStopForGood(first)
+	})
+}
+
+func TestR21ARecoveredDiskFromBeforeTheUpgradeStops(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		forgetful, replaced, running, links := recoverFormerVoters(w)
+		w.expectFork(forgetful, replaced)
+		links.Mend()
+		w.Run(5 * time.Second)
+		replaced.Crash()
+		mustBeStopped(forgetful)
+		w.mustKeepWhatWasAcknowledged(running)
+	})
+}
+
+// upgrade restarts a node on its own disk, as an earlier release would have left that. No node of this
+// release hears one of that, so a cluster has been through this before an old side can meet it.
+func (n *Node) upgrade() {
+	n.crashAfterSync()
+	n.restartOn(n.CopyDisk())
+	n.world.awaitServing(n)
+	n.world.Run(time.Second)
+}
+
+// showUnchecked sends a node a signature under its name which none of its folders has made, for a change that no log has.
+func showUnchecked(sender, to *Node, from wire.NodeID, way route.Detour) {
+	proof := &wire.Proof{Signatures: []wire.Signature{{Node: to.Name, Key: 1, Version: 100, Slot: 1 << 40, Digest: 1}}, Serves: true}
+	sender.Link(to).send(&wire.Message{
+		Cluster: to.Status().Cluster, From: wire.Peer{Node: from, Incarnation: 1}, To: to.Name,
+		Via: way.Via, Then: way.Then, Body: proof,
+	})
+}
+
+func TestR21ARemovedKeyStopsNoUpgradedFolder(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		leader, others := w.cast()
+		upgraded, thief := others[0], others[2]
+		expel(leader, thief)
+		upgraded.upgrade()
+		showUnchecked(thief, upgraded, thief.Name, route.Detour{})
+		showUnchecked(thief, upgraded, leader.Name, route.Detour{Via: thief.Name})
+		showUnchecked(thief, upgraded, leader.Name, route.Detour{Via: others[1].Name, Then: thief.Name})
+		w.Run(time.Second)
+		upgraded.set("k", "v")
+	})
+}
+
+// The operator has emptied the forgetful voter, and it is back in the cluster. The other voters of the old side
+// still run, and show it what its last folder signed there.
+func TestR21ALaterFolderDoesNotYieldToAnEarlierOne(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		first, disk, promoted := outgrowACopy(w)
+		file := w.File()
+		old := growFromOldDisk(first, disk, promoted)
+		first.Crash()
+		first.Links().Mend()
+		links := split([]*Node{first}, old[1:])
+		first.File = file
+		first.Empty()
+		w.awaitServing(first)
+		links.Mend()
+		first.Link(old[1]).send(reportOf(first, old[1]))
+		w.Run(3 * time.Second)
+		first.set("k", "newer")
+		for _, n := range old[1:] {
+			n.Crash()
+			n.halted = true
+		}
+		w.ledger.newest = promoted[0].disk.checkpoint()
+	})
+}
+
+// reportOf is for a peer that the node does not know, and so sends nothing by itself.
+func reportOf(n, to *Node) *wire.Message {
+	c := n.disk.checkpoint()
+	return &wire.Message{
+		Cluster: c.Cluster, From: wire.Peer{Node: n.Name, Incarnation: n.process.incarnation}, To: to.Name,
+		Log:  wire.ChosenLog{Through: c.Slot, Lineage: c.Lineage, Milestones: c.Milestones},
+		Body: &wire.Report{Flags: wire.HasJoined},
+	}
+}
+
+// A thief has kept a true signature until the cluster no longer lists its change.
+func TestR21AnArchivedSignatureStopsNobody(t *testing.T) {
+	playSeeds(t, 1, even(1, 1, replica.Tuning{KeepEntries: 4}), func(w *World) {
+		voter, others := w.cast()
+		thief := others[0]
+		expel(voter, thief)
+		c := voter.disk.checkpoint()
+		outrunComparison(voter, thief, voter.restart)
+		proof := &wire.Proof{Signatures: []wire.Signature{signatureBy(voter, c)}, Serves: true}
+		thief.Link(voter).send(&wire.Message{Cluster: c.Cluster, From: wire.Peer{Node: thief.Name, Incarnation: 1}, To: voter.Name, Body: proof})
+		w.Run(time.Second)
+		voter.set("k", "v")
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -92,6 +93,15 @@ func (d *Disk) beforeUpgrade() {
 		d.steps = append(d.steps, &machine.Save{Checkpoint: &earlier})
 		d.firm = len(d.steps)
 	}
+}
+
+// newSecret is for a disk that has none. The node's name stands for its private key.
+func (n *Node) newSecret(random wire.Incarnation) (secret wire.Secret) {
+	if n.disk.checkpoint() != nil {
+		return wire.InheritedSecret([]byte(n.Name))
+	}
+	binary.BigEndian.PutUint64(secret[:], uint64(random))
+	return secret
 }
 
 func (w *World) checkNoNameReturns(before, after *wire.Checkpoint) {

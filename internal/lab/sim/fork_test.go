@@ -139,7 +139,7 @@ func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
 	})
 }
 
-// The copy has no secret, so no signature can show that it is old. But only the other side has changed its members.
+// No signature shows the copy that it is old. But only the other side has changed its members.
 func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
@@ -157,6 +157,7 @@ func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 		first.restartOn(disk)
 		w.Await("it serves alone", 20*time.Second, first.Serving)
 		first.set("k", "other")
+		withhold(first, is[*wire.Proof])
 		stop := withhold(first, anything) // The others hear of its lease first, and must not give way.
 		first.Links().Mend()
 		w.Run(3 * time.Second)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -113,7 +112,7 @@ func newProcess(n *Node) *process {
 	}
 	n.disk.history = n.disk.boot().NextHistory(p.incarnation)
 	if n.disk.secret == (wire.Secret{}) {
-		binary.BigEndian.PutUint64(n.disk.secret[:], uint64(p.incarnation))
+		n.disk.secret = n.newSecret(p.incarnation)
 	}
 	boot := n.disk.boot()
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",

@@ -478,6 +478,9 @@ func waitBehindARemovedRelay(t *testing.T, earlierRelease bool) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = earlierRelease
 		first, others := w.cast()
+		if earlierRelease {
+			withhold(first, is[*wire.Proof])
+		}
 		relay, promoted := others[0], others[1:]
 		w.Run(3 * time.Second)
 		disk := first.CopyDisk()

@@ -128,6 +128,7 @@ func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 		w.earlierRelease = true
 		forgetful, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
+		withhold(forgetful, is[*wire.Proof]) // which would stop it
 		links.Mend()
 		w.Run(10 * time.Second)
 		replaced.Crash()

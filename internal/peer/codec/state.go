@@ -194,11 +194,11 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
 		}),
 		Lineage:    each(c.Lineage, packRun),
-		Milestones: each(c.Milestones, packRun),
-		Changes:    c.Changes,
-		Removed:    each(c.Removed, func(node wire.NodeID) string { return string(node) }),
-		Source:     string(c.Source),
-		Level:      uint32(c.Levels.Active),
+		Milestones: each(c.Milestones, packRun), ArchiveSince: uint64(c.Archive.Since), Archive: c.Archive.Digests,
+		Changes: c.Changes,
+		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
+		Source:  string(c.Source),
+		Level:   uint32(c.Levels.Active),
 		Offers: each(c.Levels.Offers, func(o wire.Offer) *pb.Offer {
 			return &pb.Offer{Origin: uint64(o.Origin), Level: uint32(o.Level)}
 		}),
@@ -218,9 +218,9 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
 		}),
 		Lineage:    each(p.Lineage, unpackRun),
-		Milestones: each(p.Milestones, unpackRun),
-		Changes:    p.Changes,
-		Source:     wire.NodeID(p.Source),
+		Milestones: each(p.Milestones, unpackRun), Archive: wire.Archive{Since: wire.Slot(p.ArchiveSince), Digests: p.Archive},
+		Changes: p.Changes,
+		Source:  wire.NodeID(p.Source),
 		Levels: wire.Levels{Active: wire.Level(p.Level), Offers: each(p.Offers, func(o *pb.Offer) wire.Offer {
 			return wire.Offer{Origin: wire.Incarnation(o.Origin), Level: wire.Level(o.Level)}
 		})},

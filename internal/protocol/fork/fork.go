@@ -27,6 +27,7 @@ type Log struct {
 
 	View      *roster.View
 	MembersAt wire.Slot // at or after the last change of members; zero if there has been none
+	Archive   wire.Archive
 }
 
 func digest(l wire.ChosenLog, through wire.Slot) uint64 {
@@ -61,8 +62,7 @@ func (l Log) Lacks(s *wire.Signature) bool {
 	if l.Through < s.Slot {
 		return false
 	}
-	own := lineage.Milestones(l.Milestones).Digest(s.Slot)
-	isOther := own != 0 && own != s.Digest
+	isOther := lineage.Milestones(l.Milestones).Lack(s.Slot, s.Digest, l.Archive)
 	return isOther || l.View.Version < s.Version
 }
 

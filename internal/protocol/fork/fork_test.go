@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,15 @@ func TestTheVersionShowsALackOnceTheDigestIsForgotten(t *testing.T) {
 	signed := &wire.Signature{Version: 2, Slot: 3, Digest: 7}
 	if !logOf(1, authors...).Lacks(signed) || logOf(2, authors...).Lacks(signed) {
 		t.Error("only the log with earlier members is proven to lack the signed change")
+	}
+}
+
+// A node of 6106633 has dropped the first milestones.
+func TestAnArchiveProvesNothingOfEarlierSlots(t *testing.T) {
+	own := logOf(2, slices.Repeat([]wire.Author{1, 2}, 50)...)
+	own.Archive = wire.Archive{Since: 10, Digests: []uint64{8}}
+	if own.Lacks(&wire.Signature{Slot: 9, Digest: 7}) || !own.Lacks(&wire.Signature{Slot: 10, Digest: 7}) {
+		t.Error("only the slot that the archive covers is proven to have no such change")
 	}
 }
 

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -29,6 +30,23 @@ func (m Milestones) After(slot wire.Slot, w *wire.Write, log Lineage) Milestones
 
 // Digest names the last milestone at or before a slot. It returns zero if there is none, or that has been dropped.
 func (m Milestones) Digest(through wire.Slot) uint64 { return Lineage(m).Digest(through) }
+
+// Archive returns an archive with the milestone that a later list has dropped, if there is one.
+func (m Milestones) Archive(a wire.Archive, later Milestones) wire.Archive {
+	if len(m) == 0 || m[0] == later[0] {
+		return a
+	}
+	return wire.Archive{Since: cmp.Or(a.Since, m[0].First), Digests: append(slices.Clip(a.Digests), m[0].Digest)}
+}
+
+// Lack reports whether a log that has gone past a slot is proven not to have a milestone there.
+func (m Milestones) Lack(slot wire.Slot, digest uint64, earlier wire.Archive) bool {
+	if !Lineage(m).hasDropped(slot) {
+		return m.Digest(slot) != digest
+	}
+	isArchived := earlier.Since != 0 && earlier.Since <= slot
+	return isArchived && !slices.Contains(earlier.Digests, digest)
+}
 
 // Differ reports whether two chosen logs are proven to differ at or before a slot that both have.
 func Differ(a, b wire.ChosenLog, through wire.Slot) bool {

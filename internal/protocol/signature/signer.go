@@ -14,6 +14,10 @@
 //   - If it has not joined, it takes no part in a restart until it has caught up.
 //   - If it has joined, its log has forked, since a Join comes after all that was chosen before the process started.
 //     It stops for good and tells its peers, unless the other side is the one that must give way.
+//
+// A copy from 4277865 or earlier has no secret. So such a folder derives one from its node's private key, and its copies
+// derive the same. That fails if the key or the folder was replaced in between. But the folder is older than every
+// signature, whichever folder made that. So it also takes the word of any peer that it does not shut out.
 package signature
 
 import (
@@ -94,18 +98,12 @@ func (s *Signer) MayShow(node wire.NodeID, now time.Duration) bool {
 
 // Judge takes a message with a Proof. It returns a Stop if this node's log must never serve again.
 // The slot is at or after this process's Join, or zero if it has not seen that chosen.
-func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedAt wire.Slot) *wire.Stop {
-	// A log has one signature for each folder. To check no more keeps a thief from wasting this node's time.
-	i := slices.IndexFunc(proof.Signatures, func(signed wire.Signature) bool { return signed.Key == s.key })
-	if i < 0 {
-		return nil
+func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedAt wire.Slot, shutsOut func(wire.NodeID) bool) *wire.Stop {
+	signed := s.findForgotten(m, proof, own)
+	if signed == nil && s.takesWordOf(m, shutsOut) {
+		signed = s.findLater(proof, own)
 	}
-	signed := new(proof.Signatures[i])
-	mac := s.mac(m.Cluster, signed)
-	if !hmac.Equal(mac[:], signed.MAC[:]) {
-		return nil
-	}
-	if own.Through >= signed.Slot && !own.Lacks(signed) {
+	if signed == nil {
 		return nil
 	}
 	if joinedAt == 0 {
@@ -122,6 +120,41 @@ func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedA
 		return nil
 	}
 	return stopAfter(joinedAt, own, signed)
+}
+
+func isMissing(signed *wire.Signature, own fork.Log) bool {
+	return own.Through < signed.Slot || own.Lacks(signed)
+}
+
+// findForgotten returns a signature that this folder has made and its log lacks, or nil.
+func (s *Signer) findForgotten(m *wire.Message, proof *wire.Proof, own fork.Log) *wire.Signature {
+	// A log has one signature for each folder. To check no more keeps a thief from wasting this node's time.
+	i := slices.IndexFunc(proof.Signatures, func(signed wire.Signature) bool { return signed.Key == s.key })
+	if i < 0 {
+		return nil
+	}
+	signed := new(proof.Signatures[i])
+	mac := s.mac(m.Cluster, signed)
+	if !hmac.Equal(mac[:], signed.MAC[:]) || !isMissing(signed, own) {
+		return nil
+	}
+	return signed
+}
+
+// takesWordOf reports whether a message's signatures count although this node cannot check them.
+// Any other folder may be the later of two, and must not give way to the one that it has replaced.
+func (s *Signer) takesWordOf(m *wire.Message, shutsOut func(wire.NodeID) bool) bool {
+	return s.secret.IsInherited() && !slices.ContainsFunc([]wire.NodeID{m.From.Node, m.Via, m.Then}, shutsOut)
+}
+
+// findLater returns the latest signature under this node's name that its log lacks, or nil.
+func (s *Signer) findLater(proof *wire.Proof, own fork.Log) *wire.Signature {
+	for _, signed := range slices.Backward(proof.Signatures) {
+		if signed.Node == s.self && isMissing(&signed, own) {
+			return &signed
+		}
+	}
+	return nil
 }
 
 func (s *Signer) noteMissing(signed *wire.Signature) {

@@ -1,7 +1,27 @@
 package wire
 
-// A Secret is drawn for each data folder, and never leaves it.
+// A Secret belongs to one data folder, and never leaves it.
 type Secret [32]byte
+
+// inheritedMark begins the Secret of a folder that an earlier release has left. It is part of the format of a folder.
+const inheritedMark = "upgraded"
+
+// InheritedSecret returns the Secret for a folder that an earlier release has left, given random bytes that its copies can get too.
+func InheritedSecret(random []byte) (s Secret) {
+	copy(s[:], inheritedMark)
+	copy(s[len(inheritedMark):], random)
+	return s
+}
+
+// IsInherited reports whether the Secret's folder is older than signatures.
+func (s Secret) IsInherited() bool { return string(s[:len(inheritedMark)]) == inheritedMark }
+
+// An Archive has the digests of the milestones that a log no longer lists in its messages. A name is added, promoted
+// and removed at most once, and names are bounded, so this is too. A node of 6106633 drops it, and it then begins anew.
+type Archive struct {
+	Since   Slot // of the first; zero if there is none
+	Digests []uint64
+}
 
 // A MAC is the start of an HMAC under a Secret.
 type MAC [16]byte

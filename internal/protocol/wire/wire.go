@@ -350,6 +350,7 @@ type Checkpoint struct {
 	MembersAt Slot
 
 	Milestones []Run       // see lineage.Milestones
+	Archive    Archive     // of the milestones before those
 	Signatures []Signature // see signature.Book
 
 	Levels Levels // R29

@@ -13,6 +13,9 @@ package certs
 import (
 	"cmp"
 	"context"
+	"crypto"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -81,6 +84,7 @@ type Node struct {
 	own     tls.Certificate
 	roots   *x509.CertPool
 	expires time.Time
+	secret  []byte
 
 	renewed atomic.Pointer[Node] // nil until Renew
 }
@@ -112,8 +116,23 @@ func Load(c *config.Cluster, name string) (*Node, error) {
 		return nil, err
 	}
 	n.expires = slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	if n.secret, err = deriveSecret(n.own.PrivateKey); err != nil {
+		return nil, fmt.Errorf("%s: %w", files.key, err)
+	}
 	return n, nil
 }
+
+// deriveSecret must never change, or the copies of a folder would differ by the release that first opened them.
+func deriveSecret(key crypto.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return hkdf.Key(sha256.New, der, nil, "perch folder secret", sha256.Size)
+}
+
+// Secret returns random bytes that depend only on the node's private key, and say nothing of it.
+func (n *Node) Secret() []byte { return n.secret }
 
 // Renew has later handshakes use other credentials. Open connections stay.
 func (n *Node) Renew(next *Node) { n.renewed.Store(next) }

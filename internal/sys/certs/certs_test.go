@@ -88,3 +88,14 @@ func TestMakeKeepsWhatExistsAndLoadChecksIt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASecretDependsOnlyOnThePrivateKey(t *testing.T) {
+	c := cluster("kestrel", t.TempDir(), "a")
+	secret := string(must(Load(c, "a")).Secret())
+	if secret != string(must(Load(c, "a")).Secret()) {
+		t.Error("one key gives two secrets")
+	}
+	if secret == string(must(Load(cluster("kestrel", t.TempDir(), "a"), "a")).Secret()) {
+		t.Error("two keys give one secret")
+	}
+}

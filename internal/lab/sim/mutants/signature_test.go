@@ -19,10 +19,10 @@ func init() {
 			{"replica.Replica.answer", `m.Via == r.self.Node`, `true`},
 		}},
 		{"R21/signature_is_checked", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
-			{"signature.Signer.Judge", `!hmac.Equal(mac[:], signed.MAC[:])`, `!hmac.Equal(mac[:], mac[:])`},
+			{"signature.Signer.findForgotten", `!hmac.Equal(mac[:], signed.MAC[:])`, `!hmac.Equal(mac[:], mac[:])`},
 		}},
 		{"R21/true_signature_stops_nobody", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
-			{"signature.Signer.Judge", `own.Through >= signed.Slot && !own.Lacks(signed)`, `false`},
+			{"signature.isMissing", `own.Lacks(signed)`, `true`},
 		}},
 		{"R21/only_members_spread_a_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
 			{"replica.Replica.checkSignatures", `isMember &&`, `(isMember || true) &&`},
@@ -31,7 +31,7 @@ func init() {
 			{"replica.Replica.checkSignatures", `!r.shutsOut(m.Via)`, `true`},
 		}},
 		{"R21/digest_shows_a_lack", "sim.TestR21AnOldDiskWithAsManyChangesStopsServing", wrongAnswer, []patch{
-			{"fork.Log.Lacks", `own != 0 && own != s.Digest`, `own != own`},
+			{"lineage.Milestones.Lack", `m.Digest(slot) != digest`, `false`},
 		}},
 		{"R21/only_a_joined_node_stops", "sim.TestR21AnOldSideJoinsNoRestartInSightOfTheCluster", wrongAnswer, []patch{
 			{"signature.Signer.Judge", `joinedAt == 0`, `false`},
@@ -110,7 +110,7 @@ func init() {
 		}},
 		{"R21/milestones_are_compared", "sim.TestR21AnOldSideThatHasRestartedOftenIsNotFollowed", wrongAnswer, []patch{
 			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
-			{"fork.Log.Lacks", `lineage.Milestones(l.Milestones).Digest(s.Slot)`, `l.Digest(s.Slot)&0`},
+			{"lineage.Milestones.Lack", `m.Digest(slot) != digest`, `false`},
 		}},
 		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
 			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`}, // a second guard
@@ -121,6 +121,33 @@ func init() {
 		}},
 		{"R21/empty_node_is_no_rival", "sim.TestR21AReaderThatIsBehindBeyondComparisonCopiesTheCluster", crash, []patch{
 			{"lineage.IsBeyondComparison", `through > 0`, `true`},
+		}},
+		{"R21/archive_shows_a_lack", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
+			{"lineage.Milestones.Lack", `earlier.Since != 0`, `false`},
+		}},
+		{"R21/archive_is_saved", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
+			{"replica.newLedger", `l.archive = c.Archive`, ``},
+		}},
+		{"R21/archived_signature_stops_nobody", "sim.TestR21AnArchivedSignatureStopsNobody", fork, []patch{
+			{"lineage.Milestones.Lack", `!slices.Contains(earlier.Digests, digest)`, `true`},
+		}},
+		{"R21/archive_may_begin_late", "fork.TestAnArchiveProvesNothingOfEarlierSlots", unitTest, []patch{
+			{"lineage.Milestones.Lack", `earlier.Since <= slot`, `true`},
+		}},
+		{"R21/upgraded_folder_takes_a_word", "sim.TestR21AnOldDiskFromBeforeTheUpgradeStopsAfterChanges", wrongAnswer, []patch{
+			{"signature.Signer.takesWordOf", `s.secret.IsInherited()`, `false`},
+		}},
+		{"R21/later_folder_takes_no_word", "sim.TestR21ALaterFolderDoesNotYieldToAnEarlierOne", fork, []patch{
+			{"signature.Signer.takesWordOf", `s.secret.IsInherited()`, `true`},
+		}},
+		{"R21/removed_name_has_no_word", "sim.TestR21ARemovedKeyStopsNoUpgradedFolder", fork, []patch{
+			{"signature.Signer.takesWordOf", `m.From.Node, `, ``},
+		}},
+		{"R21/removed_relay_has_no_word", "sim.TestR21ARemovedKeyStopsNoUpgradedFolder", fork, []patch{
+			{"signature.Signer.takesWordOf", `m.Via, `, ``},
+		}},
+		{"R21/removed_second_relay_has_no_word", "sim.TestR21ARemovedKeyStopsNoUpgradedFolder", fork, []patch{
+			{"signature.Signer.takesWordOf", `, m.Then`, ``},
 		}},
 	}...)
 }

@@ -1069,6 +1069,8 @@ type Checkpoint struct {
 	MembersAt       uint64                 `protobuf:"varint,71,opt,name=members_at,json=membersAt,proto3" json:"members_at,omitempty"`
 	Signatures      []*Signature           `protobuf:"bytes,72,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	Milestones      []*Run                 `protobuf:"bytes,73,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	ArchiveSince    uint64                 `protobuf:"varint,74,opt,name=archive_since,json=archiveSince,proto3" json:"archive_since,omitempty"`
+	Archive         []uint64               `protobuf:"fixed64,75,rep,packed,name=archive,proto3" json:"archive,omitempty"`
 	Level           uint32                 `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`
 	Offers          []*Offer               `protobuf:"bytes,111,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1220,6 +1222,20 @@ func (x *Checkpoint) GetSignatures() []*Signature {
 func (x *Checkpoint) GetMilestones() []*Run {
 	if x != nil {
 		return x.Milestones
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetArchiveSince() uint64 {
+	if x != nil {
+		return x.ArchiveSince
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetArchive() []uint64 {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -4179,7 +4195,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
 	"\aattempt\x18\n" +
 	" \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xb2\x05\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xf1\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -4205,7 +4221,9 @@ const file_perch_proto_rawDesc = "" +
 	"\n" +
 	"milestones\x18I \x03(\v2\n" +
 	".perch.RunR\n" +
-	"milestones\x12\x14\n" +
+	"milestones\x12#\n" +
+	"\rarchive_since\x18J \x01(\x04R\farchiveSince\x12\x18\n" +
+	"\aarchive\x18K \x03(\x06R\aarchive\x12\x14\n" +
 	"\x05level\x18n \x01(\rR\x05level\x12$\n" +
 	"\x06offers\x18o \x03(\v2\f.perch.OfferR\x06offersJ\x04\b\x14\x10\x15\"5\n" +
 	"\x05Offer\x12\x16\n" +
