@@ -108,3 +108,9 @@ Six more copies, of the code from before those fixes, shared their cores with a 
 |---|---|---|
 | `TestAnEdgeCarriesEveryCommand` got two replies to `GETSET`. | It compares two clusters, and the command before had given the key a lifetime of 1 ms. | Its lifetimes are long. |
 | `TestLibrariesThatNeedNotifications` hung, twice. | rueidislock gives a write 20 ms, and then waits for an invalidation. With regions 40 ms apart it did not finish in 35 s, and with the fix it did. | The test sets `TryNextAfter`, and the manual says to. So that lock does **not** work across regions with its defaults. |
+
+## A disk that was not filled
+`sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt` once failed with "the script filled no disk". It played one seed. At 6106633, 23 of the first 40 seeds fail in that way, and none in another.
+Nodes slow the flood from half of the backlog's limit on, and the writes that are already on their way take it to between 90 and 107% of the limit, in 16 seeds. So any change that moved the simulator's draws tossed a coin.
+
+The test keeps its load, its limits and its first seed. It now plays further seeds until one has filled a disk, and fails if none of 24 does. Each must meet every limit.

@@ -30,7 +30,12 @@ type attack struct {
 func underAttack(t *testing.T, prepare, commit func(*attack)) {
 	t.Helper()
 	t.Parallel()
-	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+	playAttack(t, 1, prepare, commit)
+}
+
+func playAttack(t *testing.T, seed uint64, prepare, commit func(*attack)) {
+	t.Helper()
+	playAll(t, seed, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
 			a := &attack{World: w, answers: map[string]int{}}
 			w.cast()
@@ -333,6 +338,8 @@ func TestTheExpiryOfManyKeysOnDiskTakesNoLease(t *testing.T) {
 	})
 }
 
+// Nodes slow the flood from half of the backlog's limit on, so its peak is within a tenth of the limit, on either side.
+// About two seeds in five fill a disk. Seeds are played in turn until one has, and each must meet every limit.
 func TestAFullDiskRefusesOnlyTheUserWhoFillsIt(t *testing.T) {
 	slowDisks := func(a *attack) {
 		for _, n := range a.Nodes() {
@@ -340,17 +347,23 @@ func TestAFullDiskRefusesOnlyTheUserWhoFillsIt(t *testing.T) {
 			n.MaxBacklog = 8 << 20
 		}
 	}
-	underAttack(t, slowDisks, func(a *attack) {
+	filled := false
+	flood := func(a *attack) {
 		value := strings.Repeat("v", 100_000)
 		for range 200 {
 			a.pipeline(1, "SET", "k", value)
 			a.Run(8 * ms)
 		}
 		a.expect("TRYAGAIN")
-		if a.probes["a disk was backlogged"] == 0 {
-			a.Failf("the script filled no disk")
+		filled = a.probes["a disk was backlogged"] > 0
+	}
+	for seed := uint64(1); seed <= 24; seed++ {
+		playAttack(t, seed, slowDisks, flood)
+		if filled || t.Failed() || *seedFlag != 0 {
+			return
 		}
-	})
+	}
+	t.Error("the script filled no disk")
 }
 
 // A majority saves the log with ease, so nothing is overdue until the third disk is full.
