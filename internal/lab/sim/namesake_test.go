@@ -325,6 +325,37 @@ func TestR14RecoverTrustsADiskThatHasRejoined(t *testing.T) {
 	}
 }
 
+// A power cut takes a voter's new disk back to before a process of its former disk joined. A peer's log still names that process.
+func TestR14RecoverTrustsADiskWhoseCheckpointTrailsAPeers(t *testing.T) {
+	raceScenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		voter, laggard := others[0], others[1]
+		disk := voter.CopyDisk()
+		voter.restart()
+		w.awaitServing(voter)
+		former := voter.process.incarnation
+		leader.set("k", "earlier")
+		w.Run(time.Second)
+		voter.restartOn(disk)
+		w.awaitServing(voter)
+		leader.set("k", "acknowledged")
+		w.Run(time.Second)
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		laggard.forgetCheckpointsSince(voter.disk.history.Processes)
+		voter.forgetCheckpointsSince(voter.disk.history.Processes)
+		voter.forgetCheckpointsSince([]wire.Incarnation{former})
+		voter.Start()
+		laggard.Start()
+		w.Run(2 * time.Second)
+		if err := w.recoverUnattended().Wait(recoverWithin); err != nil {
+			w.Failf("no progress: %v", err)
+		}
+		w.mustKeepWhatWasAcknowledged([]*Node{voter, laggard})
+	})
+}
+
 // forgetCheckpointsSince takes a stopped node's state back, as a power cut may, to before the last of some processes joined.
 func (n *Node) forgetCheckpointsSince(processes []wire.Incarnation) {
 	d := n.disk

@@ -263,7 +263,7 @@ var recoveryMutants = []mutant{
 	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
 		{"recovery.Strangers", `seen.Incarnation.IsListed()`, `true`},
 	}},
-	{"R14/former_disk_raises_no_alarm", "recovery.TestAFormerDisksProcessIsNoStranger", unitTest, []patch{
+	{"R14/former_disk_raises_no_alarm", "sim.TestR14RecoverTrustsADiskWhoseCheckpointTrailsAPeers", noProgress, []patch{
 		{"recovery.Strangers", `max(node.Log.Through, h.Since)`, `node.Log.Through`},
 	}},
 	{"R14/history_is_saved", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", noProgress, []patch{
