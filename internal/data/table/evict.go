@@ -7,6 +7,9 @@ const (
 	// table shrinks back faster than it grew without any one write paying much.
 	evictFactor = 4
 
+	// A line gives up this much at once, so that the cache misses of a dozen entries can overlap.
+	minDismissal = 1 << 10
+
 	// A sweep is the work done under one lock. In up to half of its steps a referenced
 	// entry gets a second chance; after that any unpinned entry will do, or a
 	// table in which everything is being read could not keep its limit.
@@ -38,7 +41,7 @@ func (t *Table) evict(want int) {
 		}
 		s := t.shardOf(rand.Uint64())
 		s.mu.Lock()
-		freed := s.evict(min(want, sweepBytes), t.probationSize(), &t.pins)
+		freed := s.evict(min(want, sweepBytes), t.probationSize(), &t.pins, &t.score)
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
@@ -53,11 +56,19 @@ func (t *Table) evict(want int) {
 func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize + t.ceded.Load() - t.limit }
 
 // evict returns the bytes evicted.
-func (s *shard) evict(want, lineSize int, pins *pins) int {
-	for _, l := range []*line{&s.probation.written, &s.probation.fetched} {
-		if freed := s.dismiss(l, want, lineSize, pins); freed > 0 {
-			return freed
-		}
+func (s *shard) evict(want, lineSize int, pins *pins, score *score) int {
+	if freed := s.judge(pins, score); freed > 0 {
+		return freed
+	}
+	p := &s.probation
+	together := max(want, minDismissal)
+	if freed := s.dismiss(&p.written, together, lineSize, pins, score); freed > 0 {
+		return freed
+	}
+	// Fetched keys borrow the room that written ones leave. When writes begin, they take it back from those, and not from the hot set.
+	borrowed := max(lineSize*3/4-p.written.bytes, 0)
+	if freed := s.dismiss(&p.fetched, together, lineSize+borrowed, pins, score); freed > 0 {
+		return freed
 	}
 	return s.sweep(want, pins)
 }
@@ -66,7 +77,7 @@ func (s *shard) evict(want, lineSize int, pins *pins) int {
 // returns the bytes evicted.
 func (s *shard) sweep(want int, pins *pins) (freed int) {
 	for step, spared := 0, 0; step < sweepSteps && freed < want && s.entries > 0; step++ {
-		at := s.advance()
+		at := s.advance(&s.hand)
 		r := s.record(at)
 		switch h := r.header(); {
 		case h.has(flagPiece):
@@ -102,10 +113,10 @@ func (t *Table) IsObstructed() bool {
 // advance returns the record under the hand and moves on. The record that fills
 // an evicted one's place is usually the newest, and so gets a whole turn to be
 // read. The shard must not be empty.
-func (s *shard) advance() address {
-	for s.hand.i >= s.slabs[s.hand.class].count {
-		s.hand = hand{class: (s.hand.class + 1) % len(s.slabs)}
+func (s *shard) advance(h *hand) address {
+	for h.i >= s.slabs[h.class].count {
+		*h = hand{class: (h.class + 1) % len(s.slabs)}
 	}
-	s.hand.i++
-	return s.slabs[s.hand.class].address(s.hand.i - 1)
+	h.i++
+	return s.slabs[h.class].address(h.i - 1)
 }

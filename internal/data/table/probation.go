@@ -14,6 +14,8 @@ const (
 	// minNewcomers gives even very large values the time to be read.
 	minNewcomers = 16
 
+	dismissedTogether = minNewcomers
+
 	// maxPinnedNewcomers ends one search for a newcomer to evict.
 	maxPinnedNewcomers = 32
 
@@ -35,11 +37,14 @@ const (
 // This is S3-FIFO (Yang et al., 2023), except that reads in the line earn no place: a key that is
 // fetched for a command is always read once more. So a key that turns popular misses twice.
 //
+// That is too slow when all the popular keys change. A [contest] notices it, and the line then keeps everything for a while.
+//
 // Written keys have a line of their own. They go round it while they are pinned, and would hurry the fetched ones out.
 //
 // A line has only fingerprints. If two keys share one, the wrong one may be evicted, which does no harm.
 type probation struct {
 	fetched, written line
+	contest          contest
 	ghosts           []page // with about as many places as the shard had entries
 }
 
@@ -74,6 +79,7 @@ func (l *line) exceeds(size int) bool { return l.bytes > size && len(l.newcomers
 // admit follows the adding of an entry.
 func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
 	if h := s.hauntOf(f); h != nil && h.remove(ghostOf(f)) {
+		s.probation.contest.noteReturn()
 		return
 	}
 	l.push(newcomer{f, uint32(size + entryOverhead)})
@@ -83,10 +89,13 @@ func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
 }
 
 // dismiss evicts up to want bytes from the front of a line, while that is too long. It returns the bytes evicted.
-func (s *shard) dismiss(l *line, want, lineSize int, pins *pins) (freed int) {
-	for pinned := 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(lineSize); {
+func (s *shard) dismiss(l *line, want, lineSize int, pins *pins, score *score) (freed int) {
+	for taken, pinned := 0, 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(lineSize); taken++ {
+		if taken%dismissedTogether == 0 {
+			s.prefetchFront(l)
+		}
 		n := l.pop()
-		c, found := s.find(n.fingerprint, func(at address) bool { return !s.record(at).header().has(flagPiece) })
+		c, found := s.findEntry(n.fingerprint)
 		if !found {
 			continue
 		}
@@ -98,12 +107,32 @@ func (s *shard) dismiss(l *line, want, lineSize int, pins *pins) (freed int) {
 			}
 			continue
 		}
+		if l == &s.probation.fetched && s.reprieve(c, score) {
+			if taken >= sweepSteps {
+				break
+			}
+			continue
+		}
 		freed += s.removeEntry(c)
 		if h.has(flagReferenced) {
 			s.leaveGhost(n.fingerprint)
 		}
 	}
 	return freed
+}
+
+func (s *shard) findEntry(f fingerprint) (_ cursor, found bool) {
+	return s.find(f, func(at address) bool { return !s.record(at).header().has(flagPiece) })
+}
+
+// prefetchFront overlaps the three cache misses of each of the next few evictions: the slot, the record and the haunt.
+func (s *shard) prefetchFront(l *line) {
+	var guesses [dismissedTogether]guess
+	for i, n := range l.newcomers[:len(guesses)] {
+		guesses[i] = s.guess(n.fingerprint)
+		prefetch(unsafe.Pointer(s.hauntOf(n.fingerprint)))
+	}
+	s.arena.prefetch(guesses[:])
 }
 
 func (s *shard) leaveGhost(f fingerprint) {
