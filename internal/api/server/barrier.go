@@ -194,11 +194,7 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 	if failure := p.awaitSaved(bounds.Slot); failure != nil {
 		return nil, failure
 	}
-	var stateBytes int64
-	if measure := p.conn.server.options.StateBytes; measure != nil {
-		stateBytes = measure()
-	}
-	if reply := p.scan.Shortcut(bounds, stateBytes); reply != nil {
+	if reply := p.scan.Shortcut(bounds); reply != nil {
 		return reply, nil
 	}
 	return p.runScan()

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/sys/fair"
 )
@@ -59,6 +60,10 @@ func (p *pending) runScan() (reply []byte, failure error) {
 		}
 		defer turn.End()
 	}
+	if p.scan.Counts() && s.options.CountKeys != nil {
+		keys := p.conn.slicedState().countKeys(ctx)
+		return resp.AppendInt(nil, keys), context.Cause(ctx)
+	}
 	reply = p.scan.Run(ctx, p.conn.slicedState(), &share.cursors)
 	return reply, context.Cause(ctx)
 }
@@ -77,13 +82,26 @@ func (c *conn) slicedState() slicedState {
 
 func newScanSlices() *fair.Turns { return fair.NewTurns(max(runtime.GOMAXPROCS(0)/4, 1)) }
 
-// Scan takes its first turn only at the first key. The state may have a lock that other scans
+type visitor = func(key, value []byte) bool
+
+// Scan implements machine.State.
+func (s slicedState) Scan(space machine.Space, from, to []byte, visit visitor) {
+	s.slice(func(sliced visitor) { s.State.Scan(space, from, to, sliced) }, visit)
+}
+
+func (s slicedState) countKeys(ctx context.Context) (keys int64) {
+	isWanted := func(_, _ []byte) bool { return ctx.Err() == nil }
+	s.slice(func(sliced visitor) { keys = s.server.options.CountKeys(sliced) }, isWanted)
+	return keys
+}
+
+// slice takes its first turn only at the first key. The state may have a lock that other scans
 // hold while they wait for a turn, so a scan that has a turn must not wait for that lock.
-func (s slicedState) Scan(space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
+func (s slicedState) slice(walk func(visitor), visit visitor) {
 	var turn fair.Turn
 	var began time.Time // zero without a turn
 	unchecked := 0
-	s.State.Scan(space, from, to, func(key, value []byte) bool {
+	walk(func(key, value []byte) bool {
 		if began.IsZero() {
 			turn = s.takeSlice()
 			began = time.Now()

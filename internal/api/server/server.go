@@ -79,8 +79,8 @@ type Options struct {
 	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
 	SubmitAll func([]Submission)
 
-	// StateBytes, if set, returns the size of the State on the disk.
-	StateBytes func() int64
+	// CountKeys, if set, counts the State's keys without walking them all. It shows visit those that it does walk, until that returns false.
+	CountKeys func(visit func(key, value []byte) bool) int64
 
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool

@@ -1,15 +1,6 @@
 package kv
 
-import (
-	"errors"
-
-	"github.com/perchdb/perch/internal/api/resp"
-)
-
-// maxCountedBytes is the largest state whose keys DBSIZE counts one by one. That takes minutes.
-const maxCountedBytes = 64 << 30
-
-var errTooManyToCount = errors.New("ERR this node has over 64 GiB on disk and not all of it in memory, which is too much to count; INFO keyspace has an estimate")
+import "github.com/perchdb/perch/internal/api/resp"
 
 // A counter is a state that may know how many keys the clients have.
 //
@@ -29,15 +20,13 @@ func (m *Machine) countKeys() int64 {
 	return -1
 }
 
-// Shortcut returns the reply if the scan need not or must not Run, given its barrier and the size of the saved state.
-func (s *Scan) Shortcut(b Bounds, stateBytes int64) []byte {
-	switch {
-	case !s.counting:
+// Shortcut returns the reply if the scan need not Run, given its barrier.
+func (s *Scan) Shortcut(b Bounds) []byte {
+	if !s.counting || b.Keys < 0 {
 		return nil
-	case b.Keys >= 0:
-		return resp.AppendInt(nil, b.Keys)
-	case stateBytes > maxCountedBytes:
-		return resp.AppendError(nil, errTooManyToCount.Error())
 	}
-	return nil
+	return resp.AppendInt(nil, b.Keys)
 }
+
+// Counts reports whether the scan's reply is the number of keys.
+func (s *Scan) Counts() bool { return s.counting }

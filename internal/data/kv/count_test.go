@@ -14,17 +14,15 @@ type countedState struct {
 
 func (s countedState) CountInMemory() (int64, bool) { return 7, s.isKnown }
 
-func TestDBSIZEWalksOnlyAModestStateThatIsNotInMemory(t *testing.T) {
+func TestDBSIZEWalksOnlyAStateThatIsNotInMemory(t *testing.T) {
 	for _, c := range []struct {
 		command  string
 		inMemory bool
-		size     int64
 		want     string
 	}{
-		{"DBSIZE", true, 1 << 40, ":7\r\n"},
-		{"DBSIZE", false, 1 << 30, ""},
-		{"DBSIZE", false, 1 << 40, "-" + errTooManyToCount.Error() + "\r\n"},
-		{"SCAN 0", true, 1 << 40, ""},
+		{"DBSIZE", true, ":7\r\n"},
+		{"DBSIZE", false, ""},
+		{"SCAN 0", true, ""},
 	} {
 		var args [][]byte
 		for word := range strings.FieldsSeq(c.command) {
@@ -35,7 +33,7 @@ func TestDBSIZEWalksOnlyAModestStateThatIsNotInMemory(t *testing.T) {
 			t.Fatal(err)
 		}
 		bounds, err := ParseBounds(barrier{machine: NewMachine(countedState{kvtest.NewState(), c.inMemory})}.Run(true))
-		if got := scan.Shortcut(bounds, c.size); err != nil || string(got) != c.want {
+		if got := scan.Shortcut(bounds); err != nil || string(got) != c.want {
 			t.Errorf("%+v: got %q, %v", c, got, err)
 		}
 	}

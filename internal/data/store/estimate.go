@@ -40,9 +40,6 @@ func (s *Store) CountInMemory() (keys int64, isKnown bool) {
 	return keys, warm && !v.table.Evicted()
 }
 
-// StateBytes returns the room that the state takes on the disk. Any goroutine may call it.
-func (s *Store) StateBytes() int64 { return s.space.used.Load() }
-
 // EstimateKeys returns about how many saved keys of a space lie in [from, to). Callers use only a few ranges, each with its own start.
 // Its cost does not grow with their number. Any goroutine may call it, but for the protocol's loop.
 //

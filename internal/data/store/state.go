@@ -42,6 +42,7 @@ type stateDB struct {
 	options    *pebble.Options
 	gatherer   gatherer
 	garbage    garbage
+	keyCount   keyCount
 	swept      atomic.Bool // no key has changed since the last sweep began
 
 	users         sync.RWMutex                    // locked for good by close

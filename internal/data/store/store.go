@@ -41,7 +41,7 @@ type Options struct {
 	// behind. The default is 1 GiB.
 	LogRetention int64
 
-	// Uncounted, if set, begins the keys that CountInMemory leaves out.
+	// Uncounted, if set, begins the keys that CountInMemory and CountKeys leave out.
 	Uncounted string
 
 	// Fatal is called, from any goroutine and perhaps more than once, when the
@@ -372,7 +372,11 @@ func (s *Store) SaveState(saves []*machine.Save) error {
 
 func (s *Store) saveState(saves []*machine.Save) error {
 	saves = slices.DeleteFunc(slices.Clone(saves), func(save *machine.Save) bool { return save.Checkpoint == nil })
-	if err := s.view.Load().state.gatherer.save(saves, s.log.last.Load()); err != nil {
+	state := s.view.Load().state
+	for _, save := range saves {
+		state.keyCount.changes.note(save, s.options.maxStretches())
+	}
+	if err := state.gatherer.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
 	}
 	s.unpin()

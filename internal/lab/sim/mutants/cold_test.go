@@ -4,6 +4,7 @@ package mutants
 func init() {
 	const (
 		agrees = "catalog.TestACatalogAgreesWithPebble"
+		counts = "store.TestEveryCountIsExact"
 		first  = "store.TestTheFirstCatalogHasAllThatWasUnpinned"
 	)
 	table = append(table, []mutant{
@@ -33,6 +34,21 @@ func init() {
 		}},
 		{"cold/ingested_deletions_count", "store.TestADeletionCountsAfterASortedImport", unitTest, []patch{
 			{"store.stateDB.createTable", `MakeWriterOptions(0,`, `MakeWriterOptions(6,`},
+		}},
+		{"cold/a_count_walks_what_has_changed", counts, unitTest, []patch{
+			{"store.keyCount.advanceTo", `c.stretches[next-1].isStale = true`, `_ = next`},
+		}},
+		{"cold/a_count_needs_every_change", counts, unitTest, []patch{
+			{"store.changedKeys.take", `c.after <= from`, `true`},
+		}},
+		{"cold/a_count_notices_a_clear", counts, unitTest, []patch{
+			{"store.changedKeys.note", `m.Ranged ||`, ``},
+		}},
+		{"cold/a_count_has_the_gathered_saves", counts, unitTest, []patch{
+			{"store.Store.CountKeys", `s.must(state.gatherer.flush())`, ``},
+		}},
+		{"cold/a_later_change_is_kept_for_the_next_count", "store.TestAChangeThatACountJustMissesIsInTheNext", unitTest, []patch{
+			{"store.changedKeys.take", `slot <= to`, `true`},
 		}},
 		{"cold/blocks_are_checked", "catalog.TestDamageIsAnError", unitTest, []patch{
 			{"catalog.file.check", `err != nil`, `false`},
