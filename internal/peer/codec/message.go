@@ -193,10 +193,16 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	return r
 }
 
+func packLink(l wire.Link) *pb.Link {
+	return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
+}
+
+func unpackLink(p *pb.Link) wire.Link {
+	return wire.Link{To: wire.NodeID(p.To), RoundTrip: time.Duration(p.RoundTrip), Offset: time.Duration(p.Offset)}
+}
+
 func packSurvey(s *wire.Survey) *pb.Survey {
-	links := each(s.Links, func(l wire.Link) *pb.Link {
-		return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
-	})
+	links := each(s.Links, packLink)
 	return &pb.Survey{
 		Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }),
 		Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError),
@@ -205,9 +211,7 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 }
 
 func unpackSurvey(p *pb.Survey) *wire.Survey {
-	links := each(p.Links, func(l *pb.Link) wire.Link {
-		return wire.Link{To: wire.NodeID(l.To), RoundTrip: time.Duration(l.RoundTrip), Offset: time.Duration(l.Offset)}
-	})
+	links := each(p.Links, unpackLink)
 	return &wire.Survey{
 		Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }),
 		Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError),
@@ -237,7 +241,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies, Defends: g.Defends,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
-		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source),
+		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source), Sightings: each(g.Sightings, packLink),
 		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result,
 	}
 }
@@ -248,7 +252,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies, Defends: p.Defends,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
-		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source),
+		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source), Sightings: each(p.Sightings, unpackLink),
 		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult},
 	}
 }

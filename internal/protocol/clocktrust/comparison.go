@@ -1,6 +1,7 @@
 package clocktrust
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -21,7 +22,7 @@ const (
 //
 // An exchange proves the offset only to within half its round trip, and across an ocean that
 // proves little. So the comparison takes the quickest recent exchange, and assumes that its two
-// ways were about equally long. It is wrong by half their difference.
+// ways were about equally long. It is wrong by half their difference, unless a third voter shows that.
 type comparison struct {
 	samples [window]sample
 	count   int
@@ -32,6 +33,8 @@ type comparison struct {
 	apart bool
 
 	proof proof
+
+	leans map[wire.NodeID]time.Duration // by witness: see circles.go
 
 	// disputed counts the exchanges in a row at which the clocks were proved apart, and the voter defended its own.
 	disputed int
@@ -100,7 +103,8 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	} else {
 		c.disputed = 0
 	}
-	within := best.seemsWithin(bound)
+	best = c.straighten(best)
+	within := best.seemsWithin(bound) || c.wavers(best, bound)
 	steady := c.steady()
 	c.close = false
 	switch {
@@ -118,6 +122,16 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 		c.lastClose = best
 		c.wasSteady = steady
 	}
+}
+
+// wavers reports whether only jitter puts the best exchange of two close clocks beyond the margin.
+func (c *comparison) wavers(best sample, bound time.Duration) bool {
+	if !c.close || !best.seemsWithin(bound+measurementNoise) {
+		return false
+	}
+	return slices.ContainsFunc(c.recent(), func(s sample) bool {
+		return s.roundTrip <= best.roundTrip+quickWithin && c.straighten(s).seemsWithin(bound)
+	})
 }
 
 // restart forgets all but the proof. The voter has conceded nothing until it answers again.

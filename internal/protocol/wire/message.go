@@ -313,6 +313,9 @@ type Grant struct {
 	// reader's. That is more than max_clock_offset allows (R9).
 	ReaderGap time.Duration
 
+	// Sightings are the grantor's measurements of the other voters' clocks (R9). They have no RoundTrip.
+	Sightings []Link
+
 	// Members is the newest version of the membership that the grantor knows of, chosen or not.
 	Members uint64
 }

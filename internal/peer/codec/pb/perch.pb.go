@@ -2641,6 +2641,7 @@ type Grant struct {
 	AuditLog      uint64                 `protobuf:"fixed64,29,opt,name=audit_log,json=auditLog,proto3" json:"audit_log,omitempty"`
 	AuditResult   uint64                 `protobuf:"fixed64,30,opt,name=audit_result,json=auditResult,proto3" json:"audit_result,omitempty"`
 	Defends       bool                   `protobuf:"varint,10,opt,name=defends,proto3" json:"defends,omitempty"`
+	Sightings     []*Link                `protobuf:"bytes,31,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2806,6 +2807,13 @@ func (x *Grant) GetDefends() bool {
 		return x.Defends
 	}
 	return false
+}
+
+func (x *Grant) GetSightings() []*Link {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
 }
 
 type Promise struct {
@@ -4348,7 +4356,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
 	"clockBound\x12\x18\n" +
-	"\acompare\x18\x0e \x01(\x04R\acompare\"\xa7\x04\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\"\xd2\x04\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -4374,7 +4382,8 @@ const file_perch_proto_rawDesc = "" +
 	"\taudit_log\x18\x1d \x01(\x06R\bauditLog\x12!\n" +
 	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\x12\x18\n" +
 	"\adefends\x18\n" +
-	" \x01(\bR\adefends\"\xce\x01\n" +
+	" \x01(\bR\adefends\x12)\n" +
+	"\tsightings\x18\x1f \x03(\v2\v.perch.LinkR\tsightings\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -4593,27 +4602,28 @@ var file_perch_proto_depIdxs = []int32{
 	22, // 52: perch.Notices.writes:type_name -> perch.Announced
 	6,  // 53: perch.Announced.notice:type_name -> perch.Notice
 	24, // 54: perch.Survey.links:type_name -> perch.Link
-	1,  // 55: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 56: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 57: perch.Append.lead:type_name -> perch.Lead
-	4,  // 58: perch.Append.entries:type_name -> perch.Entry
-	4,  // 59: perch.Page.entries:type_name -> perch.Entry
-	1,  // 60: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 61: perch.Submit.writes:type_name -> perch.Write
-	33, // 62: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 63: perch.Echo.lead:type_name -> perch.Lead
-	33, // 64: perch.Echo.probe:type_name -> perch.Probe
-	36, // 65: perch.Listing.distances:type_name -> perch.Distance
-	11, // 66: perch.Proof.signatures:type_name -> perch.Signature
-	11, // 67: perch.Stop.signature:type_name -> perch.Signature
-	46, // 68: perch.Traffic.local:type_name -> perch.Sample
-	46, // 69: perch.Traffic.forwarded:type_name -> perch.Sample
-	46, // 70: perch.Traffic.writes:type_name -> perch.Sample
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	24, // 55: perch.Grant.sightings:type_name -> perch.Link
+	1,  // 56: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 57: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 58: perch.Append.lead:type_name -> perch.Lead
+	4,  // 59: perch.Append.entries:type_name -> perch.Entry
+	4,  // 60: perch.Page.entries:type_name -> perch.Entry
+	1,  // 61: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 62: perch.Submit.writes:type_name -> perch.Write
+	33, // 63: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 64: perch.Echo.lead:type_name -> perch.Lead
+	33, // 65: perch.Echo.probe:type_name -> perch.Probe
+	36, // 66: perch.Listing.distances:type_name -> perch.Distance
+	11, // 67: perch.Proof.signatures:type_name -> perch.Signature
+	11, // 68: perch.Stop.signature:type_name -> perch.Signature
+	46, // 69: perch.Traffic.local:type_name -> perch.Sample
+	46, // 70: perch.Traffic.forwarded:type_name -> perch.Sample
+	46, // 71: perch.Traffic.writes:type_name -> perch.Sample
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
