@@ -82,7 +82,7 @@ Only `regional` has notices. Its `PING` rose alike, and three of its four runs w
 - A regional write behind a global one on its connection waits for it. A sick responder still stalls everyone.
 
 ## Why not always on
-With every range wide, notices take the write p99 from 290 to 271 with 1 ms clocks, but from 296 to 301 with 50 (simulated). Every cluster would pay the costs above, and reads would be slower in a takeover. So they stay off there.
+With every range wide, notices take the write p99 from 290 to 271 with 1 ms clocks, but from 296 to 301 with 50 (simulated). Every cluster would pay the costs above, and reads would be slower in a takeover. So they stay off there, unless [reads would wait without them](clock-witnesses.md#where-the-leader-is-a-detour).
 
 They are also off without a bound on clocks, and while a leased node's clock is bad, since a notice would then hold reads for the whole of a write's time.
 From 20 members on they are off too. Speakers would have to pass notices on and gather their receipts, and that is not built.

@@ -16,6 +16,22 @@ The table has the greatest share of any other region's reads that took over 2 ms
 
 A cut must hold some reads. The writes in flight have their stop times, and cannot be released until a detour brings the receipts or the lease has ended.
 
+### Stop times that allow for a detour at once
+A round trip is the least of a second's exchanges, so stop times learnt of a detour only after 1.4 s. But reports say at once whom their sender no longer hears.
+The leader now takes such a link for the shortest way round it, and plans again. Our first version let that way pass the leader, which routers avoid, and so gained nothing on one cut.
+
+These are the worst other region's shares of reads over 2 ms, in each quarter of a second after a link is cut both ways. They are the four slowest of ten cuts.
+
+| cut | before | now |
+|---|---|---|
+| `apn`, `use` | 51, 100, 100, 86, 28, 0 | 51, 100, 5, 0, 0, 0 |
+| `apn`, `usw` | 50, 100, 100, 100, 100, 91 | 50, 93, 29, 2, 0, 2 |
+| `sae`, `use` | 51, 100, 100, 100, 100, 75 | 51, 100, 48, 0, 0, 0 |
+| `use`, `euw` | 25, 97, 92, 100, 96, 3 | 25, 100, 27, 32, 0, 2 |
+
+So the busy key still misses the 5% in the first second. It does so at the onset of 5% loss too, with up to 24% in one quarter.
+With 2,000 writes and 20,000 `in-order` reads a second over 200,000 keys, and before this change, loss never reached 1%. Two cuts of the ten passed 5% for one quarter, with 7 and 22%.
+
 ## On real processes
 These are single runs of 8 s at 77a7fee, with 20,000 reads and 2,000 writes a second from `in-order` clients, from 3 s after the fault. Each fault struck `use`, `sae` and `apn` in turn.
 **All were void:** four clusters shared 32 cores, the host withheld processors, and the generator was late. Over 2 ms were 2.6 to 81% of the `PING`s themselves, so the 5% is not shown.

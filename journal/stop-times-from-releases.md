@@ -52,10 +52,10 @@ Those 2 ms are the clock bound and the simulated loop's millisecond.
 | 9 | 268 | 320 | 6 | 218 | 7.0 | 340 |
 | 10 | 218 | 231 | 5 | 135 | 5.9 | 251 |
 
-Ten more were all within 1 ms of their bounds. The figures of over 100 are not this change's gain. There [lopsided links passed for bad clocks](bugs/lopsided-links-pass-for-bad-clocks.md), and still do.
+Ten more were all within 1 ms of their bounds. The figures of over 100 are not this change's gain. There [lopsided links passed for bad clocks](bugs/lopsided-links-pass-for-bad-clocks.md), which [witnesses](clock-witnesses.md) have since mended.
 So the runs state the least bound that nodes can check on each geography, while the clocks stay within 1 ms. With those bounds, the old plan gave 19 on the first and 31 on the fifth.
 
-**Why `random-4` cannot be met.** If no read is to wait, the stop time must come after the last node has heard from all, and the writer that is farthest from the leader must wait for that too.
+**Why `random-4` cannot be met without [notices](clock-witnesses.md#where-the-leader-is-a-detour).** If no read is to wait, the stop time must come after the last node has heard from all, and the writer that is farthest from the leader must wait for that too.
 Under the best leader this takes 351 ms with no jitter at all. The limit is 276 + 80 = 356, and three trips add about 20 ms of jitter and batching.
 
 **One sick node.** These are shares of the reads in the worst other region that took over 2 ms, in 20 s from the fault's onset, over ten trials.

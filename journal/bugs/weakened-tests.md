@@ -1,6 +1,6 @@
 # Tests had been eased after they failed
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the review that listed the bugs of 580e070.
 
@@ -29,10 +29,10 @@ Found by the review that listed the bugs of 580e070.
 **What is not a test's fault.** Some misses of speed were never explained: [write p99 under illness](../runs/fault-runs.md), [a lapse under large writes](../overload.md) and [stalls at 100,000 writes a second](../../docs/performance.md).
 We did not trace them.
 
-**What is left.** Trial 32 of `TestHotKeys/wide/50ms` fails, at 580e070 too, and lay beyond what CI played. Its lead moves to `syd`, and writes take 409 ms against 375. The other 31 skews pass.
-With that skew, the limit on writes can only be bought with reads. By the plan's arithmetic, `syd` cannot meet it at all: its floor is 372.5 ms, before about 9 ms of jitter and batching.
+**The last trial.** Trial 32 of `TestHotKeys/wide/50ms` failed, at 580e070 too, and lay beyond what CI played. Its lead moves to `syd`, and writes take 409 ms against 375. The other 31 skews pass.
+With that skew and no notices, the limit on writes can only be bought with reads. By the plan's arithmetic, `syd` cannot meet it at all: its floor is 372.5 ms, before about 9 ms of jitter and batching.
 `aps` meets it if reads of hot keys wait 84 ms, and `use` if they wait 104. Under `syd` they wait 46. Reads come first, so we left the choice as it is.
-`TestHotKeysWithASkewThatFailed` now plays it in CI, and is expected to fail.
+`TestHotKeysWithASkewThatFailed` plays it in CI. It passes with its limits unchanged, since [the planner turns on notices](../clock-witnesses.md#where-the-leader-is-a-detour) where writes cannot afford the stop time that reads need.
 
 **The cost.** CI takes about two minutes longer.
 

@@ -40,7 +40,7 @@ A node with a daemon has no bound until a majority of voters use theirs too, so 
 With neither `max_clock_offset` nor `clock_source`, no wall clock affects whether a read is current.
 
 With `max_clock_offset`, a node measures its clock against each voter's, about twenty times a second. Two clocks *seem close* if the quickest of the last ten exchanges puts them within the bound
-and a **margin**: 2 ms plus a twentieth of the round trip.
+and a **margin**: 2 ms plus a twentieth of the round trip. They also seem close if [the route by a third voter](../clock-witnesses.md) puts them within that, and the direct one within another twentieth.
 
 - **A node distrusts its clock when it starts, and at once when the clock steps** by more than 1 ms, forward or back. Small steps add up: whatever moves the
   wall clock more than 500 ppm against the monotonic one counts. A step during a pause is seen on waking. Writes that were already received take effect by the monotonic clock, so a step back cannot hide them.
@@ -54,7 +54,7 @@ and a **margin**: 2 ms plus a twentieth of the round trip.
 - **Each voter compares the readers with each other**, by what each reader has measured. If two are further apart than the bound and both margins, any of them that is over half the bound from that voter gives way.
 
 While a node distrusts its clock, its reads wait as if the bound were not set, and its stamped writes
-take up to a round trip more; if it leads, all nodes' reads wait that long. No key is blocked for over a second. If there is evidence against the clock, its log and `perch status` say "clock is outside max_clock_offset", `INFO` has `perch_clock:bad`, and the metric `perch_bad_clock` is 1.
+take up to a round trip more; if it leads, all nodes' reads wait that long until it has handed over. No key is blocked for over a second. If there is evidence against the clock, its log and `perch status` say "clock is outside max_clock_offset", `INFO` has `perch_clock:bad`, and the metric `perch_bad_clock` is 1.
 
 ## When a time daemon fails
 With `clock_source = "daemon"`, a node asks chronyd twenty times a second ([how to set it up](operations.md#clocks)). Its error is the sum of:
@@ -86,7 +86,7 @@ The checks are a defence, and the bound remains your promise. A read can be stal
 to a majority of voters since it last stepped. That leaves these cases:
 
 - **An excess within the margin**, which is 15 ms across a round trip of 260. Between two readers it is the sum of their margins to a voter.
-- **Lopsided links.** A measurement is wrong by half the difference between a link's two ways. That can hide a bad clock, so an excess of under half a round trip may go unseen. It can also [make a good one seem bad](../bugs/lopsided-links-pass-for-bad-clocks.md). A clock that has once been proved wrong is not cleared by a change of route.
+- **Lopsided links.** A measurement is wrong by half the difference between a link's two ways. That can hide a bad clock, on the direct link or on those of a third voter, so an excess of under half a round trip may go unseen. It can also [make a good one seem bad](../bugs/lopsided-links-pass-for-bad-clocks.md). A clock that has once been proved wrong is not cleared by a change of route.
 - **Two nodes that do not measure each other**, while each is close to a majority. That takes a voter, and another node that is cut off from it. Their clocks can then be
   about two bounds and two margins apart.
 - **Drift, until it is measured.** That takes about half a second on a steady link. On a link with much jitter it takes until the excess passes half the round trip.

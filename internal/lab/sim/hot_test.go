@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -125,17 +124,15 @@ func TestHotKeys(t *testing.T) {
 	}
 }
 
-// Of the 32 skews on wide, this is the only one that misses a limit.
+// Of the 32 skews on wide, this is the only one that misses a limit without notices (R30).
 func TestHotKeysWithASkewThatFailed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it makes 300,000 requests")
 	}
 	t.Parallel()
-	knownbug.MayShow(t, "weakened-tests", "too slow: write p99", func(t *testing.T) {
-		playAll(t, 32, 1, func(seed uint64, trace io.Writer) Result {
-			options := Options{Geography: "wide", MaxClockOffset: 50 * ms, Buckets: 1 << 16, Seed: seed, Trace: trace}
-			return Play(options, func(w *World) { newTrial(w, int(seed)).judgeHotKeys() })
-		})
+	playAll(t, 32, 1, func(seed uint64, trace io.Writer) Result {
+		options := Options{Geography: "wide", MaxClockOffset: 50 * ms, Buckets: 1 << 16, Seed: seed, Trace: trace}
+		return Play(options, func(w *World) { newTrial(w, int(seed)).judgeHotKeys() })
 	})
 }
 

@@ -164,6 +164,22 @@ func TestR30NoticesEndWhileAClockIsBad(t *testing.T) {
 	})
 }
 
+// Without the vote of usw, the far nodes see slots chosen much later.
+func TestR30StopTimesAllowForASilentVoter(t *testing.T) {
+	t.Parallel()
+	options := announcing
+	options.Tuning.Lenient = false
+	playHot(t, options, 1, func(c *trial) Figures {
+		load := c.startBusyKey()
+		c.Run(3 * time.Second)
+		lost := c.Node("usw-1")
+		lost.Crash()
+		f := load.measureAfter(time.Second, c.Others(lost)...)
+		c.atMost("read p99", f.ReadP99, 3*ms)
+		return f
+	})
+}
+
 func TestR30ThePlannerFindsTheRegionalPrefixes(t *testing.T) {
 	takesLong(t)
 	t.Parallel()

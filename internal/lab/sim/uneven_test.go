@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -84,11 +83,27 @@ func TestReadsDoNotWaitOnUnevenGeographies(t *testing.T) {
 
 func TestGoodClocksAreTrustedOnVeryLopsidedLinks(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, "lopsided-links-pass-for-bad-clocks", "too slow: ", func(t *testing.T) {
-		playHot(t, Options{Geography: "random-3", MaxClockOffset: ms}, 1, func(c *trial) Figures {
-			return c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
-		})
+	playHot(t, Options{Geography: "random-3", MaxClockOffset: ms}, 1, func(c *trial) Figures {
+		return c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
 	})
+}
+
+// The way by the leader is so long a detour on the first few that only notices (R30) can keep both limits.
+func TestATightBoundServesRandomGeographies(t *testing.T) {
+	t.Parallel()
+	numbers := []uint64{4, 77, 52, 34, 2, 6, 8, 9, 10}
+	for _, number := range numbers[:effort(1, 4, len(numbers))] {
+		geography := geo.Random(number).Name
+		t.Run(geography, func(t *testing.T) {
+			t.Parallel()
+			playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
+				f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
+				c.atMost("read p99", f.ReadP99, 3*ms)
+				c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+80*ms)
+				return f
+			})
+		})
+	}
 }
 
 func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
@@ -111,6 +126,19 @@ func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Measurements alone would show the detour only after 1.4 s.
+func TestStopTimesAllowForADetourAtOnce(t *testing.T) {
+	t.Parallel()
+	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
+		load := c.startBusyKey()
+		c.Run(3 * time.Second)
+		Between(c.leader, c.Node("apn-1")).Cut(Drop)
+		f := load.measureAfter(650*ms, c.Others(c.Node("apn-1"))...)
+		c.atMost("read p99", f.ReadP99, 3*ms)
+		return f
+	})
 }
 
 func TestAHandoverToABetterLeaderHoldsNoRead(t *testing.T) {

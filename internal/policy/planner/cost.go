@@ -83,12 +83,12 @@ func (l load) writers(share float64) (s set) {
 // A write's latency includes what a stop time adds, if the range is read enough to get them: see stampsPay.
 // It also includes the wait for earlier writes to other ranges: see behind.go.
 type model struct {
-	budget    time.Duration
-	price     time.Duration     // of each responding region, for every write
-	chosen    []time.Duration   // by writer: when it has heard from a majority
-	heard     [][]time.Duration // by writer and responder: when it has that receipt
-	earlier   []time.Duration   // by writer: when the writes before its own are usually released
-	roundTrip [][]time.Duration
+	budget  time.Duration
+	price   time.Duration     // of each responding region, for every write
+	chosen  []time.Duration   // by writer: when it has heard from a majority
+	heard   [][]time.Duration // by writer and responder: when it has that receipt
+	earlier []time.Duration   // by writer: when the writes before its own are usually released
+	oneWay  [][]time.Duration // from one region to another
 
 	conditions schedule.Conditions
 	toLeader   []time.Duration
@@ -117,19 +117,23 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 		through := func(node wire.NodeID) time.Duration {
 			return c.Distance(writer, c.Leader) + c.Distance(c.Leader, node) + c.Distance(node, writer)
 		}
-		var votes, heard, roundTrip []time.Duration
+		var votes, heard, oneWay []time.Duration
 		for _, voter := range c.View.Voters {
 			votes = append(votes, through(voter.Node))
 		}
 		for _, node := range nodes {
-			heard, roundTrip = append(heard, through(node)), append(roundTrip, c.Distance(writer, node)+c.Distance(node, writer))
+			heard = append(heard, through(node))
+			oneWay = append(oneWay, c.Distance(writer, node))
 		}
 		slices.Sort(votes)
 		m.chosen = append(m.chosen, max(votes[c.View.Majority()-1], through(writer)))
-		m.heard, m.roundTrip = append(m.heard, heard), append(m.roundTrip, roundTrip)
+		m.heard = append(m.heard, heard)
+		m.oneWay = append(m.oneWay, oneWay)
 	}
 	return m
 }
+
+func (m *model) roundTrip(a, b int) time.Duration { return m.oneWay[a][b] + m.oneWay[b][a] }
 
 func (m *model) latency(writer int, responders set) time.Duration {
 	return max(m.ownLatency(writer, responders), m.earlier[writer])
@@ -173,7 +177,7 @@ func (m *model) cost(l load, responders set, readWeight float64) (cost float64) 
 		cost += l.writes[i] * float64(latency+overBudgetWeight*max(latency-m.budget, 0)+price)
 		nearest := time.Duration(math.MaxInt64)
 		for r := range responders.all {
-			nearest = min(nearest, m.roundTrip[i][r])
+			nearest = min(nearest, m.roundTrip(i, r))
 		}
 		cost += l.reads[i] * float64(nearest) * readWeight
 	}

@@ -81,7 +81,6 @@ func (pl *plan) rateLeaders(c Cluster, regions []string) (l Leaders) {
 			l.Handicap = max(l.Handicap, tailLatency(here)-tailLatency(plain))
 		}
 	}
-	l.Handicap = min(l.Handicap, maxHandicap)
 	return l
 }
 

@@ -1,15 +1,27 @@
 package planner
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/policy/schedule"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // With notices (R30), no write waits for an earlier one. But each waits until the last region sees it chosen, the
 // nodes send more messages, and a failed origin or leader holds reads for longer. So the planner asks for
-// notices only while they make the writes to narrow ranges clearly quicker.
+// notices only while they make the writes to narrow ranges clearly quicker, or keep reads from waiting.
 
 // Notices are worth their cost if narrow ranges take so many writes a second, and those gain so much on average.
 const (
 	minNarrowRate = 50
 	minNarrowGain = 20 * time.Millisecond
+)
+
+// Notices start when reads are this near to waiting, and end when they are this far from it.
+const (
+	startHeadroom = 3 * time.Millisecond
+	endHeadroom   = 12 * time.Millisecond
 )
 
 // announced returns the model for writes that have notices. Its latencies include their stop times.
@@ -27,14 +39,14 @@ func (m *model) announced() *model {
 	lastHeard := make([]time.Duration, len(m.chosen)) // from when a responder has a notice
 	for region, chosen := range m.chosen {
 		lastChosen = max(lastChosen, chosen-m.toLeader[region]+m.ahead[region])
-		for responder, roundTrip := range m.roundTrip[region] {
-			lastHeard[responder] = max(lastHeard[responder], roundTrip/2+m.ahead[region])
+		for responder, ways := range m.oneWay {
+			lastHeard[responder] = max(lastHeard[responder], ways[region]+m.ahead[region])
 		}
 	}
 	for writer := range m.chosen {
 		var heard []time.Duration
 		for responder, onward := range lastHeard {
-			heard = append(heard, m.roundTrip[writer][responder]/2+onward-m.ahead[writer])
+			heard = append(heard, m.oneWay[writer][responder]+onward-m.ahead[writer])
 		}
 		a.chosen = append(a.chosen, m.toLeader[writer]+lastChosen-m.ahead[writer])
 		a.heard = append(a.heard, heard)
@@ -42,12 +54,49 @@ func (m *model) announced() *model {
 	return a
 }
 
-func (pl *plan) adviseNotices() { pl.notices = pl.noticesPay(nil) }
+func (pl *plan) adviseNotices(c Cluster, handicap time.Duration) {
+	// The model counts on every vote. Without one, announced writes may be the slower.
+	lacksVoter := slices.ContainsFunc(c.View.Voters, func(v wire.Peer) bool { return c.Silent(v.Node) })
+	pl.sparesReads = !lacksVoter && pl.noticesSpareReads(handicap)
+	pl.notices = pl.noticesPay(nil)
+}
+
+// noticesSpareReads reports whether some range's reads wait because its writes cannot afford a later stop time, and
+// notices would help. They do where the way by the leader is a long detour, since receipts no longer take it.
+func (pl *plan) noticesSpareReads(handicap time.Duration) bool {
+	without := *pl.model
+	with := pl.model.announced()
+	headroom := startHeadroom
+	minGain := pl.policy.Worthwhile + without.conditions.Bound/2 // Reads wait for the bound anyway.
+	if pl.sparesReads {
+		headroom = endHeadroom
+		minGain -= pl.policy.Worthwhile
+	}
+	lateness := min(without.conditions.Lateness, schedule.MaxOrdinaryLateness) + headroom // Notices would only add to an overload.
+	without.conditions.Lateness = lateness
+	without.conditions.Handicap = handicap
+	for i := range pl.ranges {
+		k := &pl.ranges[i]
+		if len(k.writes) == 0 || k.stamping.Unread {
+			continue
+		}
+		p := without.schedule(k.load, k.responders, k.stamping.Contended)
+		announced := with.latency(pl.slowestWriter(with, k), k.responders) + lateness
+		tooEarly := p.Due + lateness - p.Delay
+		if p.Delay > 0 && tooEarly > 0 && p.Write+tooEarly > announced+minGain {
+			return true
+		}
+	}
+	return false
+}
 
 // noticesPay judges notices for the roster as some drops would leave it. Half as much keeps them as starts them.
 func (pl *plan) noticesPay(drops []drop) bool {
 	if !pl.canAnnounce {
 		return false
+	}
+	if pl.sparesReads {
+		return true
 	}
 	without := pl.model.behind(pl.streams(pl.model, drops))
 	with := pl.model.announced()

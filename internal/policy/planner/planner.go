@@ -82,7 +82,9 @@ type Planner struct {
 	window  window
 	tenures tenures
 	stamps  stamps
-	notices bool // as last advised
+
+	notices     bool // as last advised
+	sparesReads bool // without them, reads would wait
 }
 
 // New returns a planner that has seen nothing yet.
@@ -135,12 +137,14 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 	pl.readRoster()
 	pl.model = pl.modelUnder(c, names)
 	pl.adviseStamps()
-	pl.adviseNotices()
+	leaders := pl.rateLeaders(c, names)
+	pl.adviseNotices(c, leaders.Handicap)
+	leaders.Handicap = min(leaders.Handicap, maxHandicap)
 	pl.widen()
 	if len(pl.changes) == 0 {
 		pl.narrow()
 	}
-	return Advice{pl.changes, pl.explain(), pl.rateLeaders(c, names), pl.notices}
+	return Advice{pl.changes, pl.explain(), leaders, pl.notices}
 }
 
 // modelUnder returns the model for the cluster's leader, with the roster and the writes as they are.

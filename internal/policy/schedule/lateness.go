@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// A new leader starts from about what batching and a quiet network add.
+	// A new leader starts from about what batching and a quiet network add, unless it inherits more.
 	firstLateness = 6 * time.Millisecond
+
+	// MaxOrdinaryLateness is the most that jitter explains. More comes from a fault or an overload.
+	MaxOrdinaryLateness = 20 * time.Millisecond
 
 	// latenessMemory is 15 surveys.
 	latenessMemory = 3 * time.Second
@@ -34,7 +37,12 @@ const (
 type Lateness struct {
 	margins  []margin // in log order
 	findings map[wire.NodeID][]finding
+
+	inherited time.Duration
 }
+
+// Inherit takes the last leader's estimate, which stands in for the findings that have yet to come.
+func (l *Lateness) Inherit(o *Overruns) { l.inherited = min(o.allowed, MaxOrdinaryLateness) }
 
 // A margin holds from its slot until the next.
 type margin struct {
@@ -83,6 +91,7 @@ func (l *Lateness) recent(now time.Duration, node wire.NodeID) []finding {
 
 // Estimate returns the margin that would have served the responder that needs the most.
 func (l *Lateness) Estimate(now time.Duration) time.Duration {
+	first := max(firstLateness, l.inherited)
 	var estimates []time.Duration
 	for node := range l.findings {
 		findings := l.recent(now, node)
@@ -90,17 +99,23 @@ func (l *Lateness) Estimate(now time.Duration) time.Duration {
 			latestFirst := slices.SortedFunc(slices.Values(findings), func(a, b finding) int { return cmp.Compare(b.needed, a.needed) })
 			estimates = append(estimates, latestFirst[len(findings)/ignoreOneIn].needed)
 		} else if len(findings) > 0 { // The near responders, which need least, are the first to have enough.
-			estimates = append(estimates, firstLateness)
+			estimates = append(estimates, first)
 		}
 	}
 	if len(estimates) == 0 {
-		return firstLateness
+		return first
 	}
 	return max(slices.Max(estimates), 0)
 }
 
 // Overruns is a responder's part in Lateness.
-type Overruns struct{ latest wire.Overrun }
+type Overruns struct {
+	latest  wire.Overrun
+	allowed time.Duration
+}
+
+// HearLeader takes the leader's estimate, in case this node is the next to lead.
+func (o *Overruns) HearLeader(lateness time.Duration) { o.allowed = lateness }
 
 // Note takes how long after a slot's planned release its reports were complete.
 func (o *Overruns) Note(slot wire.Slot, by time.Duration) {

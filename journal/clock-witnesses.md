@@ -1,0 +1,50 @@
+# Reads on uneven geographies: a third voter, and notices
+
+**The problem.** With perfect clocks and a bound of 1 ms, read p99 was [61 to 172 ms on 7 of 10 random geographies](one-sick-node.md#on-real-processes).
+Half the difference of a link's two ways looks like an offset, so [good clocks were taken for bad](bugs/lopsided-links-pass-for-bad-clocks.md). With wider bounds two geographies still missed.
+
+## What messages can show
+- **A right answer rests on the operator's promise.** The check is a defence against a broken one.
+- **One link proves a clock wrong only if a message arrives before it was sent.** All else assumes that the two ways are about equal.
+- **Three links prove something about links.** Add up the seeming offsets round a circle of three nodes. Every clock cancels out, so what is left is lopsidedness. No wrong clock that stands still can produce it.
+
+## Options
+| option | result |
+|---|---|
+| Distrust a clock only on a proof | Not built. Every geography would pass. But on `kestrel` a clock 40 ms out would make reads stale, and is harmless today. |
+| Double the margin | Not built, for the same reason at half the size. |
+| Widen the node's own bound to the seeming offset | Not built. It is safe, but by arithmetic reads wait 25 to 40 ms. |
+| **Keep the margin, and let a third voter give a second route** | Chosen. Two clocks seem close if they do so directly, or by way of a witness. `clocktrust/circles.go` has the rule. |
+| The same, if most witnesses agree | In a model of 5,000 geographies, 2.8% still had a link that seemed apart, against 0.14% with any one witness and 59% with none. If jitter takes 2 ms of the margin: 20%, 2% and 94%. |
+
+With three voters there is one witness, and that model leaves 2.4 to 12% of geographies, from 24 to 55%.
+
+**What it costs the defence.** On even links, nothing: a property test finds the same verdicts with and without witnesses. No proof is ever excused.
+Where a circle is uneven, a wrong clock can now hide behind the lopsided links of a witness, as it could behind its own. That adds at most a twentieth of the round trip to what may go unseen on a link.
+No rule avoids this, since good clocks give those same exchanges. [The documented limit](../docs/guarantees.md#what-cannot-be-noticed) of half a round trip stands, and the simulator's excuses are unchanged.
+
+Two clocks that seem close now also stay so while any quick exchange of the window agrees, and the best is within 2 ms more. On `random-77` one window of jitter had ended a node's trust, and read p99 was 125 ms.
+
+## Where the leader is a detour
+On about one geography in ten, no stop time keeps both limits: [receipts go by way of the leader](stop-times-from-releases.md#results), and writes cannot afford to wait for the last.
+[Notices](notices.md) send receipts straight from the origin. So the planner now also asks for them when a stop time is within 3 ms of making reads wait, and they would help.
+They cost what that page says. `kestrel` with good clocks does not need them.
+
+## Simulated
+`random-1` to `random-110`, a bound of 1 ms, and one key that is written 500 times a second. A geography passes if read p99 is at most 2.1 ms, and write p99 at most 80 ms over the floor.
+
+| | pass, of 110 | `random-4`: read p99 | its write p99, over the floor |
+|---|---|---|---|
+| witnesses | 98 | 17.5 | 78 |
+| and notices, and trust that outlasts jitter | 109 | 2.0 | 29 |
+
+About one geography in seven then has notices. The miss is `random-85`, where [all links of one region lean alike](bugs/lopsided-links-pass-for-bad-clocks.md).
+
+## Found on the way
+- **A leader with a bad clock kept the lead,** so no write had a stop time and every region's reads waited. It now hands over, as one with a poor time daemon did, if reads meet writes.
+- **A new leader began with 6 ms of lateness,** where these networks need 10. Read p99 was 4 ms for a second. It now starts from its predecessor's estimate, up to 20 ms.
+- **Stop times of announced writes counted on the votes of silent voters.** In the seconds after a voter's crash, read p99 was 26 ms. It is under 3.
+
+## What went wrong
+- The first test for notices asked whether the plan made reads wait. A plan leaves lateness out of that, so notices flapped on one geography and stayed off on two.
+- Notices came on after a leader's pause on `kestrel`, since the planner's model counts every vote. Writes then took 367 ms. Reads no longer call for them while a voter is silent.
