@@ -34,7 +34,7 @@ type Slot struct {
 	Op        machine.Op // nil if the slot has no command, or is out of its origin's sequence
 	Footprint machine.Footprint
 	Commands  int
-	Size      int // in bytes
+	Command   []byte // that Op was parsed from
 
 	// IsHashed says that its changes count toward ChangeHash (R21).
 	IsHashed bool
@@ -181,7 +181,7 @@ func (a *Applier) Add(s *Slot) {
 // weight counts a large command as several, so that a bound on the backlog bounds its memory too.
 func (s *Slot) weight() int64 {
 	const bytesPerCommand = 4 << 10
-	return int64(max(s.Commands, s.Size/bytesPerCommand, 1))
+	return int64(max(s.Commands, len(s.Command)/bytesPerCommand, 1))
 }
 
 func (o *Outcome) work() (work int64) {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/agreement"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // Any command counts as at least this much work.
@@ -51,7 +53,10 @@ func (r *runner) advance(budget int) (work int, isFinished bool) {
 // start comes before the slot can change anything that a read sees.
 func (r *runner) start(s *Slot) {
 	s.room = spareChanges.Get().(*[]machine.Mutation)
-	s.Changes = *s.room
+	const recordsPerSlot = 3
+	usual := s.Commands + recordsPerSlot
+	s.Changes = slices.Grow(*s.room, usual)
+	cpucache.FetchToWrite(s.Changes[:usual])
 	r.cfg.Gate.Start(s.Number)
 }
 

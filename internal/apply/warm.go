@@ -2,7 +2,9 @@ package apply
 
 import (
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // warmKeys is how many keys have their memory fetched together. Many more would leave the cache again before their turn.
@@ -24,6 +26,7 @@ type warmth struct {
 
 	keys   [][]byte
 	hashes []uint64
+	sizes  []uint16
 }
 
 // prepare comes before each command. slots begins with its slot.
@@ -42,21 +45,33 @@ func (w *warmth) prepare(slots []*Slot, hints machine.Hints) {
 		room = min(max(len(slots[0].Footprint.Keys), room), loneWarmKeys)
 	}
 	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < room; i++ {
-		w.gather(&slots[i].Footprint, room)
+		w.gather(slots[i], room)
 	}
-	hints.Prefetch(w.keys, w.hashes)
+	hints.PrefetchPuts(w.keys, w.hashes, w.sizes)
 	w.ahead = len(w.keys)
 	clear(w.keys)
 	w.keys = w.keys[:0]
 	w.hashes = w.hashes[:0]
+	w.sizes = w.sizes[:0]
 }
 
 // gather takes the next keys of one slot, as far as there is room.
-func (w *warmth) gather(f *machine.Footprint, room int) {
-	from := w.key
+func (w *warmth) gather(s *Slot, room int) {
+	f, from := &s.Footprint, w.key
+	if from == 0 && len(s.Command) <= batch.MaxBytes { // It was received a round trip ago, on another core.
+		cpucache.Fetch(f.Keys)
+		cpucache.Fetch(f.Hashes)
+		cpucache.Fetch(f.Sizes)
+		cpucache.Fetch(s.Command)
+	}
 	w.key = min(from+room-len(w.keys), len(f.Keys))
 	w.keys = append(w.keys, f.Keys[from:w.key]...)
 	w.hashes = append(w.hashes, f.Hashes[from:w.key]...)
+	if f.Sizes != nil {
+		w.sizes = append(w.sizes, f.Sizes[from:w.key]...)
+	} else {
+		w.sizes = append(w.sizes, make([]uint16, w.key-from)...)
+	}
 	if w.key == len(f.Keys) {
 		w.slot++
 		w.key = 0

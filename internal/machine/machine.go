@@ -82,6 +82,9 @@ type Footprint struct {
 	Keys   [][]byte
 	Hashes []uint64 // gate.Hash of each key
 
+	// Sizes guesses how large each key's new value is, or has zero. It is nil for a lone command.
+	Sizes []uint16
+
 	// Writes says that the command may change its keys.
 	Writes bool
 

@@ -70,9 +70,9 @@ type Displaced struct {
 
 // Mutation is one change to the state machine's saved data.
 type Mutation struct {
-	Space Space
 	Key   []byte
 	Value []byte // nil deletes
+	Space Space
 
 	// Ranged makes it a deletion of all keys in [Key, End). A nil End means the
 	// end of the space.
@@ -145,6 +145,6 @@ type Hints interface {
 	// InMemory guesses that reading the keys will not wait for the disk.
 	InMemory(keys [][]byte, hashes []uint64) bool
 
-	// Prefetch says that the keys are about to be used.
-	Prefetch(keys [][]byte, hashes []uint64)
+	// PrefetchPuts says that the keys are about to be written. sizes is as in a Footprint, and has one for each.
+	PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16)
 }

@@ -152,6 +152,7 @@ func (d *disk) saveState(batch []*machine.Save) error {
 	wasBehind := d.behind()
 	for _, s := range batch {
 		d.backlog.Add(-int64(weighState(s)))
+		machine.RecycleMutations(s.Mutations)
 	}
 	d.noteCheckpoint(batch[len(batch)-1].Checkpoint.Slot)
 	if wasBehind {

@@ -84,7 +84,7 @@ func (r *Replica) save() {
 		d.issued, d.founded = r.settled.slot, false
 		save.Audit = d.audit
 		d.audit = false
-		d.mutations = make([]machine.Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
+		d.mutations = machine.NewMutations(len(d.mutations) * 5 / 4) // the next will be about as large
 	}
 	save.Findings = r.unsavedFindings()
 	if save.Vote == nil && save.Findings == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.processes.IsUrgent() {

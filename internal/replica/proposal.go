@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // A proposal is one of this node's writes, from when it is begun until it has run. It
@@ -136,6 +137,9 @@ func (o *origin) finish(p *proposal, reply []byte, err error) {
 
 // Claim implements apply.Callers.
 func (p *proposal) Claim(command int) machine.Done {
+	if command == 0 {
+		cpucache.FetchToWrite(p.callers)
+	}
 	if !p.callers[command].isClient {
 		return nil
 	}

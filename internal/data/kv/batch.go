@@ -69,9 +69,10 @@ type batchOp struct {
 func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	b := &batchOp{machine: m, rest: commands}
 	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count), Quick: true}
+	b.footprint.Sizes = make([]uint16, 0, count)
 	for commands.More() {
 		parsed := m.parse(commands.Next())
-		b.include(parsed.Footprint())
+		b.include(parsed)
 		b.tokens.note(parsed)
 		m.loopParser.recycle(parsed)
 	}
@@ -79,8 +80,8 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 }
 
 // include adds a command's footprint to the batch's. A command that only reads must mark no key.
-func (b *batchOp) include(f machine.Footprint) {
-	all := &b.footprint
+func (b *batchOp) include(parsed staged) {
+	all, f := &b.footprint, parsed.Footprint()
 	all.User = f.User
 	all.Quick = all.Quick && f.Quick
 	if !f.Writes {
@@ -88,8 +89,20 @@ func (b *batchOp) include(f machine.Footprint) {
 	}
 	all.Writes = true
 	all.Total = all.Total || f.Total
-	all.Keys = append(all.Keys, f.Keys...)
-	all.Hashes = append(all.Hashes, f.Hashes...)
+	size := guessRecordSize(opOf(parsed))
+	for i, key := range f.Keys {
+		all.Keys = append(all.Keys, key)
+		all.Hashes = append(all.Hashes, f.Hashes[i])
+		all.Sizes = append(all.Sizes, size)
+	}
+}
+
+// guessRecordSize knows only SET, and returns zero for any other op, or none.
+func guessRecordSize(o *op) uint16 {
+	if o == nil || o.command.Name != "SET" || o.size > maxQuickSize {
+		return 0
+	}
+	return uint16(1 + len(o.args[2]))
 }
 
 func (b *batchOp) Footprint() machine.Footprint { return b.footprint }

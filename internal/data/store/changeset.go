@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"runtime"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -161,29 +159,19 @@ func (s *changeSet) writeTo(w changeWriter) error {
 }
 
 func (s *changeSet) writeKeys(w changeWriter) error {
-	const overlapped = 32
-	for refs := range slices.Chunk(s.sortKeys(), overlapped) {
-		s.prefetch(refs)
-		for _, r := range refs {
-			if r.replaced {
-				continue
-			}
-			if err := w.put(changeAt(s.block, r.at)); err != nil {
-				return err
-			}
+	refs := s.sortKeys()
+	for i, r := range refs {
+		if ahead := i + lookAhead; ahead < len(refs) && !refs[ahead].replaced {
+			fetchChange(s.block, refs[ahead], usualChange)
+		}
+		if r.replaced {
+			continue
+		}
+		if err := w.put(changeAt(s.block, r.at)); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// prefetch overlaps the cache misses of the first two lines of some changes.
-func (s *changeSet) prefetch(refs []ref) {
-	const line = 64
-	var sum byte
-	for _, r := range refs {
-		sum += s.block[r.at] + s.block[min(int(r.at)+line, len(s.block)-1)]
-	}
-	runtime.KeepAlive(sum)
 }
 
 func (s *changeSet) sortKeys() []ref {

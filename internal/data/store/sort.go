@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"unsafe"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // A ref stands for a change while a set is sorted. To compare two keys would cost two cache misses.
@@ -19,6 +21,19 @@ const (
 	wordBytes = 7
 )
 
+const (
+	// A change is asked for so many refs before its turn.
+	lookAhead = 16
+
+	// These are how many bytes of it: for its key, and for all of it.
+	usualKey    = changeHeader + 24
+	usualChange = 112
+)
+
+func fetchChange(block []byte, r ref, size int) {
+	cpucache.Fetch(block[r.at:min(int(r.at)+size, len(block))])
+}
+
 func wordOf(rest []byte) uint64 {
 	if len(rest) > wordBytes {
 		return binary.BigEndian.Uint64(rest)&^0xff | (wordBytes + 1)
@@ -32,7 +47,11 @@ func wordOf(rest []byte) uint64 {
 // their first depth bytes in common. scratch is at least as long as refs.
 func sortRefs(block []byte, refs, scratch []ref, depth int) {
 	depth += commonPrefix(block, refs, depth)
+	following := refs[:cap(refs)] // Most calls are for a few refs, and the next is for those behind them.
 	for i := range refs {
+		if i+lookAhead < len(following) {
+			fetchChange(block, following[i+lookAhead], usualKey)
+		}
 		refs[i].word = wordOf(keyAt(block, refs[i].at)[depth:])
 	}
 	sortByWord(refs, scratch)

@@ -83,6 +83,11 @@ func (s *Store) acquireView() *view {
 // Prefetch overlaps the cache misses of the Gets that are about to follow.
 func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.Prefetch(hashes, keys) }
 
+// PrefetchPuts implements machine.Hints.
+func (s *Store) PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) {
+	s.view.Load().table.PrefetchPuts(hashes, keys, sizes)
+}
+
 // AllInMemory reports whether no Get needs the disk.
 func (s *Store) AllInMemory() bool { return s.view.Load().complete() }
 

@@ -1,0 +1,119 @@
+package apply_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/apply"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// At 275,000 writes a second in five regions, so many commands share a slot, and so many slots wait for their release.
+const (
+	commandsPerSlot = 55
+	slotsInFlight   = 1000
+)
+
+// A follower is the stages that every node takes a write through, without the protocol.
+type follower struct {
+	store   *store.Store
+	machine *kv.Machine
+	gate    *gate.Gate
+	applier *apply.Applier
+	last    wire.Slot
+
+	receiving, applying time.Duration
+}
+
+func newFollower(b *testing.B) *follower {
+	s, err := store.Open(b.TempDir(), store.Options{Cluster: "c", Node: "n", Memory: 8 << 30})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = s.Close() })
+	for !s.AllInMemory() {
+		time.Sleep(time.Millisecond)
+	}
+	f := &follower{store: s, machine: kv.NewMachine(s), gate: gate.New(func() wire.Time { return wire.Time{} }, 1<<18)}
+	f.applier = apply.New(apply.Config{Host: apply.Alone, Machine: f.machine, Gate: f.gate, Hints: s})
+	f.applier.StartFrom(new(wire.Checkpoint))
+	f.take(f.machine.Chores(wire.Time{Mono: time.Hour})) // the first tick
+	return f
+}
+
+// take receives all the slots before it applies any, so that they have left the processor's caches by then.
+func (f *follower) take(commands [][]byte) {
+	start := time.Now()
+	for _, command := range commands {
+		f.last++
+		op := f.machine.Parse(command)
+		f.gate.Mark(f.last, op.Footprint().Keys, gate.Stamp{})
+		f.applier.Add(&apply.Slot{Number: f.last, Op: op, Footprint: op.Footprint(), Commands: batch.Count(command), Command: command, IsHashed: true})
+	}
+	received := time.Now()
+	for f.applier.Backlog() > 0 {
+		f.applier.Step()
+		for f.applier.Take() != nil {
+			continue
+		}
+	}
+	f.receiving += received.Sub(start)
+	f.applying += time.Since(received)
+}
+
+func (f *follower) takeFlight(b *testing.B, next func() string) {
+	var slots [][]byte
+	var builder batch.Builder
+	for range slotsInFlight {
+		for range commandsPerSlot {
+			command, err := kv.Encode(bytes.Fields([]byte(next())), 0, wire.Time{Wall: time.Hour})
+			if err != nil {
+				b.Fatal(err)
+			}
+			builder.Add(kv.Owner(0).Meter(command))
+		}
+		slots = append(slots, builder.Seal())
+	}
+	f.take(slots)
+}
+
+// BenchmarkFollower reports what a write costs on receipt and in the applier, among a million keys or members.
+func BenchmarkFollower(b *testing.B) {
+	const keys = 1_000_000
+	sequence := 0
+	for name, write := range map[string]func(key int) string{
+		"set": func(key int) string { return fmt.Sprintf("SET ent:%016d %064d", key, key) },
+		"session": func(key int) string {
+			sequence++
+			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d", sequence, max(sequence-16_000, 0), key, 32+rand.N(65), key)
+		},
+		"leaderboard": func(key int) string { return fmt.Sprintf("ZINCRBY board %d player:%d", rand.N(10_000), key) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			f := newFollower(b)
+			for key := 0; key < keys; {
+				f.takeFlight(b, func() string {
+					key++
+					return write(key)
+				})
+			}
+			f.receiving = 0
+			f.applying = 0
+			first := f.machine.Position()
+			for b.Loop() {
+				f.takeFlight(b, func() string { return write(rand.N(keys)) })
+			}
+			writes := float64(f.machine.Position() - first)
+			b.ReportMetric(float64(f.receiving)/writes, "receipt-ns/write")
+			b.ReportMetric(float64(f.applying)/writes, "applier-ns/write")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

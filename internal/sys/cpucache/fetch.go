@@ -1,0 +1,11 @@
+//go:build amd64 || arm64
+
+package cpucache
+
+import "unsafe"
+
+//go:noescape
+func fetch(p unsafe.Pointer, size uintptr)
+
+//go:noescape
+func fetchToWrite(p unsafe.Pointer, size uintptr)
