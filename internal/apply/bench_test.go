@@ -27,7 +27,8 @@ type follower struct {
 	machine *kv.Machine
 	gate    *gate.Gate
 	applier *apply.Applier
-	last    wire.Slot
+
+	last, saved wire.Slot
 
 	receiving, applying time.Duration
 }
@@ -42,6 +43,7 @@ func newFollower(b *testing.B) *follower {
 		time.Sleep(time.Millisecond)
 	}
 	f := &follower{store: s, machine: kv.NewMachine(s), gate: gate.New(func() wire.Time { return wire.Time{} }, 1<<18)}
+	f.machine.ReuseSaved(func() wire.Slot { return f.saved })
 	f.applier = apply.New(apply.Config{Host: apply.Alone, Machine: f.machine, Gate: f.gate, Hints: s})
 	f.applier.StartFrom(new(wire.Checkpoint))
 	f.take(f.machine.Chores(wire.Time{Mono: time.Hour})) // the first tick
@@ -60,8 +62,8 @@ func (f *follower) take(commands [][]byte) {
 	received := time.Now()
 	for f.applier.Backlog() > 0 {
 		f.applier.Step()
-		for f.applier.Take() != nil {
-			continue
+		for s := f.applier.Take(); s != nil; s = f.applier.Take() {
+			f.saved = s.Number
 		}
 	}
 	f.receiving += received.Sub(start)

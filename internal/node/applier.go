@@ -5,9 +5,13 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
-	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
+
+// A smaller heap cannot spare the 16 MiB that the machine would keep for its mutations.
+const minHeapToReuse = 256 << 20
 
 // An applier is the goroutine on which an apply.Applier runs.
 type applier struct {
@@ -16,7 +20,10 @@ type applier struct {
 	courier *courier
 }
 
-func (n *node) newApplier(m machine.Machine) *applier {
+func (n *node) newApplier(m *kv.Machine) *applier {
+	if n.memory.heapSize >= minHeapToReuse {
+		m.ReuseSaved(func() wire.Slot { return n.disk.copied() })
+	}
 	a := &applier{bell: queue.NewBell(), courier: newCourier()}
 	started := time.Now()
 	host := apply.Host{

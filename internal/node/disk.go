@@ -171,6 +171,13 @@ func (d *disk) noteCheckpoint(slot wire.Slot) {
 	}
 }
 
+// copied returns the slot through which no mutation's memory is needed any more.
+func (d *disk) copied() wire.Slot {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.checkpoint
+}
+
 // awaitCheckpoint returns once a checkpoint at or past slot can be read back.
 func (d *disk) awaitCheckpoint(ctx context.Context, slot wire.Slot) error {
 	for {

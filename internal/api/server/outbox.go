@@ -25,6 +25,15 @@ type outbox struct {
 	submissions []Submission
 	isGathering bool
 	billed      int // of the connection's pendingBytes, to its share
+	room        *[256]byte
+}
+
+// scratch returns room in which to encode a small command, until the next call.
+func (o *outbox) scratch() []byte {
+	if o.room == nil {
+		o.room = new([256]byte)
+	}
+	return o.room[:0]
 }
 
 // mayGatherMore keeps what is not yet counted within the allowance that every connection has anyway.

@@ -68,6 +68,7 @@ type pending struct {
 	size    int
 	arrived time.Duration
 	encoded []byte      // for the backend
+	metered []byte      // ends with that; nil once the backend has had it
 	query   *kv.Query   // for a StreamRead
 	scan    *kv.Scan    // for a KeyspaceRead
 	shapes  kv.Shapes   // of its reply
@@ -187,7 +188,7 @@ func (c *conn) encode(p *pending, r *request) {
 		}
 	}
 	p.shapes = p.command.Shapes(r.args)
-	p.encoded, p.err = kv.Encode(r.all, tie, date)
+	p.encoded, p.err = kv.AppendEncoded(c.outbox.scratch(), r.all, tie, date)
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded, p.isFinal())
 	}
@@ -204,6 +205,8 @@ func (c *conn) encode(p *pending, r *request) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)
 	}
 	p.size += len(p.encoded)
+	p.metered = p.owner.Meter(p.encoded)
+	p.encoded = p.metered[len(p.metered)-len(p.encoded):]
 }
 
 func (p *pending) copyArgs(args [][]byte) {
@@ -255,7 +258,7 @@ func (c *conn) launch(p *pending) {
 	case p.is(kv.Read) && p.verdict == gate.Held:
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
-		o.Backend.Read(p.owner.Meter(p.encoded), c.beforeNextWrite(p))
+		o.Backend.Read(p.meter(p.encoded), c.beforeNextWrite(p))
 	case p.watches != nil && p.is(kv.Write):
 		c.submit(p, p.watches.Guard(p.encoded))
 	case p.is(kv.Watch):

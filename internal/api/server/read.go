@@ -102,7 +102,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 	o, rate, now := &c.server.options, &c.share.held, c.now().Mono
 	if len(p.keys) > cheapHeldKeys && rate.exceeded(now) {
 		p.verdict = gate.Refused
-		o.Backend.Read(p.owner.Meter(p.encoded), done)
+		o.Backend.Read(p.meter(p.encoded), done)
 		return
 	}
 	rate.charge(now, workPerHeldKey*len(p.keys))
@@ -125,7 +125,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 			return
 		}
 		p.verdict = gate.Refused
-		o.Backend.Read(p.owner.Meter(p.encoded), done)
+		o.Backend.Read(p.meter(p.encoded), done)
 	}
 	if p.tagged {
 		o.Gate.Hold(o.Gate.Ticket(c.now(), p.keys), p.keys, look, resumed)

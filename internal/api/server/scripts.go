@@ -105,8 +105,13 @@ func (c *conn) retryOutgrown(p *pending) (retried bool) {
 
 // meter is the last thing done to a command that goes through the log.
 func (p *pending) meter(command []byte) []byte {
+	ready := p.metered
+	p.metered = nil // The backend writes an allowance into it.
 	if p.inFull {
 		return p.owner.MeterInFull(command)
+	}
+	if ready != nil && len(command) == len(p.encoded) { // A guard makes it longer.
+		return ready
 	}
 	return p.owner.Meter(command)
 }

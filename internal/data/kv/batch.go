@@ -38,6 +38,7 @@ func (b *runningBatch) current() number { return b.slot + b.extra }
 // beginBatch comes before the first command of every slot.
 func (m *Machine) beginBatch(slot wire.Slot) {
 	m.batch.slot = slot
+	m.spare.slot = slot
 	m.batch.first = m.batch.current()
 }
 
@@ -119,7 +120,7 @@ func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 	return loads
 }
 
-func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (result machine.Result, _ []machine.Mutation) {
 	m := b.machine
 	if b.begun {
 		m.batch.extra++
@@ -129,7 +130,7 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 	}
 	next := m.applierParser.parseSingle(b.rest.Next())
 	b.tokens.attach(next.staged)
-	result, changes := next.apply(wantReply, changes)
+	changes = next.apply(&result, wantReply, changes)
 	m.applierParser.recycle(next.staged)
 	result.More = b.rest.More()
 	if !result.More {

@@ -124,23 +124,23 @@ func loadDeadlines(state machine.State) deadlines {
 	return d
 }
 
-func deadlineEntry(deadline int64, key, value []byte) machine.Mutation {
-	indexKey := appendNumber(make([]byte, 0, numberSize+len(key)), recordDeadline, uint64(deadline))
+func deadlineEntry(deadline int64, key, value []byte, spare *spare) machine.Mutation {
+	indexKey := appendNumber(spare.take(numberSize+len(key)), recordDeadline, uint64(deadline))
 	return machine.Mutation{Space: machine.Records, Key: append(indexKey, key...), Value: value}
 }
 
 // settle appends what a change does to the index.
-func (d *deadlines) settle(mutations []machine.Mutation, ch change) []machine.Mutation {
-	deadline := parseRecord(ch.record).deadline
+func (d *deadlines) settle(mutations []machine.Mutation, ch *change, spare *spare) []machine.Mutation {
+	deadline := deadlineIn(ch.record)
 	if deadline == ch.oldDeadline {
 		return mutations
 	}
 	if ch.oldDeadline != 0 {
-		mutations = append(mutations, deadlineEntry(ch.oldDeadline, ch.key, nil))
+		mutations = append(mutations, deadlineEntry(ch.oldDeadline, ch.key, nil, spare))
 	}
 	if deadline != 0 {
 		d.from, d.newer = min(d.from, deadline), min(d.newer, deadline)
-		mutations = append(mutations, deadlineEntry(deadline, ch.key, []byte{}))
+		mutations = append(mutations, deadlineEntry(deadline, ch.key, []byte{}, spare))
 	}
 	return mutations
 }
@@ -225,7 +225,7 @@ func reap(c *call) error {
 			c.raise(i, eventExpired)
 			ended = append(ended, key)
 		} else {
-			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil))
+			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil, &c.op.machine.spare))
 		}
 	}
 	c.op.entry = nil

@@ -70,6 +70,11 @@ var errUnreadable = errors.New("ERR unreadable command")
 // effect in their order. The time of its arrival is written in, so that all nodes
 // work out the same deadlines from it. An error's text is the reply for the client.
 func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
+	return AppendEncoded(nil, args, conn, now)
+}
+
+// AppendEncoded is Encode into a buffer.
+func AppendEncoded(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	all := args
 	token, args, err := CutOnce(all)
 	if err != nil {
@@ -81,7 +86,7 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	case err != nil:
 		return nil, err
 	case command.run == nil:
-		return []byte{formBarrier}, nil
+		return append(dst, formBarrier), nil
 	case command.IsKeptRead(prefix):
 	case command.Kind != Write:
 		token = nil
@@ -95,7 +100,7 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	for _, arg := range args {
 		size += 3 + len(arg)
 	}
-	dst := make([]byte, 0, size)
+	dst = slices.Grow(dst, size)
 	if token != nil {
 		dst = appendTick(dst, prefix)
 	}

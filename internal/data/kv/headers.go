@@ -32,7 +32,7 @@ type largeHeader struct {
 }
 
 // note must follow every change to the state.
-func (h *largeHeaders) note(ch change) {
+func (h *largeHeaders) note(ch *change) {
 	if len(ch.record) >= largeRecord {
 		h.fill(ch.key, h.reserve(ch.key), ch.record)
 	} else if h.bytes.Load() > 0 {

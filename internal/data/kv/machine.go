@@ -175,6 +175,7 @@ func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 
 // Reload implements machine.Machine.
 func (m *Machine) Reload() {
+	m.ReuseSaved(m.spare.saved)
 	m.batch = loadBatch(m.state)
 	m.loadRetries(m.loadTicks())
 	m.watches = loadWatches(m.state, m.horizon)
@@ -274,24 +275,6 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 		chores = append(chores, appendNumber(nil, formTrim, trimTo))
 	}
 	return chores
-}
-
-// spare hands out the small buffers of mutations, many to an allocation. They
-// all live about as long: until they are saved.
-type spare []byte
-
-// take returns an empty buffer with room for size bytes.
-func (s *spare) take(size int) []byte {
-	const block = 16 << 10
-	if size > block/8 {
-		return make([]byte, 0, size)
-	}
-	if size > len(*s) {
-		*s = make([]byte, block)
-	}
-	taken := (*s)[:0:size]
-	*s = (*s)[size:]
-	return taken
 }
 
 // dropRecords deletes the records of one kind with numbers in [from, to).

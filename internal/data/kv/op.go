@@ -130,7 +130,13 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 
 // reset clears the op in place. A literal would be built apart and then copied.
 func (o *op) reset(m *Machine, size int) {
+	const keptOthers = 64
+	others := o.others
 	*o = op{}
+	if cap(others) <= keptOthers {
+		clear(others)
+		o.others = others[:0]
+	}
 	o.machine = m
 	o.desk = &m.desk
 	o.size = size
@@ -235,8 +241,8 @@ func (o *op) call() []byte {
 	if o.runsScripts && !o.finishScripts() {
 		return nil
 	}
-	for _, ch := range o.changes {
-		o.change(ch)
+	for i := range o.changes {
+		o.change(&o.changes[i])
 	}
 	if cap(reply) <= keptScratch {
 		o.desk.reply = reply
@@ -245,21 +251,22 @@ func (o *op) call() []byte {
 }
 
 // change makes a record visible.
-func (o *op) change(ch change) {
+func (o *op) change(ch *change) {
 	o.machine.state.Put(o.machine.batch.slot, ch.key, ch.hash, ch.record)
 	o.breakWatch(ch.hash)
 	o.machine.watchTable.noteChange(ch.key, o.number)
 	o.machine.largeHeaders.note(ch)
 	o.machine.callWaiters(ch)
-	if parseRecord(ch.record).deadline != 0 {
+	if deadlineIn(ch.record) != 0 {
 		o.machine.deadlines.keys.add(ch.hash)
 	}
 }
 
 func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	m := o.machine
-	for _, ch := range o.changes {
-		changes = m.deadlines.settle(append(changes, machine.Mutation{Space: machine.Data, Key: ch.key, Value: ch.record}), ch)
+	for i := range o.changes {
+		ch := &o.changes[i]
+		changes = m.deadlines.settle(appendData(changes, ch.key, ch.record), ch, &m.spare)
 		m.noteLifetime(ch)
 		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
@@ -273,6 +280,15 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything, o.user}, m.squeeze.least(&m.Retention))
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
+	return changes
+}
+
+// appendData builds its mutation in place, as reset does an op.
+func appendData(changes []machine.Mutation, key, value []byte) []machine.Mutation {
+	changes = append(changes, machine.Mutation{Space: machine.Data})
+	added := &changes[len(changes)-1]
+	added.Key = key
+	added.Value = value
 	return changes
 }
 

@@ -27,11 +27,11 @@ func (m *Machine) MoreChores(now wire.Time) [][]byte {
 }
 
 // noteLifetime tells the brake of a change that is settled.
-func (m *Machine) noteLifetime(ch change) {
+func (m *Machine) noteLifetime(ch *change) {
 	if !m.brake.IsOn() {
 		return
 	}
-	switch had, has := ch.oldDeadline != 0, parseRecord(ch.record).deadline != 0; {
+	switch had, has := ch.oldDeadline != 0, deadlineIn(ch.record) != 0; {
 	case has && !had:
 		m.brake.Added(ch.key)
 	case had && !has:

@@ -73,6 +73,14 @@ func stringIn(record []byte) (payload []byte, ok bool) {
 	return nil, false
 }
 
+// deadlineIn is parseRecord for every change, for the same reason.
+func deadlineIn(record []byte) int64 {
+	if len(record) == 0 || record[0]&flagDeadline == 0 {
+		return 0
+	}
+	return parseRecord(record).deadline
+}
+
 // record returns nil for an absent key.
 func (v value) record(spare *spare) []byte {
 	switch {

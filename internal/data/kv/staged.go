@@ -33,34 +33,39 @@ func (p *parser) parseSingle(command []byte) single {
 	return single{p.parse(command), p.machine, len(command)}
 }
 
-func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (result machine.Result, _ []machine.Mutation) {
 	s.machine.beginBatch(slot)
-	result, changes := s.apply(wantReply, changes)
+	changes = s.apply(&result, wantReply, changes)
 	return result, s.machine.endBatch(changes)
 }
 
 // apply carries the command out as the current one of the running batch.
-func (s single) apply(wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+func (s single) apply(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
 	s.Order(s.machine.batch.current())
-	result := s.run(wantReply)
-	return result, s.Settle(changes)
+	s.run(result, wantReply)
+	return s.Settle(changes)
 }
 
-func (s single) Query() machine.Result {
+func (s single) Query() (result machine.Result) {
 	o := opOf(s.staged)
 	if o == nil {
-		return s.run(true)
+		s.run(&result, true)
+		return result
 	}
 	if o.command.Kind == Watch || o.isKeptRead() || s.staged != staged(o) || len(o.watched) > 0 {
 		return machine.Result{} // It writes no key, but it does use the applier's state.
 	}
 	o.desk = s.machine.queryDesks.Get().(*desk)
 	defer s.machine.queryDesks.Put(o.desk)
-	return s.run(true)
+	s.run(&result, true)
+	return result
 }
 
-func (s single) run(wantReply bool) machine.Result {
-	result := machine.Result{Reply: s.Run(wantReply), User: machine.Unmetered, Size: s.size}
+// run fills in a result. One is too large for registers, and to return it would cost a stalled copy at each level.
+func (s single) run(result *machine.Result, wantReply bool) {
+	result.Reply = s.Run(wantReply)
+	result.User = machine.Unmetered
+	result.Size = s.size
 	result.Work = s.Work()
 	if o := opOf(s.staged); o != nil {
 		result.User = o.user
@@ -68,5 +73,4 @@ func (s single) run(wantReply bool) machine.Result {
 	} else if memo, ok := s.staged.(memoOp); ok {
 		result.User = memo.Footprint().User
 	}
-	return result
 }

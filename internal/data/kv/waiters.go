@@ -11,7 +11,7 @@ import (
 func (m *Machine) Waiters() *blocking.Room { return &m.waiters }
 
 // callWaiters must follow each change to the state.
-func (m *Machine) callWaiters(ch change) {
+func (m *Machine) callWaiters(ch *change) {
 	if m.waiters.IsEmpty() {
 		return
 	}

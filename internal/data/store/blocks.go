@@ -28,6 +28,7 @@ func (b *blocks) take(s *Store) (block []byte, err error) {
 	if block, err = unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
 		return nil, fmt.Errorf("take %d MiB of memory for writes (lower --memory): %w", size>>20, err)
 	}
+	useHugePages(block)
 	b.uncharge = append(b.uncharge, s.cache.Reserve(size))
 	return block, nil
 }
