@@ -7,8 +7,11 @@ import (
 	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
-// warmKeys is how many keys have their memory fetched together. Many more would leave the cache again before their turn.
-const warmKeys = 48
+// warmKeys is how many keys begin to be fetched together. The processor can wait for that many while it runs commands.
+const warmKeys = 4
+
+// No keys are fetched from beyond so many slots.
+const warmSlots = 48
 
 // A lone command, such as an expiry, has this many fetched. It runs without a break in which to fetch more.
 const loneWarmKeys = 512
@@ -16,7 +19,7 @@ const loneWarmKeys = 512
 // warmth fetches the memory of the keys whose commands are about to run.
 //
 // Each key costs a few misses of the processor's caches. Taken one command at a time they
-// add up; taken for many at once they overlap.
+// add up; asked for ahead, they overlap each other and the commands before them.
 type warmth struct {
 	// The next key to fetch is this one of that slot.
 	slot wire.Slot
@@ -37,22 +40,27 @@ func (w *warmth) prepare(slots []*Slot, hints machine.Hints) {
 		w.key = 0
 		w.ahead = 0
 	}
-	if w.ahead > 0 || hints == nil {
-		return
+	for more := hints != nil; more && w.ahead < warmKeys; {
+		more = w.advance(slots, hints)
 	}
-	room := warmKeys
-	if slots[0].Commands == 1 {
-		room = min(max(len(slots[0].Footprint.Keys), room), loneWarmKeys)
+}
+
+// advance begins the next group of keys, and reports whether any are not yet ready.
+func (w *warmth) advance(slots []*Slot, hints machine.Hints) (more bool) {
+	next, room := int(w.slot-slots[0].Number), warmKeys
+	if next < len(slots) && slots[next].Commands == 1 {
+		room = min(max(len(slots[next].Footprint.Keys), room), loneWarmKeys)
 	}
-	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < room; i++ {
+	for i := next; i < min(len(slots), warmSlots) && len(w.keys) < room; i++ {
 		w.gather(slots[i], room)
 	}
-	hints.PrefetchPuts(w.keys, w.hashes, w.sizes)
-	w.ahead = len(w.keys)
+	ready, more := hints.PrefetchPuts(w.keys, w.hashes, w.sizes)
+	w.ahead = max(w.ahead, 0) + ready
 	clear(w.keys)
 	w.keys = w.keys[:0]
 	w.hashes = w.hashes[:0]
 	w.sizes = w.sizes[:0]
+	return more
 }
 
 // gather takes the next keys of one slot, as far as there is room.

@@ -145,6 +145,8 @@ type Hints interface {
 	// InMemory guesses that reading the keys will not wait for the disk.
 	InMemory(keys [][]byte, hashes []uint64) bool
 
-	// PrefetchPuts says that the keys are about to be written. sizes is as in a Footprint, and has one for each.
-	PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16)
+	// PrefetchPuts is for the applier, and names the next few keys that it will write, if any. sizes is as in a
+	// Footprint, and has one for each. Their memory takes several calls to fetch. It returns how
+	// many keys of earlier calls are now ready, and whether any need more calls.
+	PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) (ready int, more bool)
 }

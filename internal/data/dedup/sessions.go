@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 const (
@@ -159,7 +160,19 @@ func (all *sessions) add(w *Write, reply []byte, paid Charges, now once.Tick, q 
 		q.refund(w.Owner, first.refund(), first.tick)
 		all.dropFirst(s, &first)
 	}
+	s.fetchEnds()
 	return s
+}
+
+// fetchEnds asks for the memory that the next writes will use. A busy session's oldest reply has long left the caches.
+func (s *session) fetchEnds() {
+	const ahead = 256
+	if len(s.replies) > ahead {
+		cpucache.Fetch(s.replies[ahead:][:1])
+	}
+	if end := len(s.replies) + ahead; end < cap(s.replies) {
+		cpucache.FetchToWrite(s.replies[end : end+1])
+	}
 }
 
 // replay is add for a saved write, after which so many replies were kept. The floor would not tell

@@ -3,6 +3,8 @@ package store
 import (
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/perchdb/perch/internal/data/catalog"
 	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -34,6 +36,9 @@ type view struct {
 
 	catalog atomic.Pointer[catalog.Catalog] // nil while reads must ask Pebble
 	pinned  wire.Slot                       // unless zero, nothing is unpinned from this slot on; guarded by Store.unpinning
+
+	_         cpu.CacheLinePad // Every read uses the fields above.
+	lookahead table.Lookahead  // belongs to the applier
 }
 
 // complete reports whether all data is in the table, so that no read needs the disk.
@@ -84,8 +89,9 @@ func (s *Store) acquireView() *view {
 func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.Prefetch(hashes, keys) }
 
 // PrefetchPuts implements machine.Hints.
-func (s *Store) PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) {
-	s.view.Load().table.PrefetchPuts(hashes, keys, sizes)
+func (s *Store) PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) (ready int, more bool) {
+	v := s.view.Load()
+	return v.lookahead.Advance(v.table, hashes, keys, sizes)
 }
 
 // AllInMemory reports whether no Get needs the disk.

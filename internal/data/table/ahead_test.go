@@ -20,11 +20,15 @@ func TestPrefetchSurvivesWritersAndClose(t *testing.T) {
 			var buffers [fetchedTogether + 1]keyBuffer
 			var hashes [len(buffers)]uint64
 			var some [len(buffers)][]byte
+			var sizes [len(buffers)]uint16
+			var puts Lookahead
 			for last := false; !last; runtime.Gosched() {
 				last = closed.Load()
 				for i := range buffers {
 					hashes[i], some[i] = buffers[i].set(rand.IntN(keys))
+					sizes[i] = rand.N[uint16](2 * pieceSize)
 				}
+				puts.Advance(table, hashes[:], some[:], sizes[:])
 				table.Prefetch(hashes[:], some[:])
 			}
 		})

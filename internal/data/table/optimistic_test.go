@@ -50,10 +50,12 @@ func TestAReadWithoutTheLockSurvivesAnyContent(t *testing.T) {
 	for at := 0; at < len(a.mem); at += len(noise) {
 		copy(a.mem[at:], noise)
 	}
+	var puts Lookahead
 	for at := address(len(a.mem) - pageSize); at < address(len(a.mem)+pageSize); at += granule {
 		g := s.guess(f)
 		g.leaf.slots[g.home] = makeSlot(f, at)
 		table.Prefetch([]uint64{hash}, [][]byte{key})
+		puts.Advance(table, []uint64{hash}, [][]byte{key}, []uint16{100})
 		if _, answer, _ := s.tryGet(nil, f, key, math.MaxInt, false); answer != Unknown {
 			t.Fatalf("noise at %d was taken for the key", at)
 		}

@@ -20,6 +20,9 @@ func init() {
 		{"apply/a_halt_stops_it", "apply.TestNothingRunsAfterADrainOrAHalt", unitTest, []patch{
 			{"apply.Applier.mayRun", `!a.halted.Load()`, `true`},
 		}},
+		{"apply/only_saved_buffers_are_reused", "kv.TestABufferLastsUntilItsSlotIsSaved", unitTest, []patch{
+			{"kv.spare.nextBlock", `s.saved()`, `s.saved()+1`},
+		}},
 		{"expiry/busy_rounds_repeat_no_chore", "kv.TestARoundRepeatsManyChoresOnlyIfTheyAreStuck", unitTest, []patch{
 			{"kv.deadlines.review", `d.found >= manyKeys`, `false`},
 		}},

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/perchdb/perch/internal/sys/cpucache"
@@ -15,43 +16,54 @@ type forecast struct {
 	size   int     // of the new one, or zero if that is not known
 }
 
-// PrefetchPuts is Prefetch for keys that are about to be written. sizes guesses that of each new value, or has zero.
+// A Lookahead fetches the memory that Puts will touch, for one goroutine and one table. The zero Lookahead is ready.
 //
 // A Put touches more than a Get: the shard's lock and, if the record changes its class, two slabs and the place
-// that it moves to. Readers on other cores may hold any of those. Each step asks for what the next one reads.
+// that it moves to. Each address comes from the memory before it. To ask for dozens at once fills the processor's
+// queue of misses, and it then stalls. So small groups of keys take one step at a time, between which earlier writes run:
 //
-//go:norace
-func (t *Table) PrefetchPuts(hashes []uint64, keys [][]byte, sizes []uint16) {
-	var room [fetchedTogether]forecast
-	for first := 0; first < len(keys); first += len(room) {
-		all := room[:min(len(keys)-first, len(room))]
-		for i := range all {
-			f, key := &all[i], keys[first+i]
-			f.shard, f.fingerprint = t.locate(hashes[first+i], key)
-			f.size = 0
-			if size := int(sizes[first+i]); size > 0 && size <= pieceSize {
-				f.size = headerSize + len(key) + size
-			}
-			cpucache.FetchValueToWrite(&f.shard.mu)
-			prefetch(unsafe.Pointer(&f.shard.index))
-		}
-		for i := range all {
-			all[i].guess = all[i].shard.guess(all[i].fingerprint)
-		}
-		for i := range all {
-			all[i].fetchSlot()
-		}
-		for i := range all {
-			all[i].fetchRecord(t.arena)
-		}
-		for i := range all {
-			all[i].fetchNewPlace(t.arena)
-		}
+//	call n: the shard    n+1: the slot and the new slab    n+2: the record    n+3: the old slab and the new place
+//
+// Like Prefetch it takes no lock, and at worst fetches the wrong memory.
+type Lookahead struct {
+	groups [3][]forecast // newest first
+}
+
+// Advance begins a group of keys, which may be empty, and takes the earlier groups a step on. sizes guesses that of
+// each new value, or has zero. It returns how many keys have taken their last step, and whether others have yet to.
+func (l *Lookahead) Advance(t *Table, hashes []uint64, keys [][]byte, sizes []uint16) (ready int, more bool) {
+	g := &l.groups
+	for i := range g[2] {
+		g[2][i].fetchNewPlace(t.arena)
 	}
+	for i := range g[1] {
+		g[1][i].fetchRecord(t.arena)
+	}
+	for i := range g[0] {
+		g[0][i].fetchSlot()
+	}
+	ready = len(g[2])
+	begun := slices.Grow(g[2][:0], len(keys))[:len(keys)]
+	for i, key := range keys {
+		begun[i].fetchShard(t, hashes[i], key, int(sizes[i]))
+	}
+	g[0], g[1], g[2] = begun, g[0], g[1]
+	return ready, len(g[0])+len(g[1])+len(g[2]) > 0
+}
+
+func (f *forecast) fetchShard(t *Table, hash uint64, key []byte, valueSize int) {
+	f.shard, f.fingerprint = t.locate(hash, key)
+	f.size = 0
+	if valueSize > 0 && valueSize <= pieceSize {
+		f.size = headerSize + len(key) + valueSize
+	}
+	cpucache.FetchValueToWrite(&f.shard.mu)
+	prefetch(unsafe.Pointer(&f.shard.index))
 }
 
 func (f *forecast) fetchSlot() {
 	const usualRun = 4
+	f.guess = f.shard.guess(f.fingerprint)
 	if f.leaf != nil {
 		cpucache.FetchToWrite(f.leaf.slots[f.home:][:usualRun])
 	}
