@@ -23,9 +23,12 @@ const (
 // few of them can keep every thread for a second. The kernel can, so while there is much
 // to save Go gets more threads than there are cores. At other times those would only
 // make reads dearer.
+//
+// From four cores on, compactions leave half of them free. Spare threads would there take
+// turns with the applier, in the kernel's slices of 4 ms: see journal/write-tails.md.
 func widen(ctx context.Context, saved *atomic.Int64) {
 	cores := runtime.GOMAXPROCS(0)
-	if cores > 2*spareThreads {
+	if cores >= spareThreads {
 		return
 	}
 	var until time.Time
