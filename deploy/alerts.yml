@@ -154,6 +154,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The cluster file or the certificates of {{ $labels.instance }} are bad, or have changed and are not in force."}
 
+      - alert: PerchBackupFailing
+        expr: perch_backup_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Scheduled backups fail at {{ $labels.instance }}."}
+
+      - alert: PerchBackupOverdue
+        expr: avg by (job) (perch_backup_overdue) >= 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The backups of {{ $labels.job }} are overdue."}
+
       - alert: PerchUpgradeUnfinished
         expr: max by (job) (perch_build_feature_level) > max by (job) (perch_feature_level)
         for: 14d

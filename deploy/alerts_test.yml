@@ -88,3 +88,21 @@ tests:
           - {labels: '{alertname="PerchFilesDiffer"}', value: 1}
           - {labels: '{alertname="PerchFilesNotInForce"}', value: 1}
           - {labels: '{alertname="PerchUDPBlocked"}', value: 1}
+
+  - name: one node that cannot reach the backups is failing, and they are overdue once most nodes say so
+    interval: 1m
+    input_series:
+      - {series: 'perch_backup_failing{job="perch", instance="a"}', values: "1x40"}
+      - {series: 'perch_backup_overdue{job="perch", instance="a"}', values: "1x40"}
+      - {series: 'perch_backup_overdue{job="perch", instance="b"}', values: "0x20 1x20"}
+      - {series: 'perch_backup_overdue{job="perch", instance="c"}', values: "0x20 1x20"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"PerchBackup.*"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="PerchBackupFailing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"PerchBackup.*"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="PerchBackupFailing"}', value: 1}
+          - {labels: '{alertname="PerchBackupOverdue"}', value: 1}

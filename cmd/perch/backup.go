@@ -23,6 +23,7 @@ is as of one released position, and has every write acknowledged before it began
 	// For when to use it, see admin.BackupOptions.Salvage.
 	cmd.Flags().BoolVar(&opts.Salvage, "salvage", false, "copy the voter or reader that has the most, although it reaches no majority; the latest writes may be missing")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("node", completeNode))
+	cmd.AddCommand(newBackupKeyCommand(), newBackupListCommand(), newBackupExtractCommand())
 	cmd.AddCommand(newBackupFolderCommand(), &cobra.Command{
 		Use:   "check FILE",
 		Short: "Read all of a backup, and say whether it is whole",

@@ -89,6 +89,7 @@ func (n *node) View() admin.View {
 		Cluster: n.opts.Cluster.Name, Region: n.self.Region, Replica: n.Status(), Receiving: n.store.Receiving(),
 		Leased: n.gate.Leased(n.now()), Traffic: n.peers.Traffic(), Expires: n.certificateExpires(),
 		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(), Files: *n.settings.status.Load(),
+		ScheduledBackups: n.scheduledBackups(),
 	}
 }
 

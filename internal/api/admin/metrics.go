@@ -38,6 +38,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.protocol(view)
 	s.peers(view)
 	s.files(view.Files)
+	s.scheduledBackups(view.ScheduledBackups)
 	s.setAside(view)
 	s.usage(c.node.Usage())
 }

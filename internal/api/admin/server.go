@@ -92,6 +92,8 @@ type View struct {
 	StrayVoters     []string        // see NodeStatus
 	LevelInUse      wire.Level      // by its state machine
 	Files           Files
+
+	ScheduledBackups *ScheduledBackups // nil unless the cluster file asks for them
 }
 
 // Usage is the work that a node has done, and the room that it takes.

@@ -33,6 +33,8 @@ type NodeStatus struct {
 
 	Files Files `json:"files,omitzero"`
 
+	ScheduledBackups *ScheduledBackups `json:"scheduled_backups,omitempty"`
+
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 
 	// Moment is when the node gave this account. An order to recover quotes it.
@@ -180,6 +182,7 @@ func describe(v View) NodeStatus {
 	}
 	s.Moment = r.Moment
 	s.Files = v.Files
+	s.ScheduledBackups = v.ScheduledBackups
 	s.CertificateExpires = v.Expires
 	s.Build = r.Build
 	s.Level = r.Level

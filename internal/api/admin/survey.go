@@ -193,6 +193,7 @@ func (s *Survey) Print(w io.Writer) error {
 	for _, warning := range s.FileWarnings {
 		rows = append(rows, nil, []string{"Warning: " + warning + "."})
 	}
+	rows = append(rows, s.backupRows()...)
 	if note := s.upgradeNote(); note != "" {
 		rows = append(rows, nil, []string{"Note: " + note + "."})
 	}

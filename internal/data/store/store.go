@@ -42,6 +42,11 @@ type Options struct {
 	LogRetention int64
 
 	// Uncounted, if set, begins the keys that CountInMemory and CountKeys leave out.
+
+	// KeepsLog says that KeepLogAfter will be called. Until then, it applies to the whole log.
+	KeepsLog bool
+
+	// Uncounted, if set, begins the keys that CountInMemory leaves out.
 	Uncounted string
 
 	// Fatal is called, from any goroutine and perhaps more than once, when the
@@ -108,6 +113,8 @@ type Store struct {
 	estimates estimates
 
 	unpinning sync.Mutex
+
+	keptAfter atomic.Pointer[wire.Slot] // see KeepLogAfter
 
 	audited  atomic.Pointer[audit]
 	endAudit context.CancelFunc // belongs to SaveState

@@ -49,6 +49,9 @@ type Cluster struct {
 	// the certificates must first be made, by perch certs. Set it, with Users, for any address other than loopback.
 	Certs string
 
+	// Backup, if set, has the nodes make backups by themselves. It is off because it needs a place and a key.
+	Backup *Backup
+
 	Nodes []Node
 
 	// Users, if there are any, must log in at the client and admin ports, and have rights by key prefix. The cost in

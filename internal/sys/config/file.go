@@ -27,6 +27,7 @@ type clusterFile struct {
 	LogMaxSize     string        `toml:"log_max_size,omitempty"`
 	LogMaxAge      string        `toml:"log_max_age,omitempty"`
 	Certs          string        `toml:"certs,omitempty"`
+	Backup         *backupFile   `toml:"backup,omitempty"`
 	Nodes          []nodeFile    `toml:"node"`
 	Users          []access.User `toml:"user,omitempty"`
 }
@@ -66,6 +67,7 @@ func Load(path string) (*Cluster, error) {
 func Parse(text []byte) (*Cluster, error) {
 	var f clusterFile
 	const fields = "the file takes cluster, max_clock_offset, clock_source, clock_daemon, write_budget, log_max_size, log_max_age and certs; " +
+		"[backup] takes to, public_keys, every, log_every and keep; " +
 		"each [[node]] takes name, region, client, peer, admin, voter, replica, sentinel and clock_daemon; " +
 		"each [[user]] takes name, password_hash, second_password_hash, read, write, admin and monitor"
 	if err := DecodeStrict(text, &f, fields); err != nil {
@@ -98,6 +100,7 @@ func (f *clusterFile) parseSettings(c *Cluster) (err error) {
 	}
 	return cmp.Or(
 		f.parseClockSource(c),
+		f.Backup.parse(c),
 		parseDuration(&c.MaxClockOffset, "max_clock_offset", f.MaxClockOffset, `"50ms", or leave it out to make no promise about clocks`),
 		parseDuration(&c.WriteBudget, "write_budget", f.WriteBudget, `"300ms"`),
 		parseDuration(&c.LogMaxAge, "log_max_age", f.LogMaxAge, `"72h", or leave it out to trim by size alone`),
@@ -141,7 +144,7 @@ func DecodeStrict(text []byte, v any, knownFields string) error {
 
 // Marshal returns the text of a cluster file that parses to c.
 func (c *Cluster) Marshal() []byte {
-	f := clusterFile{Cluster: c.Name, Certs: c.Certs, Users: c.Users}
+	f := clusterFile{Cluster: c.Name, Certs: c.Certs, Users: c.Users, Backup: c.Backup.file()}
 	if c.MaxClockOffset != 0 {
 		f.MaxClockOffset = c.MaxClockOffset.String()
 	}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/vault"
+	"github.com/perchdb/perch/internal/vault/rebuild"
+)
+
+func newBackupKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "key FILE",
+		Short: "Make a private key for scheduled backups, and print its public key",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := age.GenerateX25519Identity()
+			if err != nil {
+				return err
+			}
+			err = admin.CreateBackup(args[0], func(file *os.File) error {
+				_, err := fmt.Fprintf(file, "# public key: %s\n%s\n", key.Recipient(), key)
+				return err
+			})
+			return announce(cmd, err, "public_keys = [%q]", key.Recipient())
+		},
+	}
+}
+
+func newBackupListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list LOCATION",
+		Short: "Show what scheduled backups can restore",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			v, err := openVault(args[0])
+			if err != nil {
+				return err
+			}
+			catalogs, err := v.Catalogs(cmd.Context())
+			if err == nil && len(catalogs) == 0 {
+				return errors.New("there are no backups at that location")
+			}
+			var list strings.Builder
+			for _, c := range catalogs {
+				list.WriteString(c.String())
+			}
+			return announce(cmd, err, "%s", strings.TrimSpace(list.String()))
+		},
+	}
+}
+
+func newBackupExtractCommand() *cobra.Command {
+	var from extraction
+	cmd := &cobra.Command{
+		Use:     "extract LOCATION FILE",
+		Short:   "Make a backup file from scheduled backups, as of a position or a time",
+		Example: "  perch backup extract s3://backups/perch before.perch --key backup.key --position 81233",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := from.extract(cmd, args[0], args[1]); err != nil {
+				return err
+			}
+			r, err := admin.CheckBackup(cmd.Context(), args[1], cmd.ErrOrStderr())
+			return describeBackup(cmd, r, err, "The backup is in "+args[1]+".")
+		},
+	}
+	from.declare(cmd)
+	return cmd
+}
+
+func openVault(location string) (_ vault.Vault, err error) {
+	if !strings.Contains(location, "://") {
+		if location, err = filepath.Abs(location); err != nil {
+			return vault.Vault{}, err
+		}
+	}
+	return vault.Open(location)
+}
+
+// An extraction is the flags that choose a state from scheduled backups.
+type extraction struct {
+	keyPath, timeline, time string
+	position                uint64
+}
+
+func (e *extraction) declare(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.keyPath, "key", "", "the `file` with the private key of scheduled backups")
+	cmd.Flags().Uint64Var(&e.position, "position", 0, "the `position` of the last write to keep (default: the end of the kept log)")
+	cmd.Flags().StringVar(&e.time, "time", "", "keep the writes up to this `time`, such as 2027-01-08T14:30:00Z")
+	cmd.Flags().StringVar(&e.timeline, "timeline", "", "the `name` of the log to follow, if perch backup list shows several")
+	cmd.MarkFlagsMutuallyExclusive("position", "time")
+}
+
+// namesVault reports whether a command's source is meant as scheduled backups, and not as one backup file.
+func namesVault(cmd *cobra.Command, source string) bool {
+	if info, err := os.Stat(source); err == nil && info.IsDir() {
+		return true
+	}
+	return strings.Contains(source, "://") || slices.ContainsFunc([]string{"key", "position", "time", "timeline"}, cmd.Flags().Changed)
+}
+
+func (e *extraction) request(cmd *cobra.Command, location string) (r rebuild.Request, err error) {
+	r.Timeline = e.timeline
+	if cmd.Flags().Changed("position") {
+		r.Limit.Position = &e.position
+	}
+	if cmd.Flags().Changed("time") {
+		if r.Limit.Time, err = time.Parse(time.RFC3339, e.time); err != nil || r.Limit.Time.IsZero() {
+			return r, fmt.Errorf("--time is %q: give a time with its zone, such as 2027-01-08T14:30:00Z", e.time)
+		}
+	}
+	if e.keyPath == "" {
+		return r, errors.New("scheduled backups are encrypted: name the private key's file with --key")
+	}
+	text, err := os.ReadFile(e.keyPath)
+	if err != nil {
+		return r, err
+	}
+	if r.Keys, err = age.ParseIdentities(bytes.NewReader(text)); err != nil {
+		return r, fmt.Errorf("%s is no private key: it must be plain text with no byte order mark, and each line a comment or AGE-SECRET-KEY-…", e.keyPath)
+	}
+	r.Vault, err = openVault(location)
+	return r, err
+}
+
+// extract writes a new backup file, and works in a folder beside it.
+func (e *extraction) extract(cmd *cobra.Command, location, path string) error {
+	r, err := e.request(cmd, location)
+	if err != nil {
+		return err
+	}
+	return admin.CreateBackup(path, func(file *os.File) (err error) {
+		if r.Scratch, err = os.MkdirTemp(filepath.Dir(path), "perch-scratch-"); err != nil {
+			return err
+		}
+		r.Note = func(format string, args ...any) { cmd.PrintErrf(format+"\n", args...) }
+		r.Fatal = func(err error) {
+			cmd.PrintErrln("perch:", errors.Join(err, os.RemoveAll(r.Scratch), os.Remove(file.Name())))
+			os.Exit(1)
+		}
+		return errors.Join(r.WriteBackup(cmd.Context(), file), os.RemoveAll(r.Scratch))
+	})
+}

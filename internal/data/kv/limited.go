@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A Limit is where a restore stops. The zero Limit allows everything.
+type Limit struct {
+	Position *uint64   // of the last write to run
+	Time     time.Time // the first write that is dated later does not run, nor any after it
+}
+
+// Allows reports whether a write with the given position and date is within the limit.
+func (l Limit) Allows(position uint64, date time.Time) bool {
+	if l.Position != nil && position > *l.Position {
+		return false
+	}
+	return l.Time.IsZero() || !date.After(l.Time)
+}
+
+// A Limited is a machine that runs a log up to a limit, and ignores the rest.
+//
+// The limit may lie inside a batch. That cannot be cut beforehand, since only
+// running a command shows whether it takes a position: a repeat under ONCE takes none.
+type Limited struct {
+	*Machine
+	limit  Limit
+	isLate bool // it has met a write that is dated after the limit
+}
+
+// NewLimited takes over a machine that is not beyond the limit.
+func NewLimited(m *Machine, limit Limit) *Limited { return &Limited{Machine: m, limit: limit} }
+
+// HasStopped reports whether the limit has been reached.
+func (l *Limited) HasStopped() bool {
+	return l.isLate || !l.limit.Allows(l.stream.last+1, time.Time{})
+}
+
+// Parse implements machine.Machine.
+func (l *Limited) Parse(command []byte) machine.Op {
+	return &limitedOp{Op: l.Machine.Parse(command), machine: l, commands: slices.Collect(batch.Commands(command))}
+}
+
+func (l *Limited) stopsBefore(command []byte) bool {
+	if l.HasStopped() || l.limit.Time.IsZero() {
+		return l.HasStopped()
+	}
+	parsed := l.parse(command)
+	if o := opOf(parsed); o != nil && o.command.Kind == Write {
+		l.isLate = time.UnixMilli(o.time).After(l.limit.Time)
+	}
+	l.loopParser.recycle(parsed)
+	return l.isLate
+}
+
+type limitedOp struct {
+	machine.Op
+	machine  *Limited
+	commands [][]byte
+	ran      int
+}
+
+func (o *limitedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	if !o.machine.stopsBefore(o.commands[o.ran]) {
+		o.ran++
+		return o.Op.Apply(slot, wantReply, changes)
+	}
+	if o.ran > 0 {
+		changes = o.machine.endBatch(changes)
+	}
+	return machine.Result{}, changes
+}

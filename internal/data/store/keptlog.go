@@ -1,0 +1,32 @@
+package store
+
+import (
+	"context"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// KeepLogAfter stops the entries after a slot from being trimmed, for as long as the disk has room to spare.
+// Any goroutine may call it.
+func (s *Store) KeepLogAfter(slot wire.Slot) { s.keptAfter.Store(&slot) }
+
+// lastUnkept returns the last slot that KeepLogAfter lets go.
+func (s *Store) lastUnkept() wire.Slot {
+	if slot := s.keptAfter.Load(); slot != nil {
+		return *slot
+	}
+	if s.options.KeepsLog {
+		return 0
+	}
+	return noSlot
+}
+
+// ReadLog is Entries for a goroutine that may outlive the store.
+func (s *Store) ReadLog(ctx context.Context, from wire.Slot, limit int) (entries []wire.Entry, err error) {
+	err = s.transfer(ctx, nil, func(context.Context) (err error) {
+		entries, _, err = s.log.read(from, limit)
+		s.must(err)
+		return nil
+	})
+	return entries, err
+}

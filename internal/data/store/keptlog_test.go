@@ -1,0 +1,21 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestTheLogIsKeptUntilItIsBackedUp(t *testing.T) {
+	d := pastAnOffer(t, vfs.NewMem())
+	must(t, d.log.db.Flush())
+	d.KeepLogAfter(999)
+	if must(t, d.chores(time.Now().Add(resumeWindow))); d.hasEntry(101) || !d.hasEntry(1000) {
+		t.Fatalf("the log has slot 101: %t, and slot 1000: %t", d.hasEntry(101), d.hasEntry(1000))
+	}
+	d.KeepLogAfter(2100)
+	if must(t, d.chores(time.Now().Add(resumeWindow))); d.hasEntry(1000) {
+		t.Fatal("the log is kept although it has been backed up")
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/vault/keeper"
+)
+
+// keeperNode implements keeper.Node.
+type keeperNode struct{ node *node }
+
+func (k keeperNode) Role() keeper.Role {
+	s := k.node.Status()
+	return keeper.Role{Cluster: s.Cluster, Self: s.Node, Leader: s.Leader, Voters: roster.VotersOf(s.Members), IsReady: s.Ready || s.SittingOut}
+}
+
+func (k keeperNode) Settle(ctx context.Context) (wire.Slot, lineage.Lineage, error) {
+	if err := k.node.AwaitAcknowledged(ctx); err != nil {
+		return 0, nil, err
+	}
+	s := k.node.Status()
+	return s.Released, s.Lineage, k.node.WaitSaved(ctx, s.Released)
+}
+
+func (k keeperNode) ReadLog(ctx context.Context, from wire.Slot, limit int) ([]wire.Entry, error) {
+	return k.node.store.ReadLog(ctx, from, limit)
+}
+
+func (k keeperNode) KeepLogAfter(slot wire.Slot) { k.node.store.KeepLogAfter(slot) }
+
+func (k keeperNode) WriteBackup(ctx context.Context, out io.Writer) error {
+	return k.node.store.WriteBackup(ctx, out, backup.Place{}, kv.Head)
+}
+
+func (n *node) scheduledBackups() *admin.ScheduledBackups {
+	if n.keeper == nil {
+		return nil
+	}
+	return new(admin.ScheduledBackups(n.keeper.Status()))
+}

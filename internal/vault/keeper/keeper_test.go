@@ -1,0 +1,241 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/vault"
+)
+
+// A world is three keepers with a real vault, a made-up log and a clock of its own.
+type world struct {
+	*testing.T
+	key     *age.X25519Identity
+	dir     string
+	now     time.Time
+	slot    wire.Slot
+	author  wire.Author
+	lineage lineage.Lineage
+	leader  wire.NodeID
+	nodes   map[wire.NodeID]*fakeNode
+	fullErr error
+}
+
+type fakeNode struct {
+	*world
+	keeper        *Keeper
+	name          wire.NodeID
+	trimmed, kept wire.Slot
+}
+
+var everyone = []wire.NodeID{"a", "b", "c"}
+
+func (n *fakeNode) Role() Role {
+	return Role{Cluster: 7, Self: n.name, Leader: n.leader, Voters: everyone, IsReady: true}
+}
+
+func (n *fakeNode) Settle(context.Context) (wire.Slot, lineage.Lineage, error) {
+	n.grow(1)
+	return n.slot, n.lineage, nil
+}
+
+// ReadLog also returns entries that are not released.
+func (n *fakeNode) ReadLog(_ context.Context, from wire.Slot, _ int) (entries []wire.Entry, _ error) {
+	for slot := from; slot > n.trimmed && slot < from+20; slot++ {
+		entries = append(entries, wire.Entry{Slot: slot})
+	}
+	return entries, nil
+}
+
+func (n *fakeNode) KeepLogAfter(slot wire.Slot) { n.kept = slot }
+
+func (n *fakeNode) WriteBackup(_ context.Context, out io.Writer) error {
+	w, err := backup.NewWriter(out, backup.Header{ID: 1, Slot: n.slot})
+	if err != nil || n.fullErr != nil {
+		return errors.Join(err, n.fullErr)
+	}
+	return w.Finish()
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	key, err := age.GenerateX25519Identity()
+	w := &world{T: t, key: key, dir: t.TempDir(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), leader: "a", nodes: map[wire.NodeID]*fakeNode{}}
+	w.check(err)
+	w.author = lineage.AuthorOf(wire.Ballot{Round: 1})
+	schedule := config.Backup{To: w.dir, PublicKeys: []string{key.Recipient().String()}, Every: time.Hour, LogEvery: time.Second, Keep: 2 * time.Hour}
+	for _, name := range everyone {
+		n := &fakeNode{world: w, name: name}
+		n.keeper, err = New(n, schedule, slog.New(slog.DiscardHandler))
+		w.check(err)
+		n.keeper.now = func() time.Time { return w.now }
+		w.nodes[name] = n
+	}
+	w.rounds(3, everyone...)
+	return w
+}
+
+func (w *world) check(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) grow(slots int) {
+	for range slots {
+		w.slot++
+		w.lineage = w.lineage.Extend(w.slot, w.author)
+	}
+}
+
+func (w *world) rounds(count int, running ...wire.NodeID) {
+	for range count {
+		w.now = w.now.Add(time.Second)
+		w.grow(10)
+		for _, name := range running {
+			k := w.nodes[name].keeper
+			k.publish(k.round(w.Context()))
+			if k.shift != nil && k.shift.upload != nil {
+				<-k.shift.upload.done
+			}
+		}
+	}
+}
+
+func (w *world) catalogs() []vault.Catalog {
+	all, err := w.nodes["a"].keeper.vault.Catalogs(w.Context())
+	w.check(err)
+	return all
+}
+
+// expect checks that one node is on duty, and that the last of so many full backups leads to the end of the log.
+func (w *world) expect(onDuty wire.NodeID, fulls int) {
+	w.Helper()
+	for name, n := range w.nodes {
+		if s := n.keeper.Status(); (n.keeper.shift != nil) != (name == onDuty) || s.Node != string(onDuty) || s.Failure+s.Overdue != "" {
+			w.Fatalf("%s alone should be on duty, but %s has %+v", onDuty, name, s)
+		}
+	}
+	all := w.catalogs()
+	if c := all[len(all)-1]; len(c.Fulls) != fulls || c.End(c.Fulls[fulls-1]).Last != w.slot {
+		w.Fatalf("want %d full backups and the log through slot %d, got %s", fulls, w.slot, c)
+	}
+}
+
+func TestAnotherTakesOverWithNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.expect("b", 1)
+	end := w.slot
+	if w.rounds(2, "a", "c"); w.nodes["a"].kept != end || w.nodes["c"].kept != end {
+		t.Fatal("the others do not keep the log that the vault lacks")
+	}
+	w.rounds(10, "a", "c")
+	w.rounds(1, everyone...)
+	w.expect("c", 1)
+}
+
+func TestALeaderGivesUpTheDutyOnlyToASuccessor(t *testing.T) {
+	w := newWorld(t)
+	w.leader = "b"
+	w.rounds(5, "b")
+	w.expect("b", 1)
+	w.rounds(5, everyone...)
+	w.expect("a", 1)
+}
+
+func TestANodeThatLacksTheLogLeavesItToOneThatHasIt(t *testing.T) {
+	w := newWorld(t)
+	w.grow(50)
+	w.nodes["b"].trimmed = w.slot
+	w.nodes["c"].trimmed = w.slot
+	w.rounds(20, everyone...)
+	w.expect("b", 1)
+}
+
+func TestAGapIsReportedAndFollowedByAFullBackup(t *testing.T) {
+	w := newWorld(t)
+	w.grow(50)
+	for _, n := range w.nodes {
+		n.trimmed = w.slot
+	}
+	if w.rounds(1, everyone...); !strings.Contains(w.nodes["b"].keeper.Status().Failure, "gap") {
+		t.Fatal("the status does not warn of the gap")
+	}
+	w.rounds(20, everyone...)
+	w.expect("b", 2)
+	if list := w.catalogs()[0].String(); !strings.Contains(list, "gap") {
+		t.Fatalf("the list hides the gap: %s", list)
+	}
+}
+
+func TestAForkBeginsANewTimeline(t *testing.T) {
+	for name, regrown := range map[string]int{"shorter": 0, "longer": 100} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			before := w.catalogs()[0].Head()
+			w.nodes["b"].keeper.endShift() // as a restart does
+			w.slot = 5
+			w.author = lineage.AuthorOf(wire.Ballot{Round: 2})
+			w.grow(regrown)
+			w.rounds(3, everyone...)
+			w.expect("b", 1)
+			if all := w.catalogs(); len(all) != 2 || all[0].Head() != before {
+				t.Fatalf("the old timeline should be as it was: %v", all)
+			}
+		})
+	}
+}
+
+func TestPruningLeavesAllThatTheRetentionNeeds(t *testing.T) {
+	w := newWorld(t)
+	for range 5 {
+		w.now = w.now.Add(time.Hour)
+		w.rounds(3, everyone...)
+	}
+	w.expect("b", 3)
+	c := w.catalogs()[0]
+	oldest := c.Fulls[0]
+	if w.now.Sub(oldest.Time) < 2*time.Hour || c.End(oldest).Last != w.slot || c.Segments[0].Last < oldest.Last {
+		t.Fatalf("pruned too much or too little: %s", c)
+	}
+}
+
+func TestAFailedFullBackupIsReportedAndTriedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.fullErr = errors.New("no luck")
+	w.now = w.now.Add(2 * time.Hour)
+	w.rounds(3, everyone...)
+	if s := w.nodes["b"].keeper.Status(); s.Failure == "" || !strings.Contains(s.Overdue, "full") || len(w.catalogs()[0].Fulls) != 1 {
+		t.Fatalf("got %+v and %v", s, w.catalogs())
+	}
+	w.fullErr = nil
+	w.rounds(retryRounds+2, everyone...)
+	w.expect("b", 2)
+}
+
+func TestAnOutageOfTheVaultIsReportedAndLeavesNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.check(os.Rename(w.dir, w.dir+"-away"))
+	w.rounds(overdueRounds+1, everyone...)
+	for name, n := range w.nodes {
+		if s := n.keeper.Status(); s.Failure == "" || s.Overdue == "" {
+			t.Errorf("%s has %+v", name, s)
+		}
+	}
+	w.check(os.Rename(w.dir+"-away", w.dir))
+	w.rounds(5, everyone...)
+	w.expect("b", 1)
+}

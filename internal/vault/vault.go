@@ -1,0 +1,124 @@
+// Package vault is the format of scheduled backups: encrypted full backups, and the log between them.
+//
+//	bucket    a folder or an S3 bucket
+//	keeper    what each node runs to fill a vault
+//	rebuild   makes a backup file from a vault, as of a position or a time
+//
+// Nodes have only the public key, and cannot read what they wrote. So all that they need
+// in order to go on, or to prune, is in the objects' names: see Object.
+package vault
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/vault/bucket"
+)
+
+// A Vault is a bucket of backups.
+type Vault struct{ bucket.Bucket }
+
+// Open is as bucket.Open.
+func Open(location string) (Vault, error) {
+	b, err := bucket.Open(location)
+	return Vault{b}, err
+}
+
+// Write encrypts and stores an object of about the given size.
+func (v Vault) Write(ctx context.Context, o Object, content io.Reader, size int64, keys []age.Recipient) error {
+	encrypted, err := age.EncryptReader(content, keys...)
+	if err != nil {
+		return err
+	}
+	return v.Put(ctx, o.Name(), encrypted, size)
+}
+
+// Read passes an object's content to use. Every byte that use gets has been verified.
+func (v Vault) Read(ctx context.Context, o Object, keys []age.Identity, use func(io.Reader) error) error {
+	encrypted, err := v.Get(ctx, o.Name())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = encrypted.Close() }() // It was only read.
+	content, err := age.Decrypt(encrypted, keys...)
+	if _, isWrong := errors.AsType[*age.NoIdentityMatchError](err); isWrong {
+		return fmt.Errorf("wrong key: %s was encrypted for another", o.Name())
+	}
+	if err != nil {
+		return damaged(o, err)
+	}
+	watched := &watchedReader{Reader: content}
+	err = use(watched)
+	if watched.err != nil && ctx.Err() == nil {
+		return damaged(o, watched.err)
+	}
+	return err
+}
+
+func damaged(o Object, cause error) error {
+	return fmt.Errorf("%s is damaged, or its download broke: %w", o.Name(), cause)
+}
+
+// A watchedReader tells a failure to read from a failure of whoever reads.
+type watchedReader struct {
+	io.Reader
+	err error
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		w.err = err
+	}
+	return n, err
+}
+
+// A Heartbeat says which node keeps a cluster's backups, and how far it has come.
+// It is the one object that is overwritten, and is not encrypted.
+type Heartbeat struct {
+	Node     wire.NodeID `json:"node"`
+	Yields   bool        `json:"yields"` // another node should take over, if one can
+	Timeline Timeline    `json:"timeline"`
+	Slot     wire.Slot   `json:"slot"` // the end of the kept log
+	LogTime  time.Time   `json:"log_time"`
+	FullTime time.Time   `json:"full_time"` // of the last full backup that the kept log follows; zero if there is none
+}
+
+func heartbeatName(cluster uint64) string { return fmt.Sprintf("%016x.json", cluster) }
+
+// WriteHeartbeat replaces the last one of the same cluster.
+func (v Vault) WriteHeartbeat(ctx context.Context, h Heartbeat) error {
+	text, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return v.Put(ctx, heartbeatName(h.Timeline.Cluster), bytes.NewReader(text), int64(len(text)))
+}
+
+// ReadHeartbeat returns a zero Heartbeat if it is missing or garbled. Some node will then write a new one.
+func (v Vault) ReadHeartbeat(ctx context.Context, cluster uint64) (Heartbeat, error) {
+	const maxSize = 4 << 10
+	content, err := v.Get(ctx, heartbeatName(cluster))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Heartbeat{}, nil
+	}
+	if err != nil {
+		return Heartbeat{}, err
+	}
+	defer func() { _ = content.Close() }() // It was only read.
+	text, err := io.ReadAll(io.LimitReader(content, maxSize))
+	var h Heartbeat
+	if json.Unmarshal(text, &h) != nil {
+		h = Heartbeat{}
+	}
+	return h, err
+}
