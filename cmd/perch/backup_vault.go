@@ -24,7 +24,7 @@ func newBackupKeyCommand() *cobra.Command {
 		Short: "Make a private key for scheduled backups, and print its public key",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := age.GenerateX25519Identity()
+			key, err := age.GenerateHybridIdentity()
 			if err != nil {
 				return err
 			}

@@ -164,9 +164,11 @@ func restoreToAnyPoint(c *cluster, to string) {
 		{total - pipeline/3, []string{"--position", fmt.Sprint(total - pipeline/3)}},
 	} {
 		next := c.successor()
-		next.must(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
+		out := next.must(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
 		if point.want > 0 {
 			next.expect("new", fmt.Sprint(point.want+1, "-0"), "XADD", "perch:log", "*", "a", "b")
+		} else {
+			c.contains(out, fmt.Sprintf("To stop before it, give --position %d.", total))
 		}
 		next.expect("new", fmt.Sprint(point.want+1), "INCR", "n")
 		next.kill("new")
@@ -245,5 +247,41 @@ func TestBadScheduledBackupsRestoreNothing(t *testing.T) {
 	c.contains(c.mustOffline("backup", "extract", to, c.path("file"), "--key", key, "--timeline", timeline, "--position", "2"), "position  2\n")
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("decrypted data is left in %v", left)
+	}
+}
+
+func TestScheduledBackupsKeepBothSidesOfARecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restarts the cluster twice")
+	}
+	c, to := newCluster(t, "a", "b", "c"), t.TempDir()
+	key := c.formWithBackups(to)
+	c.kill("a", "b", "c")
+	for _, name := range []string{"b", "c"} {
+		c.check(os.RemoveAll(filepath.Join(c.path(name), "RESERVE")))
+		c.check(os.CopyFS(c.path(name+"-old"), os.DirFS(c.path(name))))
+	}
+	c.start("a", "b", "c")
+	c.await(ready, "a", "b", "c")
+	c.expect("a", "OK", "SET", "side", "1")
+	c.awaitBackups()
+	c.kill("a", "b", "c")
+	for _, name := range []string{"b", "c"} {
+		c.check(os.RemoveAll(c.path(name)))
+		c.check(os.Rename(c.path(name+"-old"), c.path(name)))
+	}
+	c.start("b", "c")
+	c.await(func(n admin.NodeStatus) bool { return n.Waiting != "" }, "b", "c")
+	c.must("recover", "--yes")
+	c.expect("b", "OK", "SET", "side", "2")
+	c.awaitBackups()
+	cluster := c.survey().Nodes[1].ClusterID
+
+	for _, side := range []string{"1", "2"} {
+		next := c.successor()
+		restore := []string{"restore", to, "--key", key, "--scratch", c.dir}
+		next.refuses("choose one with --timeline", restore...)
+		next.must(append(restore, "--timeline", fmt.Sprintf("%016x-%s", cluster, side))...)
+		next.expect("new", side, "GET", "side")
 	}
 }

@@ -29,6 +29,10 @@ func (l Limit) Allows(position uint64, date time.Time) bool {
 // running a command shows whether it takes a position: a repeat under ONCE takes none.
 type Limited struct {
 	*Machine
+
+	// Flushes are the positions of the FLUSHALLs and FLUSHDBs that it has run.
+	Flushes []uint64
+
 	limit  Limit
 	isLate bool // it has met a write that is dated after the limit
 }
@@ -58,6 +62,11 @@ func (l *Limited) stopsBefore(command []byte) bool {
 	return l.isLate
 }
 
+func (l *Limited) isFlush(command []byte) bool {
+	o := opOf(l.parse(command))
+	return o != nil && o.command.Keys == everything
+}
+
 type limitedOp struct {
 	machine.Op
 	machine  *Limited
@@ -66,12 +75,19 @@ type limitedOp struct {
 }
 
 func (o *limitedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
-	if !o.machine.stopsBefore(o.commands[o.ran]) {
-		o.ran++
-		return o.Op.Apply(slot, wantReply, changes)
+	l, command := o.machine, o.commands[o.ran]
+	if l.stopsBefore(command) {
+		if o.ran > 0 {
+			changes = l.endBatch(changes)
+		}
+		return machine.Result{}, changes
 	}
-	if o.ran > 0 {
-		changes = o.machine.endBatch(changes)
+	o.ran++
+	isFlush := o.Footprint().Total && l.isFlush(command)
+	before := l.stream.last
+	result, changes := o.Op.Apply(slot, wantReply, changes)
+	if isFlush && l.stream.last > before {
+		l.Flushes = append(l.Flushes, l.stream.last)
 	}
-	return machine.Result{}, changes
+	return result, changes
 }

@@ -30,12 +30,12 @@ type backupFile struct {
 
 // Recipients parses the public keys. Its errors quote none, in case one is a private key.
 func (b *Backup) Recipients() (all []age.Recipient, err error) {
-	const advice = "give one that begins with age1, as perch backup key prints"
+	const advice = "give one that begins with age1pq1, as perch backup key prints"
 	if len(b.PublicKeys) == 0 {
 		return nil, errors.New("backup.public_keys is empty: " + advice)
 	}
 	for i, key := range b.PublicKeys {
-		parsed, err := age.ParseRecipients(strings.NewReader(key))
+		parsed, err := age.ParsePostQuantumRecipients(strings.NewReader(key))
 		if err != nil {
 			return nil, fmt.Errorf("number %d of backup.public_keys is no public key: %s", i+1, advice)
 		}

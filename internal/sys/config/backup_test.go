@@ -9,7 +9,7 @@ import (
 )
 
 func TestBadBackupSettingsAreNamed(t *testing.T) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -17,10 +17,10 @@ func TestBadBackupSettingsAreNamed(t *testing.T) {
 	for table, want := range map[string]string{
 		`to = "/b"`: "public_keys is empty",
 		fmt.Sprintf("to = '/b'\npublic_keys = [%q]", key): "is no public key",
-		keys + "to = 'b'":                                 "absolute path",
-		keys + "to = '/b'\nkeep = '7d'":                   `backup.keep is "7d"`,
-		keys + "to = '/b'\nevery = '1s'":                  "must lie between",
-		keys + "to = '/b'\nkep = '1h'":                    `unknown field "backup.kep"`,
+		keys + "to = 'b'":                "absolute path",
+		keys + "to = '/b'\nkeep = '7d'":  `backup.keep is "7d"`,
+		keys + "to = '/b'\nevery = '1s'": "must lie between",
+		keys + "to = '/b'\nkep = '1h'":   `unknown field "backup.kep"`,
 	} {
 		_, err := Parse([]byte("cluster = 'c'\n[backup]\n" + table))
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "SECRET") {

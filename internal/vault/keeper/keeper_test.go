@@ -22,7 +22,6 @@ import (
 // A world is three keepers with a real vault, a made-up log and a clock of its own.
 type world struct {
 	*testing.T
-	key     *age.X25519Identity
 	dir     string
 	now     time.Time
 	slot    wire.Slot
@@ -71,8 +70,8 @@ func (n *fakeNode) WriteBackup(_ context.Context, out io.Writer) error {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	key, err := age.GenerateX25519Identity()
-	w := &world{T: t, key: key, dir: t.TempDir(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), leader: "a", nodes: map[wire.NodeID]*fakeNode{}}
+	key, err := age.GenerateHybridIdentity()
+	w := &world{T: t, dir: t.TempDir(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), leader: "a", nodes: map[wire.NodeID]*fakeNode{}}
 	w.check(err)
 	w.author = lineage.AuthorOf(wire.Ballot{Round: 1})
 	schedule := config.Backup{To: w.dir, PublicKeys: []string{key.Recipient().String()}, Every: time.Hour, LogEvery: time.Second, Keep: 2 * time.Hour}

@@ -81,6 +81,9 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	for _, position := range work.machine.Flushes {
+		r.Note("Position %d deletes all keys. To stop before it, give --position %d.", position, position-1)
+	}
 	if !work.machine.HasStopped() {
 		if err := r.checkEnd(c, beat, end, work.machine.Position()); err != nil {
 			return err
