@@ -155,10 +155,10 @@ groups:
         annotations: {summary: "The cluster file or the certificates of {{ $labels.instance }} are bad, or have changed and are not in force."}
 
       - alert: PerchBackupFailing
-        expr: perch_backup_failing == 1
+        expr: max by (job) (perch_backup_failing) == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Scheduled backups fail at {{ $labels.instance }}."}
+        annotations: {summary: "Scheduled backups of {{ $labels.job }} are failing."}
 
       - alert: PerchBackupOverdue
         expr: avg by (job) (perch_backup_overdue) >= 0.5

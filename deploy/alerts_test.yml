@@ -89,6 +89,17 @@ tests:
           - {labels: '{alertname="PerchFilesNotInForce"}', value: 1}
           - {labels: '{alertname="PerchUDPBlocked"}', value: 1}
 
+  - name: a failure of the backups that moves from node to node
+    interval: 1m
+    input_series:
+      - {series: 'perch_backup_failing{job="perch", instance="a"}', values: "1x3 0x3 1x3"}
+      - {series: 'perch_backup_failing{job="perch", instance="b"}', values: "0x3 1x3 0x3"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="PerchBackupFailing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: one node that cannot reach the backups is failing, and they are overdue once most nodes say so
     interval: 1m
     input_series:

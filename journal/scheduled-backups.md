@@ -24,7 +24,7 @@ We built only the ones taken. The others were weighed by reasoning.
 | A lock by conditional writes | S3 servers and shared folders differ in what they offer. |
 | **A heartbeat in the bucket** | It shows that the work gets done. It is no lock, so objects never change and may overlap. Each node makes one small read a round, which also gives it the status. |
 
-A successor that lacks the log waits until every voter has had a turn, and only then leaves a gap. All nodes keep the log that the heartbeat does not cover, while their disks have room.
+A successor that lacks the log waits until every voter has had a turn, and only then leaves a gap. All voters keep the log that the heartbeat does not cover, while they have twice their headroom free.
 
 Each round sends a barrier through the log. So a node that is cut off writes nothing, and a segment's time means that it has every write acknowledged before then.
 
@@ -37,7 +37,7 @@ A time goes by the writes' own dates. Those of segments would be exact only to `
 **Libraries.** age encrypts, with its post-quantum keys, since it deprecates the short ones. A public key is then about 2,000 characters. We took minio-go over gocloud.dev, which brings Amazon's SDK and its search for credentials.
 Ours come from the environment alone.
 
-## Measured
+## Measured before the pacing
 
 Three nodes, SeaweedFS 4.18 and the clients shared two cores of a busy machine, on loopback, with all files in memory. Values were 1,000 random characters, and `log_every` was 1 s. One run each.
 
@@ -54,11 +54,57 @@ Three nodes, SeaweedFS 4.18 and the clients shared two cores of a busy machine, 
 The killed node came back with an empty disk, and then collections, scripts and TTLs were written. At the end, and at a random position in that pipeline, the extract had the live stream's hash.
 The reads shared their cores with the upload and the S3 server, so these runs do not show what a backup costs readers on separate machines. Reads at the node on duty were not measured.
 
+## Pacing
+
+A full backup checks, reads, encrypts and sends every file. Unpaced, that takes more than a core. It now rests after each chunk of 256 KiB, and the check of the next file is paced too. The scrub's pacer serves both.
+A fixed rate would never finish terabytes, so it rises from 16 MiB a second to whatever ends in a quarter of the period. Lost time is never made up, so the real rate is lower: 11 MiB a second below.
+
+One node and one client shared two cores of a busy machine. The backup had 293 MiB, and went to a folder in memory. The client read at the node on duty. Two runs each, in turn.
+
+| | takes | the node's cores | read p99 | p99 just before |
+|---|---|---|---|---|
+| unpaced | 0.8 and 1.0 s | 1.25 and 1.23 | 14.7 and 11.4 ms | 3.4 and 4.0 ms |
+| **paced** | 26 s | 0.19, against 0.13 before | 2.4 and 2.9 ms | 1.2 and 3.0 ms |
+
+The unpaced runs had only about 500 reads each. A low priority for the thread was not tried: Go moves the work between threads, and it would spare neither the disk nor the network.
+The log is not paced, since it must keep up with the writes.
+
+## What a review found
+
+Each has a test. They were found by reading, or in the logs of the runs below.
+
+| fault | now |
+|---|---|
+| A write has no date while its node doubts the clocks. `--time` ran such writes, however late, so it could run the very `FLUSHALL`. | The segments' times judge those. Within the segment that has the limit, the restore refuses and names the positions. |
+| One clock that jumped ahead by over `keep` pruned all but one backup. Its date then put off every later one, with no alert. | Pruning also counts. A backup from the future is no reason to wait. |
+| Pruning followed only a successful backup, so a full bucket stayed full even with a shorter `keep`. | It runs by itself, and is tried again. |
+| A node whose full backups failed kept the duty. | It yields. The heartbeat carries the failure, so neither the pause nor the alert starts again. |
+| A slow or paused round took the duty back, and so ended the successor's upload. | It reads the heartbeat again before it writes. |
+| After a full bucket, a node that lacked the log left a gap at once, though others had it. | Only rounds in which the bucket takes writes count as the others' turns. |
+| Forks were looked for only when a shift began. | Every round does. |
+| An upload that hung never ended. | It fails after 10 minutes without progress. |
+| `s3://b/p&endpoint=…`, or an empty endpoint, meant Amazon. | Each is an error. |
+
+## Under faults
+
+Three nodes took pipelines of strings, large collections, scripts, TTLs and `ONCE`, about 4,700 writes a second, with `every` at 20 s and `log_every` at 0.5 s. One run used a folder, and one SeaweedFS.
+The node on duty was paused, killed and restarted empty, cut off from its peers, and in S3 cut off from the bucket. Another had caught up within 2 to 5 s each time.
+Then the folder was full, or the bucket unreachable, for 12 s. Every node's `perch_backup_failing` was 1, and there was no gap.
+
+In each run, ten extracts at random positions had the live stream's hash. A restore to the end had the live data, key for key. Three restores to random times had every pipeline acknowledged by then, and none sent later.
+
+One node with a disk of 1.5 GB then took 37 MB a second for a minute, with its folder away. It let the log go, `list` showed the gap, and a restore past it was refused.
+Six of 7,500 writes got `OOM`. We blamed the kept log, which could then grow almost to the headroom, and gave it the present bound. That was a wrong guess: six failed again, and five with no backups at all. The stream fills so small a disk by itself.
+
+SeaweedFS answers after 2 s as a lone master, but then holds writes back until it is 15 s old. The test spends that time idle.
+
 ## Open
 
-- A full backup is not paced, and begins again if its upload or its node fails. A node whose full backups fail keeps the duty while it can store the log.
+- A full backup begins again if its upload or its node fails.
 - Every full backup has all the data. A restore needs room for twice that, fetches one segment at a time, and does not load cold keys side by side as the redo does.
 - Nodes notice a lost object within an hour, but never a damaged one. Only an `extract` shows that.
+- Only the heartbeat shows that the last segments are lost, and only for the latest timeline. So a restore to the end always prints the time that it reached.
+- A segment of a lost log may arrive after a forced recovery. A restore past it names the fork, but one that stops inside it gives the lost log's state.
 - Old timelines are never pruned.
 - The keeper does not run in the simulator. Its tests use a made-up log and clock, and real processes.
 - Amazon's S3, an endpoint with TLS, and NFS were not tried.

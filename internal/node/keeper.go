@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
-	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -35,8 +35,8 @@ func (k keeperNode) ReadLog(ctx context.Context, from wire.Slot, limit int) ([]w
 
 func (k keeperNode) KeepLogAfter(slot wire.Slot) { k.node.store.KeepLogAfter(slot) }
 
-func (k keeperNode) WriteBackup(ctx context.Context, out io.Writer) error {
-	return k.node.store.WriteBackup(ctx, out, backup.Place{}, kv.Head)
+func (k keeperNode) WriteBackup(ctx context.Context, out io.Writer, within time.Duration) error {
+	return k.node.store.WritePacedBackup(ctx, out, kv.Head, within)
 }
 
 func (n *node) scheduledBackups() *admin.ScheduledBackups {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,29 +25,39 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
-// startS3 runs SeaweedFS on loopback, and returns a location in it.
+// startS3 runs SeaweedFS on loopback, and returns a location in it. For its first 15 s, it holds back most writes.
 func (c *cluster) startS3() string {
 	const id, secret = "tester", "not-a-secret"
 	identities := fmt.Sprintf(`{"identities": [{"name": "t", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, id, secret)
 	c.check(os.WriteFile(c.path("s3.json"), []byte(identities), 0o600))
 	cmd := exec.Command(tool.Need(c, "weed"), "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+		"-master.peers=none", // It then holds no election.
 		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
 		"-s3", "-s3.config="+c.path("s3.json"), "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
 	cmd.Dir = c.TempDir()
+	cmd.Env = []string{"HOME=" + cmd.Dir, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1"}
 	var port string
 	for _, part := range []string{"master", "volume", "filer", "s3"} {
 		for _, flag := range []string{"port.grpc", "port"} {
 			_, port, _ = net.SplitHostPort(freeAddress())
 			cmd.Args = append(cmd.Args, fmt.Sprintf("-%s.%s=%s", part, flag, port))
+			if flag == "port.grpc" {
+				socket := fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%s.sock", part, port) // No flag moves it.
+				c.Cleanup(func() { _ = os.Remove(socket) })
+			}
 		}
 	}
 	server, err := harness.Start(cmd, c.path("s3.log"))
 	c.check(err)
-	c.Cleanup(server.Kill)
+	c.Cleanup(func() {
+		if server.Kill(); c.Failed() {
+			c.Logf("the log of SeaweedFS:\n%s", c.log("s3"))
+		}
+	})
 	s3, err := minio.New("127.0.0.1:"+port, &minio.Options{Creds: credentials.NewStaticV4(id, secret, ""), Region: "us-east-1", MaxRetries: 1})
 	c.check(err)
 	c.eventually("SeaweedFS takes an object", func() bool {
-		ctx, cancel := context.WithTimeout(c.Context(), patience)
+		ctx, cancel := context.WithTimeout(c.Context(), patience/4)
 		defer cancel()
 		_ = s3.MakeBucket(ctx, "backups", minio.MakeBucketOptions{}) // It may exist by now.
 		_, err := s3.PutObject(ctx, "backups", "perch/README", strings.NewReader("x"), 1, minio.PutObjectOptions{})
@@ -91,6 +102,22 @@ func (c *cluster) awaitBackups() (keeper string) {
 	return keeper
 }
 
+// timeAfterAllWrites waits until the dates of so many writes have passed. A busy node may date a write a little late.
+func (c *cluster) timeAfterAllWrites(name string, count int64) time.Time {
+	client := c.redis(name)
+	var read, latest int64
+	c.eventually("the dates of all writes have passed", func() bool {
+		for _, entry := range client.XRangeN(c.Context(), "perch:log", fmt.Sprint(read+1), "+", 10_000).Val() {
+			date, err := strconv.ParseInt(fmt.Sprint(entry.Values["time"]), 10, 64)
+			c.check(err)
+			latest = max(latest, date)
+			read++
+		}
+		return read == count && time.Now().UnixMilli() > latest
+	})
+	return time.Now()
+}
+
 // successor returns a cluster of one empty node, which is named "new".
 func (c *cluster) successor() *cluster {
 	next := emptyCluster(c.T, "new")
@@ -104,7 +131,7 @@ func TestScheduledBackupsRestoreToAnyPoint(t *testing.T) {
 	t.Run("folder", func(t *testing.T) { restoreToAnyPoint(newCluster(t, "a", "b", "c"), t.TempDir()) })
 	t.Run("S3", func(t *testing.T) {
 		if testing.Short() {
-			t.Skip("SeaweedFS is slow to start")
+			t.Skip("it runs an S3 server too")
 		}
 		c := newCluster(t, "a", "b", "c")
 		restoreToAnyPoint(c, c.startS3())
@@ -147,7 +174,8 @@ func restoreToAnyPoint(c *cluster, to string) {
 		total = client.Incr(c.Context(), "n").Val()
 		return total > count.Load()
 	})
-	before := time.Now()
+	c.awaitBackups()
+	before := c.timeAfterAllWrites(leader, total)
 	c.awaitBackups()
 	c.expect(leader, "OK", "FLUSHALL")
 	c.awaitBackups()

@@ -127,14 +127,26 @@ func (c Catalog) End(from Object) Object {
 	return chain[len(chain)-1]
 }
 
-// Expired names what no restore to the cutoff or later needs. That never includes the last full backup.
-// Full backups come first, so that a pruning which is interrupted leaves none without its log.
-func (c Catalog) Expired(cutoff time.Time) (names []string) {
+// Prune removes what no restore of a timeline to the cutoff or later needs. It also leaves the last
+// minFulls full backups, at least one, with their log. So a clock that jumps ahead cannot empty the vault.
+func (v Vault) Prune(ctx context.Context, timeline Timeline, cutoff time.Time, minFulls int) error {
+	catalogs, err := v.Catalogs(ctx)
+	for _, c := range catalogs {
+		if c.Timeline == timeline {
+			return v.Delete(ctx, c.expired(cutoff, minFulls))
+		}
+	}
+	return err
+}
+
+// expired puts full backups first, so that a pruning which is interrupted leaves none without its log.
+func (c Catalog) expired(cutoff time.Time, minFulls int) (names []string) {
 	if len(c.Fulls) == 0 {
 		return nil
 	}
+	isEarlyEnough := func(o Object) bool { return !o.Time.After(cutoff) }
 	fulls := c.Fulls
-	for len(fulls) > 1 && !fulls[1].Time.After(cutoff) {
+	for len(fulls) > max(minFulls, 1) && slices.ContainsFunc(fulls[1:], isEarlyEnough) {
 		names = append(names, fulls[0].Name())
 		fulls = fulls[1:]
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -82,6 +83,12 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Probe fails unless the vault takes writes.
+func (v Vault) Probe(ctx context.Context) error {
+	const text = "This file may be deleted.\n"
+	return v.Put(ctx, "probe.txt", strings.NewReader(text), int64(len(text)))
+}
+
 // A Heartbeat says which node keeps a cluster's backups, and how far it has come.
 // It is the one object that is overwritten, and is not encrypted.
 type Heartbeat struct {
@@ -90,7 +97,8 @@ type Heartbeat struct {
 	Timeline Timeline    `json:"timeline"`
 	Slot     wire.Slot   `json:"slot"` // the end of the kept log
 	LogTime  time.Time   `json:"log_time"`
-	FullTime time.Time   `json:"full_time"` // of the last full backup that the kept log follows; zero if there is none
+	FullTime time.Time   `json:"full_time"`         // of the last full backup that the kept log follows; zero if there is none
+	Failure  string      `json:"failure,omitempty"` // of the last try at a full backup, at any node
 }
 
 func heartbeatName(cluster uint64) string { return fmt.Sprintf("%016x.json", cluster) }

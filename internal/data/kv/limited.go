@@ -33,7 +33,12 @@ type Limited struct {
 	// Flushes are the positions of the FLUSHALLs and FLUSHDBs that it has run.
 	Flushes []uint64
 
+	// Undated is the position of the first write that has run although it may be later than the limit's time, or zero.
+	// A write has no date if its node was in doubt about the clocks.
+	Undated uint64
+
 	limit  Limit
+	isPast bool // it has run every write that was acknowledged before the limit's time
 	isLate bool // it has met a write that is dated after the limit
 }
 
@@ -43,6 +48,14 @@ func NewLimited(m *Machine, limit Limit) *Limited { return &Limited{Machine: m, 
 // HasStopped reports whether the limit has been reached.
 func (l *Limited) HasStopped() bool {
 	return l.isLate || !l.limit.Allows(l.stream.last+1, time.Time{})
+}
+
+// Pass says that the log which has run so far ended at about the given time.
+func (l *Limited) Pass(end time.Time) {
+	l.isPast = end.After(l.limit.Time)
+	if !l.isPast {
+		l.Undated = 0
+	}
 }
 
 // Parse implements machine.Machine.
@@ -56,10 +69,24 @@ func (l *Limited) stopsBefore(command []byte) bool {
 	}
 	parsed := l.parse(command)
 	if o := opOf(parsed); o != nil && o.command.Kind == Write {
-		l.isLate = time.UnixMilli(o.time).After(l.limit.Time)
+		l.judge(o.time)
 	}
 	l.loopParser.recycle(parsed)
 	return l.isLate
+}
+
+// judge takes the date of the next write, in milliseconds.
+func (l *Limited) judge(date int64) {
+	switch {
+	case time.UnixMilli(date).After(l.limit.Time):
+		l.isLate = true
+	case date != 0:
+		l.Undated = 0
+	case l.isPast:
+		l.isLate = true
+	case l.Undated == 0:
+		l.Undated = l.stream.last + 1
+	}
 }
 
 func (l *Limited) isFlush(command []byte) bool {

@@ -52,7 +52,8 @@ func (s *Store) trimLog(durable wire.Slot) error {
 	case s.Room() == machine.Exhausted:
 		retention = min(retention, s.space.headroom.Load()/compactionShare)
 	case s.hasRoomToSpare():
-		durable = min(durable, s.offers.oldest(), s.lastUnkept())
+		durable = min(durable, s.offers.oldest())
+		durable = min(durable, s.lastUnkept())
 	}
 	return s.log.trim(durable, retention)
 }

@@ -251,7 +251,7 @@ func TestDamageFoundByAReadIsFatalAndRemembered(t *testing.T) {
 func TestDamageIsNotPassedOn(t *testing.T) {
 	for database, send := range map[string]func(*driver){
 		logName:      func(d *driver) { d.Entries(1, math.MaxInt) },
-		stateName(0): func(d *driver) { _ = d.send(t.Context(), io.Discard, backup.Place{}, nil) },
+		stateName(0): func(d *driver) { _ = d.send(t.Context(), io.Discard, backup.Place{}, nil, unpaced) },
 	} {
 		d := start(t, testOptions(vfs.NewMem()))
 		d.fill(1000, 1<<10)

@@ -6,12 +6,15 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// KeepLogAfter stops the entries after a slot from being trimmed, for as long as the disk has room to spare.
-// Any goroutine may call it.
+// KeepLogAfter stops the entries after a slot from being trimmed, while twice the headroom is free.
+// The rest of the disk is for clients' writes. Any goroutine may call it.
 func (s *Store) KeepLogAfter(slot wire.Slot) { s.keptAfter.Store(&slot) }
 
 // lastUnkept returns the last slot that KeepLogAfter lets go.
 func (s *Store) lastUnkept() wire.Slot {
+	if s.space.free.Load() < 2*s.space.headroom.Load() {
+		return noSlot
+	}
 	if slot := s.keptAfter.Load(); slot != nil {
 		return *slot
 	}

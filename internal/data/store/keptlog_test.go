@@ -19,3 +19,18 @@ func TestTheLogIsKeptUntilItIsBackedUp(t *testing.T) {
 		t.Fatal("the log is kept although it has been backed up")
 	}
 }
+
+// fillingUp has room to spare, but less than twice the headroom.
+type fillingUp struct{ vfs.FS }
+
+func (fillingUp) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: minHeadroom * 3 / 2, TotalBytes: 1 << 40}, nil
+}
+
+func TestADiskThatFillsUpKeepsNoLogForTheBackups(t *testing.T) {
+	d := pastAnOffer(t, fillingUp{vfs.NewMem()})
+	d.KeepLogAfter(999)
+	if must(t, d.chores(time.Now().Add(resumeWindow))); d.hasEntry(1000) {
+		t.Fatal("the log is kept")
+	}
+}

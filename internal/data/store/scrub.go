@@ -86,7 +86,7 @@ func (s *Store) verifyFile(ctx context.Context, path string, rate int64) error {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&pacedFile{File: file, ctx: ctx, rate: rate})
+	readable, err := sstable.NewSimpleReadable(&pacedFile{File: file, pacer: pacer{ctx: ctx, rate: rate}})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -101,9 +101,7 @@ func (s *Store) verifyFile(ctx context.Context, path string, rate int64) error {
 // A pacedFile is read in large pieces, and no faster than its rate.
 type pacedFile struct {
 	vfs.File
-	ctx  context.Context
-	rate int64
-	owed time.Duration
+	pacer
 
 	piece []byte
 	start int64 // of the piece
@@ -123,11 +121,7 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *pacedFile) readPiece(offset int64, size int) error {
-	const worthSleeping = 10 * time.Millisecond
-	if f.owed += time.Duration(len(f.piece)) * time.Second / time.Duration(f.rate); f.owed >= worthSleeping {
-		clock.Sleep(f.ctx, f.owed)
-		f.owed = 0
-	}
+	f.restAfter(len(f.piece))
 	f.piece = slices.Grow(f.piece[:0], size)[:size]
 	n, err := f.File.ReadAt(f.piece, offset)
 	f.piece, f.start = f.piece[:n], offset

@@ -23,18 +23,18 @@ func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 		if err := binary.Read(conn, binary.BigEndian, &from); err != nil {
 			return err
 		}
-		return s.send(ctx, conn, from, nil)
+		return s.send(ctx, conn, from, nil, unpaced)
 	})
 }
 
 // WriteBackup writes the saved state to conn as a backup. It goes on from a place if it still has that backup,
 // and otherwise starts a new one. Reads and saves go on meanwhile. If ctx ends first and conn can be closed, it is.
 func (s *Store) WriteBackup(ctx context.Context, conn io.Writer, from backup.Place, head Head) error {
-	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, from, head) })
+	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, from, head, unpaced) })
 }
 
-// send writes a backup or, without a head, a snapshot.
-func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head Head) error {
+// send writes a backup or, without a head, a snapshot. It checks the files at so many bytes a second.
+func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head Head, rate int64) error {
 	o, err := s.takeOffer(from, head)
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head
 	defer verifying.Wait()
 	defer cancel()
 	verdicts := make(chan error)
-	verifying.Go(func() { s.verifyAhead(ctx, files, verdicts) })
+	verifying.Go(func() { s.verifyAhead(ctx, files, rate, verdicts) })
 
 	for _, file := range files {
 		err := cmp.Or(<-verdicts, ctx.Err())
@@ -72,11 +72,11 @@ func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head
 }
 
 // verifyAhead checks each file while the one before it is being sent.
-func (s *Store) verifyAhead(ctx context.Context, files []imageFile, verdicts chan<- error) {
+func (s *Store) verifyAhead(ctx context.Context, files []imageFile, rate int64, verdicts chan<- error) {
 	defer close(verdicts)
 	for _, file := range files {
 		select {
-		case verdicts <- s.verifyFile(ctx, file.path, unpaced):
+		case verdicts <- s.verifyFile(ctx, file.path, rate):
 		case <-ctx.Done():
 			return
 		}

@@ -41,12 +41,10 @@ type Options struct {
 	// behind. The default is 1 GiB.
 	LogRetention int64
 
-	// Uncounted, if set, begins the keys that CountInMemory and CountKeys leave out.
-
 	// KeepsLog says that KeepLogAfter will be called. Until then, it applies to the whole log.
 	KeepsLog bool
 
-	// Uncounted, if set, begins the keys that CountInMemory leaves out.
+	// Uncounted, if set, begins the keys that CountInMemory and CountKeys leave out.
 	Uncounted string
 
 	// Fatal is called, from any goroutine and perhaps more than once, when the

@@ -15,7 +15,7 @@ const (
 	partialPrefix = ".perch-partial-"
 
 	// A partial file that has not grown for abandonedAfter was left by a crash.
-	abandonedAfter = 24 * time.Hour
+	abandonedAfter = time.Hour
 )
 
 // A folder is never created here: one that is missing may be a volume that is not mounted.

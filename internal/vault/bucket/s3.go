@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	minPartSize = 16 << 20
+	// minPartSize is S3's own. Each part is hashed and sent in one burst.
+	minPartSize = 5 << 20
 
 	// plannedParts leaves some of S3's 10,000 for an estimate that is too low.
 	plannedParts = 9000
@@ -32,20 +34,33 @@ type s3 struct {
 }
 
 // openS3 takes credentials from the environment alone, so it contacts no host but the endpoint.
+// It is strict, because a mistyped endpoint would otherwise send the backups to Amazon.
 func openS3(location string) (Bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Host == "" || u.User != nil {
 		return nil, errors.New("give an S3 location as s3://BUCKET/PREFIX?region=REGION&endpoint=URL, with no credentials in it")
 	}
-	query := u.Query()
-	for name := range query {
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the S3 location after its question mark: %w", err)
+	}
+	if strings.Contains(u.RawQuery, "?") {
+		return nil, errors.New("an S3 location has only one question mark: put & between region and endpoint")
+	}
+	for name, values := range query {
 		if name != "region" && name != "endpoint" {
 			return nil, fmt.Errorf("an S3 location takes region and endpoint, and not %q", name)
 		}
+		if len(values) > 1 || values[0] == "" {
+			return nil, fmt.Errorf("the %s of an S3 location needs exactly one value", name)
+		}
 	}
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
-	if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") {
-		return nil, errors.New("the endpoint of an S3 location must begin with https:// or http://")
+	if strings.Contains(u.Host+u.Path+u.Fragment, "endpoint=") {
+		return nil, errors.New("an S3 location needs a question mark before its endpoint")
+	}
+	endpoint, err := parseEndpoint(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil {
+		return nil, err
 	}
 	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {
@@ -65,6 +80,14 @@ func openS3(location string) (Bucket, error) {
 		prefix += "/"
 	}
 	return &s3{*client, u.Host, prefix}, nil
+}
+
+func parseEndpoint(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || !slices.Contains([]string{"https://" + u.Host, "http://" + u.Host}, strings.TrimSuffix(text, "/")) {
+		return nil, errors.New("the endpoint of an S3 location must be https://HOST or http://HOST, with no path")
+	}
+	return u, nil
 }
 
 // Put holds one part in memory at a time. A small object takes a single request.

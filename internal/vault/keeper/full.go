@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,80 +11,71 @@ import (
 	"github.com/perchdb/perch/internal/vault"
 )
 
-// retryRounds is the pause after a full backup has failed.
-const retryRounds = 30
+const (
+	// uploadShare gives a full backup a quarter of its period.
+	uploadShare = 4
 
-// An upload is a full backup on its way. It may take hours, so the log is kept beside it.
-type upload struct {
-	cancel context.CancelFunc
-	done   chan struct{}
+	// stallTimeout ends an upload that has stopped moving.
+	stallTimeout = 10 * time.Minute
+)
 
-	// These are set before done is closed. Both are set if only the pruning failed.
-	stored vault.Object
-	err    error
-}
+var errStalled = fmt.Errorf("its upload stood still for %v", stallTimeout)
 
 // isFullDue goes by multiples of the period, so that neither takeovers nor slow uploads shift the schedule.
+// A backup from far in the future was dated by a wrong clock, and must not put off all others until then.
 func (k *Keeper) isFullDue() bool {
-	s, now := k.shift, k.now()
-	switch {
-	case s.upload != nil:
-		return false
-	case s.fullErr != nil && now.Sub(s.failedAt) < retryRounds*k.schedule.LogEvery:
-		return false
+	now, last := k.now(), k.shift.fullTime
+	return last.Before(now.Truncate(k.schedule.Every)) || last.Sub(now) > k.schedule.Every
+}
+
+// collect takes the outcomes of the chores that have ended.
+func (s *shift) collect() {
+	s.pruning.collect()
+	if !s.full.collect() {
+		return
 	}
-	return s.fullTime.Before(now.Truncate(k.schedule.Every))
+	s.isPruned = false
+	if s.stored.Last >= s.gapEnd {
+		s.fullTime = s.stored.Time
+	}
 }
 
-func (k *Keeper) startFull(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	u := &upload{cancel: cancel, done: make(chan struct{})}
-	k.shift.upload = u
-	timeline := k.shift.timeline
-	go func() {
-		defer close(u.done)
-		defer cancel()
-		began := k.now()
-		full, err := k.storeFull(ctx, timeline)
-		if err != nil {
-			u.err = fmt.Errorf("the full backup failed: %w", err)
-			return
-		}
-		u.stored = full
-		k.log.Info("stored a full backup", "position", full.Position, "took", k.now().Sub(began).Round(time.Millisecond))
-		if err := k.prune(ctx, timeline); err != nil {
-			u.err = fmt.Errorf("cannot remove old backups: %w", err)
-		}
-	}()
-}
-
-// collectFull takes the outcome of an upload, if one has ended.
-func (k *Keeper) collectFull() {
+func (k *Keeper) startFullIfDue(ctx context.Context) {
 	s := k.shift
-	u := s.upload
-	if u == nil {
+	isWanted := k.isFullDue() || s.full.err != nil
+	if !isWanted || !s.full.mayStart() {
 		return
 	}
-	select {
-	case <-u.done:
-	default:
-		return
+	s.hasTriedFull = true
+	if s.full.err != nil {
+		s.isPruned = false // It may have lacked room.
 	}
-	s.upload = nil
-	s.fullErr = u.err
-	s.failedAt = k.now()
-	if u.stored.IsFull && u.stored.Last >= s.gapEnd {
-		s.fullTime = u.stored.Time
-	}
+	s.full.start(ctx, func(ctx context.Context) (err error) {
+		began := k.now()
+		if s.stored, err = k.storeFull(ctx, s.timeline); err != nil {
+			return fmt.Errorf("the full backup failed: %w", err)
+		}
+		k.log.Info("stored a full backup", "position", s.stored.Position, "took", k.now().Sub(began).Round(time.Millisecond))
+		return nil
+	})
 }
 
 // storeFull streams a backup, with no copy on the node's disk. The object's name comes from the backup's header.
-func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (vault.Object, error) {
+func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (_ vault.Object, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stall := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		stall.Stop()
+		cancel(nil)
+	}()
 	content, pipe := io.Pipe()
-	defer func() { _ = content.Close() }() // It never fails.
-	defer context.AfterFunc(ctx, func() { _ = content.Close() })()
-	// The node must not close the pipe, or a backup that was cut short would seem to have ended.
-	go func() { _ = pipe.CloseWithError(k.node.WriteBackup(ctx, struct{ io.Writer }{pipe})) }()
+	context.AfterFunc(ctx, func() { _ = content.Close() }) // It never fails.
+	go func() {
+		_ = pipe.CloseWithError(k.node.WriteBackup(ctx, watchedWriter{pipe, stall}, k.schedule.Every/uploadShare))
+	}()
 
 	h, whole, err := backup.Peek(content)
 	if err != nil {
@@ -97,13 +89,32 @@ func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (vault.
 	return o, k.vault.Write(ctx, o, whole, h.Estimate, k.keys)
 }
 
-// prune leaves other timelines alone. Each may hold the last copy of some writes.
-func (k *Keeper) prune(ctx context.Context, timeline vault.Timeline) error {
-	catalogs, err := k.vault.Catalogs(ctx)
-	for _, c := range catalogs {
-		if c.Timeline == timeline {
-			return k.vault.Delete(ctx, c.Expired(k.now().Add(-k.schedule.Keep)))
-		}
+// A watchedWriter puts off a timer with each write.
+type watchedWriter struct {
+	out   io.Writer
+	stall *time.Timer
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	w.stall.Reset(stallTimeout)
+	return w.out.Write(p)
+}
+
+// pruneIfDue needs no upload to have succeeded, or a vault that is full would stay so.
+// It leaves other timelines alone. Each may hold the last copy of some writes.
+func (k *Keeper) pruneIfDue(ctx context.Context) {
+	s := k.shift
+	isWanted := !s.isPruned || s.pruning.err != nil
+	if !isWanted || !s.pruning.mayStart() {
+		return
 	}
-	return err
+	s.isPruned = true
+	cutoff := k.now().Add(-k.schedule.Keep)
+	minFulls := int(k.schedule.Keep/k.schedule.Every) + 1
+	s.pruning.start(ctx, func(ctx context.Context) error {
+		if err := k.vault.Prune(ctx, s.timeline, cutoff, minFulls); err != nil {
+			return fmt.Errorf("cannot remove old backups: %w", err)
+		}
+		return nil
+	})
 }

@@ -3,6 +3,7 @@
 //	keeper.go   which node does it
 //	shift.go    keeping the log
 //	full.go     full backups, and pruning
+//	chore.go    running those beside the log
 //	status.go   what operators see
 package keeper
 
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,7 +48,8 @@ type Node interface {
 	// KeepLogAfter stops later entries from being trimmed, while the disk has room.
 	KeepLogAfter(wire.Slot)
 
-	WriteBackup(context.Context, io.Writer) error
+	// WriteBackup may take about the given time, so as to leave the node's clients alone. It does not close out.
+	WriteBackup(ctx context.Context, out io.Writer, within time.Duration) error
 }
 
 // A Role is a node's place in its cluster.
@@ -56,6 +59,8 @@ type Role struct {
 	Voters       []wire.NodeID // in the same order at every node
 	IsReady      bool
 }
+
+func (r Role) isVoter() bool { return slices.Contains(r.Voters, r.Self) }
 
 // rank is the node's place in the line of successors. The leader comes last.
 func (r Role) rank() int {
@@ -71,7 +76,7 @@ func (r Role) rank() int {
 // The nodes agree through the vault. The one on duty overwrites a heartbeat whenever it has stored
 // some log. The others read that once a round, and take over one after another if it stands still.
 // So a node that is alive but cannot reach the vault is replaced like one that has died.
-// A node that reads another's heartbeat goes off duty.
+// A node that reads a new heartbeat of another goes off duty.
 //
 // This is no lock, and nothing rests on it but cost. Two nodes that are on duty at once
 // store the same released entries under different names, and a restore skips the repeats.
@@ -86,6 +91,7 @@ type Keeper struct {
 	beat     vault.Heartbeat // the last that was read or written
 	silent   int             // rounds since that changed
 	yielding int             // rounds for which it has asked for a successor
+	lacking  int             // those of the silent rounds in which the vault took writes, but this node lacked the log
 	shift    *shift          // nil while off duty
 	began    time.Time       // when this process first saw its cluster formed
 
@@ -135,15 +141,14 @@ func (k *Keeper) round(ctx context.Context) error {
 		k.began = k.now()
 		k.publish(nil)
 	}
+	if !role.isVoter() {
+		k.endShift()
+		k.node.KeepLogAfter(math.MaxUint64)
+	}
 	if err := k.listen(ctx, role); err != nil {
 		return fmt.Errorf("cannot read from the backups' location: %w", err)
 	}
-	isVoter := slices.Contains(role.Voters, role.Self)
-	isReplaced := k.beat.Node != role.Self && k.beat.Node != ""
-	if isReplaced || !isVoter {
-		k.endShift()
-	}
-	if !isVoter || !role.IsReady || !k.hasTurn(role) {
+	if !role.isVoter() || !role.IsReady || !k.hasTurn(role) {
 		return nil
 	}
 	return k.work(ctx, role)
@@ -156,22 +161,34 @@ func (k *Keeper) listen(ctx context.Context, role Role) error {
 	if err != nil {
 		return err
 	}
+	if k.isReplacedBy(beat, role) {
+		k.endShift()
+	}
 	k.silent++
 	k.yielding++
-	k.note(beat)
+	k.note(beat, role)
 	return nil
 }
 
-// note has every node keep the log that the vault lacks, since any may be the next on duty.
-func (k *Keeper) note(beat vault.Heartbeat) {
+// isReplacedBy also holds if the heartbeat has vanished. So may the backups have, and the next shift lists them.
+func (k *Keeper) isReplacedBy(beat vault.Heartbeat, role Role) bool {
+	isNews := beat.Node != k.beat.Node || beat.Slot != k.beat.Slot
+	return isNews && beat.Node != role.Self
+}
+
+// note has every voter keep the log that the vault lacks, since any may be the next on duty.
+func (k *Keeper) note(beat vault.Heartbeat, role Role) {
 	if beat.Slot != k.beat.Slot {
 		k.silent = 0
+		k.lacking = 0
 	}
 	if !beat.Yields || beat.Node != k.beat.Node {
 		k.yielding = 0
 	}
 	k.beat = beat
-	k.node.KeepLogAfter(beat.Slot)
+	if role.isVoter() {
+		k.node.KeepLogAfter(beat.Slot)
+	}
 }
 
 func (k *Keeper) hasTurn(role Role) bool {
@@ -187,14 +204,10 @@ func (k *Keeper) hasTurn(role Role) bool {
 	return k.silent >= missedBeats+wait
 }
 
-// haveAllTried reports whether every voter has had its turn since the last heartbeat.
-func (k *Keeper) haveAllTried(role Role) bool {
-	return k.silent >= 2*missedBeats+len(role.Voters)*roundsPerRank
-}
-
 func (k *Keeper) endShift() {
-	if k.shift != nil && k.shift.upload != nil {
-		k.shift.upload.cancel()
+	if k.shift != nil {
+		k.shift.full.stop()
+		k.shift.pruning.stop()
 	}
 	k.shift = nil
 }

@@ -3,11 +3,14 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"filippo.io/age"
@@ -17,6 +20,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/vault"
+	"github.com/perchdb/perch/internal/vault/bucket"
 )
 
 // A world is three keepers with a real vault, a made-up log and a clock of its own.
@@ -29,7 +33,7 @@ type world struct {
 	lineage lineage.Lineage
 	leader  wire.NodeID
 	nodes   map[wire.NodeID]*fakeNode
-	fullErr error
+	isFull  bool // The vault takes no writes.
 }
 
 type fakeNode struct {
@@ -37,6 +41,9 @@ type fakeNode struct {
 	keeper        *Keeper
 	name          wire.NodeID
 	trimmed, kept wire.Slot
+	fullErr       error
+	meanwhile     func() // runs once, in the middle of a round
+	fullTries     int
 }
 
 var everyone = []wire.NodeID{"a", "b", "c"}
@@ -52,6 +59,10 @@ func (n *fakeNode) Settle(context.Context) (wire.Slot, lineage.Lineage, error) {
 
 // ReadLog also returns entries that are not released.
 func (n *fakeNode) ReadLog(_ context.Context, from wire.Slot, _ int) (entries []wire.Entry, _ error) {
+	if meanwhile := n.meanwhile; meanwhile != nil {
+		n.meanwhile = nil
+		meanwhile()
+	}
 	for slot := from; slot > n.trimmed && slot < from+20; slot++ {
 		entries = append(entries, wire.Entry{Slot: slot})
 	}
@@ -60,12 +71,25 @@ func (n *fakeNode) ReadLog(_ context.Context, from wire.Slot, _ int) (entries []
 
 func (n *fakeNode) KeepLogAfter(slot wire.Slot) { n.kept = slot }
 
-func (n *fakeNode) WriteBackup(_ context.Context, out io.Writer) error {
+func (n *fakeNode) WriteBackup(_ context.Context, out io.Writer, _ time.Duration) error {
+	n.fullTries++
 	w, err := backup.NewWriter(out, backup.Header{ID: 1, Slot: n.slot})
 	if err != nil || n.fullErr != nil {
 		return errors.Join(err, n.fullErr)
 	}
 	return w.Finish()
+}
+
+type fillableBucket struct {
+	bucket.Bucket
+	world *world
+}
+
+func (b fillableBucket) Put(ctx context.Context, name string, content io.Reader, estimate int64) error {
+	if b.world.isFull {
+		return syscall.ENOSPC
+	}
+	return b.Bucket.Put(ctx, name, content, estimate)
 }
 
 func newWorld(t *testing.T) *world {
@@ -80,6 +104,7 @@ func newWorld(t *testing.T) *world {
 		n.keeper, err = New(n, schedule, slog.New(slog.DiscardHandler))
 		w.check(err)
 		n.keeper.now = func() time.Time { return w.now }
+		n.keeper.vault.Bucket = fillableBucket{n.keeper.vault.Bucket, w}
 		w.nodes[name] = n
 	}
 	w.rounds(3, everyone...)
@@ -107,12 +132,41 @@ func (w *world) rounds(count int, running ...wire.NodeID) {
 		for _, name := range running {
 			k := w.nodes[name].keeper
 			k.publish(k.round(w.Context()))
-			if k.shift != nil && k.shift.upload != nil {
-				<-k.shift.upload.done
+			if k.shift != nil {
+				w.await(&k.shift.full)
+				w.await(&k.shift.pruning)
 			}
 		}
 	}
 }
+
+func (w *world) await(c *chore) {
+	if !c.isRunning() {
+		return
+	}
+	select {
+	case err := <-c.outcome:
+		c.outcome <- err
+	case <-time.After(time.Minute):
+		w.Fatal("a chore does not end")
+	}
+}
+
+func (w *world) hours(count int) {
+	for range count {
+		w.now = w.now.Add(time.Hour)
+		w.rounds(3, everyone...)
+	}
+}
+
+func (w *world) failFulls(err error) {
+	for _, n := range w.nodes {
+		n.fullErr = err
+		n.fullTries = 0
+	}
+}
+
+func (w *world) onDuty() wire.NodeID { return w.nodes["a"].keeper.beat.Node }
 
 func (w *world) catalogs() []vault.Catalog {
 	all, err := w.nodes["a"].keeper.vault.Catalogs(w.Context())
@@ -143,6 +197,13 @@ func TestAnotherTakesOverWithNoGap(t *testing.T) {
 	}
 	w.rounds(10, "a", "c")
 	w.rounds(1, everyone...)
+	w.expect("c", 1)
+}
+
+func TestANodeThatWasPausedInARoundLeavesTheDutyToItsSuccessor(t *testing.T) {
+	w := newWorld(t)
+	w.nodes["b"].meanwhile = func() { w.rounds(10, "a", "c") }
+	w.rounds(2, "b", "c", "a")
 	w.expect("c", 1)
 }
 
@@ -181,14 +242,24 @@ func TestAGapIsReportedAndFollowedByAFullBackup(t *testing.T) {
 }
 
 func TestAForkBeginsANewTimeline(t *testing.T) {
-	for name, regrown := range map[string]int{"shorter": 0, "longer": 100} {
+	for name, fork := range map[string]struct {
+		regrown  int
+		restarts bool
+	}{
+		"shorter":                  {0, false},
+		"longer":                   {100, false},
+		"shorter, after a restart": {0, true},
+		"longer, after a restart":  {100, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			before := w.catalogs()[0].Head()
-			w.nodes["b"].keeper.endShift() // as a restart does
+			if fork.restarts {
+				w.nodes["b"].keeper.endShift()
+			}
 			w.slot = 5
 			w.author = lineage.AuthorOf(wire.Ballot{Round: 2})
-			w.grow(regrown)
+			w.grow(fork.regrown)
 			w.rounds(3, everyone...)
 			w.expect("b", 1)
 			if all := w.catalogs(); len(all) != 2 || all[0].Head() != before {
@@ -200,10 +271,7 @@ func TestAForkBeginsANewTimeline(t *testing.T) {
 
 func TestPruningLeavesAllThatTheRetentionNeeds(t *testing.T) {
 	w := newWorld(t)
-	for range 5 {
-		w.now = w.now.Add(time.Hour)
-		w.rounds(3, everyone...)
-	}
+	w.hours(5)
 	w.expect("b", 3)
 	c := w.catalogs()[0]
 	oldest := c.Fulls[0]
@@ -212,17 +280,95 @@ func TestPruningLeavesAllThatTheRetentionNeeds(t *testing.T) {
 	}
 }
 
-func TestAFailedFullBackupIsReportedAndTriedAgain(t *testing.T) {
+func TestAClockThatJumpsAheadNeitherEmptiesTheVaultNorStopsTheBackups(t *testing.T) {
+	const year = 365 * 24 * time.Hour
 	w := newWorld(t)
-	w.fullErr = errors.New("no luck")
-	w.now = w.now.Add(2 * time.Hour)
+	w.hours(2)
+	w.now = w.now.Add(year)
 	w.rounds(3, everyone...)
-	if s := w.nodes["b"].keeper.Status(); s.Failure == "" || !strings.Contains(s.Overdue, "full") || len(w.catalogs()[0].Fulls) != 1 {
-		t.Fatalf("got %+v and %v", s, w.catalogs())
+	w.expect("b", 3)
+	w.now = w.now.Add(-year)
+	w.rounds(3, everyone...)
+	if fulls := w.catalogs()[0].Fulls; fulls[len(fulls)-1].Time.After(w.now) {
+		t.Fatalf("no full backup has followed: %v", fulls)
 	}
-	w.fullErr = nil
-	w.rounds(retryRounds+2, everyone...)
-	w.expect("b", 2)
+	w.hours(4)
+	w.expect("b", 3)
+}
+
+func TestAFullVaultIsPruned(t *testing.T) {
+	w := newWorld(t)
+	w.hours(3)
+	w.isFull = true
+	b := w.nodes["b"].keeper
+	b.endShift() // as a restart does
+	b.schedule.Keep = time.Hour
+	if w.rounds(2, "b"); !strings.Contains(b.Status().Failure, "no space") || len(w.catalogs()[0].Fulls) != 2 {
+		t.Fatalf("got %+v and %v", b.Status(), w.catalogs())
+	}
+}
+
+func TestANodeThatLacksTheLogLeavesNoGapAfterTheVaultWasFull(t *testing.T) {
+	w := newWorld(t)
+	w.isFull = true
+	w.grow(50)
+	w.nodes["b"].trimmed = w.slot
+	w.rounds(30, everyone...)
+	w.isFull = false
+	w.rounds(1, "b", "c")
+	w.rounds(3, everyone...)
+	w.expect("c", 1)
+}
+
+func TestAFailedFullBackupIsReportedUntilOneSucceeds(t *testing.T) {
+	w := newWorld(t)
+	w.failFulls(errors.New("no luck"))
+	w.now = w.now.Add(2 * time.Hour)
+	w.rounds(2, everyone...)
+	for range 3 * retryRounds {
+		w.rounds(1, everyone...)
+		var all string
+		for _, n := range w.nodes {
+			all += fmt.Sprint(n.keeper.Status())
+		}
+		if !strings.Contains(all, "no luck") || !strings.Contains(all, "a full backup is overdue") {
+			t.Fatalf("the statuses are %s", all)
+		}
+	}
+	if tries := w.nodes["a"].fullTries + w.nodes["b"].fullTries + w.nodes["c"].fullTries; tries > 4 {
+		t.Errorf("%d tries, with no pause between them", tries)
+	}
+	w.failFulls(nil)
+	w.rounds(2*retryRounds, everyone...)
+	w.expect(w.onDuty(), 2)
+}
+
+func TestANodeWhoseFullBackupsFailIsReplaced(t *testing.T) {
+	w := newWorld(t)
+	w.nodes["b"].fullErr = errors.New("no luck")
+	w.hours(1)
+	w.rounds(2*retryRounds, everyone...)
+	w.expect("c", 2)
+}
+
+// A stuckBucket takes nothing, and never says so.
+type stuckBucket struct{ bucket.Bucket }
+
+func (stuckBucket) Put(ctx context.Context, _ string, _ io.Reader, _ int64) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAnUploadThatStandsStillFails(t *testing.T) {
+	k := newWorld(t).nodes["b"].keeper
+	k.vault.Bucket = stuckBucket{}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*stallTimeout)
+		defer cancel()
+		if _, err := k.storeFull(ctx, k.shift.timeline); !errors.Is(err, errStalled) {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestAnOutageOfTheVaultIsReportedAndLeavesNoGap(t *testing.T) {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,15 +26,20 @@ var errTrimmed = errors.New("this node lacks the log that follows the backups; u
 type shift struct {
 	timeline vault.Timeline
 	listed   time.Time
+	tip      tip // of the last round
 
 	end     wire.Slot // of the kept log
 	endTime time.Time // as a segment's Time
 	gapEnd  wire.Slot // the log is kept only after this slot, if this shift has had to skip some
 
 	fullTime time.Time // as in vault.Heartbeat
-	upload   *upload   // nil unless a full backup is being written
-	fullErr  error     // of the last upload
-	failedAt time.Time
+
+	full         chore
+	stored       vault.Object // by the last run of full, which owns this while it runs
+	hasTriedFull bool         // If not, an error in full is that of an earlier shift.
+
+	pruning  chore
+	isPruned bool // A pruning has begun since the listing, and since the last full backup.
 }
 
 // A tip is the end of the cluster's log at some time.
@@ -55,6 +61,9 @@ func (k *Keeper) settle(ctx context.Context) (t tip, err error) {
 
 // work is one round on duty.
 func (k *Keeper) work(ctx context.Context, role Role) error {
+	if k.shift != nil {
+		k.shift.collect()
+	}
 	if k.shift == nil || k.shift.mustList(k.now()) {
 		if err := k.beginShift(ctx, role); err != nil {
 			return err
@@ -65,27 +74,57 @@ func (k *Keeper) work(ctx context.Context, role Role) error {
 		return err
 	}
 	s := k.shift
-	k.collectFull()
+	if !s.leadsTo(t) {
+		k.endShift()
+		return nil
+	}
+	s.tip = t
+	k.pruneIfDue(ctx)
 	for s.end < t.slot {
 		err := k.storeSegment(ctx, t)
-		if errors.Is(err, errTrimmed) && k.haveAllTried(role) {
-			k.log.Error("the kept log has a gap, so a full backup follows", "after_slot", s.end, "through_slot", t.slot)
-			s.skipTo(t)
-		} else if err != nil {
+		if errors.Is(err, errTrimmed) {
+			err = k.skipIfAllLack(ctx, role, t)
+		}
+		if err != nil {
 			return fmt.Errorf("cannot keep the log: %w", err)
 		}
 		if err := k.writeHeartbeat(ctx, role); err != nil {
 			return fmt.Errorf("cannot write the heartbeat: %w", err)
 		}
+		if k.shift == nil {
+			return nil
+		}
 	}
-	if k.isFullDue() {
-		k.startFull(ctx)
+	k.startFullIfDue(ctx)
+	return cmp.Or(s.full.err, s.pruning.err)
+}
+
+// leadsTo reports whether a tip is of the log that the shift has kept so far. A forced recovery can replace that.
+func (s *shift) leadsTo(t tip) bool {
+	return s.tip.slot <= t.slot && t.lineage.Digest(s.tip.slot) == s.tip.lineage.Digest(s.tip.slot)
+}
+
+// skipIfAllLack leaves a gap once every voter has had its turn. A turn counts only if the vault took writes.
+func (k *Keeper) skipIfAllLack(ctx context.Context, role Role, t tip) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := k.vault.Probe(ctx); err != nil {
+		k.lacking = 0
+		return err
 	}
-	return s.fullErr
+	k.lacking++
+	if k.lacking < 2*missedBeats+len(role.Voters)*roundsPerRank {
+		return errTrimmed
+	}
+	k.log.Error("the kept log has a gap, so a full backup follows", "after_slot", k.shift.end, "through_slot", t.slot)
+	k.shift.skipTo(t)
+	return nil
 }
 
 func (s *shift) mustList(now time.Time) bool {
-	return s.upload == nil && s.fullErr == nil && now.Sub(s.listed) >= listEvery
+	isBusy := s.full.isRunning() || s.pruning.isRunning()
+	hasFailed := s.full.err != nil // A new shift would start the pause again.
+	return !isBusy && !hasFailed && now.Sub(s.listed).Abs() >= listEvery
 }
 
 func (s *shift) skipTo(t tip) {
@@ -114,7 +153,10 @@ func (k *Keeper) beginShift(ctx context.Context, role Role) error {
 			latest = c
 		}
 	}
-	s := &shift{timeline: latest.Timeline, listed: t.time}
+	s := &shift{timeline: latest.Timeline, listed: t.time, tip: t}
+	if k.beat.Failure != "" {
+		s.full.end(errors.New(k.beat.Failure))
+	}
 	k.shift = s
 	if latest.Timeline.Number > 0 {
 		if t.continues(latest) {
@@ -178,15 +220,32 @@ func (k *Keeper) storeSegment(ctx context.Context, t tip) error {
 	return nil
 }
 
+// writeHeartbeat ends the shift instead if another node has taken over during this round. Otherwise slow
+// rounds would pass the duty back and forth, and no full backup would ever end.
 func (k *Keeper) writeHeartbeat(ctx context.Context, role Role) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	last, err := k.vault.ReadHeartbeat(ctx, role.Cluster)
+	if err != nil {
+		return err
+	}
+	if k.isReplacedBy(last, role) {
+		k.endShift()
+		k.note(last, role)
+		return nil
+	}
 	s := k.shift
 	beat := vault.Heartbeat{Node: role.Self, Timeline: s.timeline, Slot: s.end, LogTime: s.endTime, FullTime: s.fullTime}
-	beat.Yields = role.Self == role.Leader && s.upload == nil // A successor would begin the upload again.
+	hasFailed := s.full.err != nil && s.hasTriedFull
+	if !s.full.isRunning() { // A successor would begin the upload again.
+		beat.Yields = hasFailed || role.Self == role.Leader
+	}
+	if s.full.err != nil {
+		beat.Failure = fmt.Sprintf("%.500s", s.full.err)
+	}
 	if err := k.vault.WriteHeartbeat(ctx, beat); err != nil {
 		return err
 	}
-	k.note(beat)
+	k.note(beat, role)
 	return nil
 }

@@ -42,9 +42,9 @@ func (k *Keeper) Status() Status {
 	s := r.Status
 	switch {
 	case r.began.IsZero():
-	case now.Sub(cmp.Or(s.LogTime, r.began)) > overdueRounds*k.schedule.LogEvery:
+	case now.Sub(cmp.Or(s.LogTime, r.began)).Abs() > overdueRounds*k.schedule.LogEvery:
 		s.Overdue = "the backup of the log is overdue"
-	case now.Sub(cmp.Or(s.FullTime, r.began)) > k.schedule.Every*3/2+overdueRounds*k.schedule.LogEvery:
+	case now.Sub(cmp.Or(s.FullTime, r.began)).Abs() > k.schedule.Every*3/2+overdueRounds*k.schedule.LogEvery:
 		s.Overdue = "a full backup is overdue"
 	}
 	return s

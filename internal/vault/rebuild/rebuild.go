@@ -88,6 +88,10 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
 		if err := r.checkEnd(c, beat, end, work.machine.Position()); err != nil {
 			return err
 		}
+		r.Note("That is all of the kept log. It has every write that was acknowledged before %s.", end.Time.Format(vault.TimeFormat))
+	}
+	if first := work.machine.Undated; first != 0 && first <= work.machine.Position() {
+		return fmt.Errorf("the nodes' clocks were in doubt at that time, so some writes have no date: give a --position from %d to %d", first-1, work.machine.Position())
 	}
 	return work.export(ctx, file, end.Time)
 }
@@ -109,6 +113,9 @@ func (r *run) follow(ctx context.Context, chain []vault.Object) (end vault.Objec
 		}
 		if err := r.replay(ctx, segment); err != nil {
 			return end, err
+		}
+		if segment.Time.After(end.Time) { // Of a round's segments, only the last has the round's time.
+			r.machine.Pass(segment.Time)
 		}
 		end = segment
 	}
