@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	widenFor      = 10 * time.Second
 )
 
+// cores is how many the process was given.
+var cores = runtime.GOMAXPROCS(0)
+
 // widen keeps the store from starving the protocol on a small machine.
 //
 // Go cannot preempt the assembly in which a compaction spends most of its time, so a
@@ -27,13 +32,17 @@ const (
 // From four cores on, compactions leave half of them free. Spare threads would there take
 // turns with the applier, in the kernel's slices of 4 ms: see journal/write-tails.md.
 func widen(ctx context.Context, saved *atomic.Int64) {
-	cores := runtime.GOMAXPROCS(0)
+	usual := cores
+	if cores > 1 {
+		usual += poll.KeptProcessors // for the worker that waits for reads
+	}
+	runtime.GOMAXPROCS(usual)
 	if cores >= spareThreads {
 		return
 	}
 	var until time.Time
 	for last := saved.Load(); ctx.Err() == nil; time.Sleep(widenInterval) {
-		now, threads := saved.Load(), cores
+		now, threads := saved.Load(), usual
 		if now-last > busyDisk {
 			until = time.Now().Add(widenFor)
 		}

@@ -62,10 +62,16 @@ func (e *epoll) remove(fd int) {
 }
 
 // take returns the events that there are, as many as fit. It never waits.
-func (e *epoll) take(room []unix.EpollEvent) []unix.EpollEvent { return take(e.fd, room) }
+func (e *epoll) take(room []unix.EpollEvent) []unix.EpollEvent { return take(e.fd, room, 0) }
 
-func take(fd int, room []unix.EpollEvent) []unix.EpollEvent {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+// block is take, but waits for so many whole milliseconds at most, and keeps the caller's processor meanwhile.
+// When Go needs that, it sends a signal, which ends the wait.
+func (e *epoll) block(room []unix.EpollEvent, patience time.Duration) []unix.EpollEvent {
+	return take(e.fd, room, patience)
+}
+
+func take(fd int, room []unix.EpollEvent, patience time.Duration) []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), uintptr(patience.Milliseconds()), 0, 0)
 	if errno != 0 {
 		return nil
 	}
@@ -84,7 +90,7 @@ func (e *epoll) wait() error {
 func (e *epoll) armOrTake(uintptr) (done bool) {
 	event := [1]unix.EpollEvent{{Events: unix.EPOLLIN | unix.EPOLLONESHOT}}
 	if e.armed {
-		return len(take(e.outer, event[:])) > 0
+		return len(take(e.outer, event[:], 0)) > 0
 	}
 	e.armed = true
 	_ = unix.EpollCtl(e.outer, unix.EPOLL_CTL_MOD, e.fd, &event[0]) // fails only on a bad argument

@@ -29,6 +29,22 @@ type Listener interface {
 	Sweep()
 }
 
+// Listen takes over a listener, unless it fails.
+func Listen(port *net.TCPListener) (Listener, error) {
+	listeners, err := takeOver([]*net.TCPListener{port}, false)
+	if err != nil {
+		return nil, err
+	}
+	return listeners[0], nil
+}
+
+// KeptProcessors is what the caller of ListenForReads should add to GOMAXPROCS.
+const KeptProcessors = 1
+
+// ListenForReads is Listen for ports whose guests must wait for nothing else that the process does.
+// They share their workers. While guests send replies, one of those keeps a thread of high priority.
+func ListenForReads(ports ...*net.TCPListener) ([]Listener, error) { return takeOver(ports, true) }
+
 // A Lender is a connection whose input can be left to the workers.
 type Lender interface {
 	net.Conn
@@ -80,7 +96,7 @@ type Grouped interface {
 	// Misses returns about how many cache misses the input that was received will cost.
 	Misses() int
 
-	// Prefetch is called on one guest of a group. All are of one listener, and have received.
+	// Prefetch is called on one guest of a group. All are from one call of Listen or ListenForReads, and have received.
 	Prefetch(group []Grouped)
 
 	// Answer comes between Receive and Send, unless the round has no time left. If it returns

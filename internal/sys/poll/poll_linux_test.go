@@ -28,10 +28,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func listen(t *testing.T) Listener {
+func listenTCP(t *testing.T) *net.TCPListener {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	check(t, err)
-	l, err := Listen(tcp)
+	return tcp
+}
+
+func listen(t *testing.T) Listener {
+	l, err := Listen(listenTCP(t))
 	check(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	return l

@@ -15,8 +15,13 @@ import (
 // fionread asks how many bytes a socket holds, on macOS and the BSDs.
 const fionread = 0x4004667f
 
-// Listen returns a listener whose connections only count their input: only Linux has Lenders.
-func Listen(l *net.TCPListener) (Listener, error) { return &listener{TCPListener: l}, nil }
+// takeOver returns listeners whose connections only count their input: only Linux has Lenders.
+func takeOver(ports []*net.TCPListener, _ bool) (listeners []Listener, _ error) {
+	for _, port := range ports {
+		listeners = append(listeners, &listener{TCPListener: port})
+	}
+	return listeners, nil
+}
 
 type listener struct {
 	*net.TCPListener

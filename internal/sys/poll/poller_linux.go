@@ -38,16 +38,18 @@ const (
 	stuckAfter = 20 * time.Millisecond
 )
 
-// A poller has the sockets of one listener, and their workers.
+// A poller has the sockets of some listeners, and their workers.
 //
 // Each worker takes whatever sockets are ready, serves them, and comes back for more.
 // One that finds a whole round hires another, and one that finds none leaves. So the
 // workers that there are stay busy, and the busier they are, the less a packet costs.
 // The last does not leave but waits.
 type poller struct {
-	events *epoll
+	events   *epoll
+	forReads bool // a worker may become dedicated
 
 	socketTime atomic.Int64 // what a socket has lately taken in a round
+	dedicated  atomic.Bool  // one of the workers is
 
 	mu      sync.Mutex
 	sockets map[int32]*socket
@@ -60,15 +62,26 @@ type poller struct {
 	watched bool                // a call of watch is due
 }
 
-// Listen takes over a listener, unless it fails.
-func Listen(l *net.TCPListener) (Listener, error) {
+// startPoller returns a poller that lasts until so many users, and all its sockets, have released it.
+func startPoller(users int, forReads bool) (*poller, error) {
 	events, err := newEpoll()
 	if err != nil {
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	p := &poller{events: events, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: 1, workers: 1}
+	p := &poller{events: events, forReads: forReads, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: users, workers: 1}
 	go p.work()
-	return &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)}, nil
+	return p, nil
+}
+
+func takeOver(ports []*net.TCPListener, forReads bool) (listeners []Listener, _ error) {
+	p, err := startPoller(len(ports), forReads)
+	if err != nil {
+		return nil, err
+	}
+	for _, port := range ports {
+		listeners = append(listeners, &listener{TCPListener: port, poller: p, release: sync.OnceFunc(p.release)})
+	}
+	return listeners, nil
 }
 
 type listener struct {
@@ -157,7 +170,11 @@ func (p *poller) work() {
 	r := new(round)
 	for more := true; more; {
 		p.clockIn(r)
+		r.replied = false
 		idle := p.workShift(r)
+		if idle && r.replied && p.forReads {
+			idle = p.workDedicated(r)
+		}
 		p.clockOut(r)
 		more = !r.rescued && p.rest(idle)
 	}
@@ -167,11 +184,8 @@ func (p *poller) work() {
 func (p *poller) workShift(r *round) (idle bool) {
 	var room [mostInRounds]unix.EpollEvent
 	cores, places := p.size()
-	for start, spent := time.Now(), time.Duration(0); spent < shift; {
-		wanted := places
-		if cores > 1 {
-			wanted = min(places, max(int(longRound/time.Duration(p.socketTime.Load()+1)), 2))
-		}
+	for start := time.Now(); time.Since(start) < shift && !r.rescued; {
+		wanted := p.roundSize(cores, places)
 		events := p.events.take(room[:wanted])
 		if len(events) == 0 {
 			return true
@@ -179,14 +193,25 @@ func (p *poller) workShift(r *round) (idle bool) {
 		if len(events) == wanted {
 			p.hire(cores)
 		}
-		if !r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime) {
-			break
-		}
-		took := time.Since(start) - spent
-		spent += took
-		p.noteRound(len(events), took)
+		p.serve(r, events, places)
 	}
 	return false
+}
+
+// roundSize returns how many sockets the next round may have.
+func (p *poller) roundSize(cores, places int) int {
+	if cores == 1 {
+		return places
+	}
+	return min(places, max(int(longRound/time.Duration(p.socketTime.Load()+1)), 2))
+}
+
+// serve makes a round of some events.
+func (p *poller) serve(r *round, events []unix.EpollEvent, places int) (took time.Duration) {
+	r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime)
+	took = time.Since(r.start)
+	p.noteRound(len(events), took)
+	return took
 }
 
 // noteRound may lose its sample to another worker's. A very long round may be only a busy processor, and counts for little.

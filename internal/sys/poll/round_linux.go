@@ -17,6 +17,7 @@ type round struct {
 	mu        sync.Mutex
 	receiving bool
 	rescued   bool
+	replied   bool // a guest has sent something; the worker clears this
 
 	start                   time.Time
 	left, grouped, answered []*socket
@@ -25,8 +26,8 @@ type round struct {
 	guests                  [groupSize]Grouped
 }
 
-// serve returns false if the round was rescued, and so another worker has replaced this one.
-func (r *round) serve(sockets []*socket, limit time.Duration) bool {
+// serve may leave the round rescued. Another worker has then replaced this one.
+func (r *round) serve(sockets []*socket, limit time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.start, r.left, r.answered = time.Now(), sockets, sockets[:0]
@@ -41,7 +42,6 @@ func (r *round) serve(sockets []*socket, limit time.Duration) bool {
 		}
 	}
 	r.end()
-	return !r.rescued
 }
 
 // receiveGroup stops early at a guest that is not Grouped, since that may have taken long.
@@ -90,7 +90,11 @@ func (r *round) end() {
 		s.endTurn(false)
 	}
 	for _, s := range r.answered {
+		before := s.writes.Load()
 		s.guest.Send()
+		if s.writes.Load() != before {
+			r.replied = true
+		}
 		s.endTurn(true)
 	}
 	r.left, r.grouped, r.answered = nil, nil, nil

@@ -33,8 +33,9 @@ type socket struct {
 	readable, ending atomic.Bool
 
 	writing sync.Mutex
-	unsent  []byte      // left by a hurried Write
-	behind  atomic.Bool // unsent is not empty
+	unsent  []byte        // left by a hurried Write
+	behind  atomic.Bool   // unsent is not empty
+	writes  atomic.Uint32 // counts calls of Write
 
 	turn    sync.Mutex  // held by the worker that has the socket in its round
 	inRound atomic.Bool // that worker has yet to look at readable, at the end of its turn
@@ -83,6 +84,7 @@ func (s *socket) Write(b []byte) (n int, err error) {
 		s.unsent, n, err = append(s.unsent, b[n:]...), len(b), nil
 	}
 	s.behind.Store(s.unsent != nil)
+	s.writes.Add(1)
 	return n, err
 }
 

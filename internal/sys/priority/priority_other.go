@@ -1,0 +1,8 @@
+//go:build !linux
+
+package priority
+
+import "context"
+
+// BoostProcess does nothing here.
+func BoostProcess(context.Context) {}
