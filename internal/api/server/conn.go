@@ -91,6 +91,7 @@ type conn struct {
 
 	mail     mailbox
 	finisher sync.WaitGroup
+	scouting scouting
 	counters counters
 	tallies  diagnosis.Tallies
 	streak   streak
@@ -144,6 +145,7 @@ func (c *conn) run() {
 
 	c.mail.close()
 	c.finisher.Wait()
+	c.scouting.running.Wait()
 	c.releaseAllWatches()
 	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
@@ -168,6 +170,7 @@ func (c *conn) serve(n int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.arrived(n)
+	c.sendScouts()
 	lastRefused := c.lag.refusing && c.unreadBytes() == 0
 	c.begin()
 	c.endReply() // A guest may not wait, so it may have left this and makeRoom undone.

@@ -41,7 +41,7 @@ var errDiskIsBusy = errors.New("TRYAGAIN this node is overloaded: a key is not i
 
 // Loaders is a loader.Pool.
 type Loaders interface {
-	StartRead(load machine.Load, now, patience time.Duration, done func()) bool
+	StartRead(load machine.Load, now, patience time.Duration, done func(isLoaded bool)) bool
 }
 
 // A nearby is the part of the state that a connection may read by itself. It notes the keys that a read has missed.
@@ -123,16 +123,25 @@ func (c *conn) fetch(p *pending) {
 		patience = taggedPatience
 	}
 	load := machine.Load{User: p.owner.User(), Keys: missed.keys, Hashes: missed.hashes}
-	p.Unready = c.server.options.Loaders.StartRead(load, c.now().Mono, patience, func() { c.mail.post(p) })
+	p.Unready = c.server.options.Loaders.StartRead(load, c.now().Mono, patience, p.fetched)
 	switch {
 	case !p.Unready:
-		p.err = errDiskIsBusy
-		c.counters.refused.Add(uint64(len(p.keys)))
-		p.keys = nil
-		c.shedsUntil = c.now().Mono + shedTime
+		c.refuseColdRead(p)
 	case !p.tagged:
 		c.fetching += len(p.keys)
 	}
+}
+
+func (p *pending) fetched(isLoaded bool) {
+	p.metHungDisk = !isLoaded
+	p.conn.mail.post(p)
+}
+
+func (c *conn) refuseColdRead(p *pending) {
+	p.err = errDiskIsBusy
+	c.counters.refused.Add(uint64(len(p.keys)))
+	p.keys = nil
+	c.shedsUntil = c.now().Mono + shedTime
 }
 
 func (c *conn) shedsColdRead(r *request) bool {
@@ -143,9 +152,15 @@ func (c *conn) shedsColdRead(r *request) bool {
 func (c *conn) resume(p *pending) {
 	p.Unready = false
 	p.trail.await(diagnosis.Turn, c.now().Mono)
+	if !p.tagged {
+		c.fetching -= len(p.keys)
+	}
+	if p.metHungDisk {
+		c.refuseColdRead(p)
+		p.Kind, p.Keys = p.kind(), nil // It has not started, so it is now like one refused on arrival.
+	}
 	switch {
 	case !p.tagged:
-		c.fetching -= len(p.keys)
 	case c.answer(&p.request):
 		c.discard(p)
 	default:

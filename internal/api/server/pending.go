@@ -91,6 +91,8 @@ type pending struct {
 	// The outcome is set by whoever has the command, and read once it is back.
 	reply   []byte // in RESP3
 	failure error  // from the backend
+
+	metHungDisk bool // while its keys were fetched
 }
 
 // postpone copies a request, and starts it or puts it in the queue.

@@ -80,6 +80,7 @@ func (g guest) Receive() bool {
 		g.withdraw()
 		return false
 	}
+	g.sendScouts()
 	g.refill()
 	return true
 }

@@ -79,6 +79,9 @@ type Options struct {
 	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
 	SubmitAll func([]Submission)
 
+	// Files, if set, is the State again.
+	Files Files
+
 	// CountKeys, if set, counts the State's keys without walking them all. It shows visit those that it does walk, until that returns false.
 	CountKeys func(visit func(key, value []byte) bool) int64
 
@@ -151,6 +154,7 @@ type Server struct {
 
 	scans      scanTurns
 	scanSlices *fair.Turns
+	scouts     scouts
 	inquiries  *fair.Turns // for INFO
 
 	strangers *lobby.Lobby
@@ -214,6 +218,7 @@ func New(o Options) *Server {
 	s.slowLog = diagnosis.NewSlowLog()
 	s.closedUsage = diagnosis.Usage{}
 	s.scanSlices = newScanSlices()
+	s.scouts = newScouts(s.options.Files)
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
 	if o.Users != nil {

@@ -65,6 +65,9 @@ type Queue struct {
 	mu    sync.Mutex
 	lines []*line // none is empty
 	turn  int     // an index in lines, or one past the end
+	reads []*job  // all that wait, and some that are over
+
+	hasProgressed atomic.Bool // see WatchDisk
 
 	readTime atomic.Int64
 	loaders  int
@@ -110,8 +113,9 @@ type job struct {
 	valueBytes atomic.Int64 // how much more of whole values is worth reading
 
 	// These are set for a read.
-	since time.Duration
-	done  func()
+	since    time.Duration
+	done     func(isLoaded bool)
+	hasEnded atomic.Bool
 }
 
 func (j *job) Left() int { return int(j.left.Load()) }
@@ -149,13 +153,13 @@ func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	return j, len(tasks) + load.WalkKeys
 }
 
-// StartRead begins to load the keys of a local read, and calls done once they are in memory, from any goroutine.
+// StartRead begins to load the keys of a local read, and calls done once they are in memory or the disk has hung, from any goroutine.
 // It does nothing, and returns false, if the user's earlier reads would keep this one waiting for too long.
-func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done func()) bool {
+func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done func(isLoaded bool)) bool {
 	var room [8]Task
 	tasks := q.appendTasks(room[:0], load)
 	if len(tasks) == 0 {
-		done()
+		done(true)
 		return true
 	}
 	q.mu.Lock()
@@ -167,6 +171,7 @@ func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done f
 	j := &job{since: now, done: done}
 	j.valueBytes.Store(maxValueBytes)
 	l.push(j, tasks)
+	q.noteRead(j)
 	q.mu.Unlock()
 	q.wake()
 	return true
@@ -263,8 +268,11 @@ func (q *Queue) Read(buffer []byte, task Task) []byte {
 
 // Finish takes the time for which a task kept its loader, or zero if that is not to count.
 func (q *Queue) Finish(task Task, took time.Duration) {
-	if task.job.left.Add(-1) == 0 && task.job.done != nil {
-		task.job.done()
+	if !q.hasProgressed.Load() {
+		q.hasProgressed.Store(true)
+	}
+	if task.job.left.Add(-1) == 0 {
+		task.job.end(true)
 	}
 	if took > 0 {
 		q.noteReads(1, took)

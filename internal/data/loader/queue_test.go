@@ -62,7 +62,7 @@ func TestWritesGetMoreOfABusyDiskThanReads(t *testing.T) {
 		order = append(order, key...)
 		return nil
 	}}, 1, func() {})
-	q.StartRead(loadOf(1, "rrr"), 0, 0, func() {})
+	q.StartRead(loadOf(1, "rrr"), 0, 0, func(bool) {})
 	q.Start(loadOf(1, "WWWWWWWWW"))
 	if drain(q); string(order) != "rWWWWrWWWWrW" {
 		t.Errorf("read %s", order)
@@ -144,7 +144,7 @@ func TestALoaderAsksForManyKeysBeforeItWaits(t *testing.T) {
 	asked.Add(keys)
 	pool := NewPool(slowDisk{asked: &asked})
 	done := make(chan struct{})
-	pool.StartRead(loadOf(1, strings.Repeat("a", keys)), 0, 0, func() { close(done) })
+	pool.StartRead(loadOf(1, strings.Repeat("a", keys)), 0, 0, func(bool) { close(done) })
 	select {
 	case <-done:
 		pool.Close()

@@ -146,12 +146,13 @@ func (g *gatherer) isWanted() bool {
 }
 
 func (g *gatherer) makeRoomFor(l load) error {
-	if g.open != nil && g.open.hasRoomFor(l) {
+	if g.open != nil && g.open.hasRoomFor(l) && !g.store.rereads.areTooMany() {
 		return nil
 	}
 	if err := g.seal(); err != nil {
 		return err
 	}
+	g.store.rereads.reset()
 	block, err := g.blocks.take(g.store)
 	if err == nil {
 		g.open = newChangeSet(block)

@@ -19,6 +19,9 @@ const worthCaching = catalog.MaxTried
 // Get implements machine.State.
 func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool) {
 	v := s.view.Load()
+	if v.table.Evicted() {
+		s.rereads.note(hash)
+	}
 	if value, found, known := v.get(dst, key, hash, limit); known {
 		return value, found
 	}
@@ -130,6 +133,27 @@ func (s *Store) LoadAtOnce(keys [][]byte, hashes []uint64) bool {
 		}
 	}
 	return true
+}
+
+// ReadsAtOnce implements server.Files.
+func (s *Store) ReadsAtOnce() bool { return !s.AllInMemory() && s.misses.areNearlyAllCached() }
+
+// BringIn implements server.Files.
+func (s *Store) BringIn(keys [][]byte, hashes []uint64) (misses int) {
+	v := s.view.Load()
+	v.table.Prefetch(hashes, keys)
+	room := smallValues.Get().(*[worthCaching]byte)
+	defer smallValues.Put(room)
+	quick := summons{store: s}
+	for i, key := range keys {
+		if v.table.Knows(hashes[i], key) || !s.ReadsAtOnce() {
+			continue
+		}
+		if _, _, isKept := quick.ask(v, room[:0], key, hashes[i]); isKept {
+			misses++
+		}
+	}
+	return misses
 }
 
 // catalogOf follows a miss in v's table, and returns its catalog acquired, if it has one. It returns

@@ -124,6 +124,7 @@ type Store struct {
 	flushed queue.Bell // rung when the state has new files
 	refiled queue.Bell // rung when its files have changed in any way, or the view has
 	misses  misses
+	rereads rereads
 	fences  atomic.Pointer[fences] // those of the last set
 
 	// ctx ends when Close begins. Close then waits for the background
