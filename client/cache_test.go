@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 func startLenders(t testing.TB, regions ...string) *fakeserver.Cluster {
@@ -135,8 +137,20 @@ func TestARefusedSubLeaseTellsThatANodeHasLostItsLease(t *testing.T) {
 	cluster := startLenders(t, "a", "b")
 	c := connect(t, cluster, Options{HedgeAfter: time.Minute, Timeout: time.Minute})
 	awaitHit(t, c, "GET", "k")
-	cluster.Nodes[0].SetHook(func([]string, func() string) string { return fakeserver.Withhold }) // INFO too
+	cluster.Nodes[0].SetHook(func(args []string, run func() string) string {
+		if slices.Contains(args, "k") {
+			return run()
+		}
+		return fakeserver.Withhold // INFO too
+	})
 	cluster.Nodes[0].Unleased.Store(true)
+	var reader sync.WaitGroup
+	t.Cleanup(reader.Wait)
+	reader.Go(func() { // A cache that is not read asks for no sub-lease, as after a stall of this process.
+		for clock.Sleep(t.Context(), time.Millisecond) {
+			_, _, _ = c.Get(t.Context(), "k")
+		}
+	})
 	expect(t, [][]byte{nil})(c.MGet(t.Context(), "other"))
 }
 

@@ -51,3 +51,25 @@ They ran side by side on three busy cores, with `GOMAXPROCS` of 1, 4 and 32. Of 
 The new tests of `node`, `lab/compat`, `lab/operate` and `packaging` were only read, and the chart's were not read. We saw no race.
 Some would fail if a process stood still for 2 s or more: the Go client's pop, asynq's default time-outs,
 and `TestARefusedSubLeaseTellsThatANodeHasLostItsLease`. For `TestAStopWaitsForTheRestOfAPipeline` it is 1.5 s.
+
+## Since then
+
+**2fa5e69 is as strict.** Someone who did not write it read its change to `TestAFileThatTheScrubCanNeverReadIsDamage`. The file, the error, the three runs and every assertion are the same.
+The bad sector is now there from the start, for whoever opens the file without options, as `scrub.go` does. If the scrub ever passed one, no failure would come, and the test could not pass. It would hang, as it would have before.
+
+**Tests that failed if their process stood still.**
+
+| test | change | evidence |
+|---|---|---|
+| `TestAStopWaitsForTheRestOfAPipeline` | Its edge waits longer than the test does. The client's pause is the same. | Under pauses of 3 s, five of six runs failed before, and none of six now. |
+| `TestARefusedSubLeaseTellsThatANodeHasLostItsLease` | It goes on reading the cached key, since an idle cache asks for no sub-lease. | With a sleep of 3 s it failed before, and passes now. It still fails without its guard. |
+| the Go client's pop | Its time-out is 10 s in place of 4, and the pop still outlasts that by 0.5 s. | Not run under pauses. By reading, it bears one of 9 s. |
+| asynq | None. It shows that the default time-outs work. | |
+
+**Guards.** `R14/former_disk_raises_no_alarm` has a scenario again, `TestR14RecoverTrustsADiskWhoseCheckpointTrailsAPeers`. It takes the voter's checkpoint further back than its peer's.
+Two more scenarios passed without their guards, and were dropped:
+
+- `expiry/lets_a_lock_pass`, with 20 locks a second in place of one. None took over 450 ms either way.
+- `work/pause_between_commands`, with a costly transaction from each of 16 users at once. The longest turn was 31 ms either way.
+
+We did not try `R20/check_of_one_key_too` or `R14/stage_overwrites_nothing`.

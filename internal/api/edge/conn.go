@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -118,7 +119,7 @@ func (c *conn) run(ctx context.Context) {
 // whole pipeline again if a part of it has no reply, and others send the rest of a transaction
 // without its start.
 func (c *conn) stopBetweenPipelines() {
-	deadline := time.Now().Add(pauseTimeout)
+	deadline := time.Now().Add(cmp.Or(c.edge.options.pauseTimeout, pauseTimeout))
 	for seen, stopped := -1, false; !stopped; {
 		c.mu.Lock()
 		received, more := c.Input()

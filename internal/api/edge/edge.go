@@ -72,6 +72,8 @@ type Options struct {
 	Cache *client.Cache
 
 	Log *slog.Logger
+
+	pauseTimeout time.Duration // lets a test outlast a stall of its process
 }
 
 // An Edge serves applications' connections.

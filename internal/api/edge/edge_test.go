@@ -287,7 +287,7 @@ func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
 		"inside a transaction": {"MULTI\r\n", "EXEC\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := start(t, Options{})
+			h := start(t, Options{pauseTimeout: 2 * patience})
 			h.hook(func(args []string, run func() string) string {
 				if args[0] == "LASTTICK" {
 					return run()

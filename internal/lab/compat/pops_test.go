@@ -89,11 +89,11 @@ func TestPopsWaitForElements(t *testing.T) {
 func TestTheGoClientsPopOutlastsItsTimeoutAndEndsWithItsContext(t *testing.T) {
 	address := startPerch(t)
 	node := connect(t, "tcp", address)
-	c, err := client.New(t.Context(), client.Options{Addrs: []string{address}, Timeout: 4 * time.Second})
+	c, err := client.New(t.Context(), client.Options{Addrs: []string{address}, Timeout: 10 * time.Second})
 	check(t, err)
 	defer c.Close()
 	began := time.Now()
-	if r, err := c.Do(t.Context(), "BLPOP", "a", "4.5"); err != nil || r.Kind != client.Null || time.Since(began) < 4500*time.Millisecond {
+	if r, err := c.Do(t.Context(), "BLPOP", "a", "10.5"); err != nil || r.Kind != client.Null || time.Since(began) < 10500*time.Millisecond {
 		t.Errorf("after %v: %v, %v", time.Since(began), r, err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
