@@ -38,3 +38,7 @@ reaches only admission and the length that is asked for, and never an entry's al
 But it let any user stretch a takeover. With one write of 4,000 keys 150 ms before the leader paused, writes stalled for 1,035 ms on `wide` and 1,091 ms among three voters 200 ms apart, against 820 and 736 without it.
 The extra time is now 300 ms less the round trip to the farthest voter, and those stalls are 819 and 851 ms. On `kestrel` it went from 908 to 728. So far nodes that are short of processors get little or no longer lease.
 A lapse only sends reads elsewhere, which is the lesser evil. The test is `sim.TestAWriteOfManyKeysDelaysNoTakeover`, with the mutant `work/far_leases_are_lengthened_less`.
+
+**Measured again** at 8ddb3fa, on only two cores of a machine with a load average of about 80. The nodes waited 5.5 to 8.4 s for a processor for each second on one.
+A node lost its lease in two of six runs, for about half a second. One also did in two of six runs of the row `too-many-keys`, whose wide writes are all refused before the log.
+So admission alone cannot mend what is left. We did not separate the cost of reading such commands from that of an offender who shares the nodes' cores.

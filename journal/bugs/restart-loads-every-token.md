@@ -35,3 +35,6 @@ The flush at a clean stop comes after the last save, and a write that fails in i
 We did not measure look-ups when the kernel has no room to cache the scratch files. Each `ONCE` write then reads the disk once for each file, on the loop.
 
 **Third reading, of the checksums.** By reading, we found no fault. Every search reads whole blocks, also the short one at the end of a file, and the sums are taken from memory and not from the disk.
+
+**Another look at what is open.** Pebble 2.1.7 schedules its first flush only after `replayWAL` has read the last log, and has no option for that.
+To hide the later logs from it, or to replay them ourselves, would put new code between a crash and acknowledged writes. We did not think that some tens of MiB were worth it.
