@@ -1,6 +1,6 @@
 # One rule for closing connections costs some clients what the farewell gave them
 
-Status: open.
+Status: partly fixed.
 
 Found by the developers and by a tester, who compared real clients against 4277865.
 
@@ -13,14 +13,44 @@ Found by the developers and by a tester, who compared real clients against 42778
 | redis-py without retries | Writes that wait at the close fail, with no effect. | They ran. |
 | a pool, where a write takes over 0.8 s | The write that waited gets `UNKNOWN`: 16 of 16 with three times the world's round trips. | It succeeded. |
 | a client with a time-out of 5 s, whose node freezes for 3 s while it stops | The 2.1 s of waiting add up with the freeze, and it resends: 6 writes applied twice. | The wait was 0.4 s. |
-| the clients of a healthy master that is removed | No write for 4.8 s. | 1.2 to 1.9 s. |
+| the clients of a healthy master that is removed | No write for 4.8 s. It is now [as at a stop](#removing-a-master). | 1.2 to 1.9 s. |
 
 **Cause.** A client that stalls between two commands looks idle, and only a reply that it did not ask for could warn it. That reply [crashed other clients](farewell-crashes-other-clients.md).
 Without it, a node must refuse a write or let it wait for long. A removed node is shut out of the log at once, so it cannot name its successor.
 
-**What to do.** Use `perch edge`, or the settings of docs/clients.md, which resend no write. Repeat writes that get `TRYAGAIN`. Stop a node before you remove it.
+**What to do.** Use `perch edge`, or the settings of docs/clients.md, which resend no write. Repeat writes that get `TRYAGAIN`.
 
 **Tests.** `server.TestNoStopCutsAPipelineThatStallsForLong`, `TestAHandoverRefusesNothingOnASharedConnection` and `TestAStopAnswersAPoolWhoseWritesAreSlow` are expected to fail. They show the first, second and fourth rows.
 `compat.TestNodeRedisResendsNoPipelineThatAStopCuts`, which passed at 4277865, shows the first with the real node-redis. It loses the pipeline's end between two commands, so the node has nothing to go by. We built no remedy.
 
-**Not tried.** `perch member remove` could ask the node to hand its regions over first, which would end the last row.
+## Removing a master
+
+`perch member remove` now asks a master to give up its regions. It waits for that, and 2 s more for the readers, but at most 12 s in all. If the removal does not follow, the request lapses after 10 s.
+A removal that the leader then refuses has cost the clients one move. Nodes of 6106633 are not asked.
+
+Four nodes 80 ms apart and five real clients shared two cores of a busy machine. Only the command differed, in two runs of each. No write applied twice.
+
+| | the command of 6106633 | now |
+|---|---|---|
+| longest gap between writes: go-redis, redis-py | 4.4 to 4.5 s | 2.1 to 2.2 s |
+| the same: rueidis, ioredis, node-redis | 4.4 to 4.7 s | 3.3 to 3.9 s |
+| failed writes: go-redis | 52, 53 | 3, 3 |
+| failed writes: the other four | 66 to 89 | 47 to 66 |
+| failed reads: go-redis; rueidis | 10, 40; 246, 261 | none |
+| the command takes | 0.2 s | 5.6 s |
+
+We did not look into go-redis's three. At first only the writers were moved, and 214 reads still failed. The readers of a node that is no master still get no notice of its removal.
+The tests are `admin.TestARemovalWaitsForAMastersClientsToLeave` and `sentinel.TestAMasterThatWasAskedToLeaveIsWillingAgainLater`.
+
+## Why the other rows stay
+
+We looked again for a rule that treats all clients alike, and found arguments against one. They were not run.
+
+- **A stalled pipeline.** One client has had its reply and is idle. Another has stalled between two commands. They have sent the same bytes, so a node must send them the same and close both.
+  Only a reply could stop the second from resending, and the first did not ask for it. A longer wait only moves the bound.
+- **2.1 s, and not 3.** A pool's write must be answered before a time-out of 3 s. What follows the answer may be its next write or a pipeline's end. To run or refuse each would keep the pool for ever, or fail it.
+- **A shared connection.** Some write is the first that does not run. It may be in one pipeline with the one before, so it must be answered, and only a refusal is true. The same holds for each write within the bound on stalls.
+- **Slow writes.** The write could start earlier, by as long as the connection's last one took, while the connection stays open for the full 2.1 s. But it is then in flight as a time-out of 2 s ends.
+  That trades an honest `UNKNOWN` for a write that applies twice, so we did not build it.
+
+4277865 escaped these for three libraries by recognising them. So they are the price of not doing that, and not a limit of every system. That is why this page stays open.

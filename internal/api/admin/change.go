@@ -142,6 +142,7 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 // Its process then stops by itself.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	asked, removed := false, false
+	var leaving departure
 	unsaved := pending("%s is not among the members, but keep its data until the voters have saved that", name)
 	return c.change(ctx, patience, func(s *Survey) error {
 		if _, isMember := s.member(name); removed || !isMember {
@@ -158,6 +159,9 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 		}
 		asked = true
 		if s.Leader != name {
+			if leaving.goesOn(ctx, c, s.node(name)) {
+				return pending("%s is sending Sentinel's clients to other nodes", name)
+			}
 			err := c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
 			removed = err == nil
 			return cmp.Or(err, unsaved)

@@ -18,10 +18,17 @@ import (
 // homeTimeout allows for a node that has only just returned, and for a hand-back that has to be tried again.
 const homeTimeout = 45 * time.Second
 
+// leaveTimeout outlasts a move whose clients never drain.
+const leaveTimeout = 12 * time.Second
+
+// readersNotice is for a master's readers to leave, once its writers have.
+const readersNotice = 2 * time.Second
+
 // Masters is a node's sentinel.
 type Masters interface {
 	Standings() (_ []sentinel.Standing, current bool)
 	RequestHome()
+	RequestLeave()
 }
 
 func (h handlers) masters(w http.ResponseWriter, _ *http.Request) {
@@ -34,13 +41,49 @@ func (h handlers) masters(w http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(w).Encode(standings) // It fails only if the caller has gone.
 }
 
-func (h handlers) sendHome(w http.ResponseWriter, r *http.Request) {
-	if want := h.node.View().Cluster; r.URL.Query().Get("cluster") != want {
-		answer(w, http.StatusBadRequest, "this node is of cluster "+want)
-		return
+func (h handlers) moveMasters(request func(Masters)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if want := h.node.View().Cluster; r.URL.Query().Get("cluster") != want {
+			answer(w, http.StatusBadRequest, "this node is of cluster "+want)
+			return
+		}
+		request(h.node.Masters())
+		h.masters(w, r)
 	}
-	h.node.Masters().RequestHome()
-	h.masters(w, r)
+}
+
+func (c *Client) movePath(where string) string {
+	return "/masters/" + where + "?" + url.Values{"cluster": {c.cluster.Name}}.Encode()
+}
+
+// A departure sends a master's clients elsewhere before it is removed.
+type departure struct {
+	firstAsked, lastAsked time.Time
+}
+
+// goesOn reports whether the removal should wait. Nothing that the node does can hold it up for long.
+func (d *departure) goesOn(ctx context.Context, c *Client, node NodeStatus) bool {
+	if c.askToLeave(ctx, node) {
+		d.lastAsked = c.link.Now()
+		d.firstAsked = cmp.Or(d.firstAsked, d.lastAsked)
+	}
+	if d.firstAsked.IsZero() {
+		return false
+	}
+	now := c.link.Now()
+	return now.Sub(d.lastAsked) < readersNotice && now.Sub(d.firstAsked) < leaveTimeout
+}
+
+// askToLeave reports whether a node has regions, and has agreed to give them up.
+func (c *Client) askToLeave(ctx context.Context, status NodeStatus) (isLeaving bool) {
+	n, err := c.cluster.Node(status.Name)
+	if err != nil || len(status.MasterOf) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*surveyTimeout)
+	defer cancel()
+	_, err = c.call(ctx, http.MethodPost, n, c.movePath("leave"), nil)
+	return err == nil
 }
 
 // Masters returns each region's master. There are none until some client has asked a sentinel.
@@ -50,7 +93,7 @@ func (c *Client) Masters(ctx context.Context) ([]sentinel.Standing, error) {
 
 // SendMastersHome has each stand-in hand its region back, if the region has a node that can serve.
 func (c *Client) SendMastersHome(ctx context.Context) (standings []sentinel.Standing, err error) {
-	path := "/masters/home?" + url.Values{"cluster": {c.cluster.Name}}.Encode()
+	path := c.movePath("home")
 	err = c.pursue(ctx, homeTimeout, func(*Survey) error {
 		if standings, err = c.askForMasters(ctx, http.MethodPost, path); err != nil {
 			return err

@@ -11,6 +11,7 @@
 //	PUT  /restore       one to stage, for the order "restore"
 //	GET  /masters       each region's master, as JSON
 //	POST /masters/home  the same, after asking the node to hand back the regions of others
+//	POST /masters/leave the same, after asking it to give up all regions
 //	POST /do/ORDER      see orders.go
 //
 // If the cluster has users, all but the first two need one's password.
@@ -94,6 +95,7 @@ type View struct {
 	Files           Files
 
 	ScheduledBackups *ScheduledBackups // nil unless the cluster file asks for them
+	MasterOf         []string
 }
 
 // Usage is the work that a node has done, and the room that it takes.
@@ -130,7 +132,8 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /restore", h.guard(toAdminister, h.stagedPlace))
 	mux.Handle("PUT /restore", h.guard(toAdminister, h.stage))
 	mux.Handle("GET /masters", h.guard(toMonitor, h.inTurn(h.masters)))
-	mux.Handle("POST /masters/home", h.guard(toAdminister, h.sendHome))
+	mux.Handle("POST /masters/home", h.guard(toAdminister, h.moveMasters(Masters.RequestHome)))
+	mux.Handle("POST /masters/leave", h.guard(toAdminister, h.moveMasters(Masters.RequestLeave)))
 	mux.HandleFunc("POST /do/{order}", h.obey)
 	return &http.Server{
 		// A web page must not be able to send orders through an operator's browser.

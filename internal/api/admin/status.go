@@ -35,6 +35,9 @@ type NodeStatus struct {
 
 	ScheduledBackups *ScheduledBackups `json:"scheduled_backups,omitempty"`
 
+	// MasterOf has the regions whose Sentinel clients write to the node.
+	MasterOf []string `json:"master_of,omitempty"`
+
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 
 	// Moment is when the node gave this account. An order to recover quotes it.
@@ -183,6 +186,7 @@ func describe(v View) NodeStatus {
 	s.Moment = r.Moment
 	s.Files = v.Files
 	s.ScheduledBackups = v.ScheduledBackups
+	s.MasterOf = v.MasterOf
 	s.CertificateExpires = v.Expires
 	s.Build = r.Build
 	s.Level = r.Level

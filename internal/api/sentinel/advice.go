@@ -20,6 +20,9 @@ const (
 
 	// An operator's request to hand regions back stands for this long. The command repeats it.
 	requestTime = time.Second
+
+	// A request to give up all regions must last until the removal that follows it.
+	leaveRequestTime = 10 * time.Second
 )
 
 // advice implements master.Advice for one look.
@@ -55,7 +58,7 @@ func (a advice) Wish(seat master.Seat) master.Wish {
 	s := a.sentinel
 	unfit := s.unfitFor >= yieldTime && !a.status.SittingOut
 	switch {
-	case s.stopping || unfit:
+	case s.isLeaving() || unfit:
 		return master.Leave
 	case !a.isAway(seat):
 		return master.Keep
@@ -174,4 +177,24 @@ func (s *Sentinel) RequestHome() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.homeRequestEnds = time.Now().Add(requestTime)
+}
+
+// RequestLeave makes this node give up its regions, and take none for a while. Once it has been
+// removed, it can neither name a successor nor learn what became of its clients' writes.
+func (s *Sentinel) RequestLeave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaveRequestEnds = time.Now().Add(leaveRequestTime)
+}
+
+func (s *Sentinel) isAskedToLeave() bool { return s.lookedAt.Before(s.leaveRequestEnds) }
+
+func (s *Sentinel) isLeaving() bool { return s.stopping || s.isAskedToLeave() }
+
+// Regions returns those whose master this node is. Any goroutine may call it.
+func (s *Sentinel) Regions() []string {
+	if l := s.Listing(); l != nil {
+		return l.Masters
+	}
+	return nil
 }

@@ -347,3 +347,26 @@ func TestAVigilTakesOnlyACloseAndThenARefusalForDeath(t *testing.T) {
 		})
 	}
 }
+
+// The removal that was to follow has been refused, or its command has died.
+func TestAMasterThatWasAskedToLeaveIsWillingAgainLater(t *testing.T) {
+	onStage(t, "use-1", func(t *testing.T, s *stage) {
+		s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
+		writer, _ := s.dial(server.ClientPort, "INCR n\r\n")
+		s.RequestLeave()
+		time.Sleep(sequence.OpenFor + time.Second)
+		if s.masterOf("use") != "usw-1" || s.writes(writer) {
+			t.Errorf("the master is %s, or a write has started", s.masterOf("use"))
+		}
+		if len(s.Regions()) > 0 || !s.Listing().Stopping {
+			t.Errorf("it has a region, or would take one: %+v", s.Listing())
+		}
+		s.expect("REPLICAS use", "*1 *22 name usw-1:6501...")
+		time.Sleep(leaveRequestTime)
+		s.expect("REPLICAS use", "*1 *22 name use-1:6501...")
+		later, _ := s.dial(server.ClientPort, "PING\r\n")
+		if s.Listing().Stopping || !s.writes(later) {
+			t.Error("it still takes no region, or no write")
+		}
+	})
+}

@@ -87,9 +87,10 @@ type Sentinel struct {
 	sweptAt  time.Time
 	gaveUpAt time.Duration
 
-	standings       []Standing
-	censuses        map[string]census // by region
-	homeRequestEnds time.Time
+	standings        []Standing
+	censuses         map[string]census // by region
+	homeRequestEnds  time.Time
+	leaveRequestEnds time.Time
 }
 
 // fitness is whether this node should have clients, smoothed so that a brief lapse moves none.
@@ -267,11 +268,14 @@ func (s *Sentinel) describeSelf(status *replica.Status, regions []string) *wire.
 	for _, m := range status.Members {
 		if m.Node == status.Node {
 			l.Region = m.Region
-			l.Stopping = s.stopping
+			l.Stopping = s.isLeaving()
 			l.Serving = s.fitness.serving && !s.withdrawn
 		}
 	}
 	l.Masters = s.keeper.Kept(s.record.Now())
+	if s.isAskedToLeave() && len(l.Masters) == 0 { // Readers go last, as in Withdraw.
+		l.Serving = false
+	}
 	if d := s.directory.Load(); d != nil {
 		l.Told = d.reading.Record.Version
 	}
