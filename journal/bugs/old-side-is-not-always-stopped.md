@@ -29,7 +29,7 @@ A peer that is not shut out can already send writes, so it gains no power. Witho
 | has removed one, and has a new key | its own value | stopped for good |
 | has removed one, and 6106633 upgraded the cluster | its own value | stopped for good |
 
-The cluster kept its value and took writes each time.
+The cluster kept its value and took writes each time. In the simulator, 200 seeds of `TestOldSideSeeds` also passed with every voter on an upgraded folder. That variant is not in the tree.
 
 **What is assumed.** The two logs are symmetrical, so only a signature can say which side must stop. Both sides go on if the old one has changed its members, and:
 - The cluster has no signature of any of its voters, as when they were all removed before the upgrade. Nothing then shows that any node was on both sides.
