@@ -56,6 +56,7 @@ func (s *Store) show(state *stateDB, empty bool) error {
 		return err
 	}
 	t.LeaveUncounted(s.options.Uncounted)
+	s.background.Go(func() { t.RunEvictor(s.ctx) })
 	v := &view{table: t, state: state}
 	v.warm.Store(empty)
 	if old := s.view.Swap(v); old != nil {

@@ -28,18 +28,20 @@ func (t *Table) reclaim(written int) {
 	if !t.notesUse.Load() && t.excess() > -t.limit/2 {
 		t.notesUse.Store(true)
 	}
-	t.evict(evictFactor * (written + headerSize + granule))
+	t.wakeEvictor()
+	t.evict(evictFactor*(written+headerSize+granule), 0)
 }
 
-// evict frees up to so many bytes, while the table is over its limit. It draws shards
+// evict frees up to so many bytes, while the table has less than slack to spare. It draws shards
 // as keys fall on them, so each keeps its share.
-func (t *Table) evict(want int) {
-	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > 0; {
+func (t *Table) evict(want int, slack int64) {
+	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > -slack; {
 		if freed := t.orphans.free(1); freed > 0 {
 			want -= freed
 			continue
 		}
 		s := t.shardOf(rand.Uint64())
+		s.prefetchVictims(t.probationSize())
 		s.mu.Lock()
 		freed := s.evict(min(want, sweepBytes), t.probationSize(), &t.pins, &t.score)
 		if freed > 0 {

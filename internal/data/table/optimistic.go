@@ -21,9 +21,30 @@ type seqlock struct {
 	version atomic.Uint64 // odd while a writer holds the lock
 }
 
+// maxTries lasts some microseconds, which is longer than the lock is usually held. An RWMutex would put
+// its caller to sleep at once, and then keep all others out until that one had woken.
+const maxTries = 2000
+
+func succeedsSoon(try func() bool) bool {
+	for range maxTries {
+		if try() {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *seqlock) Lock() {
-	l.RWMutex.Lock()
+	if !succeedsSoon(l.TryLock) {
+		l.RWMutex.Lock()
+	}
 	l.version.Add(1)
+}
+
+func (l *seqlock) RLock() {
+	if !succeedsSoon(l.TryRLock) {
+		l.RWMutex.RLock()
+	}
 }
 
 func (l *seqlock) Unlock() {

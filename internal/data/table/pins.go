@@ -87,7 +87,7 @@ func (t *Table) Unpin(through uint64) {
 		t.removeAbsence(a)
 	}
 	t.orphans.free(orphanBytesPerUnpin)
-	t.evict(int(t.excess()))
+	t.evict(int(t.excess()), 0)
 }
 
 // removeAbsence does nothing if the key has been written since.

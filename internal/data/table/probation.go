@@ -76,9 +76,9 @@ func (l *line) pop() newcomer {
 
 func (l *line) exceeds(size int) bool { return l.bytes > size && len(l.newcomers) > minNewcomers }
 
-// admit follows the adding of an entry.
+// admit follows the adding of an entry. A write leaves any ghost alone, since it is no sign that the key will be read.
 func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
-	if h := s.hauntOf(f); h != nil && h.remove(ghostOf(f)) {
+	if l == &s.probation.fetched && s.removeGhost(f) {
 		s.probation.contest.noteReturn()
 		return
 	}
@@ -91,9 +91,6 @@ func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
 // dismiss evicts up to want bytes from the front of a line, while that is too long. It returns the bytes evicted.
 func (s *shard) dismiss(l *line, want, lineSize int, pins *pins, score *score) (freed int) {
 	for taken, pinned := 0, 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(lineSize); taken++ {
-		if taken%dismissedTogether == 0 {
-			s.prefetchFront(l)
-		}
 		n := l.pop()
 		c, found := s.findEntry(n.fingerprint)
 		if !found {
@@ -125,14 +122,29 @@ func (s *shard) findEntry(f fingerprint) (_ cursor, found bool) {
 	return s.find(f, func(at address) bool { return !s.record(at).header().has(flagPiece) })
 }
 
-// prefetchFront overlaps the three cache misses of each of the next few evictions: the slot, the record and the haunt.
-func (s *shard) prefetchFront(l *line) {
-	var guesses [dismissedTogether]guess
-	for i, n := range l.newcomers[:len(guesses)] {
-		guesses[i] = s.guess(n.fingerprint)
-		prefetch(unsafe.Pointer(s.hauntOf(n.fingerprint)))
+// prefetchVictims overlaps the cache misses of the next few evictions, and takes them before the shard is locked for those.
+func (s *shard) prefetchVictims(lineSize int) {
+	var room [dismissedTogether]guess
+	guesses := room[:0]
+	s.mu.RLock()
+	l := &s.probation.written
+	if !l.exceeds(lineSize) {
+		l = &s.probation.fetched
 	}
-	s.arena.prefetch(guesses[:])
+	for i := 0; i < len(room) && l.exceeds(lineSize); i++ {
+		f := l.newcomers[i].fingerprint
+		guesses = append(guesses, s.guess(f))
+		if l == &s.probation.fetched {
+			prefetch(unsafe.Pointer(s.hauntOf(f)))
+		}
+	}
+	s.mu.RUnlock()
+	s.arena.prefetch(guesses)
+}
+
+func (s *shard) removeGhost(f fingerprint) (found bool) {
+	h := s.hauntOf(f)
+	return h != nil && h.remove(ghostOf(f))
 }
 
 func (s *shard) leaveGhost(f fingerprint) {
