@@ -77,6 +77,8 @@ type piece struct {
 	sequence uint64
 	passes   uint64 // how many of the chunks just before it need not be delivered first
 	data     []byte
+
+	blank []byte // at the sender, if it is a state: what may take the place of data
 }
 
 // append appends a chunk frame.

@@ -17,3 +17,23 @@ func TestANewSessionRemembersAFullLink(t *testing.T) {
 	w.measure(time.Second)
 	w.between("bytes sent for each that fits", float64(w.a.bytesSent)/narrowRate, 0.5, 1.1)
 }
+
+// Untold, it takes 39% of the link in the next second.
+func TestAPathReclaimsTheRoomOfARivalThatHasGone(t *testing.T) {
+	w := newWorld(t, 1, 150*ms)
+	w.chatter()
+	w.a.rate, w.a.queue = narrowRate, 100*ms
+	w.a.send(log, 2*mb)
+	w.run(5 * time.Second)
+	w.a.stream(log, 500e3, 2*ms)
+	rivalEnds := w.now + 500*ms
+	w.every(1200*time.Microsecond, func() bool {
+		w.a.enqueue(tcpPacket)
+		return w.now < rivalEnds
+	})
+	w.run(800 * ms)
+	w.a.Reclaim()
+	w.a.flood(log)
+	w.measure(time.Second)
+	w.between("bytes sent for each that fits", float64(w.a.bytesSent)/narrowRate, 0.75, 1.1)
+}

@@ -27,14 +27,24 @@ type outStream struct {
 	servedAt       uint64 // the sender's count of turns when this lane last had one
 }
 
+// A kind says which of Path's methods wrote some bytes.
+type kind uint8
+
+const (
+	ordered kind = iota
+	unordered
+	state
+)
+
 type written struct {
-	data      []byte
-	unordered bool
+	data []byte
+	kind kind
 }
 
 type chunk struct {
-	data   []byte
-	passes uint64
+	data    []byte
+	passes  uint64
+	isState bool
 
 	sends     int
 	firstSent time.Duration
@@ -46,9 +56,12 @@ type chunk struct {
 
 func (s *outStream) wants() bool { return s.uncutBytes < maxUncut && s.hasWindow() }
 
-func (s *outStream) write(data []byte, unordered bool) {
+func (s *outStream) write(data []byte, k kind) {
+	if len(data) > maxChunk {
+		k = ordered
+	}
 	if len(data) > 0 {
-		s.uncut = append(s.uncut, written{data, unordered && len(data) <= maxChunk})
+		s.uncut = append(s.uncut, written{data, k})
 		s.uncutBytes += len(data)
 		s.unacknowledged += len(data)
 	}
@@ -85,8 +98,8 @@ func (s *outStream) next(size int) (sequence uint64) {
 func (s *outStream) cut(size int) (sequence uint64) {
 	sequence = s.end()
 	var c chunk
-	if s.uncut[0].unordered {
-		c = chunk{data: s.takeFirst(maxChunk), passes: sequence - max(s.barrier, s.first)}
+	if k := s.uncut[0].kind; k != ordered {
+		c = chunk{data: s.takeFirst(maxChunk), passes: sequence - max(s.barrier, s.first), isState: k == state}
 	} else {
 		c = chunk{data: s.takeOrdered(size)}
 		s.barrier = sequence + 1
@@ -98,7 +111,7 @@ func (s *outStream) cut(size int) (sequence uint64) {
 // takeOrdered joins writes that have queued. Each would otherwise cost a packet, and parity as large as a full one's.
 func (s *outStream) takeOrdered(size int) []byte {
 	data := slices.Clip(s.takeFirst(size))
-	for len(data) < size && len(s.uncut) > 0 && !s.uncut[0].unordered {
+	for len(data) < size && len(s.uncut) > 0 && s.uncut[0].kind == ordered {
 		data = append(data, s.takeFirst(size-len(data))...)
 	}
 	return data

@@ -147,6 +147,7 @@ func (p *pacer) inherit(earlier limit, now time.Duration) {
 		p.firm.capacity = max(earlier.capacity, earlier.rivals.best)
 		p.firm.rate = backOff * p.firm.capacity
 		p.firm.backedOffAt = earlier.backedOffAt
+		p.firm.rivals.best = p.firm.capacity
 	}
 }
 
@@ -154,6 +155,17 @@ func (p *pacer) expect(rate float64) {
 	if p.firm.capacity == 0 {
 		p.firm.rate = max(p.firm.rate, catchUpGain*rate)
 	}
+}
+
+// reclaim goes back to the most that the link has delivered.
+func (p *pacer) reclaim() {
+	l := &p.firm
+	if l.capacity == 0 {
+		return
+	}
+	l.capacity = max(l.capacity, l.rivals.best)
+	l.rate = max(l.rate, backOff*l.capacity)
+	l.rivals.crowdedUntil = 0
 }
 
 // excuse says that the packets sent so far were lost for their size, and show no congestion.

@@ -57,6 +57,9 @@ type Lane struct {
 	// Window is how many chunks may be sent beyond those that the receiver has taken. A chunk
 	// holds up to about 1 KiB. This bounds both ends' memory, and the bytes in a round trip.
 	Window int
+
+	// Blank is a few bytes that mean nothing to the lane's reader. WriteState needs it.
+	Blank []byte
 }
 
 // A Path is this node's end of the way to one peer. It is not safe for concurrent use.
@@ -160,6 +163,13 @@ func (p *Path) Expect(rate float64) {
 	}
 }
 
+// Reclaim says that a flow which shared the link has ended. The path would otherwise take up to 15 s to find the room.
+func (p *Path) Reclaim() {
+	if p.out != nil {
+		p.out.pacer.reclaim()
+	}
+}
+
 // AllowLarge says whether the sending half may try datagrams of up to LargeSize. The caller must see to it
 // that those are dropped, and not fragmented, where they do not fit.
 func (p *Path) AllowLarge(isAllowed bool) {
@@ -174,12 +184,16 @@ func (p *Path) AllowLarge(isAllowed bool) {
 func (p *Path) Wants(lane int) bool { return p.Works() && p.out.streams[lane].wants() }
 
 // Write adds bytes to a lane, and keeps the slice. The path must have a sending half.
-func (p *Path) Write(lane int, data []byte) { p.out.streams[lane].write(data, false) }
+func (p *Path) Write(lane int, data []byte) { p.out.streams[lane].write(data, ordered) }
 
 // WriteUnordered is Write for bytes that mean the same whether or not the peer has those of the
 // other such calls before them. If they fit in one chunk they are then delivered as soon as they
 // arrive. They still keep their order with the bytes of Write.
-func (p *Path) WriteUnordered(lane int, data []byte) { p.out.streams[lane].write(data, true) }
+func (p *Path) WriteUnordered(lane int, data []byte) { p.out.streams[lane].write(data, unordered) }
+
+// WriteState is WriteUnordered for bytes that an urgent lane's next such write makes worthless. From then on,
+// their repeats hold the lane's Blank in their place. So the peer gets either.
+func (p *Path) WriteState(lane int, data []byte) { p.out.streams[lane].write(data, state) }
 
 // Flush adds the datagrams that are due to a batch. It returns when to call it again, if
 // nothing is written or received before then.

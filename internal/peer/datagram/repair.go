@@ -23,6 +23,8 @@ type repair struct {
 	frame    []byte
 	from, by time.Duration
 	more     int // repeats after this one
+
+	standIn piece // has no data unless the frame holds a state
 }
 
 // A repairer sends chunks together with what will make up for their loss.
@@ -92,12 +94,23 @@ func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedB
 	if priority != Urgent { // A report that is lost holds up no other.
 		repeats = max(repeats, repeatsFor(r.loss))
 	}
-	r.sendRepair(repair{frame: frame, more: repeats}, out)
+	standIn := piece{lane: p.lane, sequence: p.sequence, passes: p.passes, data: p.blank}
+	r.sendRepair(repair{frame: frame, more: repeats, standIn: standIn}, out)
 	repairedBy = out.now + time.Duration(repeats)*repeatBy
 	if r.late.isOn() {
 		repairedBy = max(repairedBy, r.late.copy(frame, out.now))
 	}
 	return repairedBy
+}
+
+// blank is told that a lane has a new state. The old ones must still be repeated, or they would leave gaps.
+func (r *repairer) blank(lane int) {
+	for i := range r.repeats {
+		if repeat := &r.repeats[i]; repeat.standIn.data != nil && repeat.standIn.lane == lane {
+			repeat.frame = repeat.standIn.append(make([]byte, 0, chunkHeaderSize+len(repeat.standIn.data)))
+			repeat.standIn = piece{}
+		}
+	}
 }
 
 func (r *repairer) sendRepeats(out *packer) {
@@ -111,8 +124,10 @@ func (r *repairer) sendRepeats(out *packer) {
 func (r *repairer) sendRepair(this repair, out *packer) {
 	out.add(this.frame)
 	if this.more > 0 {
-		next := repair{frame: this.frame, from: out.now + repeatFrom, by: out.now + repeatBy, more: this.more - 1}
-		r.repeats = append(r.repeats, next)
+		this.from = out.now + repeatFrom
+		this.by = out.now + repeatBy
+		this.more--
+		r.repeats = append(r.repeats, this)
 	}
 }
 

@@ -140,6 +140,7 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 		out.add(in.appendReport(s.frame[:0], now))
 	}
 	if s.health.works {
+		s.blankOldStates()
 		s.repairs.sendRepeats(&out)
 		s.sendChunks(Low, now, &out)
 		s.isBacklog = s.hasBacklog()
@@ -156,6 +157,17 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 		}
 	}
 	out.close()
+}
+
+// blankOldStates shrinks the repeats of the states that this flush replaces.
+func (s *sender) blankOldStates() {
+	isState := func(w written) bool { return w.kind == state }
+	for i := range s.streams {
+		stream := &s.streams[i]
+		if stream.Priority == Urgent && slices.ContainsFunc(stream.uncut, isState) {
+			s.repairs.blank(i)
+		}
+	}
 }
 
 // isRushing reports whether a backlog is being sent, new or lost, or lately was.
@@ -258,7 +270,11 @@ func (s *sender) takePiece(lane, size int, now time.Duration) piece {
 	}
 	c.sends++
 	stream.gauge.bytes += float64(len(c.data))
-	return piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
+	p := piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
+	if c.isState && c.sends == 1 {
+		p.blank = stream.Blank
+	}
+	return p
 }
 
 // noteSent is told of each packet that wants an answer.

@@ -23,7 +23,12 @@ const (
 	bulk
 )
 
-var testLanes = []Lane{control: {Urgent, 2048}, log: {Normal, 16384}, relayed: {Low, 8192}, bulk: {Spare, 32768}}
+var testLanes = []Lane{
+	control: {Priority: Urgent, Window: 2048},
+	log:     {Priority: Normal, Window: 16384},
+	relayed: {Priority: Low, Window: 8192},
+	bulk:    {Priority: Spare, Window: 32768},
+}
 
 // A world is two ends of a path and the network between them, on simulated time.
 type world struct {

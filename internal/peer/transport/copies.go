@@ -40,6 +40,13 @@ func (c *copier) noteLoss(at time.Time) {
 	c.lostAt = at
 }
 
+// hasLost reports whether a far lane to the peer has lately lost a packet.
+func (c *copier) hasLost() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.lostAt.IsZero() && time.Since(c.lostAt) <= copySpell
+}
+
 func (c *copier) wants(body wire.Body, now func() time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

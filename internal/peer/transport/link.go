@@ -48,6 +48,7 @@ type link struct {
 	hasNotes  atomic.Bool // the path may have some for this lane
 
 	standby standby
+	backlog backlog
 
 	// narrowUntil outlasts a connection, since the next one starts with a backlog. Only the writer uses it.
 	narrowUntil time.Time
@@ -87,6 +88,9 @@ func (l *link) run(ctx context.Context) {
 			return
 		}
 		wasUp, err := l.carry(ctx, conn)
+		if !wasUp {
+			l.noteFailure(err)
+		}
 		switch _, refused := errors.AsType[refusal](err); {
 		case refused:
 			l.peer.t.complain("a peer refuses this node", err)
@@ -122,6 +126,7 @@ func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
 				return r.conn
 			}
 			l.noteTrouble(ctx, r.err)
+			l.noteFailure(r.err)
 			continue
 		case <-l.called:
 		case <-tick.C:
@@ -263,6 +268,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 			continue
 		}
 		l.review(congestion, time.Now())
+		l.backlog.noteWrite(congestion)
 		if _, err := w.Write(buf); err != nil {
 			return
 		}
@@ -331,6 +337,12 @@ func (l *link) noteUp() {
 		l.peer.log.Info("connected to a peer")
 	}
 	l.troubled = false
+}
+
+func (l *link) noteFailure(err error) {
+	if l.lane == wire.ControlLane {
+		l.peer.path.noteFailure(err)
+	}
 }
 
 func (l *link) noteTrouble(ctx context.Context, err error) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ const transferLane = wire.Lanes
 // datagramLanes are the lanes over UDP. The log's window is 75 MB. At 40 MB a second and a round
 // trip of 300 ms, a chunk can be sent five times before the others must wait for it.
 var datagramLanes = []datagram.Lane{
-	wire.ControlLane: {Priority: datagram.Urgent, Window: 4096},
+	wire.ControlLane: {Priority: datagram.Urgent, Window: 4096, Blank: fillerFrame},
 	wire.LogLane:     {Priority: datagram.Normal, Window: 65536},
 	wire.ReadLane:    {Priority: datagram.Normal, Window: 8192},
 	transferLane:     {Priority: datagram.Spare, Window: 32768},
@@ -171,12 +172,21 @@ func (p *path) takeMessages(l *link) {
 	}
 	lane.written += len(data)
 	lane.flights = append(lane.flights, flight{lane.written, b.end()})
-	if isControl && lane.encoder.stream.Equal(&before) {
+	switch {
+	case !isControl || !lane.encoder.stream.Equal(&before):
+		p.state.Write(int(l.lane), data)
+	case slices.ContainsFunc(b.messages, outlastsReports):
 		// A report or a grant stands for those before it, so it need not wait for one that was lost.
 		p.state.WriteUnordered(int(l.lane), data)
-	} else {
-		p.state.Write(int(l.lane), data)
+	default:
+		p.state.WriteState(int(l.lane), data)
 	}
+}
+
+// outlastsReports reports whether a message is still of use once this node's next report has arrived.
+func outlastsReports(m *wire.Message) bool {
+	_, isReport := m.Body.(*wire.Report)
+	return !isReport || m.Via != ""
 }
 
 // noteAcknowledged lets the outboxes forget what has arrived. The caller holds p.mu.

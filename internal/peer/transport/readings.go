@@ -52,5 +52,5 @@ func (t *Transport) Link(to wire.NodeID) route.Reading {
 	if p == nil {
 		return route.Reading{}
 	}
-	return route.Reading{Datagrams: p.path.way() != byTCP, Received: p.logReceived.Load()}
+	return route.Reading{Datagrams: p.path.way() != byTCP, Loses: p.copier.hasLost(), Received: p.logReceived.Load()}
 }

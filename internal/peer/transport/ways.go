@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"errors"
+	"net"
 	"time"
 
 	"github.com/perchdb/perch/internal/peer/datagram"
@@ -13,6 +15,10 @@ const (
 
 	// A session that is overdue for this long is given up, with whatever it holds.
 	longestOverdue = 2 * time.Second
+
+	// While TCP gets no answer either, the link is cut, and a session is kept for this long. It goes on a round trip after
+	// the link is mended. A new one would take three, and wait behind a backlog that had gone into a cold connection.
+	longestCut = 10 * time.Second
 
 	// A session that has not come to work in this long counts as blocked, though it goes on probing.
 	longestStart = 2 * time.Second
@@ -36,8 +42,9 @@ const (
 // blocked, and is left until several probes have got through.
 type chooser struct {
 	isConnected bool          // the control lane's connection is up, and its peer takes datagrams
+	isCut       bool          // it is down, and no attempt to make it again has had an answer
 	isBlocked   bool          // UDP has been found not to work, and has not been used since
-	overdueAt   time.Duration // when the way last became byBoth
+	overdueAt   time.Duration // when the way last became byBoth, or the connection was made
 
 	asked      uint32        // the number of the last question
 	answeredAt time.Duration // that one; Never if it has not been
@@ -54,10 +61,12 @@ func (p *path) connect(to destination) {
 	defer p.mu.Unlock()
 	p.to = to
 	p.isConnected = true
+	p.isCut = false
 	if p.out == nil {
 		p.startSending()
 	} else {
 		p.state.AllowLarge(!to.isLocal)
+		p.overdueAt = p.pump.now()
 		p.ask()
 	}
 }
@@ -66,8 +75,19 @@ func (p *path) disconnect() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.isConnected = false
+	p.isCut = true
 	if !p.state.Works() {
 		p.stopSending()
+	}
+}
+
+// noteFailure is told why the control lane's connection could not be made.
+func (p *path) noteFailure(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	failure, _ := errors.AsType[net.Error](err)
+	if failure == nil || !failure.Timeout() {
+		p.isCut = false
 	}
 }
 
@@ -194,8 +214,12 @@ func (p *path) nextChoice(now time.Duration) time.Duration {
 
 func (p *path) resolveDoubt(now time.Duration) {
 	switch {
+	case p.isCut && now < p.overdueAt+longestCut:
 	case now > p.overdueAt+longestOverdue:
-		p.startSending()
+		isAboutToBreak := p.peer.links[wire.ControlLane].backlog.isResending() // A paused peer's kernel would answer.
+		if !isAboutToBreak || now >= p.overdueAt+longestCut {
+			p.startSending()
+		}
 	case !p.state.InDoubt(now):
 	case !p.isConnected:
 		p.stopSending()

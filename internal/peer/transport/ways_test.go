@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/peer/datagram"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+func idlePeer(t *testing.T) *peer {
+	transport := &Transport{ctx: t.Context(), pump: newPump(nil), opts: Options{Log: slog.New(slog.DiscardHandler)}}
+	return transport.newPeer("b", "")
+}
+
+func TestASessionOutlastsAShortCutAndNoOtherSilence(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent  time.Duration
+		resends bool
+		redial  error // nil if the connection has not broken
+		lasts   bool
+	}{
+		"a paused peer":                     {silent: 3 * time.Second},
+		"a cut that TCP is about to notice": {silent: 3 * time.Second, resends: true, lasts: true},
+		"a cut":                             {silent: 3 * time.Second, redial: os.ErrDeadlineExceeded, lasts: true},
+		"a long cut":                        {silent: 11 * time.Second, redial: os.ErrDeadlineExceeded},
+		"a dead peer":                       {silent: 3 * time.Second, redial: syscall.ECONNREFUSED},
+	} {
+		peer := idlePeer(t)
+		p, control := peer.path, peer.links[wire.ControlLane]
+		p.connect(destination{})
+		bringToWork(t, p)
+		session := p.out
+		control.backlog.noteWrite(&congestion{read: func() sendState { return sendState{repairing: c.resends} }})
+		if c.redial != nil {
+			p.disconnect()
+			control.noteFailure(c.redial)
+		}
+		p.resolveDoubt(p.overdueAt + c.silent)
+		if lasts := p.out == session; lasts != c.lasts {
+			t.Errorf("with %s, the session lasts: %v", name, lasts)
+		}
+	}
+}
+
+// bringToWork has a path's first probe answered.
+func bringToWork(t *testing.T, p *path) {
+	other := datagram.NewPath(datagramLanes)
+	now := p.pump.now()
+	if err := cmp.Or(other.StartReceiving(p.offer.Secret), p.state.StartReceiving(other.StartSending(now))); err != nil {
+		t.Fatal(err)
+	}
+	for _, ends := range [][2]*datagram.Path{{p.state, other}, {other, p.state}} {
+		var batch datagram.Batch
+		ends[0].Flush(now, &batch)
+		ends[1].Receive(batch.Data, now)
+	}
+	if !p.state.Works() {
+		t.Fatal("the path does not work")
+	}
+}
+
+func TestTheEndOfABacklogIsToldOnce(t *testing.T) {
+	var b backlog
+	var state sendState
+	b.noteWrite(&congestion{read: func() sendState { return state }})
+	for i, unsent := range []int{1 << 20, minBacklog, 100, 0} {
+		state.unsent = unsent
+		if got := b.hasEnded(); got != (i == 2) {
+			t.Errorf("with %d bytes left, it has ended: %v", unsent, got)
+		}
+	}
+}
+
+func TestOnlyANodesOwnReportsReplaceEachOther(t *testing.T) {
+	for m, want := range map[*wire.Message]bool{
+		{Body: &wire.Report{}}:           false,
+		{Body: &wire.Report{}, Via: "c"}: true,
+		{Body: &wire.Grant{}}:            true,
+	} {
+		if got := outlastsReports(m); got != want {
+			t.Errorf("%+v outlasts a report: %v", m, got)
+		}
+	}
+}
