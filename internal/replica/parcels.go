@@ -47,7 +47,8 @@ func (r *Replica) sendAhead(command []byte) *wire.Digest {
 	isFarByTCP := func(p *peer) bool { return isFar(p) && !p.route.HasDatagrams() }
 	isLarge := r.parcels.IsLarge(command) && slices.ContainsFunc(r.peers, isFar)
 	isQuiet := int(r.pressure.received.bytes)+r.intake.bytes < route.MinCarried // A busy log keeps TCP's windows open.
-	isLargeForTCP := len(command) >= route.LargeWrite && isQuiet && slices.ContainsFunc(r.peers, isFarByTCP)
+	isLargeForTCP := len(command) >= route.LargeWrite && slices.ContainsFunc(r.peers, isFarByTCP)
+	isLargeForTCP = isLargeForTCP && r.parcels.JoinsBurst(r.awake, isQuiet)
 	if !isLarge && !isLargeForTCP {
 		return nil
 	}

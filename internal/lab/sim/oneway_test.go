@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -31,4 +32,20 @@ func TestALinkThatIsCutOneWayIsLeftBothWays(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each of the other voters is in turn a relay that passes only reports, on either hop and in either direction.
+func TestADetourAvoidsASecondLinkThatIsCutOneWay(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) {
+			c := newTrial(w, 0)
+			voter := c.Node("usw-1")
+			relay := c.Others(c.leader, voter)[seed%3]
+			hops := append(Between(c.leader, relay), Between(relay, voter)...)
+			c.leader.Link(voter).cutWithItsAcknowledgements()
+			hops[seed%4].cutWithItsAcknowledgements()
+			c.keepsWriting(c.Nodes(), 3*time.Second, time.Second)
+		})
+	})
 }

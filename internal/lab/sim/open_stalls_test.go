@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,33 @@ func TestLeaderPausesWhileTCPLosesPackets(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLossesOnAllLinksUnseatNoLeaderOverTCP(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.Links().loseOverTCP(0.01)
+		c.keepsWriting(c.Nodes(), 10*time.Second, 1500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+// A link with little room is slow to drain the last of a burst.
+func TestTheQueueThatABurstLeavesCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.fillLinks(30)
+		c.sendBurst()
+		c.leader.Outbound().Slow(90*ms, wire.LogLane)
+		c.After(2500*ms, c.leader.Outbound().Mend)
+		c.keepsWriting(c.Nodes(), 3*time.Second, time.Second)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
 }
 
 func playLosses(t *testing.T, geography string, spoil func(Links)) {
@@ -115,13 +143,29 @@ func TestLeaderPausesBehindABurstOverTCP(t *testing.T) {
 	})
 }
 
+// The burst goes on arriving for 300 ms after the leader has stopped. One lost packet could explain a silence of 350.
+func TestAQueuedLogDelaysNoTakeoverOverTCP(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		w.Links().blockUDP()
+		c := newPauseBehindABurst(w)
+		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })
+		c.atMost("the wait for a takeover", c.Now()-c.start, 460*ms)
+		c.load.Stop()
+	})
+}
+
 func pauseLeaderBehindABurst(w *World) {
+	c := newPauseBehindABurst(w)
+	c.mustResume(c.leader)
+}
+
+func newPauseBehindABurst(w *World) *trial {
 	c := newNarrowTrial(w, 60)
 	c.sendBurst()
 	c.Run(300 * ms)
 	c.mark()
 	c.leader.Pause()
-	c.mustResume(c.leader)
+	return c
 }
 
 // The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
@@ -214,10 +258,14 @@ func TestLeaderPausesBehindAMiddlingValueOverTCP(t *testing.T) {
 	}
 }
 
-// Only the first 512 KiB or so are sent ahead, since a stream of values must open the log's own connections.
 func TestLeaderPausesBehindSeveralMiddlingValuesOverTCP(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 400_000, 400_001, 400_002) })
+}
+
+// A node sends only 4 MiB ahead.
+func TestLeaderPausesBehindFiveLargeValuesOverTCP(t *testing.T) {
 	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 400_000, 400_001, 400_002) })
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, slices.Repeat([]int{1_000_000}, 5)...) })
 	})
 }
 

@@ -47,5 +47,6 @@ func (n *Node) readLink(peer wire.NodeID) route.Reading {
 		return route.Reading{}
 	}
 	l := from.Link(n)
-	return route.Reading{Datagrams: l.hasDatagrams(), Received: l.inflow.read(n.world.now)}
+	isFar := from.region != n.region
+	return route.Reading{Datagrams: l.hasDatagrams(), Loses: isFar && l.roughness().Loss > 0, Received: l.inflow.read(n.world.now)}
 }

@@ -26,6 +26,9 @@ const (
 	maxOwnBytes = 4 << 20
 	maxBytes    = 32 << 20
 	maxParcels  = 256
+
+	// burstTime is long enough for a client of the same region to send maxOwnBytes.
+	burstTime = 50 * time.Millisecond
 )
 
 // Sizes lets tests treat small commands as large ones. Zero stands for the usual size.
@@ -49,6 +52,8 @@ func (s Sizes) IsLarge(command []byte) bool {
 type Store struct {
 	Sizes
 	parcels []*parcel
+
+	burstEnds time.Duration
 }
 
 type parcel struct {
@@ -57,6 +62,16 @@ type parcel struct {
 	made    int    // bytes that this node has sent ahead under this digest: a client may repeat a value
 	since   time.Duration
 	holders map[wire.Incarnation]time.Duration // when each was last known to have it
+}
+
+// JoinsBurst reports whether a value has come while the log is quiet, or together with one that did.
+//
+// All of a burst is sent ahead. A stream soon goes whole, since it must open the windows of the log's own connections.
+func (s *Store) JoinsBurst(now time.Duration, isQuiet bool) bool {
+	if isQuiet {
+		s.burstEnds = now + burstTime
+	}
+	return now < s.burstEnds
 }
 
 // Make returns the parcel for a command, or nil if there is no room for it.

@@ -17,6 +17,9 @@ const (
 	// An echo that is less late than this shows no queue.
 	minQueue = 100 * time.Millisecond
 
+	// A shorter queue may last for this long after a burst.
+	longestDrain = 3 * time.Second
+
 	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
 	fullMemory = 600 * time.Millisecond
 
@@ -28,6 +31,9 @@ const (
 
 	// A full link loses packets, and over TCP each loss may stop all its lanes for this long.
 	lossStall = 300 * time.Millisecond
+
+	// That is this much more than the silence that any leader is allowed beyond its beat.
+	silentStall = lossStall - 100*time.Millisecond
 )
 
 // firstWindow is what TCP lets a quiet connection carry in its first round trip. It
@@ -72,9 +78,10 @@ type Path struct {
 // The sender knows its own queue best. But behind a proxy or a deep buffer it sees its bytes taken, and
 // a sick leader is no judge of its own case. So the receiver judges, by what comes and how late.
 type gauge struct {
-	busyUntil time.Duration
-	fullUntil time.Duration
-	fullFor   time.Duration // for how long it has been seen to be full, since it last was not
+	busyUntil   time.Duration
+	fullUntil   time.Duration
+	fullFor     time.Duration // for how long it has been seen to be full, since it last was not
+	drainsUntil time.Duration // see noteStandingQueue
 
 	slowStart      time.Duration // see NoteNewLeader
 	slowStartUntil time.Duration
@@ -85,12 +92,36 @@ type gauge struct {
 // Path returns that of the link from the leader.
 func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 	g := &r.gauge
-	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), largeWriteDelay(leader, load))}
+	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), g.standingQueue(now, load), largeWriteDelay(leader, load))}
+	path.Queue = max(path.Queue, r.repairDelay(leader))
 	// Over datagrams, a lost report holds up no other.
 	if !leader.reading.Datagrams && g.isFull(now, load) && g.fullFor > lossRepair {
-		path.Stall = lossStall
+		path.Queue += lossStall - silentStall
+		path.Stall = silentStall
 	}
 	return path
+}
+
+// repairDelay returns how long a probe and its echo may wait for TCP to repair a loss each. That excuses
+// a leader only if the links to most other voters lose packets too, since another leader would do no better.
+func (r *Router) repairDelay(leader *Node) time.Duration {
+	if !leader.stopsForLosses() {
+		return 0
+	}
+	lossy, sound := 0, 0
+	for _, n := range r.Peers {
+		switch {
+		case !n.Voter, n == leader, n.isNeighbourOf(r.Self):
+		case n.stopsForLosses():
+			lossy++
+		default:
+			sound++
+		}
+	}
+	if lossy <= sound {
+		return 0
+	}
+	return 3 * r.roundTripTo(leader)
 }
 
 // Observe is told how late the leader's echoes are. It reports whether the link is now seen to be full: the log
@@ -104,6 +135,7 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 		g.fullFor = 0
 	}
 	if late <= minQueue || leader.Report.Received <= load.Received {
+		g.noteStandingQueue(now, leader, load)
 		return false
 	}
 	switch {
@@ -115,6 +147,22 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 	g.fullUntil = now + fullMemory
 	g.fullFor += elapsed
 	return true
+}
+
+// noteStandingQueue follows the short queue that a burst leaves on a link with little room. That
+// takes seconds to drain, and would add up to a suspicion of a leader that is often a little late.
+func (g *gauge) noteStandingQueue(now time.Duration, leader *Node, load Load) {
+	if leader.is(wire.Burst) || g.isFull(now, load) {
+		g.drainsUntil = now + longestDrain
+	}
+}
+
+// standingQueue returns how late that may make the log.
+func (g *gauge) standingQueue(now time.Duration, load Load) time.Duration {
+	if now < g.drainsUntil && load.IsBusy() && !g.comparison.foundWider(now, load.Lead) {
+		return minQueue
+	}
+	return 0
 }
 
 // WasBusy reports whether the link from the leader has lately carried too much to be a degraded one.

@@ -1,12 +1,17 @@
 package route
 
-import "time"
+import (
+	"time"
+)
 
 // A Reading is what a transport knows of the log's lane on its direct link with one peer.
 // The zero Reading says that nothing is known.
 type Reading struct {
 	// Datagrams says that the lane goes over UDP. Otherwise it goes over TCP, which is slow to start.
 	Datagrams bool
+
+	// Loses says that TCP has lately lost packets on a far link. Each stops its lane for over a round trip.
+	Loses bool
 
 	// Received counts the bytes that have come from the peer, parts of messages included. It may start again from zero.
 	Received uint64
@@ -51,19 +56,10 @@ func (n *Node) Read(r Reading) {
 // HasDatagrams reports whether the link with n is known to use UDP.
 func (n *Node) HasDatagrams() bool { return n.reading.Datagrams }
 
+func (n *Node) stopsForLosses() bool { return n.reading.Loses && !n.reading.Datagrams }
+
 // IsSendingLargeMessage reports whether one is coming from n at a usable rate, or has only just come.
 // The protocol sees no progress until all of it has come, so the link only seems to be stuck.
 func (n *Node) IsSendingLargeMessage(now time.Duration) bool {
 	return n.arrival.isLarge(now) || now < n.arrival.wakeEnds
-}
-
-// LastSignOfLife returns when n was last seen to be running, given when its last message came.
-//
-// The log may come out of a full link's queue long after its sender has stopped. Over datagrams,
-// reports wait behind nothing, so only they count. Over TCP any one lane may stop for a lost packet.
-func (n *Node) LastSignOfLife(heard time.Duration) time.Duration {
-	if n.reading.Datagrams {
-		return n.spokeAt
-	}
-	return heard
 }

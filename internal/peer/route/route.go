@@ -55,7 +55,7 @@ type Node struct {
 	submitsBy     Detour // the way back along that of its latest write or probe
 	detoursTested int
 
-	spokeAt           time.Duration // when it was last heard on the control lane
+	life              life
 	heardDirectly     time.Duration
 	cameDirectly      time.Duration // when any message last did, however old
 	comesOnlyRound    bool          // its last message took a detour, and none has come directly of late
@@ -93,11 +93,8 @@ func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
 		n.cameDirectly = now
 	}
 	n.comesOnlyRound = now > n.cameDirectly+silence
-	lane := m.Body.Lane()
-	if lane == wire.ControlLane {
-		n.spokeAt = now
-	}
-	if m.Via == "" && lane == wire.LogLane {
+	n.life.hear(now, m.Body, n.reading.Datagrams)
+	if m.Via == "" && m.Body.Lane() == wire.LogLane {
 		n.arrival.noteWholeMessage(now)
 	}
 	if m.Via == "" && n.showsDirectWay(m, now-silence) {
@@ -310,7 +307,11 @@ func (r *Router) sharesWay(via, to *Node) bool {
 // Only a voter probes its link with the leader at all times, and says if that fails.
 // A node whose disk has cost it its lease is a doubtful way to anyone, since it may stop reading the log's lane.
 // So is a voter that the log has not reached for so long that it has lost its lease.
+// So is one with a hop that is dead in the other direction, since that passes only reports.
 func (n *Node) isDoubtfulWayTo(to *Node) bool {
+	if n.comesOnlyRound || !n.hears(to) {
+		return true
+	}
 	if (n.is(wire.Burdened) || n.is(wire.Suspects)) && !n.is(wire.Leased) {
 		return true
 	}

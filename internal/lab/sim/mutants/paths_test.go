@@ -73,7 +73,23 @@ func init() {
 			{"parcel.Tail.LeaveBallot", `peer.Lead.Ballot != ballot`, `true`},
 		}},
 		{"stalls/queued_log_is_no_sign_of_life", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
-			{"route.Node.LastSignOfLife", `n.reading.Datagrams`, `false`},
+			{"route.life.hear", `&& hasDatagrams`, `&& false`},
+			{"route.life.hear", `now-l.queue`, `now`}, // a second guard
+		}},
+		{"stalls/overtaken_log_is_old", "sim.TestAQueuedLogDelaysNoTakeoverOverTCP", timing, []patch{
+			{"route.life.hear", `now-l.queue`, `now`},
+		}},
+		{"stalls/general_loss_is_excused", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
+			{"route.Router.repairDelay", `lossy <= sound`, `lossy >= sound`},
+		}},
+		{"stalls/standing_queue_is_excused", "sim.TestTheQueueThatABurstLeavesCostsNoTakeover", timing, []patch{
+			{"route.gauge.standingQueue", `now < g.drainsUntil`, `false`},
+		}},
+		{"stalls/relays_work_both_ways", "sim.TestADetourAvoidsASecondLinkThatIsCutOneWay", timing, []patch{
+			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`},
+		}},
+		{"stalls/a_burst_goes_ahead", "sim.TestLeaderPausesBehindSeveralMiddlingValuesOverTCP", timing, []patch{
+			{"parcel.Store.JoinsBurst", `now < s.burstEnds`, `isQuiet`},
 		}},
 		{"stalls/datagrams_excuse_no_silence", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
 			{"route.Router.Path", `!leader.reading.Datagrams`, `true`},

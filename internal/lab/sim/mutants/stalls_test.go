@@ -70,6 +70,7 @@ func init() {
 		}},
 		{"stalls/leader_answers_by_the_same_way", "sim.TestALeaderAnswersByTheVotersDetourSoonAfterACut", stall, []patch{
 			{"route.Router.pickWay", `leads &&`, `false &&`},
+			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // a second guard
 		}},
 		{"stalls/missed_voter_is_no_detour", "sim.TestALeaderTakesNoDetourThroughAVoterThatItMisses", timing, []patch{
 			{"route.Node.isDoubtfulWayTo", `n.is(wire.Burdened) || n.is(wire.Suspects)`, `n.is(wire.Burdened)`},

@@ -227,8 +227,9 @@ var table = []mutant{
 	}},
 	{"R11/detour_that_trickles", "sim.TestTwoVotersGoRoundWithoutEachOther", timing, []patch{
 		{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},
-		{"route.Node.isDoubtfulWayTo", `to.isKnownBad()`, `false`},    // a second guard
-		{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`}, // and a third
+		{"route.Node.isDoubtfulWayTo", `to.isKnownBad()`, `false`},                  // a second guard
+		{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // and another
+		{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`},               // and a third
 	}},
 	{"R11/restart_goes_round", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/no_tail", noProgress, []patch{
 		{"replica.Replica.stuckHop", `!r.awaitsRestart()`, `true`},
