@@ -19,7 +19,7 @@ import (
 
 var (
 	subscribersFlag = flag.Int("subscribers", 5000, "how many each region has in BenchmarkBan")
-	banPlaceFlag    = flag.String("ban-on", "kestrel", "BenchmarkBan's geography, or the address of a running server")
+	placeFlag       = flag.String("on", "kestrel", "the geography of BenchmarkBan and BenchmarkSale, or the address of a running server")
 )
 
 // BenchmarkBan bans a player once a second, with a transaction that also publishes that. Run it with -benchtime 20x.
@@ -29,7 +29,7 @@ var (
 // meanwhile. It also reports the worst region's read p99, in those seconds and in as many quiet ones.
 func BenchmarkBan(b *testing.B) {
 	var regions []*banRegion
-	for _, address := range banAddresses(b) {
+	for _, address := range benchmarkAddresses(b) {
 		regions = append(regions, newBanRegion(b, address))
 	}
 	publisher := mustDial(b, regions[0].address)
@@ -67,11 +67,11 @@ func millisAt(times []time.Duration, quantile float64) float64 {
 	return times[int(quantile*float64(len(times)-1))].Seconds() * 1000
 }
 
-func banAddresses(b *testing.B) (addresses []string) {
-	if strings.Contains(*banPlaceFlag, ":") {
-		return []string{*banPlaceFlag}
+func benchmarkAddresses(b *testing.B) (addresses []string) {
+	if strings.Contains(*placeFlag, ":") {
+		return []string{*placeFlag}
 	}
-	geography, err := geo.Load(*banPlaceFlag)
+	geography, err := geo.Load(*placeFlag)
 	check(b, err)
 	c, err := devcluster.Start(b.Context(), devcluster.Options{
 		Binary: harness.Perch(), Dir: b.TempDir(), Geography: geography, NoSlowSync: true, ServeArgs: []string{"--memory", "8GiB"},

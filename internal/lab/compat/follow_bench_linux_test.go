@@ -21,7 +21,7 @@ var (
 func BenchmarkFollowers(b *testing.B) {
 	for _, kind := range []string{"none", "prefix", "all"} {
 		b.Run(kind, func(b *testing.B) {
-			address := banAddresses(b)[0]
+			address := benchmarkAddresses(b)[0]
 			r := &banRegion{reader: mustDial(b, address), reads: map[bool][]time.Duration{}}
 			var entries atomic.Int64
 			for i := range *followersFlag {
