@@ -57,6 +57,8 @@ can be paused, killed and restarted too.
 	flags.StringSliceVar(&opts.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
 	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
+	// --no-sentinel lets the first release read the cluster file; there is no gain to measure. It is off because Sentinel
+	// clients need those ports. Pass it only to compare with that release, as in journal/runs/reads-runs.md.
 	flags.BoolVar(&opts.NoSentinel, "no-sentinel", false, "give the nodes no replica or sentinel ports, as an older --binary needs")
 	declareNetwork(cmd, &opts)
 	for _, fault := range devFaults {

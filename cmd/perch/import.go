@@ -50,6 +50,8 @@ missed, so stop them before the last run. Then run it with --compare.`,
 	lane := cmd.Flags().Uint8("lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
 	var check bulk.Check
 	cmd.Flags().StringVar((*string)(&check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
+	// These two settle what a file means; there is no gain to measure. They are off because a wrong guess stores wrong
+	// keys, so such a file is refused. Pass the one that the refusal names. See journal/bugs/import-misreads-files.md.
 	cmd.Flags().BoolVar(&check.Header, "header", false, "skip the first row, which names the columns")
 	cmd.Flags().BoolVar(&check.Literal, "literal", false, "load what looks like a header, a spreadsheet's quotes or raw bytes as data, and let a key's last line win")
 	var source redisFlags

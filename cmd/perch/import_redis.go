@@ -23,6 +23,7 @@ type redisFlags struct {
 
 func (r *redisFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.from, "from", "", "copy the Redis or Valkey at this `URL`, such as redis://HOST:PORT (its password may be in $REDISCLI_AUTH)")
+	// --compare is off because it copies nothing. Pass it after a copy, to check that. See journal/moving-in.md.
 	cmd.Flags().BoolVar(&r.compare, "compare", false, "with --from, write nothing, and name the keys that differ")
 	for _, forFiles := range []string{"place", "queue", "lane", "format", "header", "literal"} {
 		cmd.MarkFlagsMutuallyExclusive("from", forFiles)

@@ -43,6 +43,8 @@ the user's password_hash.`,
 	// --password-stdin lets you choose the password; there is no gain to measure. It is off because guesses are cheap,
 	// so passwords are drawn at random (journal/security.md). Pass it if you already have a random one.
 	own := flags.Bool("password-stdin", false, "read the password from standard input instead")
+	// --second-password lets a password change while no login fails. It is off because it makes no new user. Pass it
+	// to begin such a change. See journal/live-changes.md.
 	second := flags.Bool("second-password", false, "print only a line that gives an existing user a second password")
 	for _, right := range []string{"read", "write", "admin", "monitor"} {
 		cmd.MarkFlagsMutuallyExclusive("second-password", right)
