@@ -23,6 +23,23 @@ With three voters there is one witness, and that model leaves 2.4 to 12% of geog
 Where a circle is uneven, a wrong clock can now hide behind the lopsided links of a witness, as it could behind its own. That adds at most a twentieth of the round trip to what may go unseen on a link.
 No rule avoids this, since good clocks give those same exchanges. [The documented limit](../docs/guarantees.md#what-cannot-be-noticed) of half a round trip stands, and the simulator's excuses are unchanged.
 
+## A witness excuses no clock that has moved
+We attacked the first version on `random-1` to `random-60`, with a bound of 1 ms. One clock broke the promise under a hot key. These are the runs with a stale read, of 60.
+
+| the clock is out by | 10 ms | 15 | 20 |
+|---|---|---|---|
+| 6106633, after a step or a restart | 11 | 0 | 0 |
+| witnesses (43cebb6), after a step | 30 | 9 | 1 |
+| the same, after a restart | 27 | 9 | 2 |
+| now, after a step | 5 | 3 | 0 |
+| now, after a restart | 8 | 3 | 0 |
+
+A new route changes a circle, and a moving clock does not. So a node remembers the offset at which both clocks were trusted, and a lean excuses no growth beyond it.
+A voter that restarts has lost that memory, so its peers' grants tell it. A reader that restarts, or a clock that is wrong from the cluster's start, has only the first version's defence.
+6106633 owes its zeros partly to distrusting good clocks too. The simulator's excuses cover all the stale reads that are left. They did not cover 16 runs of the first version, nor one of 6106633.
+
+A clock that was a few milliseconds wrong when it was first trusted, and is then slewed right, has moved too. If its links need a witness, it may be blamed until it and its peers have restarted.
+
 Two clocks that seem close now also stay so while any quick exchange of the window agrees, and the best is within 2 ms more. On `random-77` one window of jitter had ended a node's trust, and read p99 was 125 ms.
 
 ## Where the leader is a detour

@@ -40,7 +40,7 @@ A node with a daemon has no bound until a majority of voters use theirs too, so 
 With neither `max_clock_offset` nor `clock_source`, no wall clock affects whether a read is current.
 
 With `max_clock_offset`, a node measures its clock against each voter's, about twenty times a second. Two clocks *seem close* if the quickest of the last ten exchanges puts them within the bound
-and a **margin**: 2 ms plus a twentieth of the round trip. They also seem close if [the route by a third voter](../clock-witnesses.md) puts them within that, and the direct one within another twentieth.
+and a **margin**: 2 ms plus a twentieth of the round trip. They also seem close if [the route by a third voter](../clock-witnesses.md) puts them within that, and the direct one within another twentieth, unless one of the two has been seen to move.
 
 - **A node distrusts its clock when it starts, and at once when the clock steps** by more than 1 ms, forward or back. Small steps add up: whatever moves the
   wall clock more than 500 ppm against the monotonic one counts. A step during a pause is seen on waking. Writes that were already received take effect by the monotonic clock, so a step back cannot hide them.

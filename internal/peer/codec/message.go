@@ -239,7 +239,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 	return &pb.Grant{
 		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
-		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies, Defends: g.Defends,
+		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies, Defends: g.Defends, SawMove: g.SawMove,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
 		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source), Sightings: each(g.Sightings, packLink),
 		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result,
@@ -250,7 +250,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 	return &wire.Grant{
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
-		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies, Defends: p.Defends,
+		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies, Defends: p.Defends, SawMove: p.SawMove,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
 		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source), Sightings: each(p.Sightings, unpackLink),
 		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult},

@@ -62,6 +62,7 @@ func (m *mesh) renew(holder int) {
 		}
 		answered := m.now - m.way[i][holder]
 		g := &wire.Grant{Sent: answered - m.way[holder][i], Wall: answered + m.ahead[i], ClockBound: j.Bound(), Defends: j.Defends(), Sightings: j.Sightings()}
+		g.SawMove = j.SawMove(wire.NodeID(rune('a' + holder)))
 		if m.alter != nil {
 			m.alter(g)
 		}
@@ -128,6 +129,51 @@ func TestALeanExcusesOnlySoMuch(t *testing.T) {
 		if c := m.judges[0].comparisons["b"]; !c.apart {
 			t.Errorf("%s: the clocks do not seem apart", name)
 		}
+	}
+}
+
+// The first voter's clock stays within the margin of the witness's, and moves beyond that of the second's.
+func TestALeanExcusesNoClockThatHasMoved(t *testing.T) {
+	for _, sign := range []time.Duration{1, -1} {
+		m := newMesh(3)
+		m.alter = func(g *wire.Grant) { g.SawMove = false } // Nobody measures a reader.
+		m.lean(0, 1, sign*10*ms)
+		m.run(2 * time.Second)
+		m.ahead[0] = -sign * 8 * ms
+		m.run(3 * time.Second)
+		if m.judges[0].Relies() {
+			t.Errorf("the clock is trusted after it has stepped by %v", m.ahead[0])
+		}
+		m.ahead[0] = 0
+		m.run(3 * time.Second)
+		if !m.bothRely() {
+			t.Error("the clocks are not trusted once it has stepped back")
+		}
+	}
+}
+
+func TestAVoterRemembersTheClockOfOneThatRestarts(t *testing.T) {
+	for ahead, want := range map[time.Duration]bool{0: true, -8 * ms: false} {
+		m := newMesh(3)
+		m.lean(0, 1, 14*ms)
+		m.run(2 * time.Second)
+		m.ahead[0] = ahead
+		m.judges[0] = New(ms, wire.Time{Mono: m.now, Wall: m.now + ahead})
+		m.run(3 * time.Second)
+		if m.judges[0].Relies() != want {
+			t.Errorf("after a restart with its clock %v ahead, a voter relies on it: %v", ahead, !want)
+		}
+	}
+}
+
+func TestALeanFollowsANewRoute(t *testing.T) {
+	m := newMesh(3)
+	m.lean(0, 1, 5*ms)
+	m.run(2 * time.Second)
+	m.lean(0, 1, 20*ms)
+	m.run(2 * time.Second)
+	if !m.judges[0].comparisons["b"].close {
+		t.Error("right clocks seem apart")
 	}
 }
 

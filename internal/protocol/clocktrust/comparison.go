@@ -34,7 +34,10 @@ type comparison struct {
 
 	proof proof
 
-	leans map[wire.NodeID]time.Duration // by witness: see circles.go
+	// See circles.go.
+	leans        leans
+	hasMoved     bool
+	voterSawMove bool
 
 	// disputed counts the exchanges in a row at which the clocks were proved apart, and the voter defended its own.
 	disputed int
@@ -103,7 +106,7 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	} else {
 		c.disputed = 0
 	}
-	best = c.straighten(best)
+	best = c.allowForLeans(best, bound)
 	within := best.seemsWithin(bound) || c.wavers(best, bound)
 	steady := c.steady()
 	c.close = false
@@ -126,17 +129,17 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 
 // wavers reports whether only jitter puts the best exchange of two close clocks beyond the margin.
 func (c *comparison) wavers(best sample, bound time.Duration) bool {
-	if !c.close || !best.seemsWithin(bound+measurementNoise) {
+	if !c.close || c.voterSawMove || !best.seemsWithin(bound+measurementNoise) {
 		return false
 	}
 	return slices.ContainsFunc(c.recent(), func(s sample) bool {
-		return s.roundTrip <= best.roundTrip+quickWithin && c.straighten(s).seemsWithin(bound)
+		return s.roundTrip <= best.roundTrip+quickWithin && c.straighten(s, bound).seemsWithin(bound)
 	})
 }
 
-// restart forgets all but the proof. The voter has conceded nothing until it answers again.
+// restart forgets all but the proof and the leans. The voter has conceded nothing until it answers again.
 func (c *comparison) restart() {
-	*c = comparison{proof: c.proof, apart: true, defends: true}
+	*c = comparison{proof: c.proof, leans: c.leans, apart: true, defends: true}
 }
 
 // offset returns how far the voter's clock is taken to be ahead.

@@ -316,6 +316,9 @@ type Grant struct {
 	// Sightings are the grantor's measurements of the other voters' clocks (R9). They have no RoundTrip.
 	Sightings []Link
 
+	// SawMove says that the grantor has seen its clock and the holder's move apart. No lopsided link excuses that (R9).
+	SawMove bool
+
 	// Members is the newest version of the membership that the grantor knows of, chosen or not.
 	Members uint64
 }

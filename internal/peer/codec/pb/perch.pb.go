@@ -2642,6 +2642,7 @@ type Grant struct {
 	AuditResult   uint64                 `protobuf:"fixed64,30,opt,name=audit_result,json=auditResult,proto3" json:"audit_result,omitempty"`
 	Defends       bool                   `protobuf:"varint,10,opt,name=defends,proto3" json:"defends,omitempty"`
 	Sightings     []*Link                `protobuf:"bytes,31,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	SawMove       bool                   `protobuf:"varint,32,opt,name=saw_move,json=sawMove,proto3" json:"saw_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2814,6 +2815,13 @@ func (x *Grant) GetSightings() []*Link {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *Grant) GetSawMove() bool {
+	if x != nil {
+		return x.SawMove
+	}
+	return false
 }
 
 type Promise struct {
@@ -4356,7 +4364,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
 	"clockBound\x12\x18\n" +
-	"\acompare\x18\x0e \x01(\x04R\acompare\"\xd2\x04\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\"\xed\x04\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -4383,7 +4391,8 @@ const file_perch_proto_rawDesc = "" +
 	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\x12\x18\n" +
 	"\adefends\x18\n" +
 	" \x01(\bR\adefends\x12)\n" +
-	"\tsightings\x18\x1f \x03(\v2\v.perch.LinkR\tsightings\"\xce\x01\n" +
+	"\tsightings\x18\x1f \x03(\v2\v.perch.LinkR\tsightings\x12\x19\n" +
+	"\bsaw_move\x18  \x01(\bR\asawMove\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
