@@ -3,10 +3,13 @@ package catalog
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sort"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // An index names the one block of a file that may have a key. It takes about 16 bytes for a block.
@@ -19,7 +22,8 @@ type index struct {
 	prefix []byte
 	marks  []mark // one for each block, and one more for where the last block and tail end
 	tails  []byte
-	memory region // has the marks and the tails
+	guides []uint64 // the head of every marksPerGuide-th mark, so that a search mostly stays in the processor's cache
+	memory region   // has the guides, the marks and the tails
 }
 
 type mark struct {
@@ -28,6 +32,9 @@ type mark struct {
 }
 
 const (
+	marksPerGuide = 16
+	guideSize     = 8
+
 	headSize = 7
 	markSize = int(unsafe.Sizeof(mark{}))
 )
@@ -47,16 +54,18 @@ func newIndex(separators [][]byte, ends []uint32) (x index, err error) {
 	}
 	separators = separators[:len(ends)-1]
 	x.prefix = bytes.Clone(sharedPrefix(separators))
-	marksSize := (len(ends) + 1) * markSize
-	size := marksSize
+	guides := (len(separators) + marksPerGuide - 1) / marksPerGuide
+	marksEnd := guides*guideSize + (len(ends)+1)*markSize
+	size := marksEnd
 	for _, separator := range separators {
 		size += max(len(separator)-len(x.prefix)-headSize, 0)
 	}
 	if x.memory, err = newRegion(size); err != nil {
 		return x, err
 	}
-	x.marks = unsafe.Slice((*mark)(unsafe.Pointer(&x.memory[0])), len(ends)+1)
-	x.tails = x.memory[marksSize:marksSize]
+	x.guides = unsafe.Slice((*uint64)(unsafe.Pointer(&x.memory[0])), guides)
+	x.marks = unsafe.Slice((*mark)(unsafe.Pointer(&x.memory[guides*guideSize])), len(ends)+1)
+	x.tails = x.memory[marksEnd:marksEnd]
 	for i, end := range ends {
 		if i < len(separators) {
 			head, tail := cutHead(separators[i][len(x.prefix):])
@@ -64,6 +73,9 @@ func newIndex(separators [][]byte, ends []uint32) (x index, err error) {
 			x.tails = append(x.tails, tail...)
 		}
 		x.marks[i+1] = mark{tail: uint32(len(x.tails)), offset: end}
+	}
+	for i := range x.guides {
+		x.guides[i] = x.marks[i*marksPerGuide].head
 	}
 	return x, nil
 }
@@ -98,10 +110,24 @@ func (x *index) search(key []byte) int {
 		return last
 	}
 	head, tail := cutHead(rest)
-	return sort.Search(last, func(i int) bool {
-		if x.marks[i].head != head {
-			return x.marks[i].head > head
+	from, to := x.narrow(head)
+	to = min(to, last)
+	cpucache.Fetch(x.marks[from:min(to+2, from+marksPerGuide+2)])
+	return from + sort.Search(to-from, func(i int) bool {
+		m := x.marks[from+i:]
+		if m[0].head != head {
+			return m[0].head > head
 		}
-		return bytes.Compare(x.tails[x.marks[i].tail:x.marks[i+1].tail], tail) >= 0
+		return bytes.Compare(x.tails[m[0].tail:m[1].tail], tail) >= 0
 	})
+}
+
+// narrow returns a range of marks. All before it have a lower head, and all after it a higher one.
+func (x *index) narrow(head uint64) (from, to int) {
+	lower, isTied := slices.BinarySearch(x.guides, head)
+	notHigher := lower
+	if isTied {
+		notHigher, _ = slices.BinarySearch(x.guides, head+1)
+	}
+	return max(lower-1, 0) * marksPerGuide, notHigher * marksPerGuide
 }

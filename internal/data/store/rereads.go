@@ -10,7 +10,7 @@ const (
 	maxRereads = 150_000
 
 	// Writes that read more in this time have a faster disk, and their sets need not be so small.
-	minSetAge = 1500 * time.Millisecond
+	minSetAge = time.Second
 
 	rereadSampling = 64
 	rereadBits     = 1 << 16
