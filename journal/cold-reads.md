@@ -43,7 +43,10 @@ On an idle machine, at cc4caecd:
 | five regions of three cores, 100,000 reads and 25,000 writes, files cached | no failure; read p99 9.2 ms, `PING` 9.3. The run was void: the host was short of processors, and the generator was late. |
 | the same, page caches bounded | **18% of reads and 15% of writes failed.** |
 
-In the last row five nodes shared one disk. They needed about 100,000 reads a second, and got 85,000. Writes have since got four turns to a read's one. That run was not repeated, and a disk for each node was never tried. No run had a wrong answer.
+In the last row five nodes shared one disk. They needed about 100,000 reads a second, and got 85,000. Writes have since got four turns to a read's one. That run was not repeated. No run had a wrong answer.
+
+**With a disk for each node, nothing failed.** Five machines of eight cores ran the same load at f0b60261, with their page caches bounded. Read p99 was 2.9, 1.1, 1.3, 1.2 and 1.7 ms over `PING`'s, which was itself 9 to 14. So one region missed the limit of 2.
+The shared disk gives 83,000 to 90,000 reads a second at any size from 1 to 4 KiB, so smaller blocks would not have helped.
 
 The comparison with Kvrocks is bound mostly by its two client cores. Its loading also makes 2 million keys, not 12, so five reads in six are of absent keys.
 
@@ -77,6 +80,13 @@ One tagged connection offered 300,000 reads and 25,000 writes a second to four c
 
 Loaders ask for keys on half of the cores at most. Before that limit they took 55% of an overloaded node, and `PING` failed too. Its gain was not measured by itself.
 
+## One busy connection
+
+While files are cached, a connection reads its misses itself, on one core. With 100 million keys that was over half of its time. To hand a read to the loaders costs nearly as much, and makes every later in-order reply wait in a queue.
+
+So *scouts* parse a copy of a long input, and bring in its keys from the far end. One tagged connection that was offered 250,000 keys and 25,000 writes a second got 190,000 keys, and now gets 242,000. Six cores ran both ends.
+The first draft got 195,000: it rested after one trip that found no miss, and a scout that merely wakes late finds none.
+
 ## Faults
 
 Three nodes of 256 MiB had 2.5 million keys, 15,000 reads and 25,000 writes a second, with their files cached. The leader was killed five times. Writes resumed within 471 ms, and no request failed or had a wrong answer. In a lighter run, a node that was paused for 8 s had its lease again 2.6 s after it woke.
@@ -89,6 +99,7 @@ Three nodes of 256 MiB had 2.5 million keys, 15,000 reads and 25,000 writes a se
 
 ## What is left
 
-- On an in-order connection that outruns the disk, the hits wait with the misses.
-- A read that has reached a hung disk waits for it. Only later ones are refused.
+- On an in-order connection that outruns the disk, the hits wait with the misses. To refuse the misses would also refuse every long pipeline.
+- Reads are refused once the loaders have finished no key for 2 s. One that a connection makes itself, after its last fetch, still waits for a hung disk.
+- A miss costs about what it did. Nearly half is in the kernel, and the rest is spread over a dozen lines of memory.
 - The simulator has no files, so the catalog's guards are judged by tests on a real Pebble.

@@ -33,6 +33,23 @@ The store of a node of 512 MiB, three cores, 12 million keys, and 120,000 writes
 
 Sets are now a sixteenth, up to 64 MiB. The memory comes from Pebble's cache, which reads of keys no longer use. Loading 12 million keys fell from 62 to 31 s.
 
+## The shape of the levels gains little
+
+Sets of 4 MiB, 9 million keys and 14 million even writes, with the stream and the fences scaled down too. That is as many sets to the data as 100 million keys have in 2 GiB. The limit on depth was lifted.
+
+| layers that start a compaction | base level, in sets | growth of each level | bytes | µs | MiB on disk |
+|---|---|---|---|---|---|
+| **8** | **8** | **10** | 710 | 5.9 | 973 |
+| 8 | 4 | 4 | 686 | 5.7 | 1,069 |
+| 16 | 8 | 10 | 651 | 5.5 | 924 |
+| 16 | 16 | 10 | 650 | 5.5 | 1,043 |
+| 16 | 8 | 4 | 589 | 4.9 | 1,143 |
+| 24 | 24 | 10 | 684 | 5.9 | 903 |
+
+Slower growth looks good partly because its upper levels were still filling. Sixteen layers save 8%, and double the first level's filters that every miss must pass. We changed nothing.
+
+**Compaction still fails first at 3.2 TB.** Values in files of their own would, by arithmetic, take 25 bytes for each byte to about 6 for values of 320 bytes. That is a new disk format, a second read for each miss, and a change to the catalog, images and the scrub. It was not built.
+
 ## Sorted imports
 
 Their files overlap nothing, and are never rewritten. So they are not cut at fences, and they get the last level's filters of 10 bits a key. With the first level's 20, filters and indexes took 2 bytes a key.

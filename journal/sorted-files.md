@@ -65,7 +65,10 @@ A start waits 3.1 s for the leases that it may have granted, after any redo. Wha
 From one crashed folder with 2.4 GB of values, in `--memory 2GiB` and with no files cached, the first read came after 10.1 and 10.5 s. With 64 reads at a time it came after 5.6 and 5.8 s.
 With small data and the largest sets that gained nothing that we could see: 7.0 to 8.8 s, against 7.2 to 10.2 s for 754e7f0.
 
-**Ten seconds are not yet a bound.** Two full sets of conditional writes to cold keys need 2.4 million reads, or 24 s at 100,000 a second. Sealing sets by age would bound that, but smaller sets write more bytes for each write.
+Two full sets of conditional writes to cold keys would need 2.4 million reads. So beyond memory, a set is now sealed once its writes have read 150,000 different keys and it is a second old (`store/rereads.go`). Sealing by age alone would have made plain `SET`s pay for smaller sets too.
+With 100 million keys in 3 GiB, a kill after 540,000 `SET XX`, and no files cached, the lease came after 11.8 s before, and 5.6 s now. That is one run each, on a busy machine. By arithmetic the worst case there is 8.4 s.
+
+**Ten seconds are still no bound** on a disk that makes under 45,000 reads a second, on terabytes whose indexes are yet to be read, or for a large node that has all its data in memory and none of its files cached.
 
 The reserve now allows for those two sets. A start also judges its need by the buffers that the last run may have had, and not by the small ones that it has just chosen for a full disk.
 
@@ -82,5 +85,9 @@ One of them had writes refused, which would explain a short count. But seven mor
 | The table counts its keys, and `DBSIZE`'s barrier reads that | one addition for each key that comes or goes; 2 million keys took 0.5 s, and now under 10 ms | while all data is in memory |
 | An exact count beyond memory | each `SET` of a cold key would read the disk, only to learn whether it is new | no; reasoned, not built |
 | The files' own counts, with a walk where files overlap | after random writes all files overlap | no; reasoned, not built |
-| A walk | 2.9 s for 12 million keys | up to 64 GiB of state; beyond that `DBSIZE` is refused |
+| A walk | 2.9 s for 12 million keys | the first time, at any size |
+| A count for each stretch of 256 keys or more, and a walk of those that changed | saves note their keys, up to a million, but only after a count | from then on (`store/count.go`) |
+| A snapshot of the last count, in which to look up the keys that changed | a seek costs as much as a stretch, and the snapshot keeps deleted data on disk | no; reasoned, not built |
 | The lowest files' own counts | misses what compactions have not carried down | for `INFO keyspace` |
+
+After more changes than can be noted, the next count walks everything: about 40 minutes for 3.2 TB, by arithmetic. A count that is given up keeps its progress.
