@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
@@ -20,7 +22,8 @@ const (
 //
 // Senders append to a buffer, and one goroutine writes whatever has gathered
 // since its last write. So batches grow with the load, and a lone command waits
-// for nothing. Another goroutine reads replies and finds their calls by tag.
+// for nothing. Only a caller of FlushHere writes for itself, if the socket
+// has room. Another goroutine reads replies and finds their calls by tag.
 type conn struct {
 	client *Client
 	addr   string
@@ -38,6 +41,10 @@ type conn struct {
 
 	lineCount    atomic.Int64 // of lines
 	linesWaiting atomic.Int64 // of those whose callers wait for the node
+
+	writing sync.Mutex // held from taking a batch until it is written
+	batch   []byte     // under writing
+	rest    []byte     // of that batch, which flushHere has left to the writer
 
 	mu          sync.Mutex
 	lines       map[*Line]struct{} // the callers' own connections to the same node
@@ -91,6 +98,9 @@ func (cn *conn) session(ready func()) error {
 	cn.node.Store(node)
 	cn.note(node.condition)
 	cn.noteTick(node.tick)
+	cn.writing.Lock()
+	cn.rest = nil
+	cn.writing.Unlock()
 	cn.mu.Lock()
 	cn.socket = socket
 	cn.heard.Store(true)
@@ -134,32 +144,82 @@ func (cn *conn) queue(cmd *Command, k *call) uint64 {
 
 // flush wakes the writer if anything has been queued. cn may be nil.
 func (cn *conn) flush() {
-	if cn != nil && cn.unflushed.Load() && cn.unflushed.Swap(false) {
-		select {
-		case cn.wake <- struct{}{}:
-		default:
-		}
+	if cn != nil && cn.takeUnflushed() {
+		cn.wakeWriter()
 	}
 }
 
+func (cn *conn) takeUnflushed() bool { return cn.unflushed.Load() && cn.unflushed.Swap(false) }
+
+func (cn *conn) wakeWriter() {
+	select {
+	case cn.wake <- struct{}{}:
+	default:
+	}
+}
+
+// flushHere wakes the writer only for what the socket does not take at once.
+func (cn *conn) flushHere() {
+	if cn.takeUnflushed() && !cn.tryWrite() {
+		cn.wakeWriter()
+	}
+}
+
+// tryWrite never waits. It reports whether it has written all.
+func (cn *conn) tryWrite() bool {
+	if !cn.writing.TryLock() {
+		return false
+	}
+	defer cn.writing.Unlock()
+	if len(cn.rest) > 0 {
+		return false
+	}
+	if socket := cn.takeBatch(); len(cn.rest) > 0 {
+		cn.rest = cn.rest[poll.TryWrite(socket, cn.rest):]
+	}
+	return len(cn.rest) == 0
+}
+
+// takeBatch moves what has gathered to cn.rest, which must be empty. It returns the socket that this was queued for.
+func (cn *conn) takeBatch() net.Conn {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.batch, cn.unwritten = cn.unwritten, cn.batch[:0]
+	cn.rest = cn.batch
+	return cn.socket
+}
+
 func (cn *conn) write(ctx context.Context, socket net.Conn) {
-	var batch []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-cn.wake:
 		}
-		cn.mu.Lock()
-		batch, cn.unwritten = cn.unwritten, batch[:0]
-		cn.mu.Unlock()
-		if len(batch) == 0 {
-			continue // the last write took it along
-		}
-		if _, err := socket.Write(batch); err != nil {
+		if cn.writeAll(socket) != nil {
 			return
 		}
 	}
+}
+
+func (cn *conn) writeAll(socket net.Conn) error {
+	cn.writing.Lock()
+	defer cn.writing.Unlock()
+	if err := cn.writeRest(socket); err != nil {
+		return err
+	}
+	cn.takeBatch()
+	return cn.writeRest(socket)
+}
+
+// writeRest keeps the rest if it fails, so that tryWrite sends nothing behind the gap.
+func (cn *conn) writeRest(socket net.Conn) error {
+	if len(cn.rest) == 0 {
+		return nil
+	}
+	n, err := socket.Write(cn.rest)
+	cn.rest = cn.rest[n:]
+	return err
 }
 
 func (cn *conn) read(replies *replyReader) error {

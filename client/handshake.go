@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
@@ -24,7 +25,7 @@ type nodeInfo struct {
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	opts := &cn.client.opts
 	tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
-	dialer := tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS}
+	dialer := tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS, Wrap: poll.Dialed}
 	if opts.CurrentTLS != nil {
 		dialer.TLS = opts.CurrentTLS()
 	}

@@ -2,16 +2,12 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net"
 	"os"
-	"runtime/debug"
-	"runtime/metrics"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,8 +84,8 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	if err := e.load(); err != nil {
 		return err
 	}
-	if e.Cache != nil && os.Getenv("GOGC") == "" {
-		go paceCollector(cmd.Context(), e.Cache)
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		go edge.PaceCollector(cmd.Context())
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := edge.New(e.Options)
@@ -168,21 +164,4 @@ func (e *edgeFlags) makeCache() error {
 	}
 	e.Cache = cache.NewMemory(size, clock.New(e.skew).Mono)
 	return nil
-}
-
-// paceCollector keeps the heap from growing to twice the cache before garbage is collected. That costs
-// little, since the collector has next to nothing to scan there. The rest of the heap may double, as usual.
-func paceCollector(ctx context.Context, memory *cache.Memory) {
-	const cachePercent, leastRest = 10, 32 << 20
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for last := 100; clock.Sleep(ctx, 250*time.Millisecond); {
-		metrics.Read(heap)
-		cached := memory.Used()
-		share := float64(cached) / float64(max(int64(heap[0].Value.Uint64()), cached+leastRest))
-		percent := 100 - int(share*16)*(100-cachePercent)/16 // in steps, since each change stops the world
-		if percent != last {
-			debug.SetGCPercent(percent)
-			last = percent
-		}
-	}
 }

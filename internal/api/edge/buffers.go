@@ -2,6 +2,7 @@ package edge
 
 import (
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,11 +149,30 @@ func (o *outbox) flushAside() {
 	}
 }
 
+// flushAtOnce is flushAside, but itself writes what the socket has room for.
+func (o *outbox) flushAtOnce() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight > 0 || len(o.data) == 0 {
+		return
+	}
+	if n := poll.TryWrite(o.socket, o.data); n > 0 {
+		o.memory.add(-n)
+		o.data = slices.Delete(o.data, 0, n)
+	}
+	if len(o.data) > 0 {
+		go o.flush()
+	} else if cap(o.data) > allowance {
+		o.data = nil
+	}
+}
+
 // flushHurried is for a guest. It writes once, and leaves to the socket what does not fit.
+// No budget counts those bytes, so it leaves a large batch alone.
 func (o *outbox) flushHurried(socket poll.Lender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && len(o.data) > 0 {
+	if o.inFlight == 0 && len(o.data) > 0 && len(o.data) <= 2*allowance {
 		socket.HurryWrites(true)
 		o.write()
 		socket.HurryWrites(false)

@@ -106,6 +106,9 @@ func (r *cachedRead) Forgo() { r.foresight.Forgo() }
 
 // leave hands a request to the Go client.
 func (r *request) leave() {
+	if !r.writes && !r.isFetched {
+		r.conn.edge.readsAway.Add(1)
+	}
 	switch alive := r.conn.alive; {
 	case r.isFetched:
 		r.foresight.Fetch(alive, (*cachedRead)(r))

@@ -26,6 +26,10 @@ const (
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
+
+	// The goroutine that has a command or a reply also sends it, while fewer reads than this are with the nodes.
+	// So many take about as long to send as another thread takes to wake. More share packets, and are spread over the cores.
+	fewReads = 4
 )
 
 // A conn is one application's connection.
@@ -175,7 +179,13 @@ func (c *conn) visit(work func()) {
 	if c.Alive() {
 		work()
 	}
-	c.leave().sendAside()
+	d := c.leave()
+	d.sendToNodesAside()
+	if d.isLast && d.isCalm {
+		c.out.flushAtOnce()
+	} else {
+		c.out.flushAside()
+	}
 }
 
 // unlockAndFlush is for the receiver. It waits for the sockets, and so is not read while they are full.
@@ -192,7 +202,8 @@ func (c *conn) unlockAndFlush() {
 type departure struct {
 	upstreams [2]*upstream // either may be nil
 	lines     []*outbox
-	out       *outbox
+	isCalm    bool // see fewReads
+	isLast    bool // the client is owed no more replies, so none could join those in its outbox
 }
 
 // leave lets go of the lock.
@@ -202,7 +213,8 @@ func (c *conn) leave() departure {
 		c.order.Advance()
 	}
 	c.lane.publish()
-	d := departure{lines: c.unflushed, out: c.out}
+	d := departure{lines: c.unflushed, isLast: c.pending == 0}
+	d.isCalm = c.edge.readsAway.Load() < fewReads
 	unqueued := c.unqueued
 	if unqueued != nil {
 		d.upstreams = [2]*upstream{c.upstream, c.tagging}
@@ -237,22 +249,21 @@ func reverse(list *request) (reversed *request) {
 
 func (d departure) flushUpstreams() {
 	for _, u := range d.upstreams {
-		if u != nil {
+		switch {
+		case u == nil:
+		case d.isCalm:
+			u.FlushHere()
+		default:
 			u.Flush()
 		}
 	}
 }
 
-// sendAside waits for no socket.
-func (d departure) sendAside() {
-	d.sendToNodesAside()
-	d.out.flushAside()
-}
-
+// sendToNodesAside waits for no socket.
 func (d departure) sendToNodesAside() {
 	d.flushUpstreams()
 	for _, line := range d.lines {
-		line.flushAside()
+		line.flushAtOnce()
 	}
 }
 

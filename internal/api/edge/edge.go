@@ -19,6 +19,7 @@
 //	feed.go      what brings those their news from some node, with feedline.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
+//	collector.go how much garbage may gather
 //
 // The edge keeps nothing on disk, and judges no password or right: nodes do that.
 package edge
@@ -31,6 +32,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -82,6 +84,7 @@ type Edge struct {
 	upstreams *upstreams
 	memory    budget
 	courier   *notify.Courier
+	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}

@@ -11,7 +11,6 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
@@ -193,7 +192,6 @@ func (l *lane) run(ctx context.Context, ln *line) {
 	if err != nil {
 		return
 	}
-	socket = poll.Quiet(socket)
 	l.visitFor(ln, func() {
 		ln.out = newOutbox(&l.conn.edge.memory, socket, ln.close)
 		l.relay.Opened()

@@ -121,6 +121,9 @@ func (r *request) Abort(sequence.Cause) {
 
 // Handle takes the Go client's outcome for a command that went alone, or is tagged.
 func (r *request) Handle(reply client.Reply, err error) {
+	if !r.writes {
+		r.conn.edge.readsAway.Add(-1)
+	}
 	if r.header != nil {
 		r.releaseNumber(err)
 	}

@@ -12,7 +12,8 @@
 # Run it from the repository's root. It needs Linux, Go, taskset, redis-cli and redis-benchmark.
 #
 #	BENCH=…          more flags of perch bench, which override a case's own
-#	RATES='players:25:40'  the runs of rates: a workload, millions of keys a second, and clients
+#	RATES='players:25:40:7'  the runs of rates: a workload, millions of keys a second, clients, and the nodes' cores
+#	EDGES='./old ./new'  the programs whose edges miss and cost compare; by default PERCH alone
 #	FLOCKS='0 1000'  the numbers of caches for flock; 1000f is 1,000 that are frozen for half of every second
 set -euo pipefail
 perch=${1:?usage: caches.sh PERCH CASE…}
@@ -64,25 +65,25 @@ meter() {
 
 case_hit() { go test ./client -run '^$' -bench Hit -cpu 1,4,16,"$(nproc)" | grep '^Benchmark' | tr -s ' \t' ' '; }
 
-# The nodes, their network and the edges get six cores, and the generator the rest.
+# The nodes, their network and the edges get some cores, and the generator the rest.
 case_rates() {
-	start_dev taskset -c "$(cores 0 5)"
+	start_dev taskset -c "$(cores 0 3)"
 	pin_dev "$(cores 0 31)"
 	bench --keys 20000000 --load-only
-	pin_dev "$(cores 0 5)"
-	for run in ${RATES:-players:25:40 players:12:1000 steady:3:10}; do
-		IFS=: read -r workload millions clients <<<"$run"
+	for run in ${RATES:-steady:3:10:18 players:25:40:7}; do
+		IFS=: read -r workload millions clients nodes <<<"$run"
+		pin_dev "$(cores 0 $((nodes - 1)))"
 		(
-			pin "$(cores 6 31)" "$BASHPID"
-			limit=70 bench --keys 20000000 --skip-load --writes 25000 --once --cache 256MiB --warm-up 30s --duration 15s \
+			pin "$(cores "$nodes" 31)" "$BASHPID"
+			limit=50 bench --keys 20000000 --skip-load --writes 25000 --once --cache 256MiB --warm-up 20s --duration 10s \
 				--workload "$workload" --reads "${millions}000000" --clients "$clients" >"$dir/report.txt"
 		) &
 		local load=$!
-		sleep 35
+		sleep 22
 		printf '%s ' "$run"
-		meter generator "$(pgrep -n -f -- "bench --config $dir/")" sleep 8
+		meter node "$node_pid" meter generator "$(pgrep -n -f -- "bench --config $dir/")" sleep 7
 		wait "$load"
-		grep -oE 'VOID|WRONG|perch:.*|\b((read|write|late)_p(50|99)_ms|hits_percent|failed|wrong|\w+_per_s)=\S+' "$dir/report.txt" | xargs -d '\n'
+		grep -oE 'VOID|WRONG|perch:.*|\b((read|write|ping|late)_p(50|99)_ms|hits_percent|failed|wrong|\w+_per_s)=\S+' "$dir/report.txt" | xargs -d '\n'
 	done
 	stop_dev
 }
@@ -92,14 +93,29 @@ case_miss() {
 	bench --workload cold --keys 5000000 --load-only
 	for _ in 1 2 3; do
 		for kind in pool in-order; do
-			for way in "--client $kind" "--client edge:$kind --edges use=$edge"; do
-				# shellcheck disable=SC2086 # These are several words.
-				bench --workload cold --keys 5000000 --skip-load --regions use --reads 100000 --warm-up 2s --duration 8s $way |
-					grep -oE 'VOID|WRONG|\b(read_p(50|99)_ms|hits_percent|failed|client)=\S+' | xargs
+			time_misses --client "$kind"
+			for program in ${EDGES:-$perch}; do
+				with_edge "$program" 1GiB time_misses --client "edge:$kind" --edges "use=127.0.0.1:$own_port"
 			done
 		done
 	done
 	stop_dev
+}
+
+time_misses() {
+	bench --workload cold --keys 5000000 --skip-load --regions use --reads 100000 --warm-up 2s --duration 8s "$@" |
+		grep -oE 'VOID|WRONG|\b(read_p(50|99)_ms|hits_percent|failed|client)=\S+' | xargs
+}
+
+# with_edge PROGRAM CACHE command… runs the command beside another edge, at $own_port, whose id is $own_pid.
+own_port=6799
+with_edge() {
+	"$1" edge --nodes "$node" --listen "127.0.0.1:$own_port" --cache "$2" >/dev/null 2>&1 &
+	own_pid=$!
+	until redis-cli -p "$own_port" PING >/dev/null 2>&1; do kill -0 "$own_pid" && sleep 0.05 || exit 1; done
+	printf '%s ' "${1##*/}"
+	"${@:3}"
+	kill "$own_pid" && wait "$own_pid"
 }
 
 # Other caches borrow a tenth of the keys meanwhile, so 2,500 writes a second are announced to the whole flock.

@@ -26,9 +26,12 @@ type Dialer struct {
 
 	// Control is as in net.Dialer.
 	Control func(network, address string, raw syscall.RawConn) error
+
+	// Wrap, if set, replaces the socket beneath any TLS.
+	Wrap func(net.Conn) net.Conn
 }
 
-// Dial connects to a host and port. Without TLS, the connection is a *net.TCPConn.
+// Dial connects to a host and port. Without TLS or Wrap, the connection is a *net.TCPConn.
 func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if d.Timeout != 0 {
 		var cancel context.CancelFunc
@@ -44,6 +47,9 @@ func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, won.err
 	}
 	SystemNames.prefer(address, won.address)
+	if d.Wrap != nil {
+		won.conn = d.Wrap(won.conn)
+	}
 	if d.TLS == nil {
 		return won.conn, nil
 	}

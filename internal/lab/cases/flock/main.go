@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -17,6 +18,9 @@ const (
 	// Each client reads so often at each step, or 200 times a second.
 	readsPerStep = 20
 	step         = 100 * time.Millisecond
+
+	// Clients start within this time. Each begins with misses, which cost more than its sub-leases will.
+	rampTime = 4 * time.Second
 
 	reportInterval = 5 * time.Second
 )
@@ -36,7 +40,7 @@ func main() {
 		clients = append(clients, c)
 	}
 	for i, c := range clients {
-		time.AfterFunc(step*time.Duration(i)/time.Duration(*count), func() { read(ctx, c, fmt.Sprint("flock:", i)) })
+		time.AfterFunc(rand.N(rampTime), func() { read(ctx, c, fmt.Sprint("flock:", i)) })
 	}
 	var before client.CacheStats
 	for range time.Tick(reportInterval) {

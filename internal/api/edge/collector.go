@@ -1,0 +1,46 @@
+package edge
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+const (
+	pacingInterval = 50 * time.Millisecond
+
+	// minGarbage is how much may gather before a collection, however small the heap is.
+	minGarbage = 32 << 20
+
+	// runtimeSize is about what the runtime keeps beside a small heap.
+	runtimeSize = 16 << 20
+)
+
+// PaceCollector sets the pace of the process's garbage collector until ctx ends. It is for a program that is only an edge.
+//
+// Left alone, the collector runs whenever the heap has doubled. With a small heap that is several times a second,
+// and each run delays the reads that meet it. With a full cache or full buffers, the edge takes twice what they may.
+// Those are plain bytes, which cost a collection next to nothing, so they get only an eighth more.
+func PaceCollector(ctx context.Context) {
+	ballast := make([]byte, minGarbage) // It is never touched, and so takes no memory.
+	defer runtime.KeepAlive(ballast)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for last := int64(0); clock.Sleep(ctx, pacingInterval); {
+		metrics.Read(samples)
+		live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		limit := memoryLimit(max(int64(live), minGarbage), int64(scanned), int64(stacks))
+		if change := max(limit-last, last-limit); change > minGarbage/8 { // Each change stops the world.
+			debug.SetMemoryLimit(limit)
+			last = limit
+		}
+	}
+}
+
+// memoryLimit leaves room for garbage in proportion to a collection's work, so the collector never runs without pause.
+func memoryLimit(live, scanned, stacks int64) int64 {
+	return runtimeSize + stacks + live + live/8 + max(minGarbage, 2*scanned)
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package poll
+
+import (
+	"io"
+	"net"
+)
+
+// TryWrite leaves all to a Write.
+func TryWrite(io.Writer, []byte) int { return 0 }
+
+// Dialed returns conn.
+func Dialed(conn net.Conn) net.Conn { return conn }
