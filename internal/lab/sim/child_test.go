@@ -239,6 +239,23 @@ func TestR25AKeyIsLentOnlyByItsResponders(t *testing.T) {
 	})
 }
 
+func TestR25ACacheOutlivesTheLossOfAnotherRange(t *testing.T) {
+	scenario(t, near(3, 0, alwaysLends), func(w *World) {
+		leader, parent, child := w.family()
+		leader.Pin("other", leader.String()).Must()
+		w.Run(200 * ms)
+		if r := child.send("GET", "k"); !r.OK() || r.Path != Cached {
+			t.Error("the cache was emptied")
+		}
+		leader.set("k", "new")
+		child.poll("k", 50*ms)
+		leader.Pin("k", leader.String()).Must()
+		starve(parent)
+		leader.set("k", "newest")
+		child.poll("k", 50*ms)
+	})
+}
+
 func TestR25AParentSkipsTheWrite(t *testing.T) {
 	for name, skip := range map[string]func(leader, parent *Node){
 		"by_a_snapshot": func(leader, parent *Node) { parent.install(leader.CopyDisk()) },

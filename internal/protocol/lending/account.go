@@ -53,7 +53,7 @@ func (l *Lender) Account(user string, readable []string) *Account {
 
 func (a *Account) mayRead(key []byte) bool {
 	for _, prefix := range a.readable {
-		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
+		if hasPrefix(key, prefix) {
 			return true
 		}
 	}
@@ -107,6 +107,7 @@ func (a *Account) Lend(keys [][]byte) (loan sublease.Position, lent bool) {
 		return sublease.Position{}, false
 	}
 	for _, key := range keys {
+		r.extent.add(key)
 		tag := sublease.TagOf(key)
 		if r.lent.add(tag) {
 			a.examples.offer(tag, key)
@@ -152,12 +153,6 @@ func (a *Account) takeBack(now time.Duration, keys [][]byte) (servedUntil time.D
 func (a *Account) dropRing() {
 	if a.ring.Swap(nil) != nil {
 		a.forgotten = a.debt
-	}
-}
-
-func (l *Lender) dropRings() {
-	for _, a := range l.accounts {
-		a.dropRing()
 	}
 }
 

@@ -5,6 +5,7 @@
 //	account.go  one user's grants and loans
 //	ring.go     the keys that are lent, and those that were taken back
 //	set.go      a set of tags
+//	extent.go   which ranges those are from
 //	terms.go    how long grants should be, and which keys pay; only speed rests on it
 //	upkeep.go   bounds on memory, and figures
 package lending
@@ -71,11 +72,30 @@ func (l *Lender) Permit(until time.Duration, keys roster.Keys) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !keys.Covers(l.keys) { // Some lent keys may be written without marks, or without this node's receipt.
-		l.dropRings()
+		l.narrow(keys)
 	}
 	l.keys = keys
 	l.until = until
 	l.unsure = false
+}
+
+// narrow drops the rings that may have lent a key beyond a new permit. If that has no keys, all go.
+//
+// The gate has that permit already. A loan enters the extent and then asks the gate, so one of the two sees the other.
+func (l *Lender) narrow(keys roster.Keys) {
+	lost := l.keys
+	for _, kept := range keys {
+		lost = lost.Without(kept)
+	}
+	for _, a := range l.accounts {
+		r := a.ring.Load()
+		if r == nil {
+			continue
+		}
+		if len(keys) == 0 || r.extent.overlaps(lost) {
+			a.dropRing()
+		}
+	}
 }
 
 // Debt returns when the last sub-lease ends. Until then, the node must not disown the grants that it rests on.

@@ -216,6 +216,7 @@ func TestOnlyANarrowerPermitEmptiesCaches(t *testing.T) {
 	p.check(p.grant().Length == 0, "a grant under a permit that is out of date")
 	p.open(forever, allKeys)
 	p.check(p.grant().Next.Ring == first, "a change that took no keys away started a ring")
+	p.lend("b")
 	p.open(forever, allKeys.Without(roster.Span{Start: "b", End: "c"}))
 	second := p.grant().Next.Ring
 	p.check(second != first, "a narrower permit kept the ring")

@@ -21,9 +21,10 @@ const (
 // A ring has the keys that are lent to one user, and lists those that were taken back. A key is taken back by its
 // first write after a loan. So the list grows no faster than children miss, however often a key is written.
 type ring struct {
-	id    uint64
-	count atomic.Uint64 // of all the tags that it has listed
-	lent  set
+	id     uint64
+	count  atomic.Uint64 // of all the tags that it has listed
+	lent   set
+	extent extent
 
 	// These are under the lender's lock.
 	tags     []sublease.Tag // the latest; never changed in place, as grants share them

@@ -74,7 +74,13 @@ func init() {
 			{"lending.Account.dropRing", `a.forgotten = a.debt`, ``},
 		}},
 		{"R25/a_flush_starts_a_ring", cutOff + "flush", wrongAnswer, []patch{
-			{"lending.Lender.Permit", `l.dropRings()`, ``},
+			{"lending.Lender.Permit", `l.narrow(keys)`, ``},
+		}},
+		{"R25/a_loan_enters_the_extent", "sim.TestR25AKeyIsLentOnlyByItsResponders", wrongAnswer, []patch{
+			{"lending.Account.Lend", `r.extent.add(key)`, ``},
+		}},
+		{"R25/an_extent_forgets_no_prefix", "lending.TestAnExtentHasEveryKeyThatWasAdded", unitTest, []patch{
+			{"lending.extent.add", `p.with(p.bushiest())`, `p[1:]`},
 		}},
 		{"R25/a_narrower_roster_starts_a_ring", "sim.TestR25AKeyIsLentOnlyByItsResponders", wrongAnswer, []patch{
 			{"lending.Lender.Permit", `!keys.Covers(l.keys)`, `len(keys) == 0`},
