@@ -30,7 +30,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +50,9 @@ const (
 	// While memory is short, a client is disconnected if it takes this long over its replies.
 	slowReader     = time.Second
 	evictionPeriod = 100 * time.Millisecond
+
+	// A line is closed once it has not been used for one or two of these. Each leaves a local port waiting for a minute.
+	tidyPeriod = 15 * time.Second
 
 	acceptRest = 100 * time.Millisecond
 )
@@ -117,6 +122,11 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	running.Go(func() { e.evictSlowReaders(ctx) })
+	running.Go(func() {
+		for clock.Sleep(ctx, tidyPeriod) {
+			e.tidyLines()
+		}
+	})
 	running.Go(func() { e.watchCache(ctx, port.Addr()) })
 	for {
 		socket, err := listener.Accept()
@@ -162,6 +172,15 @@ func (e *Edge) admit(socket net.Conn) *conn {
 	c := newConn(e, socket, e.lastID)
 	e.conns[c] = struct{}{}
 	return c
+}
+
+func (e *Edge) tidyLines() {
+	e.mu.Lock()
+	conns := slices.Collect(maps.Keys(e.conns))
+	e.mu.Unlock()
+	for _, c := range conns {
+		c.visit(func() { c.lane.relay.Tidy() })
+	}
 }
 
 // evictSlowReaders keeps clients that do not read from holding the memory of those that do.

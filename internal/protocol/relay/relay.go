@@ -67,6 +67,7 @@ const (
 type line struct {
 	state lineState
 	fresh bool // it has had no command yet
+	rests bool // it has had none since the last call of Tidy
 
 	replayed int // replies that are to come before the first command's
 	sent     int // commands at the front of the queue that are on it
@@ -161,6 +162,20 @@ func (r *Relay) Add(c *Command) {
 // Reconnect closes the line of a relay that is idle.
 func (r *Relay) Reconnect() { r.closeLine() }
 
+// Tidy closes a line that has had no command since the last call, unless something rests on it. Otherwise each
+// connection of a pool that ever sent a pipeline would keep one of its node's connections for good.
+func (r *Relay) Tidy() {
+	switch {
+	case r.line.state != open:
+	case !r.line.rests:
+		r.line.rests = true
+	case r.line.owed() > 0:
+	case r.transaction.watching, r.transaction.steps != nil:
+	default:
+		r.closeLine()
+	}
+}
+
 // End says that the client has gone. Nodes may still have its unanswered writes. If the session's
 // floor passed only the first of those, the others would run without it. So it must never pass them.
 func (r *Relay) End() {
@@ -216,6 +231,7 @@ func (r *Relay) send(c *Command) bool {
 		return false
 	}
 	r.line.fresh = false
+	r.line.rests = false
 	r.keepIfBetween(c)
 	r.line.count(c, 1)
 	r.host.Write(c.Wire)
