@@ -7,6 +7,7 @@
 #	rates    millions of keys read a second by caching Go clients, beside 25,000 writes (4 minutes)
 #	miss     reads that mostly miss, straight to the nodes and by way of edges, in turn (3 minutes)
 #	flock    what many caches cost their node, and what freezing them does to writes (3 minutes)
+#	cost     reads for each CPU-second of a node and of an edge, with stock clients (1 minute)
 #	clients  one edge with more and more connections (1 minute)
 #
 # Run it from the repository's root. It needs Linux, Go, taskset, redis-cli and redis-benchmark.
@@ -178,6 +179,37 @@ case_clients() {
 		# shellcheck disable=SC2086,SC2183 # These are two words.
 		printf 'connections=%s pipeline=%s ' $shape && meter edge "$edge_pid" drive_edge $shape
 		awk '{ printf "hits_percent=%.2f\n", 100 * ($3 - $1) / ($3 - $1 + $4 - $2) }' <<<"$before $(hits_and_misses)"
+	done
+	stop_dev
+}
+
+# read_from PORT PID prints a line's worth of figures for each stock client.
+read_from() {
+	local kind reads before
+	for kind in warm-up go-redis 1 32; do
+		reads=$((${READS:-300000} * (${kind//[^0-9]/} + 0 > 1 ? 10 : 1)))
+		before=$(ticks "$2")
+		case $kind in
+		warm-up | go-redis) "$dir/pool" -server "127.0.0.1:$1" -reads "$reads" ;;
+		*) "$benchmark" -p "$1" --threads 2 -c 100 -P "$kind" -n "$reads" -r 10000 -t get ;;
+		esac >/dev/null 2>&1
+		[[ $kind == warm-up ]] || printf '%s=%d ' "${kind/#[0-9]*/pipelines_of_$kind}" $((reads * $(getconf CLK_TCK) / ($(ticks "$2") - before)))
+	done
+}
+
+read_from_edge() {
+	read_from "$own_port" "$own_pid"
+	edge=:$own_port hits_and_misses | awk '{ printf "hits_percent=%.1f\n", 100 * $1 / ($1 + $2 + 1) }'
+}
+
+case_cost() {
+	go build -o "$dir/pool" "./$here/pool"
+	benchmark=$(command -v valkey-benchmark || command -v redis-benchmark)
+	start_dev
+	"$benchmark" -p "${node#*:}" -P 1000 -n 100000 -r 10000 -d 64 -t set >/dev/null 2>&1
+	printf 'node ' && read_from "${node#*:}" "$node_pid" && echo
+	for cache in 1GiB 0; do
+		for program in ${EDGES:-$perch}; do with_edge "$program" "$cache" read_from_edge; done
 	done
 	stop_dev
 }
