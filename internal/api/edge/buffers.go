@@ -2,6 +2,7 @@ package edge
 
 import (
 	"io"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,8 +62,7 @@ func (in *inbox) isGrown() bool { return len(in.buffer) > allowance }
 func (in *inbox) fill(from io.Reader) (int, error) {
 	switch {
 	case in.isGrown() && len(in.unused()) < allowance:
-		in.release()
-		in.moveTo(make([]byte, allowance))
+		in.shrink()
 	case in.start > 0:
 		in.moveTo(in.buffer)
 	}
@@ -79,6 +79,15 @@ func (in *inbox) grow(limit int) bool {
 	}
 	in.moveTo(make([]byte, size))
 	return true
+}
+
+// shrink gives back the room that the unused bytes do not need.
+func (in *inbox) shrink() {
+	size := max(allowance, 1<<bits.Len(uint(len(in.unused()))))
+	if size < len(in.buffer) {
+		in.memory.add(size - len(in.buffer))
+		in.moveTo(make([]byte, size))
+	}
 }
 
 func (in *inbox) moveTo(buffer []byte) {

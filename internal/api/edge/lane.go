@@ -237,6 +237,9 @@ func (l *lane) pass(ln *line, in *inbox, scanner *resp.Scanner) bool {
 	}
 	l.publish()
 	c.leave().sendToNodesAside()
+	if in.isGrown() && !c.edge.memory.hasRoom(0) {
+		in.shrink() // Its replies are in the outbox now, and the client may never read them.
+	}
 	c.out.flush()
 	return err == resp.ErrIncomplete
 }
