@@ -73,7 +73,9 @@ func (l *load) capacity() float64 {
 		return pacerCapacity / 20 // each request is a system call
 	}
 	if l.opts.Cache > 0 && l.opts.Workload == Players {
-		return 2 * pacerCapacity // few requests leave the process
+		const writeCost = 30 // in cached keys; few reads leave the process, but every write does
+		writes := l.writesPerRegion() * float64(len(l.regions))
+		return 2 * pacerCapacity / (1 + writeCost*writes/max(l.opts.Reads+4*writes, 1))
 	}
 	return pacerCapacity
 }
