@@ -7,6 +7,12 @@ func init() {
 		{"relay/trapped_reads_fail", test, unitTest, []patch{
 			{"relay.Relay.move", `trapped && c.Kind.reads()`, `trapped && false`},
 		}},
+		{"relay/tidying_spares_a_line_that_owes", "relay.TestTidyClosesOnlyALineThatNothingNeeds", unitTest, []patch{
+			{"relay.Relay.Tidy", `r.line.owed() > 0`, `false`},
+		}},
+		{"relay/tidying_spares_a_watch", "relay.TestTidyClosesOnlyALineThatNothingNeeds", unitTest, []patch{
+			{"relay.Relay.Tidy", `r.transaction.watching`, `false`},
+		}},
 		{"relay/a_write_waits_for_leading_reads", test, unitTest, []patch{
 			{"relay.Relay.mustWait", `r.line.quickReads > 0`, `false`},
 		}},
