@@ -1,0 +1,95 @@
+# What an edge costs: misses, memory, and a node's connections
+
+Unless a figure says otherwise, it is from four cores of a busy virtual machine, and from one run.
+
+## A miss
+
+A miss by way of the edge added 0.44 to 1.6 ms to read p99, against an aim of 0.3. **That aim is still not shown.**
+
+A pool's miss passed four goroutines: the poller's worker, the Go client's writer, its reader, and one started for the reply. A line's passed three.
+Now whoever has the bytes writes them, if the socket has room (`poll.TryWrite`), which leaves two of each. Sockets to nodes no longer tell the scheduler of their system calls.
+Replies to applications that use TLS still get a goroutine.
+
+This is a pool that reads 20,000 keys a second of `cold`, with no hits. Each row has four runs of 2.5 s, in turn. Read p99 was 3 to 10 ms in all rows, and is the machine's.
+
+| | median, ms | edge's CPU, ms | its context switches, thousands |
+|---|---|---|---|
+| no edge | 0.24 to 0.34 | | |
+| 6106633 | 0.38 to 0.46 | 1,588 to 1,642 | 47 to 52 |
+| quiet system calls and rarer collections, but every hand-off | 0.34 to 0.53 | 1,172 to 1,412 | 25 to 32 |
+| **and no hand-off while under 4 reads are with nodes** | 0.36 to 0.42 | 846 to 1,107 | 16 to 17 |
+| the same, under 16 | 0.36 to 0.46 | 887 to 1,080 | 15 to 16 |
+
+So a miss costs about 38% less CPU at that rate. The gain in latency is within the noise.
+
+A wrong guess: that no hand-off is always best. Two thirds of the time is the kernel's, and a send that wakes a sleeping processor is dear. One goroutine pays for those in turn.
+The first version had every `Flush` write for itself, and replies too while under 16 reads were away. At saturation it made more packets, and its node used 40% more CPU.
+On 32 cores of a crowded host, a pool's median was 2.8 and 3.1 ms, against 2.2 and 2.0 for 6106633, and 0.6 and 0.8 with no edge. An in-order client's was 1.2 and 1.6, against 1.7 and 1.1. All those runs were void.
+So `Flush` is as it was, and the edge calls `FlushHere` only while it is calm. That version has not run on 32 cores.
+
+The first `TryWrite` could wait: TLS wrote a second record behind one that had not fitted. Its test found that.
+
+## Reads for each CPU-second
+
+`caches.sh PERCH cost`, with 100 callers and 10,000 keys, in thousands. The edges are 6106633's and the first version above. Misses are with `--cache 0`.
+
+| | go-redis's pool | `valkey-benchmark` | in pipelines of 32 |
+|---|---|---|---|
+| a node | 70 | 83 | 1,064 |
+| an edge's hits | 96, 72 | 74, 60 | 1,181, 1,071 |
+| its misses | 44, 41 | 49, 45 | 379, 432 |
+
+Hits take the same path in both, so their difference shows the noise. A hit costs an edge about what the read would cost a node, since both are mostly one `recv` and one `send`.
+
+## Memory
+
+100 clients ask for 1 MB values and never read them, at an edge with `--cache 32MiB --buffers 64MiB`. Peak MiB:
+
+| | one request at a time | 20 at a time |
+|---|---|---|
+| 6106633 | 331 | 255 |
+| a soft limit just above the live heap, and no large copy left with a socket | 223 | 243 |
+| and a line gives back its buffer before it waits for its client | 239 | 218 |
+
+The last step shows no gain. About 115 MiB is now live, and the rest is garbage, the runtime and the program. The room for garbage is 32 MiB and an eighth of the heap, where it was the whole heap again.
+So by arithmetic the excess hardly grows with `--buffers`. We measured no larger size, and these small ones are still exceeded 2.4 times.
+
+## A range that a node loses
+
+Any loss of a range emptied all of a node's caches, since tags do not say where their keys are.
+
+| option | verdict |
+|---|---|
+| Grants name the lost range, and children search their entries | It changes the wire, and each child would scan its whole cache. Not built. |
+| A ring keeps 256 prefixes that cover its loans, and merges the two most alike | Keys that count upward each forced a merge. A loan took 650 to 720 ns at first, against 290. |
+| The same, but all get shorter together | Many `ent:` ids cut `match:use:` down to `match:`, so losing `match:euw:` emptied the caches. |
+| **512 prefixes, merged where they branch most, less any last digits** | Chosen. A loan takes 243 to 258 ns. |
+
+A user's caches are still emptied if it has borrowed even one key in that range since its ring began, or if a merged prefix covers the range.
+
+## Caches and write p99
+
+`caches.sh PERCH flock` had shown write p99 of up to seconds beside 1,000 caches. We ran it on 32 cores of a crowded host with **no** flock: writes took 10,756 ms, of which the generator's lateness was 10,453.
+No receipt waited. The generator used 1.8 of its eight cores, because one pacer had all 500,000 keys and 25,000 writes a second. Pacers of `players` now count writes, so each region gets one.
+That fault is enough to explain the bad series. The runs with a flock did not finish, and have not been repeated, so **that caches leave write p99 alone is still shown only in the simulator.**
+
+## Rates
+
+`steady` had 8.9% hits and failures with five nodes and their network on six cores. At 25,000 writes a second, those need about seven for the writes alone.
+These runs had 20 million keys, 25,000 writes a second and 20 s of warm-up, on 32 cores of a crowded host, with the first version above. No request failed, and no answer was wrong. Both are void for latency.
+
+| | nodes' cores | keys a second | hits | generator's lateness at p99 |
+|---|---|---|---|---|
+| `steady`, 3 million offered | 18 | 3.0 million | 47.7% | 217 ms |
+| `players`, 25 million offered | 7 | 20.2 million | 98.8% | 5.4 s |
+
+Zipf 0.99 would give more hits if keys were read singly. But 40% of `steady`'s keys are in `MGET`s of eight, which hit only if all do. By arithmetic, if 74% of the keys read are cached, 9% of those hit, and 48% in all.
+
+## Toward 200,000 client processes
+
+A node takes 10,000 connections. An edge needs one for each login, but kept another for each application's connection that had ever sent a pipeline or a transaction.
+With pools of ten, 200,000 processes could want 67,000 of each of 30 nodes. A line now closes after 15 to 30 s without a command, unless it has a watch or an open transaction.
+
+By arithmetic, the next limits are close together. 200,000 processes that pipeline all the time need 6,700 lines at each node. With 20 processes on a machine, a node also has 2,000 edges, whose renewals take 1.4 cores.
+None of that was run. 1,000 caches that all start within 100 ms did not get beyond 11% hits with two cores for the cluster and two for them: they offer 200,000 lone misses a second.
+The flock now starts over 4 s, which we have not measured.
