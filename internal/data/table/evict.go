@@ -34,7 +34,7 @@ func (t *Table) reclaim(written int) {
 
 // evict frees up to so many bytes, while the table has less than slack to spare. It draws shards
 // as keys fall on them, so each keeps its share.
-func (t *Table) evict(want int, slack int64) {
+func (t *Table) evict(want int, slack int64) (freedAll bool) {
 	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > -slack; {
 		if freed := t.orphans.free(1); freed > 0 {
 			want -= freed
@@ -53,6 +53,7 @@ func (t *Table) evict(want int, slack int64) {
 		s.mu.Unlock()
 		want -= freed
 	}
+	return want <= 0
 }
 
 func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize + t.ceded.Load() - t.limit }

@@ -32,7 +32,8 @@ func (t *Table) RunEvictor(ctx context.Context) {
 			case <-t.crowded:
 			}
 		}
-		t.evict(int(t.slack()), t.slack())
+		for ctx.Err() == nil && t.evict(minDismissal, t.slack()) { // a little at a time, so that no writer waits long for the shard
+		}
 	}
 }
 

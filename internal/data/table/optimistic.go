@@ -21,9 +21,9 @@ type seqlock struct {
 	version atomic.Uint64 // odd while a writer holds the lock
 }
 
-// maxTries lasts some microseconds, which is longer than the lock is usually held. An RWMutex would put
+// maxTries lasts some tens of microseconds, which is longer than the lock is usually held. An RWMutex would put
 // its caller to sleep at once, and then keep all others out until that one had woken.
-const maxTries = 2000
+const maxTries = 10_000
 
 func succeedsSoon(try func() bool) bool {
 	for range maxTries {

@@ -50,6 +50,7 @@ type probation struct {
 
 type line struct {
 	newcomers []newcomer // oldest first
+	room      []newcomer // has those
 	bytes     int
 }
 
@@ -62,7 +63,14 @@ func (t *Table) probationSize() int {
 	return int(min((t.limit-t.ceded.Load())/probationShare/int64(len(t.shards)), maxProbation))
 }
 
+// push allocates only while the line grows. The garbage collector could make it help, with the shard locked.
 func (l *line) push(n newcomer) {
+	if count := len(l.newcomers); count == cap(l.newcomers) {
+		if len(l.room) <= count*5/4 {
+			l.room = make([]newcomer, count*3/2+minNewcomers)
+		}
+		l.newcomers = l.room[:copy(l.room, l.newcomers)]
+	}
 	l.newcomers = append(l.newcomers, n)
 	l.bytes += int(n.size)
 }
