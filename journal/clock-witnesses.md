@@ -57,6 +57,24 @@ They cost what that page says. `kestrel` with good clocks does not need them.
 
 About one geography in seven then has notices. The miss is `random-85`, where [all links of one region lean alike](bugs/lopsided-links-pass-for-bad-clocks.md).
 
+At 54e15df, all of `random-211` to `random-310` passed. So did `random-111` to `random-210`, with a draft of that commit.
+
+## On real processes
+`steady` with `in-order` clients, a bound of 1 ms, 200,000 keys, and 20,000 reads and 2,000 writes a second for 6 s. Five clusters ran at once, each on six cores of an AMD EPYC virtual machine.
+6106633 and 54e15df took turns, three times. These are the p99s of the second turn, in which no run was void.
+
+| `random-` | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| read, before | 1.9 | 78 | 12 | 12 | 1.9 | 25 | 145 | 116 | 143 | 87 |
+| read, now | 2.3 | 1.6 | 1.5 | 2.2 | 1.5 | 1.5 | 1.6 | 1.9 | 1.8 | 1.4 |
+| `PING`, now | 2.2 | 1.5 | 1.5 | 2.2 | 1.6 | 1.4 | 1.6 | 1.9 | 1.7 | 1.5 |
+| write, before | 253 | 383 | 319 | 360 | 301 | 332 | 405 | 337 | 349 | 313 |
+| write, now | 255 | 313 | 323 | 321 | 313 | 312 | 366 | 250 | 282 | 257 |
+| the best leader's floor | 199 | 260 | 273 | 276 | 249 | 268 | 307 | 223 | 268 | 218 |
+
+In the first turn, reads were within 0.4 ms of `PING` and writes within 75 of the floor, but six runs were void. In the third, the host withheld processors for 411 s in all while 54e15df ran.
+All ten were void, with reads of 91 to 413 ms and `PING`s of 67 to 216. No run had a wrong answer or a failed request.
+
 ## Found on the way
 - **A leader with a bad clock kept the lead,** so no write had a stop time and every region's reads waited. It now hands over, as one with a poor time daemon did, if reads meet writes.
 - **A new leader began with 6 ms of lateness,** where these networks need 10. Read p99 was 4 ms for a second. It now starts from its predecessor's estimate, up to 20 ms.

@@ -81,6 +81,10 @@ Only `regional` has notices. Its `PING` rose alike, and three of its four runs w
 - A crashed origin's keys are held until a sweep, for about 270 ms. A sweep makes the writes in flight wait for ordinary receipts.
 - A regional write behind a global one on its connection waits for it. A sick responder still stalls everyone.
 
+**Why they stay, though some reads are slower.** We looked again at the read-backs, the leader's crash and `apn`, and mended none.
+A read-back waits for the skew between two clocks, which only a later acknowledgement would hide. After the leader's crash the slowest simulated read takes 366 ms against 181, and after its pause 375 against 180 to 286.
+Ending early marks once a majority has left the ballot might give 250, by a new rule that right answers would rest on. Against that, only notices keep reads from waiting on [one geography in ten](clock-witnesses.md#where-the-leader-is-a-detour).
+
 ## Why not always on
 With every range wide, notices take the write p99 from 290 to 271 with 1 ms clocks, but from 296 to 301 with 50 (simulated). Every cluster would pay the costs above, and reads would be slower in a takeover. So they stay off there, unless [reads would wait without them](clock-witnesses.md#where-the-leader-is-a-detour).
 
