@@ -59,10 +59,13 @@ func Dialed(conn net.Conn) net.Conn {
 		return conn
 	}
 	d := &dialed{Conn: conn}
-	d.in.init(raw.Read, receive)
-	d.out.init(raw.Write, send)
+	d.in.init(raw.Read, dialedReceive)
+	d.out.init(raw.Write, dialedSend)
 	return d
 }
+
+// These are others under the race detector.
+var dialedReceive, dialedSend = receive, send
 
 type dialed struct {
 	net.Conn
