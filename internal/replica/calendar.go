@@ -71,7 +71,7 @@ func (r *Replica) doChores() {
 		return
 	}
 	date := r.dating.Due(r.now)
-	if r.chores.isFull(&r.origin) {
+	if r.chores.isFull(r) {
 		date.Wall = 0 // No more keys fall due until these have expired.
 	}
 	r.bounds.tokenMemory.Store(leastTokenMemory(r))
@@ -82,7 +82,7 @@ func (r *Replica) doChores() {
 // goOnWithChores has the leader end keys as fast as the cluster bears, while more are due than a round has taken.
 func goOnWithChores(r *Replica) {
 	l := &r.chores
-	if !l.mayHaveMore || l.isAsking || l.isFull(&r.origin) {
+	if !l.mayHaveMore || l.isAsking || l.isFull(r) {
 		return
 	}
 	// If this node lags too, clients' writes must give way. Only a node that could lose its lease is spared.

@@ -71,8 +71,13 @@ type choreLine struct {
 	steps       timer
 }
 
-func (l *choreLine) isFull(o *origin) bool {
-	return o.choreBytes+l.bytes > maxChoreBytes || l.outrunsLoaders()
+// isFull lets the chores in flight double with each round trip, so that a narrow link is never given much.
+func (l *choreLine) isFull(r *Replica) bool {
+	proven := min(2*int(r.pressure.released.bytes), r.cfg.Tuning.FlightBytes/3)
+	if r.cfg.Tuning.FixedChoreWindow {
+		proven = 0
+	}
+	return r.origin.choreBytes+l.bytes > max(choreWindow, proven) || l.outrunsLoaders()
 }
 
 type chore struct {

@@ -25,8 +25,8 @@ const (
 	// times as far, so that no one user can shut them out.
 	lightReserve = 2
 
-	// maxChoreBytes is about 50,000 keys that are on their way to expire.
-	maxChoreBytes = 2 << 20
+	// choreWindow is about 50,000 keys that may always be on their way to expire.
+	choreWindow = 2 << 20
 
 	// batchBytes is about the most that one message carries.
 	batchBytes = 256 << 10

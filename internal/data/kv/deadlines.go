@@ -55,6 +55,10 @@ type deadlines struct {
 	// from is at or before every entry.
 	from int64
 
+	// front, unless nil, is a whole entry that is too. Very many keys may have the same deadline, and
+	// each search would otherwise pass the tombstones of all that have ended.
+	front []byte
+
 	// A search cannot see the entries that are settled but not saved. older is the
 	// earliest of those that may be so through the stream's position olderAt, and newer
 	// the earliest since.
@@ -68,7 +72,8 @@ type deadlines struct {
 	// A round starts again from the oldest entry, in case a chore was lost. That repeats the chores that are on
 	// their way, which would halve the pace between regions. So while many keys are ending and the
 	// oldest is not stuck, a round goes on from reached, the first deadline that no search has covered.
-	reached, oldest int64
+	reached int64
+	oldest  []byte // entry, as of the last round
 	found           int // keys, since the last round began
 }
 
@@ -139,6 +144,9 @@ func (d *deadlines) settle(mutations []machine.Mutation, ch *change, spare *spar
 		mutations = append(mutations, deadlineEntry(ch.oldDeadline, ch.key, nil, spare))
 	}
 	if deadline != 0 {
+		if deadline <= d.from {
+			d.front = nil
+		}
 		d.from, d.newer = min(d.from, deadline), min(d.newer, deadline)
 		mutations = append(mutations, deadlineEntry(deadline, ch.key, []byte{}, spare))
 	}
@@ -154,18 +162,31 @@ func (d *deadlines) review(state machine.State, now int64, position uint64) (lat
 		d.older, d.olderAt, d.newer = d.newer, position, noDeadline
 		return false
 	})
-	oldest := now + 1
-	state.Scan(machine.Records, indexAt(d.from), indexAt(now+1), func(entry, _ []byte) bool {
-		oldest = int64(numberOf(entry))
+	oldest := indexAt(now + 1)
+	state.Scan(machine.Records, d.start(), indexAt(now+1), func(entry, _ []byte) bool {
+		oldest = bytes.Clone(entry)
 		return false
 	})
-	d.from = min(oldest, d.older, d.newer)
-	if d.resume == nil && d.found >= manyKeys && oldest > d.oldest {
+	deadline, unsaved := int64(numberOf(oldest)), min(d.older, d.newer)
+	d.from = min(deadline, unsaved)
+	d.front = nil
+	if deadline < unsaved {
+		d.front = oldest
+	}
+	hasMoved := bytes.Compare(oldest, d.oldest) > 0
+	if d.resume == nil && d.found >= manyKeys && hasMoved {
 		d.resume = indexAt(max(d.reached, d.from))
 	}
 	d.oldest = oldest
 	d.found = 0
-	return time.Duration(min(now-oldest, math.MaxInt32)) * time.Millisecond
+	return time.Duration(min(now-deadline, math.MaxInt32)) * time.Millisecond
+}
+
+func (d *deadlines) start() []byte {
+	if d.front != nil {
+		return d.front
+	}
+	return indexAt(d.from)
 }
 
 func indexAt(deadline int64) []byte { return appendNumber(nil, recordDeadline, uint64(deadline)) }
@@ -178,7 +199,7 @@ func (d *deadlines) due(state machine.State, now int64, limit reapLimit) (chores
 		return nil
 	}
 	if from == nil {
-		from = indexAt(d.from)
+		from = d.start()
 	}
 	count, size := 0, 0
 	var previous uint64

@@ -29,3 +29,35 @@ func TestARoundRepeatsManyChoresOnlyIfTheyAreStuck(t *testing.T) {
 	}
 	n.script("EXISTS 00000 00001 04097 08191 => :0")
 }
+
+// dueTogether gives many keys one deadline, and returns a round of chores at that time.
+func dueTogether(n *node, keys int) (round func() [][]byte) {
+	for i := range keys {
+		n.do(fmt.Sprintf("SET %05d v PXAT %d", i, sharedDeadline))
+	}
+	return func() [][]byte {
+		return withoutTicks(n.Chores(wire.Time{Mono: 1, Wall: sharedDeadline * time.Millisecond}))
+	}
+}
+
+const sharedDeadline = 1 << 42
+
+func TestARoundRepeatsNoChoreOfOneDeadlineWhileItsKeysAreEnding(t *testing.T) {
+	n := newNode(t)
+	round := dueTogether(n, manyKeys)
+	n.applyAll(round()[:1])
+	if second := round(); len(second) != 0 {
+		t.Errorf("with the first round on its way, the second has %d chores", len(second))
+	}
+}
+
+func TestAKeyThatGetsADeadlineBehindTheSearchStillEnds(t *testing.T) {
+	n := newNode(t)
+	round := dueTogether(n, 4*keysPerReap)
+	for range 3 {
+		n.applyAll(round()[:1])
+	}
+	n.do(fmt.Sprintf("SET 00000 again PXAT %d", sharedDeadline))
+	n.applyAll(round())
+	n.script("EXISTS 00000 => :0")
+}

@@ -23,7 +23,7 @@ func TestABufferLastsUntilItsSlotIsSaved(t *testing.T) {
 			blocks[&m.spare.block[0]] = true
 			taken += size
 		}
-		for lag := wire.Slot(random.IntN(40)); saved+lag < slot; delete(unsaved, saved) {
+		for lag := slot / 50; saved+lag < slot; delete(unsaved, saved) {
 			saved++
 			for _, buffer := range unsaved[saved] {
 				if bytes.Count(buffer, []byte{byte(saved)}) != len(buffer) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -101,7 +100,7 @@ func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 
 func TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) { endTogether(t, 4000) })
+	endTogether(t, 4000)
 }
 
 func endTogether(t *testing.T, keySize int) {

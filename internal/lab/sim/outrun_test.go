@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // An expiryRace has a cache write keys that last a second, while locks of a second are taken.
@@ -20,10 +22,10 @@ type expiryRace struct {
 	lateBy []time.Duration          // of those that have ended, in order
 }
 
-func playExpiryRace(t *testing.T, writers int, script func(*expiryRace)) {
+func playExpiryRace(t *testing.T, writers int, tuning replica.Tuning, script func(*expiryRace)) {
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Tuning: tuning, Trace: trace}, func(w *World) {
 			w.cast()
 			race := &expiryRace{attack: &attack{World: w, answers: map[string]int{}}, writers: w.Nodes()[:writers], locks: map[string]time.Duration{}}
 			before := w.Counters()
@@ -78,6 +80,13 @@ func (r *expiryRace) noteEndedLocks() {
 	}
 }
 
+func (r *expiryRace) drain() {
+	for range 3 * time.Second / (50 * ms) {
+		r.Run(50 * ms)
+		r.noteEndedLocks()
+	}
+}
+
 // worst counts the locks that are still held too.
 func (r *expiryRace) worst() time.Duration {
 	worst := slices.Max(append(r.lateBy, 0))
@@ -89,7 +98,7 @@ func (r *expiryRace) worst() time.Duration {
 
 // That is half as much again as rounds of chores alone can end.
 func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
-	playExpiryRace(t, 1, func(r *expiryRace) {
+	playExpiryRace(t, 1, replica.Tuning{}, func(r *expiryRace) {
 		r.run(6<<20, 8*time.Second)
 		r.atMost("a lock's overrun", r.worst(), time.Second)
 		if r.await(); r.answers["TRYAGAIN"] > 0 {
@@ -98,14 +107,25 @@ func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
 	})
 }
 
-// That is more than the leader's window of chores can end between regions.
-func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
-	playExpiryRace(t, 3, func(r *expiryRace) {
+func TestExpiryKeepsUpWithWritersThatOutrunItsLeastWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 200 MB")
+	}
+	playExpiryRace(t, 3, replica.Tuning{}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
-		for range 3 * time.Second / (50 * ms) {
-			r.Run(50 * ms)
-			r.noteEndedLocks()
+		r.drain()
+		r.atMost("a lock's overrun", r.worst(), 2400*ms)
+		if r.await(); r.answers["TRYAGAIN"] > 0 {
+			r.Failf("no progress: writes were refused: %v", r.answers)
 		}
+	})
+}
+
+// That is more than the leader's least window of chores can end between regions.
+func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
+	playExpiryRace(t, 3, replica.Tuning{FixedChoreWindow: true}, func(r *expiryRace) {
+		r.run(9<<20, 8*time.Second)
+		r.drain()
 		r.atMost("a lock's overrun", r.worst(), 2400*ms)
 		r.expect("TRYAGAIN")
 		clear(r.answers)

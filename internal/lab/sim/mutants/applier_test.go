@@ -26,8 +26,12 @@ func init() {
 		{"expiry/busy_rounds_repeat_no_chore", "kv.TestARoundRepeatsManyChoresOnlyIfTheyAreStuck", unitTest, []patch{
 			{"kv.deadlines.review", `d.found >= manyKeys`, `false`},
 		}},
+		{"expiry/a_search_goes_back_for_a_new_key", "kv.TestAKeyThatGetsADeadlineBehindTheSearchStillEnds", unitTest, []patch{
+			{"kv.deadlines.settle", `deadline <= d.from`, `deadline < d.from`},
+			{"kv.deadlines.review", `deadline < unsaved`, `deadline <= unsaved`},
+		}},
 		{"expiry/lost_chores_are_repeated", "kv.TestARoundRepeatsManyChoresOnlyIfTheyAreStuck", unitTest, []patch{
-			{"kv.deadlines.review", `oldest > d.oldest`, `true`},
+			{"kv.deadlines.review", `bytes.Compare(oldest, d.oldest) > 0`, `true`},
 		}},
 	}...)
 }
