@@ -186,7 +186,7 @@ func (l *load) timed(during func() error) (*window, error) {
 	// An acknowledged write starts a read-back in another region, possibly
 	// one already found idle. That starts nothing, so two rounds are enough.
 	for _, t := range slices.Concat(w.lanes, w.lanes) {
-		if err := await(l.ctx, func() bool { return t.unanswered.Load() == 0 }); err != nil {
+		if err := l.awaitWithin(l.opts.+maxBehind, errUnanswered, func() bool { return t.unanswered.Load() == 0 }); err != nil {
 			return nil, err
 		}
 	}
@@ -200,7 +200,21 @@ func (l *load) timed(during func() error) (*window, error) {
 // awaitPacers returns once everything that is due by now has been sent.
 func (l *load) awaitPacers() error {
 	called := int64(now())
-	return await(l.ctx, func() bool {
+	return l.awaitWithin(maxBehind, errFarBehind, func() bool {
 		return !slices.ContainsFunc(l.pacers, func(p *pacer) bool { return p.next.Load() <= called })
 	})
+}
+
+// maxBehind is how long a measurement waits at its end for a generator that has fallen behind.
+const maxBehind = time.Minute
+
+var (
+	errFarBehind  = errors.New("the generator is over a minute behind: lower the rates, or give it idle cores")
+	errUnanswered = errors.New("some requests have neither ended nor timed out: lower the rates, or give the generator idle cores")
+)
+
+func (l *load) awaitWithin(limit time.Duration, late error, done func() bool) error {
+	ctx, cancel := context.WithTimeoutCause(l.ctx, limit, late)
+	defer cancel()
+	return await(ctx, done)
 }

@@ -178,10 +178,8 @@ func (e *episode) play(ctx context.Context, cluster Faults, f Fault, targets []s
 }
 
 func (l *load) awaitCalm(d time.Duration) error {
-	ctx, cancel := context.WithTimeout(l.ctx, maxUnrest)
-	defer cancel()
 	var unrest error
-	if err := await(ctx, func() bool { unrest = l.monitor.unrest(d); return unrest == nil }); err != nil {
+	if err := l.awaitWithin(maxUnrest, context.DeadlineExceeded, func() bool { unrest = l.monitor.unrest(d); return unrest == nil }); err != nil {
 		return fmt.Errorf("the cluster did not become calm, since %v: %w", unrest, err)
 	}
 	return nil
