@@ -15,15 +15,15 @@ func TestABufferLastsUntilItsSlotIsSaved(t *testing.T) {
 	m.ReuseSaved(func() wire.Slot { return saved })
 	unsaved := map[wire.Slot][][]byte{}
 	blocks, taken := map[*byte]bool{}, 0
-	for slot := wire.Slot(1); slot <= 2000; slot++ {
+	for slot := wire.Slot(1); slot <= 300; slot++ {
 		m.beginBatch(slot)
-		for range random.IntN(20) {
+		for range random.IntN(200) {
 			size := 1 + random.IntN(8<<10)
 			unsaved[slot] = append(unsaved[slot], append(m.spare.take(size), bytes.Repeat([]byte{byte(slot)}, size)...))
 			blocks[&m.spare.block[0]] = true
 			taken += size
 		}
-		for lag := slot / 50; saved+lag < slot; delete(unsaved, saved) {
+		for lag := slot / 100; saved+lag < slot; delete(unsaved, saved) {
 			saved++
 			for _, buffer := range unsaved[saved] {
 				if bytes.Count(buffer, []byte{byte(saved)}) != len(buffer) {
