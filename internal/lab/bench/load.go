@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/perchdb/perch/internal/sys/progress"
 )
@@ -186,7 +188,7 @@ func (l *load) timed(during func() error) (*window, error) {
 	// An acknowledged write starts a read-back in another region, possibly
 	// one already found idle. That starts nothing, so two rounds are enough.
 	for _, t := range slices.Concat(w.lanes, w.lanes) {
-		if err := l.awaitWithin(l.opts.+maxBehind, errUnanswered, func() bool { return t.unanswered.Load() == 0 }); err != nil {
+		if err := l.awaitWithin(l.opts.Client.Timeout+maxBehind, errUnanswered, func() bool { return t.unanswered.Load() == 0 }); err != nil {
 			return nil, err
 		}
 	}
