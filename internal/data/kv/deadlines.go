@@ -74,7 +74,7 @@ type deadlines struct {
 	// oldest is not stuck, a round goes on from reached, the first deadline that no search has covered.
 	reached int64
 	oldest  []byte // entry, as of the last round
-	found           int // keys, since the last round began
+	found   int    // keys, since the last round began
 }
 
 // A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
