@@ -47,7 +47,7 @@ type step struct {
 func runOneNode(ctx context.Context) error {
 	var o oneNode
 	o.geography = &geo.Geography{Regions: []string{"here"}}
-	o.load = bench.Options{Workload: bench.Steady, WarmUp: time.Second, MaxLateness: time.Millisecond}
+	o.load = bench.Options{Workload: bench.Steady, WarmUp: time.Second, MaxLateness: time.Millisecond, OwnsProcess: true}
 	flags := flag.NewFlagSet("one-node", flag.ExitOnError)
 	flags.Uint64Var(&o.load.Keys, "keys", 10_000_000, "keys to load")
 	flags.Float64Var(&o.load.Reads, "reads", 100_000, "keys read a second while latency is measured")

@@ -156,6 +156,7 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 	c.DisableRetries, c.DisableHedging, c.DisableFallback = !b.resilient, !b.resilient, !b.resilient
 	c.DisableOnce = !b.resilient && !b.once
 	b.load.Progress = cmd.ErrOrStderr()
+	b.load.OwnsProcess = true
 	return b.load.Check()
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // The kinds of client. docs/benchmarking.md describes them.
@@ -61,7 +62,13 @@ func (l *load) newSender(ln *lane) (sender, error) {
 		if l.opts.Direct != "" {
 			opts.Addrs = []string{l.opts.Direct}
 		}
-		s := &stockClient{opts: opts}
+		if l.exact {
+			var err error
+			if ln.reactor, err = poll.NewReactor(); err != nil {
+				return nil, err
+			}
+		}
+		s := &stockClient{opts: opts, reactor: ln.reactor}
 		l.layOut(s, ln)
 		return s, s.connect(l.ctx)
 	}
@@ -152,6 +159,7 @@ func (t taggedClients) close() {
 // stays in its region, and never sends a command again.
 type stockClient struct {
 	opts    client.Options
+	reactor poll.Reactor // may be nil
 	byClass [classes]route
 	routes  []route
 	pools   []*pool
@@ -171,7 +179,7 @@ func (s *stockClient) assign(to route, carried ...class) {
 // addConn takes the region's nodes in turn.
 func (s *stockClient) addConn(limit int) *conn {
 	addr := s.opts.Addrs[len(s.conns)%len(s.opts.Addrs)]
-	c := &conn{addr: addr, opts: &s.opts, limit: limit}
+	c := &conn{addr: addr, opts: &s.opts, limit: limit, reactor: s.reactor}
 	s.conns = append(s.conns, c)
 	return c
 }

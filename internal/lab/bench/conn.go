@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
@@ -31,6 +32,8 @@ type conn struct {
 	opts  *client.Options
 	limit int    // of unanswered requests
 	idle  func() // if set, is called after connecting and after each reply
+
+	reactor poll.Reactor // if set, it takes the replies
 
 	// sending is taken before mu. It is a lock of its own so that replies do not
 	// wait for a system call that writes.
@@ -92,13 +95,14 @@ func (c *conn) serve(ctx context.Context, ready func()) error {
 	if err != nil {
 		return err
 	}
-	hangUp := func() { _ = raw.Close() }
+	spooled, lender, err := c.spool(raw.(*net.TCPConn))
+	if err != nil {
+		return errors.Join(err, raw.Close())
+	}
+	hangUp := func() { _ = spooled.Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	socket, err := c.wrap(raw.(*net.TCPConn))
-	if err != nil {
-		return err
-	}
+	socket := c.secure(spooled)
 	replies := client.NewReplyReader(socket)
 	if err := c.greet(socket, replies); err != nil {
 		return err
@@ -106,32 +110,72 @@ func (c *conn) serve(ctx context.Context, ready func()) error {
 	c.sending.Lock()
 	c.socket = socket
 	c.sending.Unlock()
-	for first := true; ; first = false {
-		if c.idle != nil {
-			c.idle()
-		}
-		if first {
-			ready()
-		}
-		if err := c.receive(replies); err != nil {
+	c.noteIdle()
+	ready()
+	in := &intake{conn: c, replies: replies}
+	if lender != nil {
+		lender.HurryReads(true)
+	}
+	for in.Receive() {
+		if err := lender.Lend(in); err != nil {
 			return err
 		}
 	}
+	return in.failure
 }
 
-func (c *conn) wrap(tcp *net.TCPConn) (net.Conn, error) {
-	socket, err := newSpool(tcp)
-	if err != nil {
-		return nil, err
+// An intake hands out a connection's replies. It is a poll.Guest.
+type intake struct {
+	conn    *conn
+	replies *client.ReplyReader
+	failure error
+}
+
+// Receive returns true when a hurried socket is empty, and false when any has failed.
+func (in *intake) Receive() bool {
+	for in.failure == nil {
+		switch err := in.conn.receive(in.replies); err {
+		case nil:
+			in.conn.noteIdle()
+		case poll.ErrEmpty: // The reader keeps any part of a reply.
+			return true
+		default:
+			in.failure = err
+		}
 	}
+	return false
+}
+
+func (*intake) Send() {}
+
+func (c *conn) noteIdle() {
+	if c.idle != nil {
+		c.idle()
+	}
+}
+
+// spool returns a lender too, if there is a reactor.
+func (c *conn) spool(tcp *net.TCPConn) (*spool, poll.Lender, error) {
+	if c.reactor == nil {
+		s, err := newSpool(tcp)
+		return s, nil, err
+	}
+	lender, err := c.reactor.Adopt(tcp)
+	if err != nil {
+		return nil, nil, err
+	}
+	return spoolOn(lender, lender), lender, nil
+}
+
+func (c *conn) secure(socket net.Conn) net.Conn {
 	if c.opts.TLS == nil {
-		return socket, nil
+		return socket
 	}
 	config := c.opts.TLS.Clone()
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(c.addr) // it has just been dialled
 	}
-	return tls.Client(socket, config), nil
+	return tls.Client(socket, config)
 }
 
 // greet logs in, or else sends PING, to learn whether the node has room for the connection.

@@ -10,10 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/priority"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
 
-const maxWrongExamples = 10
+const (
+	maxWrongExamples = 10
+
+	// With fewer cores, what a higher priority gave the generator would be taken from the nodes.
+	manyCores = 8
+)
 
 // A load is a running workload. It flows without a break from start to stop,
 // and every answer in that time is checked. Windows are opened on it for the
@@ -27,6 +34,7 @@ type load struct {
 	checker  *checker
 	monitor  *monitor
 	pacers   []*pacer
+	exact    bool                   // see canBeExact
 	window   atomic.Pointer[window] // nil while nothing is timed
 
 	ctx    context.Context // ends at stop, or with the cause of a pacer's failure
@@ -43,8 +51,9 @@ type lane struct {
 	index   int // in load.lanes
 	region  int
 	client  sender
-	clients int    // that it stands for
-	mixer   sender // for mixed pipelines; may be nil
+	clients int          // that it stands for
+	mixer   sender       // for mixed pipelines; may be nil
+	reactor poll.Reactor // has the connections of client; may be nil
 	// It is number nth, from zero, of its region's lanes.
 	nth, siblings int
 }
@@ -91,6 +100,9 @@ func (l *load) start() (err error) {
 		return err
 	}
 	runtime.GC() // so that the garbage of loading is not collected while timing
+	if l.opts.OwnsProcess && runtime.NumCPU() >= manyCores {
+		l.tasks.Go(func() { priority.BoostProcess(l.ctx) })
+	}
 	for _, p := range l.pacers {
 		l.tasks.Go(func() { l.cancel(p.run(l.ctx)) })
 	}
@@ -150,6 +162,9 @@ func (l *load) stop() Wrong {
 		}
 		if ln.mixer != nil {
 			ln.mixer.close()
+		}
+		if ln.reactor != nil {
+			_ = ln.reactor.Close() // nothing is left to hear of a failure
 		}
 	}
 	l.mu.Lock()

@@ -12,7 +12,7 @@ func newMetronome(period time.Duration) (*metronome, error) {
 	return &metronome{time.NewTicker(period)}, nil
 }
 
-func (m *metronome) wait() error {
+func (m *metronome) wait(instant) error {
 	<-m.ticker.C
 	return nil
 }

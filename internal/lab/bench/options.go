@@ -80,6 +80,10 @@ type Options struct {
 	// MaxLateness is the p99 of the generator's own delay above which a run is void.
 	MaxLateness time.Duration
 
+	// OwnsProcess says that no server runs in this process. The load may then raise its
+	// priority, and keep some of its processors, in order to be punctual.
+	OwnsProcess bool
+
 	// Progress receives progress bars. It may be nil.
 	Progress io.Writer
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	// tick is how often requests that have fallen due are sent. Their wait for
-	// it counts in their latency, and so in that of PING.
+	// it counts in their latency, and so in that of PING. See canBeExact for a light load.
 	tick = 250 * time.Microsecond
 	// maxBurst is how many overdue requests are sent before others may run.
 	maxBurst = 256
@@ -56,9 +56,10 @@ type pacer struct {
 
 // newPacers uses as few pacers as will do, since waking one costs more than
 // many requests. If one is not enough, each region gets its own, so that a tick
-// still makes one packet for a connection.
+// still makes one packet for a connection. So it does under a load that can be exact.
 func newPacers(l *load, byRegion [][]stream) (pacers []*pacer) {
-	if all := slices.Concat(byRegion...); totalRate(all) <= l.capacity() {
+	l.exact = l.canBeExact(byRegion)
+	if all := slices.Concat(byRegion...); !l.exact && totalRate(all) <= l.capacity() {
 		byRegion = [][]stream{all}
 	}
 	for _, streams := range byRegion {
@@ -112,7 +113,7 @@ func shareOut(l *load, streams []stream) []*pacer {
 }
 
 func (p *pacer) run(ctx context.Context) error {
-	m, err := newMetronome(tick)
+	m, err := p.newWaiter()
 	if err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func (p *pacer) run(ctx context.Context) error {
 		p.next.Store(int64(due))
 		if sent == maxBurst {
 			runtime.Gosched()
-		} else if err := m.wait(); err != nil {
+		} else if err := m.wait(due); err != nil {
 			return err
 		}
 	}

@@ -14,8 +14,8 @@ import (
 // and starts a goroutine only for the rest. TLS runs on top of a spool.
 type spool struct {
 	net.Conn
-	raw     syscall.RawConn
-	attempt func(fd uintptr) bool // writeOnce, bound in advance so that Write does not allocate
+	raw     controller
+	attempt func(fd uintptr) // writeOnce, bound in advance so that Write does not allocate
 
 	mu       sync.Mutex
 	offered  []byte // what writeOnce has yet to write
@@ -23,14 +23,23 @@ type spool struct {
 	draining bool
 }
 
+// A controller lends out a socket's descriptor.
+type controller interface {
+	Control(func(fd uintptr)) error
+}
+
 func newSpool(socket *net.TCPConn) (*spool, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
+	return spoolOn(socket, raw), nil
+}
+
+func spoolOn(socket net.Conn, raw controller) *spool {
 	s := &spool{Conn: socket, raw: raw}
 	s.attempt = s.writeOnce
-	return s, nil
+	return s
 }
 
 // Write never fails. A broken socket is closed, and its reader finds that out.
@@ -39,7 +48,7 @@ func (s *spool) Write(p []byte) (int, error) {
 	defer s.mu.Unlock()
 	s.offered = p
 	if !s.draining {
-		_ = s.raw.Write(s.attempt) // drain meets any error again
+		_ = s.raw.Control(s.attempt) // drain meets any error again
 	}
 	s.backlog = append(s.backlog, s.offered...)
 	s.offered = nil
@@ -50,11 +59,10 @@ func (s *spool) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *spool) writeOnce(fd uintptr) (done bool) {
+func (s *spool) writeOnce(fd uintptr) {
 	if n, err := syscall.Write(int(fd), s.offered); err == nil {
 		s.offered = s.offered[n:]
 	}
-	return true
 }
 
 func (s *spool) drain() {

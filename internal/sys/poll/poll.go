@@ -10,7 +10,10 @@
 // The package also knows how much input each connection has read, and so can date it: see [Date].
 package poll
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // A Listener's connections are Lenders, on Linux.
 //
@@ -44,6 +47,21 @@ const KeptProcessors = 1
 // ListenForReads is Listen for ports whose guests must wait for nothing else that the process does.
 // They share their workers. While guests send replies, one of those keeps a thread of high priority.
 func ListenForReads(ports ...*net.TCPListener) ([]Listener, error) { return takeOver(ports, true) }
+
+// A Reactor has connections that were dialled. Workers serve their guests, until one goroutine takes that over.
+type Reactor interface {
+	// Adopt closes a connection, and returns one in its place. Any goroutine may call it.
+	Adopt(*net.TCPConn) (Lender, error)
+
+	// Serve relieves the workers, and serves guests for so long, to within microseconds. It keeps
+	// the caller's thread and processor meanwhile, so Go must have others.
+	Serve(time.Duration) error
+
+	// Relieve is as for a Listener.
+	Relieve(bool)
+
+	Close() error
+}
 
 // A Lender is a connection whose input can be left to the workers.
 type Lender interface {

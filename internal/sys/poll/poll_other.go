@@ -23,6 +23,9 @@ func takeOver(ports []*net.TCPListener, _ bool) (listeners []Listener, _ error) 
 	return listeners, nil
 }
 
+// NewReactor fails.
+func NewReactor() (Reactor, error) { return nil, errors.ErrUnsupported }
+
 type listener struct {
 	*net.TCPListener
 	sockets sync.Map // a set of *countingConn

@@ -113,12 +113,16 @@ func (l *listener) Close() error {
 	return l.TCPListener.Close()
 }
 
-// Accept moves each connection from Go's poller to this one, by way of a second descriptor.
 func (l *listener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
+	return l.adopt(conn)
+}
+
+// adopt moves a connection from Go's poller to this one, by way of a second descriptor.
+func (l *listener) adopt(conn *net.TCPConn) (Lender, error) {
 	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
