@@ -69,7 +69,7 @@ set a new record every 20 s or so, and each record cost a round trip. The floor 
 **Reports do not wait for each other.** The codec leaves out a report's list of debts when it has not changed, so reports cannot simply be sent unordered. A chunk now says how many of those before it it may pass,
 and one that changes the codec's state passes none and is passed by none. After 200 ms of darkness the next report arrives within 10 ms, not a round trip later.
 
-**Datagrams are 1,232 bytes**, which every IPv6 path must carry. That spares a search for the path's MTU, for about 1% more bytes.
+**Datagrams are 1,232 bytes**, which every IPv6 path must carry. That spares a search for the path's MTU, for about 1% more bytes. A heavy log now gets [larger ones](large-datagrams.md) where the path takes them.
 
 **The secret is sent inside TLS**, where the prototype exported keys from it. The node that seals then chooses the secret, so it alone answers for nonces, and a cluster without TLS runs the same code.
 

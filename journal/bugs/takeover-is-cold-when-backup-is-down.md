@@ -16,6 +16,9 @@ The ways between all voters are kept ready (`standBy`). For the ways to and from
 ## The test
 `TestWaysAreReadyWhenTheFirstBackupIsDown` in `internal/lab/sim` took 1,645 ms before. On real processes, on a busy machine, writes resumed after 904 ms in one run.
 
+[A later check](../runs/outside-check-15.md) saw 1,093 ms once, on cores so busy that a write took 936 ms before any fault. We then paused the leader together with its standby four times, on `rough` at 5,000 writes a second.
+Writes resumed after 679 to 708 ms.
+
 ## The cost
 While the log brings over 28 KiB a second, each quiet way between two voters carries up to 1,000 tiny packets a second.
 With five voters that is 12 ways, where it was at most 6. The number grows with the square of the voters.

@@ -29,4 +29,4 @@ In the last run a node took 2.1 to 2.5 cores. Read p99 was 3 to 9 ms over `PING`
 ## Larger datagrams were considered, and not built
 The simplest form lays several sealed packets end to end in one datagram, so that chunks and parity stay as they are. But one loss then takes most of a block, which parity cannot repair,
 so it would suit only links that lose nothing. It would also need probes of the path's size, whose loss looks like an outage. A network card already gets runs of datagrams from the kernel in one piece,
-so only tunnels like these would gain. Over them, TCP is the way to use large packets.
+so only tunnels like these would gain. Over them, TCP was the way to use large packets. [Another form was built later](../large-datagrams.md).
