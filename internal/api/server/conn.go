@@ -65,6 +65,7 @@ type conn struct {
 	name    string
 	reader  localReader
 	nearby  nearby // what that reads
+	series  series
 	dice    sample.Dice
 	lag     lag
 	ending  bool // no more commands are taken
@@ -107,6 +108,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.reader.init(&s.options, ownRoom)
 	c.nearby.state = s.options.State
 	c.reader.KeepTo(&c.nearby)
+	c.series.init(&c.reader, &c.nearby)
 	c.charge(s.anonymous)
 	c.alive, c.kill = context.WithCancel(s.abandoned)
 	c.taking, c.dismiss = context.WithCancel(s.abandoned)
@@ -226,7 +228,7 @@ func (c *conn) next() *request {
 	return &b.requests[b.taken]
 }
 
-// take answers the next request or makes it pending. Only a guest can fail to.
+// take answers the next request or makes it pending. Only a guest can fail to. It may go on with a series.
 func (c *conn) take(r *request) (taken bool) {
 	if c.blockedBy != nil && !c.awaitPop() {
 		return false
@@ -261,8 +263,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
+	answered := (r.tagged || c.order.Idle()) && c.answer(r)
 	switch {
-	case (r.tagged || c.order.Idle()) && c.answer(r):
+	case answered:
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered && !r.cold: // its reply is large
 		return false
 	default:
@@ -276,6 +279,9 @@ func (c *conn) take(r *request) (taken bool) {
 		r.tally.Errors.Add(1)
 	}
 	c.batch.taken++
+	if answered {
+		c.takeSeries(r)
+	}
 	return true
 }
 
@@ -362,11 +368,7 @@ func (c *conn) answer(r *request) bool {
 	return true
 }
 
-func (c *conn) beginReply(r *request) {
-	if r.tagged {
-		c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), r.tag)
-	}
-}
+func (c *conn) beginReply(r *request) { c.out = r.appendTag(c.out) }
 
 func (c *conn) endReply() {
 	if len(c.out) >= flushSize && !c.hurried {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/prefetch"
 )
 
 const (
@@ -76,6 +77,7 @@ func (g guest) Receive() bool {
 		return false
 	}
 	g.hurry(true)
+	g.prefetchRoom()
 	if !g.isOrdinary() || !g.read() {
 		g.withdraw()
 		return false
@@ -83,6 +85,24 @@ func (g guest) Receive() bool {
 	g.sendScouts()
 	g.refill()
 	return true
+}
+
+func (g guest) Expect() { prefetch.Value(g.conn) }
+
+// prefetchRoom asks for what a batch like the last will use. With many connections, that has left
+// the processor's caches since. It comes back while the kernel reads the socket.
+func (g guest) prefetchRoom() {
+	const usualRequest, usualReply = 48, 80 // bytes
+	b := &g.batch
+	prefetch.Value(g.order)
+	prefetch.Value(g.reader.Reader)
+	prefetch.Value(g.streak.tally)
+	prefetch.Slice(g.input.space(), usualRequest*len(b.requests))
+	prefetch.Slice(b.requests, len(b.requests))
+	prefetch.Slice(b.args, len(b.args))
+	prefetch.Slice(b.keys, len(b.keys))
+	prefetch.Slice(b.hashes, len(b.keys))
+	prefetch.Slice(g.out, usualReply*len(b.keys))
 }
 
 func (g guest) Misses() int { return len(g.batch.keys) }

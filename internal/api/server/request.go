@@ -81,6 +81,14 @@ func (r *request) cutTag(args [][]byte) {
 	}
 }
 
+// appendTag begins the request's reply.
+func (r *request) appendTag(out []byte) []byte {
+	if r.tagged {
+		return resp.AppendBulk(resp.AppendArray(out, 2), r.tag)
+	}
+	return out
+}
+
 func (r *request) resolve() error {
 	if len(r.all) == 0 || resp.Is(r.all[0], "TAGGED") && !r.tagged {
 		return kv.WrongArity("TAGGED")
@@ -120,6 +128,8 @@ type batch struct {
 	requests []request
 	taken    int // how many of them
 
+	isIrregular bool // a series has been cut short, so the rest go one by one
+
 	// The requests' slices are parts of these.
 	args [][]byte
 	keyList
@@ -138,6 +148,7 @@ func (b *batch) fill(in *input) (wide bool) {
 	}
 	b.requests, b.args, b.keys, b.hashes = b.requests[:0], b.args[:0], b.keys[:0], b.hashes[:0]
 	b.taken = 0
+	b.isIrregular = false
 	for len(b.requests) < batchSize && len(b.keys) < batchSize {
 		args, err := in.next(b.args)
 		if err == resp.ErrIncomplete {

@@ -111,6 +111,9 @@ type Guest interface {
 type Grouped interface {
 	Guest
 
+	// Expect says that a call of Receive or Send is near, so that the guest can prefetch its own state.
+	Expect()
+
 	// Misses returns about how many cache misses the input that was received will cost.
 	Misses() int
 

@@ -3,6 +3,8 @@ package poll
 import (
 	"sync"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/prefetch"
 )
 
 // A group ends at groupSize cache misses, which is more than a processor can overlap. In a much
@@ -50,6 +52,7 @@ func (r *round) receiveGroup() {
 	for misses := 0; len(r.left) > 0 && misses < groupSize; {
 		s := r.left[0]
 		r.left = r.left[1:]
+		expectFirst(r.left)
 		if s.grouped == nil {
 			if r.call(s, s.guest.Receive) {
 				r.answered = append(r.answered, s)
@@ -89,7 +92,8 @@ func (r *round) end() {
 		s.guest.Send()
 		s.endTurn(false)
 	}
-	for _, s := range r.answered {
+	for i, s := range r.answered {
+		expectFirst(r.answered[i+1:])
 		before := s.writes.Load()
 		s.guest.Send()
 		if s.writes.Load() != before {
@@ -98,6 +102,16 @@ func (r *round) end() {
 		s.endTurn(true)
 	}
 	r.left, r.grouped, r.answered = nil, nil, nil
+}
+
+// expectFirst comes before a system call, which hides the next socket's cache misses.
+func expectFirst(sockets []*socket) {
+	if len(sockets) > 1 {
+		prefetch.Value(sockets[1])
+	}
+	if len(sockets) > 0 && sockets[0].grouped != nil {
+		sockets[0].grouped.Expect()
+	}
 }
 
 // rescue ends the round if a guest is holding it up. That guest keeps the worker.

@@ -20,6 +20,7 @@ type member struct {
 
 func (m *member) note(call string) { *m.transcript = append(*m.transcript, call+m.name) }
 
+func (*member) Expect()                    {}
 func (m *member) Misses() int              { return m.misses }
 func (m *member) Prefetch(group []Grouped) { m.note(fmt.Sprint("prefetch", len(group))) }
 func (m *member) Send()                    { m.note("send") }
