@@ -51,6 +51,7 @@ func (r *Replica) logLoad() route.Load {
 	load := route.Load{
 		Lead:      r.lead,
 		BallotAge: r.awake - r.adviser.BallotAt(),
+		SinceCut:  r.awake - r.life.deafAt,
 		Farthest:  r.farthest(),
 		Rate:      p.received.bytes,
 		BestRate:  p.best * leastWindow.bytes,
@@ -153,7 +154,7 @@ func (r *Replica) stuckHop() *peer {
 	if (!r.adviser.Suspects() || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
 	}
-	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt())+route.Patience {
+	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt(), r.life.deafAt)+route.Patience {
 		return nil
 	}
 	load := r.logLoad()

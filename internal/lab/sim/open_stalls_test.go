@@ -46,7 +46,13 @@ func TestLossesOnAllLinksUnseatNoLeaderOverTCP(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.Links().loseOverTCP(0.01)
-		c.keepsWriting(c.Nodes(), 10*time.Second, 1500*ms)
+		c.Run(10 * time.Second)
+		c.Links().lose(0.001)
+		c.Run(time.Second)
+		if unleased := where(c.Nodes(), func(n *Node) bool { return !n.Leased() }); len(unleased) > 0 {
+			c.Failf("too slow: %v have no lease", unleased)
+		}
+		c.keepsWriting(c.Nodes(), 0, 1500*ms)
 		if c.Counters().Ballots > c.before.Ballots {
 			c.Failf("too slow: a healthy leader was replaced")
 		}
@@ -67,6 +73,46 @@ func TestTheQueueThatABurstLeavesCostsNoTakeover(t *testing.T) {
 			c.Failf("too slow: a healthy leader was replaced")
 		}
 	})
+}
+
+// A real transport sends the log again only once a report has told it of the loss.
+func TestTheLogThatFollowsACutIsNotTakenForASickLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.fillLinks(30)
+		c.cutAllAndDelayTheLog(c.Links())
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+func TestACutIsNotHeldAgainstALink(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		isTested := false
+		c.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			isTested = isTested || is[*wire.Sounding](m)
+			return false, 0
+		})
+		c.cutAllAndDelayTheLog(Between(c.leader, c.anotherVoter()))
+		if isTested {
+			c.Failf("too soon: a link was taken for one that trickles")
+		}
+	})
+}
+
+func (c *trial) cutAllAndDelayTheLog(late Links) {
+	c.Links().Cut(Hold)
+	c.Run(3 * time.Second)
+	for _, l := range late {
+		l.clearAt[wire.LogLane] = c.Now() + 500*ms
+	}
+	c.Links().Mend()
+	c.Run(2 * time.Second)
+	c.load.Stop()
 }
 
 func playLosses(t *testing.T, geography string, spoil func(Links)) {

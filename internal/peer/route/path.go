@@ -17,6 +17,9 @@ const (
 	// An echo that is less late than this shows no queue.
 	minQueue = 100 * time.Millisecond
 
+	// After a cut, both ends of a busy link take this long to find what was lost, and to send it again.
+	cutDrain = time.Second
+
 	// A shorter queue may last for this long after a burst.
 	longestDrain = 3 * time.Second
 
@@ -52,6 +55,7 @@ const (
 type Load struct {
 	Lead      wire.Lead
 	BallotAge time.Duration
+	SinceCut  time.Duration // since this node last went without hearing a majority
 	Voters    int
 	Farthest  time.Duration // the longest round trip to any of them
 
@@ -93,7 +97,7 @@ type gauge struct {
 func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 	g := &r.gauge
 	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), g.standingQueue(now, load), largeWriteDelay(leader, load))}
-	path.Queue = max(path.Queue, r.repairDelay(leader))
+	path.Queue = max(path.Queue, r.RepairDelay(leader), cutDelay(load))
 	// Over datagrams, a lost report holds up no other.
 	if !leader.reading.Datagrams && g.isFull(now, load) && g.fullFor > lossRepair {
 		path.Queue += lossStall - silentStall
@@ -102,16 +106,16 @@ func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 	return path
 }
 
-// repairDelay returns how long a probe and its echo may wait for TCP to repair a loss each. That excuses
-// a leader only if the links to most other voters lose packets too, since another leader would do no better.
-func (r *Router) repairDelay(leader *Node) time.Duration {
-	if !leader.stopsForLosses() {
+// RepairDelay returns how long a message and its answer may wait for TCP to repair a loss each. That excuses
+// a peer only if the links to most other voters lose packets too, since the trouble is otherwise its own.
+func (r *Router) RepairDelay(to *Node) time.Duration {
+	if !to.stopsForLosses() {
 		return 0
 	}
 	lossy, sound := 0, 0
 	for _, n := range r.Peers {
 		switch {
-		case !n.Voter, n == leader, n.isNeighbourOf(r.Self):
+		case !n.Voter, n == to, n.isNeighbourOf(r.Self):
 		case n.stopsForLosses():
 			lossy++
 		default:
@@ -121,7 +125,15 @@ func (r *Router) repairDelay(leader *Node) time.Duration {
 	if lossy <= sound {
 		return 0
 	}
-	return 3 * r.roundTripTo(leader)
+	return 3 * r.roundTripTo(to)
+}
+
+// cutDelay returns how long a probe may wait behind what a cut has held back. Reports do not wait, so they come first.
+func cutDelay(load Load) time.Duration {
+	if load.SinceCut < cutDrain && load.BestRate >= minRate {
+		return cutDrain
+	}
+	return 0
 }
 
 // Observe is told how late the leader's echoes are. It reports whether the link is now seen to be full: the log

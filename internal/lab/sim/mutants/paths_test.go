@@ -80,10 +80,19 @@ func init() {
 			{"route.life.hear", `now-l.queue`, `now`},
 		}},
 		{"stalls/general_loss_is_excused", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
-			{"route.Router.repairDelay", `lossy <= sound`, `lossy >= sound`},
+			{"route.Router.RepairDelay", `lossy <= sound`, `lossy >= sound`},
 		}},
 		{"stalls/standing_queue_is_excused", "sim.TestTheQueueThatABurstLeavesCostsNoTakeover", timing, []patch{
 			{"route.gauge.standingQueue", `now < g.drainsUntil`, `false`},
+		}},
+		{"stalls/log_after_a_cut_is_excused", "sim.TestTheLogThatFollowsACutIsNotTakenForASickLeader", timing, []patch{
+			{"route.cutDelay", `load.SinceCut < cutDrain`, `false`},
+		}},
+		{"stalls/a_cut_blames_no_link", "sim.TestACutIsNotHeldAgainstALink", timing, []patch{
+			{"replica.Replica.stuckHop", `, r.life.deafAt`, ``},
+		}},
+		{"stalls/general_loss_bars_no_holder", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
+			{"replica.Replica.lags", `r.links.router.RepairDelay(&p.route)`, `0`},
 		}},
 		{"stalls/relays_work_both_ways", "sim.TestADetourAvoidsASecondLinkThatIsCutOneWay", timing, []patch{
 			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`},
