@@ -63,7 +63,7 @@ Before, it stalled for 2.4 s, or failed writes if the cut was toward the leader.
 - **A voter whose link to the leader was cut lost its lease** while the log found its way round. Grantors now allow for that detour too.
   To allow it whenever the leader missed a peer made a node whose links had all turned slow look chronically late, and its lease came back after 4.4 s in place of 1.7. So the grantor must not have missed it too.
 
-The choice of a relay does not yet ask whether each hop works both ways. With a second link cut one way, a detour may be dead for the log until the tests of trickling links find that, after 2 s or more.
+With a second link cut one way, a detour could be dead for the log for nearly 3 s. [Relays are now chosen for working both ways](narrow-links-after-a-fault.md#other-stalls-mended-at-the-same-time).
 
 ## Four copies were too few
 Seed 3 of `TestANodeThatLosesDatagramsKeepsItsLease` once failed with a stall of 441 ms. It does so every time at 2368158: all four copies of one small message of the log are lost, and the lane waits 188 ms for the next.

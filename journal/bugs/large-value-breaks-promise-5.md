@@ -36,15 +36,18 @@ If a far voter is reached by TCP and the log is quiet, a value gets a parcel fro
 A stream of such values at first unseated a healthy leader. The leader counted them as large writes although only their hashes took the log's lane. So the excuse for large writes
 was spent by the time that whole values met that cold lane. A write whose parcel the voters hold no longer counts (`wentAhead`).
 
+## The fifth fix: all of a burst
+Values that come within 50 ms of one that found the log quiet [go ahead too](../narrow-links-after-a-fault.md#other-stalls-mended-at-the-same-time). `TestLeaderPausesBehindSeveralMiddlingValuesOverTCP` now passes.
+
 ## What is still open
-Once 512 KiB are waiting at a node, further values of under 512 KiB go whole. So do larger ones beyond 4 MiB from one node in 8 s. Where UDP is blocked, that node can still take over 1 s:
+Values beyond 4 MiB from one node in 8 s go whole, and so do later ones of under 512 KiB while a burst waits. A megabyte takes a cold connection seven round trips, which is 1,050 ms on a link of 150. Where UDP is blocked, that node can still take over 1 s:
 
 - on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
 - if the kernel has no BBR, or does not allow it;
 - until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
   and delays of over 20 ms from any cause make it seem so.
 
-`TestLeaderPausesBehindSeveralMiddlingValuesOverTCP` has three of 400 kB and small windows, and is expected to fail.
+`TestLeaderPausesBehindFiveLargeValuesOverTCP` has five of 1 MB and small windows, and is expected to fail.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

@@ -31,6 +31,10 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 ## The second fix: datagrams
 Between regions, nodes now use [a transport that repairs loss with parity](../transport.md). At 1% loss and 5,000 writes a second, four pauses on real processes took 561 to 577 ms, with no needless takeover.
 
+## The third fix: losses on all links excuse the leader
+Over TCP a lost probe or echo made a healthy leader seem slow. It is now [excused if most other links lose packets too](../narrow-links-after-a-fault.md#other-stalls-mended-at-the-same-time) (`TestLossesOnAllLinksUnseatNoLeaderOverTCP`).
+Silence is excused no longer than before. A leader whose log alone is dead is replaced up to three round trips later on such a network.
+
 ## What is still open
 All of this holds only where UDP is blocked. There a lost packet stops its lane for over a round trip. A takeover on `far` has 150 ms to spare, and one loss costs 385.
 On `kestrel` it has 450, and a loss costs 90 to 335. At 5,000 writes a second a new leader sends each voter a backlog of about 200 packets, so at 1% seven of its links in eight lose one.
@@ -39,7 +43,10 @@ On `kestrel` it has 450, and a loss costs 90 to 335. At 5,000 writes a second a 
   A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.
 - **With voters 300 ms apart,** a takeover has little time to spare, and one lost packet uses it up. At 0.3% loss, about half of the simulated takeovers take 1 to 1.6 s. 5f1066c does the same.
 - **Without BBR** in the kernel, or on a link of under 3 MB a second, a lane's window is as it was. That was not measured again.
-- Single voters still suspect a healthy leader when an echo waits for a lost packet, so needless takeovers still happen. A later run of eight pauses, which took 786 ms at worst, had at least two.
+- At 2% on `far`, a healthy leader was still replaced once in 30 simulated seconds.
+
+Only parity across many connections could hide TCP's repairs. At 25,000 writes a second a link carries 3,000 packets a second. At 1%, 30 are lost, and each stops its connection for about 0.25 s.
+So seven or eight are stopped at any time, and parity for 8% would need about a hundred connections to each peer. That was not built.
 
 ## The tests
 `TestWhilePacketsAreLost` in `internal/lab/takeover` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
