@@ -51,7 +51,27 @@ A tick of 50 µs, or one or two processors, lowered its lateness but not its p99
 Under a light load each region now has one thread, which sends each request at its own instant and takes the stock clients' replies itself.
 **That changes the measure, and not the server.** Compare versions under one generator.
 
-The new generator has not been timed on an idle machine.
+## Both together
+Worst region, pinned, under the new generator, in two runs. The host withheld processors from the unpinned runs, which are void.
+
+| nodes | reads | `PING` | probe |
+|---|---|---|---|
+| 6106633 | 2.37, 0.68 | 2.04, 0.60 | 2.92, 0.50 |
+| b92f983 | 0.66, 0.57 | 0.69, 0.49 | 0.37, 0.35 |
+
+`tagged` clients gain little from the new generator: 0.64 against 0.69 pinned, and 1.43 against 1.50 unpinned. Their replies still go through Go's poller.
+
+`compare one-node`, with 100,000 reads and 25,000 writes a second on four cores and a million keys. Three steps of 2 s, none void. The generator's tick adds the same to each, which flatters the ratio.
+
+| | read p99 | over Valkey | p99.9 | cores |
+|---|---|---|---|---|
+| Valkey | 0.52 (0.49 to 0.52) | | 1.41 | 0.33 |
+| 6106633 | 0.71 (0.66 to 0.77) | 1.37 | 2.59 | 1.40 |
+| b92f983 | 0.61 (0.56 to 0.62) | 1.17 | 1.06 | 1.43 |
+
+**At 275,000 writes a second no gain has been shown, and there may be a loss.** With four cores a node, one run had reads at 24, `PING` at 8.9 and writes at 380.
+In other sittings 63e7c3c, before the dedicated worker, had 6.7 to 13.6, 4.4 to 7.6 and 316 to 323. The two have not been run in turn. The extra processor is a suspect, as spare threads did harm there.
+A second run was void: reads 56, writes 1,025, and the probe 1.2 to 7.7.
 
 ## Reads for each CPU-second
 Sending is 68% of a node's time at one read a packet, and 45% at 16. On loopback that includes the client's receiving, and waking the client alone is 17% at one a packet.
@@ -66,6 +86,15 @@ We did not time the two apart. Before and after ran at once on one core of a bus
 |---|---|---|
 | 1 a packet | 10.6, 12.3, 10.6 | 10.5, 12.7, 10.1 |
 | 16 | 1.54, 1.55, 1.15 | 1.26, 1.40, 1.13 |
+
+A shortened measure, with 3 million keys and the three servers side by side, gave these ratios to Valkey. Each is from two runs of 2 s. The write path changed between the commits too.
+
+| | 1 a packet | 16 | 1, with writes | 16, with writes | mean |
+|---|---|---|---|---|---|
+| 6106633 | 0.97 | 1.12 | 0.56 | 0.79 | 0.83 |
+| b92f983 | 1.05 | 1.21 | 0.63 | 0.91 | 0.92 |
+
+In one earlier run, before these two changes, 4277865 was dearer without writes (13.6 and 1.77 µs against 12.5 and 1.31), and cheaper with them (28.8 and 2.06 against 36.6 and 2.97).
 
 The cases with writes lose most. There a node switched threads 9,700 times a second for 6,000 writes. Syncing took 5% of it, Go's scheduler 7%, and faulting in a young heap 7%.
 Not tried: spare threads only during compactions, a profile-guided build, and handing a record's address from the prefetch to the read.
