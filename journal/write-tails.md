@@ -1,6 +1,7 @@
 # What makes reads wait at 275,000 writes a second
 
-**The limits are still missed on four cores a node, but narrowly.** Read p99 fell from 29 ms to between 6.7 and 13.6, where `PING` took 4.4 to 7.6. Write p99 is 316 to 323, and its limit is 310.
+**The limits are still missed on four cores a node.** Read p99 was 13 to 29 ms. With the changes here it was 6.7 and 13.6, where `PING` took 4.4 and 7.6. Write p99 was 317 and 323, and its limit is 310.
+One later run, with other changes too, had 24 and 380 again. We do not know why.
 A paused leader and short pauses now have figures at the full rate, and both meet their targets.
 
 ## The problem
@@ -24,8 +25,9 @@ We timed each stage in a throwaway build. Releases were on time: 1.2 ms after th
 | **as kept**, in a second sitting | 13.6 | 7.6 | 323 | 70 to 72% | 16 | 14 |
 | as kept, with syncs 4 ms apart | 7.4 | 4.4 | 316 | 71 to 73% | 10 | 7 |
 | as kept, with rounds 2 ms apart too | 9.9* | 7.1 | 319 | 71 to 72% | 17 | 28 |
+| in a third sitting, just before 933d15f, which has a thread kept for reads | 24 | 8.9 | 380 | | | 4 |
 
-The host's noise is as large as most of these differences. So **what prefetching gains by itself in five regions is not known.** A follower takes 2.5 cores, and took 2.7.
+The host's noise is as large as most of these differences. So **what prefetching gains by itself in five regions is not known.** A follower took 2.7 cores before, 2.5 after, and 2.85 in the last row.
 
 - **Spare threads did harm.** A busy node gave Go four more threads than it had cores. The kernel then shared the applier's core with the collector or a compaction, in slices of 4 ms, and to stop the world took up to 7 ms. Nodes of four cores or more now get none.
 - **A larger heap was a wrong guess.** The first touch of a page is slow on a virtual machine, and costs far more than the collections that it saves.
@@ -69,14 +71,30 @@ Its profile is flat: prefetching 20%, the table 15%, the session 18%, the stream
 
 **Disk bytes are unchanged, at 450 a write.** The log is written twice, once to Pebble's write-ahead log and once as sorted files. Segment files would save 170 bytes, but need a new disk format and new checks for damage. That was not built.
 
+## The peaks
+
+Neither goal is met. These are one run of each build in that third sitting, on a real disk.
+
+| | 6106633 | after |
+|---|---|---|
+| One node, in runs of 3 s: thousands a second, and Valkey's with `appendfsync always` | 663, 421 | 565, 373 |
+| their ratio; the goal is 2 | 1.58 | 1.52 |
+| `peak.sh` for 12 s, while the host withheld half of the processor time | 264,000 | 343,000 |
+
+One node has no saturated stage. With 4,000 writes in flight, its rate is that number over a write's time, most of which goes to queues and syncs.
+Three nodes at 602,000 a second write about as much as their one disk takes, by arithmetic. A million needs a disk for each, or a log that is written once.
+
 ## Faults at the full rate
 
 `CHECK=takeover` and `CHECK=hiccups`, with the same command.
 
 | | result |
 |---|---|
-| The leader pauses for 3 s, two runs | The other four regions' writes stalled for 557 to 740 ms, and none failed. The paused region's clients did not fail over, and lost 5 and 9 s of writes. |
+| The leader pauses for 3 s, two runs | The other four regions' writes stalled for 557 to 740 ms, and none failed. The paused region's clients did not fail over, and 5 and 9 s worth of their writes failed. |
 | Each node in turn pauses for 150 ms, one run | No request failed. The longest stall was 690 ms, and two nodes' leases lapsed once. |
+
+`CHECK=memory` ran only scaled down: two nodes of three busy cores with `--memory 6GiB`, and 55,000 writes a second under tokens. In runs of 400 and 300 s, no node passed 1,588 MiB, or grew by over 1.2% in the last third.
+**The first run missed the check all the same.** The leader's region stalled for 1.8 s, and 49,495 of its writes were refused. Builds and tests shared its cores then, but we did not show that they were the cause. The second had less beside it, and no failure. Both were void for latency.
 
 ## Keys that fall due together
 
@@ -90,3 +108,5 @@ That is still over the promised second. Up to 250 ms pass before a round notices
 ## The leaderboard
 
 An update among a million members costs the applier 15 µs. It rewrites whole pages on three paths from the root, which made 200 MB of garbage a second at 20,000 updates, and a collection each second. Those pages are now in blocks that are used again.
+
+`leaderboard.sh` then gave ranks a p99 of 25 to 30 ms, where it was 48 to 60. `PING` took 7 to 9, and updates 337. **That still misses the limits.** It is one run, on a host that withheld a third as much time as it gave, as in the earlier runs.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -95,23 +96,31 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 // These count as much as 100,000 short keys, and are quicker to play.
 func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 	t.Parallel()
-	endTogether(t, 1000)
+	endTogether(t, 8000, 1000)
 }
 
 func TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 	t.Parallel()
-	endTogether(t, 4000)
+	endTogether(t, 8000, 4000)
 }
 
-func endTogether(t *testing.T, keySize int) {
-	const keys, perWrite = 8000, 100
+func TestTwelveTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 100 MB")
+	}
+	t.Parallel()
+	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) { endTogether(t, 24_000, 4000) })
+}
+
+func endTogether(t *testing.T, keys, keySize int) {
+	const perWrite = 100
 	prefix := strings.Repeat("k", keySize)
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
 			a := &attack{World: w, answers: map[string]int{}}
 			w.cast()
 			n := w.Nodes()[0]
-			const lead = 6 * time.Second
+			lead := time.Duration(keys/perWrite) * 75 * ms
 			due := w.Now() + lead
 			for first := 0; first < keys; first += perWrite {
 				var steps []string
