@@ -141,6 +141,16 @@ func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
 
 // No signature shows the copy that it is old. But only the other side has changed its members.
 func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
+	withAndWithoutProofs(t, meetAfterGoingOnAlone)
+}
+
+// withAndWithoutProofs plays a scenario as it would happen, and then with no signature to help the guard that it is about.
+func withAndWithoutProofs(t *testing.T, play func(t *testing.T, prepare func(old *Node))) {
+	t.Run("proofs", func(t *testing.T) { play(t, func(*Node) {}) })
+	t.Run("no_proofs", func(t *testing.T) { play(t, func(old *Node) { withhold(old, is[*wire.Proof]) }) })
+}
+
+func meetAfterGoingOnAlone(t *testing.T, prepare func(old *Node)) {
 	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		first, others := w.cast()
@@ -157,7 +167,7 @@ func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 		first.restartOn(disk)
 		w.Await("it serves alone", 20*time.Second, first.Serving)
 		first.set("k", "other")
-		withhold(first, is[*wire.Proof])
+		prepare(first)
 		stop := withhold(first, anything) // The others hear of its lease first, and must not give way.
 		first.Links().Mend()
 		w.Run(3 * time.Second)

@@ -95,11 +95,15 @@ func TestR14OneVotersDoubtStopsARestart(t *testing.T) {
 
 // The file is as old as the disk, but the node hears the others before it is cut off.
 func TestR14OldDiskRemembersThatOthersWereAhead(t *testing.T) {
+	withAndWithoutProofs(t, hearOthersBeforeACut)
+}
+
+func hearOthersBeforeACut(t *testing.T, prepare func(old *Node)) {
 	scenario(t, even(1, 2, lenient), func(w *World) {
 		w.earlierRelease = true
 		first, added := outgrow(w)
 		old := first[0]
-		withhold(old, is[*wire.Proof]) // Otherwise its signature would hold it back too.
+		prepare(old)
 		old.File = FileOf(first, added)
 		starve(old)
 		old.Links().Mend()

@@ -470,17 +470,17 @@ func TestR15OneRemovedKeySilencesNoMajorityThroughARemovedRelay(t *testing.T) {
 // The old disk has an old file, and reaches today's voters only through a reader that they have removed.
 // Their answers must hold it back before its log has forked.
 func TestR14AnOldDiskWaitsForVotersBehindARemovedRelay(t *testing.T) {
-	t.Run("signed", func(t *testing.T) { waitBehindARemovedRelay(t, false) })
-	t.Run("no_secret", func(t *testing.T) { waitBehindARemovedRelay(t, true) })
+	t.Run("signed", func(t *testing.T) { waitBehindARemovedRelay(t, false, func(*Node) {}) })
+	t.Run("no_secret", func(t *testing.T) {
+		withAndWithoutProofs(t, func(t *testing.T, prepare func(*Node)) { waitBehindARemovedRelay(t, true, prepare) })
+	})
 }
 
-func waitBehindARemovedRelay(t *testing.T, earlierRelease bool) {
+func waitBehindARemovedRelay(t *testing.T, earlierRelease bool, prepare func(old *Node)) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = earlierRelease
 		first, others := w.cast()
-		if earlierRelease {
-			withhold(first, is[*wire.Proof])
-		}
+		prepare(first)
 		relay, promoted := others[0], others[1:]
 		w.Run(3 * time.Second)
 		disk := first.CopyDisk()
