@@ -87,4 +87,4 @@ The old side's search does not restart often enough to age a lineage, which is w
 - It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
 - If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
   The evidence is the same as in the first case, with the sides swapped.
-- A copy from before the upgrade had no secret, and a side with 64 changes of members had forgotten what it signed. Both have [since been mended](bugs/old-side-is-not-always-stopped.md), as far as any evidence exists.
+- A copy from before the upgrade had no secret, and a side with 64 changes of members had forgotten what it signed. The second has [since been mended](bugs/old-side-is-not-always-stopped.md), and the first in part.

@@ -41,13 +41,12 @@ func markedBugs(t *testing.T) map[string]bool {
 func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
 	issues := read(t, root+"/docs/known-issues.md")
 	marked := markedBugs(t)
-	closed := regexp.MustCompile(`\nStatus: (fixed|an assumption)\.`) // An assumption is what no system could avoid.
 
 	pages, _ := filepath.Glob(root + "/journal/bugs/*.md") // the pattern is well formed
 	for _, page := range pages {
 		file := filepath.Base(page)
 		bug := strings.TrimSuffix(file, ".md")
-		open := !closed.MatchString(read(t, page))
+		open := !strings.Contains(read(t, page), "\nStatus: fixed.")
 		if listed := strings.Contains(issues, "bugs/"+file); listed != open {
 			t.Errorf("%s: open is %v, but listed under Known issues is %v", bug, open, listed)
 		}

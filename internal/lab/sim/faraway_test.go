@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -91,6 +92,19 @@ func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
 		first.goOnAlone(disk).Mend()
 		w.Run(5 * time.Second)
 		mustStopForGood(first)
+	})
+}
+
+// The same, but the node's later folder has drawn its own secret, as one does that was emptied, or that 6106633 upgraded.
+func TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret(t *testing.T) {
+	knownbug.Shows(t, "old-side-is-not-always-stopped", "still serves its own log", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			w.earlierRelease = true
+			first, disk, _ := returnBesideAnOldDisk(w)
+			first.goOnAlone(disk).Mend()
+			w.Run(5 * time.Second)
+			mustStopForGood(first)
+		})
 	})
 }
 
