@@ -34,6 +34,13 @@ const (
 	// keptBlocks is how many later blocks of a tier may arrive before a block's parity. At 40 MB
 	// a second that is about maxLateDelay.
 	keptBlocks = 512
+
+	// So many blocks of large datagrams would take 135 MB for each tier of each peer. The oldest
+	// are given up beyond maxOpenBytes, which is still more than maxLateDelay's worth.
+	maxOpenBytes = 32 << 20
+
+	// maxUnusedBlocks bounds the buffers that wait for a later block.
+	maxUnusedBlocks = 32
 )
 
 // A tier is a kind of parity. A chunk may be in one block of each.
@@ -89,6 +96,13 @@ type shards [maxDataShards + maxParityShards][]byte
 
 func (s *shards) set(index int, contents []byte) {
 	s[index] = append(slices.Grow(s[index][:0], maxShard), contents...)
+}
+
+func (s *shards) capacity() (bytes int) {
+	for _, shard := range s {
+		bytes += cap(shard)
+	}
+	return bytes
 }
 
 // stretch pads a shard with zeros. A frame states its own length, so that is harmless.
@@ -147,8 +161,9 @@ func (e *encoder) close(parity int, room []byte) (frames [][]byte) {
 
 // A decoder rebuilds the lost frames of one tier from the rest of their blocks.
 type decoder struct {
-	blocks [keptBlocks]block
-	unused []*shards
+	blocks    [keptBlocks]block
+	unused    []*shards
+	openBytes int // the capacity of the blocks' shards
 }
 
 type block struct {
@@ -172,21 +187,38 @@ func (d *decoder) add(number uint64, index int, s shape, contents []byte, rebuil
 		return
 	}
 	if b.shards == nil {
+		d.makeRoom(number)
 		b.shards = d.obtain()
+		d.openBytes += b.shards.capacity()
 	}
 	if len(b.shards[index]) > 0 {
 		return
 	}
+	d.openBytes -= cap(b.shards[index])
 	b.shards.set(index, contents)
+	d.openBytes += cap(b.shards[index])
 	b.count++
 	if s.data > 0 {
 		b.shape = s
 		b.size = len(contents)
 	}
 	if b.shape.data > 0 && b.count >= b.shape.data {
+		d.openBytes -= b.shards.capacity()
 		b.rebuild(rebuilt)
+		d.openBytes += b.shards.capacity()
 		b.done = true
 		d.release(b)
+	}
+}
+
+// makeRoom gives up the blocks that are furthest before this one. Their buffers are not used again,
+// since large ones would crowd out as many blocks of a light log.
+func (d *decoder) makeRoom(number uint64) {
+	for i := uint64(1); i < keptBlocks && d.openBytes > maxOpenBytes; i++ {
+		if b := &d.blocks[(number+i)%keptBlocks]; b.shards != nil {
+			d.openBytes -= b.shards.capacity()
+			b.shards, b.done = nil, true
+		}
 	}
 }
 
@@ -206,7 +238,10 @@ func (d *decoder) release(b *block) {
 	for i := range b.shards {
 		b.shards[i] = b.shards[i][:0]
 	}
-	d.unused = append(d.unused, b.shards)
+	if len(d.unused) < maxUnusedBlocks {
+		d.unused = append(d.unused, b.shards)
+	}
+	d.openBytes -= b.shards.capacity()
 	b.shards = nil
 }
 
