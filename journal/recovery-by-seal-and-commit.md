@@ -95,6 +95,7 @@ We ran these new seeds on commits from 7e62767 to 692ff2d. The aim was 20,000 of
 
 On 18a8f9c, 20,000 more from seed 90000001 passed for each of `TestRecoverySeeds`, `TestLossyRecoverySeeds`, `TestSeedsAfterALossyRecovery` and `TestSeedsThatRecoverFromAnyMajority`.
 On 8ddb3fa, 20,000 from seed 120000001 passed for each of `TestSeedsThatFailOnOldDisks` and `TestSeedsThatRecoverBesideARemovedVoter`, in 44 and 38 minutes of processor time.
+On 974eed7, the same 20,000 seeds passed for each of nine more searches of recovery, which makes eleven.
 
 All of them ran with a lighter workload than before: we had made half of the commands steady, so that more would get through all four steps. That was against the rule not to change a fault test, and it is undone. The last find above showed only then.
 `TestSeedsThatRecoverBesideARemovedVoter` also has its timing back. What the table counts under that name is now `TestSeedsThatStrikeARecoveryBesideARemovedVoter`.

@@ -1,6 +1,6 @@
 # Details of benchmarks
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/benchmarking.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/benchmarking.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Clients
 The kind of client matters, because one read that waits delays every reply behind it.
@@ -14,7 +14,7 @@ The kind of client matters, because one read that waits delays every reply behin
 | `shared` | 4 shared connections to each node. | The same connections. No server can make the reads quick. | ioredis as it comes |
 
 `--connections` changes the number to each node, or for `pool` the size of the pool for reads. No pool has fewer than 8 by default.
-Shared connections take turns, each getting all that falls due in one tick of 250 µs.
+Shared connections take turns, each getting all that falls due at one time.
 
 The last three are the *stock* kinds. They send plain Redis commands, with no `TAGGED` or `ONCE`, stay in their region, and never send a command twice. They connect before
 the warm-up, with the cluster's TLS and password, and again if a connection breaks. A request that times out leaves its connection open, and its late reply is discarded.
@@ -45,7 +45,8 @@ One in ten writes to keys that all regions read is *read back* in another region
 
 ## Measures
 - The load is **open loop**. Requests fall due at random instants (a Poisson process), whatever has become of earlier ones, and
-  latency runs from then. Those that are due are sent every 250 µs, and that wait counts.
+  latency runs from then. Under a light load, each is sent at its own instant. Above 15,000 requests a second in a region (10,000 for `pool`), off Linux, or on few cores, they are sent every 250 µs, and that wait counts.
+  On eight cores or more, the generator raises its own priority if it may. It gives up if it is a minute behind at the end.
 - A refusal, an error or a time-out (`--timeout`) is **infinitely slow**: if over 1% fail, p99 is `inf`.
 - A read is **contended** if a write to one of its keys was unanswered at any time during it. Contended reads, read-backs and
   the rest are shown apart and together. An `MGET` is one request.
@@ -56,7 +57,7 @@ One in ten writes to keys that all regions read is *read back* in another region
 - **Write stall** is the longest time from when a write was due until it, or any later write from its region, was answered. It includes a
   write's ordinary latency.
 - A write's **floor** is its shortest path: its region, the leader, the last node that it needs, and back. That leaves out the wait for earlier writes, so regional writes
-  stay well above their floor while global ones flow. It is shown when the
+  stay well above their floor while global ones flow, unless notices are on. It is shown when the
   geography is known.
 - Shares of local, held, forwarded and refused reads, lapsed leases and changes of leader come from `INFO`, polled every 100 ms. Reads
   are **local again** from the first poll after which, for a second, a region's nodes answer reads and forward or refuse none.
@@ -123,6 +124,8 @@ internal/lab/cases/writes.sh ./perch    # five regions at 275,000 ONCE writes a 
 taskset -c 4-11 go run -C compare . one-node --cores 0-3 --systems "perch valkey"
 ```
 
+With `CHECK=takeover`, `hiccups` or `memory`, `writes.sh` checks one promise under that load, and ends with `HELD` or `MISSED`.
+
 ## What is checked
 A value is a function of its key and of the write that made it, so every byte of every answer is verified, from the start of the
 warm-up. These are wrong:
@@ -181,7 +184,7 @@ by default. A trial ends when every node has held its lease under one leader for
 A target is `leader` (the default), `backup` (the leader's first), `responder` (another node in each trial, never the leader), `each`, the name of a
 node or region, or several joined with `+`, as in `pause:leader+backup:5s`.
 
-With `--readers`, a node that is frozen again and again, for under 1.5 s each time, [sits out](../../docs/operations.md#deploy) from about its second trial, for up to 75 s.
+With `--readers`, a node that is frozen again and again, for under 1.5 s each time, [sits out](operations.md#network-and-hosts) from about its second trial, for up to 75 s.
 Its neighbours answer meanwhile, but the trial and *local again* wait for every node.
 
 The target's region counts as *stopped*, except under `cutlink`. Times are for the worst of the other regions, and counts are their sum.

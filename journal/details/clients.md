@@ -1,6 +1,6 @@
 # Details of clients
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/clients.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/clients.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## The edge
 
@@ -18,6 +18,9 @@ To try it on `perch dev`, run `perch edge --nodes 127.0.0.1:6401,127.0.0.1:6402`
 On SIGTERM it closes each connection at a pause between pipelines, for which it waits 2 s at most. It answers what it owes, and exits.
 
 **Give reads a client of their own** if your library shares one connection among callers, as ioredis, node-redis and rueidis do. Otherwise reads wait for the writes before them.
+
+A connection that sends pipelines gets its own connection to a node. The edge closes that after 15 to 30 s without a command, unless a `WATCH` or `MULTI` is open.
+The edge sets Go's soft memory limit by itself, unless `GOGC` or `GOMEMLIMIT` is set.
 
 **A client's own cache is not linearizable,** with or without an edge. So do not use rueidis's `DoCache`, or the like, for a read that must be current: see [Notifications](commands.md#notifications).
 

@@ -1,6 +1,6 @@
 # Details of clocks
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/design.md#stop-times). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/design.md#stop-times). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Which writes get stop times
 All writes to a [range](roster.md) do, from about 200 ms after any of them first meets a read, and while caches hold its keys. These ranges get none, and their writes pay only for those ahead of them in the log:

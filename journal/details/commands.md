@@ -1,6 +1,6 @@
 # Details of commands
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/commands.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/commands.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Expiry
 
@@ -28,7 +28,7 @@ That node answers `TRYAGAIN` to writes that set a deadline, or ask for a `TTL` i
 
 ## Transactions
 
-`MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH` work across any keys. The steps can be any of the commands above, `XADD`, `PUBLISH` and scripts.
+`MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH` work across any keys. The steps can be any of the commands on keys, `XADD`, `PUBLISH` and scripts.
 Commands of the connection, such as `PING`, are queued too, and run only if the transaction does.
 As in Redis, a step that fails does not undo the others.
 
@@ -245,7 +245,8 @@ An entry's id is `<position>-0`. Positions are consecutive from 1 and the same o
 | `time` | When a node took the command, in milliseconds since 1970. A lifetime in the command counts from here. It need not rise from entry to entry, and is 0 if the time was [in doubt](#expiry). |
 | `result` | Its reply, in RESP2. A failed `SET NX` has `$-1\r\n`. The field is empty for a reply of over 1 KiB, and a longer error is cut short. Entries from 4277865 or earlier lack it. The hash does not cover it. |
 | `token` | Its `ONCE` token, or `session:number`, if it had one. |
-| `effects` | For a script, or a transaction with one: the commands that changed keys, in order, as RESP arrays one after another. |
+| `user` | Who sent it. |
+| `effects` | For a script or `SPOP`, or a transaction with one: the commands that changed keys, in order, as RESP arrays one after another. |
 
 An `XADD`'s own fields are there too, unless they have one of those names. Only its own `result` is kept in place of Perch's. Two commands appear only in the log:
 
@@ -270,7 +271,7 @@ Less is kept only [when the disks are full](operations.md#when-disks-fill-up) an
 Starting at a position that has been trimmed is an error; `-` starts at the oldest kept.
 If trimming overtakes a long reply, its remaining elements are errors. There is never a silent gap.
 
-`perch:log` is the only stream. Writing to it as a key is a `WRONGTYPE` error, and `GET` and `EXISTS` see it as absent.
+`perch:log` is the only stream, apart from [its prefixes](../../docs/commands.md#following-a-prefix). Writing to it as a key is a `WRONGTYPE` error, and `GET` and `EXISTS` see it as absent.
 
 ## Fields of `INFO`
 
@@ -355,19 +356,19 @@ stopped at 64 Mi units. The charge depends only on the command and its keys' val
 | a byte read | 1 | 60 reads of 1 MiB in a transaction |
 | a byte written | 4, and 2 more if it came in the command | 10 `APPEND`s to 1 MiB |
 | a byte of reply | 2 | |
-| a field or member passed over, or replied | 24 to 40 | 5 changes to a set of 260,000 |
+| a field or member passed over, or replied | 24 to 40 | |
 | a step of matching a pattern | 8 | 8 million steps |
 | `FLUSHALL` | 32 Mi | |
 
 `DEL`, `EXISTS`, `TYPE`, `TTL`, `MSET` and a `SET` without `GET` or `IFEQ` pay nothing for the size of the old value. `EXPIRE` does, since it stores the value again.
-No write to a single key comes near the limit, unless it has over 100,000 arguments.
+A [large collection](../../docs/commands.md#large-collections) is charged for the pages that a command touches, so thousands of scattered members at once can pass the limit.
 A read pays about 1,100 more for each key if it goes to another node or through the log. With over about 45,000 keys it then gets `NOLEASE`, though a node that responds for them would answer it.
 
 A command is **costly** if its work is far more than its size explains, as with one `APPEND` to a large value. Plain writes are not costly, whatever
 their size. The node that takes a command estimates its work from the present sizes of its keys, and allows each user only so much costly work:
 
-- At each node, 256 Mi units in flight, or less with a `--memory` under 2.4 GiB (about 110 Mi at 1 GiB). That is about 30 `APPEND`s to 1 MiB, or 1,000 `HSET`s on 10 KB.
-- In the whole cluster, 1 Gi units a second. That is about 150 `APPEND`s to 1 MiB, or 15,000 `HSET`s on 10 KB. Commands of over 8 Mi count double.
+- At each node, 256 Mi units in flight, or less with a `--memory` under 2.4 GiB (about 110 Mi at 1 GiB). That is about 30 `APPEND`s to 1 MiB.
+- In the whole cluster, 1 Gi units a second. That is about 150 `APPEND`s to 1 MiB. Commands of over 8 Mi count double.
 
 While the node's disk is not keeping up, a heavy user has no room for changes to values of over about 500 kB.
 While the log brings over 8 MiB a second and the disk of any node with a lease is not keeping up, a heavy user's writes of 4 KiB or more wait too, unless they come one at a time.

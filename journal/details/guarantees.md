@@ -1,6 +1,6 @@
 # Details of guarantees
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/guarantees.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/guarantees.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## What every promise assumes
 
@@ -153,8 +153,7 @@ So keep `voter` true to the log in every node's file, and keep the file out of a
 That ends when the forgetful voter first hears the real cluster, which shows it a change of members that it once signed (R21). Within a round trip or two, every node of its side stops for good and keeps its data. The limits are:
 
 - A forgetful voter must still be on that side. If you have replaced them all, both sides go on, and report the difference.
-- A copy of a folder from 4277865 or earlier has no secret to sign with. Its side stops after 2 s, unless it has changed its members, or meets only names that it takes for removed.
-  Nor does a side stop that has made 64 changes of members and had 64 leaders. Those are [known issues](../../docs/known-issues.md). The real cluster keeps its data.
+- A copy of a folder from 4277865 or earlier has no secret of its own. If it has removed every node that it meets, it [may not stop](../bugs/old-side-is-not-always-stopped.md). The real cluster keeps its data.
 - If the voter's folder is rolled back twice, so that it has forgotten both sides, the evidence is symmetrical. The side that it is on stops, even if that is the true one.
 
 The file is ignored where the old disks would have to be most of its voters, as when two voters are left and it still lists a third.

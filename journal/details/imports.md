@@ -1,6 +1,6 @@
 # Details of imports
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/import.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/import.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Formats
 The end of the file's name gives the format, in any letter case. `--format tsv|csv|jsonl` overrides that. Standard input is tab-separated unless you pass it.

@@ -1,11 +1,11 @@
 # Details of operations
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/operations.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/operations.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Network and hosts
 
 **Open the peer port for UDP as well as TCP, in both directions.** Between regions, nodes send datagrams with parity, so a lost packet costs milliseconds and not a round trip.
-Datagrams have at most 1,232 bytes, and go to the address and port that TCP reached. Set `net.core.rmem_max` and `net.core.wmem_max` to 8388608, or a busy node loses packets.
+Datagrams have at most 1,232 bytes. On Linux, a link that carries over 10 MB/s uses [8,266 bytes](../large-datagrams.md) if its MTU is 8,500 or more, which `perch_peer_large_datagrams` shows. They go to the address and port that TCP reached. Set `net.core.rmem_max` and `net.core.wmem_max` to 8388608, or a busy node loses packets.
 Parity [costs traffic](../runs/earlier-figures.md#other-results-and-misses). `perch status` names a link that loses 2% or more, and the metrics are `perch_peer_loss_ratio`, `perch_peer_resent_datagrams_total` and `perch_peer_capacity_bytes`.
 
 **Where UDP is blocked,** nodes use plain TCP, and go back by themselves. `perch status` says "UDP is blocked to or from NODE", and `perch_peer_udp_blocked` is 1. Each lost packet then holds up every write for a round trip.
@@ -80,19 +80,6 @@ a node that is not ready waits.
 The page shows every node in the cluster file of the node that serves it. Its latencies run from a command's arrival to its reply, and
 leave out failures. Under `perch dev` it also has buttons that send traffic, and pause or cut off a node.
 
-Prometheus needs this, with the password of the user `prometheus` in `perch.password`:
-
-```yaml
-rule_files: [alerts.yml]        # from deploy/
-scrape_configs:
-  - job_name: perch-kestrel     # one job for each cluster
-    scrape_interval: 10s
-    scheme: https
-    tls_config: {ca_file: ca.crt}
-    basic_auth: {username: prometheus, password_file: perch.password}
-    static_configs: [{targets: ["use-1.example.net:8401", "euw-1.example.net:8401"]}]
-```
-
 Logs go to standard error, as `key=value` or, with `--log-format json`, as JSON. Each operator's order is logged with its user.
 A node never waits for its log's output. Once 1 MiB of lines is waiting, or if a write fails, it drops lines and counts them in `perch_log_lines_dropped_total`.
 But a node that panics while that pipe is full hangs, and does not exit. `perch serve` ignores SIGPIPE and SIGTTOU.
@@ -114,7 +101,7 @@ A start also loads every `ONCE` token first: [about 5 s for 35 million](../token
 A change to the cluster file, other than of users, takes effect at each node when that restarts. Only [adding and removing nodes](#replace-a-node) needs no restart.
 
 **To upgrade,** follow [CHANGELOG.md](../../CHANGELOG.md#upgrading-from-4277865-or-earlier). `perch version` prints the versions of the formats. A node refuses a data folder or a backup that is newer than it knows, and
-leaves it untouched. Nodes with different peer formats refuse each other, so an upgrade that changes that number needs the whole cluster stopped.
+leaves it untouched. Nodes with no peer format in common refuse each other, which is why the upgrade from 4277865 stops the whole cluster. [Later upgrades roll](../../docs/operations.md#restart-and-upgrade).
 Of a node left on the other format, `perch status` says only that it hears too few voters. Its log says which node to upgrade.
 
 ### Send Sentinel clients home
@@ -153,7 +140,7 @@ perch certs --config cluster.toml               # makes only the missing certifi
 perch member add use-2 --config cluster.toml    # returns once it has caught up and votes
 ```
 
-Stop a healthy node before you remove it, or its Sentinel clients cannot write for about 5 s. `perch member remove` keeps trying for 30 s while there is no leader, or too few voters would be left running. It succeeds once the voters have saved the removal, so keep the node's folder until then. If it fails or is interrupted, repeat it until it succeeds or says "is not a member".
+`perch member remove` first sends a Sentinel master's clients elsewhere, as a stop does. It keeps trying for 30 s while there is no leader, or too few voters would be left running. It succeeds once the voters have saved the removal, so keep the node's folder until then. If it fails or is interrupted, repeat it until it succeeds or says "is not a member".
 The node stops when it hears of its removal, and the others [shut its name out](security.md#a-removed-nodes-key). Stop its service, and empty its folder.
 
 **A removed name never returns.** `perch member add` refuses it. To use the machine or its addresses again, give it a new name, a certificate for that name and an empty folder.

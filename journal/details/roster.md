@@ -1,6 +1,6 @@
 # Details of the roster
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/operations.md#the-roster). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/operations.md#the-roster). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Writes wait for earlier writes
 This section holds while [notices](../notices.md) are off. Writes take effect in log order, whatever their keys. So a write waits for its own responders, and also for those of every earlier write that is still in flight.

@@ -1,6 +1,6 @@
 # Details of security
 
-The rare cases, thresholds and reasons behind [the manual's page](../../docs/security.md). They were written for 754e7f0. Where the two differ, the manual is right.
+The rare cases, thresholds and reasons behind [the manual's page](../../docs/security.md). They do not cover every feature. Where the two differ, the manual is right.
 
 ## Datagrams
 
@@ -9,7 +9,7 @@ Each direction has its own secret, which is sent in the clear without `certs`. K
 ## A removed node's key
 
 Once a node has seen `perch member remove` take effect, it shuts that name out for good, whatever its cluster file says, and on connections that are open too.
-It takes no message from the name, and none that the name passes on, except a [signature](../../docs/protocol.md#noticing-a-fork), which a thief cannot forge.
+It takes no message from the name, and none that the name passes on, except a [signature](../../docs/protocol.md#noticing-a-fork), which a thief of another node's key cannot forge.
 It sends the name no log, snapshot or answer, and breaks off a snapshot that is under way. The name still gets reports of names and slot numbers, which tell it that it was removed, and its own signatures.
 So the key can neither stop a cluster nor hold up a restart. It was never good at the other ports, which need a user's password.
 
@@ -39,7 +39,7 @@ Each right includes those above it, so nobody may write what they may not read. 
 
 | right | over a prefix | over `""` also |
 |---|---|---|
-| `read` | reads and `WATCH`; `SCAN` and `KEYS` whose pattern starts with the prefix | any `SCAN`, `DBSIZE`, and reading `perch:log` |
+| `read` | reads and `WATCH`; `SCAN` and `KEYS` whose pattern starts with the prefix; `perch:log:PREFIX` | any `SCAN`, `DBSIZE`, and reading `perch:log` |
 | `write` | writes; `XADD` counts as a write of the key `perch:log` | `FLUSHALL` |
 | `admin` | `perch roster`; the status and metrics | every other command, backups and profiles |
 
@@ -123,6 +123,6 @@ Each user also has its own `SCAN` cursors, its own queue for tagged reads from t
 - Data folders and backups are not encrypted. Only their owner may read them: at each start a node gives `data/`, and any data that it has set aside, the mode 0700.
 - The shares protect against any one user. Several who are greedy together leave another only its kept part of the connections, of their memory, and of the memory for tokens. No user has a share of the disk: one who fills it makes everyone's writes [get `OOM`](operations.md#when-disks-fill-up) until keys are deleted. Reads go on.
 - A lobby tells callers apart only by address and progress. A flood of TLS hellos from a caller's own address, as behind a load balancer, can evict that caller if it refills the
-  lobby within the caller's round trip, and [no rule could prevent that](../bugs/hellos-evict-a-caller.md). So can a flood from more addresses than the lobby has places. Guesses from a user's own address can hold up its first login.
+  lobby within the caller's round trip, and [that is an open bug](../bugs/hellos-evict-a-caller.md). So can a flood from more addresses than the lobby has places. Guesses from a user's own address can hold up its first login.
   A flood that fills the network or the kernel's queue of new connections is beyond Perch. So still keep the ports behind a firewall.
 - Passwords never enter the log, the stream, a backup or a node's own log. Whatever a client *writes* or publishes does enter the stream.
