@@ -104,7 +104,7 @@ SeaweedFS answers after 2 s as a lone master, but then holds writes back until i
 - Every full backup has all the data. A restore needs room for twice that, fetches one segment at a time, and does not load cold keys side by side as the redo does.
 - Nodes notice a lost object within an hour, but never a damaged one. Only an `extract` shows that.
 - Only the heartbeat shows that the last segments are lost, and only for the latest timeline. So a restore to the end always prints the time that it reached.
-- A segment of a lost log may arrive after a forced recovery. A restore past it names the fork, but one that stops inside it gives the lost log's state.
+- A segment of a lost log may arrive after a forced recovery. A restore into it or past it names an object of each side, and the operator must move one side away.
 - Old timelines are never pruned.
 - The keeper does not run in the simulator. Its tests use a made-up log and clock, and real processes.
 - Amazon's S3, an endpoint with TLS, and NFS were not tried.

@@ -244,6 +244,10 @@ func TestBadScheduledBackupsRestoreNothing(t *testing.T) {
 			c.check(os.WriteFile(path, bad, 0o600))
 			refuses(filepath.Base(path) + " is damaged")
 		}
+		flipped = slices.Clone(good)
+		copy(flipped[100:], "AAAAAAAAAAAA") // within the key that is wrapped for the reader
+		c.check(os.WriteFile(path, flipped, 0o600))
+		refuses("its start is damaged")
 		c.check(os.WriteFile(path, good, 0o600))
 	}
 	lost := segments[len(segments)-2:]

@@ -52,7 +52,7 @@ func (v Vault) Read(ctx context.Context, o Object, keys []age.Identity, use func
 	defer func() { _ = encrypted.Close() }() // It was only read.
 	content, err := age.Decrypt(encrypted, keys...)
 	if _, isWrong := errors.AsType[*age.NoIdentityMatchError](err); isWrong {
-		return fmt.Errorf("wrong key: %s was encrypted for another", o.Name())
+		return fmt.Errorf("wrong key: %s was encrypted for another, or its start is damaged", o.Name())
 	}
 	if err != nil {
 		return damaged(o, err)

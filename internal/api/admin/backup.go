@@ -154,7 +154,11 @@ func readShowing(ctx context.Context, path string, notes io.Writer, title string
 	}
 	bar := progress.NewBytes(notes, title, info.Size())
 	defer bar.Finish()
-	return use(shownFile{bar.Follow(file), file, bar})
+	err = use(shownFile{bar.Follow(file), file, bar})
+	if errors.Is(err, os.ErrClosed) && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
 }
 
 // A shownFile keeps a bar at its offset.

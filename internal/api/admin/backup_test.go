@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -69,5 +72,19 @@ func TestSalvageDoesNotGuessWhichSideServedLast(t *testing.T) {
 		if n, err := c.backupSource(s, BackupOptions{Salvage: true, Node: "a"}); err != nil || n.Name != "a" {
 			t.Errorf("%s: with a node named, got %q, %v", name, n.Name, err)
 		}
+	}
+}
+
+func TestAnInterruptedReadDoesNotBlameTheFile(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	err := readShowing(ctx, "backup.go", io.Discard, "", func(file io.ReadSeeker) (err error) {
+		for end := time.Now().Add(time.Minute); err == nil && time.Now().Before(end); {
+			_, err = file.Seek(0, io.SeekStart)
+		}
+		return err
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -50,6 +49,7 @@ type run struct {
 	machine   *kv.Limited
 	source    backup.Header // of the full backup
 	reached   *wire.Checkpoint
+	checked   vault.Object   // the last one that has proved to be of the log which is being run
 	unchecked []vault.Object // those of the timeline that end beyond reached
 }
 
@@ -106,6 +106,10 @@ func (r *run) follow(ctx context.Context, chain []vault.Object) (end vault.Objec
 	if r.reached.Cluster != end.Timeline.Cluster || r.reached.Slot != end.Last || end.Contradicts(r.reached.Lineage) {
 		return end, vault.Misnamed(end)
 	}
+	r.checked = end
+	if err := r.checkObjects(r.reached.Lineage, r.reached.Slot); err != nil {
+		return end, err
+	}
 	r.Note("Running the log that follows it.")
 	for _, segment := range chain[1:] {
 		if r.machine.HasStopped() {
@@ -119,7 +123,7 @@ func (r *run) follow(ctx context.Context, chain []vault.Object) (end vault.Objec
 		}
 		end = segment
 	}
-	return end, nil
+	return end, r.checkOverlaps(ctx)
 }
 
 // load takes a backup as if it were a snapshot. That keeps its checkpoint, which says which entries are repeats.
@@ -173,22 +177,6 @@ func (r *run) replay(ctx context.Context, segment vault.Object) error {
 
 // changesHeader reports whether an entry would show in the backup even though the machine has stopped.
 func changesHeader(e wire.Entry) bool { return e.Members != nil || e.Raise != 0 }
-
-// checkFork holds every object that ends within the next entries, or before them, to the log that those make.
-func (r *run) checkFork(entries []wire.Entry) error {
-	log := lineage.Lineage(r.reached.Lineage)
-	for i := range entries {
-		e := &entries[i]
-		log = log.Extend(e.Slot, e.Author)
-		for len(r.unchecked) > 0 && r.unchecked[0].Last <= e.Slot {
-			if o := r.unchecked[0]; o.Contradicts(log) {
-				return fmt.Errorf("the kept log has a fork: %s is not of the log that leads to position %d; move one side's objects away", o.Name(), r.machine.Position())
-			}
-			r.unchecked = r.unchecked[1:]
-		}
-	}
-	return nil
-}
 
 // export writes the scratch store's backup under the source's names, and the time of the last object used.
 // An interrupted restore knows its backup by those, so they must be the same in a second run.
