@@ -1,22 +1,186 @@
 # The journal
 
-One file for each key decision: what the problem was, what we tried, the numbers, and what we got wrong.
+The manual says what Perch does, and the journal says why. Each page in this folder is one decision: the problem, the options with their numbers, and the wrong guesses.
+A page's figures are those of the code at the time. [Performance](../docs/performance.md) has the present ones.
+
+## Read these ten first
+
+After [the design](../docs/design.md), in this order:
+
+1. [Run at release](run-at-release.md): why nothing can reveal a write early.
+2. [Log order](log-order.md): why a cleverer order was taken out.
+3. [Lease length](lease-length.md): one number trades stalled writes against lost local reads.
+4. [Stop times](stop-times.md): how reads avoid waiting for writes.
+5. [Takeover](takeover.md): a new leader in under a second, with no timeout to set.
+6. [Restarts](restarts.md): why no disk is trusted.
+7. [Recovery](recovery-by-seal-and-commit.md): the second design, after the first lost writes.
+8. [Sub-leases](sub-leases.md): caches that are never stale.
+9. [Datagrams with parity](transport.md): why not TCP.
+10. [The simulator](simulator.md): how rare faults are found.
+
+## Beside the decisions
 
 | | |
 |---|---|
-| **Measurements** | [the baseline](runs/baseline.md) · [full load](runs/full-load.md) · [reads for stock clients](runs/reads-runs.md) · [faults on real processes](runs/fault-runs.md) · [loose ends](runs/loose-ends.md) · [writes on separate machines](runs/writes-on-separate-machines.md) · [ten times the data](runs/ten-times-the-data.md) · [one sick node](one-sick-node.md) · [naps and write p99](naps-and-write-p99.md) · [figures of earlier code](runs/earlier-figures.md) |
-| **The protocol** | [commands run at release](run-at-release.md) · [and in log order](log-order.md) · [batches](batches.md) · [marks and tickets](marks-and-tickets.md) · [retries that outlive their tokens](once.md) · [sessions](sessions.md) · [founding](founding.md) · [restarts](restarts.md) · [recovery by seal, stage and commit](recovery-by-seal-and-commit.md), and [the design that it replaced](forced-recovery.md) · [removed names](removed-names.md) · [signatures](signatures.md) · [disputes](disputes.md) · [a second review of the operator's commands](runs/operator-review.md) · [recoveries that strand good disks](stranded-voters.md) · [takeover](takeover.md) · [paths and leadership](paths.md), and [their thresholds](thresholds.md) · [lease length](lease-length.md) · [judging peers](judging-peers.md) · [trusting a clock](clock-trust.md) · [proofs against a clock](clock-proofs.md) · [the time daemon](time-daemon.md) · [sub-leases](sub-leases.md) · [notices](notices.md) · [rolling upgrades](rolling-upgrades.md) · [takeovers in an overload](takeovers-in-an-overload.md) |
-| **Reads and writes** | [order on a connection](connection-order.md) · [a review of that code](runs/connection-review.md) · [the planner](planner.md) · [hot keys](hot-keys.md) · [a review of reads, clocks and Sentinel](runs/reads-review.md) · [stop times for every write](stop-times.md), and [from the lateness of releases](stop-times-from-releases.md) · [the write path](write-path.md), and [its costs with batches](write-costs.md) · [overload](overload.md) · [waiting for room](waiting-for-room.md) · [the account of work](work-account.md) · [many nodes](runs/many-nodes.md) · [gathering reports](gathering.md) · [TCP between regions](tcp.md) · [the datagram transport](transport.md), [its runs](runs/transport-runs.md), [its wiring](transport-wiring.md) and [its share of a link](transport-fairness.md) · [parcels](parcels.md) · [runs on `rough`](runs/runs-on-rough.md) · [a short test of all that](runs/testing-network.md) |
-| **The node** | [the table](table.md) · [the store](store.md) · [gathered saves](gathered-saves.md) · [the stream's records](stream-records.md) · [tokens](tokens.md) · [what a read costs](read-cost.md), [also beside writes](reads-beside-writes.md) · [the node's client port](client-edge.md) · [clocks, sockets and disks](running-a-node.md) · [the layout of the packages](layout.md) · [the applier](applier.md) · [reads that miss memory](cold-reads.md) · [the hot set](hot-set.md) · [compactions](compactions.md) · [snapshots as sorted files](sorted-files.md) |
-| **For users** | [commands](commands.md) · [watches, and hashes that stand for keys](watches.md) · [import](import.md) · [security](security.md) · [strangers and greedy users](strangers.md) · [backup](backup.md) · [Lua](scripts.md) · [scripts in the log](scripts-in-the-log.md) · [notifications](notifications.md) · [`perch edge`](edge.md) · [naming masters](naming-masters.md), and [Sentinel before that](sentinel.md) · [closing a connection](closing-a-connection.md) · [hedging in the Go client](client-hedging.md) · [the cache](cache.md) · [a key's node](key-routing.md) · [large collections](large-collections.md) · [following a prefix](change-feed.md) · [reloading](live-changes.md) · [diagnosis](diagnosis.md) · [packages](packages.md) · [moving in from Redis](moving-in.md) |
-| **Details behind the manual** | [clients](details/clients.md) · [commands](details/commands.md) · [guarantees](details/guarantees.md) · [clocks](details/clocks.md) · [the roster](details/roster.md) · [security](details/security.md) · [imports](details/imports.md) · [benchmarks](details/benchmarks.md) · [operations](details/operations.md) |
-| **Evidence** | [the simulator](simulator.md) · [operators in the simulator](operators-in-the-simulator.md) · [the model](formal-model.md) · [checking histories](checking-histories.md) · [the check from outside](runs/outside-check.md), and [again with long faults and pipelines](runs/outside-check-2.md) · [first use](runs/first-use.md) · [the load generator](load-generator.md) · [emulated distance](emulated-distance.md) · [emulated packets](emulated-packets.md) · [the CI](ci.md) |
-| **Tests by others than the authors** | [forced recovery](runs/testing-recovery.md) · [old disks and clocks](runs/testing-old-disks-and-clocks.md) · [scripts, import, expiry, the log and DNS](runs/testing-scripts.md) · [masters and the edge](runs/testing-masters-and-the-edge.md) · [the last fixes](runs/testing-the-last-fixes.md) · [notifications](runs/testing-notifications.md) · [the write path](runs/testing-the-write-path.md) · [caches](runs/testing-caches.md) · [the applier, the catalog, sorted files and notices](runs/testing-core.md) · [collections and operations](runs/testing-collections-and-operations.md) · [the tests that those changed](runs/testing-changed-tests-2.md) · [the tests that batches and paths changed](runs/second-reading-of-batches-and-paths.md) |
+| [Runs](runs/README.md) | Measurements, reviews and checks from outside. |
+| [Bugs](bugs/README.md) | One page for each: how it showed, its cause, its fix and its test. |
+| [Promises](promises.md) | One checkable sentence for everything that Perch promises. |
+| [Suspected faults](suspected.md) | What we tried to show, and could not. |
+| [Work that did not land](unlanded-work.md) | What one failing test cost, and what was brought over. |
+| Details behind the manual | [benchmarks](details/benchmarks.md), [clients](details/clients.md), [clocks](details/clocks.md), [commands](details/commands.md), [guarantees](details/guarantees.md), [imports](details/imports.md), [operations](details/operations.md), [protocol](details/protocol.md), [roster](details/roster.md), [security](details/security.md) |
 
-## Bugs
+## The log and the read
 
-Each file in [bugs](bugs) is one bug: how it showed, its cause, the fix, the test, the cost and the attempts that failed. Its third line says whether it is fixed.
-The [known issues](../docs/known-issues.md) are those that are not.
+| page | what it decided or found |
+|---|---|
+| [Run at release](run-at-release.md) | Commands run when released, not when chosen, so no value can be seen early. |
+| [Log order](log-order.md) | Commands run strictly in order, and slow ones wait outside the log. |
+| [Batches](batches.md) | One slot holds up to 512 writes. |
+| [Marks and tickets](marks-and-tickets.md) | One rule decides when any read may be answered. |
+| [Order on a connection](connection-order.md) | Pipelined reads wait together, by code that the simulator runs too. |
+| [Lease length](lease-length.md) | A grant lasts 180 ms more than the round trip to a majority. |
+| [The planner](planner.md) | Samples of traffic choose each range's responders. |
+| [Notices](notices.md) | Keys are announced early, so that regional writes are quick in one order. |
+| [Sub-leases](sub-leases.md) | A cache borrows a piece of its node's lease, and no write waits for its answer. |
+| [Gathering reports](gathering.md) | In a large cluster, one node reports for its region. |
 
-See also [the list of promises](promises.md), the checks of the fixes from outside, [first](runs/outside-check-4.md), [second](runs/outside-check-5.md), [third](runs/outside-check-6.md), [fourth](runs/outside-check-7.md), [fifth](runs/outside-check-8.md), [sixth](runs/outside-check-9.md), [seventh](runs/outside-check-10.md), [eighth](runs/outside-check-11.md), [ninth](runs/outside-check-12.md), [tenth](runs/outside-check-13.md), [eleventh](runs/outside-check-14.md) and [twelfth](runs/outside-check-15.md), [what they cost in speed](runs/cost-of-the-fixes.md),
-[what the testers tried](runs/testers.md), [what is only suspected](suspected.md) and [the work that did not land](unlanded-work.md).
+## Clocks and stop times
+
+| page | what it decided or found |
+|---|---|
+| [Hot keys](hot-keys.md) | Scheduling a write beats holding or forwarding its reads. |
+| [Stop times](stop-times.md) | Every write to a range that is read gets one, not only hot keys. |
+| [Planning stop times](stop-times-from-releases.md) | They follow how late releases really are. |
+| [Trusting a clock](clock-trust.md) | Each stop time carries its bound, and nodes measure their clocks against it. |
+| [Proofs against a clock](clock-proofs.md) | A clock that was proved wrong stays distrusted until it is proved right. |
+| [Clock witnesses](clock-witnesses.md) | A third voter tells a lopsided link from a wrong clock. |
+| [The time daemon](time-daemon.md) | chronyd's own error can replace the operator's guess. |
+
+## Leaders and sick nodes
+
+| page | what it decided or found |
+|---|---|
+| [Takeover](takeover.md) | Probes and a named standby replace the election timeout. |
+| [Paths and leadership](paths.md) | Links and leaders are judged apart, which ended most stalls. |
+| [Thresholds](thresholds.md) | Each number in those judgments, with its reason. |
+| [Judging peers](judging-peers.md) | Bar a node that is sick, and never one that is only far. |
+| [One sick node](one-sick-node.md) | Stop times allow for a detour as soon as a link is cut. |
+| [Takeovers in an overload](takeovers-in-an-overload.md) | An overload excuses only so much of a leader's silence. |
+| [Narrow links after a fault](narrow-links-after-a-fault.md) | Five mends that keep a full link from costing a takeover. |
+
+## Restarts, recovery and forks
+
+| page | what it decided or found |
+|---|---|
+| [Restarts](restarts.md) | No disk is trusted, so a restart is a change of membership. |
+| [Founding](founding.md) | A cluster's id covers its founders, and all must agree before it starts. |
+| [Recovery](recovery-by-seal-and-commit.md) | Seal, stage, and only then commit, so that a failed attempt loses nothing. |
+| [Recovery by consent](forced-recovery.md) | The design that it replaced. |
+| [Stranded voters](stranded-voters.md) | Compare the logs themselves to decide who may follow a recovery. |
+| [Removed names](removed-names.md) | A removed name never returns. |
+| [Signatures](signatures.md) | Voters sign each change of members, so that an old disk finds itself out. |
+| [Disputes](disputes.md) | Nodes whose results differ, with no majority, answer nobody. |
+
+## Retries and overload
+
+| page | what it decided or found |
+|---|---|
+| [`ONCE`](once.md) | Ticks in the log keep a retry from outliving its token. |
+| [Sessions](sessions.md) | Numbered writes let nodes forget replies at once. |
+| [Tokens](tokens.md) | A flat layout takes a third of the memory. |
+| [Overload](overload.md) | Bound each part's memory, and shed large reads. |
+| [Waiting for room](waiting-for-room.md) | A write waits up to 1 s before it is refused. |
+| [The account of work](work-account.md) | Every node charges a command alike, and stops it at a limit. |
+
+## The network
+
+| page | what it decided or found |
+|---|---|
+| [TCP between regions](tcp.md) | The tail was BBR, and the stall was slow start. |
+| [Datagrams with parity](transport.md) | A lost packet is repaired without a round trip. |
+| [TCP stands by](transport-wiring.md) | It takes over with no message lost when UDP is blocked. |
+| [Sharing a link](transport-fairness.md) | How the log keeps its share beside BBR. |
+| [Large datagrams](large-datagrams.md) | A busy link uses 8 KiB where probes of that size pass. |
+| [Parcels](parcels.md) | Large values travel ahead of the log, so they hold up no small write. |
+
+## Storage
+
+| page | what it decided or found |
+|---|---|
+| [The table](table.md) | Slabs outside Go's heap, at under 25 bytes a key. |
+| [The store](store.md) | The log and the state are two Pebble databases. |
+| [Gathered saves](gathered-saves.md) | Heavy writes are sorted in memory, and ingested as files. |
+| [Compactions](compactions.md) | Files are cut at the same keys, so that compactions run side by side. |
+| [The stream's records](stream-records.md) | One record for each batch, with results. |
+| [Reads that miss memory](cold-reads.md) | Filters and indexes stay in memory, so a miss reads one block. |
+| [The hot set](hot-set.md) | A key stays in memory at its second miss. |
+| [Sorted files](sorted-files.md) | Snapshots and backups copy files, not keys. |
+
+## The speed of a node
+
+| page | what it decided or found |
+|---|---|
+| [The client port](client-edge.md) | Parse a batch, prefetch its keys, and use few threads. |
+| [What a read costs](read-cost.md) | Most of it is the kernel's, so the target against Valkey is missed. |
+| [Reads beside writes](reads-beside-writes.md) | What writes cost the reads around them. |
+| [A read's latency](read-latency.md) | One thread waits in the kernel, at a raised priority. |
+| [The write path](write-path.md) | The loop waited for memory. Bulk loads pace themselves by delay. |
+| [What a write costs](write-costs.md) | Where the time went once slots held batches. |
+| [The applier](applier.md) | Commands run on a goroutine of their own, and delay no lease. |
+| [Tails at 275,000 writes a second](write-tails.md) | The applier's lag holds reads, and spare threads made it worse. |
+| [The loop's naps](naps-and-write-p99.md) | Shorter naps, for a write's last ten milliseconds. |
+| [Real clocks, sockets and disks](running-a-node.md) | A cheap clock that runs through a suspend, and how often to flush. |
+
+## Commands
+
+| page | what it decided or found |
+|---|---|
+| [Types, TTLs and watches](commands.md) | They cost a plain key one byte. |
+| [Watches](watches.md) | No hash that a client can choose may change an answer. |
+| [Large collections](large-collections.md) | Trees of pages under hidden keys. |
+| [Lua](scripts.md) | Our own evaluator, with gopher-lua's parser. |
+| [Scripts in the log](scripts-in-the-log.md) | A script is one metered command, whose keys are known beforehand. |
+| [Notifications](notifications.md) | Messages come from the log, in its order. |
+| [Following a prefix](change-feed.md) | The prefix is part of the stream's name, so stock clients can ask for it. |
+
+## Clients
+
+| page | what it decided or found |
+|---|---|
+| [The edge](edge.md) | The Go client runs beside any application, as a proxy. |
+| [The cache](cache.md) | Replies live in segments that never change, so a hit takes no lock. |
+| [What an edge costs](edge-costs.md) | Fewer hand-offs for a miss, and idle connections to nodes close. |
+| [A key's node](key-routing.md) | Rendezvous hashing makes a region's memory add up. |
+| [Hedging](client-hedging.md) | Why a percentile cannot tell the Go client when to ask another node. |
+| [Naming masters](naming-masters.md) | The log names each region's Sentinel master. |
+| [Closing a connection](closing-a-connection.md) | A node closes one only between pipelines. |
+| [Sentinel](sentinel.md) | Why stock clients get Sentinel, and its first design. |
+
+## Operations
+
+| page | what it decided or found |
+|---|---|
+| [Security](security.md) | TLS, and one check of rights where a request arrives. |
+| [Strangers and greedy users](strangers.md) | A lobby before login, and a share for each user after it. |
+| [Reloading](live-changes.md) | SIGHUP changes users and certificates. |
+| [Backups](backup.md) | A backup is the saved state, and is restored through running, empty nodes. |
+| [Scheduled backups](scheduled-backups.md) | One voter stores encrypted backups, and the log between them. |
+| [Import](import.md) | A fence stops the late writes of an earlier run. |
+| [Moving in from Redis](moving-in.md) | Copy by `SCAN` and ordinary commands. |
+| [Rolling upgrades](rolling-upgrades.md) | New features stay off until the log turns them on. |
+| [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
+| [Packages](packages.md) | One Go program makes them all. |
+
+## Testing and the code
+
+| page | what it decided or found |
+|---|---|
+| [The simulator](simulator.md) | The real protocol runs on simulated time, under random faults. |
+| [Operators in the simulator](operators-in-the-simulator.md) | The `perch` commands run there too. |
+| [The model](formal-model.md) | Small enough to search every order. |
+| [Checking histories](checking-histories.md) | Linearizability when hundreds of operations overlap. |
+| [The load generator](load-generator.md) | Open loop, with every answer checked. |
+| [Emulated distance](emulated-distance.md) | Proxies make five regions without root. |
+| [Emulated packets](emulated-packets.md) | The kernel's TCP meets real delay and loss. |
+| [The CI](ci.md) | Lanes run side by side, on cores of their own. |
+| [The layout](layout.md) | Packages show what a right answer rests on. |

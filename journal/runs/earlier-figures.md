@@ -142,3 +142,125 @@ a million keys a second.
 - At three times its capacity for writes, a cluster kept 87% of its peak rate, in [one run on a busy machine](../waiting-for-room.md#measured). 2,000 connections that flood a node with small reads take over 20 s to recover ([journal](../overload.md)).
 - A write is to be answered within 4 s. With twenty flooded nodes on one machine, the slowest took 3.5 s, and on six shared cores [4.5 s](outside-check-8.md#what-broke).
 - Some oddities were [seen once, and not traced](testers.md#seen-once-and-not-traced).
+
+## The targets as they stood at 6106633
+
+Unless a row says otherwise, one 32-core AMD EPYC virtual machine ran five nodes, the emulated `kestrel` network and the load generator. Latencies are p99 in the worst region, in ms.
+A run is *void* if the generator was itself over 1 ms late. Most runs lasted under a minute, and all were made during development, not on the final commit.
+Each link gives the method and the single runs. [Benchmarking](../../docs/benchmarking.md) defines the workloads, clients and geographies.
+
+### Latency
+
+```sh
+perch bench --geography kestrel --max-clock-offset 1ms --client in-order --workload steady --keys 200000 --reads 20000 --writes 2000
+```
+
+| case | target | measured | verdict |
+|---|---|---|---|
+| [`steady`](runs-on-rough.md#after-the-applier-caches-and-the-shorter-nap): reads | `PING` + 1 | 1.5 to 1.6, as `PING` | met in two runs; a third was void, at 27 |
+| writes | 300 | 297 to 298 | met; the void run had 359 |
+| `steady` on `rough`: reads; writes | `PING` + 2; 335 | 1.2 to 1.3; 306 | met in two runs; a third was void |
+| `hot` on `rough` | the same | 1.8, `PING` 1.4; 306 | met in two runs; a third was void |
+| `steady` on `rough`, 25,000 writes a second | the same | 2.6 to 55; 308 to 412 | all three **void** |
+| [1% loss](../transport-wiring.md): writes, random loss; bursts | 335 | 307; 326 | met, single runs |
+| [Clocks 50 ms apart](cost-of-the-fixes.md#after-the-third-batch-of-fixes), `steady`: reads; writes | 50; 305 | 38 to 40; 302 | met, on older code |
+| the same, `hot` | 55; 320 | 51; 313 to 314 | met, on older code |
+| [`wide`](../stop-times-from-releases.md): reads' wait; writes | 2; 400 | 2; 380 | met in simulation |
+| [Ten random geographies](../one-sick-node.md#on-real-processes) with lopsided links: reads | `PING` + 2 | 61 to 172 in seven. With clock bounds of 3 to 9 ms, two still miss. | **missed**; mostly void |
+| [`regional`](../notices.md#on-real-processes), `tagged`, 25,000 writes a second: regional writes | 205 | 141 to 204 in four regions, 219 in `apn` | **missed** |
+| its global writes | no worse than 300 | 282 | met; reads void |
+| [Leaderboard](../large-collections.md#a-leaderboard) of a million, 25,000 updates a second: ranks | `PING` + 1 | 44 to 66, `PING` 8 to 13; busy host | **missed** |
+
+### Faults
+
+| case | target | measured | verdict |
+|---|---|---|---|
+| [Leader freezes](runs-on-rough.md#takeovers) on `rough`, at 25,000 writes a second | writes resume in 1 s | 622 ms, worst of 24. In [20 earlier trials](../transport-wiring.md#loss), 753, and once 973. | met |
+| [Leader freezes while its standby is down](outside-check-15.md#the-demonstrations-of-earlier-bugs) | 1 s | 1,093 ms on shared cores; 654 alone | **missed** once |
+| Leader freezes at 275,000, and a pause of 150 ms at that rate | 1 s; no refusal | | **not measured** |
+| [Leader freezes in an overload](../takeovers-in-an-overload.md) | 1 s | 834 to 949 ms in simulation | [**missed**](../../docs/known-issues.md) on starved cores |
+| [Ten minutes on `rough`](../paths.md) | no takeover | none | met in simulation |
+| [One sick node](../one-sick-node.md): other regions' reads over 2 ms, simulated | under 5% | sick disk 1%; 5% loss up to 7%; cut link 90% at first, mostly 2% after 2 s | **missed** at a fault's start; real runs were void |
+| [Three times the load that it can carry](../applier.md#overload-expiry-and-memory), three nodes of one core | 90% of peak, leases kept | over 100%, but writes took 1 to 2 s | met, one run |
+
+### Writes
+
+`internal/lab/cases/writes.sh` and `peak.sh` make [these single runs](../applier.md#on-a-machine-of-32-processors).
+
+| case | target | measured | verdict |
+|---|---|---|---|
+| 150,000 `ONCE` writes a second, four cores a node, data on a memory file system | writes 310; reads `PING` + 1 | 305; 2.6, `PING` 2.3 | met |
+| 275,000 | the same, for ten minutes | [all carried for 15 s](../applier.md#later-runs-at-275000): 317 to 375; 13 to 29, `PING` 4 to 11. On a crowded host up to 13% failed. | **missed** |
+| 275,000, five nodes on one disk | | 17% refused | **missed** |
+| [275,000, five machines of eight cores](writes-on-separate-machines.md) | | all carried over tuned TCP; 166,000 over UDP in a tunnel | **void** for latency |
+| Peak of plain writes, three nodes of eight cores | 600,000 a second; aim 1 million | 602,000 | met; aim missed |
+
+A write costs each node about 7.6 µs of CPU, and 450 bytes written to disk. The one serial stage, which runs the commands, would be full at 430,000 `ONCE` writes a second.
+
+All links between regions together [carry](../transport-wiring.md#the-cost-on-a-clean-network) 8.4 MB/s at 2,000 writes a second, and 23.6 at 25,000. Without parity, over TCP, they carry 4.0 and 17.9.
+
+### Caches
+
+`internal/lab/cases/caches.sh` makes [these runs](../cache.md#measurements), most of them once.
+
+| case | target | measured | verdict |
+|---|---|---|---|
+| `players`, beside 25,000 writes a second | 25 million keys a second | 25.0 million at 99.87% hits, 45 Go clients | rate met; **void** for latency |
+| `steady`, 3 million keys a second | report it | 8.9% hits, and failures; not repeated after a fix | **overloaded** |
+| A hit in the Go client | 200 ns | `AppendGet` 160, `Get` 226 | **missed** by `Get` |
+| What the edge adds to a miss | 0.3 | 0.44 to 1.6 | **missed** |
+| 1,000 caches at one node | under one core | 0.5 to 1.2 | **unclear** |
+| Writes with 0, 1,000 and 1,000 frozen caches | unchanged | 301, 306, 313; in another series 302, 424, 1,044 | **void** |
+| Client processes | 200,000 | 9,900 connections at one edge; 5,000 caches overload eight cores | **not measured** as a whole |
+
+### Data beyond memory
+
+`internal/lab/cases/cold.sh` and `size.sh` make [these single runs](../cold-reads.md#what-it-costs-now), with the page cache bounded.
+
+| case | target | measured | verdict |
+|---|---|---|---|
+| `cold`, one node of eight cores, 50,000 reads and 25,000 writes a second | `PING` + 2 | 2.7, `PING` 1.4 | met |
+| `cold`, five nodes on one disk, 100,000 reads a second | no failure | 18% of reads and 15% of writes failed | **missed** |
+| Conditional writes to keys on disk, eight cores | 100,000 a second | 84,000 | **missed** |
+| [Ten times the keys](ten-times-the-data.md) in the same memory | 50 and 500 million | 8 and 80 million: a read costs 24 and 32 µs, a `SET` 12 and 14 | **smaller** than asked |
+
+### Scale
+
+The target is 10 billion keys (3.2 TB) on 30 servers. **That was not run.** By [arithmetic](ten-times-the-data.md#reasoned), compaction fails first: a disk that sustains 1 GB/s carries about 110,000 evenly spread writes a second, not 275,000.
+
+**The proof load was not run either.** It is 275,000 writes and one region's 5 million reads a second, for 15 minutes, on 100 million keys or more.
+
+[The largest run](full-load.md) is of older code, on 15 machines of eight cores: 200 million keys, 2 million reads and 25,000 writes a second, for 15 minutes. Reads took 6.6 ms, as `PING` did, and writes 291. One region was void.
+Capacity for reads [grew almost in proportion](many-nodes.md) from 5 to 30 nodes.
+
+A rebuild or a backup [copies about 510 MB a second](../sorted-files.md#measured) on loopback, tried up to 1.4 GB.
+
+### Beside other systems
+
+| one node, on the same cores as the other system | target | measured | verdict |
+|---|---|---|---|
+| [Durable writes](../applier.md#on-a-machine-of-32-processors), over Valkey with `appendfsync always` | 2 times | 1.5 | **missed** |
+| [Reads per CPU-second](../reads-beside-writes.md), over Valkey | 1.5 times | 0.92 | **missed** |
+| Read p99 under 25,000 writes a second, over Valkey's | 1.5 times | | all runs **void** |
+| [Reads beyond memory](../cold-reads.md#what-it-costs-now), over Kvrocks, files cached | 1 | 0.96 | **just missed** |
+| Conditional writes, likewise | 1 | 4.9 | met |
+
+[Five runs of older code](baseline.md#beside-etcd-and-redis) compare five regions of Perch with five of etcd 3.7, and with one central Redis 7.0. These are the medians, and [the charts](../../docs/charts) show each region.
+
+```sh
+go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s --out ../docs/charts
+```
+
+| | Perch | etcd | Redis |
+|---|---|---|---|
+| read p99 | 0.99 | 481 | 155 |
+| write p99 | 281 | 243 | 155 |
+| thousand batched reads per CPU-second | 676 | 16 | 587 |
+
+### Other targets
+
+- A ban should reach 5,000 subscribers in every region within 50 ms. [With 1,000 in each](../notifications.md), a region's delivery took 24 ms at worst, and the last message came 61 ms after the ban's reply. The full size is **not measured**.
+- 2,000 sales a second of one item across five regions is **not measured**.
+- 400,000 keys that fall due together should expire within 1 s. They [took 2.2 s](../applier.md#overload-expiry-and-memory) on a busy machine: **missed**.
+- A restore to just before a `FLUSHALL` is **not built**.
+- The limits on latency apply to `tagged`, `in-order` and `pool` clients alike. Most rows above measure only one kind.

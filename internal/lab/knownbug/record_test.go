@@ -45,6 +45,9 @@ func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
 	pages, _ := filepath.Glob(root + "/journal/bugs/*.md") // the pattern is well formed
 	for _, page := range pages {
 		file := filepath.Base(page)
+		if file == "README.md" { // the index
+			continue
+		}
 		bug := strings.TrimSuffix(file, ".md")
 		open := !strings.Contains(read(t, page), "\nStatus: fixed.")
 		if listed := strings.Contains(issues, "bugs/"+file); listed != open {

@@ -1,0 +1,50 @@
+# Runs
+
+Each page records one set of runs, on the code of its day. [The journal](../README.md) has the decisions that came of them.
+
+## Speed and scale
+
+| page | what was measured |
+|---|---|
+| [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
+| [Writes on separate machines](writes-on-separate-machines.md) | 275,000 a second, with all keys in memory. |
+| [Ten times the data](ten-times-the-data.md) | How costs grow, and the arithmetic for 3.2 TB. |
+| [Full load](full-load.md) | 200 million keys and 2 million reads a second, on 15 machines. |
+| [Many nodes](many-nodes.md) | From 5 to 30. |
+| [Runs on `rough`](runs-on-rough.md) | Jitter and loss, beside 4277865. |
+| [Lossy and narrow links](transport-runs.md) | The datagram transport. |
+| [Reads for stock clients](reads-runs.md) | Each kind of client, with tight and loose clocks. |
+| [Faults on real processes](fault-runs.md) | How long each fault stalls writes. |
+| [The cost of the fixes](cost-of-the-fixes.md) | Speed before and after them. |
+| [The baseline](baseline.md) | The first figures, beside etcd and Redis. |
+| [Earlier figures](earlier-figures.md) | Results of earlier code. |
+| [Loose ends](loose-ends.md) | Faults that reviews and fault runs had left suspected. |
+
+## Tests by others than the authors
+
+- [A second review of the connection code](connection-review.md)
+- [Failed recoveries on an old disk, on real processes](failed-recoveries-on-real-processes.md)
+- [A first reading of the manual](first-reading.md)
+- [First use](first-use.md)
+- [A second review of the operator's commands](operator-review.md)
+- [A review of reads, clocks and Sentinel](reads-review.md)
+- [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
+- [What the testers tried](testers.md)
+- [Trying to get a stale read from a cache](testing-caches.md)
+- [A second reading of changed and new tests](testing-changed-tests-2.md)
+- [Testing large collections, prefixes of the log, and operations](testing-collections-and-operations.md)
+- [Testing the applier, the catalog, sorted files and notices](testing-core.md)
+- [Testing the guide, upgrades and scheduled backups](testing-install-upgrade-restore.md)
+- [Testing the naming of masters, and the edge](testing-masters-and-the-edge.md)
+- [A short test of datagrams, detours and stop times](testing-network.md)
+- [Testing notifications](testing-notifications.md)
+- [Testing old disks, disputes and proofs against clocks](testing-old-disks-and-clocks.md)
+- [Testing forced recovery](testing-recovery.md)
+- [Testing scripts, and four mends, on real processes](testing-scripts.md)
+- [A review of the last fixes](testing-the-last-fixes.md)
+- [Testing the write path](testing-the-write-path.md)
+
+## Checks from outside
+
+Each recorded what clients sent and got back while nodes failed under load, and checked that against [the promises](../promises.md). The latest comes first:
+[15](outside-check-15.md), [14](outside-check-14.md), [13](outside-check-13.md), [12](outside-check-12.md), [11](outside-check-11.md), [10](outside-check-10.md), [9](outside-check-9.md), [8](outside-check-8.md), [7](outside-check-7.md), [6](outside-check-6.md), [5](outside-check-5.md), [4](outside-check-4.md), [2](outside-check-2.md), [1](outside-check.md).
