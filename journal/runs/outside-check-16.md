@@ -65,8 +65,8 @@ At 52f27ec, four at a time beside other runs, 43 of 51 were quiet.
 | demonstration | result |
 |---|---|
 | `takeover-with-a-second-sick-voter` | It shows: 3 of 5 trials took over 1 s, and 1,130 ms at worst. That is a known issue. |
-| `takeover-is-cold-when-backup-is-down` | **It shows: 3,500 ms.** A write took up to 1,066 ms before the pause. |
-| `slow-disk-stalls-every-write` | Void: the cores could not carry its load. |
+| `takeover-is-cold-when-backup-is-down` | **It shows: 3,500 ms.** A write took up to 1,066 ms before the pause. To tell load from a fault, it then ran once alone at ece6d7a: 677 ms. |
+| `slow-disk-stalls-every-write` | Void: the cores could not carry its load. Alone at ece6d7a it was quiet. |
 | `restart-with-a-voter-down-stops-all` | It shows, and is an assumption of guarantees.md. |
 | `failed-recoveries-fork-the-log`, `import-fence-reused-after-restore`, `old-address-stops-majority`, `second-recovery-loses-new-writes` | Out of date. Their adapted copies were quiet at ece6d7a. |
 
