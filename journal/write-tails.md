@@ -110,3 +110,16 @@ That is still over the promised second. Up to 250 ms pass before a round notices
 An update among a million members costs the applier 15 µs. It rewrites whole pages on three paths from the root, which made 200 MB of garbage a second at 20,000 updates, and a collection each second. Those pages are now in blocks that are used again.
 
 `leaderboard.sh` then gave ranks a p99 of 25 to 30 ms, where it was 48 to 60. `PING` took 7 to 9, and updates 337. **That still misses the limits.** It is one run, on a host that withheld a third as much time as it gave, as in the earlier runs.
+
+## The thread that is kept for reads
+
+It did harm at 275,000 writes a second. These builds ran in turn in one sitting, under one generator. Only five of twelve runs were not void, so the evidence is thin.
+
+| nodes | read | `PING` | write |
+|---|---|---|---|
+| 63e7c3c, before that thread | 7.3, 7.6 | 4.5, 4.3 | 314, 314 |
+| f5d0ad1, with it | 11.6 | 5.7 | 330 |
+| without its extra processor | 12.2 | 6.9 | 330 |
+| without either | 6.6 | 3.5 | 315 |
+
+So a node of four cores or more does without both while it saves over 4 MiB of log a second for each core. We did not search for the best threshold.

@@ -12,6 +12,7 @@ package poll
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -47,6 +48,11 @@ const KeptProcessors = 1
 // ListenForReads is Listen for ports whose guests must wait for nothing else that the process does.
 // They share their workers. While guests send replies, one of those keeps a thread of high priority.
 func ListenForReads(ports ...*net.TCPListener) ([]Listener, error) { return takeOver(ports, true) }
+
+var keepNoThread atomic.Bool
+
+// KeepNoThread says whether all workers in this process must be ordinary ones, even those of ListenForReads.
+func KeepNoThread(ordinary bool) { keepNoThread.Store(ordinary) }
 
 // A Reactor has connections that were dialled. Workers serve their guests, until one goroutine takes that over.
 type Reactor interface {
