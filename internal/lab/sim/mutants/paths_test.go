@@ -20,6 +20,7 @@ func init() {
 		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
 			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
+			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // a second guard
 		}},
 		{"removed/is_no_second_relay", "sim.TestR15ARemovedNameIsNoSecondRelay/ballot", wrongAnswer, []patch{
 			{"replica.Replica.turnsAway", `r.shutsOut(m.Then)`, `false`},
