@@ -71,7 +71,7 @@ user's key, or thousands of keys with one hash. That changes no answer and holds
 
 A stranger is a connection that has not yet logged in or, at the peer port, shown a node's certificate. Each port keeps its strangers in a
 **lobby** of fixed size, apart from the places of users and peers. A full lobby still admits each new connection, and closes the oldest one from
-the address that has the most. Connections that have sent a whole TLS hello are counted apart from those that have not. So a flood closes only its own connections.
+the address that has the most. Connections that have sent a whole TLS hello are counted apart from those that have not. So a flood closes only connections from its own address.
 
 | | at most | and at most this part of the limit on open files |
 |---|---|---|

@@ -26,6 +26,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Failed recoveries on an old disk, on real processes](failed-recoveries-on-real-processes.md)
 - [A first reading of the manual](first-reading.md)
 - [First use](first-use.md)
+- [Why leases lapsed at 100,000 writes a second](lapses-beyond-memory.md)
 - [A second review of the operator's commands](operator-review.md)
 - [A review of reads, clocks and Sentinel](reads-review.md)
 - [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
@@ -35,6 +36,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing large collections, prefixes of the log, and operations](testing-collections-and-operations.md)
 - [Testing the applier, the catalog, sorted files and notices](testing-core.md)
 - [Testing the guide, upgrades and scheduled backups](testing-install-upgrade-restore.md)
+- [The last review: code and changed tests since 6106633](testing-last-review.md)
 - [Testing the naming of masters, and the edge](testing-masters-and-the-edge.md)
 - [A short test of datagrams, detours and stop times](testing-network.md)
 - [Testing notifications](testing-notifications.md)
