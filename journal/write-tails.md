@@ -1,7 +1,7 @@
 # What makes reads wait at 275,000 writes a second
 
 **The limits are still missed on four cores a node.** Read p99 was 13 to 29 ms. With the changes here it was 6.7 and 13.6, where `PING` took 4.4 and 7.6. Write p99 was 317 and 323, and its limit is 310.
-One later run, with other changes too, had 24 and 380 again. We do not know why.
+One later run, with other changes too, had 24 and 380 again: see [the last section](#the-thread-that-is-kept-for-reads).
 A paused leader and short pauses now have figures at the full rate, and both meet their targets.
 
 ## The problem
@@ -123,3 +123,4 @@ It did harm at 275,000 writes a second. These builds ran in turn in one sitting,
 | without either | 6.6 | 3.5 | 315 |
 
 So a node of four cores or more does without both while it saves over 4 MiB of log a second for each core. We did not search for the best threshold.
+In a later sitting, [three runs](runs/release-figures.md) then had reads at 6.4 to 8.2, and writes at 315 to 317.
