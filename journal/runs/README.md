@@ -29,8 +29,10 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Why leases lapsed at 100,000 writes a second](lapses-beyond-memory.md)
 - [A second review of the operator's commands](operator-review.md)
 - [A review of reads, clocks and Sentinel](reads-review.md)
+- [Figures for the release](release-figures.md)
 - [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
 - [What the testers tried](testers.md)
+- [Testing with applications' libraries](testing-applications.md)
 - [Trying to get a stale read from a cache](testing-caches.md)
 - [A second reading of changed and new tests](testing-changed-tests-2.md)
 - [Testing large collections, prefixes of the log, and operations](testing-collections-and-operations.md)
