@@ -6,7 +6,9 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 
 | page | what was measured |
 |---|---|
+| [Figures for the release](release-figures.md) | Latency beside 4277865, and 275,000 writes a second. |
 | [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
+| [Lapses beyond memory](lapses-beyond-memory.md) | Why leases lapsed in those runs. |
 | [Writes on separate machines](writes-on-separate-machines.md) | 275,000 a second, with all keys in memory. |
 | [Ten times the data](ten-times-the-data.md) | How costs grow, and the arithmetic for 3.2 TB. |
 | [Full load](full-load.md) | 200 million keys and 2 million reads a second, on 15 machines. |
@@ -26,10 +28,8 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Failed recoveries on an old disk, on real processes](failed-recoveries-on-real-processes.md)
 - [A first reading of the manual](first-reading.md)
 - [First use](first-use.md)
-- [Why leases lapsed at 100,000 writes a second](lapses-beyond-memory.md)
 - [A second review of the operator's commands](operator-review.md)
 - [A review of reads, clocks and Sentinel](reads-review.md)
-- [Figures for the release](release-figures.md)
 - [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
 - [What the testers tried](testers.md)
 - [Testing with applications' libraries](testing-applications.md)
