@@ -85,6 +85,9 @@ Only `regional` has notices. Its `PING` rose alike, and three of its four runs w
 A read-back waits for the skew between two clocks, which only a later acknowledgement would hide. After the leader's crash the slowest simulated read takes 366 ms against 181, and after its pause 375 against 180 to 286.
 Ending early marks once a majority has left the ballot might give 250, by a new rule that right answers would rest on. Against that, only notices keep reads from waiting on [one geography in ten](clock-witnesses.md#where-the-leader-is-a-detour).
 
+**They were to stay only if no read got slower, and that condition is not met.** The [last measurements](runs/release-figures.md) added a case: on `steady` with 50 ms clocks, read p99 is 41 against 4277865's 37.
+Writes there are 23 ms quicker, so `noticesSpareReads` has probably turned notices on. That was found too late to test a change. The first thing to try is to keep that function to tight bounds.
+
 ## Why not always on
 With every range wide, notices take the write p99 from 290 to 271 with 1 ms clocks, but from 296 to 301 with 50 (simulated). Every cluster would pay the costs above, and reads would be slower in a takeover. So they stay off there, unless [reads would wait without them](clock-witnesses.md#where-the-leader-is-a-detour).
 
