@@ -48,3 +48,20 @@ No other run had a failure. **Both limits are still missed:** `PING` + 1 for rea
 ## Not measured again
 
 The comparisons with etcd, Valkey and Kvrocks, and their charts; the peaks; the caches and edges; the ban; takeovers; and a long run at 275,000.
+
+## One node beside other systems
+8f9406a and four other servers ran in turn on the same four cores, three times. The first turn had a quiet host. The others had a crowded one, and a star marks a void run. 4277865 was left out for lack of time.
+
+    taskset -c 8-23 go run -C compare . one-node --cores 0-3 --keys 200000 --reads 20000 --writes 2000 \
+        --steps 1 --duration 4s --peak 2s --systems "perch valkey valkey-aof kvrocks etcd"
+
+| | Perch | Valkey, not saving | Valkey, syncing | Kvrocks, not syncing | etcd, by a gateway |
+|---|---|---|---|---|---|
+| read p99, ms | 0.55, 0.56, 3.6* | 0.54, 0.51, 4.8* | 1.2, 5.0*, 4.4* | 0.57, 4.6*, 2.6* | 9.0, 29*, 25* |
+| write p99 | 2.9, 2.1, 6.9* | 0.57, 0.53, 5.1* | 1.2, 5.1*, 4.5* | it lacks `SET IFEQ` | 8.4, 28*, 24* |
+| cores for that load | 1.00, 0.89, 0.96 | 0.25, 0.25, 0.27 | 0.35, 0.35, 0.34 | 0.46, 0.58, 0.59 | 2.5, 2.4, 2.5 |
+| peak, thousand writes a second | 346, 442, 341 | 808, 702, 429 | 346, 231, 202 | 127, 109, 109 | 45, 30, 31 |
+| thousand writes per CPU-second | 145, 177, 148 | 1,005, 984, 590 | 491, 355, 343 | 51, 35, 40 | 12, 9, 9 |
+
+The peaks of reads are void. They reached only 15,000 to 30,000 packets a second, probably because two seconds are too few for the tool to find its rate.
+At that rate and 16 reads a packet, a CPU-second gave Perch 263,000 to 329,000 reads, Valkey 346,000 to 545,000, and Kvrocks 97,000 to 146,000.
