@@ -86,3 +86,14 @@ security.md also says that a flood of strangers closes only its own connections.
 
 P179 to P183, P186, P189, the time in P188, and whatever the last check left out, but for the rolling upgrade. So there was no S3, no backup under a flood, and no loss of power.
 Old sides were tried only by the demonstrations. G's loads are far below 25,000 writes a second.
+
+## The repeat on 8f9406a
+
+**It failed: 27 of 29 runs passed,** on an idle machine. Those showed no lost write or stale read, and writes resumed within 914 ms. Neither failure was mended or run again.
+
+In `rolling-caches`, a voter panicked while it fetched a snapshot. `Replica.survey` passed a nil roster view to `Meetings.Note`, along with keys from the lender.
+The stack's line numbers fit 6106633, but 8f9406a makes the same call. So nothing shows that it needs mixed releases. The likely mend is to skip that call until the node has a view. It has no test.
+
+The voter was not started again, and the cluster then waited for it, as it does after a majority has restarted. No log could be fetched, so that run's answers were not judged.
+
+`rolling-mixed` ran out of time with no verdict. The cause is not known.
