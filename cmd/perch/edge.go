@@ -152,7 +152,7 @@ func parseCacheSize(text string) (int64, error) {
 	size, err := parseSize("cache", text, 0)
 	isUsable := cache.MinSize <= size && size <= cache.MaxSize
 	if err != nil || size != 0 && !isUsable {
-		return 0, fmt.Errorf("--cache is %q: give a size from 1MiB to 64GiB, or 0 for no cache", text)
+		return 0, fmt.Errorf("--cache is %q: give a size from 1MiB to 64GiB with no comma, or 0 for no cache", text)
 	}
 	return size, nil
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/perchdb/perch/internal/sys/access"
@@ -94,8 +93,8 @@ func Parse(text []byte) (*Cluster, error) {
 
 func (f *clusterFile) parseSettings(c *Cluster) (err error) {
 	if f.LogMaxSize != "" {
-		if c.LogMaxSize, err = humanize.ParseBytes(f.LogMaxSize); err != nil || c.LogMaxSize == 0 {
-			return fmt.Errorf(`log_max_size is %q: give a size such as "10GiB"`, f.LogMaxSize)
+		if c.LogMaxSize, err = ParseSize(f.LogMaxSize); err != nil || c.LogMaxSize == 0 {
+			return fmt.Errorf(`log_max_size is %q: give a size such as "10GiB" or "1.5GiB", with no comma`, f.LogMaxSize)
 		}
 	}
 	return cmp.Or(
