@@ -47,8 +47,7 @@ The check costs about 0.15 µs a line. A pipe's writer no longer overlaps with t
 **Variants.** We ran about 150 variants of four samples, as editors and spreadsheets save them. That found two faults in the first draft: spaces after commas passed if one value was quoted, and a first key
 of letters was still taken for a header after `--header`.
 
-**What remains.** Nothing can tell swapped columns in a file with no header. Nor can it tell a header such as `player,reason` from data if any key below has no digit, or one with digits or punctuation, such as `Column1` or `player-id`.
-Such a header becomes one stray key, unless `--header` is passed. Lines that end in `\r` alone are refused.
-A lone surrogate in a tab-separated UTF-16 file becomes U+FFFD.
+**What remains.** Nothing can tell swapped columns in a file with no header. Lines that end in `\r` alone are refused.
+More headers, and broken UTF-16, were [a later bug](import-stores-headers-and-merges-keys.md).
 
 **Tests.** `bulk.TestFilesAsPeopleSaveThemGiveTheSameKeys`, `TestWhatEachFormatMeans`, `TestAnInputThatCouldBeMisreadIsRefusedWithItsLineAndCause` and `node.TestImportReadsSavedFilesAndWritesNothingOfOneThatItRefuses`.

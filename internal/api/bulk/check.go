@@ -102,7 +102,7 @@ type doubts struct {
 	header       *record // what was skipped as the header
 
 	count int
-	first record // a copy
+	first firstRow
 
 	// Each of these is innocent in some rows, and telling if it is in all.
 	numberedKeys              int // after the first row, until two have no digit
@@ -114,9 +114,12 @@ type doubts struct {
 func (d *doubts) add(rec *record) error {
 	d.count++
 	if d.count == 1 {
-		d.first = rec.clone()
-	} else if d.numberedKeys >= d.count-3 && bytes.ContainsAny(rec.key, "0123456789") {
-		d.numberedKeys++
+		d.first = newFirstRow(rec)
+	} else {
+		d.first.compare(rec)
+		if d.numberedKeys >= d.count-3 && bytes.ContainsAny(rec.key, "0123456789") {
+			d.numberedKeys++
+		}
 	}
 	switch {
 	case d.format == JSONLines:
@@ -167,7 +170,7 @@ func (d *doubts) addCSV(rec *record) error {
 
 // ofWhole returns what is doubtful about all the records together.
 func (d *doubts) ofWhole() error {
-	first := &d.first
+	first := &d.first.record
 	var err error
 	switch {
 	case d.count == 0, d.format == JSONLines:
@@ -175,7 +178,10 @@ func (d *doubts) ofWhole() error {
 		err = fmt.Errorf("every key has a semicolon or a tab, as %.60q does, so those may separate the columns: save the file with commas, or pass --format tsv for tabs%s", first.key, orLiteral)
 	case d.spacedValues > 0 && d.tightValues == 0:
 		err = errors.New("from here on, every value without quotes begins with a space: remove the spaces after the commas" + orLiteral)
-	case d.headerIsGone, d.numberedKeys < 2, !isLabel(first.key), !isLabel(first.value):
+	case d.headerIsGone:
+	case d.first.couldBeHeader():
+		err = doubtHeader(first, true)
+	case d.numberedKeys < 2, !isLabel(first.key), !isLabel(first.value):
 	case len(first.value) == 0 && d.numberedKeys >= d.count-2: // A header may follow it.
 		err = fmt.Errorf("%.60q may be a key, or a title: remove the line%s", first.key, orLiteral)
 	case d.numberedKeys == d.count-1:

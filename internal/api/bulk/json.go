@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
 )
 
 const jsonExample = `write one object on each line, such as {"key": "ban:42", "value": "cheating"}`
@@ -33,7 +37,7 @@ func (d *jsonDecoder) decode(rec *record) error {
 		err = fmt.Errorf("a JSON %s ends here, and not an object", other.Value)
 	}
 	switch {
-	case err == io.EOF, errors.Is(err, errNotText):
+	case err == io.EOF, errors.Is(err, errNotText), errors.Is(err, errHalfCharacter):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; %s", err, jsonExample)
@@ -60,6 +64,9 @@ func (f *jsonField) UnmarshalJSON(raw []byte) error {
 	case '"':
 		var text string
 		err := json.Unmarshal(raw, &text)
+		if strings.ContainsRune(text, utf8.RuneError) && escapesHalfAPair(raw) {
+			return errHalfCharacter
+		}
 		f.text = append(f.text[:0], text...)
 		return err
 	case '{', '[', 't', 'f', 'n':
@@ -67,4 +74,12 @@ func (f *jsonField) UnmarshalJSON(raw []byte) error {
 	}
 	f.text = append(f.text[:0], raw...)
 	return nil
+}
+
+// jsonEscape matches a whole surrogate pair, or else half of one, or else the start of any other escape.
+var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
+
+// escapesHalfAPair finds what encoding/json turns into U+FFFD without an error.
+func escapesHalfAPair(raw []byte) bool {
+	return slices.ContainsFunc(jsonEscape.FindAll(raw, -1), func(escape []byte) bool { return len(escape) == len(`\ud800`) })
 }

@@ -89,8 +89,9 @@ type records struct {
 
 func (l Layout) open(input io.Reader) *records {
 	// Without a byte order mark, the bytes pass unchanged.
-	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	r := &records{lines: &lines{text: bufio.NewReaderSize(text, maxRecord)}, header: l.Header}
+	pairs := &pairWatch{input: input}
+	text := transform.NewReader(pairs, unicode.BOMOverride(transform.Nop))
+	r := &records{lines: &lines{text: bufio.NewReaderSize(text, maxRecord), pairs: pairs}, header: l.Header}
 	switch l.Format {
 	case CSV:
 		r.decoder = newCSVDecoder(r.lines)
@@ -138,7 +139,8 @@ func atLine(line int64, err error) error {
 
 // lines cuts text into lines, and counts them.
 type lines struct {
-	text *bufio.Reader
+	text  *bufio.Reader
+	pairs *pairWatch
 
 	// vet, if set, may refuse a line before a decoder sees it.
 	vet func(line []byte) error
@@ -164,6 +166,8 @@ func (l *lines) next() ([]byte, error) {
 		return nil, errTooLong
 	case err != nil && err != io.EOF:
 		return nil, err
+	case l.number == l.pairs.brokenLine:
+		return nil, errHalfCharacter
 	case l.vet != nil:
 		if err := l.vet(line); err != nil {
 			return nil, err
