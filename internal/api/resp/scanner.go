@@ -69,3 +69,13 @@ func CutReply(replies []byte) (reply, rest []byte) {
 	}
 	return replies[:length], replies[length:]
 }
+
+// CutArray takes the header off a reply. The count is negative unless that is an array.
+func CutArray(reply []byte) (count int, elements []byte) {
+	if len(reply) == 0 || reply[0] != '*' {
+		return -1, nil
+	}
+	digits, elements, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+	n, _ := ParseInt(digits)
+	return int(n), elements
+}

@@ -25,15 +25,11 @@ func (p *pending) doneOnce(reply []byte, err error) {
 
 // finish is the finisher's goroutine.
 func (c *conn) finish() {
-	var done []*pending
 	for range c.mail.wake {
 		c.mu.Lock()
 		c.begin()
-		done = c.mail.collect(done)
 		c.progressAt = c.age()
-		for _, p := range done {
-			c.accept(p)
-		}
+		c.mail.collect(c.accept)
 		c.order.Advance()
 		c.flush()
 		c.roomy.Signal()
@@ -81,6 +77,8 @@ func (c *conn) sendReply(p *pending) {
 		c.out = c.version.AppendNullArray(c.out)
 	case p.failure != nil:
 		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
+	case p.isOnceTransaction() && !kv.FitsTransaction(p.reply, p.steps):
+		c.fail(errTokenOfAnother)
 	case p.query != nil:
 		for more := true; more && !c.dead; {
 			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })

@@ -13,6 +13,9 @@ const (
 
 	// maxReplyBytes bounds the larger replies that wait for one client.
 	maxReplyBytes = 64 << 20
+
+	// An idle mailbox keeps room for so many commands.
+	keptMail = 1024
 )
 
 var errReplyDropped = errors.New("there is no memory to keep the reply: read replies sooner, or ask for fewer large ones at a time")
@@ -25,6 +28,8 @@ type mailbox struct {
 
 	// wake is rung whenever done grows. The receiver makes and closes it.
 	wake queue.Bell
+
+	spare []*pending // empty; it is the next done
 
 	mu         sync.Mutex
 	done       []*pending
@@ -60,13 +65,20 @@ func (m *mailbox) post(p *pending) {
 	m.wake.Ring()
 }
 
-// collect returns the finished commands, in exchange for its last result.
-func (m *mailbox) collect(spent []*pending) (done []*pending) {
-	clear(spent)
+// collect hands out the finished commands, and then keeps nothing of them. It is for the finisher.
+func (m *mailbox) collect(accept func(*pending)) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	done, m.done = m.done, spent[:0]
-	return done
+	done := m.done
+	m.done = m.spare
+	m.mu.Unlock()
+	for i, p := range done {
+		done[i] = nil
+		accept(p)
+	}
+	m.spare = nil
+	if cap(done) <= keptMail {
+		m.spare = done[:0]
+	}
 }
 
 // sent gives back what post took for a reply.

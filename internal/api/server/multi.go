@@ -156,6 +156,9 @@ func (c *conn) exec(r *request) error {
 	}
 	r.command, r.args = m.steps.Command(m.watches != nil)
 	r.all = slices.Concat(once, r.args)
+	if m.charged > allowance {
+		c.batch.isHeavy = true
+	}
 	if m.watches != nil {
 		m.watches.attach(r)
 	}

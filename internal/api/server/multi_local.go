@@ -40,9 +40,8 @@ var queuedUnwatch = localCommand{"UNWATCH", 1, replyOK}
 
 // replyAmong sends the array with which a transaction's other steps have replied, and runs the local ones in their places.
 func (l *localSteps) replyAmong(c *conn, array []byte, shapes kv.Shapes) {
-	header, replies, _ := bytes.Cut(array, []byte("\r\n"))
-	others, _ := resp.ParseInt(header[1:])
-	c.out = resp.AppendArray(c.out, int(others)+len(l.steps))
+	others, replies := resp.CutArray(array)
+	c.out = resp.AppendArray(c.out, others+len(l.steps))
 	steps := l.steps
 	for sent := 0; !c.dead; sent++ {
 		for len(steps) > 0 && steps[0].after == sent {

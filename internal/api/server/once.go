@@ -9,6 +9,12 @@ import (
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
+var errTokenOfAnother = errors.New("ERR the transaction had no effect, because another write has used its ONCE token: give each write its own")
+
+func (r *request) isOnceTransaction() bool {
+	return r.once && r.is(kv.Write) && r.command.IsTransaction()
+}
+
 // claimOnce gives an encoded ONCE write its owner and its tick (R16).
 //
 // The tick is that of the socket's latest read. So the write must come here before the

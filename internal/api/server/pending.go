@@ -72,6 +72,7 @@ type pending struct {
 	query   *kv.Query   // for a StreamRead
 	scan    *kv.Scan    // for a KeyspaceRead
 	shapes  kv.Shapes   // of its reply
+	steps   int         // of a transaction under ONCE
 	pop     *blockedPop // nil unless it may take several attempts
 	inFull  bool        // see retryOutgrown
 	refusal error       // why it must not be started, if known on arrival
@@ -190,6 +191,9 @@ func (c *conn) encode(p *pending, r *request) {
 		}
 	}
 	p.shapes = p.command.Shapes(r.args)
+	if p.isOnceTransaction() {
+		p.steps = kv.CountSteps(r.args)
+	}
 	p.encoded, p.err = kv.AppendEncoded(c.outbox.scratch(), r.all, tie, date)
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded, p.isFinal())
@@ -230,6 +234,9 @@ func (c *conn) discard(p *pending) {
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.mail.sent(p.reply)
+	if p.size > allowance && c.reader.request == &p.request {
+		c.forgetRead()
+	}
 	if c.blockedBy == p {
 		c.blockedBy = nil
 	}

@@ -279,6 +279,7 @@ func (c *conn) unpark(fate Fate) {
 		default:
 			p.done(nil, refusal)
 		}
+		c.parked[0] = parkedCommand{}
 		c.parked = c.parked[1:]
 	}
 }

@@ -129,6 +129,7 @@ type batch struct {
 	taken    int // how many of them
 
 	isIrregular bool // a series has been cut short, so the rest go one by one
+	isHeavy     bool // an EXEC has brought a large transaction into it, which is no longer charged
 
 	// The requests' slices are parts of these.
 	args [][]byte
@@ -168,7 +169,7 @@ func (b *batch) fill(in *input) (wide bool) {
 // refill replaces a connection's batch. A wide command gets one to itself.
 func (c *conn) refill() {
 	b := &c.batch
-	if c.input.wide > 0 {
+	if c.input.wide > 0 || b.isHeavy {
 		c.input.releaseWide()
 		c.forgetBatch()
 	}
@@ -193,6 +194,15 @@ func (c *conn) refill() {
 // forgetBatch drops all that points to a batch or its input.
 func (c *conn) forgetBatch() {
 	c.batch = batch{}
+	if c.listening != nil {
+		c.listening.tracked = nil
+	}
+	c.forgetRead()
+}
+
+// forgetRead drops what the connection's reader knows of its last request.
+func (c *conn) forgetRead() {
+	c.nearby.reset()
 	c.reader.request = nil
 	c.reader.init(&c.server.options, ownRoom)
 	c.reader.KeepTo(&c.nearby)

@@ -70,7 +70,8 @@ func (s Shapes) At(i int) Shape {
 	return sameShape
 }
 
-// Append appends a reply of the machine, as a client of some version expects it.
+// Append appends a reply of the machine, as a client of some version expects it. The reply may
+// be that of any command, since a ONCE write gets that of whichever first had its token.
 func (s Shape) Append(dst []byte, version resp.Version, reply []byte) []byte {
 	if s == nullArray && string(reply) == "_\r\n" {
 		return version.AppendNullArray(dst)
@@ -78,18 +79,36 @@ func (s Shape) Append(dst []byte, version resp.Version, reply []byte) []byte {
 	if s != flatPairs || version != resp.V2 {
 		return version.AppendReply(dst, reply)
 	}
-	const pair = "*2\r\n"
-	header, rest, _ := bytes.Cut(reply, []byte("\r\n"))
-	if reply[0] != '*' || !bytes.HasPrefix(rest, []byte(pair)) {
+	count, pairs := resp.CutArray(reply)
+	if count <= 0 {
 		return version.AppendReply(dst, reply)
 	}
-	pairs, _ := resp.ParseInt(header[1:])
-	for dst = resp.AppendArray(dst, 2*int(pairs)); len(rest) > 0; {
-		var both []byte
-		both, rest = resp.CutReply(rest)
-		dst = version.AppendReply(dst, both[len(pair):])
+	flat := resp.AppendArray(dst, 2*count)
+	for len(pairs) > 0 {
+		var pair []byte
+		pair, pairs = resp.CutReply(pairs)
+		size, parts := resp.CutArray(pair)
+		if size != 2 {
+			return version.AppendReply(dst, reply)
+		}
+		flat = version.AppendReply(flat, parts)
 	}
-	return dst
+	return flat
+}
+
+// CountSteps is for a transaction.
+func CountSteps(args [][]byte) (count int) {
+	for range steps(args) {
+		count++
+	}
+	return count
+}
+
+// FitsTransaction reports whether a transaction of so many steps could have given a reply. Clients
+// read one element for each step, so any other would shift their later replies.
+func FitsTransaction(reply []byte, steps int) bool {
+	count, _ := resp.CutArray(reply)
+	return count == steps || bytes.HasPrefix(reply, []byte("-")) || string(reply) == "_\r\n"
 }
 
 // AppendRESP2 appends the machine's reply to some words, as a client of RESP2 gets it.
