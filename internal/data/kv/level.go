@@ -23,6 +23,11 @@ var commandLevels = map[string]wire.Level{}
 // Level returns the feature level of the next command to run. Any goroutine may call it.
 func (m *Machine) Level() wire.Level { return wire.Level(m.scripts.level.Load()) }
 
+// isMended reports whether the next command runs by the rules of version.Mended. Any goroutine may call it.
+func (m *Machine) isMended() bool { return m.Level() >= version.Mended }
+
+func (c *call) isMended() bool { return wire.Level(c.scripts.level.Load()) >= version.Mended }
+
 // LevelCommand returns the command that brings the machine to a level, or nil if it is there. Any goroutine may call it.
 func (m *Machine) LevelCommand(level wire.Level) []byte {
 	if level <= m.Level() {

@@ -38,8 +38,11 @@ type Range struct {
 	Newest wire.Level `json:"newest"`
 }
 
+// Mended is the level that corrects the results and charges of logged commands. CHANGELOG.md lists them.
+const Mended wire.Level = 1
+
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: 0}
+var Build = Range{Oldest: 0, Newest: Mended}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")
