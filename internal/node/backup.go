@@ -21,11 +21,24 @@ const stagedPatience = 2 * time.Minute
 
 // AwaitAcknowledged implements admin.Node.
 func (n *node) AwaitAcknowledged(ctx context.Context) error {
-	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) { r.Submit(n.quote(kv.Barrier()), 0, done) })
+	_, err := n.passBarrier(ctx)
+	return err
+}
+
+// passBarrier returns a slot that follows every write acknowledged before the call, once that slot is saved.
+func (n *node) passBarrier(ctx context.Context) (wire.Slot, error) {
+	passed := make(chan wire.Slot, 1)
+	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) {
+		r.PassBarrier(kv.Barrier(), func(slot wire.Slot, err error) {
+			passed <- slot
+			done(nil, err)
+		})
+	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return n.WaitSaved(ctx, n.Status().Released)
+	slot := <-passed
+	return slot, n.WaitSaved(ctx, slot)
 }
 
 // WriteBackup implements admin.Node.

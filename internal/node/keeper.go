@@ -22,11 +22,8 @@ func (k keeperNode) Role() keeper.Role {
 }
 
 func (k keeperNode) Settle(ctx context.Context) (wire.Slot, lineage.Lineage, error) {
-	if err := k.node.AwaitAcknowledged(ctx); err != nil {
-		return 0, nil, err
-	}
-	s := k.node.Status()
-	return s.Released, s.Lineage, k.node.WaitSaved(ctx, s.Released)
+	slot, err := k.node.passBarrier(ctx)
+	return slot, k.node.Status().Lineage, err
 }
 
 func (k keeperNode) ReadLog(ctx context.Context, from wire.Slot, limit int) ([]wire.Entry, error) {

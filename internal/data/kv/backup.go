@@ -7,7 +7,7 @@ import (
 )
 
 // Barrier returns a command that has no effect. By the time of its reply, the node
-// has settled every write that was acknowledged before it was submitted.
+// has run every write that was acknowledged before it was submitted. Its status may not show that yet: see Bounds.
 func Barrier() []byte { return []byte{formBarrier} }
 
 // Head returns the position and the hash of the last saved entry of the stream.
