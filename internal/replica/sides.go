@@ -10,7 +10,7 @@ import (
 )
 
 // A Side says whose log a node holds, for the tools that make a backup from what is left of a
-// cluster. A forced recovery on an old disk may have forked that log: see package recovery.
+// cluster. An old disk may have forked that log, alone or in a forced recovery: see packages fork and recovery.
 type Side struct {
 	Ballot  wire.Ballot     // only its Era and Kept count
 	Stopped bool            // the node has found that its log went on from an old disk (R21)
@@ -49,7 +49,13 @@ func (s Side) Agrees(o Side) bool {
 	if own != 0 && other != 0 {
 		return own == other
 	}
-	if through == 0 || s.Ballot.Era == o.Ballot.Era || s.writer() == o.writer() {
+	if through == 0 {
+		return true
+	}
+	if s.Lineage.HasDropped(through) || o.Lineage.HasDropped(through) {
+		return false // An old disk that has gone on alone is of the same era, and each of its restarts drops a run.
+	}
+	if s.Ballot.Era == o.Ballot.Era || s.writer() == o.writer() {
 		return true
 	}
 	return migrate.KeptAlike(s.Ballot, o.Ballot, through)
@@ -86,7 +92,7 @@ type SidesError struct {
 }
 
 func (*SidesError) Error() string {
-	return "a forced recovery has separated the folders, and their logs differ or cannot be compared"
+	return "the folders' logs differ or cannot be compared, as after a forced recovery, or if one folder is much older"
 }
 
 // checkSides returns a SidesError unless all the chosen logs are prefixes of one.

@@ -109,3 +109,17 @@ func TestMergeRescuesWhatAnEarlierReleasesRecoveryMissed(t *testing.T) {
 		t.Errorf("got %+v, %v", merged.Entries, err)
 	}
 }
+
+// An old disk went on alone after slot 2, and began a ballot at each of many restarts.
+func TestMergeRefusesLogsThatAreTooFarApartToCompare(t *testing.T) {
+	alone := diskOf('a', "aa", "")
+	for round := range uint64(100) {
+		c := alone.Checkpoint
+		c.Slot++
+		c.Lineage = lineage.Lineage(c.Lineage).Extend(c.Slot, lineage.AuthorOf(wire.Ballot{Round: 10 + round}))
+	}
+	_, _, err := Merge([]machine.Boot{alone, diskOf('a', "aaaa", ""), diskOf('a', "aaaa", "")})
+	if sides, ok := errors.AsType[*SidesError](err); !ok || len(sides.Latest) > 0 {
+		t.Errorf("got %#v, want a refusal that names no side", err)
+	}
+}

@@ -43,8 +43,7 @@ type NodeStatus struct {
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
 
-	// Recovery is its part in `perch recover`. Lineage is of its chosen log, and left out while no recovery has had
-	// a part in that and a majority runs.
+	// Recovery is its part in `perch recover`. Lineage is of its chosen log.
 	Recovery recovery.Status `json:"recovery,omitzero"`
 	Lineage  []wire.Run      `json:"lineage,omitempty"`
 
@@ -192,9 +191,7 @@ func describe(v View) NodeStatus {
 	s.Level = r.Level
 	s.LevelInUse = v.LevelInUse
 	s.Recovery = r.Recovery
-	if r.Lead.Ballot.Era != 0 || r.Recovery.Tail != nil {
-		s.Lineage = r.Lineage
-	}
+	s.Lineage = r.Lineage
 	s.Processes = processNames(r.History.Processes)
 	s.ProcessesSince = r.History.Since
 	s.LogIsCut = r.History.LogIsCut

@@ -56,14 +56,15 @@ func (l Lineage) Digest(through wire.Slot) uint64 {
 
 // Differs reports whether two logs are proven to differ at or before a slot that both have.
 func (l Lineage) Differs(other Lineage, through wire.Slot) bool {
-	if l.hasDropped(through) || other.hasDropped(through) {
+	if l.HasDropped(through) || other.HasDropped(through) {
 		return false
 	}
 	return l.runOf(through).Digest != other.runOf(through).Digest
 }
 
-// hasDropped reports whether a slot's run may have been dropped.
-func (l Lineage) hasDropped(slot wire.Slot) bool { return len(l) >= maxRuns && slot < l[0].First }
+// HasDropped reports whether a slot's run may have been dropped. The log then cannot be compared there,
+// which shows neither that it is the same as another nor that it differs.
+func (l Lineage) HasDropped(slot wire.Slot) bool { return len(l) >= maxRuns && slot < l[0].First }
 
 // Author returns the author of a slot, or zero, on the same terms as Digest.
 func (l Lineage) Author(slot wire.Slot) wire.Author { return l.runOf(slot).Author }

@@ -41,7 +41,7 @@ func (m Milestones) Archive(a wire.Archive, later Milestones) wire.Archive {
 
 // Lack reports whether a log that has gone past a slot is proven not to have a milestone there.
 func (m Milestones) Lack(slot wire.Slot, digest uint64, earlier wire.Archive) bool {
-	if !Lineage(m).hasDropped(slot) {
+	if !Lineage(m).HasDropped(slot) {
 		return m.Digest(slot) != digest
 	}
 	isArchived := earlier.Since != 0 && earlier.Since <= slot
@@ -55,7 +55,7 @@ func Differ(a, b wire.ChosenLog, through wire.Slot) bool {
 
 // IsBeyondComparison reports whether two chosen logs have drifted so far apart that neither list reaches a slot.
 func IsBeyondComparison(a, b wire.ChosenLog, through wire.Slot) bool {
-	lostRun := Lineage(a.Lineage).hasDropped(through) || Lineage(b.Lineage).hasDropped(through)
-	lostMilestone := Lineage(a.Milestones).hasDropped(through) || Lineage(b.Milestones).hasDropped(through)
+	lostRun := Lineage(a.Lineage).HasDropped(through) || Lineage(b.Lineage).HasDropped(through)
+	lostMilestone := Lineage(a.Milestones).HasDropped(through) || Lineage(b.Milestones).HasDropped(through)
 	return through > 0 && lostRun && lostMilestone
 }
