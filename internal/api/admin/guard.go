@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 
@@ -37,13 +38,32 @@ func (o order) need(v verb) need {
 	return toAdminister
 }
 
-// guard serves only requests that meet a need.
+// guard serves a request only if it meets a need, and only for as long as it does.
 func (h handlers) guard(n need, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if _, allowed := h.admit(w, r, n); allowed {
+		pass, user := h.logIn(r)
+		switch {
+		case !allow(w, r, user, n):
+		case pass == nil:
 			next(w, r)
+		default:
+			h.serveWhileAllowed(w, r, pass, n, next)
 		}
 	}
+}
+
+func (h handlers) serveWhileAllowed(w http.ResponseWriter, r *http.Request, pass *access.Pass, n need, next http.HandlerFunc) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	response := &revocable{ResponseWriter: w}
+	stop := h.users.Watch(func() {
+		if user := pass.User(); user == nil || !n.met(user) {
+			response.revoke()
+			cancel(errRevoked)
+		}
+	})
+	defer stop()
+	next(response, r.WithContext(ctx))
 }
 
 // inTurn makes one report at a time, so that monitoring can take only one processor. The
@@ -74,13 +94,24 @@ func (a *heldAnswer) Write(b []byte) (int, error) { return a.body.Write(b) }
 
 // admit returns the user of a request that is allowed, and answers any other request itself.
 func (h handlers) admit(w http.ResponseWriter, r *http.Request, n need) (user *access.User, allowed bool) {
+	_, user = h.logIn(r)
+	return user, allow(w, r, user, n)
+}
+
+// logIn returns no pass if nobody has to log in, and no user if the password is wrong.
+func (h handlers) logIn(r *http.Request) (*access.Pass, *access.User) {
 	if h.users == nil {
-		welcome(r, "")
-		return &access.User{Admin: []string{""}}, true
+		return nil, &access.User{Admin: []string{""}}
 	}
-	if name, password, given := r.BasicAuth(); given {
-		user = h.users.LogIn(r.Context(), r.RemoteAddr, name, password)
+	name, password, given := r.BasicAuth()
+	if !given {
+		return nil, nil
 	}
+	return h.users.Admit(r.Context(), r.RemoteAddr, name, password)
+}
+
+// allow answers a request itself unless its user meets a need.
+func allow(w http.ResponseWriter, r *http.Request, user *access.User, n need) bool {
 	switch {
 	case user == nil:
 		w.Header().Set("WWW-Authenticate", `Basic realm="Perch", charset="UTF-8"`)
@@ -89,9 +120,9 @@ func (h handlers) admit(w http.ResponseWriter, r *http.Request, n need) (user *a
 		answer(w, http.StatusForbidden, fmt.Sprintf("user %s may not %s", user.Name, n.what))
 	default:
 		welcome(r, user.Name)
-		return user, true
+		return true
 	}
-	return nil, false
+	return false
 }
 
 // userOf names, for the log, the user of a request that has been allowed.

@@ -26,6 +26,7 @@ import (
 type Users struct {
 	byName   atomic.Pointer[map[string]account] // replaced, and never changed
 	deriving *fair.Turns
+	watchers watchers
 }
 
 type account struct {
@@ -94,6 +95,7 @@ func (all *Users) Replace(users []User) (changes []Change) {
 		}
 	}
 	all.byName.Store(&after)
+	all.watchers.tell()
 	return changes
 }
 
