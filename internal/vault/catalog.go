@@ -74,9 +74,13 @@ type Catalog struct {
 
 // Catalogs lists the vault. It ignores files that are not Perch's.
 func (v Vault) Catalogs(ctx context.Context) ([]Catalog, error) {
-	names, err := v.List(ctx)
+	entries, err := v.List(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("cannot list the backups: %w", err)
+	}
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name)
 	}
 	slices.Sort(names)
 	var all []Catalog

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -44,15 +45,47 @@ func (f folder) Put(ctx context.Context, name string, content io.Reader, _ int64
 }
 
 func (f folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(f.path(name))
+	file, err := os.Open(f.path(name))
+	if err == nil {
+		return file, nil
+	}
+	if _, err := os.Stat(string(f)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no folder %s", f) // That is an outage, and says nothing of the object.
+	}
+	return nil, err
 }
 
-func (f folder) List(context.Context) (names []string, err error) {
-	files, err := os.ReadDir(string(f))
-	for _, file := range files {
-		names = append(names, file.Name())
+func (f folder) List(ctx context.Context) (entries []Entry, err error) {
+	dir, err := os.Open(string(f))
+	if err != nil {
+		return nil, err
 	}
-	return names, err
+	defer func() { _ = dir.Close() }() // It was only read.
+	for ctx.Err() == nil {
+		const batch = 256
+		files, err := dir.Readdir(batch)
+		if errors.Is(err, io.EOF) {
+			return entries, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			entries = append(entries, f.entryOf(file))
+		}
+		noteProgress(ctx)
+	}
+	return nil, ctx.Err()
+}
+
+// entryOf follows a symbolic link, as Get does.
+func (f folder) entryOf(file fs.FileInfo) Entry {
+	if file.Mode()&fs.ModeSymlink != 0 {
+		if target, err := os.Stat(f.path(file.Name())); err == nil {
+			file = target
+		}
+	}
+	return Entry{file.Name(), file.Size(), file.ModTime()}
 }
 
 // Delete also removes abandoned partial files.
@@ -62,23 +95,19 @@ func (f folder) Delete(ctx context.Context, names []string) error {
 		return err
 	}
 	var abandoned []string
-	for _, name := range all {
-		if f.isAbandoned(name) {
-			abandoned = append(abandoned, name)
+	for _, e := range all {
+		if strings.HasPrefix(e.Name, partialPrefix) && time.Since(e.Modified) > abandonedAfter {
+			abandoned = append(abandoned, e.Name)
 		}
 	}
 	for _, name := range append(abandoned, names...) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		noteProgress(ctx)
 	}
 	return nil
-}
-
-func (f folder) isAbandoned(name string) bool {
-	if !strings.HasPrefix(name, partialPrefix) {
-		return false
-	}
-	info, err := os.Stat(f.path(name))
-	return err == nil && time.Since(info.ModTime()) > abandonedAfter
 }

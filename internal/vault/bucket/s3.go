@@ -113,14 +113,15 @@ func (s *s3) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	return content, err
 }
 
-func (s *s3) List(ctx context.Context) (names []string, err error) {
+func (s *s3) List(ctx context.Context) (entries []Entry, err error) {
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		entries = append(entries, Entry{strings.TrimPrefix(object.Key, s.prefix), object.Size, object.LastModified})
+		noteProgress(ctx)
 	}
-	return names, ctx.Err()
+	return entries, ctx.Err()
 }
 
 func (s *s3) Delete(ctx context.Context, names []string) error {
@@ -128,6 +129,7 @@ func (s *s3) Delete(ctx context.Context, names []string) error {
 		if err := s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}); err != nil {
 			return err
 		}
+		noteProgress(ctx)
 	}
 	return nil
 }
