@@ -18,6 +18,8 @@ func newBackupCommand() *cobra.Command {
 is as of one released position, and has every write acknowledged before it began.`,
 		Example: "  perch backup --config cluster.toml monday.perch\n  perch backup check monday.perch",
 		Args:    cobra.ExactArgs(1),
+
+		PersistentPreRun: cleanUpOnSignals,
 	}
 	cmd.Flags().StringVar(&opts.Node, "node", "", "the `name` of the node to copy (default: a voter that does not lead)")
 	// For when to use it, see admin.BackupOptions.Salvage.

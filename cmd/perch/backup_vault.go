@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +18,10 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/vault"
 	"github.com/perchdb/perch/internal/vault/rebuild"
+	"github.com/perchdb/perch/internal/vault/scratch"
 )
+
+var errNoScratch = errors.New("cannot make a file to work in")
 
 func newBackupKeyCommand() *cobra.Command {
 	return &cobra.Command{
@@ -68,7 +73,7 @@ func newBackupExtractCommand() *cobra.Command {
 		Example: "  perch backup extract s3://backups/perch before.perch --key backup.key --position 81233",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := from.extract(cmd, args[0], args[1]); err != nil {
+			if err := from.extractTo(cmd, args[0], args[1]); err != nil {
 				return err
 			}
 			r, err := admin.CheckBackup(cmd.Context(), args[1], cmd.ErrOrStderr())
@@ -134,21 +139,49 @@ func (e *extraction) request(cmd *cobra.Command, location string) (r rebuild.Req
 	return r, err
 }
 
-// extract writes a new backup file, and works in a folder beside it.
-func (e *extraction) extract(cmd *cobra.Command, location, path string) error {
+// extract returns a backup in a file with no name, on the disk that has the given folder. It works in that folder.
+func (e *extraction) extract(cmd *cobra.Command, location, dir string) (file scratch.File, err error) {
 	r, err := e.request(cmd, location)
+	if err != nil {
+		return file, err
+	}
+	if file, err = scratch.NewFile(dir); err != nil {
+		return file, fmt.Errorf("%w: %w", errNoScratch, err)
+	}
+	if r.Scratch, err = os.MkdirTemp(dir, "perch-scratch-"); err != nil {
+		return file, errors.Join(err, file.Close())
+	}
+	stop := beforeHastyExit(func() { _ = removeBusy(r.Scratch) }) // What is left cannot be read.
+	defer stop()
+	r.Note = func(format string, args ...any) { cmd.PrintErrf(format+"\n", args...) }
+	r.Fatal = func(err error) {
+		cmd.PrintErrln("perch:", errors.Join(err, removeBusy(r.Scratch)))
+		os.Exit(1)
+	}
+	if err := errors.Join(r.WriteBackup(cmd.Context(), file), os.RemoveAll(r.Scratch)); err != nil {
+		return file, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// extractTo writes a new backup file, which appears only when it is whole.
+func (e *extraction) extractTo(cmd *cobra.Command, location, path string) error {
+	if err := admin.CheckIsNew(path); err != nil {
+		return err
+	}
+	file, err := e.extract(cmd, location, filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return admin.CreateBackup(path, func(file *os.File) (err error) {
-		if r.Scratch, err = os.MkdirTemp(filepath.Dir(path), "perch-scratch-"); err != nil {
-			return err
-		}
-		r.Note = func(format string, args ...any) { cmd.PrintErrf(format+"\n", args...) }
-		r.Fatal = func(err error) {
-			cmd.PrintErrln("perch:", errors.Join(err, os.RemoveAll(r.Scratch), os.Remove(file.Name())))
-			os.Exit(1)
-		}
-		return errors.Join(r.WriteBackup(cmd.Context(), file), os.RemoveAll(r.Scratch))
+	defer func() { _ = file.Close() }() // It has been synced.
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if file.Link(path) == nil {
+		return admin.SyncFolderOf(path)
+	}
+	return admin.CreateBackup(path, func(named *os.File) error {
+		_, err := io.Copy(named, io.NewSectionReader(file, 0, math.MaxInt64))
+		return err
 	})
 }

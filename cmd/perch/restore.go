@@ -1,9 +1,8 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -23,23 +22,24 @@ The source is a backup file, or the folder or S3 location of scheduled backups.
 Those need --key, and can be restored to any --position or --time that they cover.`,
 		Example: "  perch restore --config new-cluster.toml monday.perch\n" +
 			"  perch restore --config new-cluster.toml s3://backups/perch --key backup.key --time 2027-01-08T14:30:00Z",
-		Args: cobra.ExactArgs(1),
+		Args:             cobra.ExactArgs(1),
+		PersistentPreRun: cleanUpOnSignals,
 	}
 	var from extraction
 	from.declare(cmd)
-	scratch := cmd.Flags().String("scratch", ".", "a `folder` with room for twice the data, in which scheduled backups are decrypted")
+	scratch := cmd.Flags().String("scratch", ".", "a `folder` with room for twice the data, in which to work on scheduled backups")
 	return withAdmin(cmd, func(c *admin.Client, args []string) error {
 		path := args[0]
 		if namesVault(cmd, path) {
-			dir, err := os.MkdirTemp(*scratch, "perch-restore-")
-			if err != nil {
+			file, err := from.extract(cmd, path, *scratch)
+			if errors.Is(err, errNoScratch) {
 				return fmt.Errorf("%w: name another folder with --scratch", err)
 			}
-			defer func() { _ = os.RemoveAll(dir) }() // The restore's outcome matters more.
-			path = filepath.Join(dir, "backup")
-			if err := from.extract(cmd, args[0], path); err != nil {
+			if err != nil {
 				return err
 			}
+			defer func() { _ = file.Close() }() // That removes it.
+			path = file.Path()
 		}
 		r, err := c.Restore(cmd.Context(), path)
 		return describeBackup(cmd, r, err, "The cluster is restored, and takes writes.")

@@ -76,13 +76,18 @@ func (c *cluster) mustOffline(args ...string) string {
 	return string(out)
 }
 
-func (c *cluster) formWithBackups(to string) (keyPath string) {
+func (c *cluster) scheduleBackups(to string) (keyPath string) {
 	public := strings.Split(c.mustOffline("backup", "key", c.path("key")), `"`)[1]
 	c.file.Backup = &config.Backup{To: to, PublicKeys: []string{public}, Every: 1e5 * time.Hour, LogEvery: 200 * time.Millisecond, Keep: time.Hour}
 	c.writeFile()
+	return c.path("key")
+}
+
+func (c *cluster) formWithBackups(to string) (keyPath string) {
+	keyPath = c.scheduleBackups(to)
 	c.form()
 	c.awaitBackups()
-	return c.path("key")
+	return keyPath
 }
 
 // awaitBackups returns the node on duty, once all writes so far can be restored.

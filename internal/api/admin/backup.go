@@ -42,8 +42,8 @@ func (c *Client) Backup(ctx context.Context, path string, opts BackupOptions) (r
 
 // CreateBackup lets fill write a new file, which appears only when it is whole and on disk.
 func CreateBackup(path string, fill func(*os.File) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists: choose another name, or remove it first", path)
+	if err := CheckIsNew(path); err != nil {
+		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
@@ -56,6 +56,19 @@ func CreateBackup(path string, fill func(*os.File) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
+	return SyncFolderOf(path)
+}
+
+// CheckIsNew fails if a file exists.
+func CheckIsNew(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists: choose another name, or remove it first", path)
+	}
+	return nil
+}
+
+// SyncFolderOf makes the name of a new file durable.
+func SyncFolderOf(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -101,7 +114,7 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 	for _, n := range s.Nodes {
 		if n.ClusterID == best.ClusterID && !s.isReplaced(n) && !n.side().Agrees(best.side()) {
 			const advice = "stop the nodes and run perch backup folder on all their folders together, or copy each with --node"
-			return config.Node{}, fmt.Errorf("a forced recovery has separated %s from %s, and they do not show which served last: %s", n.Name, best.Name, advice)
+			return config.Node{}, fmt.Errorf("the logs of %s and %s differ or cannot be compared, and they do not show which served last: %s", n.Name, best.Name, advice)
 		}
 		switch {
 		case n.Error != "":
@@ -152,6 +165,7 @@ func readShowing(ctx context.Context, path string, notes io.Writer, title string
 	if err != nil {
 		return err
 	}
+	_, _ = file.Seek(0, io.SeekStart) // for a scratch.File; a pipe is at its start anyway
 	bar := progress.NewBytes(notes, title, info.Size())
 	defer bar.Finish()
 	err = use(shownFile{bar.Follow(file), file, bar})

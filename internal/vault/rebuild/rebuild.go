@@ -23,6 +23,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/vault"
+	"github.com/perchdb/perch/internal/vault/scratch"
 )
 
 const scratchMemory = 1 << 30
@@ -71,12 +72,16 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	scratch, err := store.Open(r.Scratch, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal})
+	disk, err := scratch.NewFS()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, scratch.Close()) }()
-	work := &run{Request: r, store: scratch, unchecked: c.Objects()}
+	state, err := store.Open(r.Scratch, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, state.Close()) }()
+	work := &run{Request: r, store: state, unchecked: c.Objects()}
 	end, err := work.follow(ctx, c.Chain(full))
 	if err != nil {
 		return err
