@@ -221,6 +221,7 @@ const (
 	Burst                           // it leads, and has ordered a burst of writes that is not yet chosen
 	ApplierLags                     // released slots have lately had to wait for its applier
 	WantsNotices                    // it leads, and asks the origins to announce their writes (R30)
+	HasBackups                      // it makes scheduled backups, and has not found their location empty
 )
 
 // Has reports whether all of the flags in want are set.

@@ -1,0 +1,50 @@
+package calendar
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// MaxDateError is more than the dates of two simultaneous writes can differ by.
+const MaxDateError = 2 * time.Second
+
+// Skew is how far the dates that nodes give to writes are seen to be from the voters' time. A node goes
+// by its own clock while that is within calendarSlack. An error that a round trip could explain is not seen.
+type Skew struct{ Ahead, Behind time.Duration }
+
+// Union returns a skew that covers both.
+func (s Skew) Union(other Skew) Skew {
+	return Skew{max(s.Ahead, other.Ahead), max(s.Behind, other.Behind)}
+}
+
+// SkewOf returns that of a node whose clock seemed ahead of this node's by an offset, in an exchange of the given length.
+func (t TimeOfDay) SkewOf(now wire.Time, offset, roundTrip time.Duration) Skew {
+	ahead := now.Wall + offset - (now.Mono + time.Duration(t.Calendar))
+	doubt := roundTrip + time.Millisecond
+	switch {
+	case ahead.Abs() <= doubt:
+		return Skew{}
+	case ahead.Abs() > calendarSlack+doubt: // It goes by the calendar.
+		return Skew{}
+	case ahead > 0:
+		return Skew{Ahead: ahead + doubt}
+	}
+	return Skew{Behind: doubt - ahead}
+}
+
+// Lateness returns how late a node at either end may date writes, because its readings are slow or old: see NotTooEarly.
+func (l *Link) Lateness(now wire.Time) Skew {
+	theirs, ok := l.reading(now, 0, 0)
+	if !ok {
+		return Skew{}
+	}
+	return Skew{Ahead: max(time.Duration(theirs.Latest-theirs.Earliest)/2-calendarSlack, 0)}
+}
+
+// NotReached is the counterpart of Passed: a time that the right one is certainly not beyond.
+func (t TimeOfDay) NotReached(now wire.Time) wire.Time {
+	now = t.Calendar.Correct(now)
+	now.Wall = max(now.Wall, now.Mono+time.Duration(t.Latest))
+	return now
+}
