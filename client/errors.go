@@ -19,6 +19,8 @@ var (
 	ErrClosed = errors.New("perch: the client is closed")
 )
 
+var errSharedConnection = errors.New("perch: all callers share the client's connections, so no command may change or end one: use Options and Close")
+
 // A ServerError is an error reply from a node.
 type ServerError string
 

@@ -75,19 +75,13 @@ type words struct {
 
 // split takes a command, or the start of one that could not be parsed.
 func split(args [][]byte, err error) words {
-	w := words{args: args, err: err}
-	if len(args) >= 2 && resp.Is(args[0], "TAGGED") {
-		w.tag = args[1]
-		w.args = args[2:]
-	}
+	w := words{err: err}
+	var tagged bool
+	w.tag, w.args, tagged = kv.CutTag(args)
 	if err != nil {
 		return w
 	}
-	if len(w.args) == 0 || w.tag == nil && w.is("TAGGED") {
-		w.err = kv.WrongArity("TAGGED")
-		return w
-	}
-	_, rest, err := kv.CutOnce(w.args)
+	rest, err := kv.CutPrefixes(w.args, tagged)
 	if err != nil {
 		w.err = err
 		return w

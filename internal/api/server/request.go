@@ -75,12 +75,6 @@ func (r *request) is(kind kv.Kind) bool {
 	return r.err == nil && r.command != nil && r.command.Kind == kind
 }
 
-func (r *request) cutTag(args [][]byte) {
-	if r.all = args; len(args) >= 2 && resp.Is(args[0], "TAGGED") {
-		r.tagged, r.tag, r.all = true, args[1], args[2:]
-	}
-}
-
 // appendTag begins the request's reply.
 func (r *request) appendTag(out []byte) []byte {
 	if r.tagged {
@@ -90,14 +84,11 @@ func (r *request) appendTag(out []byte) []byte {
 }
 
 func (r *request) resolve() error {
-	if len(r.all) == 0 || resp.Is(r.all[0], "TAGGED") && !r.tagged {
-		return kv.WrongArity("TAGGED")
-	}
-	token, args, err := kv.CutOnce(r.all)
+	args, err := kv.CutPrefixes(r.all, r.tagged)
 	if err != nil {
 		return err
 	}
-	r.once, r.args = token != nil, args
+	r.once, r.args = len(args) < len(r.all), args
 	if resp.Is(args[0], sublease.LendCommand) {
 		return r.resolveLend()
 	}
@@ -211,7 +202,7 @@ func (c *conn) forgetRead() {
 func (b *batch) add(args [][]byte, err error) {
 	b.requests = append(b.requests, request{})
 	r := &b.requests[len(b.requests)-1]
-	r.cutTag(args)
+	r.tag, r.all, r.tagged = kv.CutTag(args)
 	if err != nil {
 		r.err = err
 		_, r.last = err.(resp.ProtocolError)

@@ -32,7 +32,39 @@ const maxSessionSize = 40
 var (
 	errBadTick    = errors.New("ERR ONCE token TICK needs a tick from LASTTICK, and then a command")
 	errBadSession = fmt.Errorf("ERR ONCE session TICK t SEQ n FLOOR f needs a session of at most %d bytes, numbers with 0 <= f <= n, and then a command", maxSessionSize)
+
+	errAboutConnection = errors.New("ERR this command is about the connection: send it without TAGGED and ONCE")
 )
+
+// aboutConnection lists the commands that change or end the connection on which they come.
+var aboutConnection = [...]string{"AUTH", "HELLO", "RESET", "QUIT", "CLIENT"}
+
+// CutTag takes a leading TAGGED prefix off a command, or off the start of one that could not be parsed.
+func CutTag(args [][]byte) (tag []byte, rest [][]byte, tagged bool) {
+	if len(args) >= 2 && resp.Is(args[0], "TAGGED") {
+		return args[1], args[2:], true
+	}
+	return nil, args, false
+}
+
+// CutPrefixes takes what CutTag has left, and returns the command itself, which is not empty.
+// Nodes and edges both use it, since they must agree on where a command begins.
+func CutPrefixes(args [][]byte, tagged bool) ([][]byte, error) {
+	if len(args) == 0 || !tagged && resp.Is(args[0], "TAGGED") {
+		return nil, WrongArity("TAGGED")
+	}
+	token, rest, err := CutOnce(args)
+	if token == nil || !tagged {
+		return rest, err
+	}
+	// This is how an edge sends a command that it does not know, on a connection that its clients share.
+	for _, name := range aboutConnection {
+		if resp.Is(rest[0], name) {
+			return nil, errAboutConnection
+		}
+	}
+	return rest, nil
+}
 
 // CutOnce takes a leading ONCE prefix off a command. The token, which may be a session's name,
 // is nil if there is none.
@@ -46,6 +78,8 @@ func CutOnce(args [][]byte) (token []byte, rest [][]byte, err error) {
 		return nil, nil, WrongArity("ONCE")
 	case len(args[1]) == 0 || len(args[1]) > MaxTokenSize:
 		return nil, nil, fmt.Errorf("ERR ONCE token of %d bytes: use a token of 1 to %d bytes", len(args[1]), MaxTokenSize)
+	case resp.Is(args[2], "SEQ"): // An edge adds the tick, and these words would then be a part of the prefix.
+		return nil, nil, errBadSession
 	case !resp.Is(args[2], "TICK"):
 		return args[1], args[assumedPrefix:], nil
 	case len(args) <= statedPrefix || parseCount(args[3]) < 0:
