@@ -74,6 +74,7 @@ func (f *feed) read(ctx context.Context, ln *client.Line, socket net.Conn, out *
 			if f.unacked == 0 && ln.Astray() {
 				return errAstray
 			}
+			words = nil // They would keep a large buffer after its refund.
 			err = readMore(ctx, in, socket)
 		}
 		if err != nil {

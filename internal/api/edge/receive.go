@@ -100,7 +100,8 @@ func (c *conn) makeRoomForCommand() ([][]byte, error) {
 func (c *conn) parse(limit int) ([][]byte, error) {
 	args, used, err := c.parser.Parse(c.in.unused(), c.args[:0], limit)
 	c.in.start += used
-	if cap(args) <= keptArgs {
+	c.args = nil
+	if cap(args) <= keptArgs && !c.in.isGrown() { // The words would keep a large buffer after its refund.
 		c.args = args
 	}
 	return args, err
