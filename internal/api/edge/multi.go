@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
@@ -82,9 +83,7 @@ func (c *conn) exec(w *words) {
 	defer m.end()
 	if m.once != nil {
 		if len(w.once) > 0 && !slices.EqualFunc(w.once[1:], m.once[1:], bytes.Equal) {
-			m.open = false
-			c.reject(w, errTwoTokens)
-			c.lane.relay.AddDiscard()
+			c.rejectExec(w, errTwoTokens)
 			return
 		}
 		w.once = m.once
@@ -94,6 +93,10 @@ func (c *conn) exec(w *words) {
 		// EXEC ends a watch, so this copy would run without one. The node that had the first
 		// copy prevents that, but the line may have moved since.
 		c.lane.relay.AddFailedWatch(true)
+	}
+	if !m.watching && !isRepeat && resp.IsOnlyWatched(c.hello.Name) {
+		c.rejectExec(w, resp.ErrUnwatched)
+		return
 	}
 	kind := relay.ExecRead
 	if m.writes {
@@ -107,6 +110,12 @@ func (c *conn) exec(w *words) {
 		return
 	}
 	c.addInOrder(r)
+}
+
+func (c *conn) rejectExec(w *words, err error) {
+	c.multi.open = false
+	c.reject(w, err)
+	c.lane.relay.AddDiscard()
 }
 
 // noteToken takes the application's own token for an EXEC, and reports whether a watched transaction had it before.

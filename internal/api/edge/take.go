@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -36,6 +37,8 @@ func (c *conn) take(w *words) {
 		c.answerItself(w)
 	case !c.multi.open && w.asksForSubLease():
 		c.reply(w, replyNoSubLease)
+	case c.isUnwatchedWrite(w):
+		c.reject(w, resp.ErrUnwatched)
 	case w.tag != nil:
 		c.takeTagged(w)
 	case c.multi.open, w.route == transaction:
@@ -43,6 +46,15 @@ func (c *conn) take(w *words) {
 	default:
 		c.addInOrder(c.newRelayed(w, c.describe(w)))
 	}
+}
+
+// isUnwatchedWrite is for a write outside a transaction, which may be a step whose MULTI was lost.
+// A node says what is wrong with one that is malformed.
+func (c *conn) isUnwatchedWrite(w *words) bool {
+	if isStep := c.multi.open && w.tag == nil; isStep || w.route != write {
+		return false
+	}
+	return resp.IsOnlyWatched(c.hello.Name) && (w.command() != nil || kv.IsConfigSet(w.args))
 }
 
 // describe is for a command that is no part of a transaction.

@@ -258,7 +258,7 @@ func (c *conn) take(r *request) (taken bool) {
 		c.transact(r)
 	}
 	if c.mustWatch && r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.
-		r.err = errUnwatched
+		r.err = resp.ErrUnwatched
 	}
 	if r.once {
 		c.keepRead(r)

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
 )
 
 // This file lets package sentinel move clients to another node, so that none of them resends a write that has run (R22).
@@ -25,11 +27,8 @@ func (c *conn) setName(name string) {
 	c.name = name
 	c.badge.name.set(name)
 	c.region.Store(nil)
-	c.mustWatch = false
+	c.mustWatch = resp.IsOnlyWatched(name)
 	for part := range strings.SplitSeq(name, ",") {
-		if part == onlyWatched {
-			c.mustWatch = true
-		}
 		if region, ok := strings.CutPrefix(part, "region="); ok {
 			c.region.Store(&region)
 		}

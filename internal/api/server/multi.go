@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 )
 
@@ -152,7 +153,7 @@ func (c *conn) exec(r *request) error {
 		c.guardRepeat(kv.AppendToken(nil, once))
 	}
 	if c.mustWatch && m.watches == nil {
-		return errUnwatched
+		return resp.ErrUnwatched
 	}
 	r.command, r.args = m.steps.Command(m.watches != nil)
 	r.all = slices.Concat(once, r.args)

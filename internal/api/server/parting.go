@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
@@ -14,7 +13,7 @@ import (
 //   - A transaction that has been opened keeps its connection open until the EXEC: see sequence.Lull.
 //   - Once a connection has come to a lull, a hold keeps new transactions from opening.
 //
-// That goes by time, and cannot help in a crash. A connection whose name has the part onlyWatched needs neither.
+// That goes by time, and cannot help in a crash. A connection whose name has the part only-watched needs neither.
 // All of this file runs under the connection's lock.
 
 const (
@@ -25,16 +24,7 @@ const (
 	// Such a node refuses a WATCH once it has been looking for a lull for lastWatch. Any other connection
 	// has come to one by then, so only a client that keeps a watch open is refused.
 	lastWatch = sequence.OpenFor
-
-	// With this part in its name, a connection runs no transaction that has lost its watch, even in a crash. Without it,
-	// ioredis and node-redis each ran one in a test that kills their node; with it, neither did. Its cost in speed was not
-	// measured. It is off because such a connection can make no other write. Give it to each ioredis or node-redis
-	// client that uses WATCH, and keep that client for nothing else. See journal/bugs/handover-drops-a-watch.md.
-	onlyWatched = "only-watched"
 )
-
-// Null or TRYAGAIN would be wrong here. The client may have sent a first copy on its last connection.
-var errUnwatched = errors.New("UNKNOWN this connection is named " + onlyWatched + ", and has no watch: this copy did not run, but one on an earlier connection may have")
 
 // isInTransaction reports whether the client counts on a WATCH or a MULTI of this connection, and is to be waited for.
 func (c *conn) isInTransaction() bool {
