@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -42,6 +43,22 @@ type outcome struct {
 type waiter chan outcome
 
 func (w waiter) Handle(reply Reply, err error) { w <- outcome{reply.Clone(), err} }
+
+// runStep is Run for one of the commands that a caller's command is made of. The reply keeps its Raw, for that caller's Handler.
+func (c *Client) runStep(ctx context.Context, cmd *Command) (Reply, error) {
+	done := make(stepWaiter, 1)
+	c.Send(ctx, cmd, done)
+	o := <-done
+	return o.reply, o.err
+}
+
+type stepWaiter chan outcome
+
+func (w stepWaiter) Handle(reply Reply, err error) {
+	kept := reply.Clone()
+	kept.Raw = bytes.Clone(reply.Raw)
+	w <- outcome{kept, err}
+}
 
 // Get returns the value of key, and whether the key exists.
 func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {

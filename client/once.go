@@ -34,7 +34,7 @@ func (c *Client) Tick(ctx context.Context) (Tick, error) {
 
 // Once gives a write the caller's own token and tick, in place of the client's. A caller
 // that keeps both can repeat the write at any later time, even from another process.
-// The tick must be from before the first copy was sent.
+// The tick must be from before the first copy was sent. A blocking pop then makes one attempt, and does not wait.
 func (c *Command) Once(token string, tick Tick) *Command {
 	c.token = token
 	c.tick = tick

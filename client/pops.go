@@ -1,24 +1,21 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"strconv"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // maxWait is how long one node is asked to wait for elements. After that the client asks again, and perhaps another node.
 const maxWait = time.Second
 
 // startPop runs BLPOP or one of its kin as a series of attempts, each with a ONCE number of its own: see package blocking.
-// The command's timeout bounds the series, and Options.Timeout only each attempt.
+// The command's timeout bounds the series, and Options.Timeout only an attempt that no node has taken.
 func (c *Client) startPop(ctx context.Context, cmd *Command, h Handler) {
-	var args [][]byte
-	for word, rest := cutWord(bytes.Clone(cmd.body)); word != nil; word, rest = cutWord(rest) {
-		args = append(args, word)
-	}
+	args := cmd.cloneWords()
 	go func() { h.Handle(c.pop(ctx, args)) }()
 }
 
@@ -31,9 +28,13 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 	for _, arg := range args {
 		attempt.Add(arg)
 	}
-	for deadline := time.Now().Add(pop.Timeout); ; {
+	deadline := time.Now().Add(pop.Timeout)
+	attempt.isStillWanted = func(now time.Time) bool {
+		return ctx.Err() == nil && now.Before(deadline.Add(once.PopGrace))
+	}
+	for {
 		// To abandon an attempt might lose its element.
-		reply, err := c.Run(context.WithoutCancel(ctx), &attempt)
+		reply, err := c.runStep(context.WithoutCancel(ctx), &attempt)
 		if err != nil || reply.Kind != Null {
 			return reply, err
 		}

@@ -299,6 +299,8 @@ func (n *Node) execute(name string, args []string) string {
 			delete(data, key)
 		}
 		return fmt.Sprintf(":%d\r\n", before-len(data))
+	case "BLPOP": // Every list has the numbers from 1 on.
+		return bulk(strings.Trim(n.execute("INCRBY", []string{args[0], "1"}), ":\r\n"))
 	case "INCRBY":
 		old, _ := strconv.Atoi(data[args[0]])
 		delta, _ := strconv.Atoi(args[1])
