@@ -3,6 +3,7 @@
 //
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
+//	far.go       reads that are forwarded together
 //	refusal.go   why a refused write takes the rest of its pipeline with it
 //	strict.go    connections on which a refusal never ends
 //	lull.go      when a connection may be held or closed without cutting a pipeline in two
@@ -124,8 +125,8 @@ type Place struct {
 
 func (p *Place) place() *Place { return p } //nolint:unused // The linter misses calls through a type parameter.
 
-// Between reports whether a read has been started between two writes. The log then keeps
-// it in order with them, by the tie that all three carry (R5).
+// Between reports whether a read has been started between two writes, or together with other far reads. The log then
+// keeps it in order with them, by the tie that all of them carry (R5).
 func (p *Place) Between() bool { return p.between }
 
 // End records how a command has ended. Any goroutine may call it. For a refusal it must
@@ -150,6 +151,10 @@ func (p *Place) End(outcome Outcome) {
 //
 // The host makes one call at a time, but for those of Place that say otherwise.
 type Queue[C Command] struct {
+	// Silence, if set, says for how long no input has come. That counts toward the pause that ends a refusal,
+	// so a refusal at a command's deadline is not withheld beyond it.
+	Silence func() time.Duration
+
 	connection Connection
 	gate       *gate.Gate
 	clock      func() wire.Time
@@ -163,6 +168,7 @@ type Queue[C Command] struct {
 	strict   bool
 
 	reads   reads
+	far     farReads
 	refusal refusal
 }
 
@@ -202,6 +208,7 @@ func (q *Queue[C]) Finish(c C) {
 	p := c.place()
 	p.finished = true
 	q.noteFinished(p)
+	q.noteTrip(p)
 	switch p.outcome {
 	case Refused:
 		q.beginRefusing(p.pipeline)
@@ -261,7 +268,7 @@ func (q *Queue[C]) joinsRun(next *Place) bool {
 	case Write, Known, Relayed:
 		return true
 	case Read:
-		return q.writes > 0
+		return q.writes > 0 || next.number <= q.far.through
 	}
 	return false
 }
@@ -269,6 +276,9 @@ func (q *Queue[C]) joinsRun(next *Place) bool {
 func (q *Queue[C]) start(c C, doomed bool) {
 	p := c.place()
 	p.between = p.Kind == Read && q.started > 0
+	if p.Kind == Read && q.started == 0 && !doomed {
+		p.between = q.planRead(p)
+	}
 	q.started++
 	if p.Kind == Write {
 		q.writes--

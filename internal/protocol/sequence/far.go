@@ -1,0 +1,71 @@
+package sequence
+
+import "time"
+
+// Reads that the gate refuses are forwarded one at a time, since two responders could answer two of them in
+// the wrong order. If the responders are far, a pipeline of such reads would outlast its client's time-out.
+// So they then go through the log together, which keeps their order as it does for reads between writes.
+// That costs every node some work, so it is done only where it saves much time.
+const (
+	// A forwarded read that takes this long has left the region.
+	farTrip = 10 * time.Millisecond
+
+	// Reads go together if one at a time would take this long. That is well over a write's time.
+	worthTheLog = 600 * time.Millisecond
+
+	// The replies to so many reads of the largest values fit in what a node keeps for a connection.
+	maxTogether = 48
+)
+
+type farReads struct {
+	startedAt time.Duration // of the read that is being forwarded
+	isAway    bool
+	lastTrip  time.Duration // of the last that was answered
+	through   uint64        // the reads up to this number go together
+}
+
+func (q *Queue[C]) isForwarded(p *Place) bool {
+	return p.Kind == Read && !q.gate.Allows(q.Now(), p.Keys)
+}
+
+// planRead is for a read that starts at the front of the queue. It reports whether that goes through the log.
+func (q *Queue[C]) planRead(first *Place) bool {
+	f := &q.far
+	f.through = 0
+	if !q.isForwarded(first) {
+		return false
+	}
+	if f.lastTrip >= farTrip {
+		f.through = q.lastWorthJoining()
+	}
+	f.isAway = f.through == 0
+	f.startedAt = q.Now().Mono
+	return !f.isAway
+}
+
+// lastWorthJoining returns the number of the last read that is to go with the first, or zero.
+func (q *Queue[C]) lastWorthJoining() (number uint64) {
+	count := 0
+	for _, c := range q.commands[:min(len(q.commands), maxTogether)] {
+		p := c.place()
+		if p.Kind == Local || p.Kind == Barrier {
+			break
+		}
+		if q.isForwarded(p) {
+			count++
+			number = p.number
+		}
+	}
+	if count < 2 || time.Duration(count)*q.far.lastTrip < worthTheLog {
+		return 0
+	}
+	return number
+}
+
+// noteTrip follows the end of any command.
+func (q *Queue[C]) noteTrip(p *Place) {
+	if f := &q.far; f.isAway && p.outcome == Answered {
+		f.lastTrip = q.clock().Mono - f.startedAt
+	}
+	q.far.isAway = false
+}
