@@ -156,13 +156,18 @@ func (cn *conn) hedge() {
 	if other == nil {
 		return
 	}
-	var twins []*call
+	var twins, stages []*call
 	cn.visitPending(func(a *attempt) {
-		if !a.hedged && a.call.addHedge() {
+		if a.call.isStage {
+			stages = append(stages, cn.pending.take(a.tag))
+		} else if !a.hedged && a.call.addHedge() {
 			a.hedged = true
 			twins = append(twins, a.call)
 		}
 	})
+	for _, k := range stages {
+		k.settle(cn, lost, Reply{}, ErrUnavailable)
+	}
 	for _, k := range twins {
 		k.dispatch(cmp.Or(cn.client.pickHealthyFor(k.place, false, cn), other))
 	}

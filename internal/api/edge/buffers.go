@@ -230,3 +230,10 @@ func (o *outbox) isStuck(limit time.Duration) bool {
 	}
 	return o.inFlight+len(o.data) > allowance && time.Since(o.writingSince) > limit
 }
+
+// isWritingFor reports whether one write to the socket has taken so long.
+func (o *outbox) isWritingFor(limit time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.inFlight > 0 && time.Since(o.writingSince) > limit
+}

@@ -70,6 +70,10 @@ type conn struct {
 	received int  // bytes, ever
 	hasInput bool // some are yet to become a command
 
+	inputAt     time.Time // of the last read that brought any
+	arrivedAt   time.Time // from which the commands in the inbox count their time
+	hasOldInput bool      // the socket's bytes came while the receiver waited, and count from arrivedAt too
+
 	now time.Time // zero until somebody asks, each time that mu is taken
 
 	listening *listening // usually nil
@@ -94,6 +98,7 @@ func newConn(e *Edge, socket net.Conn, id int64) *conn {
 	c.alive, c.kill = context.WithCancel(context.Background())
 	c.out = newOutbox(&e.memory, socket, c.kill)
 	c.order = sequence.New[*request](c, nil, nil)
+	c.order.Silence = func() time.Duration { return time.Since(c.inputAt) }
 	c.lane = newLane(c)
 	return c
 }
@@ -172,6 +177,9 @@ func (c *conn) await(ready func() bool) {
 		c.changed.Wait()
 	}
 }
+
+// noteOldInput follows a wait of the receiver for the nodes.
+func (c *conn) noteOldInput() { c.hasOldInput = c.lender != nil && c.lender.Unread() > 0 }
 
 // visit does some work under the lock, unless the connection has ended. It waits for no socket.
 func (c *conn) visit(work func()) {

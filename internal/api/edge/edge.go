@@ -8,7 +8,6 @@
 //	route.go     what each command is
 //	take.go      where it goes
 //	once.go      the number or token, and the tick, of each write
-//	block.go     what is left of a blocking read's time
 //	multi.go     following a transaction
 //	session.go   logins, and the few other commands that the edge answers itself
 //	request.go   a command that waits for its reply

@@ -3,8 +3,10 @@ package edge
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -22,6 +24,9 @@ const (
 
 	// A large reply waits this long for memory, which is time for slow readers to be evicted.
 	memoryWait = 2 * slowReader
+
+	// A write to the client that takes this long is waiting for it to read.
+	slowWrite = 20 * time.Millisecond
 )
 
 // A lane gives a relay its sockets and its clock. A connection has one for its untagged
@@ -41,7 +46,16 @@ type line struct {
 	*client.Line
 	close context.CancelFunc
 	out   *outbox // nil until it is open
+
+	isPaused atomic.Bool // its goroutine waits for the client to take replies
 }
+
+// The tag is random, so that no application can make a reply that passes for a probe's.
+var (
+	probeTag   = rand.Text()
+	probe      = resp.AppendCommand(nil, "TAGGED", probeTag, "PING")
+	probeReply = resp.AppendBulk(resp.AppendArray(nil, 2), probeTag) // its start
+)
 
 func newLane(c *conn) *lane {
 	l := &lane{conn: c}
@@ -175,6 +189,14 @@ func (l *lane) Write(wire []byte) {
 	}
 }
 
+// Probe implements relay.Host.
+func (l *lane) Probe() { l.Write(probe) }
+
+// ClientIsSlow implements relay.Host.
+func (l *lane) ClientIsSlow() bool {
+	return l.line != nil && l.line.isPaused.Load() && l.conn.out.isWritingFor(slowWrite)
+}
+
 // Close implements relay.Host.
 func (l *lane) Close() {
 	if l.line != nil {
@@ -206,10 +228,8 @@ func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 	defer in.release()
 	var scanner resp.Scanner
 	for {
-		if _, err := in.fill(socket); err != nil {
-			return
-		}
-		if !l.pass(ln, in, &scanner) {
+		n, err := in.fill(socket)
+		if err != nil || !l.pass(ln, in, n, &scanner) {
 			return
 		}
 		if !in.isFull() {
@@ -223,7 +243,7 @@ func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 }
 
 // pass gives the relay the replies that have arrived, and reports whether to read on.
-func (l *lane) pass(ln *line, in *inbox, scanner *resp.Scanner) bool {
+func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) bool {
 	c := l.conn
 	c.mu.Lock()
 	var err error
@@ -232,15 +252,24 @@ func (l *lane) pass(ln *line, in *inbox, scanner *resp.Scanner) bool {
 		if length, err = scanner.Scan(in.unused()); err != nil {
 			break
 		}
-		l.relay.Reply(in.unused()[:length])
+		if reply := in.unused()[:length]; bytes.HasPrefix(reply, probeReply) {
+			l.relay.ProbeAnswered()
+		} else {
+			l.relay.Reply(reply)
+		}
 		in.start += length
+	}
+	if part := min(arrived, len(in.unused())); part > 0 && l.line == ln {
+		l.relay.Receiving(part)
 	}
 	l.publish()
 	c.leave().sendToNodesAside()
 	if in.isGrown() && !c.edge.memory.hasRoom(0) {
 		in.shrink() // Its replies are in the outbox now, and the client may never read them.
 	}
+	ln.isPaused.Store(true)
 	c.out.flush()
+	ln.isPaused.Store(false)
 	return err == resp.ErrIncomplete
 }
 

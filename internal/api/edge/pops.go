@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -49,6 +50,7 @@ func (c *conn) notePop(r *request, w *words) {
 		keys:     cloneWords(pop.Keys),
 		deadline: time.Now().Add(pop.Timeout),
 	}
+	r.relayed.AwaitedUntil = r.pop.deadline.Add(once.PopGrace)
 	if w.tag == nil {
 		c.blockedBy = r
 	}
@@ -105,7 +107,8 @@ func (r *request) awaitElements() (called bool, err error) {
 }
 
 func (r *request) attemptAgain() {
-	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r}
+	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, AwaitedUntil: r.relayed.AwaitedUntil}
+	r.wasInDoubt = false
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
 	if r.lane != nil {
 		r.lane.relay.Add(&r.relayed)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -48,8 +49,8 @@ func (c *conn) serve(n int) bool {
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	c.arrived(n)
-	for c.await(c.hasRoom); c.isTaking() && c.takeNext(); {
-		c.await(c.hasRoom)
+	for c.awaitRoom(); c.isTaking() && c.takeNext(); {
+		c.awaitRoom()
 	}
 	c.noteLeftovers()
 	return c.isTaking()
@@ -58,6 +59,23 @@ func (c *conn) serve(n int) bool {
 func (c *conn) arrived(bytes int) {
 	c.received += bytes
 	c.hasInput = true
+	if bytes == 0 {
+		return
+	}
+	c.now = time.Now()
+	c.inputAt = c.now
+	if !c.hasOldInput {
+		c.arrivedAt = c.inputAt
+	}
+	c.hasOldInput = false
+}
+
+// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox.
+func (c *conn) awaitRoom() {
+	if !c.hasRoom() {
+		c.await(c.hasRoom)
+		c.arrivedAt = time.Now()
+	}
 }
 
 func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }

@@ -2,8 +2,10 @@ package edge
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
@@ -53,7 +55,8 @@ type request struct {
 	foresight *client.Foresight // nil unless its relay has asked the cache
 	isFetched bool
 
-	pop *blockedPop // nil unless it may take several attempts
+	pop        *blockedPop // nil unless it may take several attempts
+	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
 
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
@@ -78,6 +81,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.isScan = command.Slow && w.is("SCAN")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
 	command.Caller = r
+	command.Arrived = c.arrivedAt
 	if command.Kind == relay.Read && command.Taggable && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)
 	}
@@ -124,6 +128,10 @@ func (r *request) Handle(reply client.Reply, err error) {
 	if !r.writes {
 		r.conn.edge.readsAway.Add(-1)
 	}
+	if r.header != nil && r.isPopInDoubt(err) {
+		r.upstream.Send(r.conn.alive, new(client.Spelled(r.relayed.Wire, false)), r)
+		return
+	}
 	if r.header != nil {
 		r.releaseNumber(err)
 	}
@@ -142,6 +150,13 @@ func (r *request) Handle(reply client.Reply, err error) {
 			r.Done(r.failure(o.inDoubt, "no node answered the edge in time"), false)
 		}
 	})
+}
+
+// isPopInDoubt reports whether a tagged attempt of a blocking pop must be sent again, to learn what it took.
+func (r *request) isPopInDoubt(err error) bool {
+	r.wasInDoubt = r.wasInDoubt || errors.Is(err, client.ErrUnknown)
+	timedOut := errors.Is(err, context.DeadlineExceeded)
+	return r.wasInDoubt && timedOut && time.Now().Before(r.relayed.AwaitedUntil)
 }
 
 // releaseNumber is for a tagged command, which no relay has.
@@ -167,7 +182,7 @@ func (r *request) outcomeOf(reply client.Reply, err error) outcome {
 	if err == nil {
 		return outcome{reply: reply.Raw}
 	}
-	inDoubt := errors.Is(err, client.ErrUnknown)
+	inDoubt := r.wasInDoubt || errors.Is(err, client.ErrUnknown)
 	last, fromNode := errors.AsType[client.ServerError](err)
 	text := resp.AppendError(nil, string(last))
 	switch {
@@ -188,6 +203,8 @@ func (r *request) mayKeep(bytes int) bool {
 		return true
 	case bytes <= allowance && r.header == nil: // A connection has one such command at a time.
 		return true
+	case r.writes: // It may be the only copy of what the write took.
+		return r.conn.out.size()+bytes <= maxUnsent
 	}
 	return r.conn.hasRoomForReply(bytes)
 }

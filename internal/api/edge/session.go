@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -98,9 +99,11 @@ func (c *conn) become(hello resp.Hello) error {
 
 // acquire lets go of the lock meanwhile.
 func (c *conn) acquire(wanted login) (*upstream, error) {
+	deadline := c.lane.relay.Deadline(c.arrivedAt)
 	c.unlockAndFlush()
+	defer c.noteOldInput()
 	defer c.mu.Lock()
-	return c.edge.upstreams.acquire(wanted)
+	return c.edge.upstreams.acquireBy(wanted, deadline)
 }
 
 // upstreamForTagged makes do with the usual one while no node can be reached.
@@ -115,7 +118,12 @@ func (c *conn) upstreamForTagged() *upstream {
 
 // awaitAnswers returns once no command needs the present upstream.
 func (c *conn) awaitAnswers() {
-	c.await(func() bool { return c.tagged+c.unstarted == 0 && c.lane.relay.Idle() })
+	if c.tagged > 0 { // Any of them may block.
+		c.await(func() bool { return c.tagged == 0 })
+		c.arrivedAt = time.Now()
+	}
+	c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
+	c.arrivedAt = c.lane.relay.Deadline(c.arrivedAt).Add(-relay.Timeout)
 }
 
 // failToLogIn returns the reply for the client. If no node could be reached, the connection

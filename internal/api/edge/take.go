@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -65,7 +66,11 @@ func (c *conn) describe(w *words) relay.Command {
 	case keyless:
 		return relay.Command{Kind: relay.Keyless, Taggable: true}
 	case longRead:
-		command := relay.Command{Kind: relay.Read, Slow: true, Shorten: shortener(w)}
+		command := relay.Command{Kind: relay.Read, Slow: true, Blocks: w.is("AWAITKEYS")}
+		if stages := blocking.ParseRead(w.args); stages != nil {
+			command.Blocks = true
+			command.Stages = stages
+		}
 		if w.is("SCAN") && len(w.args) > 1 {
 			command.Node = c.upstream.CursorAddr(w.args[1])
 		}

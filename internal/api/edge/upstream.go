@@ -33,6 +33,8 @@ const (
 
 const errNoAuth = client.ServerError("NOAUTH Authentication required.")
 
+var errNoNodeInTime = errors.New("none answered in time")
+
 // A login is what the connections that share a client have in common. Nodes spell their
 // replies in the application's own version of the protocol, so those pass through unchanged.
 type login struct {
@@ -97,7 +99,7 @@ func newUpstreams(o *Options) *upstreams {
 
 // warmUp learns the region and the tick before the first client comes, if the nodes want no password.
 func (all *upstreams) warmUp() {
-	u, err := all.acquireOnce(anonymous)
+	u, err := all.acquireOnce(all.life, anonymous)
 	switch {
 	case err == nil:
 		all.release(u)
@@ -126,31 +128,50 @@ func (all *upstreams) knownTick() (latest once.Tick) {
 // acquire returns a client with which a running node has accepted a login. A node closes the
 // connections of a login that it no longer has, so it would accept this one again.
 func (all *upstreams) acquire(l login) (*upstream, error) {
+	return all.acquireBy(l, time.Now().Add(relay.Timeout))
+}
+
+func (all *upstreams) acquireBy(l login, deadline time.Time) (*upstream, error) {
 	if l.password == "" && all.options.RequirePassword {
 		return nil, errNoAuth
 	}
-	deadline := time.Now().Add(relay.Timeout)
+	ctx, cancel := context.WithDeadline(all.life, deadline)
+	defer cancel()
 	for {
-		u, err := all.acquireOnce(l)
-		if err == nil || isFromNode(err) {
+		u, err := all.acquireOnce(ctx, l)
+		if err == nil || isFromNode(err) || !clock.Sleep(ctx, connectRest) {
 			return u, err
-		}
-		if time.Now().After(deadline) || !clock.Sleep(all.life, connectRest) {
-			return nil, err
 		}
 	}
 }
 
-func (all *upstreams) acquireOnce(l login) (*upstream, error) {
+// acquireOnce leaves the client connecting if ctx ends, for the next application that asks.
+func (all *upstreams) acquireOnce(ctx context.Context, l login) (*upstream, error) {
 	u, isNew := all.join(l)
 	if isNew {
-		all.connect(u)
+		go all.connect(u)
 	}
-	<-u.connected
+	select {
+	case <-u.connected:
+	case <-ctx.Done():
+	}
+	select {
+	case <-u.connected:
+	default:
+		go all.releaseOnceConnected(u)
+		return nil, errNoNodeInTime
+	}
 	if u.err != nil {
 		return nil, u.err
 	}
 	return u, nil
+}
+
+func (all *upstreams) releaseOnceConnected(u *upstream) {
+	<-u.connected
+	if u.err == nil {
+		all.release(u)
+	}
 }
 
 func (all *upstreams) join(l login) (_ *upstream, isNew bool) {

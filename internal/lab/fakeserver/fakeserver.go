@@ -41,6 +41,9 @@ type Cluster struct {
 	// Tick is the log's. A write that states any other is refused as too old.
 	Tick atomic.Int64
 
+	// Position is what INFO says of the log's end.
+	Position atomic.Int64
+
 	// RefusesLogins makes every password wrong.
 	RefusesLogins atomic.Bool
 
@@ -342,8 +345,28 @@ func (n *Node) info() string {
 		lease = "none"
 	}
 	return fmt.Sprintf("# Perch\r\nperch_node:%s\r\nperch_region:%s\r\nperch_leader:%s\r\nperch_backup:%s\r\n"+
-		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_beyond_memory:%d\r\nperch_tick:%d\r\n",
-		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.Overflows.Load(), n.cluster.Tick.Load())
+		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_beyond_memory:%d\r\nperch_tick:%d\r\nperch_position:%d\r\n",
+		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.Overflows.Load(), n.cluster.Tick.Load(),
+		n.cluster.Position.Load())
 }
 
 func bulk(s string) string { return "$" + strconv.Itoa(len(s)) + "\r\n" + s + "\r\n" }
+
+// LoseABlockedRead has the log grow while the first blocking XREAD fails. The next is answered with its id.
+func (c *Cluster) LoseABlockedRead() {
+	var lost atomic.Bool
+	for _, n := range c.Nodes {
+		n.SetHook(func(args []string, run func() string) string {
+			switch {
+			case args[0] != "XREAD":
+				return run()
+			case args[1] != "BLOCK":
+				return Null
+			case lost.Swap(true):
+				return bulk(args[len(args)-1])
+			}
+			c.Position.Add(1)
+			return "-NOLEASE cut off\r\n"
+		})
+	}
+}

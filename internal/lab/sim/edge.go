@@ -11,6 +11,9 @@ import (
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
+// stockTimeout is a little less than go-redis waits for a reply. No pipeline here is long enough to be allowed more.
+const stockTimeout = 2900 * time.Millisecond
+
 // An edgeConnection is a client's connection to an edge. It stands in for package edge, and
 // runs the real relay.Relay and once.Sender over strict connections to the nodes.
 //
@@ -81,6 +84,11 @@ func (e *edgeConnection) send(args ...string) *Request {
 		r.Args = recordedArgs(c.Number, args)
 	}
 	e.relay.Add(c)
+	e.After(stockTimeout, func() {
+		if !r.Answered {
+			w.Failf("too slow: an edge has not answered %q in %v, so a stock client would send it again", args, stockTimeout)
+		}
+	})
 	return r
 }
 
@@ -104,6 +112,22 @@ func (e *edgeConnection) Now() time.Time  { return time.Unix(1e9, 0).Add(e.world
 func (e *edgeConnection) Misplaced() bool { return false }
 func (e *edgeConnection) Astray() bool    { return false }
 func (e *edgeConnection) Close()          { e.line = nil }
+
+func (e *edgeConnection) ClientIsSlow() bool { return false }
+
+// Probe gets no answer while the line is stalled.
+func (e *edgeConnection) Probe() {
+	l := e.line
+	e.After(10*time.Millisecond, func() {
+		switch {
+		case e.line != l:
+		case l.stalled:
+			e.Probe()
+		default:
+			e.relay.ProbeAnswered()
+		}
+	})
+}
 
 func (e *edgeConnection) HangUp() {
 	e.relay.End()

@@ -36,6 +36,15 @@ type Caller interface {
 	Done(reply []byte, refused bool)
 }
 
+// Stages are what a node is sent for one blocking read.
+type Stages interface {
+	// First returns the first command for a line.
+	First(now time.Time) []byte
+
+	// Next returns the one that follows a reply on the same line, or nil if that reply is the client's.
+	Next(reply []byte, now time.Time) []byte
+}
+
 // A Command is one of the client's. The host sets the exported fields.
 type Command struct {
 	Kind   Kind
@@ -49,19 +58,27 @@ type Command struct {
 	Cached CachedRead
 
 	Taggable bool   // it can also go under TAGGED
-	Slow     bool   // it may rightly take any time, as a blocking XREAD does
+	Slow     bool   // it may rightly take seconds, as a scan does
+	Blocks   bool   // it is slow, and waits for as long as the client has asked
 	Node     string // the address of the only node that can answer it, or empty
 
-	// Shorten is set for a command that waits for a limited time. It returns the Wire for another node, after one has waited.
-	Shorten func(waited time.Duration) []byte
+	// Stages, if set, gives the Wire of a command that blocks.
+	Stages Stages
 
-	serial     uint64 // counts the client's commands
-	deadline   time.Time
-	isKept     bool // it came as a read: see between.go
-	isFetching bool
-	delayed    bool // it has gone alone, or waited for another line
-	inDoubt    bool // a copy of this write may take effect, or has
-	done       bool // Done has been called
+	// Arrived is when the host read the command. If it is zero, that is now.
+	Arrived time.Time
+
+	// AwaitedUntil is set for an attempt of a blocking pop: see deadline.go.
+	AwaitedUntil time.Time
+
+	serial        uint64 // counts the client's commands
+	trafficBefore int    // the pipeline's, when it came
+	givenUpAt     time.Time
+	isKept        bool // it came as a read: see between.go
+	isFetching    bool
+	isForbidden   bool // by a node, while it was in doubt
+	inDoubt       bool // a copy of this write may take effect, or has
+	done          bool // Done has been called
 }
 
 func (c *Command) finish(reply []byte, refused bool) {
@@ -87,7 +104,8 @@ func (c *Command) isQuickRead() bool { return c.Kind.reads() && !c.Slow }
 func (c *Command) disarm() {
 	c.Slow = false
 	c.Node = ""
-	c.Shorten = nil
+	c.Blocks = false
+	c.Stages = nil
 	switch c.Kind {
 	case Watch:
 		c.Wire = wireFailedWatch

@@ -1,7 +1,20 @@
 package relay
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
+// Every command is answered within Timeout of its arrival, whatever it waits for. A stock client that times out
+// sends its whole pipeline again, and the writes in it then apply twice. There are three exceptions:
+//
+//   - A long pipeline gets its time afresh with each reply.
+//   - A patient read takes as long as its node shows signs of life, and the time of the commands behind it starts
+//     when it ends. It is one that blocks, or a slow one in a pipeline that has no write to repeat.
+//   - An attempt of a blocking pop that may have taken an element waits for as long as its caller does.
+//
+// The time in which the client does not take its replies does not count.
+//
 // A write whose time is up is answered UNKNOWN, and is then overdue. It must still take effect
 // before the connection's later writes, or never. So it stays in the queue, and is sent again
 // until a node answers it.
@@ -17,7 +30,15 @@ const (
 	// The client's connection is ended if a write is overdue for this long. It must be well over Timeout.
 	maxOverdue = 15 * time.Second
 
-	deadlineStep = 50 * time.Millisecond
+	// If a node forbids that write, the others most likely do too. This is time for the client to get its replies.
+	maxForbidden = 100 * time.Millisecond
+
+	// A pipeline is long if so many commands wait at once, or so many bytes pass while one waits.
+	longPipeline      = 64
+	longPipelineBytes = 1 << 20
+
+	// A relay that owes replies looks at them at least this often.
+	lookInterval = 250 * time.Millisecond
 )
 
 var (
@@ -28,66 +49,177 @@ var (
 	replyQueued  = []byte("+QUEUED\r\n")
 )
 
-// watchDeadlines sets a timer while any command's deadline counts.
-func (r *Relay) watchDeadlines() {
-	if r.trouble.timerIsSet || r.isCalm() {
+// pipeline is what the deadlines need to know of the commands that are under way together.
+type pipeline struct {
+	writes      bool   // since the relay was last idle
+	traffic     int    // bytes of commands and replies, ever
+	longThrough uint64 // the commands up to this serial are part of a long pipeline
+}
+
+// noteAdded is for the newest command.
+func (r *Relay) noteAdded(c *Command) {
+	p := &r.pipeline
+	p.writes = c.Kind.Writes() || p.writes && len(r.queue) > 1
+	c.trafficBefore = p.traffic
+	r.noteTraffic(len(c.Wire))
+	if first := len(r.queue) - longPipeline; first >= 0 && !r.queue[first].done {
+		p.longThrough = r.added
+	}
+}
+
+func (r *Relay) noteTraffic(bytes int) {
+	p := &r.pipeline
+	p.traffic += bytes
+	if p.traffic-r.queue[0].trafficBefore >= longPipelineBytes {
+		p.longThrough = r.added
+	}
+}
+
+func (r *Relay) isInLongPipeline(c *Command) bool {
+	return !c.done && c.serial <= r.pipeline.longThrough
+}
+
+// Deadline returns when a command that arrived at a time must have its reply, as things stand.
+func (r *Relay) Deadline(arrived time.Time) time.Time {
+	return later(arrived, r.renewedAt).Add(Timeout)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// renew gives all commands their time afresh.
+func (r *Relay) renew() { r.renewedAt = r.host.Now() }
+
+func (r *Relay) isPatient(c *Command) bool {
+	return !c.done && (c.Blocks || c.Slow && !r.pipeline.writes)
+}
+
+// noteProgress is for a reply to the first command, or a part of one.
+func (r *Relay) noteProgress(bytes int) {
+	r.noteTraffic(bytes)
+	if c := r.queue[0]; r.isPatient(c) || r.isInLongPipeline(c) {
+		r.renew()
+	}
+}
+
+// isSent reports whether a node has a command, or may have.
+func (r *Relay) isSent(index int) bool { return index < r.line.sent || r.alone && index == 0 }
+
+// mayTakeEffect reports whether a command is a write that cannot be refused any more.
+func (r *Relay) mayTakeEffect(index int) bool {
+	c := r.queue[index]
+	return c.inDoubt || c.Kind.Writes() && r.isSent(index)
+}
+
+func (r *Relay) deadlineOf(index int) time.Time {
+	c := r.queue[index]
+	deadline := r.Deadline(c.Arrived)
+	if r.mayTakeEffect(index) && !c.isForbidden {
+		return later(deadline, c.AwaitedUntil)
+	}
+	return deadline
+}
+
+// isLeftToHost reports whether the host will end a command soon after its deadline. It can say more of why.
+func (r *Relay) isLeftToHost(index int) bool {
+	const soon = 100 * time.Millisecond
+	return r.alone && index == 0 && r.aloneSince.Add(Timeout).Sub(r.deadlineOf(0)) < soon
+}
+
+// watch sees that look is called by the first deadline. Deadlines are in the queue's order, but for those of pops.
+func (r *Relay) watch() {
+	if r.Idle() || !r.lookAt.IsZero() {
 		return
 	}
-	r.trouble.timerIsSet = true
-	r.host.After(deadlineStep, func() {
-		r.trouble.timerIsSet = false
-		r.expire()
-		r.dispatch()
+	at := r.host.Now().Add(lookInterval)
+	for i, c := range r.queue {
+		if c.done || r.isLeftToHost(i) {
+			continue
+		}
+		if deadline := r.deadlineOf(i); deadline.Before(at) {
+			at = deadline
+		}
+		break
+	}
+	r.lookBy(at)
+}
+
+func (r *Relay) lookBy(at time.Time) {
+	r.lookAt = at
+	r.host.After(max(at.Sub(r.host.Now()), time.Millisecond), func() {
+		if r.lookAt.Equal(at) {
+			r.lookAt = time.Time{}
+			r.look()
+		}
 	})
 }
 
-// isCalm reports whether others keep the deadlines. The host does for a lone command, and a node
-// that is well does for the first attempts on its line.
-func (r *Relay) isCalm() bool {
-	switch {
-	case r.Idle():
-		return true
-	case !r.trouble.suspectedAt.IsZero():
-		return false
-	case r.alone:
-		return len(r.queue) == 1
+func (r *Relay) look() {
+	if r.host.ClientIsSlow() {
+		r.renew()
+		r.line.noteLife(r.host.Now())
 	}
-	return r.line.sent == len(r.queue) && !r.queue[0].delayed
+	r.watchLine()
+	r.expire()
+	if r.isHopeless() {
+		r.host.HangUp()
+	}
+	r.dispatch()
 }
 
+// expire gives up the commands whose time is up. It leaves no line busy with one of them, unless others need that line.
 func (r *Relay) expire() {
 	now := r.host.Now()
+	mustMove, mayMove := false, false
 	for i, c := range r.queue {
-		switch {
-		case now.Before(c.deadline), r.isInGoodHands(i, now):
-		case !c.done:
-			r.giveUp(i)
-		case c.inDoubt && now.Sub(c.deadline) > maxOverdue:
-			r.host.HangUp()
-			return
+		if now.Before(r.Deadline(c.Arrived)) && !c.done {
+			break
 		}
+		if c.done || r.isLeftToHost(i) || now.Before(r.deadlineOf(i)) {
+			continue
+		}
+		if i < r.line.sent {
+			mayMove = true
+			mustMove = mustMove || c.Slow
+			mustMove = mustMove || c.Kind == Watch // It might yet succeed, and then the EXEC too.
+		}
+		r.giveUp(i)
+	}
+	isAwaited := func(c *Command) bool { return !c.done }
+	if mustMove || mayMove && !slices.ContainsFunc(r.queue[:r.line.sent], isAwaited) {
+		r.move(true)
 	}
 }
 
-// isInGoodHands reports whether somebody else will end a command in time.
-func (r *Relay) isInGoodHands(index int, now time.Time) bool {
-	if r.alone {
-		return index == 0
+// isHopeless reports whether a write has been overdue for too long, and the client would resend none that may run.
+func (r *Relay) isHopeless() bool {
+	hopeless := false
+	for i, c := range r.queue {
+		if !c.done && (!hopeless || r.mayTakeEffect(i)) {
+			return false
+		}
+		limit := maxOverdue
+		if c.isForbidden {
+			limit = maxForbidden
+		}
+		if c.done && c.inDoubt && r.host.Now().Sub(c.givenUpAt) > limit {
+			hopeless = true
+		}
 	}
-	if index >= r.line.sent || r.trouble.suspects(now) {
-		return false
-	}
-	c := r.queue[index]
-	return !c.delayed || c.Slow
+	return hopeless
 }
 
 // giveUp replies to a command that no node has answered.
 func (r *Relay) giveUp(index int) {
 	c := r.queue[index]
-	onLine := index < r.line.sent
+	c.givenUpAt = r.host.Now()
 	switch c.Kind {
 	case Write, ExecWrite:
-		if c.inDoubt || onLine {
+		if r.mayTakeEffect(index) {
 			r.trouble.hadOverdueWrite = true
 			c.finish(replyUnknown, false)
 		} else {
@@ -99,10 +231,8 @@ func (r *Relay) giveUp(index int) {
 		c.finish(replyOK, false)
 	default:
 		c.finish(replyNoNode, false)
-		if !onLine {
+		if !r.isSent(index) {
 			c.disarm()
-		} else if c.Kind == Watch {
-			r.move(true) // or it might yet succeed, and then the EXEC too
 		}
 	}
 }

@@ -29,7 +29,6 @@ type trouble struct {
 	suspectedAt    time.Time // last
 	suspectedSince time.Time // without a break
 
-	timerIsSet      bool // for the deadlines
 	hadOverdueWrite bool // false only if the queue has none
 }
 
@@ -63,7 +62,6 @@ func (r *Relay) Suspect(othersAreWell bool) {
 	if othersAreWell && !worthWaiting {
 		r.Lost()
 	}
-	r.watchDeadlines()
 }
 
 // timeToWait returns how long the line stays with a node that is suspect.
@@ -105,10 +103,9 @@ func (r *Relay) move(writesMayRun bool) {
 			c.inDoubt = c.Kind.Writes()
 		}
 	}
-	// A slow command gets its time again, unless one node after another fails at once.
-	now := r.host.Now()
-	isNewTrouble := r.trouble.failures == 0 || r.line.state == open && now.Sub(r.heardAt) > patience
-	r.countWait()
+	if r.trouble.failures == 0 && !r.Idle() && r.isPatient(r.queue[0]) {
+		r.renew()
+	}
 	r.closeLine()
 
 	trapped := false
@@ -125,21 +122,11 @@ func (r *Relay) move(writesMayRun bool) {
 		if c.isSettled() {
 			c.disarm()
 		}
-		if c.Slow && isNewTrouble {
-			c.deadline = now.Add(Timeout)
-		}
 	}
 	if r.trouble.failures == 0 {
 		r.trouble.failures++ // The first retry goes to another node at once.
 	} else {
 		r.rest()
-	}
-}
-
-// countWait takes the time since the node was last heard off the wait of the command that it is at.
-func (r *Relay) countWait() {
-	if r.line.sent > 0 && r.queue[0].Shorten != nil {
-		r.queue[0].Wire = r.queue[0].Shorten(r.host.Now().Sub(r.heardAt))
 	}
 }
 

@@ -9,6 +9,7 @@
 //	cached.go       reads that a cache answers
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
+//	stall.go        noticing a line that passes nothing
 //	transaction.go  what a new node must be told of a transaction that is under way
 //
 // It has no goroutines, sockets or parser, so its tests run on simulated time.
@@ -43,6 +44,12 @@ type Host interface {
 	Write([]byte)
 	Close() // nothing more is heard of the line
 
+	// Probe sends something on the line that a node answers out of turn. Relay.ProbeAnswered follows, in place of Relay.Reply.
+	Probe()
+
+	// ClientIsSlow reports whether the line is left unread, because the client does not take its replies.
+	ClientIsSlow() bool
+
 	// Misplaced reports whether a new line would go to a better node, and Astray whether
 	// that is worth a wait.
 	Misplaced() bool
@@ -68,6 +75,9 @@ type line struct {
 	state lineState
 	fresh bool // it has had no command yet
 	rests bool // it has had none since the last call of Tidy
+
+	aliveAt  time.Time // when it last brought something, or began to owe
+	probedAt time.Time // zero unless a probe is out
 
 	replayed int // replies that are to come before the first command's
 	sent     int // commands at the front of the queue that are on it
@@ -110,7 +120,12 @@ type Relay struct {
 	// queue has the commands that no node has answered, oldest first. Some may be done.
 	queue       []*Command
 	alone       bool // the first is under TAGGED, and none is on the line
+	aloneSince  time.Time
 	pipelinedAt time.Time
+
+	pipeline  pipeline
+	renewedAt time.Time // no command's time starts before this
+	lookAt    time.Time // zero unless a timer is set
 
 	added     uint64 // commands, ever
 	lastWrite uint64 // the serial of the newest
@@ -138,12 +153,26 @@ func (r *Relay) Add(c *Command) {
 	} else {
 		r.pipelinedAt = now
 	}
-	c.deadline = now.Add(Timeout)
+	if c.Arrived.IsZero() {
+		c.Arrived = now
+	}
 	r.queue = append(r.queue, c)
 	r.added++
 	c.serial = r.added
 	if c.Kind.Writes() {
 		r.lastWrite = c.serial
+	}
+	r.noteAdded(c)
+
+	switch deadline := r.Deadline(c.Arrived); {
+	case !now.Before(deadline):
+		r.caching.lineThrough = c.serial
+		c.Cached = nil
+		r.expire()
+		r.dispatch()
+		return
+	case deadline.Before(r.lookAt):
+		r.lookBy(deadline)
 	}
 
 	// Whatever comes behind a lone command has to wait for its reply.
@@ -152,9 +181,8 @@ func (r *Relay) Add(c *Command) {
 		r.caching.lineThrough = c.serial
 		c.Cached = nil
 		r.alone = true
-		c.delayed = true
+		r.aloneSince = now
 		r.host.SendAlone(c)
-		return
 	}
 	r.dispatch()
 }
@@ -200,7 +228,7 @@ func (r *Relay) dispatch() {
 		for r.line.sent < len(r.queue) && r.advance(r.queue[r.line.sent]) {
 		}
 	}
-	r.watchDeadlines()
+	r.watch()
 }
 
 // dropSettled saves opening a line for commands that have been given up.
@@ -232,6 +260,12 @@ func (r *Relay) send(c *Command) bool {
 	}
 	r.line.fresh = false
 	r.line.rests = false
+	if r.line.owed() == 0 {
+		r.line.noteLife(r.host.Now())
+	}
+	if c.Stages != nil {
+		c.Wire = c.Stages.First(r.host.Now())
+	}
 	r.keepIfBetween(c)
 	r.line.count(c, 1)
 	r.host.Write(c.Wire)
@@ -246,6 +280,8 @@ func (r *Relay) mustWait(c *Command) bool {
 		return false
 	case onLine[len(onLine)-1].Kind == Watch:
 		return true // see transaction.go
+	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
+		return true
 	case r.awaitsItsPlace(c):
 		return true
 	case !c.Kind.Writes() || c.inDoubt:
@@ -309,11 +345,7 @@ func (r *Relay) closeLine() {
 func (r *Relay) Opened() {
 	r.line.state = open
 	r.line.fresh = true
-	if r.trouble.failures > 0 {
-		for _, c := range r.queue {
-			c.delayed = true
-		}
-	}
+	r.line.noteLife(r.host.Now())
 	for _, wire := range r.transaction.replay() {
 		r.line.replayed++
 		r.host.Write(wire)

@@ -31,7 +31,10 @@ type world struct {
 
 	line *fakeLine // the relay's
 
-	replyDelay time.Duration
+	pace         time.Duration // that a node takes for each command
+	replyDelay   time.Duration
+	slowClient   bool
+	excusedUntil time.Time // no command's time starts before this
 
 	keepsNoReads  bool
 	noRoomForStep bool // the next node that gets a step of a transaction refuses it
@@ -153,11 +156,20 @@ func (w *world) Write(wire []byte) {
 		return
 	}
 	l := w.line
-	l.busyUntil = slices.MaxFunc([]time.Time{l.busyUntil, w.now}, time.Time.Compare).Add(w.delay())
+	l.busyUntil = slices.MaxFunc([]time.Time{l.busyUntil, w.now}, time.Time.Compare).Add(w.delay() + w.pace)
+	blocked, _ := time.ParseDuration(strings.TrimPrefix(string(wire), "BLOCK "))
 	w.After(l.busyUntil.Sub(w.now), func() {
 		reply := w.serve(l, string(wire))
-		w.After(2*ms+w.replyDelay, func() { w.tell(l, func() { w.relay.Reply([]byte(reply)) }) })
+		w.After(2*ms+w.replyDelay+blocked, func() { w.tell(l, func() { w.relay.Reply([]byte(reply)) }) })
 	})
+}
+
+func (w *world) ClientIsSlow() bool { return w.slowClient }
+
+// Probe gets no answer from a line that is held up.
+func (w *world) Probe() {
+	l := w.line
+	w.After(max(l.busyUntil.Sub(w.now), ms), func() { w.tell(l, w.relay.ProbeAnswered) })
 }
 
 func (w *world) Keep(c *Command) bool {
@@ -197,6 +209,9 @@ func (w *world) serve(l *fakeLine, wire string) string {
 		l.watchedAt = -1
 	case wire == string(wireDiscard):
 		l.endTransaction()
+	case strings.Contains(wire, "FORBIDDEN"):
+		l.refusing = true
+		return "-NOPERM User"
 	case name == "WATCH":
 		l.watching = true
 		l.watchedAt = len(w.log)
@@ -263,6 +278,7 @@ func (w *world) send(kind Kind, name string) *sent {
 	w.commands = append(w.commands, s)
 	s.Command = Command{Kind: kind, Wire: []byte(s.name), Caller: s, Taggable: kind == Read || kind == Write}
 	w.relay.Add(&s.Command)
+	w.expectInTime(s)
 	return s
 }
 
@@ -462,7 +478,7 @@ func TestABlockingReadOutlivesOneNodeAfterAnother(t *testing.T) {
 	w := newWorld(t, 1)
 	w.stuck = true
 	read := &sent{world: w}
-	read.Command = Command{Kind: Read, Slow: true, Caller: read}
+	read.Command = Command{Kind: Read, Slow: true, Blocks: true, Caller: read}
 	w.relay.Add(&read.Command)
 	for range 3 {
 		w.run(time.Minute)

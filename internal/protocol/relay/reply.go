@@ -4,8 +4,8 @@ import "bytes"
 
 // Reply takes the line's next reply.
 func (r *Relay) Reply(reply []byte) {
-	r.countWait()
 	r.heardAt = r.host.Now()
+	r.line.noteLife(r.heardAt)
 	switch {
 	case r.line.owed() == 0: // The node is about to hang up.
 		r.closeLine()
@@ -18,6 +18,7 @@ func (r *Relay) Reply(reply []byte) {
 		r.line.replayed--
 	case r.deservesAnotherTry(reply):
 		r.move(true)
+	case r.sendNextStage(reply):
 	default:
 		r.trouble.end()
 		r.answerFromLine(reply)
@@ -27,16 +28,32 @@ func (r *Relay) Reply(reply []byte) {
 
 // forbidsWriteInDoubt reports whether a node has denied its user a write, or a step of one, that
 // another node was sent before. That node may have another file of users, and may yet run it.
+// A kept read has no effect to be in doubt about.
 func (r *Relay) forbidsWriteInDoubt(reply []byte) bool {
 	if !isError(reply, "NOPERM User") {
 		return false
 	}
 	for _, c := range r.queue {
 		if c.Kind != Step {
-			return c.inDoubt
+			c.isForbidden = c.inDoubt && !c.isKept
+			return c.isForbidden
 		}
 	}
 	return false
+}
+
+// sendNextStage reports whether the first command goes on after a reply.
+func (r *Relay) sendNextStage(reply []byte) bool {
+	c := r.queue[0]
+	if c.Stages == nil {
+		return false
+	}
+	wire := c.Stages.Next(reply, r.host.Now())
+	if wire == nil {
+		return false
+	}
+	r.host.Write(wire)
+	return true
 }
 
 func (r *Relay) deservesAnotherTry(reply []byte) bool {
@@ -62,6 +79,7 @@ func (r *Relay) ReplyDropped(reason string) {
 }
 
 func (r *Relay) answerFromLine(reply []byte) {
+	r.noteProgress(len(reply))
 	c := r.dequeue(reply)
 	r.line.count(c, -1)
 	c.finish(reply, false)
@@ -70,6 +88,7 @@ func (r *Relay) answerFromLine(reply []byte) {
 // AloneAnswered takes the reply to a command that went alone. No copy of it can take effect from now on.
 func (r *Relay) AloneAnswered(reply []byte) {
 	r.alone = false
+	r.noteProgress(len(reply))
 	r.dequeue(reply).finish(reply, false)
 	r.dispatch()
 }
@@ -80,6 +99,8 @@ func (r *Relay) AloneFailed(inDoubt bool, refusal []byte) {
 	c := r.queue[0]
 	c.inDoubt = inDoubt && c.Kind.Writes()
 	r.trouble.lastRefusal = refusal
-	r.giveUp(0)
+	if isAwaited := c.inDoubt && r.host.Now().Before(c.AwaitedUntil); !isAwaited {
+		r.giveUp(0)
+	}
 	r.dispatch()
 }

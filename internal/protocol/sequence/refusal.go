@@ -152,7 +152,7 @@ func (q *Queue[C]) lookForPause() {
 	if !paused {
 		r.busy++
 	}
-	waited := paused && r.intervals >= minIntervals
+	waited := paused && (r.intervals >= minIntervals || q.hasLongSilence())
 	ended := !more && (waited || r.busy >= busyIntervals)
 	if !ended && r.intervals < maxIntervals {
 		q.connection.After(pauseInterval, q.lookForPause)
@@ -160,6 +160,10 @@ func (q *Queue[C]) lookForPause() {
 	}
 	*r = refusal{}
 	q.Advance()
+}
+
+func (q *Queue[C]) hasLongSilence() bool {
+	return q.Silence != nil && q.Silence() >= minIntervals*pauseInterval
 }
 
 // WithholdsReply reports whether the queue's only command is waiting for the next, or for a

@@ -69,3 +69,24 @@ func TestARefusalLeavesNoTimerOnceTheClientHasGone(t *testing.T) {
 	}
 	t.Error("the queue still looks for the end of the pipeline")
 }
+
+// silent is a connection whose client waits for its replies.
+type silent struct{ unread }
+
+func (*silent) Input() (received int, more bool) { return 0, false }
+
+func TestASilenceBeforeARefusalCountsAsItsPause(t *testing.T) {
+	for silence, isWithheld := range map[time.Duration]bool{100 * time.Millisecond: true, time.Second: false} {
+		c := &silent{}
+		q := New[*command](c, nil, nil)
+		q.Silence = func() time.Duration { return silence }
+		refused := &command{Place{Kind: Write}}
+		q.Add(refused)
+		refused.End(Refused)
+		q.Finish(refused)
+		c.timer()
+		if q.WithholdsReply() != isWithheld {
+			t.Errorf("after a silence of %v, the reply is withheld: %t", silence, !isWithheld)
+		}
+	}
+}

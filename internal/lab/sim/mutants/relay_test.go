@@ -23,7 +23,7 @@ func init() {
 			{"relay.Relay.mustWait", `r.hasOverdueWrite()`, `false`},
 		}},
 		{"relay/a_watch_that_timed_out_has_failed", test, unitTest, []patch{
-			{"relay.Relay.giveUp", `c.Kind == Watch`, `false`},
+			{"relay.Relay.expire", `r.move(true)`, ``},
 		}},
 		{"relay/lost_writes_are_in_doubt", test, unitTest, []patch{
 			{"relay.Relay.Lost", `r.move(true)`, `r.move(false)`},
@@ -32,7 +32,7 @@ func init() {
 			{"relay.Command.isSettled", ` && !c.inDoubt`, ``},
 		}},
 		{"relay/a_forbidden_write_stays_in_doubt", test, unitTest, []patch{
-			{"relay.Relay.forbidsWriteInDoubt", `return c.inDoubt`, `return false`},
+			{"relay.Relay.forbidsWriteInDoubt", `return c.isForbidden`, `return false`},
 		}},
 		{"relay/a_forbidden_step_leaves_its_exec_in_doubt", test, unitTest, []patch{
 			{"relay.Relay.forbidsWriteInDoubt", `c.Kind != Step`, `true`},

@@ -1,0 +1,91 @@
+package blocking
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+)
+
+// A Read is a blocking XREAD, for a sender that may take it from one node to another.
+//
+// The next node must wait only for the rest of the time. And it must not get "$", which it would take for its own
+// end of the log, and so skip what was written meanwhile. So "$" first becomes a position, in two stages at one node:
+//
+//	XREAD STREAMS key $    has no entries, but replies only once the node has all earlier writes
+//	INFO perch             has the node's position
+type Read struct {
+	args      [][]byte
+	timeoutAt int
+	timeout   time.Duration // zero for ever
+	deadline  time.Time     // zero until a node has been asked to block
+	stage     stage
+}
+
+type stage uint8
+
+const (
+	catchingUp stage = iota
+	askingPosition
+	blocked
+)
+
+// ParseRead returns nil unless a command is an XREAD of one stream that blocks. It copies the words.
+func ParseRead(args [][]byte) *Read {
+	if !resp.Is(args[0], "XREAD") {
+		return nil
+	}
+	r := &Read{}
+	at := 1
+	for ; at+1 < len(args) && !resp.Is(args[at], "STREAMS"); at += 2 {
+		if resp.Is(args[at], "BLOCK") {
+			r.timeoutAt = at + 1
+		}
+	}
+	millis, ok := resp.ParseInt(args[r.timeoutAt])
+	if !ok || millis < 0 || len(args) != at+3 {
+		return nil
+	}
+	r.timeout = time.Duration(min(millis, Forever.Milliseconds())) * time.Millisecond
+	for _, word := range args {
+		r.args = append(r.args, bytes.Clone(word))
+	}
+	return r
+}
+
+// NeedsPosition reports whether the read still starts at "$".
+func (r *Read) NeedsPosition() bool { return string(r.args[len(r.args)-1]) == "$" }
+
+// First returns the first command for a node, in the Redis protocol.
+func (r *Read) First(now time.Time) []byte {
+	if r.NeedsPosition() {
+		r.stage = catchingUp
+		return resp.AppendCommand(nil, slices.Concat(r.args[:1], r.args[len(r.args)-3:])...)
+	}
+	r.stage = blocked
+	if r.deadline.IsZero() {
+		r.deadline = now.Add(r.timeout)
+	}
+	if r.timeout > 0 {
+		left := r.deadline.Sub(now) + time.Millisecond - 1
+		r.args[r.timeoutAt] = strconv.AppendInt(nil, max(left.Milliseconds(), 1), 10) // Zero would wait for ever.
+	}
+	return resp.AppendCommand(nil, r.args...)
+}
+
+// Next takes a reply, and returns the next command for the same node, or nil if that reply is the read's own.
+func (r *Read) Next(reply []byte, now time.Time) []byte {
+	switch {
+	case r.stage == catchingUp && FoundNothing(reply):
+		r.stage = askingPosition
+		return resp.AppendCommand(nil, "INFO", "perch")
+	case r.stage != askingPosition, reply[0] == '-':
+		return nil
+	}
+	_, rest, _ := bytes.Cut(reply, []byte("\nperch_position:"))
+	position, _, _ := bytes.Cut(rest, []byte("\r"))
+	r.args[len(r.args)-1] = bytes.Clone(position)
+	return r.First(now)
+}
