@@ -244,6 +244,9 @@ func (c *Client) watch() {
 			for _, cn := range c.conns {
 				cn.expire(now)
 				cn.askForTick(now)
+				if bulk := cn.bulk.Load(); bulk != nil {
+					bulk.expire(now)
+				}
 			}
 			if c.cache != nil {
 				c.cache.Review()
@@ -254,6 +257,9 @@ func (c *Client) watch() {
 		case now := <-probes.C:
 			for _, cn := range c.conns {
 				cn.probe(now)
+				if bulk := cn.bulk.Load(); bulk != nil {
+					bulk.probe(now)
+				}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -32,6 +33,9 @@ type conn struct {
 	up     atomic.Bool              // changes only under mu
 	health
 
+	bulk atomic.Pointer[conn] // nil until it is needed: see bulk.go
+	twin *conn                // the one whose bulk this is, or nil
+
 	// Under Client.mu, and one more than the ticks that they stand for.
 	tick          uint64 // the last that the node gave
 	disprovedTick uint64 // one that the log turned out not to have reached
@@ -50,7 +54,8 @@ type conn struct {
 	lines       map[*Line]struct{} // the callers' own connections to the same node
 	socket      net.Conn
 	unwritten   []byte
-	pending     pending // empty unless up
+	isFirstDial bool    // it takes attempts although it is not up yet
+	pending     pending // empty unless up, or isFirstDial
 	leaseTag    uint64  // of an unanswered question about the lease, or zero
 	tickTag     uint64  // of the latest question about the tick
 	tickAskedAt time.Time
@@ -103,6 +108,7 @@ func (cn *conn) session(ready func()) error {
 	cn.writing.Unlock()
 	cn.mu.Lock()
 	cn.socket = socket
+	cn.isFirstDial = false
 	cn.heard.Store(true)
 	cn.up.Store(true)
 	cn.mu.Unlock()
@@ -120,7 +126,7 @@ func (cn *conn) session(ready func()) error {
 func (cn *conn) enqueue(k *call) error {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	if !cn.up.Load() {
+	if !cn.up.Load() && !cn.isFirstDial {
 		return ErrUnavailable
 	}
 	if cn.pending.count >= maxInFlight || len(cn.unwritten) >= maxUnwritten {
@@ -282,7 +288,7 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	}
 	v := err.verdict()
 	if v != answered && v != rejected {
-		cn.shun(k.mutates)
+		cmp.Or(cn.twin, cn).shun(k.mutates)
 	}
 	k.settle(cn, v, Reply{}, err)
 }
@@ -291,13 +297,18 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 func (cn *conn) drop(cause error) {
 	cn.mu.Lock()
 	cn.up.Store(false)
+	fate := lost
+	if cn.isFirstDial { // Nothing has been sent.
+		fate = refused
+	}
+	cn.isFirstDial = false
 	cn.unwritten, cn.leaseTag = nil, 0
 	orphans := cn.pending.cells
 	cn.pending = pending{lastTag: cn.pending.lastTag}
 	cn.mu.Unlock()
 	for _, a := range orphans {
 		if a.call != nil {
-			a.call.settle(cn, lost, Reply{}, cause)
+			a.call.settle(cn, fate, Reply{}, cause)
 		}
 	}
 }

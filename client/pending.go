@@ -23,9 +23,10 @@ type attempt struct {
 // cache line from the sender's core to the reader's for each. And the cells can be
 // visited a few at a time, as an attempt only ever moves to a later one.
 type pending struct {
-	cells   []attempt // a power of two of them, at most half in use
-	count   int
-	lastTag uint64 // never reused, so a late reply matches nothing
+	cells      []attempt // a power of two of them, at most half in use
+	count      int
+	writeBytes int    // of the calls that write
+	lastTag    uint64 // never reused, so a late reply matches nothing
 }
 
 func (p *pending) cell(tag uint64) *attempt { return &p.cells[tag&uint64(len(p.cells)-1)] }
@@ -43,6 +44,9 @@ func (p *pending) add(k *call) (tag uint64) {
 	}
 	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag, ctx: k.ctx, deadline: k.deadline}
 	p.count++
+	if k.mutates {
+		p.writeBytes += k.cmd.Size()
+	}
 	return p.lastTag
 }
 
@@ -64,6 +68,9 @@ func (p *pending) take(tag uint64) *call {
 	k := p.cell(tag).call
 	*p.cell(tag) = attempt{}
 	p.count--
+	if k.mutates {
+		p.writeBytes -= k.cmd.Size()
+	}
 	return k
 }
 
