@@ -42,6 +42,9 @@ func (b *budget) hasRoom(bytes int) bool {
 	return false
 }
 
+// isPlentiful reports whether memory may be spent on what could also wait.
+func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
+
 // An inbox is what has been read from a socket and not yet used. It grows for a large
 // command or reply, at the edge's expense, and shrinks after it.
 type inbox struct {

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -12,17 +11,12 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sequence"
-	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
 	// drainTimeout is longer than any command but a blocking one waits for its reply.
 	drainTimeout = 5 * time.Second
-
-	// A stopping edge looks so often for a pause in each connection's input, and for so long.
-	pauseInterval = 10 * time.Millisecond
-	pauseTimeout  = 2 * time.Second
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
@@ -80,7 +74,8 @@ type conn struct {
 
 	blockedBy *request // an untagged pop that is not over
 
-	multi multi
+	parting parting
+	multi   multi
 	session
 	order *sequence.Queue[*request] // of the untagged replies
 	lane  *lane                     // of the untagged commands
@@ -94,6 +89,7 @@ type conn struct {
 func newConn(e *Edge, socket net.Conn, id int64) *conn {
 	c := &conn{edge: e, socket: socket, lender: poll.LenderOf(socket), id: id, in: newInbox(&e.memory)}
 	c.changed.L = &c.mu
+	c.parting.openedAt = time.Now()
 	c.hello.Version = resp.V2
 	c.alive, c.kill = context.WithCancel(context.Background())
 	c.out = newOutbox(&e.memory, socket, c.kill)
@@ -122,30 +118,6 @@ func (c *conn) run(ctx context.Context) {
 	c.out.drain()
 	c.hangUp()
 	c.release()
-}
-
-// stopBetweenPipelines takes no more commands from the client's next pause. Some clients send a
-// whole pipeline again if a part of it has no reply, and others send the rest of a transaction
-// without its start.
-func (c *conn) stopBetweenPipelines() {
-	deadline := time.Now().Add(cmp.Or(c.edge.options.pauseTimeout, pauseTimeout))
-	for seen, stopped := -1, false; !stopped; {
-		c.mu.Lock()
-		received, more := c.Input()
-		paused := received == seen && !more
-		seen = received
-		inTransaction := c.multi.open || c.multi.watching
-		if paused && !inTransaction || time.Now().After(deadline) {
-			c.ending = true
-		}
-		stopped = c.ending
-		c.mu.Unlock()
-		if !stopped && !clock.Sleep(c.alive, pauseInterval) {
-			return
-		}
-	}
-	_ = c.socket.SetReadDeadline(time.Now())
-	time.AfterFunc(drainTimeout, c.kill)
 }
 
 func (c *conn) shakeHands() bool {

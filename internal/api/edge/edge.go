@@ -4,6 +4,7 @@
 //
 //	edge.go      accepting connections
 //	conn.go      one application's connection
+//	stop.go      ending it between two pipelines
 //	receive.go   reading its commands
 //	route.go     what each command is
 //	take.go      where it goes
@@ -79,7 +80,7 @@ type Options struct {
 
 	Log *slog.Logger
 
-	pauseTimeout time.Duration // lets a test outlast a stall of its process
+	transactionPatience time.Duration // lets a test outlast a stall of its process
 }
 
 // An Edge serves applications' connections.

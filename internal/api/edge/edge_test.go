@@ -281,51 +281,6 @@ func TestARefusalIsWordedAsANodeWouldWordIt(t *testing.T) {
 	}
 }
 
-func agreeToAll(args []string, run func() string) string {
-	if args[0] == "LASTTICK" {
-		return run()
-	}
-	return "+OK\r\n"
-}
-
-func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
-	for name, parts := range map[string][2]string{
-		"inside a command":     {"SET a 1\r\nSET b", " 2\r\n"},
-		"inside a transaction": {"MULTI\r\n", "EXEC\r\n"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := start(t, Options{pauseTimeout: 2 * patience})
-			h.hook(agreeToAll)
-			a := h.dial()
-			_, err := io.WriteString(a, parts[0])
-			check(t, err)
-			a.expect("+OK")
-			h.stop()
-			time.Sleep(pauseTimeout / 4)
-			_, err = io.WriteString(a, parts[1])
-			check(t, err)
-			a.expect("+OK")
-			if _, err := a.in.ReadByte(); err != io.EOF {
-				t.Errorf("after the pipeline: %v", err)
-			}
-		})
-	}
-}
-
-// The test above sets a longer wait, so that no stall can fail it. This one holds the default, and a stall only lengthens that.
-func TestAStopWaitsTwoSecondsForAPipelineThatNeverEnds(t *testing.T) {
-	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	a.say("MULTI").expect("+OK")
-	began := time.Now()
-	h.stop()
-	if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < 2*time.Second {
-		t.Errorf("%v after the stop: %v", time.Since(began), err)
-	}
-}
-
 func TestALoginThatTheNodesNoLongerAcceptEndsItsConnections(t *testing.T) {
 	t.Parallel()
 	h := start(t, Options{})

@@ -263,14 +263,27 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 		l.relay.Receiving(part)
 	}
 	l.publish()
+	hasWrites := l.relay.HasWrites()
 	c.leave().sendToNodesAside()
 	if in.isGrown() && !c.edge.memory.hasRoom(0) {
 		in.shrink() // Its replies are in the outbox now, and the client may never read them.
 	}
+	l.flushReplies(ln, hasWrites)
+	return err == resp.ErrIncomplete
+}
+
+// flushReplies waits for a client that does not read, but not at the others' expense. While its writes are
+// unanswered, the session's floor stands still, and nodes keep the replies to all of the login's later writes.
+// So the line is read on while there is memory. After that the relay abandons the session, whose last replies nodes then keep.
+func (l *lane) flushReplies(ln *line, hasWrites bool) {
+	c := l.conn
+	if hasWrites && c.out.size() < maxUnsent && c.edge.memory.isPlentiful() {
+		c.out.flushAtOnce()
+		return
+	}
 	ln.isPaused.Store(true)
 	c.out.flush()
 	ln.isPaused.Store(false)
-	return err == resp.ErrIncomplete
 }
 
 // makeRoom grows an inbox for a large reply, or says why it cannot.

@@ -80,8 +80,10 @@ func (r *request) continuePop(reply []byte) bool {
 	return true
 }
 
-// isPresent is false if an element might be lost on the client.
-func (c *conn) isPresent() bool { return c.isTaking() && !poll.HasHungUp(c.lender) }
+// isPresent is false if an element might be lost on the client, or if the pop would hold up a stop.
+func (c *conn) isPresent() bool {
+	return c.isTaking() && !c.parting.isStopping && !poll.HasHungUp(c.lender)
+}
 
 // awaitElements runs without the lock.
 func (r *request) awaitElements() (called bool, err error) {

@@ -23,6 +23,9 @@ func (c *conn) take(w *words) {
 		return
 	}
 	c.sendHits()
+	if w.tag == nil {
+		c.parting.taken = c.parting.lull.Take(c.age())
+	}
 	if _, malformed := w.err.(resp.ProtocolError); malformed {
 		c.ending = true
 	} else if c.upstream == nil && !w.isForStrangers() {
@@ -85,6 +88,7 @@ func (c *conn) addInOrder(r *request) {
 	r.Kind = sequence.Relayed
 	if r.writes {
 		r.Kind = sequence.Write
+		c.noteWrite(r)
 	}
 	c.unstarted++
 	c.order.Add(r)

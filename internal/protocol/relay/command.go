@@ -62,6 +62,9 @@ type Command struct {
 	Blocks   bool   // it is slow, and waits for as long as the client has asked
 	Node     string // the address of the only node that can answer it, or empty
 
+	// IsHeld keeps a write, and all behind it, from being sent: see stop.go.
+	IsHeld bool
+
 	// Stages, if set, gives the Wire of a command that blocks.
 	Stages Stages
 
@@ -105,6 +108,7 @@ func (c *Command) disarm() {
 	c.Slow = false
 	c.Node = ""
 	c.Blocks = false
+	c.IsHeld = false
 	c.Stages = nil
 	switch c.Kind {
 	case Watch:

@@ -162,6 +162,7 @@ func (r *Relay) look() {
 	if r.host.ClientIsSlow() {
 		r.renew()
 		r.line.noteLife(r.host.Now())
+		r.abandonSessions()
 	}
 	r.watchLine()
 	r.expire()
@@ -223,7 +224,7 @@ func (r *Relay) giveUp(index int) {
 			r.trouble.hadOverdueWrite = true
 			c.finish(replyUnknown, false)
 		} else {
-			r.refuseWrites(r.queue[index:])
+			r.refuseWrites(r.queue[index:], r.trouble.lastRefusal)
 		}
 	case Step: // If the node objects, EXEC will say so.
 		c.finish(replyQueued, false)
@@ -239,10 +240,9 @@ func (r *Relay) giveUp(index int) {
 
 // refuseWrites is for the end of the queue, from a write that no node has or may have. That
 // is then true of the later ones too.
-func (r *Relay) refuseWrites(commands []*Command) {
-	reply := replyRefused
-	if r.trouble.lastRefusal != nil {
-		reply = r.trouble.lastRefusal
+func (r *Relay) refuseWrites(commands []*Command, reply []byte) {
+	if reply == nil {
+		reply = replyRefused
 	}
 	for _, c := range commands {
 		if c.Kind.Writes() {

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // expectInTime is the invariant of every test here: a command of a short pipeline is answered before a stock client resends it.
@@ -183,5 +185,17 @@ func TestAForbiddenWriteInDoubtEndsItsConnectionSoon(t *testing.T) {
 	w.expect(write, "-UNKNOWN")
 	if !w.hungUp {
 		t.Error("the connection is still open")
+	}
+}
+
+func TestASlowClientHoldsNoFloorDown(t *testing.T) {
+	w := pipelining(t)
+	w.slowClient = true
+	w.replyDelay = time.Minute
+	sender := once.NewSender(once.RandomName)
+	w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Number: sender.Next()})
+	w.run(lookInterval)
+	if next := sender.Next(); next.Floor != next.Seq {
+		t.Errorf("write %d has the floor %d", next.Seq, next.Floor)
 	}
 }

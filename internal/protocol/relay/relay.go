@@ -10,6 +10,7 @@
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
 //	stall.go        noticing a line that passes nothing
+//	stop.go         writes that wait, and reads that must not, while the host stops
 //	transaction.go  what a new node must be told of a transaction that is under way
 //
 // It has no goroutines, sockets or parser, so its tests run on simulated time.
@@ -176,7 +177,7 @@ func (r *Relay) Add(c *Command) {
 	}
 
 	// Whatever comes behind a lone command has to wait for its reply.
-	isLone := c.Taggable && now.Sub(r.pipelinedAt) > pipeliningLingers
+	isLone := c.Taggable && !c.IsHeld && now.Sub(r.pipelinedAt) > pipeliningLingers
 	if isLone || r.foresee(c) {
 		r.caching.lineThrough = c.serial
 		c.Cached = nil
@@ -206,11 +207,17 @@ func (r *Relay) Tidy() {
 
 // End says that the client has gone. Nodes may still have its unanswered writes. If the session's
 // floor passed only the first of those, the others would run without it. So it must never pass them.
-func (r *Relay) End() {
+func (r *Relay) End() { r.abandonSessions() }
+
+// abandonSessions gives the host's later writes a new session, whose floor this relay's writes do not hold down.
+func (r *Relay) abandonSessions() {
 	for _, c := range r.queue {
 		c.Number.Abandon()
 	}
 }
+
+// HasWrites reports whether any write is waiting for a node's reply, and so may hold its session's floor down.
+func (r *Relay) HasWrites() bool { return !r.Idle() && r.lastWrite >= r.queue[0].serial }
 
 // WaitingSince returns when the line's node last showed progress, if it owes any. It may
 // rightly take long if the wait is patient.
@@ -243,7 +250,7 @@ func (r *Relay) dropSettled() {
 
 // send reports whether it has put the command on the line.
 func (r *Relay) send(c *Command) bool {
-	if r.mustWait(c) {
+	if c.IsHeld || r.mustWait(c) {
 		return false
 	}
 	if r.line.state == open && r.wantsAnotherNode(c) {

@@ -21,10 +21,10 @@ func init() {
 			{"sequence.Queue.MakeStrict", `true`, `false`},
 		}},
 		{"R27/an_ended_connection_releases_no_number", ended, wrongAnswer, []patch{
-			{"relay.Relay.End", `Abandon`, `Release`},
+			{"relay.Relay.abandonSessions", `Abandon`, `Release`},
 		}},
 		{"R27/an_ended_connection_holds_no_floor_down", ended, unbounded, []patch{
-			{"relay.Relay.End", `c.Number.Abandon()`, `_ = c`},
+			{"relay.Relay.abandonSessions", `c.Number.Abandon()`, `_ = c`},
 		}},
 	}...)
 }

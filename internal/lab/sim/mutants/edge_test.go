@@ -10,10 +10,13 @@ func init() {
 			{"edge.conn.appendAssumedTick", `once.Standard.Assume(`, `(`},
 		}},
 		{"edge/a_stop_waits_for_a_pause", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
-			{"edge.conn.stopBetweenPipelines", `received == seen && !more`, `received == seen || more`},
+			{"edge.conn.noteWrite", `p.lull.Start(p.taken, c.age())`, ``},
 		}},
 		{"edge/a_stop_waits_for_a_transaction", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
-			{"edge.conn.stopBetweenPipelines", `c.multi.open || `, ``},
+			{"edge.conn.lookForLull", `c.multi.open || `, ``},
+		}},
+		{"R27/a_stalled_client_holds_no_floor_down", "relay.TestASlowClientHoldsNoFloorDown", unitTest, []patch{
+			{"relay.Relay.look", `r.abandonSessions()`, ``},
 		}},
 	}...)
 }

@@ -1,0 +1,104 @@
+package edge
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+// A stopping edge ends each connection by a node's rule, sequence.Lull. Some clients send a whole pipeline again
+// if a part of it has no reply, and others send the rest of a transaction without its start.
+
+const (
+	// transactionPatience is how long a stop waits for an EXEC.
+	transactionPatience = sequence.OpenFor
+
+	// maxParting is how long it waits for a pipeline that the edge has no room to read.
+	maxParting = 20 * time.Second
+)
+
+// parting is what a connection needs in order to end between two pipelines.
+type parting struct {
+	lull     sequence.Lull
+	openedAt time.Time // the lull's clock counts from it
+	taken    uint64    // the lull's number for the newest command
+
+	isStopping bool
+	held       []heldWrite
+}
+
+// A heldWrite waits in its relay for the lull's verdict.
+type heldWrite struct {
+	*request
+	number uint64
+}
+
+func (c *conn) age() time.Duration { return c.lane.Now().Sub(c.parting.openedAt) }
+
+// noteWrite is for the newest command, before it reaches the relay. One with the application's own token may be repeated.
+func (c *conn) noteWrite(r *request) {
+	switch p := &c.parting; {
+	case r.hasToken:
+	case p.isStopping:
+		r.relayed.IsHeld = true
+		p.held = append(p.held, heldWrite{r, p.taken})
+	default:
+		p.lull.Start(p.taken, c.age())
+	}
+}
+
+// stopBetweenPipelines takes no more commands from the client's next lull.
+func (c *conn) stopBetweenPipelines() {
+	for began, isOver := time.Now(), false; !isOver; {
+		c.visit(func() { isOver = c.lookForLull(time.Since(began)) })
+		if !isOver && !clock.Sleep(c.alive, sequence.LookInterval) {
+			return
+		}
+	}
+	_ = c.socket.SetReadDeadline(time.Now())
+	time.AfterFunc(drainTimeout, c.kill)
+}
+
+// lookForLull reports whether the connection takes no more commands. All that it has taken will be answered.
+func (c *conn) lookForLull(waited time.Duration) bool {
+	p := &c.parting
+	p.isStopping = true
+	sight := sequence.Sight{Now: c.age()}
+	_, sight.More = c.Input()
+	if len(p.held) > 0 {
+		sight.Waiting = true
+		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
+	} else if waited < cmp.Or(c.edge.options.transactionPatience, transactionPatience) {
+		sight.InTransaction = c.multi.open || c.multi.watching
+	}
+	// The rest of the pipeline has been waiting for the edge, and perhaps for long. So its time starts afresh.
+	isUnread := sight.More && !c.hasRoom()
+	if isUnread && p.lull.IsOpen() && waited < maxParting {
+		p.lull.Start(p.taken, sight.Now)
+	}
+	p.lull.Look(sight)
+	c.judgeHeldWrites()
+	if !p.lull.IsOpen() {
+		c.ending = true
+	}
+	if c.ending || isUnread {
+		c.lane.relay.EndBlockedReads(c.hello.Version.AppendNullArray(nil))
+	}
+	return c.ending && len(p.held) == 0
+}
+
+func (c *conn) judgeHeldWrites() {
+	for p := &c.parting; len(p.held) > 0; p.held = p.held[1:] {
+		r := p.held[0]
+		switch p.lull.Judge(r.number) {
+		case sequence.Wait:
+			return
+		case sequence.Run:
+			r.lane.relay.Unhold(&r.relayed)
+		case sequence.Refuse:
+			r.lane.relay.RefuseHeld(&r.relayed)
+		}
+	}
+}
