@@ -10,9 +10,9 @@
 
 Only the last was built. A dump file gets a message that says to start a Redis on it.
 
-- Writes go through the Go client, so each applies once through a takeover. A collection is deleted, written in parts, and then given its deadline. So a second run mends an interrupted one.
-- A scan may give a key twice. Two writers of one list would double it, so a key that is being written is passed over.
-- Deadlines come from `PTTL` and this machine's clock, since the source's clock may be wrong. The comparison allows 5 s.
+- Writes go through the Go client, so each applies once through a takeover. They are [fenced](bugs/redis-import-rerun-is-undone-by-first-run.md), and [replace a key in one step](bugs/failed-import-destroys-what-perch-had.md). So a key that a scan gives twice is simply written twice.
+- Each read [checks that the same process answers](bugs/import-skips-keys-when-source-restarts.md), and [keeps to a budget of bytes](bugs/import-evicts-keys-from-its-source.md).
+- Lifetimes come from `PTTL`, and [are sent as lifetimes](bugs/import-with-a-slow-clock-drops-keys.md). The comparison allows 5 s.
 - Redis 7.0 and Valkey 9 spell a score differently, so scores are parsed before they are compared.
 - A key that is deleted from the source between two runs stays in Perch. `--compare` names it. Deleting it was rejected: Perch may hold keys from another source.
 

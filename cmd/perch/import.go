@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/api/movein"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
@@ -36,8 +37,9 @@ A run stops all writes of earlier runs, so imports that are meant to run side by
 side each need a --lane of their own.
 
 With --from, it copies a running Redis or Valkey, with types and lifetimes, and
-names each key that it could not copy. Writes to the source meanwhile may be
-missed, so stop them before the last run. Then run it with --compare.`,
+replaces each key in one step. It names whatever it could not copy, and then
+fails. Writes to the source meanwhile may be missed, so stop them before the
+last run. Then run it with --compare.`,
 		Example: `  perch import --config cluster.toml bans.tsv
   perch import --config cluster.toml --header bans.csv
   zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place
@@ -61,7 +63,7 @@ missed, so stop them before the last run. Then run it with --compare.`,
 			return fmt.Errorf("the cluster has no region %q: choose among %v", *region, cluster.Regions())
 		}
 		if source != (redisFlags{}) {
-			return source.run(cmd, cluster, *region, args)
+			return source.run(cmd, cluster, *region, int(*lane), args)
 		}
 		if slices.ContainsFunc(args, movein.IsDumpFile) {
 			return movein.ErrDumpFile
@@ -79,7 +81,11 @@ missed, so stop them before the last run. Then run it with --compare.`,
 		if err := check.Validate(); err != nil {
 			return err
 		}
-		c, err := connectPatiently(cmd, cluster, *region)
+		login, err := logIn(cmd, cluster)
+		if err != nil {
+			return err
+		}
+		c, err := connectPatiently(cmd, cluster, login, *region)
 		if err != nil {
 			return err
 		}
@@ -94,11 +100,7 @@ missed, so stop them before the last run. Then run it with --compare.`,
 
 // connectPatiently returns a client that rides out a takeover or a restart. It does
 // not hedge, as that would send a node's whole backlog to another.
-func connectPatiently(cmd *cobra.Command, cluster *config.Cluster, region string) (*client.Client, error) {
-	login, err := logIn(cmd, cluster)
-	if err != nil {
-		return nil, err
-	}
+func connectPatiently(cmd *cobra.Command, cluster *config.Cluster, login access.Login, region string) (*client.Client, error) {
 	options := client.Options{Username: login.User, Password: login.Password, TLS: login.TLS, Region: region, Timeout: time.Minute, DisableHedging: true}
 	for _, n := range cluster.Nodes {
 		options.Addrs = append(options.Addrs, n.Client)

@@ -10,7 +10,9 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/api/movein"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
@@ -19,18 +21,25 @@ import (
 type redisFlags struct {
 	from    string
 	compare bool
+	partial bool
 }
 
 func (r *redisFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.from, "from", "", "copy the Redis or Valkey at this `URL`, such as redis://HOST:PORT (its password may be in $REDISCLI_AUTH)")
 	// --compare is off because it copies nothing. Pass it after a copy, to check that. See journal/moving-in.md.
 	cmd.Flags().BoolVar(&r.compare, "compare", false, "with --from, write nothing, and name the keys that differ")
-	for _, forFiles := range []string{"place", "queue", "lane", "format", "header", "literal"} {
+	// --partial is off because a script would take a part for the whole. Pass it for each master of a Redis Cluster, or once
+	// the message has shown that nothing needed is left out. See journal/bugs/import-misses-cluster-shards-without-info.md.
+	cmd.Flags().BoolVar(&r.partial, "partial", false, "with --from, succeed although the source has, or may have, other shards, databases or data that this leaves out")
+	for _, forFiles := range []string{"place", "queue", "format", "header", "literal"} {
 		cmd.MarkFlagsMutuallyExclusive("from", forFiles)
 	}
 }
 
-func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region string, args []string) error {
+func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region string, lane int, args []string) error {
+	if r.from == "" && r.partial {
+		return errors.New("--partial needs --from")
+	}
 	if r.from == "" {
 		return errors.New("--compare needs --from")
 	}
@@ -47,44 +56,63 @@ func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region str
 		return err
 	}
 	defer source.Close()
-	c, err := connectPatiently(cmd, cluster, region)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	for _, place := range source.LeftOut(ctx) {
-		cmd.PrintErrln("this leaves out", place)
-	}
-
-	start := time.Now()
-	bar := progress.New(cmd.ErrOrStderr(), "keys", source.DBSize(ctx).Val())
-	report := &movein.Report{Progress: bar.Set, Trouble: func(key string, reason error) { cmd.PrintErrf("%.200q: %v\n", key, reason) }}
-	if r.compare {
-		err = compareWithRegion(cmd, cluster, c.Region(), source, report)
-	} else {
-		err = movein.Copy(ctx, source, c, report)
-	}
-	bar.Finish()
-	switch {
-	case err != nil:
-		return fmt.Errorf("it stopped after %d keys, and can be run again: %w", report.Keys, err)
-	case r.compare && report.Troubled > 0:
-		return fmt.Errorf("%d of %d keys differ", report.Troubled, report.Keys)
-	case r.compare:
-		return announce(cmd, nil, "all %d keys are the same", report.Keys)
-	case report.Troubled > 0:
-		return fmt.Errorf("copied %d keys, but not the %d above", report.Keys-report.Troubled, report.Troubled)
-	}
-	return announce(cmd, nil, "copied %d keys in %v", report.Keys, time.Since(start).Round(100*time.Millisecond))
-}
-
-func compareWithRegion(cmd *cobra.Command, cluster *config.Cluster, region string, source movein.Server, report *movein.Report) error {
 	login, err := logIn(cmd, cluster)
 	if err != nil {
 		return err
 	}
+	c, err := connectPatiently(cmd, cluster, login, region)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	start := time.Now()
+	bar := progress.New(cmd.ErrOrStderr(), "keys", source.CountKeys(ctx))
+	report := &movein.Report{Progress: bar.Set, Trouble: func(key string, reason error) { cmd.PrintErrf("%.200q: %v\n", key, reason) }}
+	if r.compare {
+		err = compareWithRegion(cmd, cluster, login, c.Region(), source, report)
+	} else {
+		err = movein.Copy(ctx, source, movein.Target{Link: bulk.Over(c), User: login.User, Lane: lane}, report)
+	}
+	bar.Finish()
+	var omissions []movein.Omission
+	if err == nil {
+		omissions, err = source.LeftOut(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("it stopped after %d keys, and can be run again: %w", report.Keys, err)
+	}
+	return r.conclude(cmd, report, omissions, time.Since(start))
+}
+
+// conclude succeeds only if nothing is missing that the command line has not left out itself.
+func (r *redisFlags) conclude(cmd *cobra.Command, report *movein.Report, omissions []movein.Omission, took time.Duration) error {
+	isAsMeant := true
+	for _, omission := range omissions {
+		cmd.PrintErrln("this leaves out", omission.What)
+		isAsMeant = isAsMeant && omission.OtherDatabase && movein.NamesDatabase(r.from)
+	}
+	result := fmt.Sprintf("copied %d keys in %v", report.Keys, took.Round(100*time.Millisecond))
+	if r.compare {
+		result = fmt.Sprintf("all %d keys are the same", report.Keys)
+	}
+	if len(omissions) > 0 {
+		result += ", but this leaves out what is named above"
+	}
+	switch {
+	case r.compare && report.Troubled > 0:
+		return fmt.Errorf("%d of %d keys differ", report.Troubled, report.Keys)
+	case report.Troubled > 0:
+		return fmt.Errorf("copied %d keys, but not the %d above", report.Keys-report.Troubled, report.Troubled)
+	case !isAsMeant && !r.partial:
+		return fmt.Errorf("%s; pass --partial if that is meant", result)
+	}
+	return announce(cmd, nil, "%s", result)
+}
+
+func compareWithRegion(cmd *cobra.Command, cluster *config.Cluster, login access.Login, region string, source *movein.Server, report *movein.Report) (err error) {
 	for _, n := range slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n config.Node) bool { return n.Region != region }) {
-		var target movein.Server
+		var target *movein.Server
 		target, err = movein.Connect(cmd.Context(), &redis.Options{Addr: n.Client, Username: login.User, Password: login.Password, TLSConfig: login.TLS})
 		if err == nil {
 			defer target.Close()

@@ -13,7 +13,7 @@ The end of the file's name gives the format, in any letter case. `--format tsv|c
 
 Text is UTF-8, or UTF-16 with a byte order mark. A mark, CRLF, blank lines and a file with no final newline are all fine.
 
-**Pass `--header` whenever the first row names the columns.** The import refuses most headers, but takes some for a stray key, such as `Column1,Column2`, or `player,reason` above keys without digits. It cannot notice swapped columns.
+**Pass `--header` whenever the first row names the columns.** The import refuses a first row that has the usual names of columns, or that is unlike the rows below. It takes `spieler,grund` above `alice,spam` for data. It cannot notice swapped columns.
 
 ## What is refused
 The import checks the whole input before it writes. A refusal begins `nothing was imported: line N:`, and gives the cause and the fix.
@@ -21,7 +21,7 @@ A pipe is first copied to a temporary file in `$TMPDIR`, so it needs that much r
 
 | format | refused |
 |---|---|
-| any | What is not text, and lines that end in CR alone. |
+| any | What is not text, half of a UTF-16 pair, and lines that end in CR alone. |
 | tsv and CSV | A first row that looks like a header or a title. A pipe whose last line has no newline. With `--header`, a skipped row that looks like data, or a later row that repeats it. |
 | tsv | A field wholly in quotes, or a line with only a tab. |
 | CSV | Semicolons between columns, a space after every comma, or an unquoted key with spaces around it. |

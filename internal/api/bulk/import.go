@@ -15,7 +15,7 @@ import (
 	"github.com/perchdb/perch/client"
 )
 
-var errOtherLog = errors.New("the cluster was restored or recovered by force during the import, and may have lost some of its lines")
+var errOtherLog = errors.New("the cluster was restored or recovered by force during the import, and may have lost some of its keys")
 
 // Sizes say how an import cuts its input. The simulator makes them tiny.
 type Sizes struct {
@@ -155,12 +155,8 @@ func (im *Import) finish(ctx context.Context) error {
 	if err := im.fence.advance(ctx); err != nil {
 		return err
 	}
-	logID, err := im.Link.LogID(ctx)
-	if err != nil {
+	if err := checkLog(ctx, im.Link, im.logID); err != nil {
 		return err
-	}
-	if logID != im.logID {
-		return errOtherLog
 	}
 	if im.PlaceFile == "" {
 		return nil

@@ -5,53 +5,80 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"time"
+	"slices"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/zeebo/xxh3"
 )
-
-// Deadlines are worked out from lifetimes, so they differ by the time that reading takes, and by the clocks' error.
-const deadlineSlack = 5 * time.Second
 
 var (
 	errOnlyInSource = errors.New("only the source has it")
 	errOnlyInTarget = errors.New("only Perch has it")
+	errContents     = errors.New("its contents differ")
 )
 
 // Compare reports each key that differs in its type, content or lifetime, or that only one side has.
-func Compare(ctx context.Context, source, target Server, report *Report) error {
-	err := source.eachPage(ctx, func(keys []string) error {
-		originals, err := source.read(ctx, keys)
-		if err != nil {
-			return err
-		}
-		copies, err := target.read(ctx, keys)
-		for i, copied := range copies {
-			report.note(copied.key, difference(ctx, originals[i], copied))
-		}
-		return err
-	})
+func Compare(ctx context.Context, source, target *Server, report *Report) error {
+	err := source.eachPage(ctx, func(keys []string) error { return comparePage(ctx, source, target, keys, report) })
 	if err != nil {
 		return err
 	}
 	return target.eachPage(ctx, func(keys []string) error {
-		pipe := source.Pipeline()
-		for _, key := range keys {
-			pipe.Exists(ctx, key)
+		commands := make([][]any, len(keys))
+		for i, key := range keys {
+			commands[i] = []any{"EXISTS", key}
 		}
-		replies, err := source.exec(ctx, pipe)
+		replies, err := source.exec(ctx, commands...)
 		for i, reply := range replies {
-			if reply.(*redis.IntCmd).Val() == 0 {
-				report.note(keys[i], cmp.Or(reply.Err(), errOnlyInTarget))
+			if exists, err := reply.Bool(); !exists {
+				report.note(keys[i], cmp.Or(err, errOnlyInTarget))
 			}
 		}
 		return err
 	})
 }
 
-func difference(ctx context.Context, original, copied *item) error {
+func comparePage(ctx context.Context, source, target *Server, keys []string, report *Report) error {
+	originals, err := source.describe(ctx, keys)
+	if err != nil {
+		return err
+	}
+	copies, err := target.describe(ctx, keys)
+	if err != nil {
+		return err
+	}
+	size := func(i int) int { return max(originals[i].wholeSize(), copies[i].wholeSize()) }
+	for from, to := range spans(len(keys), source.budget, size) {
+		if err := cmp.Or(source.readSmall(ctx, originals[from:to]), target.readSmall(ctx, copies[from:to])); err != nil {
+			return err
+		}
+		for i := from; i < to; i++ {
+			reason, err := difference(ctx, originals[i], copies[i])
+			if err != nil {
+				return err
+			}
+			report.note(keys[i], reason)
+			originals[i].page, copies[i].page = nil, nil
+		}
+	}
+	return nil
+}
+
+func difference(ctx context.Context, original, copied *item) (reason, err error) {
+	if reason := differenceOfHeads(original, copied); reason != nil || original.kind == absent {
+		return reason, nil
+	}
+	want, err := original.fingerprints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	got, err := copied.fingerprints(ctx)
+	if reason := differenceOfHeads(original, copied); reason != nil || original.kind == absent || slices.Equal(got, want) {
+		return reason, err
+	}
+	return errContents, err
+}
+
+func differenceOfHeads(original, copied *item) error {
 	switch {
 	case original.err != nil || copied.err != nil:
 		return cmp.Or(original.err, copied.err)
@@ -61,29 +88,26 @@ func difference(ctx context.Context, original, copied *item) error {
 		return errOnlyInSource
 	case original.kind != copied.kind:
 		return fmt.Errorf("it is a %s in the source, and a %s in Perch", original.kind, copied.kind)
-	case max(original.deadline-copied.deadline, copied.deadline-original.deadline) > deadlineSlack.Milliseconds():
+	case !original.lifetime.mayEqual(copied.lifetime):
 		return errors.New("its lifetimes differ")
+	case original.length != copied.length:
+		return errContents
 	}
-	isSame := maps.Equal(original.fingerprints(ctx), copied.fingerprints(ctx))
-	if err := cmp.Or(original.err, copied.err); err != nil || isSame {
-		return err
-	}
-	return errors.New("its contents differ")
+	return nil
 }
 
-// fingerprints has a hash of each member, and of its place if that counts. A scan may give a member twice.
-func (it *item) fingerprints(ctx context.Context) map[uint64]struct{} {
-	prints := map[uint64]struct{}{}
-	place := uint64(0)
-	for member := range it.members(ctx) {
-		if it.kind == "list" {
-			place++
+// fingerprints has the hashes of the members, sorted and each once. A list has one hash, of all in their order.
+func (it *item) fingerprints(ctx context.Context) (prints []uint64, err error) {
+	err = it.eachMember(ctx, func(member []string) error {
+		if it.kind != "list" || len(prints) == 0 {
+			prints = append(prints, 0)
 		}
-		hash := place
+		hash := &prints[len(prints)-1]
 		for _, word := range member {
-			hash = xxh3.HashStringSeed(word, hash)
+			*hash = xxh3.HashStringSeed(word, *hash)
 		}
-		prints[hash] = struct{}{}
-	}
-	return prints
+		return nil
+	})
+	slices.Sort(prints)
+	return slices.Compact(prints), err
 }

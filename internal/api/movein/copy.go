@@ -1,151 +1,248 @@
 package movein
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"strconv"
+	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/bulk"
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
 const (
-	// So many bytes of keys are being written at once, each counted with keyOverhead more.
-	maxInFlight = 16 << 20
-	keyOverhead = 1 << 10
+	// So many bytes have been read and not yet written, with keyOverhead more for each key.
+	maxInFlight = 8 << 20
+	keyOverhead = 512
 
-	// A collection's write ends after so many bytes. Several may be in flight, unless their order counts.
-	writeSize     = 256 << 10
-	partsInFlight = 16
+	// A write ends after so many bytes, words of members, or keys.
+	writeSize    = 256 << 10
+	writeWords   = 2000
+	keysPerWrite = 64
+
+	// tidyTime is how long a run that has failed tries to delete its spare keys.
+	tidyTime = 2 * time.Second
 )
 
-// A Report counts keys, and hears of each one that could not be copied, or differs.
-type Report struct {
-	Keys, Troubled int64
-
-	// Trouble and Progress are called one at a time.
-	Trouble  func(key string, reason error)
-	Progress func(keys int64)
-
-	mu sync.Mutex
+// A Target is where a copy goes.
+type Target struct {
+	Link bulk.Link
+	User string // as whom the link has logged in
+	Lane int
 }
 
-func (r *Report) note(key string, reason error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.Keys++
-	r.Progress(r.Keys)
-	if reason != nil {
-		r.Troubled++
-		r.Trouble(key, reason)
+// A copier is one run. One goroutine reads the source, and starts another for each write.
+type copier struct {
+	run    *bulk.Run
+	report *Report
+
+	room    *semaphore.Weighted
+	writers sync.WaitGroup
+	fail    context.CancelCauseFunc
+
+	spares chan string // that are free
+
+	// These are small keys that wait to be written together.
+	batch                 []whole
+	batchSize, batchWords int
+}
+
+// A whole is a key with all its contents.
+type whole struct {
+	*item
+	words []string
+}
+
+// Copy replaces each of the source's keys in the target, each in one step with its lifetime. It goes on
+// past a key that the target will never take, and stops at any other failure. It can be run again.
+func Copy(ctx context.Context, source *Server, target Target, report *Report) error {
+	spares := kv.SpareKeys(target.User, target.Lane)
+	deleteSpares := append([]string{"DEL"}, spares...)
+	run, err := bulk.Begin(ctx, target.Link, target.Lane, deleteSpares) // A run that was killed may have left some.
+	if err != nil {
+		return err
 	}
+	c := &copier{run: run, report: report, room: semaphore.NewWeighted(maxInFlight), spares: make(chan string, len(spares))}
+	for _, spare := range spares {
+		c.spares <- spare
+	}
+	if err = c.copyAll(ctx, source); err == nil {
+		return run.Finish(ctx)
+	}
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyTime)
+	defer stop()
+	if run.Finish(ctx) == nil { // Otherwise a late write might fill one again.
+		_, _ = run.Write(ctx, deleteSpares) // If this fails, the next run does it.
+	}
+	return err
 }
 
-// Copy replaces each of the source's keys in the target. It goes on past a key that the target
-// will never take, and stops at any other failure. It can be run again.
-func Copy(ctx context.Context, source Server, target *client.Client, report *Report) error {
-	writers, ctx := errgroup.WithContext(ctx)
-	room := semaphore.NewWeighted(maxInFlight)
-	var writing sync.Map // Two writers of one list would each add all of it.
-	err := source.eachPage(ctx, func(keys []string) error {
-		items, err := source.read(ctx, keys)
-		for _, it := range items {
-			if it.kind == absent {
-				continue
-			}
-			if _, isRepeat := writing.Swap(it.key, true); isRepeat {
-				continue
-			}
-			size := int64(min(keyOverhead+len(it.key)+sizeOf(it.page), maxInFlight))
-			if err := room.Acquire(ctx, size); err != nil {
+func (c *copier) copyAll(ctx context.Context, source *Server) error {
+	ctx, c.fail = context.WithCancelCause(ctx)
+	defer c.fail(nil)
+	if err := source.eachPage(ctx, func(keys []string) error { return c.copyPage(ctx, source, keys) }); err != nil {
+		c.fail(err)
+	}
+	c.writers.Wait()
+	return context.Cause(ctx)
+}
+
+func (c *copier) copyPage(ctx context.Context, source *Server, keys []string) error {
+	items, err := source.describe(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for from, to := range spans(len(items), source.budget, func(i int) int { return items[i].wholeSize() }) {
+		if err := source.readSmall(ctx, items[from:to]); err != nil {
+			return err
+		}
+		for _, it := range items[from:to] {
+			if err := c.copyKey(ctx, it); err != nil {
 				return err
 			}
-			writers.Go(func() error {
-				defer room.Release(size)
-				defer writing.Delete(it.key)
-				return copyKey(ctx, it, target, report)
-			})
 		}
-		return err
-	})
-	return cmp.Or(writers.Wait(), err)
+	}
+	return c.flush(ctx)
 }
 
-func copyKey(ctx context.Context, it *item, target *client.Client, report *Report) error {
-	if it.err != nil {
-		report.note(it.key, it.err)
-		return nil
+// copyKey adds a key to the batch if it fits in one write, and otherwise builds it in a spare key.
+func (c *copier) copyKey(ctx context.Context, it *item) error {
+	draft := &draft{copier: c, item: it}
+	var words []string
+	size := 0
+	err := it.eachMember(ctx, func(member []string) (err error) {
+		if size >= writeSize || len(words) >= writeWords {
+			err = draft.add(ctx, words)
+			words, size = nil, 0
+		}
+		for _, word := range member {
+			if len(word) > kv.MaxValueSize {
+				it.err = fmt.Errorf("a member has %d bytes, and the limit is %d", len(word), kv.MaxValueSize)
+			}
+		}
+		words = append(words, member...)
+		size += sizeOf(member)
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case draft.hasBegun():
+		return draft.finish(ctx, words)
+	case it.err != nil:
+		c.report.note(it.key, it.err)
+	case it.kind != absent:
+		return c.addToBatch(ctx, whole{it, words})
 	}
-	err := write(ctx, it, target)
-	refusal, _ := errors.AsType[client.ServerError](err)
-	if err != nil && refusal.Code() != "ERR" && refusal.Code() != "NOPERM" {
-		return fmt.Errorf("write %.100q: %w", it.key, err)
-	}
-	reason := cmp.Or(err, it.err)
-	if reason != nil && it.kind != "string" {
-		_, _ = target.Del(ctx, it.key) // A part must not pass for the whole. The key is named either way.
-	}
-	report.note(it.key, reason)
 	return nil
 }
 
-func write(ctx context.Context, it *item, target *client.Client) error {
-	do := func(name string, args ...string) error {
-		_, err := target.Do(ctx, name, append([]string{it.key}, args...)...)
+func (c *copier) addToBatch(ctx context.Context, w whole) (err error) {
+	size := keyOverhead + len(w.key) + sizeOf(w.words)
+	if len(c.batch) == keysPerWrite || c.batchSize+size > writeSize || c.batchWords+len(w.words) > writeWords {
+		err = c.flush(ctx)
+	}
+	c.batch = append(c.batch, w)
+	c.batchSize += size
+	c.batchWords += len(w.words)
+	return err
+}
+
+func (c *copier) flush(ctx context.Context) error {
+	batch, size := c.batch, c.batchSize
+	if len(batch) == 0 {
+		return nil
+	}
+	c.batch, c.batchSize, c.batchWords = nil, 0, 0
+	return c.start(ctx, size, func() error { return c.writeBatch(ctx, batch) })
+}
+
+// start waits for room, and then writes in the background. An error of the write ends the run.
+func (c *copier) start(ctx context.Context, size int, write func() error) error {
+	if err := c.room.Acquire(ctx, int64(size)); err != nil {
 		return err
 	}
-	deadline := strconv.FormatInt(it.deadline, 10)
+	c.writers.Go(func() {
+		defer c.room.Release(int64(size))
+		if err := write(); err != nil {
+			c.fail(err)
+		}
+	})
+	return nil
+}
+
+// writeBatch halves a batch that is refused, to find the keys at fault.
+func (c *copier) writeBatch(ctx context.Context, batch []whole) error {
+	var steps [][]string
+	items := make([]*item, len(batch))
+	for i, w := range batch {
+		items[i] = w.item
+		steps = w.appendSteps(steps)
+	}
+	refusal, err := c.replace(ctx, steps, items...)
+	if err != nil {
+		return err
+	}
+	if refusal == nil || len(batch) == 1 {
+		for _, w := range batch {
+			c.report.note(w.key, refusal)
+		}
+		return nil
+	}
+	for half := range slices.Chunk(batch, (len(batch)+1)/2) {
+		if err := c.writeBatch(ctx, half); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w whole) appendSteps(steps [][]string) [][]string {
+	write := append([]string{kinds[w.kind].write, w.key}, w.words...)
 	switch {
-	case it.kind == "string" && it.deadline != 0:
-		return do("SET", it.page[0], "PXAT", deadline)
-	case it.kind == "string":
-		return do("SET", it.page[0])
+	case w.kind != "string":
+		return w.appendExpiry(append(steps, []string{"DEL", w.key}, write))
+	case w.lifetime != nil:
+		write = append(write, "PX", w.lifetime.argument())
 	}
-	if err := writeMembers(ctx, it, do); err != nil || it.deadline == 0 {
-		return err
-	}
-	return do("PEXPIREAT", deadline)
+	return append(steps, write)
 }
 
-func writeMembers(ctx context.Context, it *item, do func(name string, args ...string) error) error {
-	if err := do("DEL"); err != nil {
-		return err
+func (it *item) appendExpiry(steps [][]string) [][]string {
+	if it.lifetime == nil {
+		return steps
 	}
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(partsInFlight)
-	if it.kind == "list" {
-		writes.SetLimit(1)
-	}
-	command := kinds[it.kind].write
-	for part := range it.parts(ctx) {
-		writes.Go(func() error { return do(command, part...) })
-	}
-	return writes.Wait()
+	return append(steps, []string{"PEXPIRE", it.key, it.lifetime.argument()})
 }
 
-// parts gathers members into the words of one write each.
-func (it *item) parts(ctx context.Context) iter.Seq[[]string] {
-	return func(visit func([]string) bool) {
-		var words []string
-		size := 0
-		for member := range it.members(ctx) {
-			if size >= writeSize || len(words) >= membersPerPage {
-				if !visit(words) {
-					return
-				}
-				words, size = nil, 0
-			}
-			words = append(words, member...)
-			size += sizeOf(member)
+// replace runs the steps that give some keys their new values. If that was slow, it shortens their lifetimes to match.
+func (c *copier) replace(ctx context.Context, steps [][]string, items ...*item) (refusal, err error) {
+	sent := time.Now()
+	if _, err = c.run.Write(ctx, steps...); isRefusal(err) {
+		return err, nil
+	}
+	for try := 1; err == nil && time.Since(sent) > slowTrip && try < lifetimeTries; try++ {
+		sent, steps = time.Now(), nil
+		for _, it := range items {
+			steps = it.appendExpiry(steps)
 		}
-		if len(words) > 0 {
-			visit(words)
+		if len(steps) > 0 {
+			_, err = c.run.Write(ctx, steps...)
 		}
 	}
+	if err != nil {
+		return nil, fmt.Errorf("write %.100q: %w", items[0].key, err)
+	}
+	return nil, nil
+}
+
+// isRefusal reports whether a write had no effect, for a reason that concerns only its keys.
+func isRefusal(err error) bool {
+	refusal, _ := errors.AsType[client.ServerError](err)
+	return refusal.Code() == "ERR" || refusal.Code() == "NOPERM"
 }

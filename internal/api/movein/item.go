@@ -1,123 +1,163 @@
 package movein
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"iter"
-	"slices"
-	"strconv"
+	"fmt"
+	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
-const absent = "none"
+const (
+	absent = "none"
 
-// kinds has, for each type, the commands that read and write it, and the words in one member.
+	// sampledMembers keeps a MEMORY USAGE of the largest collection from holding up the source.
+	sampledMembers = 200_000
+)
+
+var errChanged = errors.New("it changed in the source while it was read")
+
+// kinds has, for each type, the commands that measure, read and write it, and the words in one member.
 var kinds = map[string]struct {
-	read, write string
-	width       int
+	measure, read, write string
+	width                int
+	overhead             int // about the most memory that Redis takes for a member, besides its words
 }{
-	"string": {"GET", "SET", 1},
-	"list":   {"LRANGE", "RPUSH", 1},
-	"set":    {"SSCAN", "SADD", 1},
-	"hash":   {"HSCAN", "HSET", 2},
-	"zset":   {"ZSCAN", "ZADD", 2},
+	"string": {"STRLEN", "GET", "SET", 1, 0},
+	"list":   {"LLEN", "LRANGE", "RPUSH", 1, 0},
+	"set":    {"SCARD", "SSCAN", "SADD", 1, 64},
+	"hash":   {"HLEN", "HSCAN", "HSET", 2, 64},
+	"zset":   {"ZCARD", "ZSCAN", "ZADD", 2, 112},
 }
 
 // An item is one key while it is read.
 type item struct {
-	server   Server
-	key      string
-	kind     string
-	deadline int64 // in Unix milliseconds by this machine's clock, or zero
-	err      error
+	server *Server
+	key    string
+	kind   string
+	err    error // why this key cannot be read; a failure of the server is returned instead
 
-	page   []string // members, as the command that writes them takes them
-	cursor uint64   // of the next page; zero after the last
-	count  uint64   // of members to ask for
+	length int // in members, or bytes for a string
+	memory int // that the server says a collection takes, or zero
+
+	lifetime *lifetime // or nil
+
+	pager
 }
 
-func (it *item) pageCommand() []any {
-	command := []any{kinds[it.kind].read, it.key}
+func (it *item) isReadable() bool { return it.err == nil && it.kind != absent }
+
+// describe returns keys with all but their contents.
+func (s *Server) describe(ctx context.Context, keys []string) ([]*item, error) {
+	items, err := s.readHeads(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	var commands [][]any
+	var measured []*item
+	for _, it := range items {
+		if !it.isReadable() {
+			continue
+		}
+		measured = append(measured, it)
+		commands = append(commands, []any{kinds[it.kind].measure, it.key})
+		for _, samples := range it.samples() {
+			commands = append(commands, []any{"MEMORY", "USAGE", it.key, "SAMPLES", samples})
+		}
+	}
+	replies, err := s.exec(ctx, commands...)
+	if err != nil {
+		return nil, err
+	}
+	for _, it := range measured {
+		end := 1 + len(it.samples())
+		it.length, it.err = replies[0].Int()
+		for _, reply := range replies[1:end] {
+			memory, _ := reply.Int() // Some services refuse it.
+			it.memory = max(it.memory, memory)
+		}
+		if it.kind == "string" && it.length > kv.MaxValueSize {
+			it.err = fmt.Errorf("its value has %d bytes, and the limit is %d", it.length, kv.MaxValueSize)
+		}
+		replies = replies[end:]
+	}
+	return items, nil
+}
+
+// samples has an argument for each MEMORY USAGE to send.
+func (it *item) samples() []int {
 	switch it.kind {
 	case "string":
-		return command
-	case "list":
-		return append(command, it.cursor, it.cursor+it.count-1)
+		return nil
+	case "list": // Redis may compress a list, but never its first elements.
+		return []int{sampledMembers, 1}
 	}
-	return append(command, it.cursor, "COUNT", it.count)
+	return []int{sampledMembers}
 }
 
-// takePage asks again for fewer members if they did not fit in one of Perch's replies.
-func (it *item) takePage(ctx context.Context, reply *redis.Cmd) {
-	for it.count > 1 && redis.HasErrorPrefix(reply.Err(), "reply is over") {
-		it.count /= 2
-		reply = it.server.Do(ctx, it.pageCommand()...)
+// readHeads returns keys with their types and lifetimes.
+func (s *Server) readHeads(ctx context.Context, keys []string) ([]*item, error) {
+	var commands [][]any
+	for _, key := range keys {
+		commands = append(commands, []any{"TYPE", key}, []any{"PTTL", key})
 	}
-	it.page = nil
-	switch {
-	case errors.Is(reply.Err(), redis.Nil):
-		it.kind = absent
-	case reply.Err() != nil:
-		it.err = reply.Err()
-	case it.kind == "string":
-		value, _ := reply.Val().(string)
-		it.page = []string{value}
-	case it.kind == "list":
-		it.page, it.err = reply.StringSlice()
-		it.cursor += it.count
-		if uint64(len(it.page)) < it.count {
-			it.cursor = 0
-		}
-	default:
-		it.err = it.takeScan(reply)
-	}
-}
-
-func (it *item) takeScan(reply *redis.Cmd) (err error) {
-	parts, _ := reply.Val().([]any)
-	if len(parts) != 2 {
-		return errors.New("the reply to its scan makes no sense")
-	}
-	if it.cursor, err = redis.NewCmdResult(parts[0], nil).Uint64(); err != nil {
-		return err
-	}
-	if it.page, err = redis.NewCmdResult(parts[1], nil).StringSlice(); err != nil || it.kind != "zset" {
-		return err
-	}
-	for i := 0; i+1 < len(it.page); i += 2 {
-		score, err := strconv.ParseFloat(it.page[i+1], 64) // Servers spell one score in different ways.
+	for try := 1; ; try++ {
+		asked := time.Now()
+		replies, err := s.exec(ctx, commands...)
+		answered := time.Now()
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if score == 0 {
-			score = 0 // Perch has no minus zero.
+		if answered.Sub(asked) > slowTrip && try < lifetimeTries {
+			continue
 		}
-		it.page[i], it.page[i+1] = strconv.FormatFloat(score, 'g', -1, 64), it.page[i]
+		items := make([]*item, len(keys))
+		for i, key := range keys {
+			kind, typeErr := replies[2*i].Text()
+			millis, err := replies[2*i+1].Int64()
+			items[i] = &item{server: s, key: key, kind: kind, err: cmp.Or(typeErr, err, checkFits(key, kind))}
+			const gone, lasting = -2, -1
+			if millis == gone {
+				items[i].kind = absent
+			} else if millis != lasting {
+				items[i].lifetime = &lifetime{millis, asked, answered}
+			}
+		}
+		return items, nil
+	}
+}
+
+// recheck follows the last of several pages. A key that has ended meanwhile gives a scan that looks complete.
+func (it *item) recheck(ctx context.Context) error {
+	replies, err := it.server.exec(ctx, []any{kinds[it.kind].measure, it.key})
+	if err != nil {
+		return err
+	}
+	length, err := replies[0].Int()
+	switch {
+	case err != nil:
+		it.err = err
+	case length == 0:
+		it.kind = absent
+	case length != it.length:
+		it.err = errChanged
 	}
 	return nil
 }
 
-// members visits each member's words, and reads further pages as it goes. Look at err afterwards.
-func (it *item) members(ctx context.Context) iter.Seq[[]string] {
-	return func(visit func([]string) bool) {
-		for it.err == nil && it.kind != absent {
-			for member := range slices.Chunk(it.page, kinds[it.kind].width) {
-				if !visit(member) {
-					return
-				}
-			}
-			if it.cursor == 0 {
-				return
-			}
-			it.takePage(ctx, it.server.Do(ctx, it.pageCommand()...))
-		}
+func checkFits(key, kind string) error {
+	_, isKnown := kinds[kind]
+	switch {
+	case key == kv.StreamKey:
+		return errors.New("that name is reserved for Perch's log")
+	case kv.IsPageKey([]byte(key)), kv.IsSpareKey(key):
+		return errors.New("that name is reserved")
+	case len(key) > kv.MaxKeySize:
+		return fmt.Errorf("its name has %d bytes, and the limit is %d", len(key), kv.MaxKeySize)
+	case !isKnown && kind != absent:
+		return fmt.Errorf("its type is %s, which Perch lacks", kind)
 	}
-}
-
-func sizeOf(words []string) (bytes int) {
-	for _, word := range words {
-		bytes += len(word)
-	}
-	return bytes
+	return nil
 }

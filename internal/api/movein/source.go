@@ -10,22 +10,26 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
-
-	"github.com/perchdb/perch/internal/data/kv"
 )
 
 const (
-	keysPerScan    = 5000 // In Perch, each takes as long as a write.
-	keysPerPage    = 512
-	membersPerPage = 2000
+	keysPerPerchScan = 5000 // Each takes as long as a write.
+	keysPerPage      = 512
+	keysPerFirstScan = 16
+
+	// These bound the bytes of the replies that are asked for at once. See Server.budget.
+	minBudget = 16 << 10
+	maxBudget = 1 << 20
 )
+
+var errOtherProcess = errors.New("it has restarted or failed over, or may have, and a scan cannot go on in another process")
 
 // ErrDumpFile is for a file that Redis has saved.
 var ErrDumpFile = errors.New("that is a Redis dump, which only Redis can read: start a redis-server on it, and give its address with --from redis://HOST:PORT")
@@ -35,8 +39,20 @@ func IsDumpFile(name string) bool {
 	return strings.HasSuffix(name, ".rdb") || strings.HasSuffix(name, ".aof")
 }
 
-// A Server is read by Redis's commands. It may be a node of Perch.
-type Server struct{ *redis.Client }
+// A Server is one process that is read by Redis's commands. It may be a node of Perch.
+// It is not safe for concurrent use.
+type Server struct {
+	client *redis.Client
+	hello  map[string]any
+	first  info // from when it was connected; empty for Perch, or if INFO is refused
+
+	// budget is how many bytes of replies are asked for at once. Redis counts the replies
+	// that it has yet to send against its maxmemory, and evicts keys to make room for them.
+	budget int
+
+	process     string // see exec
+	connections atomic.Int64
+}
 
 // ParseURL reads redis://[USER:PASSWORD@]HOST:PORT[/DATABASE], or the same with rediss for TLS.
 func ParseURL(address, password string) (*redis.Options, error) {
@@ -54,131 +70,157 @@ func ParseURL(address, password string) (*redis.Options, error) {
 	return options, nil
 }
 
-// Connect returns a server that has answered.
-func Connect(ctx context.Context, options *redis.Options) (Server, error) {
+// Connect returns a server that has answered. It is closed when the context ends.
+func Connect(ctx context.Context, options *redis.Options) (*Server, error) {
 	logging.Disable()
+	s := &Server{hello: map[string]any{}}
 	options.Protocol = 2
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, time.Minute)
-	s := Server{redis.NewClient(options)}
-	if err := s.Ping(ctx).Err(); err != nil {
-		return Server{}, errors.Join(fmt.Errorf("cannot use %s: %w", options.Addr, err), s.Close())
+	options.OnConnect = func(context.Context, *redis.Conn) error {
+		s.connections.Add(1)
+		return nil
+	}
+	s.client = redis.NewClient(options)
+	context.AfterFunc(ctx, s.Close) // Nothing else ends a read from a server that has stalled.
+	if err := s.greet(ctx); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("cannot use %s: %w", options.Addr, err)
 	}
 	return s, nil
+}
+
+func (s *Server) greet(ctx context.Context) error {
+	replies, err := s.send(ctx, [][]any{{"PING"}, {"HELLO", 2}, {"INFO"}})
+	if err != nil {
+		return err
+	}
+	hello, _ := replies[1].Slice() // Redis 5 has no HELLO.
+	for i := 0; i+1 < len(hello); i += 2 {
+		s.hello[fmt.Sprint(hello[i])] = hello[i+1]
+	}
+	if !s.isPerch() {
+		s.first = parseInfo(replies[2])
+	}
+	s.budget = maxBudget
+	if limit := s.first.number("maxmemory"); limit > 0 {
+		const share = 16 // of the free memory; estimates may be low, and a buffer is larger than its reply
+		s.budget = int(min(max((limit-s.first.number("used_memory"))/share, minBudget), maxBudget))
+	}
+	return replies[0].Err()
 }
 
 // ConnectSource refuses Perch, whose edge takes over Redis's address when applications move.
-// A copy onto itself would delete each collection with only its first page read.
-func ConnectSource(ctx context.Context, options *redis.Options) (Server, error) {
+// A copy onto itself would undo the writes that applications make meanwhile.
+func ConnectSource(ctx context.Context, options *redis.Options) (*Server, error) {
 	s, err := Connect(ctx, options)
+	if err != nil || !s.isPerch() {
+		return s, err
+	}
+	s.Close()
+	return nil, fmt.Errorf("%s is a node or an edge of Perch: give the address of the Redis, or use perch backup and perch restore to copy a cluster", options.Addr)
+}
+
+func (s *Server) isPerch() bool { return s.hello["server"] == "perch" }
+
+// Close may be called twice, and on any goroutine.
+func (s *Server) Close() { _ = s.client.Close() } // It was only read.
+
+// CountKeys returns zero if the server does not say.
+func (s *Server) CountKeys(ctx context.Context) int64 {
+	replies, err := s.exec(ctx, []any{"DBSIZE"})
 	if err != nil {
-		return Server{}, err
+		return 0
 	}
-	hello, _ := s.Do(ctx, "HELLO", 2).Slice() // Redis 5 has no HELLO.
-	if len(hello) > 1 && hello[1] == "perch" {
-		err := fmt.Errorf("%s is a node or an edge of Perch: give the address of the Redis, or use perch backup and perch restore to copy a cluster", options.Addr)
-		return Server{}, errors.Join(err, s.Close())
-	}
-	return s, nil
+	count, _ := replies[0].Int64()
+	return count
 }
 
-// LeftOut says what the server has, or knows of, that is not read.
-func (s Server) LeftOut(ctx context.Context) []string {
-	return leftOut(s.Info(ctx).Val(), s.Options().DB) // Some services allow no INFO.
+// exec runs commands, and makes sure that the process which answers is the one that first did.
+//
+// A cursor means nothing to another process, which orders its keys by another seed. But go-redis
+// reconnects silently and sends a whole pipeline again, and a proxy may change its server. So each
+// pipeline asks for the run_id. If there is none to be had, a new connection counts as a new process.
+func (s *Server) exec(ctx context.Context, commands ...[]any) ([]*redis.Cmd, error) {
+	if len(commands) == 0 {
+		return nil, nil
+	}
+	hasRunID := s.first["run_id"] != ""
+	question := []any{"CLIENT", "ID"}
+	if hasRunID {
+		question = []any{"INFO", "server"}
+	}
+	replies, err := s.send(ctx, append(slices.Clip(commands), question))
+	if err != nil {
+		return nil, fmt.Errorf("read from %s: %w", s.client.Options().Addr, err)
+	}
+	answer := replies[len(commands)]
+	process := fmt.Sprint(s.connections.Load(), " ", answer.Val())
+	if hasRunID {
+		process, err = parseInfo(answer)["run_id"], answer.Err()
+	}
+	if s.process = cmp.Or(s.process, s.first["run_id"], process); err == nil && process != s.process {
+		err = errOtherProcess
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read from %s: %w", s.client.Options().Addr, err)
+	}
+	return replies[:len(commands)], nil
 }
 
-func leftOut(info string, database int) (places []string) {
-	for _, match := range regexp.MustCompile(`(?m)^db(\d+):keys=(\d+)`).FindAllStringSubmatch(info, -1) {
-		if match[1] != fmt.Sprint(database) {
-			places = append(places, fmt.Sprintf("the %s keys of database %s: end the address with /%[2]s for those", match[2], match[1]))
+// send leaves the errors that the server replies with to their commands.
+func (s *Server) send(ctx context.Context, commands [][]any) ([]*redis.Cmd, error) {
+	pipe := s.client.Pipeline()
+	replies := make([]*redis.Cmd, len(commands))
+	for i, command := range commands {
+		replies[i] = pipe.Do(ctx, command...)
+	}
+	_, _ = pipe.Exec(ctx) // Each command has its error.
+	for _, reply := range replies {
+		if _, isReply := errors.AsType[redis.Error](reply.Err()); reply.Err() != nil && !isReply {
+			return nil, cmp.Or(context.Cause(ctx), reply.Err())
 		}
 	}
-	if regexp.MustCompile(`,(subexpiry|keys_with_volatile_items)=[1-9]`).MatchString(info) {
-		places = append(places, "the lifetimes of single fields of hashes, which Perch lacks: those fields will stay")
-	}
-	if strings.Contains(info, "cluster_enabled:1") {
-		places = append(places, "the keys of this Redis Cluster's other masters: give each in turn")
-	}
-	return places
+	return replies, nil
 }
 
 // eachPage visits all keys. One may come twice.
-func (s Server) eachPage(ctx context.Context, visit func(keys []string) error) error {
+func (s *Server) eachPage(ctx context.Context, visit func(keys []string) error) error {
+	count := keysPerFirstScan
 	for cursor := uint64(0); ; {
-		keys, next, err := s.Scan(ctx, cursor, "", keysPerScan).Result()
+		if s.isPerch() {
+			count = keysPerPerchScan
+		}
+		replies, err := s.exec(ctx, []any{"SCAN", cursor, "COUNT", count})
 		if err != nil {
-			return fmt.Errorf("scan %s: %w", s.Options().Addr, err)
+			return err
+		}
+		var keys []string
+		if cursor, keys, err = parseScan(replies[0]); err != nil {
+			return fmt.Errorf("scan %s: %w", s.client.Options().Addr, err)
 		}
 		for page := range slices.Chunk(keys, keysPerPage) {
 			if err := visit(page); err != nil {
 				return err
 			}
 		}
-		if next == 0 {
+		if cursor == 0 {
 			return nil
 		}
-		cursor = next
+		if len(keys) > 0 {
+			const commandsPerKey = 4
+			count = min(1+s.budget/commandsPerKey*len(keys)/sizeOf(keys), keysPerPage)
+		}
 	}
 }
 
-// read returns keys with their first pages. One that is absent has the kind "none".
-func (s Server) read(ctx context.Context, keys []string) ([]*item, error) {
-	pipe := s.Pipeline()
-	for _, key := range keys {
-		pipe.Type(ctx, key)
-		pipe.Do(ctx, "PTTL", key)
-		pipe.StrLen(ctx, key)
+func parseScan(reply *redis.Cmd) (cursor uint64, words []string, err error) {
+	parts, _ := reply.Val().([]any)
+	if len(parts) != 2 {
+		return 0, nil, cmp.Or(reply.Err(), errors.New("the reply to a scan makes no sense"))
 	}
-	asked := time.Now()
-	headers, err := s.exec(ctx, pipe)
-	if err != nil {
-		return nil, err
+	if cursor, err = redis.NewCmdResult(parts[0], reply.Err()).Uint64(); err != nil {
+		return 0, nil, err
 	}
-	items := make([]*item, len(keys))
-	pages := make([]*redis.Cmd, len(keys))
-	for i, key := range keys {
-		kind, lifetime, size := headers[3*i].(*redis.StatusCmd), headers[3*i+1].(*redis.Cmd), headers[3*i+2].(*redis.IntCmd)
-		it := &item{server: s, key: key, kind: kind.Val(), count: membersPerPage}
-		millis, err := lifetime.Int64()
-		if millis >= 0 {
-			it.deadline = asked.UnixMilli() + millis
-		}
-		it.err = cmp.Or(kind.Err(), err, checkFits(key, it.kind, size.Val()))
-		if it.err == nil && it.kind != absent {
-			pages[i] = pipe.Do(ctx, it.pageCommand()...)
-		}
-		items[i] = it
-	}
-	if _, err := s.exec(ctx, pipe); err != nil {
-		return nil, err
-	}
-	for i, page := range pages {
-		if page != nil {
-			items[i].takePage(ctx, page)
-		}
-	}
-	return items, nil
-}
-
-// exec leaves the errors that the server replies with to their commands.
-func (s Server) exec(ctx context.Context, pipe redis.Pipeliner) ([]redis.Cmder, error) {
-	commands, _ := pipe.Exec(ctx) // Each command has its error.
-	for _, command := range commands {
-		if _, isReply := errors.AsType[redis.Error](command.Err()); command.Err() != nil && !isReply {
-			return nil, fmt.Errorf("read from %s: %w", s.Options().Addr, command.Err())
-		}
-	}
-	return commands, nil
-}
-
-func checkFits(key, kind string, size int64) error {
-	if key == kv.StreamKey {
-		return errors.New("that name is reserved for Perch's log")
-	}
-	if _, known := kinds[kind]; !known && kind != absent {
-		return fmt.Errorf("its type is %s, which Perch lacks", kind)
-	}
-	if size > kv.MaxValueSize {
-		return fmt.Errorf("its value has %d bytes, and the limit is %d", size, kv.MaxValueSize)
-	}
-	return nil
+	words, err = redis.NewCmdResult(parts[1], nil).StringSlice()
+	return cursor, words, err
 }

@@ -150,6 +150,9 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 		}
 	}
 	keys := command.Keys.Of(args)
+	if command.IsExecFenced() {
+		return c.permitFencedSteps(keys)
+	}
 	if command.UsesFence() && len(keys) == 0 && c.user.MayWriteSome() {
 		return nil // a user's fences concern only its own writes
 	}

@@ -87,6 +87,8 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		args[0] = command.Name
 		if command.Name == "XADD" {
 			args[1], args[2] = kv.StreamKey, "*"
+		} else if command.IsExecFenced() {
+			args = strings.Fields("EXECFENCED 0 0 2 DEL ent:1 2 DEL secret")
 		} else if keys := command.Keys; keys.Last < 0 && keys.First > 0 {
 			args = append(args, args[1:1+keys.Step]...)
 			args[len(args)+keys.Last+1-keys.Step] = "secret" // only the last key is another's

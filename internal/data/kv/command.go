@@ -208,6 +208,9 @@ func (c *Command) Check(args [][]byte) error {
 	if c.Name == "XADD" {
 		return cmp.Or(checkXadd(args), checkSizes(args))
 	}
+	if c.IsExecFenced() {
+		return checkFencedSteps(args)
+	}
 	if c.IsScript() {
 		return cmp.Or(checkScript(args), checkSizes(args))
 	}

@@ -105,6 +105,7 @@ var (
 	randomLoners = []string{
 		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCEBY 1 N 2", "FENCE 1 N",
 		"MSETFENCED 1 N K V", "MSETFENCED 1 N K V", "MSETFENCED 1 N K V K V",
+		"EXECFENCED 1 N 2 DEL K 3 SADD K V", "EXECFENCED 2 0 3 RENAME K K 3 PEXPIRE K T",
 		"CONFIG SET notify-keyspace-events KEAn", "CONFIG SET notify-keyspace-events Egx",
 	}
 )

@@ -111,7 +111,7 @@ func (c *Command) timeUse(args [][]byte, now estimates) (use timeUse) {
 	case "GETEX":
 		option, _ := parseGetExOption(args[2:])
 		return option.timeUse(now)
-	case writeTransaction.Name:
+	case writeTransaction.Name, execFencedName:
 		for command, step := range steps(args) {
 			use |= command.timeUse(step, now)
 		}

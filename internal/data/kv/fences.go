@@ -28,8 +28,9 @@ var (
 //	FENCE lane number                      advances the number by one, and replies with the new one
 //	FENCEBY lane number step               does the same by a step of at least one
 //	MSETFENCED lane number key value…      is an MSET
+//	EXECFENCED lane number step…           is a transaction
 //
-// The last three fail with FENCED unless the lane has that number. So a process that has advanced a
+// The last four fail with FENCED unless the lane has that number. So a process that has advanced a
 // fence knows that no write made under an earlier number will ever take effect, however long a
 // paused node has kept it. Nor can a late FENCE stop that process, since it names the old number.
 //
@@ -52,7 +53,9 @@ func (l lane) recordKey() []byte {
 }
 
 // UsesFence reports whether the command must be claimed by its user even without a token.
-func (c *Command) UsesFence() bool { return c.Keys == noKeys || c.Keys == fencedPairs }
+func (c *Command) UsesFence() bool {
+	return c.Keys == noKeys || c.Keys == fencedPairs || c.IsExecFenced()
+}
 
 func loadFences(state machine.Scanner) fences {
 	f := fences{}

@@ -269,6 +269,9 @@ func TestConditionsOfInequality(t *testing.T) {
 
 func TestEveryCommandOnCollectionsHasAReach(t *testing.T) {
 	for _, command := range Commands {
+		if command.IsTransaction() {
+			continue // Its steps have them.
+		}
 		args := words(command.Name + " a b c d e")
 		if _, listed := reaches[command.Name]; command.run != nil && listed != tariffOf(&command, args).onCollections {
 			t.Errorf("%s needs either a tariff or a reach", command.Name)

@@ -78,7 +78,7 @@ func (t *Transaction) Command(watching bool) (*Command, [][]byte) {
 	return &readTransaction, args
 }
 
-// IsTransaction reports whether the command is one that Transaction makes.
+// IsTransaction reports whether the command is one that Transaction makes, or an EXECFENCED.
 func (c *Command) IsTransaction() bool { return c.Keys == stepKeys }
 
 // cutStep takes the first step off a transaction's arguments.
@@ -93,7 +93,7 @@ func cutStep(args [][]byte) (step, rest [][]byte, ok bool) {
 // steps visits those of a transaction that has been resolved.
 func steps(args [][]byte) iter.Seq2[*Command, [][]byte] {
 	return func(yield func(*Command, [][]byte) bool) {
-		for rest := args[1:]; len(rest) > 0; {
+		for rest := stepWords(args); len(rest) > 0; {
 			var step [][]byte
 			if step, rest, _ = cutStep(rest); !yield(Lookup(step[0]), step) {
 				return
@@ -168,6 +168,9 @@ func runSteps(c *call) error {
 		}
 		if errors.Is(err, errReplySize) && (c.op == nil || !c.op.lax) {
 			return err // fail would take the long reply away, and withinLimits would then find nothing wrong
+		}
+		if err != nil && c.op != nil && c.op.command.IsExecFenced() {
+			return err
 		}
 		if err != nil {
 			c.fail(start, err)

@@ -31,7 +31,7 @@ func init() {
 			{"bulk.Import.reread", `saved.LogID != im.logID`, `false`},
 		}},
 		{"import/run_keeps_to_one_log", "bulk.TestImportKeepsToOneLog", unitTest, []patch{
-			{"bulk.Import.finish", `logID != im.logID`, `logID != logID`},
+			{"bulk.checkLog", `logID != first`, `logID != logID`},
 		}},
 		{"import/fence_is_saved", "kv.TestFences", unitTest, []patch{
 			{"kv.Machine.Reload", `loadFences(m.state)`, `fences{}`},

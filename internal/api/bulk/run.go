@@ -1,0 +1,78 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/perchdb/perch/client"
+)
+
+var errOldCluster = errors.New("the cluster cannot fence these writes yet, so none was made: upgrade every node, and then run `perch upgrade`")
+
+// A Run writes keys of any type under the fence that imports of files use. See Import for what that gives.
+type Run struct {
+	fence fence
+	logID string // from before the first write
+}
+
+// Begin ends the writes of all earlier runs in a lane, and then runs a first step.
+func Begin(ctx context.Context, link Link, lane int, first []string) (_ *Run, err error) {
+	const noNumber = -1
+	r := &Run{fence: fence{link: link, lane: lane, number: noNumber}}
+	if _, err := r.Write(ctx, first); err != nil && !errors.Is(err, ErrSuperseded) { // A run that cannot write must not stop another.
+		return nil, err
+	}
+	if r.logID, err = link.LogID(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.fence.read(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.fence.advance(ctx); err != nil {
+		return nil, err
+	}
+	_, err = r.Write(ctx, first)
+	return r, err
+}
+
+// Write runs all the steps or none, and returns the integer that the last replied with. It may be called concurrently.
+func (r *Run) Write(ctx context.Context, steps ...[]string) (last int64, err error) {
+	args := []string{strconv.Itoa(r.fence.lane), strconv.FormatInt(r.fence.number, 10)}
+	for _, step := range steps {
+		args = append(append(args, strconv.Itoa(len(step))), step...)
+	}
+	const tries = 10
+	for try := 1; ; try++ {
+		reply, err := do(ctx, r.fence.link, "EXECFENCED", args...)
+		refusal, _ := errors.AsType[client.ServerError](err)
+		switch {
+		case strings.HasPrefix(string(refusal), "ERR the command's values grew") && try < tries:
+		case strings.HasPrefix(string(refusal), "ERR unknown command"):
+			return 0, errOldCluster
+		case refusal.Code() == "REPLYLOST": // It has run. The reply to a few steps is always kept.
+			return 0, nil
+		case err != nil, len(reply.Elems) == 0:
+			return 0, explainFenced(err)
+		default:
+			return reply.Elems[len(reply.Elems)-1].Int, nil
+		}
+	}
+}
+
+// Finish ends the writes that are still on their way. It fails if another run has begun, or writes may have been lost.
+func (r *Run) Finish(ctx context.Context) error {
+	if err := r.fence.advance(ctx); err != nil {
+		return err
+	}
+	return checkLog(ctx, r.fence.link, r.logID)
+}
+
+func checkLog(ctx context.Context, link Link, first string) error {
+	logID, err := link.LogID(ctx)
+	if err == nil && logID != first {
+		return errOtherLog
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+)
+
+// A draft is a collection that is too large for one write. It is built in a spare key, which
+// then takes the real key's place in one step. Until then, the real key has its old value.
+type draft struct {
+	*copier
+	item  *item
+	spare string
+
+	parts sync.WaitGroup
+	turn  chan struct{} // closed when the next part may be sent
+
+	mu      sync.Mutex
+	added   int // members that the spare did not have
+	refusal error
+}
+
+func (d *draft) hasBegun() bool { return d.spare != "" }
+
+// add writes a part in the background. A list's parts go in turn, and others wait only for the first.
+func (d *draft) add(ctx context.Context, words []string) error {
+	isFirst := !d.hasBegun()
+	if isFirst {
+		select {
+		case d.spare = <-d.spares:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	turn, done := d.turn, make(chan struct{})
+	if isFirst || d.item.kind == "list" {
+		d.turn = done
+	}
+	opening := []string{"RENAME", d.spare, d.spare} // It fails if the earlier parts are gone, as after a FLUSHALL.
+	if isFirst {
+		opening = []string{"DEL", d.spare}
+	}
+	write := append([]string{kinds[d.item.kind].write, d.spare}, words...)
+	d.parts.Add(1)
+	return d.start(ctx, keyOverhead+sizeOf(words), func() error {
+		defer d.parts.Done()
+		defer close(done)
+		if !isFirst {
+			<-turn
+		}
+		d.writePart(ctx, opening, write)
+		return nil
+	})
+}
+
+func (d *draft) writePart(ctx context.Context, opening, write []string) {
+	d.mu.Lock()
+	hasFailed := d.refusal != nil
+	d.mu.Unlock()
+	if hasFailed {
+		return
+	}
+	last, err := d.run.Write(ctx, opening, write)
+	if err != nil && !isRefusal(err) {
+		d.fail(fmt.Errorf("write %.100q: %w", d.item.key, err)) // before commit can wake
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refusal = cmp.Or(d.refusal, err)
+	if write[0] == "RPUSH" { // It replies with the length.
+		d.added = 0
+	}
+	d.added += int(last)
+}
+
+// finish takes the last words of an item that has been read to its end, or as far as it could be.
+func (d *draft) finish(ctx context.Context, words []string) error {
+	if d.item.isReadable() {
+		if err := d.add(ctx, words); err != nil {
+			return err
+		}
+	}
+	return d.start(ctx, keyOverhead, func() error {
+		d.parts.Wait()
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		err := d.commit(ctx)
+		if err == nil { // Otherwise a write to it may still be on its way.
+			d.spares <- d.spare
+		}
+		return err
+	})
+}
+
+// commit leaves the spare key absent, whether or not the real key is replaced.
+func (d *draft) commit(ctx context.Context) (err error) {
+	it := d.item
+	reason := cmp.Or(it.err, d.refusal)
+	switch {
+	case reason != nil, it.kind == absent:
+	case d.added != it.length:
+		reason = errChanged
+	default:
+		if reason, err = d.replace(ctx, it.appendExpiry([][]string{{"RENAME", d.spare, it.key}}), it); err != nil {
+			return err
+		}
+	}
+	if it.kind != absent {
+		d.report.note(it.key, reason)
+	}
+	if reason != nil || it.kind == absent {
+		_, err = d.run.Write(ctx, []string{"DEL", d.spare})
+	}
+	return err
+}

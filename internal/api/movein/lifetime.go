@@ -1,0 +1,48 @@
+package movein
+
+import (
+	"strconv"
+	"time"
+)
+
+const (
+	// A slow read or write of a lifetime makes its key end that much too late. So one that takes
+	// longer than slowTrip is done again, up to lifetimeTries times in all.
+	slowTrip      = 1500 * time.Millisecond
+	lifetimeTries = 4
+
+	// lifetimeSlack is by how much the lifetimes of two equal keys may differ.
+	lifetimeSlack = 5 * time.Second
+)
+
+// A lifetime is what a key had left at some moment between a question and its answer.
+//
+// It is passed on as a lifetime, and never as a date. So this machine's clock only
+// measures how long that takes, and no two clocks need agree.
+type lifetime struct {
+	millis          int64
+	asked, answered time.Time
+}
+
+// atMost returns the most milliseconds that can be left.
+func (l *lifetime) atMost(now time.Time) int64 {
+	const clockRateError = 1000 // one part in so many
+	passed := now.Sub(l.answered)
+	return l.millis - (passed - passed/clockRateError).Milliseconds()
+}
+
+func (l *lifetime) atLeast(now time.Time) int64 { return l.millis - now.Sub(l.asked).Milliseconds() }
+
+// argument is for PX or PEXPIRE. It adds the millisecond that each server may have rounded away.
+func (l *lifetime) argument() string {
+	return strconv.FormatInt(max(l.atMost(time.Now()), 0)+1, 10)
+}
+
+// mayEqual takes nil for a key that never ends.
+func (l *lifetime) mayEqual(other *lifetime) bool {
+	if l == nil || other == nil {
+		return l == other
+	}
+	now := time.Now()
+	return max(l.atLeast(now)-other.atMost(now), other.atLeast(now)-l.atMost(now)) <= lifetimeSlack.Milliseconds()
+}
