@@ -37,7 +37,7 @@ func (d *jsonDecoder) decode(rec *record) error {
 		err = fmt.Errorf("a JSON %s ends here, and not an object", other.Value)
 	}
 	switch {
-	case err == io.EOF, errors.Is(err, errNotText), errors.Is(err, errHalfCharacter):
+	case err == io.EOF, errors.Is(err, errNotText), errors.Is(err, errHalfCharacter), errors.Is(err, errFileChanged):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; %s", err, jsonExample)

@@ -1,18 +1,26 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/zeebo/xxh3"
 )
+
+const blockSize = 64 << 10
+
+var errFileChanged = errors.New("the file has changed since the import began: let its writer finish first")
 
 // A Spool is an input that can be read more than once: first to check it, and then to load it.
 type Spool struct {
 	Piped bool
 	Size  int64
 
-	file  *os.File
-	start int64
+	file   *os.File
+	start  int64
+	hashes []uint64 // of the blocks, as each was first read
 }
 
 // NewSpool uses a regular file where it is. It copies anything else to a temporary file
@@ -46,5 +54,46 @@ func copyUnnamed(file *os.File, input io.Reader) (int64, error) {
 	return io.Copy(file, input)
 }
 
-// Open returns the input from its start. It leaves out what has been appended since NewSpool.
-func (s *Spool) Open() io.Reader { return io.NewSectionReader(s.file, s.start, s.Size) }
+// Open returns the input from its start. It leaves out whole lines that have been appended since NewSpool.
+// It fails rather than give any byte that differs from an earlier reading. Use one reader at a time.
+func (s *Spool) Open() io.Reader { return &spoolReader{spool: s, room: make([]byte, blockSize+1)} }
+
+type spoolReader struct {
+	spool        *Spool
+	next         int // block
+	room, unread []byte
+}
+
+func (r *spoolReader) Read(b []byte) (n int, err error) {
+	if len(r.unread) == 0 {
+		if r.unread, err = r.spool.readBlock(r.next, r.room); err != nil {
+			return 0, err
+		}
+		r.next++
+	}
+	n = copy(b, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+func (s *Spool) readBlock(index int, room []byte) ([]byte, error) {
+	offset := int64(index) * blockSize
+	if offset >= s.Size {
+		return nil, io.EOF
+	}
+	size := int(min(s.Size-offset, blockSize))
+	n, err := s.file.ReadAt(room[:size+1], s.start+offset)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	block := room[:size]
+	hash := xxh3.Hash(block)
+	if index == len(s.hashes) {
+		s.hashes = append(s.hashes, hash)
+	}
+	lastLineGrew := n > size && offset+int64(size) == s.Size && block[size-1] != '\n'
+	if n < size || hash != s.hashes[index] || lastLineGrew {
+		return nil, errFileChanged
+	}
+	return block, nil
+}
