@@ -72,7 +72,7 @@ func TestLoginCountsFromItsPlaceInThePipeline(t *testing.T) {
 
 // Whatever is added to the tables, it reaches no key of another user's.
 func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
-	n := startGuarded(t)
+	n := startGuarded(t).withEveryCommand()
 	n.manual.Store(true)
 	n.gate.Close() // so that a read which is let through is forwarded
 	game, auditor := n.as("game"), n.as("auditor")
