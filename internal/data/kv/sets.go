@@ -35,8 +35,11 @@ func smove(c *call) error {
 	} else {
 		added = c.put(&target, c.args[3:]) > 0
 	}
-	if added && c.isOfEarlierRelease() && len(target.payload) > MaxValueSize {
-		return errValueSize // before anything is saved
+	if added && c.isOfEarlierRelease() { // It saved the target first, and nodes compare the order of their changes.
+		if err := c.saveRaising(target, eventSadd); err != nil {
+			return err
+		}
+		added = false
 	}
 	if source.trees == nil {
 		c.merge(&source, member, difference)
