@@ -27,74 +27,94 @@ func (w *entryWriter) read(e *savedEntry) {
 	w.effects, w.args, _ = cutEffects(w.args)
 }
 
+// A field is one that Perch vouches for. To name one here keeps it from clients: see addOwnFields.
+type field uint8
+
+const (
+	fieldCommand field = iota
+	fieldHash
+	fieldTime
+	fieldEffects
+	fieldResult
+	fieldUser
+	fieldToken
+)
+
+var fieldNames = [...]string{
+	fieldCommand: "command", fieldHash: "hash", fieldTime: "time", fieldEffects: "effects", fieldResult: "result", fieldUser: "user", fieldToken: "token",
+}
+
 // append gives all of an entry.
 func (w *entryWriter) append(dst []byte, e *savedEntry) []byte {
 	w.read(e)
-	w.addWords("command", w.args)
+	w.addWords(fieldCommand, w.args)
 	w.text = hex.AppendEncode(w.text[:0], e.hash.sum[:])
-	w.add("hash", w.text)
+	w.add(fieldHash, w.text)
 	w.addTime()
-	own := w.addOwnFields()
+	hasOwnResult := w.addOwnFields()
 	w.addEffects()
-	if !slices.Contains(own, "result") {
+	if !hasOwnResult {
 		w.addResult(e)
 	}
-	if !slices.Contains(own, "user") {
-		w.addUser(e)
-	}
+	w.addUser(e)
 	if len(w.token) > 0 {
-		w.add("token", w.token)
+		w.add(fieldToken, w.token)
 	}
 	return w.finish(dst, e.position)
 }
 
-func (w *entryWriter) add(name string, value []byte) {
+func (w *entryWriter) add(f field, value []byte) { w.addPair(fieldNames[f], value) }
+
+func (w *entryWriter) addPair(name string, value []byte) {
 	w.fields = resp.AppendBulk(resp.AppendBulk(w.fields, name), value)
 	w.count += 2
 }
 
-func (w *entryWriter) addWords(name string, words [][]byte) {
+func (w *entryWriter) addWords(f field, words [][]byte) {
 	w.text = resp.AppendCommand(w.text[:0], words...)
-	w.add(name, w.text)
+	w.add(f, w.text)
 }
 
 func (w *entryWriter) addTime() {
 	w.text = strconv.AppendInt(w.text[:0], w.time, 10)
-	w.add("time", w.text)
+	w.add(fieldTime, w.text)
 }
 
 func (w *entryWriter) addEffects() {
 	if w.effects != nil {
-		w.add("effects", w.effects)
+		w.add(fieldEffects, w.effects)
 	}
 }
 
 func (w *entryWriter) addResult(e *savedEntry) {
 	if e.result != nil {
 		w.text = e.appendResult(w.text[:0], w.args)
-		w.add("result", w.text)
+		w.add(fieldResult, w.text)
 	}
 }
 
 func (w *entryWriter) addUser(e *savedEntry) {
 	if e.user != 0 && w.userName != nil {
 		w.text = append(w.text[:0], w.userName(e.user)...)
-		w.add("user", w.text)
+		w.add(fieldUser, w.text)
 	}
 }
 
-// addOwnFields adds an XADD's fields and returns their names. It leaves out those that would pass for the stream's.
-func (w *entryWriter) addOwnFields() (names []string) {
+// addOwnFields adds an XADD's fields, but for those that would pass for Perch's. It may have
+// a result of its own, since Perch's would only repeat the entry's id.
+func (w *entryWriter) addOwnFields() (hasResult bool) {
 	if string(w.args[0]) != "XADD" {
-		return nil
+		return false
 	}
 	for pair := range slices.Chunk(w.args[3:], 2) {
-		if name := string(pair[0]); !slices.Contains([]string{"command", "hash", "time", "token"}, name) {
-			w.add(name, pair[1])
-			names = append(names, name)
+		name := string(pair[0])
+		isResult := name == fieldNames[fieldResult]
+		if isResult || !slices.Contains(fieldNames[:], name) {
+			w.addPair(name, pair[1])
 		}
+		hasResult = hasResult || isResult
 	}
-	return names
+	return hasResult
 }
 
 func (w *entryWriter) finish(dst []byte, position uint64) []byte {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -98,15 +99,16 @@ func (s *sieve) isForeign(key []byte) bool { return !bytes.HasPrefix(key, s.pref
 // appendPart gives as much of an entry as concerns the prefix alone.
 func (s *sieve) appendPart(dst []byte, w *entryWriter, e *savedEntry) []byte {
 	keys, every := s.ownKeys(e)
-	w.addWords("keys", keys)
+	w.text = resp.AppendCommand(w.text[:0], keys...)
+	w.addPair("keys", w.text) // A part has none of an XADD's own fields.
 	if len(keys) == 0 && !every {
 		return w.finish(dst, e.position)
 	}
 	w.read(e)
 	if string(w.args[0]) == reapCommand.Name {
-		w.addWords("command", append(w.args[:1], keys...))
+		w.addWords(fieldCommand, append(w.args[:1], keys...))
 	} else if s.mayShow(w.args) {
-		w.addWords("command", w.args)
+		w.addWords(fieldCommand, w.args)
 		w.addEffects()
 		w.addResult(e)
 	}
