@@ -89,6 +89,11 @@ func (s slicedState) Scan(space machine.Space, from, to []byte, visit visitor) {
 	s.slice(func(sliced visitor) { s.State.Scan(space, from, to, sliced) }, visit)
 }
 
+// ScanAround implements machine.Skipper.
+func (s slicedState) ScanAround(from []byte, gap machine.Gap, visit visitor) {
+	s.slice(func(sliced visitor) { machine.ScanAround(s.State, from, gap, sliced) }, visit)
+}
+
 func (s slicedState) countKeys(ctx context.Context) (keys int64) {
 	isWanted := func(_, _ []byte) bool { return ctx.Err() == nil }
 	s.slice(func(sliced visitor) { keys = s.server.options.CountKeys(sliced) }, isWanted)

@@ -89,14 +89,7 @@ func parseScanOptions(args [][]byte, kind byte) (o scanOptions, err error) {
 
 // scanKeys visits the clients' saved keys from one on, and passes over the pages.
 func scanKeys(state machine.Scanner, from []byte, visit func(key, record []byte) bool) {
-	more := true
-	state.Scan(machine.Data, from, []byte(PagePrefix), func(key, record []byte) bool {
-		more = visit(key, record)
-		return more
-	})
-	if more {
-		state.Scan(machine.Data, []byte(max(string(from), PagesEnd)), nil, visit)
-	}
+	machine.ScanAround(state, from, machine.Gap{From: []byte(PagePrefix), To: []byte(PagesEnd)}, visit)
 }
 
 // A Scan is a KeyspaceRead command. It reads the saved keys in order, away from the

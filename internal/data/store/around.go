@@ -1,0 +1,29 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// ScanAround implements machine.Skipper. It takes one iterator, which sees one moment.
+func (s *Store) ScanAround(from []byte, gap machine.Gap, visit func(key, value []byte) bool) {
+	state := s.acquireView().state
+	defer state.release()
+	s.must(state.gatherer.flush())
+	lower, upper := bounds(machine.Data, from, nil)
+	gapStart, gapEnd := bounds(machine.Data, gap.From, gap.To)
+	it, err := state.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	s.must(err)
+	for more := it.First(); more; {
+		if bytes.Compare(it.Key(), gapStart) >= 0 && bytes.Compare(it.Key(), gapEnd) < 0 {
+			more = it.SeekGE(gapEnd)
+			continue
+		}
+		value, err := it.ValueAndErr() // Close returns the error too.
+		more = err == nil && visit(it.Key()[1:], nonNil(value)) && it.Next()
+	}
+	s.must(it.Close())
+}
