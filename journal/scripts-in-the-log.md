@@ -25,7 +25,7 @@ Nothing loads an undeclared key ahead of its script. Each is charged as a read o
 Commands on different keys run in different orders on different nodes, so an `EVALSHA` that looked at the cache as it ran would fork the data. A tie for each script would put all users of redsync in one line,
 and would not order evictions. So the cache changes in `Order`, as the ticks do. That needs no ties, and stays right if commands come to run strictly in log order.
 
-The price: `Order` cannot know that a command is a repeat under `ONCE`, or that its watch has failed. Such a `SCRIPT FLUSH` empties the cache all the same. That costs clients a `NOSCRIPT`, and no data.
+But `Order` cannot know that a command is a repeat under `ONCE`, or that its watch has failed. Commands now do run in log order, so from feature level 1 a write [changes the cache after it has run](bugs/script-flush-runs-when-it-should-not.md).
 
 One list by age would let a program that makes a new source for each call push out everyone's scripts. Redis keeps what `SCRIPT LOAD` gave for ever, which is no bound. Here each user has a shelf for each of the two, and the fullest loses.
 At first a source had one place, on the shelf of whoever sent it first. Libraries' sources are public, so a user could claim another's script and then push it out. Each user now has a copy.

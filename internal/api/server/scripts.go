@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	lua "github.com/perchdb/perch/internal/data/script"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -19,7 +21,12 @@ func (c *conn) prepareScript(r *request) (prepared bool) {
 		if len(source) > quickSource && c.hurried {
 			return false
 		}
-		if err := c.compile(source); err != nil {
+		err := c.compile(source)
+		if _, isLimit := errors.AsType[lua.LimitError](err); isLimit {
+			r.err = err // This spoils a transaction, whose other steps count on the script.
+			return true
+		}
+		if err != nil {
 			// This does not spoil a transaction, since Redis finds it only at the EXEC.
 			r.local = &localCommand{name: r.command.Name, run: func(c *conn, _ [][]byte) { c.fail(err) }}
 			r.command = nil

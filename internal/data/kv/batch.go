@@ -18,6 +18,8 @@ type runningBatch struct {
 	slot  wire.Slot
 	first number
 
+	isShared bool // by several commands
+
 	// extra counts the commands of the whole log that were not first in their batches. It is saved as
 	//
 	//	recordExtra | 0:64  ->  extra:64
@@ -38,6 +40,7 @@ func (b *runningBatch) current() number { return b.slot + b.extra }
 // beginBatch comes before the first command of every slot.
 func (m *Machine) beginBatch(slot wire.Slot) {
 	m.batch.slot = slot
+	m.batch.isShared = false
 	m.spare.slot = slot
 	m.batch.first = m.batch.current()
 }
@@ -46,6 +49,7 @@ func (m *Machine) beginBatch(slot wire.Slot) {
 // No checkpoint falls between beginBatch and endBatch.
 func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 	changes = m.sealStream(changes)
+	changes = m.scripts.cache.save(changes, m.isMended())
 	if m.batch.current() != m.batch.first {
 		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))
 		changes = append(changes, m.record(recordExtra, 0, extra))
@@ -126,6 +130,7 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 		m.batch.extra++
 	} else {
 		m.beginBatch(slot)
+		m.batch.isShared = true
 		b.begun = true
 	}
 	next := m.applierParser.parseSingle(b.rest.Next())

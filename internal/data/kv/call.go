@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -15,8 +14,8 @@ import (
 const keptScratch = 64 << 10
 
 var (
-	errReplySize = fmt.Errorf("ERR reply is over %d bytes: ask for fewer keys at a time", MaxReplySize)
-	errValueSize = fmt.Errorf("ERR the value would be over %d bytes: spread it over several keys", MaxValueSize)
+	errReplySize = limitErrorf("ERR reply is over %d bytes: ask for fewer keys at a time", MaxReplySize)
+	errValueSize = limitErrorf("ERR the value would be over %d bytes: spread it over several keys", MaxValueSize)
 )
 
 // A call is one run of a command's function. It reaches keys only by their

@@ -243,7 +243,7 @@ func checkClientKeys(keys ...[]byte) error {
 			return errPageKey
 		}
 		if len(key) > MaxKeySize {
-			return fmt.Errorf("ERR key of %d bytes is too large: use a key of at most %d bytes", len(key), MaxKeySize)
+			return limitErrorf("ERR key of %d bytes is too large: use a key of at most %d bytes", len(key), MaxKeySize)
 		}
 	}
 	return nil
@@ -253,7 +253,7 @@ func checkSizes(args [][]byte) error {
 	total := 0
 	for _, arg := range args {
 		if len(arg) > MaxValueSize {
-			return fmt.Errorf("ERR value of %d bytes is too large: split it into values of at most %d bytes", len(arg), MaxValueSize)
+			return limitErrorf("ERR value of %d bytes is too large: split it into values of at most %d bytes", len(arg), MaxValueSize)
 		}
 		total += len(arg)
 	}
@@ -262,10 +262,10 @@ func checkSizes(args [][]byte) error {
 
 func checkTotals(args, total int) error {
 	if args > MaxArgs {
-		return fmt.Errorf("ERR command of %d arguments is too large: split it into commands of at most %d", args, MaxArgs)
+		return limitErrorf("ERR command of %d arguments is too large: split it into commands of at most %d", args, MaxArgs)
 	}
 	if total > MaxCommandSize {
-		return fmt.Errorf("ERR command of %d bytes is too large: split it into commands of at most %d bytes", total, MaxCommandSize)
+		return limitErrorf("ERR command of %d bytes is too large: split it into commands of at most %d bytes", total, MaxCommandSize)
 	}
 	return nil
 }

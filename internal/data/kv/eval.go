@@ -20,6 +20,7 @@ import (
 //	evalorigin.go   what its origin checks, estimates, and writes into its entry
 //	scriptclock.go  the TIME that it sees
 //	scriptcache.go  the sources that every node keeps, and SCRIPT
+//	scriptsteps.go  when a command changes those
 
 const (
 	// workPerScriptStep lets a script take about a million steps.
@@ -80,15 +81,6 @@ var (
 		"less what its commands cost", maxWork/workPerScriptStep)
 	errScriptOutgrown = errors.New("ERR the script was more work than this node had set aside for it, and had no effect: send it again")
 )
-
-// An undone error takes back all that its script, or the transaction around that, has written.
-// After any other error a script's writes stay, as in Redis.
-type undone struct{ error }
-
-func isUndone(err error) bool {
-	_, ok := err.(undone)
-	return ok
-}
 
 // IsEval reports whether the command is EVAL, EVALSHA or the read-only form of either.
 func (c *Command) IsEval() bool { return c.Keys == countedKeys }
@@ -223,7 +215,7 @@ func (c *call) eval(command *Command) error {
 	}
 	host := c.host
 	*host = scriptHost{call: c, declared: c.keys, groups: c.keys[len(keys):], readOnly: command.Kind == Read || shebang.NoWrites}
-	request := script.Request{Keys: keys, Args: args, Seed: c.seed(), Host: host}
+	request := script.Request{Keys: keys, Args: args, Seed: c.seed(), Host: host, HaltsAtLimits: c.isMended()}
 	name := c.args[1]
 	before := c.spent()
 	err = c.stage(func(*call) error { return host.run(compiled, request) })

@@ -143,7 +143,7 @@ func (h *scriptHost) Call(words [][]byte, version resp.Version, steps int) (repl
 	h.version = version
 	err = h.runCalled(words)
 	switch {
-	case isUndone(err):
+	case h.isUndoneBy(err):
 		return nil, h.grantSteps(), err
 	case h.cramped, h.overdrawn():
 		return nil, h.grantSteps(), script.ErrSteps

@@ -130,6 +130,7 @@ func (f *freeing) Settle(changes []machine.Mutation) []machine.Mutation {
 
 func (f *freeing) Run(wantReply bool) []byte {
 	c := &call{state: f.op.machine.state, op: &f.op, account: account{allowance: unmetered}}
+	c.scripts = &f.op.machine.scripts
 	for rest := f.suspects; len(rest) > 0 && c.work < maxFreeingWork; rest = rest[suspectSize:] {
 		n, generation := number(binary.BigEndian.Uint64(rest)), binary.BigEndian.Uint64(rest[8:])
 		switch finished := c.free(generation); {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 )
 
@@ -17,7 +16,7 @@ var matchAll = glob("*")
 
 func parseGlob(arg []byte) (glob, error) {
 	if len(arg) > maxPatternSize {
-		return nil, fmt.Errorf("ERR pattern of %d bytes is too long: use one of at most %d bytes", len(arg), maxPatternSize)
+		return nil, limitErrorf("ERR pattern of %d bytes is too long: use one of at most %d bytes", len(arg), maxPatternSize)
 	}
 	return bytes.Clone(arg), nil
 }

@@ -36,7 +36,7 @@ var errTooManyMembers = fmt.Errorf("ERR a collection holds at most %d members: s
 // checkAtOnce comes before a command handles n items.
 func checkAtOnce(n int) error {
 	if n > maxItemsAtOnce {
-		return fmt.Errorf("ERR the command is too much work, and had no effect: take the %d members in parts, by range or with HSCAN, SSCAN or ZSCAN", n)
+		return limitErrorf("ERR the command is too much work, and had no effect: take the %d members in parts, by range or with HSCAN, SSCAN or ZSCAN", n)
 	}
 	return nil
 }

@@ -40,9 +40,10 @@ const (
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
 
-	recordScriptTime byte = 'y' // see scriptClock
-	recordScript     byte = 'x' // by SHA: see scriptCache
-	recordFence      byte = 'i' // by owner and lane: see fences
+	recordScriptTime  byte = 'y' // see scriptClock
+	recordScript      byte = 'x' // by SHA: see scriptCache
+	recordScriptStamp byte = 'X' // likewise
+	recordFence       byte = 'i' // by owner and lane: see fences
 )
 
 // Retention says how much of the past to keep. Only the leader's counts, since

@@ -238,6 +238,9 @@ func (o *op) call() []byte {
 	if c.effects != nil && !o.runsScripts && o.entry != nil {
 		o.entry = entryWithEffects(o.entry, c.effects)
 	}
+	if o.opScripts != nil {
+		o.changeCache(reply)
+	}
 	if o.runsScripts && !o.finishScripts() {
 		return nil
 	}
@@ -271,6 +274,9 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
 	changes = append(changes, o.others...)
+	if o.opScripts != nil && !m.batch.isShared { // endBatch saves them once for a whole batch.
+		changes = m.scripts.cache.save(changes, m.isMended())
+	}
 	if o.watchRecord != nil {
 		changes = append(changes, m.record(recordWatch, uint64(o.number), o.watchRecord))
 	}

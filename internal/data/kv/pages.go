@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 
@@ -42,7 +41,7 @@ var counterPage = pageName{}
 const workPerPageByte = 2
 
 var (
-	errPageKey = fmt.Errorf("ERR keys that begin with %+q are reserved: use another", PagePrefix)
+	errPageKey = limitErrorf("ERR keys that begin with %+q are reserved: use another", PagePrefix)
 	errDamaged = errors.New("ERR a part of the collection is missing or damaged, and the command had no effect: delete the key")
 )
 
@@ -62,6 +61,7 @@ func (n pageName) appendKey(dst []byte) []byte {
 type paging struct {
 	open        []*forest // by the step that is running
 	isRehearsal bool
+	metDamage   bool // A rehearsal does if a write changes its pages meanwhile.
 
 	writes  []pageWrite
 	records []machine.Mutation
@@ -177,6 +177,7 @@ func (c *call) newForest(kind byte) *forest {
 	f.call = c
 	f.generation = 0
 	f.Reset(f, kind != typeSet)
+	f.ChargesForCopies = c.isMended()
 	c.paging.open = append(c.paging.open, f)
 	return f
 }
@@ -210,6 +211,7 @@ func (c *call) checkForests() error {
 		if err := c.withinLimits(); err != nil {
 			return err
 		}
+		c.paging.metDamage = true
 		return undone{errDamaged}
 	}
 	return nil

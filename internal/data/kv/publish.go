@@ -94,7 +94,7 @@ func messageOf(args [][]byte) notice.Message {
 // CheckChannel returns the reply for a name that is too long.
 func CheckChannel(name []byte) error {
 	if len(name) > MaxKeySize {
-		return fmt.Errorf("ERR name of %d bytes is too large: use a channel or prefix of at most %d bytes", len(name), MaxKeySize)
+		return limitErrorf("ERR name of %d bytes is too large: use a channel or prefix of at most %d bytes", len(name), MaxKeySize)
 	}
 	return nil
 }

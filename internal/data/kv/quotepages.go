@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
 )
@@ -49,7 +50,7 @@ func init() {
 	}
 	const one = MaxArgs
 	add(reach{argsPerItem: one, grows: byNothing},
-		"HGET", "HEXISTS", "HLEN", "HSTRLEN", "SISMEMBER", "SCARD", "ZCARD", "ZSCORE", "ZRANK", "ZREVRANK", "ZCOUNT", "ZLEXCOUNT",
+		"HGET", "HEXISTS", "HLEN", "HSTRLEN", "SISMEMBER", "SCARD", "ZCARD", "ZSCORE", "ZRANK", "ZREVRANK", "ZCOUNT",
 		"LLEN", "LINDEX", "BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX")
 	add(reach{argsPerItem: one, counted: true, grows: byNothing},
 		"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER")
@@ -60,7 +61,7 @@ func init() {
 	add(reach{argsPerItem: 2, grows: byArguments}, "HSET", "HMSET", "ZADD")
 	add(reach{tariffed: true, grows: byNothing}, "HGETALL", "HKEYS", "HVALS", "HSCAN", "SMEMBERS", "SSCAN", "SINTER", "SUNION", "SDIFF", "MEMORY")
 	add(reach{grows: byNothing},
-		"SINTERCARD", "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE", "ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN",
+		"SINTERCARD", "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE", "ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZLEXCOUNT", "ZSCAN",
 		"ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZMPOP", "BZMPOP", "ZUNION", "ZINTER", "ZDIFF", "ZINTERCARD",
 		"LRANGE", "LPOS", "LTRIM", "LREM", "LMPOP", "BLMPOP")
 	add(reach{grows: byArguments}, "LINSERT")
@@ -96,6 +97,9 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 	argBytes := sizeOfArguments(args)
 	items := r.items(args)
 	stored := 0
+	if r.grows == byArguments {
+		e.Work += hugeItemWork(args, max(items, 1))
+	}
 	for i, hash := range hashes {
 		if r.grows == byOtherKey && i == command.targetIndex() {
 			continue // It is overwritten, so its size costs nothing.
@@ -118,6 +122,10 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 		switch {
 		case items == 0 && (isLarge || grown > small || !r.tariffed):
 			e.needRehearsal(command, growth)
+			if r.counted && large.widest > tree.PageSize { // It may take huge items where its rehearsal took short ones.
+				count, _ := resp.ParseInt(args[2])
+				e.Work += large.seekWork(command, int(min(max(count, -count, 0), maxItemsAtOnce)))
+			}
 		case isLarge:
 			e.Work += large.seekWork(command, items)
 		default:
@@ -135,6 +143,18 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 	if r.grows == byOtherKey {
 		e.grow(hashes[command.targetIndex()], stored)
 	}
+}
+
+// hugeItemWork allows for a command's own huge items to be moved and copied as each of the others is added.
+func hugeItemWork(args [][]byte, items int) int {
+	widest := 0
+	for _, arg := range args[2:] {
+		widest = max(widest, len(arg))
+	}
+	if widest <= tree.PageSize {
+		return 0
+	}
+	return (items - 1) * 2 * workPerStringByte * widest
 }
 
 // Target returns which key a command changes, if it only reads the others.

@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"sort"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/notice"
@@ -18,6 +20,8 @@ var (
 	errNamesScored = errors.New("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
 )
 
+var errNamesUnordered = limitErrorf("ERR the members' names do not rise with their scores, so the command had no effect: use ZREM, or give them all one score")
+
 // A measure is what the limits of a range are in.
 type measure uint8
 
@@ -25,7 +29,7 @@ const (
 	byOption measure = iota // as ZRANGE's options say
 	byRank
 	byScore
-	byName // among members that all have one score
+	byName // among members whose names rise with their ranks
 )
 
 // A limit is one end of a range.
@@ -102,11 +106,57 @@ func (f *forest) countBelow(by measure, l limit, andAt bool) int {
 	}
 	first, _ := f.Order.At(0)
 	score, _ := split(first, scoreSize)
+	if f.call.isMended() && !f.hasOneScore() {
+		return f.searchNames(l.name[1:], andAt)
+	}
 	key := f.keyOfScored(scoreOf(score), l.name[1:])
 	if andAt {
 		key = append(key, 0)
 	}
 	return f.Order.Rank(key)
+}
+
+func (f *forest) memberAt(rank int) item {
+	key, _ := f.Order.At(rank)
+	return itemOf(typeSortedSet, key, nil)
+}
+
+// hasOneScore is for a sorted set that is not empty.
+func (f *forest) hasOneScore() bool {
+	return bytes.Equal(f.memberAt(0).value, f.memberAt(f.Order.Len()-1).value)
+}
+
+// searchNames is countBelow for a name, whatever the scores.
+func (f *forest) searchNames(name []byte, andAt bool) int {
+	return sort.Search(f.Order.Len(), func(rank int) bool {
+		order := bytes.Compare(f.memberAt(rank).name, name)
+		return order > 0 || order == 0 && !andAt
+	})
+}
+
+// admits reports whether a name is on the inner side of a limit. side is 1 for the low limit, and -1 for the high one.
+func (l limit) admits(name []byte, side int) bool {
+	switch l.name[0] {
+	case '-':
+		return side > 0
+	case '+':
+		return side < 0
+	}
+	order := bytes.Compare(name, l.name[1:])
+	return order == side || order == 0 && !l.open
+}
+
+// covers reports whether all members of some ranks are in the range. They may not be if names do not rise with scores.
+func (r itemRange) covers(z collection, ranks span) bool {
+	if r.by != byName || ranks.len() == 0 || z.trees.hasOneScore() {
+		return true
+	}
+	covered := true
+	z.walk(ranks, front, func(it item) bool {
+		covered = r.low.admits(it.name, 1) && r.high.admits(it.name, -1)
+		return covered
+	})
+	return covered
 }
 
 // onRange makes a command out of a function of the members between its two limits.
@@ -115,6 +165,10 @@ func onRange(by measure, run func(*call, collection, span) error) func(*call) er
 }
 
 func onSpan(kind byte, by measure, run func(*call, collection, span) error) func(*call) error {
+	return onLimits(kind, by, func(c *call, s collection, r itemRange) error { return run(c, s, r.in(s)) })
+}
+
+func onLimits(kind byte, by measure, run func(*call, collection, itemRange) error) func(*call) error {
 	return func(c *call) error {
 		r, err := c.parseRange(by, c.args[2], c.args[3])
 		if err != nil {
@@ -124,14 +178,18 @@ func onSpan(kind byte, by measure, run func(*call, collection, span) error) func
 		if err != nil {
 			return err
 		}
-		return run(c, s, r.in(s))
+		return run(c, s, r)
 	}
 }
 
 func zcount(c *call, _ collection, ranks span) error { return c.replyCount(ranks.len()) }
 
 func zremRange(by measure, event *notice.Event) func(*call) error {
-	return onRange(by, func(c *call, z collection, ranks span) error {
+	return onLimits(typeSortedSet, by, func(c *call, z collection, r itemRange) error {
+		ranks := r.in(z)
+		if c.isMended() && !r.covers(z, ranks) {
+			return errNamesUnordered
+		}
 		c.removeRanks(&z, ranks)
 		return c.saveCounted(z, ranks.len(), event)
 	})

@@ -25,7 +25,7 @@ func (d *rationedDisk) GetFromMemory(dst, key []byte, hash uint64, limit int) (v
 }
 
 // rehearse runs an op that has no scripts on the present data, and drops all that it does. It returns
-// the work, and whether the allowance and the disk sufficed. Any goroutine may call it.
+// the work, and whether it reached the end. Any goroutine may call it.
 //
 // Only running a command tells which pages it needs, and how many members lie in its range. The data may
 // change during a rehearsal and after it, so nothing but estimates and loads may go by one.
@@ -35,9 +35,10 @@ func (o *op) rehearse(disk *rationedDisk, allowance int) (work int, finished boo
 	c := &call{version: resp.V3, args: o.args, keys: o.keys, hashes: o.hashes, memory: disk}
 	c.op = &op{machine: blank, command: o.command, body: o.body, keepsResult: true}
 	c.allowance = allowance
+	c.scripts = &o.machine.scripts
 	c.paging.isRehearsal = true
 	c.run(nil, o.command)
-	return c.work, c.work <= allowance && !c.cramped
+	return c.work, c.work <= allowance && !c.cramped && !c.paging.metDamage
 }
 
 // isRehearsed leaves out the steps that lead to no page. Some of them need more than a blank machine.

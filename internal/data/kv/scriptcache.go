@@ -38,15 +38,15 @@ type scripts struct {
 
 // A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.
 //
-// Whether an EVALSHA runs must be the same on every node, although commands on different keys run in different
-// orders. So the cache changes only in Order, where each command also takes what it will need. It is not known
-// by then whether a command is a repeat, or is stopped by a watch. Such a command loads or flushes all the same.
-//
 // Each user has two shelves, for SCRIPT LOAD and for EVAL. When the cache is full, the fullest shelf loses the
 // script at its front. So a program that makes a new source for each call pushes out only its own. A source
 // that several users send has a copy on the shelf of each, and stays for as long as any of those. On disk:
 //
 //	recordScript | sha | user:32 | loaded?:8  ->  stamp:64 | source
+//
+// From version.Mended on, a script that moves is not saved again. A second record overrides its stamp:
+//
+//	recordScriptStamp | sha | user:32 | loaded?:8  ->  stamp:64
 type scriptCache struct {
 	sources sync.Map // by scriptName; any goroutine may read it
 
@@ -54,6 +54,8 @@ type scriptCache struct {
 	shelves []*shelf                       // by user, and then EVAL's first; none is empty
 	bytes   int
 	clock   uint64 // counts the bytes put on shelves; it is the newest script's stamp
+
+	unsaved []*cachedScript // those that the running slot has added, moved or evicted, in order
 }
 
 type scriptName = [40]byte
@@ -63,7 +65,10 @@ type cachedScript struct {
 	source string
 	stamp  uint64
 	shelf  shelfName
-	place  *list.Element // on that shelf
+	place  *list.Element // on that shelf; nil once it is evicted
+
+	isUnsaved bool // it is in scriptCache.unsaved
+	hasRecord bool
 }
 
 type shelfName struct {
@@ -79,8 +84,8 @@ type shelf struct {
 
 func (s *cachedScript) size() int { return scriptOverhead + len(s.source) }
 
-func (s *cachedScript) recordKey() []byte {
-	key := append([]byte{recordScript}, s.name[:]...)
+func (s *cachedScript) recordKey(kind byte) []byte {
+	key := append([]byte{kind}, s.name[:]...)
 	return append(binary.BigEndian.AppendUint32(key, uint32(s.shelf.user)), s.shelf.loaded)
 }
 
@@ -90,14 +95,21 @@ func (c *scriptCache) load(state machine.Scanner) {
 	c.shelves = nil
 	c.bytes = 0
 	c.clock = 0
+	c.unsaved = nil
+	stamps := map[string]uint64{}
+	state.Scan(machine.Records, []byte{recordScriptStamp}, []byte{recordScriptStamp + 1}, func(key, record []byte) bool {
+		stamps[string(key[1:])] = binary.BigEndian.Uint64(record)
+		return true
+	})
 	var saved []*cachedScript
 	state.Scan(machine.Records, []byte{recordScript}, []byte{recordScript + 1}, func(key, record []byte) bool {
 		shelf := key[1+len(scriptName{}):]
 		saved = append(saved, &cachedScript{
-			name:   scriptName(key[1:]),
-			source: string(record[8:]),
-			stamp:  binary.BigEndian.Uint64(record),
-			shelf:  shelfName{admission.User(binary.BigEndian.Uint32(shelf)), shelf[4]},
+			name:      scriptName(key[1:]),
+			source:    string(record[8:]),
+			stamp:     max(binary.BigEndian.Uint64(record), stamps[string(key[1:])]),
+			shelf:     shelfName{admission.User(binary.BigEndian.Uint32(shelf)), shelf[4]},
+			hasRecord: true,
 		})
 		return true
 	})
@@ -157,6 +169,7 @@ func (c *scriptCache) shelve(s *cachedScript) {
 func (c *scriptCache) unshelve(s *cachedScript) {
 	i, _ := c.findShelf(s.shelf)
 	c.shelves[i].scripts.Remove(s.place)
+	s.place = nil
 	c.shelves[i].bytes -= s.size()
 	if c.shelves[i].bytes == 0 {
 		c.shelves = slices.Delete(c.shelves, i, i+1)
@@ -165,18 +178,17 @@ func (c *scriptCache) unshelve(s *cachedScript) {
 	c.copies[s.name] = slices.DeleteFunc(c.copies[s.name], func(other *cachedScript) bool { return other == s })
 }
 
-// put adds a script at the back of its shelf, and appends the changes for the disk.
-func (c *scriptCache) put(changes []machine.Mutation, s *cachedScript) []machine.Mutation {
+// put adds a script at the back of its shelf.
+func (c *scriptCache) put(s *cachedScript) {
 	for c.bytes+s.size() > maxScriptBytes {
-		changes = c.evict(changes)
+		c.evict()
 	}
 	s.stamp = c.clock + uint64(s.size())
 	c.shelve(s)
-	record := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(s.source)), s.stamp)
-	return append(changes, machine.Mutation{Space: machine.Records, Key: s.recordKey(), Value: append(record, s.source...)})
+	c.noteUnsaved(s)
 }
 
-func (c *scriptCache) evict(changes []machine.Mutation) []machine.Mutation {
+func (c *scriptCache) evict() {
 	fullest := slices.MaxFunc(c.shelves, func(a, b *shelf) int { return cmp.Compare(a.bytes, b.bytes) })
 	oldest := fullest.scripts.Front().Value.(*cachedScript)
 	c.unshelve(oldest)
@@ -184,104 +196,53 @@ func (c *scriptCache) evict(changes []machine.Mutation) []machine.Mutation {
 		delete(c.copies, oldest.name)
 		c.sources.Delete(oldest.name)
 	}
-	return append(changes, machine.Mutation{Space: machine.Records, Key: oldest.recordKey()})
+	c.noteUnsaved(oldest)
 }
 
-func (c *scriptCache) flush(changes []machine.Mutation) []machine.Mutation {
+func (c *scriptCache) flush() {
 	for c.bytes > 0 {
-		changes = c.evict(changes)
+		c.evict()
 	}
 	c.clock = 0 // as it would be after a restart
-	return changes
 }
 
 // use keeps the oldest copy of a script from being the next to go. It seldom changes anything.
-func (c *scriptCache) use(changes []machine.Mutation, copies []*cachedScript) []machine.Mutation {
-	oldest := copies[0]
-	if c.clock-oldest.stamp < staleScriptBytes {
-		return changes
+func (c *scriptCache) use(copies []*cachedScript) {
+	if oldest := copies[0]; c.clock-oldest.stamp >= staleScriptBytes {
+		c.unshelve(oldest)
+		c.put(oldest)
 	}
-	c.unshelve(oldest)
-	return c.put(changes, oldest)
 }
 
-// A cacheResult is what one EVAL or SCRIPT of an op took from the cache in Order.
-type cacheResult struct {
-	source string
-	found  bool
-	exist  []bool // for SCRIPT EXISTS
+func (c *scriptCache) noteUnsaved(s *cachedScript) {
+	if !s.isUnsaved {
+		s.isUnsaved = true
+		c.unsaved = append(c.unsaved, s)
+	}
 }
 
-// orderScripts is Order for an op that has an EVAL or a SCRIPT.
-func (o *op) orderScripts() {
-	if o.runsScripts {
-		o.orderTime()
-	}
-	for command, step := range o.steps() {
-		if command.IsEvalOrScript() {
-			o.cacheResults = append(o.cacheResults, o.orderStep(command, step))
+// save appends a slot's changes for the disk. A script is saved once, however often it has moved.
+func (c *scriptCache) save(changes []machine.Mutation, stampsApart bool) []machine.Mutation {
+	for _, s := range c.unsaved {
+		set := func(kind byte, value []byte) {
+			changes = append(changes, machine.Mutation{Space: machine.Records, Key: s.recordKey(kind), Value: value})
 		}
-	}
-}
-
-func (o *op) nextCacheResult() cacheResult {
-	o.cacheResultsUsed++
-	return o.cacheResults[o.cacheResultsUsed-1]
-}
-
-func (o *op) orderStep(command *Command, args [][]byte) (result cacheResult) {
-	cache := &o.machine.scripts.cache
-	switch {
-	case command.takesSHA():
-		return o.useScript(args[1])
-	case command.IsEval():
-		if _, _, err := splitEval(args); err == nil {
-			return o.addScript(args[1], shelfName{user: o.user})
+		switch stamp := binary.BigEndian.AppendUint64(nil, s.stamp); {
+		case s.place == nil:
+			set(recordScript, nil)
+			if stampsApart {
+				set(recordScriptStamp, nil)
+			}
+		case s.hasRecord && stampsApart:
+			set(recordScriptStamp, stamp)
+		default:
+			set(recordScript, append(stamp, s.source...))
 		}
-	case isScriptLoad(args):
-		return o.addScript(args[2], shelfName{user: o.user, loaded: 1})
-	case isScriptFlush(args):
-		o.others = cache.flush(o.others)
-	case resp.Is(args[1], "SHOW") && len(args) == 3:
-		return o.useScript(args[2])
-	case resp.Is(args[1], "EXISTS"):
-		for _, sha := range args[2:] {
-			result.exist = append(result.exist, len(cache.copiesOf(sha)) > 0)
-		}
+		s.isUnsaved = false
+		s.hasRecord = true
 	}
-	return result
-}
-
-func (o *op) useScript(sha []byte) cacheResult {
-	cache := &o.machine.scripts.cache
-	copies := cache.copiesOf(sha)
-	if len(copies) == 0 {
-		return cacheResult{}
-	}
-	result := cacheResult{source: copies[0].source, found: true}
-	o.others = cache.use(o.others, copies)
-	return result
-}
-
-func (o *op) addScript(source []byte, shelf shelfName) cacheResult {
-	cache := &o.machine.scripts.cache
-	name := script.SHA(source)
-	copies := cache.copies[name]
-	suffices := func(s *cachedScript) bool { return s.shelf.user == shelf.user && s.shelf.loaded >= shelf.loaded }
-	var text string
-	switch {
-	case len(copies) == 0:
-		text = string(source)
-		o.compiling += compileWork(len(source)) // Its origin has compiled it already, and must count it too.
-	case copies[0].source != string(source): // two sources with one SHA
-		return cacheResult{source: string(source), found: true}
-	case slices.ContainsFunc(copies, suffices):
-		return o.useScript(name[:])
-	default:
-		text = copies[0].source
-	}
-	o.others = cache.put(o.others, &cachedScript{name: name, source: text, shelf: shelf})
-	return cacheResult{source: text, found: true}
+	c.unsaved = nil
+	return changes
 }
 
 func isScriptLoad(args [][]byte) bool { return len(args) == 3 && resp.Is(args[1], "LOAD") }
@@ -313,7 +274,7 @@ var scriptHelp = []string{
 	"KILL: does nothing, since a script that runs too long is stopped and undone.",
 }
 
-// scriptCommand only replies. The cache has changed in Order.
+// scriptCommand only replies: see changeCache.
 func scriptCommand(c *call) error {
 	result := c.op.nextCacheResult()
 	if c.op.command.IsScript() {

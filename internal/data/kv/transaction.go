@@ -163,7 +163,7 @@ func runSteps(c *call) error {
 		} else {
 			err = c.step(command)
 		}
-		if isUndone(err) {
+		if c.isUndoneBy(err) {
 			return err
 		}
 		if errors.Is(err, errReplySize) && (c.op == nil || !c.op.lax) {

@@ -159,6 +159,9 @@ func baseLoadString(a arguments) []value {
 	a.step(CompileSteps(len(source)) + slowParseSteps*min(len(source)/len("1e-100"), maxSlowNumbers))
 	a.alloc(len(source) * nodeBytes)
 	compiled, err := compileCode(source)
+	if _, isLimit := err.(LimitError); isLimit && a.haltsAtLimits {
+		a.exceed("%v", err)
+	}
 	if err != nil {
 		return []value{nil, err.Error()}
 	}

@@ -133,7 +133,7 @@ func (m *machine) assign(l *local, o operand) {
 func (m *machine) deepen(weight int) {
 	m.depth += weight
 	if m.depth > maxDepth {
-		m.fail("stack overflow")
+		m.exceed("stack overflow")
 	}
 	m.step(weight)
 }

@@ -112,7 +112,7 @@ func needsEscape(c byte) bool {
 func (b *buffer) jsonTable(t *table, depth int) {
 	m := b.m
 	if depth > maxNesting {
-		m.fail("Cannot serialise, excessive nesting (%d)", depth)
+		m.exceed("Cannot serialise, excessive nesting (%d)", depth)
 	}
 	count, length := m.shape(t)
 	sparse := m.json.sparseRatio > 0 && length > max(m.json.sparseSafe, m.json.sparseRatio*count)
@@ -205,7 +205,7 @@ func (r *jsonReader) skip(token string) (found bool) {
 func (r *jsonReader) value(depth int) value {
 	r.step(4)
 	if depth >= maxNesting {
-		r.fail("Found too many nested data structures (%d) at character %d", depth+1, r.size-len(r.rest)+1)
+		r.exceed("Found too many nested data structures (%d) at character %d", depth+1, r.size-len(r.rest)+1)
 	}
 	switch {
 	case r.skip(`"`):

@@ -34,6 +34,8 @@ type machine struct {
 	objects int // how many tables and functions have been made
 	random  uint64
 
+	haltsAtLimits bool
+
 	frame
 	result    operand // see flow
 	results   []value
@@ -72,6 +74,7 @@ func newMachine(request Request) *machine {
 	m.steps = request.Steps
 	m.memory = MaxMemory
 	m.random = request.Seed
+	m.haltsAtLimits = request.HaltsAtLimits
 	m.json = defaultJSON
 	m.host = request.Host
 	m.version = resp.V2
@@ -113,7 +116,7 @@ func (m *machine) alloc(n int) {
 func (m *machine) list(n int) {
 	const short = 16
 	if n > maxValues {
-		m.fail("too many results to unpack")
+		m.fail("too many results to unpack") // Redis has this limit too.
 	}
 	m.step(n)
 	if n > short {
@@ -135,6 +138,14 @@ func (m *machine) throw(v value) {
 
 // fail throws a message that says where the script is.
 func (m *machine) fail(format string, args ...any) { m.failAt(m.line, fmt.Sprintf(format, args...)) }
+
+// exceed is fail for a limit.
+func (m *machine) exceed(format string, args ...any) {
+	if m.haltsAtLimits {
+		panic(halted{fmt.Errorf("ERR the script passed a limit, and had no effect: user_script:%d: %s", m.line, fmt.Sprintf(format, args...))})
+	}
+	m.fail(format, args...)
+}
 
 func (m *machine) failAt(line int, text string) {
 	if line > 0 {

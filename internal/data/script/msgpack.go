@@ -160,7 +160,7 @@ func (r *msgpackReader) unsigned(size int) (n uint64) {
 func (r *msgpackReader) value(depth int) value {
 	r.step(2)
 	if depth >= maxNesting {
-		r.fail("Too many nested tables in input.")
+		r.exceed("Too many nested tables in input.")
 	}
 	switch tag := int(r.unsigned(1)); {
 	case tag < 0x80 || tag >= 0xe0:

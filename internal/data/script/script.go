@@ -38,6 +38,9 @@ var (
 	ErrFault = errors.New("ERR the script met a bug in Perch's Lua, and had no effect: please report it")
 )
 
+// A LimitError refuses a source that Redis would have compiled.
+type LimitError struct{ error }
+
 // A Script is compiled code. It never changes, so goroutines may share it.
 type Script struct {
 	main *function
@@ -50,6 +53,10 @@ type Request struct {
 	Seed       uint64 // for math.random
 	Steps      int    // the budget; a step takes 10 to 40 ns
 	Host       Host
+
+	// HaltsAtLimits makes the limits on recursion, nesting and lists end the run, as those on steps
+	// and memory do. Otherwise they raise Lua's own errors, as they do in older logs.
+	HaltsAtLimits bool
 }
 
 // A Host runs the commands of a script.

@@ -24,7 +24,7 @@ func (t *Tree) splitUpward(p *page, ordering Ordering) {
 		children := t.childrenOf(up.page)
 		pieces[0].bound = children[up.child].bound
 		p = up.page
-		p.data = makeInner(slices.Replace(children, up.child, up.child+1, pieces...))
+		p.data = t.makeInner(slices.Replace(children, up.child, up.child+1, pieces...))
 		t.forest.touch(p)
 	}
 	t.raiseRoot(ordering)
@@ -44,7 +44,7 @@ func (t *Tree) raiseRoot(ordering Ordering) {
 		}
 		old := t.forest.create()
 		old.data = t.root.data
-		t.root.data = makeInner(t.split(old, t.height, ordering))
+		t.root.data = t.makeInner(t.split(old, t.height, ordering))
 		t.height++
 	}
 }
@@ -61,6 +61,7 @@ func (t *Tree) split(p *page, level int, ordering Ordering) []child {
 
 func (t *Tree) splitLeaf(p *page, size int, ordering Ordering) (pieces []child) {
 	var last []byte
+	original, half := p, len(p.data)/2
 	for rest := p.data; len(rest) > 0; {
 		var piece child
 		if first, _, _ := t.cut(rest); ordering == ByKey {
@@ -78,9 +79,15 @@ func (t *Tree) splitLeaf(p *page, size int, ordering Ordering) (pieces []child) 
 			end = next
 			piece.items++
 		}
-		if len(pieces) == 0 {
+		switch {
+		case len(pieces) == 0:
 			p.data = rest[:end]
-		} else {
+		case end > max(half, PageSize):
+			// A huge item takes the buffer with it. Otherwise each short item that is split off before it would pin a copy.
+			original.data = slices.Clone(original.data)
+			p = t.forest.create()
+			p.data = rest[:end]
+		default:
 			p = t.forest.create()
 			p.data = append(p.data, rest[:end]...)
 		}
@@ -106,7 +113,7 @@ func (t *Tree) splitInner(p *page, size int) (pieces []child) {
 		if len(pieces) > 0 {
 			p = t.forest.create()
 		}
-		p.data = makeInner(rest[:end])
+		p.data = t.makeInner(rest[:end])
 		piece.id = p.id
 		pieces = append(pieces, piece)
 		rest = rest[end:]
@@ -127,7 +134,7 @@ func (t *Tree) shrunk(p *page, removed int) {
 		up := t.ascend()
 		if len(p.data) == 0 {
 			f.drop(p.id)
-			up.page.data = makeInner(slices.Delete(t.childrenOf(up.page), up.child, up.child+1))
+			up.page.data = t.makeInner(slices.Delete(t.childrenOf(up.page), up.child, up.child+1))
 		} else if !t.join(up.page, max(up.child-1, 0), level) {
 			break
 		}
@@ -161,13 +168,13 @@ func (t *Tree) join(parent *page, i, level int) (joined bool) {
 	} else {
 		both := inner(right.data).appendChildren(t.childrenOf(left))
 		both[inner(left.data).len()].bound = rows.bound(i + 1)
-		left.data = makeInner(both)
+		left.data = t.makeInner(both)
 	}
 	f.touch(left)
 	children := t.childrenOf(&page{data: rows})
 	children[i].items += children[i+1].items
 	f.drop(right.id)
-	parent.data = makeInner(slices.Delete(children, i+1, i+2))
+	parent.data = t.makeInner(slices.Delete(children, i+1, i+2))
 	return true
 }
 

@@ -43,6 +43,7 @@ func (t *Tree) write(at place, replaces bool, key, value []byte, ordering Orderi
 	} else {
 		t.recount(1)
 	}
+	f.affordHuge(len(at.rest())-oldSize, bytesMovedPerWork)
 	at.leaf.data = slices.Replace(at.leaf.data, at.offset, at.offset+oldSize, f.item...)
 	f.touch(at.leaf)
 	t.splitUpward(at.leaf, ordering)
@@ -109,7 +110,7 @@ func (t *Tree) cutChildren(p *page, first, n int) (removed int) {
 		removed += children[end].items
 		t.forest.dropAll(children[end].id, t.level()-1)
 	}
-	p.data = makeInner(slices.Delete(children, first, end))
+	p.data = t.makeInner(slices.Delete(children, first, end))
 	t.shrunk(p, removed)
 	return removed
 }
@@ -128,4 +129,11 @@ func (t *Tree) childrenOf(p *page) []child {
 	f := t.forest
 	f.children = inner(p.data).appendChildren(slices.Grow(f.children[:0], 2*PageSize/rowSize))
 	return f.children
+}
+
+// makeInner charges for long bounds, which are copied with each change to their page's rows.
+func (t *Tree) makeInner(children []child) []byte {
+	data := makeInner(children)
+	t.forest.affordHuge(len(data), 1)
+	return data
 }

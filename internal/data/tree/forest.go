@@ -25,6 +25,8 @@ const (
 	WorkPerSearch = 512
 	WorkPerItem   = 8 // that is counted or visited
 	WorkPerDrop   = 128
+
+	bytesMovedPerWork = 8 // within a leaf
 )
 
 // maxHeight is more than MaxItems need, even if each inner page has only two children.
@@ -49,6 +51,9 @@ type Source interface {
 type Forest struct {
 	// Names and Order are the two trees. A collection uses one or both.
 	Names, Order Tree
+
+	// ChargesForCopies makes it work to move or copy a huge item or bound. In older logs that is free. Set it after Reset.
+	ChargesForCopies bool
 
 	source  Source
 	nextID  uint64 // An id is never used twice.
@@ -152,6 +157,13 @@ func (f *Forest) afford(work int) bool {
 		f.broken = true
 	}
 	return !f.broken
+}
+
+// affordHuge charges for handling some bytes of a page, if they are more than the price of a search covers.
+func (f *Forest) affordHuge(bytes, bytesPerWork int) {
+	if bytes > SmallSize && f.ChargesForCopies {
+		f.afford(bytes / bytesPerWork)
+	}
 }
 
 // blank adds an empty page to those that have been met.

@@ -37,7 +37,7 @@ func init() {
 			{"kv.scriptHost.resolve", ` && h.readOnly`, ` && false`},
 		}},
 		{"R23/undone_with_its_transaction", "kv.TestAScriptThatIsStoppedHasNoEffect", unitTest, []patch{
-			{"kv.runSteps", `isUndone(err)`, `false`},
+			{"kv.runSteps", `c.isUndoneBy(err)`, `false`},
 		}},
 		{"R23/no_time_in_doubt", "kv.TestAScriptThatIsStoppedHasNoEffect", unitTest, []patch{
 			{"kv.scriptHost.setTime", `c.op.time == 0`, `false`},
