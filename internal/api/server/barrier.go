@@ -150,6 +150,7 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 		if grown == nil || !blocks {
 			return nil
 		}
+		p.hasBlocked = true
 		// A read that is still blocked after the stream grew waits for a later position. If every
 		// write woke thousands of those, they would take all processors. So they back off.
 		var rested <-chan time.Time
@@ -169,7 +170,7 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 		case <-p.wanted.Done():
 			return nil
 		case <-checks:
-			if p.conn.isStalled() || p.holdsUpAHandover() {
+			if p.conn.hasGone() || p.conn.isStalled() || p.holdsUpAHandover() {
 				return nil
 			}
 			if o.Gate.Leased(o.Backend.Now()) {

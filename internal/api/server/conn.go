@@ -125,7 +125,7 @@ func (c *conn) run() {
 	defer c.kill()
 	defer c.dismiss()
 	var drain context.CancelFunc
-	c.drained, drain = context.WithCancel(c.server.abandoned)
+	c.drained, drain = context.WithCancel(c.taking)
 	defer context.AfterFunc(c.server.stopping, func() { c.leave(true) })()
 	if c.port == SentinelPort {
 		defer c.openSentinel()()

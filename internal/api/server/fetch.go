@@ -159,6 +159,7 @@ func (c *conn) resume(p *pending) {
 		c.refuseColdRead(p)
 		p.Kind, p.Keys = p.kind(), nil // It has not started, so it is now like one refused on arrival.
 	}
+	p.checkRights()
 	switch {
 	case !p.tagged:
 	case c.answer(&p.request):

@@ -48,6 +48,9 @@ func (c *conn) accept(p *pending) {
 	if p.pop != nil && c.continuePop(p) {
 		return
 	}
+	if p.hasBlocked && !p.tagged {
+		c.endIfGone(p)
+	}
 	if p.watches != nil {
 		c.noteWatchOutcome(p)
 	}
@@ -66,6 +69,7 @@ func (c *conn) accept(p *pending) {
 }
 
 func (c *conn) sendReply(p *pending) {
+	p.checkRightsToReply()
 	c.count(p)
 	c.beginReply(&p.request)
 	switch {
@@ -80,9 +84,7 @@ func (c *conn) sendReply(p *pending) {
 	case p.isOnceTransaction() && !kv.FitsTransaction(p.reply, p.steps):
 		c.fail(errTokenOfAnother)
 	case p.query != nil:
-		for more := true; more && !c.dead; {
-			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
-		}
+		c.sendPages(p)
 	case p.locals != nil && p.reply[0] == '*':
 		p.locals.replyAmong(c, p.reply, p.shapes)
 	case p.shapes != nil && p.command.IsTransaction() && p.reply[0] == '*':
@@ -95,6 +97,17 @@ func (c *conn) sendReply(p *pending) {
 		c.appendReply(p.reply, p.shapes.At(0))
 	}
 	c.endReply()
+}
+
+// sendPages reads the stream as fast as the client takes it. A reply that has begun cannot become an error.
+func (c *conn) sendPages(p *pending) {
+	for more := true; more && !c.dead; {
+		if p.checkRightsToReply(); p.err != nil {
+			c.failWrite()
+			return
+		}
+		c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
+	}
 }
 
 // appendReply takes a reply of the machine, which is in RESP3.

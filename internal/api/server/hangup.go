@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // presence is what a connection's waiting commands know of its client.
@@ -30,8 +33,28 @@ func (c *conn) awaitRoom() {
 	c.stalledSince.CompareAndSwap(nil, &now)
 	c.watchInbox()
 	c.roomy.Wait()
+	c.heedDismissal()
 	if !c.mustWait() {
 		c.stalledSince.Store(nil)
+	}
+}
+
+// heedDismissal follows each wait of the receiver. A connection that was killed meanwhile takes no more of its input.
+func (c *conn) heedDismissal() {
+	if c.taking.Err() != nil {
+		c.ending = true
+	}
+}
+
+// hasGone reports whether the client has closed its end or been sent away, so that an element would be lost on it. It needs no lock.
+func (c *conn) hasGone() bool { return c.drained.Err() != nil || poll.HasHungUp(c.lender) }
+
+// endIfGone takes an untagged command that has blocked, and is over. As in Redis, the commands
+// behind it do not run if their client has gone meanwhile. One might take an element for nobody.
+func (c *conn) endIfGone(p *pending) {
+	if c.hasGone() {
+		c.stopTaking()
+		p.End(sequence.Failed) // for those that were taken already
 	}
 }
 

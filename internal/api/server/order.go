@@ -47,6 +47,7 @@ func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.
 
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {
+	p.checkRights()
 	if !p.conn.answer(&p.request) {
 		if p.cold {
 			p.conn.fetch(p)

@@ -65,6 +65,7 @@ type pending struct {
 
 	conn    *conn
 	owner   kv.Owner // as of its arrival
+	warrant warrant
 	size    int
 	arrived time.Duration
 	encoded []byte      // for the backend
@@ -94,6 +95,7 @@ type pending struct {
 	failure error  // from the backend
 
 	metHungDisk bool // while its keys were fetched
+	hasBlocked  bool // it has waited for a later write
 }
 
 // postpone copies a request, and starts it or puts it in the queue.
@@ -143,6 +145,7 @@ func (c *conn) keep(r *request) *pending {
 		status: r.status, watches: r.watches, heldMulti: r.heldMulti,
 	}}
 	p.user = r.user
+	p.warrant = warrant{c.pass, c.user}
 	p.locals = r.locals
 	p.borrows = r.borrows
 	p.account = r.account
@@ -247,6 +250,7 @@ func (c *conn) discard(p *pending) {
 func (c *conn) launch(p *pending) {
 	p.trail.await(c.causeOf(p), c.now().Mono)
 	o := &c.server.options
+	p.checkRights()
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)
@@ -287,7 +291,8 @@ func (c *conn) submit(p *pending, command []byte) {
 // send sees that a write is answered within a limit from its arrival, although the
 // backend counts from now and the write may have waited long for its turn.
 func (c *conn) send(p *pending, command []byte, limit time.Duration) {
-	if p.heldMulti {
+	p.checkRights() // It may have been parked.
+	if p.heldMulti || p.err != nil {
 		p.done(nil, nil)
 		return
 	}

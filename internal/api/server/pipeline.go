@@ -38,7 +38,7 @@ type mobility struct {
 	region atomic.Pointer[string]
 	wrote  atomic.Bool // see Client
 
-	// taking ends when no more input is to be read. The commands that have been taken are still answered.
+	// taking ends when no more input is to be read. The commands that have been taken are still answered, but one that blocks gives up.
 	taking  context.Context
 	dismiss context.CancelFunc
 

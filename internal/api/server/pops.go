@@ -3,15 +3,12 @@ package server
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/sys/access"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // This file makes the attempts of a blocking pop, and waits between them: see package blocking.
@@ -25,8 +22,7 @@ var errCannotWait = fmt.Errorf("%w: this node is cut off from the log, and would
 type blockedPop struct {
 	keys     [][]byte
 	deadline time.Time
-	writer   uint64       // of its request
-	user     *access.User // nil if there are no users
+	writer   uint64 // of its request
 
 	isWaiting bool // and so not in an attempt
 	isCalled  bool // which is how the wait has ended
@@ -40,7 +36,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.copyArgs(r.args)
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
-	p.pop = &blockedPop{keys: pop.Keys, deadline: time.Now().Add(pop.Timeout), writer: r.writer, user: c.user}
+	p.pop = &blockedPop{keys: pop.Keys, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
@@ -57,7 +53,8 @@ func (c *conn) awaitPop() (mayTake bool) {
 		c.roomy.Wait()
 	}
 	c.begin()
-	return !c.dead
+	c.heedDismissal()
+	return !c.ending
 }
 
 // continuePop takes a pop whose attempt or wait has ended, and reports whether it goes on.
@@ -91,20 +88,12 @@ func (c *conn) continuePop(p *pending) bool {
 }
 
 func (c *conn) attemptAgain(p *pending) {
-	forbidden := func(key []byte) bool { return !p.pop.user.Latest().May(access.Write, key) }
-	if p.pop.user != nil && slices.ContainsFunc(p.command.Keys.Of(p.args), forbidden) {
-		p.done(resp.AppendError(nil, "NOPERM the user lost its permissions to a key while the command was waiting"), nil)
-		return
-	}
 	size := p.size
 	c.encode(p, &request{command: p.command, args: p.args, all: p.args, writer: p.pop.writer})
 	p.size = size
 	p.reply = nil
 	c.launch(p)
 }
-
-// hasGone reports whether the client has closed its end, so that an element would be lost on it. It needs no lock.
-func (c *conn) hasGone() bool { return c.drained.Err() != nil || poll.HasHungUp(c.lender) }
 
 // awaitKeys is "AWAITKEYS key… timeout". It replies 1 once this node sees an element that no other waiter was told of, or else 0.
 func (p *pending) awaitKeys() (reply []byte, failure error) {
@@ -123,6 +112,7 @@ func (p *pending) awaitKeys() (reply []byte, failure error) {
 // awaitElements runs on a goroutine of its own. Like a blocked XREAD, it gives up early rather than hold up its connection's end.
 func (p *pending) awaitElements(ctx context.Context, keys [][]byte, timeout time.Duration) (called bool, failure error) {
 	c, o := p.conn, &p.conn.server.options
+	p.hasBlocked = true
 	room := o.Machine.Waiters()
 	waiter := room.Join(keys)
 	defer room.Leave(waiter)

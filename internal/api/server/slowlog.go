@@ -42,10 +42,14 @@ func (c *conn) viewer() viewer {
 	switch {
 	case c.server.options.Users == nil:
 		return viewer{monitors: true, administers: true}
-	case c.user == nil: // A RESET has arrived behind the question.
+	case c.pass == nil: // A RESET has arrived behind the question.
 		return viewer{}
 	}
-	return viewer{name: c.user.Name, monitors: c.user.MayMonitor(), administers: c.user.May(access.Administer, nil)}
+	user := c.pass.User() // The question may have waited for its turn.
+	if user == nil {
+		return viewer{}
+	}
+	return viewer{name: user.Name, monitors: user.MayMonitor(), administers: user.May(access.Administer, nil)}
 }
 
 func (v viewer) owns(user string) bool { return v.administers || user != "" && user == v.name }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -23,7 +25,7 @@ func (c *conn) followUser() (isLoggedIn bool) {
 
 // UsersChanged follows access.Users.Replace.
 //
-// Each command is judged by its user's rights on arrival, and each message as it is handed out. So this
+// Each command is judged by its user's rights on arrival and after any wait, and each message as it is handed out. So this
 // only ends the connections that would otherwise stay, or wait, by a right that they have lost.
 func (s *Server) UsersChanged(changes []access.Change) {
 	s.recountPlaces()
@@ -45,6 +47,7 @@ func (s *Server) UsersChanged(changes []access.Change) {
 			c.sever()
 		case revoked:
 			go c.leave(true)
+			time.AfterFunc(killGrace, c.sever)
 		default:
 			go c.leaveIfWaiting()
 		}
