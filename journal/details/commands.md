@@ -37,7 +37,7 @@ As in Redis, a step that fails does not undo the others.
 - One of reads alone, without `WATCH`, is as local as an `MGET`.
 - `WATCH` notices every change, also a key that is created and deleted again. For that it goes through the log, and so takes
   about as long as a write. For a single string, `SET … IFEQ` does the job in half the time.
-- Once a client has sent `WATCH`, its next `EXEC` on that connection is conditional. If the `WATCH` failed for any reason, that `EXEC` replies null.
+- Once a client has sent `WATCH`, its next `EXEC` on that connection is conditional. If the `WATCH` failed, that `EXEC` replies null. Only one that Redis would refuse too, for want of rights or keys, is forgotten.
 - `WATCH perch:log` fails, because every write appends to the log. To append only if nobody else has, watch a counter and `INCR` it in the same transaction.
 
 ### Sending a watched transaction again

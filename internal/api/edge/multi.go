@@ -22,6 +22,7 @@ var (
 // node checks the steps. The edge only needs to know where they end, and whether any writes.
 type multi struct {
 	open     bool
+	refused  bool // its MULTI was
 	writes   bool
 	watching bool
 	steps    int // that will have a reply in the EXEC's
@@ -46,6 +47,12 @@ func (c *conn) transact(w *words) {
 	case m.open && w.isExactly("DISCARD"):
 		kind = relay.Discard
 		m.end()
+	case m.open && w.is("EXEC"):
+		c.reject(w, kv.WrongArity("EXEC"))
+		return
+	case m.refused:
+		c.reject(w, kv.ErrMultiRefused)
+		return
 	case m.open && !c.hasRoomForStep():
 		c.reject(w, errNoRoom)
 		return
@@ -62,6 +69,9 @@ func (c *conn) transact(w *words) {
 			m.once = append(m.once, bytes.Clone(word))
 		}
 		w.once = nil
+	case w.isExactly("WATCH"): // A node would take it for the edge's word that a watch was lost.
+		c.reply(w, resp.AppendError(nil, kv.WrongArity("WATCH").Error()))
+		return
 	case w.is("WATCH"):
 		kind = relay.Watch
 		m.watching = true
@@ -88,6 +98,13 @@ func (c *conn) exec(w *words) {
 		}
 		w.once = m.once
 	}
+	if c.mustConfirmWatch() {
+		c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
+		if !c.Alive() {
+			return
+		}
+		m.watching = c.lane.relay.IsWatching()
+	}
 	isRepeat := len(w.once) > 0 && m.noteToken(string(kv.AppendToken(nil, w.once)))
 	if isRepeat {
 		// EXEC ends a watch, so this copy would run without one. The node that had the first
@@ -111,6 +128,9 @@ func (c *conn) exec(w *words) {
 	}
 	c.addInOrder(r)
 }
+
+// mustConfirmWatch reports whether an EXEC has to wait for the reply to its WATCH, which a node may forbid and forget.
+func (c *conn) mustConfirmWatch() bool { return c.multi.watching && resp.IsOnlyWatched(c.hello.Name) }
 
 func (c *conn) rejectExec(w *words, err error) {
 	c.multi.open = false

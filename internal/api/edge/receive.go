@@ -212,7 +212,7 @@ func (g guest) takeQuickly() bool {
 
 // isQuick is false for a command that may have to wait for a login, for a transaction, or for its keys to be tracked.
 func (g guest) isQuick(w *words) bool {
-	if len(g.multi.own) > 0 {
+	if len(g.multi.own) > 0 || g.mustConfirmWatch() {
 		return false
 	}
 	if w.err != nil || w.route == ownCommand || g.listening.tracks() {

@@ -6,7 +6,6 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // A route is how the edge carries a command.
@@ -105,12 +104,3 @@ func (w *words) is(name string) bool { return len(w.args) > 0 && resp.Is(w.args[
 
 // isExactly is for a command without arguments. With any, a node rejects it unheeded.
 func (w *words) isExactly(name string) bool { return len(w.args) == 1 && w.is(name) }
-
-// spellsWatch reports whether the command is a WATCH, even behind a ONCE prefix that could not be cut off.
-func (w *words) spellsWatch() bool {
-	if !w.is("ONCE") {
-		return w.is("WATCH")
-	}
-	start := w.args[:min(len(w.args), once.PrefixWords+1)]
-	return slices.ContainsFunc(start, func(word []byte) bool { return resp.Is(word, "WATCH") })
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
@@ -131,11 +132,20 @@ func (c *conn) reply(w *words, reply []byte) {
 
 // reject answers a command with an error, which does to a transaction what it would on a node.
 func (c *conn) reject(w *words, err error) {
+	if c.multi.open && w.tag == nil && !c.ending && kv.Spells(w.args, "EXEC") {
+		c.rejectExec(w, kv.ExecRefusal(err))
+		c.multi.end()
+		return
+	}
 	c.reply(w, resp.AppendError(nil, err.Error()))
 	if c.ending {
 		return
 	}
-	if w.spellsWatch() {
+	if !c.multi.open && w.tag == nil && c.upstream != nil && kv.SpellsOnceMulti(w.args) {
+		c.multi.open, c.multi.refused = true, true
+		c.lane.relay.AddMulti()
+	}
+	if kv.Spells(w.args, "WATCH") && !strings.HasPrefix(err.Error(), "NOAUTH") {
 		c.multi.watching = true
 		c.lane.relay.AddFailedWatch(c.multi.open)
 	}

@@ -72,7 +72,7 @@ type conn struct {
 	dead    bool // no more replies are sent
 	backlog
 	outbox    outbox
-	blockedBy *pending // an untagged pop that is not over
+	blockedBy *pending // an untagged pop, or a transaction that may change the name, which is not over
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 
@@ -257,8 +257,8 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)
 	}
-	if c.mustWatch && r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.
-		r.err = resp.ErrUnwatched
+	if r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.
+		r.unwatched = true
 	}
 	if r.once {
 		c.keepRead(r)
@@ -334,6 +334,7 @@ func (c *conn) makeRoom() {
 
 // answer replies to a request whose turn has come, if that needs no waiting.
 func (c *conn) answer(r *request) bool {
+	c.demandWatch(r)
 	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}

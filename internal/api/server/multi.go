@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 )
 
@@ -37,6 +36,7 @@ var (
 type multi struct {
 	open    bool
 	spoiled bool // a command was refused, so EXEC will be
+	refused bool // that command was the MULTI
 	steps   kv.Transaction
 	locals  localSteps
 	charged int // to the server's budget
@@ -56,6 +56,7 @@ func (c *conn) transact(r *request) {
 	case r.spellsWatch():
 		r.err = c.watch(r)
 	case r.err != nil:
+		c.heedRefusal(r)
 	case r.tagged && r.local != nil && (r.local.run == nil || r.local.name == "RESET"):
 		r.err = errTaggedMulti
 	case r.tagged || r.last:
@@ -70,6 +71,18 @@ func (c *conn) transact(r *request) {
 		r.err = c.control(r, name)
 	case m.open:
 		c.queue(r)
+	}
+}
+
+// heedRefusal lets a MULTI or an EXEC that is refused still mark the start or the end of its steps.
+func (c *conn) heedRefusal(r *request) {
+	switch m := &c.multi; {
+	case r.tagged || r.last:
+	case m.open && kv.Spells(r.all, "EXEC"):
+		r.err = kv.ExecRefusal(r.err)
+		c.endTransaction()
+	case !m.open && kv.SpellsOnceMulti(r.all) && !c.isStranger():
+		m.open, m.spoiled, m.refused = true, true, true
 	}
 }
 
@@ -113,6 +126,8 @@ func (c *conn) control(r *request, name string) error {
 func (c *conn) enqueue(r *request) error {
 	m := &c.multi
 	switch {
+	case m.refused:
+		return kv.ErrMultiRefused
 	case r.command != nil && !r.command.Queueable():
 		return kv.ErrNotQueueable
 	case r.once:
@@ -152,9 +167,7 @@ func (c *conn) exec(r *request) error {
 	if r.once {
 		c.guardRepeat(kv.AppendToken(nil, once))
 	}
-	if c.mustWatch && m.watches == nil {
-		return resp.ErrUnwatched
-	}
+	r.unwatched = m.watches == nil
 	r.command, r.args = m.steps.Command(m.watches != nil)
 	r.all = slices.Concat(once, r.args)
 	if m.charged > allowance {

@@ -12,8 +12,9 @@ import (
 // They touch no key, so they stay out of the log. They run when the transaction's reply is sent, and
 // their replies go between those of its other steps. If the transaction does not run, neither do they.
 type localSteps struct {
-	steps  []localStep
-	memory int
+	steps     []localStep
+	memory    int
+	mayRename bool // the connection
 }
 
 type localStep struct {
@@ -26,6 +27,7 @@ func (l *localSteps) add(after int, r *request) error {
 	step := localStep{after: after, run: r.local.run}
 	for _, arg := range r.args {
 		step.args = append(step.args, bytes.Clone(arg))
+		l.mayRename = l.mayRename || resp.Is(arg, "SETNAME")
 		l.memory += argOverhead + len(arg)
 	}
 	l.steps = append(l.steps, step)

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -16,7 +18,7 @@ func (r *request) kind() sequence.Kind {
 	switch {
 	case r.heldMulti:
 		return sequence.Barrier
-	case r.status != "" && r.err == nil:
+	case r.isInert():
 		return sequence.Known
 	case r.err != nil, r.command == nil:
 		return sequence.Local
@@ -26,6 +28,23 @@ func (r *request) kind() sequence.Kind {
 		return sequence.Write
 	}
 	return sequence.Barrier
+}
+
+// inertCommands are the local commands on which no later write depends, and that show none.
+var inertCommands = []string{"PING", "ECHO", "SELECT", "AUTH", "TIME", "LASTTICK", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND"}
+
+// isInert reports whether the writes behind a request may start before it is answered. Otherwise
+// each such request would cost them a round trip.
+func (r *request) isInert() bool {
+	switch {
+	case r.err != nil:
+		return !invitesResend(r.err)
+	case r.local == nil:
+		return r.status != ""
+	case r.local.name == "CLIENT":
+		return resp.Is(r.args[1], "SETINFO") || resp.Is(r.args[1], "GETNAME") || resp.Is(r.args[1], "ID")
+	}
+	return slices.Contains(inertCommands, r.local.name)
 }
 
 func (p *pending) outcome() sequence.Outcome {
@@ -77,7 +96,11 @@ func (p *pending) Abort(cause sequence.Cause) {
 
 // Reply implements sequence.Command.
 func (p *pending) Reply() {
-	if p.Kind == sequence.Known || p.heldMulti { // The transaction is open, however the wait has ended.
+	if p.Kind == sequence.Known {
+		p.Answer()
+		return
+	}
+	if p.heldMulti { // The transaction is open, however the wait has ended.
 		p.reply = []byte(p.status)
 		p.failure = nil
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -25,6 +26,13 @@ const (
 	// has come to one by then, so only a client that keeps a watch open is refused.
 	lastWatch = sequence.OpenFor
 )
+
+// demandWatch is for a command whose turn has come. One before it may have changed the connection's name since it arrived.
+func (c *conn) demandWatch(r *request) {
+	if r.unwatched && c.mustWatch && r.err == nil {
+		r.err = resp.ErrUnwatched
+	}
+}
 
 // isInTransaction reports whether the client counts on a WATCH or a MULTI of this connection, and is to be waited for.
 func (c *conn) isInTransaction() bool {

@@ -120,6 +120,9 @@ func (c *conn) postpone(r *request) {
 	if p.cold {
 		c.fetch(p)
 	}
+	if p.locals != nil && p.locals.mayRename { // The writes behind it would start before its steps have run.
+		c.blockedBy = p
+	}
 	p.taken = c.age()
 	if c.order.Idle() {
 		c.progressAt = p.taken
@@ -142,7 +145,7 @@ func (c *conn) postpone(r *request) {
 func (c *conn) keep(r *request) *pending {
 	p := &pending{conn: c, owner: c.owner, request: request{
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
-		status: r.status, watches: r.watches, heldMulti: r.heldMulti,
+		status: r.status, watches: r.watches, unwatched: r.unwatched, heldMulti: r.heldMulti,
 	}}
 	p.user = r.user
 	p.warrant = warrant{c.pass, c.user}
@@ -251,6 +254,7 @@ func (c *conn) launch(p *pending) {
 	p.trail.await(c.causeOf(p), c.now().Mono)
 	o := &c.server.options
 	p.checkRights()
+	c.demandWatch(&p.request)
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)

@@ -118,16 +118,16 @@ func TestFailures(t *testing.T) {
 
 	// Commands behind a time-out do not each wait for one of their own.
 	n.gate.Close()
-	c.send("SET a 1; PING; GET a; PING; SET a 2; GET a").sync()
+	c.send("SET a 1; CLIENT SETNAME x; GET a; PING; SET a 2; GET a").sync()
 	n.nextCall().done(nil, machine.ErrUnknown)
-	c.expect("-UNKNOWN ...", "+PONG", "-NOLEASE ...", "+PONG", "-TRYAGAIN ...", "-NOLEASE ...")
+	c.expect("-UNKNOWN ...", "+OK", "-NOLEASE ...", "+PONG", "-TRYAGAIN ...", "-NOLEASE ...")
 
 	// Nor do those behind a read that went through the log with its writes.
-	c.send("SET a 1; GET a; SET a 2; PING; SET a 3; GET a").sync()
+	c.send("SET a 1; GET a; SET a 2; CLIENT SETNAME x; SET a 3; GET a").sync()
 	for range 3 {
 		n.nextCall().done(nil, machine.ErrUnknown)
 	}
-	c.expect("-UNKNOWN ...", "-NOLEASE ...", "-UNKNOWN ...", "+PONG", "-TRYAGAIN ...", "-NOLEASE ...")
+	c.expect("-UNKNOWN ...", "-NOLEASE ...", "-UNKNOWN ...", "+OK", "-TRYAGAIN ...", "-NOLEASE ...")
 	n.manual.Store(false)
 	c.send("SET a 3; GET a").expect("+OK", "3")
 }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 )
@@ -29,6 +29,7 @@ var errTooManyWatched = fmt.Errorf("ERR a transaction can watch at most %d keys"
 //
 // From the moment that a client has sent WATCH, its next EXEC is conditional, whatever became
 // of that WATCH. If the WATCH failed, on arrival or later, the EXEC replies null.
+// Only a refusal that Redis also gives is forgotten, as it is there.
 //
 // Every node holds the watched keys, at the user's expense, until a command in the log releases
 // them. Usually that is the EXEC. Otherwise the watcher sends an UNWATCH, once the client has left
@@ -60,14 +61,20 @@ func (r *request) spellsWatch() bool {
 	if r.err == nil {
 		return r.is(kv.Watch)
 	}
-	words := r.all
-	for _, part := range [...]string{"ONCE", "TICK", "SEQ", "FLOOR"} {
-		if len(words) <= 2 || !resp.Is(words[0], part) {
-			break
-		}
-		words = words[2:]
+	return kv.Spells(r.all, "WATCH")
+}
+
+// forgetsWatch reports whether a WATCH is refused as Redis would refuse it. An edge
+// sends one without keys on purpose, when it has lost its client's watch.
+func (c *conn) forgetsWatch(r *request) bool {
+	if r.err == nil {
+		return false
 	}
-	return len(words) > 0 && resp.Is(words[0], "WATCH")
+	if len(r.args) == 1 {
+		return !c.order.IsStrict()
+	}
+	code, _, _ := strings.Cut(r.err.Error(), " ")
+	return code == "NOPERM" || code == "NOAUTH"
 }
 
 // watchList returns the list for the next EXEC, and begins it if there is none.
@@ -84,6 +91,9 @@ func (c *conn) watchList() *watchList {
 
 // watch takes a WATCH on its arrival, and returns the error that it is refused with, if any.
 func (c *conn) watch(r *request) error {
+	if c.forgetsWatch(r) {
+		return r.err
+	}
 	list := c.watchList()
 	list.Expect()
 	switch {

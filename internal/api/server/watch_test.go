@@ -15,7 +15,6 @@ func TestAWatchRefusedOnArrivalStopsItsTransaction(t *testing.T) {
 	c := startNode(t, Options{}).dial()
 	largeKey := " " + strings.Repeat("k", kv.MaxKeySize)
 	for name, watch := range map[string]string{
-		"no key":           "WATCH",
 		"the log":          "WATCH a perch:log",
 		"a large key":      "WATCH" + largeKey + "k",
 		"too many keys":    "WATCH" + strings.Repeat(" k", maxWatched+1),
@@ -34,6 +33,9 @@ func TestAWatchRefusedOnArrivalStopsItsTransaction(t *testing.T) {
 		}
 	}
 	c.send("MULTI; WATCH a; SET a 1; EXEC").expect("+OK", "-ERR WATCH inside MULTI...", "+QUEUED", "*-1")
+
+	// This is how an edge says that it has lost a watch.
+	c.send("CLIENT STRICT; WATCH; WATCH b; MULTI; SET a 1; EXEC").expect("+OK", "-ERR ...", "+OK", "+OK", "+QUEUED", "*-1")
 	c.send("WATCH; UNWATCH; MULTI; INCR a; EXEC").expect("-ERR ...", "+OK", "+OK", "+QUEUED", "[:1]")
 }
 

@@ -5,6 +5,7 @@ const maxStepBytes = 8 << 20
 
 var (
 	wirePing    = []byte("*1\r\n$4\r\nPING\r\n")
+	wireMulti   = []byte("*1\r\n$5\r\nMULTI\r\n")
 	wireDiscard = []byte("*1\r\n$7\r\nDISCARD\r\n")
 
 	// A node rejects a GET without a key, and then the transaction that it is a step of.
@@ -37,7 +38,7 @@ type transaction struct {
 func (t *transaction) note(c *Command, reply []byte) {
 	switch c.Kind {
 	case Watch:
-		t.watching = true
+		t.watching = t.watching || !isError(reply, "NOPERM") // A node forgets that one.
 	case Unwatch:
 		t.watching = false
 	case Multi:
@@ -73,8 +74,14 @@ func (t *transaction) replay() [][]byte {
 // TransactionBytes returns the memory that is kept for an open transaction.
 func (r *Relay) TransactionBytes() int { return r.transaction.bytes }
 
-// The next three take the place of a command that the host has rejected, and has replied to.
+// IsWatching reports whether the commands that have been answered make the next EXEC conditional.
+func (r *Relay) IsWatching() bool { return r.transaction.watching }
+
+// The next four take the place of a command that the host has rejected, and has replied to.
 // They do to the transaction what a node's rejection would.
+
+// AddMulti opens a transaction.
+func (r *Relay) AddMulti() { r.Add(&Command{Kind: Multi, Wire: wireMulti, done: true}) }
 
 // AddBadStep makes the open transaction's EXEC fail.
 func (r *Relay) AddBadStep() { r.Add(&Command{Kind: Step, Wire: wireBadStep, done: true}) }
