@@ -10,6 +10,8 @@ Found by a test of the import by someone who did not write it.
 
 **Fix.** Reads keep to [a budget](import-evicts-keys-from-its-source.md), and wait while 8 MiB is unwritten. The same source now takes 99 MiB. `--compare` reads in the same way.
 
+**A failed attempt.** Bytes alone let 200 parts of one sorted set wait at a node. It refused them in turn for their work, until one ran out of time. Such parts now count for more, so about eight are in flight.
+
 **Cost.** `--compare` still keeps 16 bytes for each member of the set, hash or sorted set at hand.
 
 **Tests.** `compat.TestAnImportAsksForFewBytesAtOnce`.

@@ -20,6 +20,10 @@ const (
 	maxInFlight = 8 << 20
 	keyOverhead = 512
 
+	// A word that joins a large set, hash or sorted set counts for so many more bytes. It is much work,
+	// and a node refuses a user's costly writes if they wait long, so one might never get its turn.
+	sortingOverhead = 512
+
 	// A write ends after so many bytes, words of members, or keys.
 	writeSize    = 256 << 10
 	writeWords   = 2000
