@@ -22,4 +22,4 @@ SIGHUP killed a node. A new password took a restart of each node, and meanwhile 
 - A restart is still needed to add the first user, to turn TLS on or off, and for any other setting.
 - A password is known by its hash. Hashing the same password again closes its connections once.
 - The floor of buffer memory is kept for as many users as the node had at its start. Further users draw only on the common part until it restarts.
-- Open connections between peers are not checked again when an authority is dropped. Restart the nodes to shut out a stolen key that is in use.
+- A peer's certificate is [checked again at each reload](bugs/dropped-authority-keeps-its-peer.md), and not when it expires.

@@ -27,15 +27,17 @@ type settings struct {
 	users          *access.Users // nil if nobody has to log in
 	certs          *certs.Node   // nil without TLS
 	onUsersChanged func([]access.Change)
+	onRenewed      func()
 
 	// These belong to watch. The list of nodes is that of the last good file, and the others are in force.
 	usersDigest, authoritiesDigest, nodesDigest string
 
-	status atomic.Pointer[admin.Files]
+	status   atomic.Pointer[admin.Files]
+	lastGood atomic.Pointer[config.Cluster]
 }
 
-func newSettings(opts Options, users *access.Users, own *certs.Node, onUsersChanged func([]access.Change)) *settings {
-	s := &settings{opts: opts, users: users, certs: own, onUsersChanged: onUsersChanged}
+func newSettings(opts Options, users *access.Users, own *certs.Node, onRenewed func(), onUsersChanged func([]access.Change)) *settings {
+	s := &settings{opts: opts, users: users, certs: own, onRenewed: onRenewed, onUsersChanged: onUsersChanged}
 	s.noteInForce(opts.Cluster)
 	s.publish("")
 	return s
@@ -45,6 +47,7 @@ func (s *settings) noteInForce(file *config.Cluster) {
 	s.usersDigest = file.UsersDigest()
 	s.authoritiesDigest = certs.AuthoritiesDigest(file)
 	s.nodesDigest = file.NodesDigest()
+	s.lastGood.Store(file)
 }
 
 func (s *settings) publish(problem string) {
@@ -79,6 +82,7 @@ func (s *settings) reload() {
 	}
 	if own != nil {
 		s.certs.Renew(own)
+		s.onRenewed()
 	}
 	var changed []string
 	if s.users != nil {
@@ -113,6 +117,10 @@ func (s *settings) read() (*config.Cluster, *certs.Node, error) {
 		return nil, nil, err
 	}
 	own, err := certs.Load(file, s.opts.Name)
+	if own != nil {
+		self, _ := running.Node(s.opts.Name) // The node has started as it.
+		err = s.certs.CheckSuccessor(own, self)
+	}
 	return file, own, err
 }
 
@@ -124,6 +132,7 @@ func (s *settings) inspect() (problem string) {
 		return "it cannot take up its files as they are now: " + reason
 	}
 	s.nodesDigest = file.NodesDigest()
+	s.lastGood.Store(file)
 	switch {
 	case file.UsersDigest() != s.usersDigest:
 		return "its file has other users than those in force: send it SIGHUP"

@@ -13,7 +13,7 @@ It takes no message from the name, and none that the name passes on, except a [s
 It sends the name no log, snapshot or answer, and breaks off a snapshot that is under way. The name still gets reports of names and slot numbers, which tell it that it was removed, and its own signatures.
 So the key can neither stop a cluster nor hold up a restart. It was never good at the other ports, which need a user's password.
 
-**Then take the name out of every cluster file.** A node with an empty folder copies any node in its file, and the `perch` commands send their password to the admin addresses in it.
+**Then take the name out of every cluster file.** A node with an empty folder copies any node in its file, and the `perch` commands send it their password if [no node that knows of the removal answers](../bugs/status-sends-password-to-a-removed-node.md).
 
 - A node knows only what its log has told it. One that is behind, or on an old disk, is open to the key until it has caught up.
 - A folder of 4277865 or earlier hears the removed names in its file until its node has rejoined after the upgrade. Such releases remembered 1,024 removed names at most, 9c4e987 only 64, and earlier ones none.

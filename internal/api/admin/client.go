@@ -22,6 +22,10 @@ const (
 	// surveyTimeout allows two of the longest round trips, and little else.
 	surveyTimeout = time.Second
 
+	// securedSurveyTimeout adds a handshake, and a first look at the password.
+	securedSurveyTimeout = 2 * surveyTimeout
+
+	longestAnswer = 30 * time.Second
 	pollInterval  = 50 * time.Millisecond
 	maxAnswerSize = 16 << 20
 )
@@ -42,6 +46,7 @@ type Client struct {
 	http    *http.Client
 	notes   io.Writer
 	link    Link
+	vetting vetting
 }
 
 // NewClient returns a client that writes its progress and warnings to notes.
@@ -66,7 +71,14 @@ func (c *Client) note(format string, args ...any) {
 // Survey asks every node in the file for its status, all at once.
 func (c *Client) Survey(ctx context.Context) *Survey {
 	nodes := make([]NodeStatus, len(c.cluster.Nodes))
-	c.link.Together(len(nodes), func(i int) { nodes[i] = c.link.Status(ctx, c.cluster.Nodes[i]) })
+	failures := c.learnRemovals(ctx)
+	c.link.Together(len(nodes), func(i int) {
+		if n := c.cluster.Nodes[i]; failures[i] == nil {
+			nodes[i] = c.link.Status(ctx, n)
+		} else {
+			nodes[i] = NodeStatus{Name: n.Name, Region: n.Region, Error: failures[i].Error()}
+		}
+	})
 	s := summarize(c.cluster.Name, nodes)
 	s.FileWarnings = fileWarnings(nodes, c.link.Now())
 	return s
@@ -77,11 +89,9 @@ func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any
 	c.lookUp(ctx, n)
 	timeout := surveyTimeout
 	if c.login.TLS != nil || c.login.Password != "" {
-		timeout *= 2 // for a handshake, and a first look at the password
+		timeout = securedSurveyTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	body, err := c.call(ctx, http.MethodGet, n, path, nil)
+	body, err := c.fetch(ctx, n, path, timeout)
 	switch {
 	case err != nil:
 	case json.Unmarshal(body, answer) != nil:
@@ -92,6 +102,30 @@ func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any
 	if err != nil {
 		*status = NodeStatus{Name: n.Name, Region: n.Region, Error: err.Error()}
 	}
+}
+
+// fetch gives up on a node that is silent for so long. A large roster makes an answer take many round trips.
+func (c *Client) fetch(ctx context.Context, n config.Node, path string, silence time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestAnswer)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(silence, func() { giveUp(context.DeadlineExceeded) })
+	defer timer.Stop()
+	answer, err := c.open(ctx, http.MethodGet, n, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return readAnswer(watchedBody{answer, func() { timer.Reset(silence) }})
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	beforeRead func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.beforeRead()
+	return b.ReadCloser.Read(p)
 }
 
 // lookUp keeps slow DNS from using up the time that a node has for its answer.
@@ -130,17 +164,39 @@ func (c *Client) call(ctx context.Context, method string, n config.Node, path st
 
 // open returns the body of an answer that is a success, and any other as an error.
 func (c *Client) open(ctx context.Context, method string, n config.Node, path string, body io.Reader) (io.ReadCloser, error) {
-	scheme := "http://"
-	if c.login.TLS != nil {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+n.Admin+path, body)
+	request, err := c.newRequest(ctx, method, n, path, body)
 	if err != nil {
 		return nil, err
 	}
 	if c.login.Password != "" {
+		if err := c.vet(ctx, n); err != nil {
+			return nil, notYet{err}
+		}
 		request.SetBasicAuth(c.login.User, c.login.Password)
 	}
+	response, err := c.roundTrip(request, n)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	answer, err := readAnswer(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return nil, failureOf(response.StatusCode, strings.TrimSpace(string(answer)))
+}
+
+func (c *Client) newRequest(ctx context.Context, method string, n config.Node, path string, body io.Reader) (*http.Request, error) {
+	scheme := "http://"
+	if c.login.TLS != nil {
+		scheme = "https://"
+	}
+	return http.NewRequestWithContext(ctx, method, scheme+n.Admin+path, body)
+}
+
+func (c *Client) roundTrip(request *http.Request, n config.Node) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
@@ -149,14 +205,8 @@ func (c *Client) open(ctx context.Context, method string, n config.Node, path st
 		return nil, NoAnswer(n)
 	case err != nil:
 		return nil, pending("%v", errors.Unwrap(err))
-	case response.StatusCode == http.StatusOK:
-		return response.Body, nil
 	}
-	answer, err := readAnswer(response.Body)
-	if err != nil {
-		return nil, err
-	}
-	return nil, failureOf(response.StatusCode, strings.TrimSpace(string(answer)))
+	return response, nil
 }
 
 func readAnswer(body io.ReadCloser) ([]byte, error) {

@@ -113,6 +113,7 @@ func (c *Client) SendMastersHome(ctx context.Context) (standings []sentinel.Stan
 
 // askForMasters asks all nodes, and keeps the latest word on each region. Among equals, the master's own counts.
 func (c *Client) askForMasters(ctx context.Context, method, path string) ([]sentinel.Standing, error) {
+	c.learnRemovals(ctx) // It may wait for a silent node, which should not count against the others.
 	nodes := c.cluster.Nodes
 	answers := make([][]sentinel.Standing, len(nodes))
 	failures := make([]error, len(nodes))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 type Page struct {
 	Cluster *config.Cluster
 	TLS     func() *tls.Config // for the nodes' admin ports, if they have it
+
+	// Nodes, if set, returns the nodes to ask as things are now, in place of those of Cluster.
+	Nodes func() []config.Node
 
 	// Act, if set, gives the page buttons that harm nodes, and is what they do.
 	Act func(action, node string) error
@@ -85,13 +89,22 @@ func (p Page) Handler() http.Handler {
 	}))
 }
 
-// events sends a description of the cluster, and then pulses without end.
+// events sends a description of the cluster, and then pulses. It ends when the nodes
+// or the trusted authorities change, and the browser then asks again.
 func (p Page) events(w http.ResponseWriter, r *http.Request) {
 	var login access.Login
 	if p.TLS != nil {
 		login.TLS = p.TLS()
 	}
 	login.User, login.Password, _ = r.BasicAuth()
+	if p.Nodes != nil {
+		p.Cluster = new(*p.Cluster)
+		p.Cluster.Nodes = p.Nodes()
+	}
+	isCurrent := func() bool {
+		sameNodes := p.Nodes == nil || slices.Equal(p.Nodes(), p.Cluster.Nodes)
+		return sameNodes && (p.TLS == nil || p.TLS().RootCAs.Equal(login.TLS.RootCAs))
+	}
 	client := NewClient(p.Cluster, login, io.Discard)
 	defer client.http.CloseIdleConnections()
 	ctx, stop := context.WithCancel(r.Context())
@@ -100,7 +113,10 @@ func (p Page) events(w http.ResponseWriter, r *http.Request) {
 	defer askers.Wait()
 	defer stop()
 	for _, n := range p.Cluster.Nodes {
-		askers.Go(func() { client.followPulse(ctx, n, pulses) })
+		askers.Go(func() {
+			defer stop()
+			client.followPulse(ctx, n, pulses, isCurrent)
+		})
 	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	out := newTransfer(w, r)
@@ -137,10 +153,11 @@ func (t *transfer) sendEvent(name string, value any) error {
 	return t.control.Flush()
 }
 
-func (c *Client) followPulse(ctx context.Context, n config.Node, pulses chan<- pulse) {
+func (c *Client) followPulse(ctx context.Context, n config.Node, pulses chan<- pulse, isCurrent func() bool) {
+	_ = c.vet(ctx, n) // The first call may wait for a silent node, which should not count against this one.
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
-	for {
+	for isCurrent() {
 		var p pulse
 		c.ask(ctx, n, "/pulse", &p, &p.NodeStatus)
 		select {

@@ -118,6 +118,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, http.StatusOK, "ok") })
 	mux.HandleFunc("GET /readyz", h.ready)
+	mux.HandleFunc("GET /removed", h.removed)
 	pages := page.Handler().ServeHTTP
 	mux.Handle("GET /{$}", h.guard(toMonitor, h.inTurn(pages)))
 	mux.Handle("GET /page/", h.guard(toMonitor, h.inTurn(pages)))

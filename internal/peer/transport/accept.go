@@ -83,6 +83,9 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 		return nil
 	}
 	defer context.AfterFunc(p.ctx, hangUp)() // Its successor must have both directions.
+	if err := p.noteProof(conn); err != nil {
+		return err
+	}
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
 	if h.Lane == snapshotLane {

@@ -40,6 +40,10 @@ type peer struct {
 	path    *path
 	copier  copier
 
+	proofs   proofs
+	trusted  context.Context // ends when one of the proofs no longer holds
+	distrust context.CancelFunc
+
 	transfer atomic.Pointer[inTransfer] // the snapshot that was last asked of it
 
 	sent, received, dropped atomic.Uint64
@@ -63,6 +67,7 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 func (t *Transport) newPeer(name wire.NodeID, address string) *peer {
 	p := &peer{t: t, name: name, address: address, series: rand.Uint64() | 1, log: t.opts.Log.With("peer", name, "address", address)}
 	p.ctx, p.stop = context.WithCancel(t.ctx)
+	p.trusted, p.distrust = context.WithCancel(context.Background())
 	p.path = newPath(p)
 	for lane := range wire.Lanes {
 		p.links[lane] = newLink(p, lane)
@@ -107,6 +112,9 @@ func (p *peer) greet(ctx context.Context, raw net.Conn, h hello) (net.Conn, erro
 			if conn != nil { // see Options.Refused
 				_ = writeJSON(conn, h)
 			}
+			return nil, err
+		}
+		if err := p.noteProof(conn); err != nil {
 			return nil, err
 		}
 	}

@@ -39,6 +39,7 @@ func (t *Transport) DialSnapshot(ctx context.Context, to wire.NodeID) (net.Conn,
 	if p == nil {
 		return nil, fmt.Errorf("no address is known for %s: add it to this node's cluster file", to)
 	}
+	ctx = p.whileTrusted(ctx)
 	conn, err := p.dial(ctx)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -56,6 +57,9 @@ type Options struct {
 
 	// Security is nil for plain TCP.
 	Security Security
+
+	// Trusts says whether Security would still accept a chain of certificates. It is for Recheck, and may be nil.
+	Trusts func(chain []*x509.Certificate) error
 
 	// MaxStrangers bounds the accepted connections that have not finished the handshake.
 	// It is 1,024 unless set.

@@ -90,7 +90,7 @@ type Node struct {
 }
 
 // Load returns a node's credentials, or nil if the cluster does without TLS. It
-// refuses any that its peers would.
+// refuses any that its peers, or all clients, would.
 func Load(c *config.Cluster, name string) (*Node, error) {
 	client, err := ForClient(c)
 	if client == nil {
@@ -111,9 +111,9 @@ func Load(c *config.Cluster, name string) (*Node, error) {
 	if err := n.expect(chain, wire.NodeID(name)); err != nil {
 		return nil, fmt.Errorf("%s: %w; make a new one with perch certs --renew", files.certificate, err)
 	}
-	chains, err := n.verify(chain)
+	chains, err := n.verify(chain, x509.ExtKeyUsageServerAuth)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s needs server usage too, or no client accepts it: %w", files.certificate, err)
 	}
 	n.expires = slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	if n.secret, err = deriveSecret(n.own.PrivateKey); err != nil {
@@ -134,8 +134,25 @@ func deriveSecret(key crypto.PrivateKey) ([]byte, error) {
 // Secret returns random bytes that depend only on the node's private key, and say nothing of it.
 func (n *Node) Secret() []byte { return n.secret }
 
-// Renew has later handshakes use other credentials. Open connections stay.
+// CheckSuccessor refuses credentials that would fail the clients of an address which the present ones serve.
+func (n *Node) CheckSuccessor(next *Node, self config.Node) error {
+	for _, address := range []string{self.Client, self.Admin, self.Replica, self.Sentinel} {
+		host, _, _ := net.SplitHostPort(address) // An absent address has no host, which no certificate is for.
+		if n.current().own.Leaf.VerifyHostname(host) == nil && next.own.Leaf.VerifyHostname(host) != nil {
+			return fmt.Errorf("the new certificate lacks the host %s, at which this node serves until it restarts", host)
+		}
+	}
+	return nil
+}
+
+// Renew has later handshakes use other credentials. Open connections stay: see Trusts.
 func (n *Node) Renew(next *Node) { n.renewed.Store(next) }
+
+// Trusts returns nil if a handshake would accept a peer's chain now.
+func (n *Node) Trusts(chain []*x509.Certificate) error {
+	_, err := n.identify(chain)
+	return err
+}
 
 func (n *Node) current() *Node { return cmp.Or(n.renewed.Load(), n) }
 
@@ -207,11 +224,11 @@ func checkName(got, want wire.NodeID) error {
 	return nil
 }
 
-func (n *Node) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) {
+func (n *Node) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
 		return nil, errors.New("there is no certificate")
 	}
-	options := x509.VerifyOptions{Roots: n.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{Roots: n.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -220,7 +237,7 @@ func (n *Node) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) 
 
 // identify returns the node of this cluster that a chain vouches for.
 func (n *Node) identify(chain []*x509.Certificate) (wire.NodeID, error) {
-	if _, err := n.verify(chain); err != nil {
+	if _, err := n.verify(chain, x509.ExtKeyUsageClientAuth); err != nil {
 		return "", err
 	}
 	for _, uri := range chain[0].URIs {
