@@ -35,6 +35,9 @@ type Options struct {
 	// region of the node that answers soonest.
 	Region string
 
+	// Bond keeps the client to one cluster. By default it has one of its own.
+	Bond *Bond
+
 	// Username is "default" if only a Password is given.
 	Username, Password string
 	// TLS needs RootCAs, with the cluster's ca.crt in them. It is off because a cluster has no TLS unless its file has
@@ -156,6 +159,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	if opts.TickInterval <= 0 || opts.TickInterval > maxTickInterval {
 		opts.TickInterval = maxTickInterval
 	}
+	opts.Bond = cmp.Or(opts.Bond, new(Bond))
 	opts.ConnsPerNode = cmp.Or(opts.ConnsPerNode, 1)
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)
 	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 20*time.Millisecond)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -29,8 +30,9 @@ type conn struct {
 	client *Client
 	addr   string
 	parent *parent
-	node   atomic.Pointer[nodeInfo] // nil until the first handshake
-	up     atomic.Bool              // changes only under mu
+	node   atomic.Pointer[nodeInfo]    // nil until the first handshake
+	up     atomic.Bool                 // changes only under mu
+	claim  atomic.Pointer[logid.Claim] // the last that was accepted; may be nil
 	health
 
 	bulk atomic.Pointer[conn] // nil until it is needed: see bulk.go
@@ -42,6 +44,8 @@ type conn struct {
 
 	unflushed atomic.Bool   // something was queued since the writer was last woken
 	wake      chan struct{} // holds at most one signal for the writer
+
+	leaseTag atomic.Uint64 // of an unanswered question about the lease, or zero; set under mu
 
 	lineCount    atomic.Int64 // of lines
 	linesWaiting atomic.Int64 // of those whose callers wait for the node
@@ -56,7 +60,6 @@ type conn struct {
 	unwritten   []byte
 	isFirstDial bool    // it takes attempts although it is not up yet
 	pending     pending // empty unless up, or isFirstDial
-	leaseTag    uint64  // of an unanswered question about the lease, or zero
 	tickTag     uint64  // of the latest question about the tick
 	tickAskedAt time.Time
 }
@@ -70,9 +73,12 @@ func newConn(c *Client, addr string) *conn {
 func (cn *conn) run(tried chan<- error) {
 	var once sync.Once
 	report := func(err error) { once.Do(func() { tried <- err }) }
+	name := func(err error) error { return fmt.Errorf("perch: node at %s: %w", cn.addr, err) }
 	for failures := 2; ; failures++ {
-		err := cn.session(func() { failures = 2; report(nil) })
-		err = fmt.Errorf("perch: node at %s: %w", cn.addr, err)
+		err := name(cn.session(func() { failures = 2; report(nil) }, func(err error) { report(name(err)) }))
+		if cn.client.life.Err() == nil {
+			cn.client.opts.Bond.noteLost(cn.addr)
+		}
 		report(err)
 		cn.drop(err)
 		select {
@@ -84,7 +90,7 @@ func (cn *conn) run(tried chan<- error) {
 }
 
 // session dials, calls ready, and serves the socket until it fails.
-func (cn *conn) session(ready func()) error {
+func (cn *conn) session(ready func(), refused func(error)) error {
 	ctx, cancel := context.WithCancel(cn.client.life)
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -96,7 +102,11 @@ func (cn *conn) session(ready func()) error {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	replies := &replyReader{src: socket}
-	node, err := handshake(socket, replies, &cn.client.opts)
+	g := greeting{socket, replies}
+	if err := g.logIn(&cn.client.opts); err != nil {
+		return err
+	}
+	node, err := cn.awaitAdmission(ctx, g, refused)
 	if err != nil {
 		return err
 	}
@@ -243,22 +253,32 @@ func (cn *conn) read(replies *replyReader) error {
 		}
 		cn.noteHeard()
 		reply.Elems[1].Raw = replies.untagged()
+		if err := cn.noteIfAboutLease(tag, reply.Elems[1]); err != nil {
+			return err
+		}
 		cn.deliver(tag, reply.Elems[1])
 	}
+}
+
+// noteIfAboutLease returns an error if the node must no longer be used.
+func (cn *conn) noteIfAboutLease(tag uint64, reply Reply) error {
+	if tag != cn.leaseTag.Load() {
+		return nil
+	}
+	cn.leaseTag.Store(0)
+	fields := parseInfo(reply.Bytes)
+	cn.note(conditionIn(fields))
+	if reply.Kind == Error {
+		return nil
+	}
+	return cn.reconsider(fields)
 }
 
 func (cn *conn) deliver(tag uint64, reply Reply) {
 	cn.mu.Lock()
 	k := cn.pending.take(tag)
 	aboutTick := tag == cn.tickTag
-	aboutLease := tag == cn.leaseTag
-	if aboutLease {
-		cn.leaseTag = 0
-	}
 	cn.mu.Unlock()
-	if aboutLease {
-		cn.note(conditionIn(parseInfo(reply.Bytes)))
-	}
 	if aboutTick && reply.Kind == Integer {
 		cn.noteTick(strconv.FormatInt(reply.Int, 10))
 	}
@@ -302,7 +322,8 @@ func (cn *conn) drop(cause error) {
 		fate = refused
 	}
 	cn.isFirstDial = false
-	cn.unwritten, cn.leaseTag = nil, 0
+	cn.unwritten = nil
+	cn.leaseTag.Store(0)
 	orphans := cn.pending.cells
 	cn.pending = pending{lastTag: cn.pending.lastTag}
 	cn.mu.Unlock()
@@ -333,7 +354,7 @@ func (cn *conn) expire(now time.Time) {
 	if len(cn.linesWaitingSince(now.Add(-overdueAfter).UnixNano())) > 0 {
 		doubtful = true
 	}
-	if doubtful && !opts.DisableHedging || cn.spared.Load() || cn.checkIsDue(now) {
+	if doubtful && !opts.DisableHedging || cn.spared.Load() || cn.checkIsDue(now) || cn.claimIsDue(now) {
 		cn.askAboutLease(now)
 	}
 }

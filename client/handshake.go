@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
@@ -18,8 +19,9 @@ type nodeInfo struct {
 	region    string
 	nameHash  uint64 // see place
 	roundTrip time.Duration
-	condition condition // at the handshake
-	tick      string    // likewise
+	condition condition    // at the handshake
+	tick      string       // likewise
+	claim     *logid.Claim // likewise
 }
 
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
@@ -32,14 +34,19 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	return dialer.Dial(ctx, cn.addr)
 }
 
-// A greeting is the first few commands on a connection, which go one at a time.
+// A greeting is the first few commands on a connection.
 type greeting struct {
 	socket  net.Conn
 	replies *replyReader
 }
 
-func (g greeting) ask(cmd *Command) (Reply, error) {
-	if _, err := g.socket.Write(cmd.AppendTo(nil)); err != nil {
+// ask returns the reply to the first command.
+func (g greeting) ask(commands ...*Command) (Reply, error) {
+	var packet []byte
+	for _, cmd := range commands {
+		packet = cmd.AppendTo(packet)
+	}
+	if _, err := g.socket.Write(packet); err != nil {
 		return Reply{}, err
 	}
 	reply, err := g.replies.next()
@@ -66,10 +73,9 @@ func (g greeting) logIn(opts *Options) error {
 	return err
 }
 
-// handshake logs in, and learns where the node is and how far away.
-func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo, error) {
-	g := greeting{socket, replies}
-	if err := g.logIn(opts); err != nil {
+// describe learns where the node is, and how far away.
+func (g greeting) describe() (*nodeInfo, error) {
+	if err := g.socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return nil, err
 	}
 	asked := time.Now()
@@ -79,11 +85,12 @@ func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo,
 	}
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
+	node.claim = claimIn(fields)
 	node.nameHash = xxh3.HashString(fields["perch_node"])
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}
-	return node, socket.SetDeadline(time.Time{})
+	return node, g.socket.SetDeadline(time.Time{})
 }
 
 func parseInfo(text []byte) map[string]string {

@@ -112,9 +112,9 @@ func (cn *conn) probe(now time.Time) {
 // askAboutLease has note called, unless the connection breaks first.
 func (cn *conn) askAboutLease(now time.Time) {
 	cn.mu.Lock()
-	if cn.up.Load() && cn.leaseTag == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
-		cn.leaseTag, cn.askedAt = cn.queue(info, nil), now
-		cn.askedTag = cn.leaseTag
+	if cn.up.Load() && cn.leaseTag.Load() == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
+		cn.askedTag, cn.askedAt = cn.queue(info, nil), now
+		cn.leaseTag.Store(cn.askedTag)
 	}
 	cn.mu.Unlock()
 	cn.flush()

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-var strict = newCommand("CLIENT", "STRICT")
+var strict, logID = newCommand("CLIENT", "STRICT"), newCommand("LOGID")
 
 // A Line is a connection of the caller's own to one of the client's nodes, for commands that
 // must keep their order. `perch edge` uses lines for pipelines and transactions.
@@ -20,6 +20,8 @@ var strict = newCommand("CLIENT", "STRICT")
 type Line struct {
 	conn    *conn // the client's own, to the same node
 	suspect func(othersAreWell bool)
+
+	logChanges uint64
 
 	// waitingSince is in Unix nanoseconds, or zero while the caller waits for nothing.
 	waitingSince atomic.Int64
@@ -95,10 +97,26 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 	if err := g.logIn(&l.conn.client.opts); err != nil {
 		return nil, err
 	}
-	if _, err := g.ask(strict); err != nil {
+	if err := l.prepare(g); err != nil {
 		return nil, err
 	}
 	return socket, socket.SetDeadline(time.Time{})
+}
+
+// prepare makes the connection strict and checks its log, usually in one round trip.
+func (l *Line) prepare(g greeting) error {
+	if current, _ := l.conn.client.opts.Bond.current(time.Time{}); current.Cluster == 0 { // No node names its log.
+		_, err := g.ask(strict)
+		return err
+	}
+	if _, err := g.ask(strict, logID); err != nil {
+		return err
+	}
+	reply, err := g.replies.next()
+	if err != nil {
+		return err
+	}
+	return l.checkLog(g, reply)
 }
 
 // Await says since when the caller has been waiting for the node. The zero time says that it

@@ -61,7 +61,7 @@ func (cn *conn) noteTick(text string) {
 	cn.tick = tick + 1
 	var highest uint64
 	for _, other := range c.conns {
-		heard := other == cn || other.up.Load()
+		heard := other == cn || other.up.Load() && other.isOfCurrentLog()
 		if heard && other.tick != other.disprovedTick {
 			highest = max(highest, other.tick)
 		}
@@ -130,7 +130,7 @@ func (k *call) addOwnOnce() {
 	if !known {
 		tick = 0
 	}
-	k.number = k.client.sender.Next()
+	k.number = k.client.sender.NextFor(k.logChanges)
 	k.cmd.argc = once.PrefixWords
 	k.cmd.body = k.number.AppendPrefix(k.cmd.body, once.Tick(tick))
 	k.prefixSize = len(k.cmd.body)
@@ -171,6 +171,29 @@ func (k *call) startOver() verdict {
 	if k.finished || k.inDoubt || k.attempts > 1 || k.prefixSize == 0 {
 		return unknowable
 	}
+	k.renumber()
+	return refused
+}
+
+// followLog reports whether a write may go to the client's present log. It may not if an earlier log may have it.
+func (k *call) followLog() bool {
+	changes := k.client.LogChanges()
+	if changes == k.logChanges {
+		return true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.finished || k.inDoubt || k.attempts > 1 {
+		return false
+	}
+	k.logChanges = changes
+	if k.prefixSize > 0 {
+		k.renumber()
+	}
+	return true
+}
+
+func (k *call) renumber() {
 	old := k.cmd
 	argc := old.argc - once.PrefixWords
 	rest := old.body[k.prefixSize:]
@@ -179,5 +202,4 @@ func (k *call) startOver() verdict {
 	k.addOwnOnce()
 	k.cmd.argc += argc
 	k.cmd.body = append(k.cmd.body, rest...)
-	return refused
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -45,7 +46,8 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 		return found, nil, err
 	}
 	if found.ID == 0 {
-		found.ID = found.id(c.link.Random())
+		isOwnBackup := strings.HasPrefix(backup, c.cluster.Name+"/") // see backupName
+		found.ID = found.id(logid.Mark(c.link.Random(), isOwnBackup))
 	}
 	warning, err := c.cluster.CheckPlacement()
 	if warning != "" {

@@ -46,11 +46,12 @@ type feed struct {
 	out       *outbox          // nil unless a node has all the interests
 
 	// These belong to the feed's goroutine.
-	position uint64
-	unmarked []notify.Push
-	held     int // the bytes of those
-	unacked  int // the requests with which the present line began
-	started  bool
+	logChanges uint64 // the count for the log that the position belongs to
+	position   uint64
+	unmarked   []notify.Push
+	held       int // the bytes of those
+	unacked    int // the requests with which the present line began
+	started    bool
 
 	// A node takes a subscription only if it is current. Until one has, the position may be that of a node far behind.
 	subscribed bool
@@ -135,6 +136,12 @@ func (f *feed) isAwaited() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.request != nil
+}
+
+func (f *feed) hasSubscriptions() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.interests.Subscribed()
 }
 
 // run is the feed's goroutine.

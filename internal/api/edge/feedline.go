@@ -27,8 +27,9 @@ const (
 )
 
 var (
-	errNoNode = errors.New("no node is up")
-	errAstray = errors.New("a node of the edge's own region is well again")
+	errNoNode   = errors.New("no node is up")
+	errOtherLog = errors.New("the cluster was restored or recovered")
+	errAstray   = errors.New("a node of the edge's own region is well again")
 )
 
 // followOne takes frames from one node until that fails, and returns its address.
@@ -51,13 +52,27 @@ func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
 	if err != nil {
 		return ln.Addr(), err
 	}
+	if err := f.followLog(ln.LogChanges()); err != nil {
+		return ln.Addr(), err
+	}
 	out := newOutbox(&f.conn.edge.memory, socket, leave)
 	out.add(f.opening())
 	out.flushAside()
-	return ln.Addr(), f.read(ctx, ln, socket, out)
+	return ln.Addr(), f.read(ctx, u, ln, socket, out)
 }
 
-func (f *feed) read(ctx context.Context, ln *client.Line, socket net.Conn, out *outbox) error {
+// followLog ends a subscriber whose position is of another log.
+func (f *feed) followLog(changes uint64) error {
+	if changes != f.logChanges && f.subscribed && f.hasSubscriptions() {
+		f.sink.Push(notify.CutFor(errOtherLog.Error()))
+		f.end()
+		return errOtherLog
+	}
+	f.logChanges = changes
+	return nil
+}
+
+func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket net.Conn, out *outbox) error {
 	in := newInbox(&f.conn.edge.memory)
 	defer in.release()
 	var parser resp.Parser
@@ -73,6 +88,9 @@ func (f *feed) read(ctx context.Context, ln *client.Line, socket net.Conn, out *
 		case resp.ErrIncomplete:
 			if f.unacked == 0 && ln.Astray() {
 				return errAstray
+			}
+			if u.LogChanges() != ln.LogChanges() {
+				return errOtherLog
 			}
 			words = nil // They would keep a large buffer after its refund.
 			err = readMore(ctx, in, socket)

@@ -37,6 +37,8 @@ type lane struct {
 	relay    *relay.Relay
 	released bool
 
+	logChanges uint64 // the count for the log that its line and its writes in doubt belong to
+
 	line    *line // nil if there is none
 	charged int   // for the relay's open transaction
 }
@@ -61,6 +63,19 @@ func newLane(c *conn) *lane {
 	l := &lane{conn: c}
 	l.relay = relay.New(l)
 	return l
+}
+
+// add gives the relay a command.
+func (l *lane) add(c *relay.Command) {
+	l.followLog(l.conn.upstream.LogChanges())
+	l.relay.Add(c)
+}
+
+func (l *lane) followLog(changes uint64) {
+	if changes != l.logChanges {
+		l.logChanges = changes
+		l.relay.LogChanged()
+	}
 }
 
 // unsentBytes returns how much waits for the line's socket.
@@ -215,6 +230,7 @@ func (l *lane) run(ctx context.Context, ln *line) {
 		return
 	}
 	l.visitFor(ln, func() {
+		l.followLog(ln.LogChanges())
 		ln.out = newOutbox(&l.conn.edge.memory, socket, ln.close)
 		l.relay.Opened()
 	})

@@ -37,7 +37,7 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 	const datedPrefix = 4 // words
 	switch {
 	case writes && len(w.once) == 0:
-		number = c.upstream.sender.Next()
+		number = c.upstream.nextNumber()
 		c.lastNumber = number
 		dst = resp.AppendArray(dst, once.PrefixWords+len(w.args))
 		dst = number.AppendPrefix(dst, c.upstream.knownTick())
@@ -51,11 +51,13 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 	return appendWords(dst, w.args), number
 }
 
+func (u *upstream) nextNumber() once.Number { return u.sender.NextFor(u.LogChanges()) }
+
 // addNumber respells a read that has no prefix.
 func (u *upstream) addNumber(wire []byte) ([]byte, once.Number) {
 	header, words, _ := bytes.Cut(wire, []byte("\r\n"))
 	count, _ := resp.ParseInt(header[1:])
-	number := u.sender.Next()
+	number := u.nextNumber()
 	dst := resp.AppendArray(make([]byte, 0, prefixSize+len(wire)), once.PrefixWords+int(count))
 	return append(number.AppendPrefix(dst, u.knownTick()), words...), number
 }

@@ -113,7 +113,7 @@ func (r *request) attemptAgain() {
 	r.wasInDoubt = false
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
 	if r.lane != nil {
-		r.lane.relay.Add(&r.relayed)
+		r.lane.add(&r.relayed)
 	} else {
 		r.conn.queue(r)
 	}

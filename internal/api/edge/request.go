@@ -110,7 +110,7 @@ func (r *request) Start() {
 		return
 	}
 	r.conn.unstarted--
-	r.lane.relay.Add(&r.relayed)
+	r.lane.add(&r.relayed)
 }
 
 // Abort implements sequence.Command.

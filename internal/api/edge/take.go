@@ -110,7 +110,7 @@ func (c *conn) takeTagged(w *words) {
 	}
 	r.charge(laneOverhead)
 	r.lane = newLane(c)
-	r.lane.relay.Add(&r.relayed)
+	r.lane.add(&r.relayed)
 	r.lane.publish()
 }
 

@@ -82,6 +82,7 @@ type upstreams struct {
 	options *Options
 	life    context.Context
 	close   context.CancelFunc
+	bond    client.Bond // keeps all logins to one cluster
 
 	mu      sync.Mutex
 	byLogin map[login]*upstream
@@ -94,6 +95,9 @@ type upstreams struct {
 func newUpstreams(o *Options) *upstreams {
 	all := &upstreams{options: o, byLogin: map[login]*upstream{}, open: map[*upstream]struct{}{}, region: o.Region}
 	all.life, all.close = context.WithCancel(context.Background())
+	all.bond.OnRefusal = func(address string, reason error) {
+		go o.Log.Warn("not using a node", "address", address, "reason", reason)
+	}
 	return all
 }
 
@@ -236,6 +240,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	defer all.mu.Unlock()
 	return client.Options{
 		Addrs:        all.options.Nodes,
+		Bond:         &all.bond,
 		Region:       all.region,
 		CurrentTLS:   all.options.NodeTLS,
 		Username:     l.user,

@@ -117,6 +117,9 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 	return []infoField{
 		{"perch_node", o.Node},
 		{"perch_region", o.Region},
+		{"perch_cluster", o.Cluster},
+		{"perch_cluster_id", fmt.Sprintf("%016x", status.Cluster)},
+		{"perch_era", fmt.Sprintf("%x", uint64(status.Lead.Ballot.Era))},
 		{"perch_leader", status.Leader},
 		{"perch_backup", backup},
 		{"perch_ballot", status.Lead.Ballot.Round},

@@ -2,10 +2,10 @@ package server
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -44,5 +44,5 @@ func logID(c *conn, _ [][]byte) {
 		return
 	}
 	status := o.Backend.Status()
-	c.out = resp.AppendBulk(c.out, fmt.Sprintf("%016x-%06x", status.Cluster, status.Lead.Ballot.Era.Tag()))
+	c.out = resp.AppendBulk(c.out, logid.ID{Cluster: status.Cluster, Era: status.Lead.Ballot.Era}.Short())
 }

@@ -103,6 +103,7 @@ type Options struct {
 	// Permit, if set, says whether a write that a stock client would resend may start now (R22). It must not block.
 	Permit func(now time.Duration) sequence.Verdict
 
+	Cluster      string // its name
 	Node, Region string
 	Log          *slog.Logger
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -43,6 +44,9 @@ type Cluster struct {
 
 	// Position is what INFO says of the log's end.
 	Position atomic.Int64
+
+	// Log is what INFO says of the cluster. If it is nil, INFO says nothing, as in earlier releases.
+	Log atomic.Pointer[logid.ID]
 
 	// RefusesLogins makes every password wrong.
 	RefusesLogins atomic.Bool
@@ -273,7 +277,7 @@ func (n *Node) execute(name string, args []string) string {
 	case "LASTTICK":
 		return fmt.Sprintf(":%d\r\n", n.cluster.Tick.Load())
 	case "INFO":
-		return bulk(n.info())
+		return bulk(n.info() + n.cluster.identity())
 	case "GET":
 		return n.get(args[0])
 	case "MGET":
@@ -367,6 +371,28 @@ func (c *Cluster) LoseABlockedRead() {
 			}
 			c.Position.Add(1)
 			return "-NOLEASE cut off\r\n"
+		})
+	}
+}
+
+func (c *Cluster) identity() string {
+	id := c.Log.Load()
+	if id == nil {
+		return ""
+	}
+	return fmt.Sprintf("perch_cluster:%s\r\nperch_cluster_id:%x\r\nperch_era:%x\r\n", id.Name, id.Cluster, uint64(id.Era))
+}
+
+// RecoverAt begins a new era at the first command that ends in a word, and breaks the connection of each such command.
+func (c *Cluster) RecoverAt(word string) {
+	old := c.Log.Load()
+	for _, n := range c.Nodes {
+		n.SetHook(func(args []string, run func() string) string {
+			if args[len(args)-1] == word {
+				c.Log.Store(&logid.ID{Name: old.Name, Cluster: old.Cluster, Era: old.Era + 1})
+				return HangUp
+			}
+			return run()
 		})
 	}
 }

@@ -33,8 +33,9 @@ const PopGrace = 9 * time.Second
 type Sender struct {
 	newName func() string
 
-	mu      sync.Mutex
-	session *session // nil until the next write
+	mu         sync.Mutex
+	session    *session // nil until the next write
+	logChanges uint64
 }
 
 type session struct {
@@ -60,9 +61,16 @@ type Number struct {
 }
 
 // Next returns the number for a new write. It must end in Release or Abandon.
-func (s *Sender) Next() Number {
+func (s *Sender) Next() Number { return s.NextFor(0) }
+
+// NextFor is Next for a client whose log has changed so many times. Each log gets new sessions.
+func (s *Sender) NextFor(logChanges uint64) Number {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if logChanges > s.logChanges {
+		s.logChanges = logChanges
+		s.session = nil
+	}
 	if s.session == nil {
 		s.session = &session{sender: s, name: s.newName(), floor: 1}
 	}

@@ -78,6 +78,7 @@ type Command struct {
 	trafficBefore int    // the pipeline's, when it came
 	givenUpAt     time.Time
 	isKept        bool // it came as a read: see between.go
+	hasBlocked    bool // it has Stages, and has been sent
 	isFetching    bool
 	isForbidden   bool // by a node, while it was in doubt
 	inDoubt       bool // a copy of this write may take effect, or has
@@ -110,6 +111,7 @@ func (c *Command) disarm() {
 	c.Blocks = false
 	c.IsHeld = false
 	c.Stages = nil
+	c.hasBlocked = false
 	switch c.Kind {
 	case Watch:
 		c.Wire = wireFailedWatch

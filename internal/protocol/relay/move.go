@@ -20,6 +20,11 @@ const (
 
 var replyTrapped = []byte("-NOLEASE the read's node was lost, and another might show a write that was sent after it\r\n")
 
+var (
+	replyOtherLog     = []byte("-UNKNOWN the write may or may not have taken effect: the cluster was restored or recovered meanwhile\r\n")
+	replyReadOtherLog = []byte("-NOLEASE the cluster was restored or recovered while the read waited\r\n")
+)
+
 // trouble is what has gone wrong since a node last answered.
 type trouble struct {
 	failures    int
@@ -48,6 +53,25 @@ func (r *Relay) Lost() {
 	}
 	r.move(true)
 	r.dispatch()
+}
+
+// LogChanged says that the cluster has been restored or recovered. The writes in doubt may be among those
+// that it has lost, as may earlier ones that they depend on. So none of them is sent to the new log.
+func (r *Relay) LogChanged() {
+	if r.line.state == open {
+		r.move(true)
+	}
+	for _, c := range r.queue {
+		switch {
+		case c.inDoubt:
+			c.inDoubt = false
+			c.finish(replyOtherLog, false)
+			c.disarm()
+		case c.hasBlocked: // Its position is the old log's.
+			c.finish(replyReadOtherLog, false)
+			c.disarm()
+		}
+	}
 }
 
 // Suspect says that the line's node is silent, or has no lease.

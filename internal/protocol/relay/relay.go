@@ -271,6 +271,7 @@ func (r *Relay) send(c *Command) bool {
 		r.line.noteLife(r.host.Now())
 	}
 	if c.Stages != nil {
+		c.hasBlocked = true
 		c.Wire = c.Stages.First(r.host.Now())
 	}
 	r.keepIfBetween(c)

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/protocol/logid"
+)
+
+var prod = logid.ID{Name: "prod", Cluster: 1}
+
+func TestANodeOfAnotherClusterIsNotUsed(t *testing.T) {
+	home, away := fakeserver.Start(t, "b", "b"), fakeserver.Start(t, "a")
+	home.Log.Store(&prod)
+	away.Log.Store(&logid.ID{Name: "staging", Cluster: 2})
+	refused := make(chan string, 1)
+	bond := &Bond{OnRefusal: func(addr string, _ error) {
+		select {
+		case refused <- addr:
+		default:
+		}
+	}}
+	connect(t, home, Options{Bond: bond})
+	c, err := New(t.Context(), Options{Addrs: append(away.Addrs(), home.Addrs()...), Region: "a", Bond: bond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	expect(t, away.Addrs()[0])(<-refused, nil)
+	expect(t, int64(1))(c.IncrBy(t.Context(), "n", 1))
+	expect(t, int64(0))(away.Nodes[0].Commands.Load(), nil)
+}
+
+func TestAWriteInDoubtIsNotSentToAnotherLog(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	cluster.Log.Store(&prod)
+	cluster.RecoverAt("lost")
+	c := connect(t, cluster, Options{})
+	expect(t, int64(1))(c.IncrBy(t.Context(), "n", 1))
+	if err := c.Set(t.Context(), "k", []byte("lost")); !errors.Is(err, ErrUnknown) || !errors.Is(err, errLogChanged) {
+		t.Errorf("the write got %v", err)
+	}
+	expect(t, int64(2))(c.IncrBy(t.Context(), "n", 1))
+	expect(t, 2)(len(cluster.Floors()), nil) // Each log has had its own session.
+}
