@@ -77,6 +77,8 @@ type line struct {
 	fresh bool // it has had no command yet
 	rests bool // it has had none since the last call of Tidy
 
+	mayRefuse bool // a write or a step got an error, so its node may take no more writes
+
 	aliveAt  time.Time // when it last brought something, or began to owe
 	probedAt time.Time // zero unless a probe is out
 
@@ -317,6 +319,8 @@ func (r *Relay) wantsAnotherNode(c *Command) bool {
 		return c.Node != r.address
 	case r.line.fresh, r.transaction.watching:
 		return false
+	case c.Kind == Watch && r.line.mayRefuse: // To move at the EXEC would lose the watch.
+		return true
 	case r.line.sent == 0 && r.host.Misplaced():
 		return true
 	}

@@ -82,6 +82,9 @@ func (r *Relay) answerFromLine(reply []byte) {
 	r.noteProgress(len(reply))
 	c := r.dequeue(reply)
 	r.line.count(c, -1)
+	if isError(reply, "") && (c.Kind.Writes() || c.Kind == Step) {
+		r.line.mayRefuse = true
+	}
 	c.finish(reply, false)
 }
 
