@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -41,8 +42,9 @@ type conn struct {
 	id     int64
 	out    *outbox
 
-	alive context.Context
-	kill  context.CancelFunc
+	alive     context.Context
+	kill      context.CancelFunc
+	isDropped atomic.Bool // it has missed notifications, so it must answer no new command
 
 	// These belong to the receiver, or its guest.
 	in      *inbox

@@ -13,11 +13,19 @@ import (
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// A feed repeats its names to a new node so many at a time, which keeps each request within a node's limits.
+// A feed sends names to a node so many at a time, which keeps each request within a node's limits.
 const namesPerRequest = 512
 
 // maxUnmarked bounds the messages of one command, each of which comes once for every pattern that it matches.
 const maxUnmarked = notify.MaxQueued
+
+const (
+	// A read waits for its keys to be tracked until this long before its deadline. Then it goes untracked, and is invalidated.
+	timeToRead = time.Second
+
+	// A feed that has had no node for long looks for one this often.
+	outageRest = 500 * time.Millisecond
+)
 
 var errTooManyMessages = errors.New("one command has more messages for it than may be queued")
 
@@ -30,9 +38,9 @@ var errNoFeed = errors.New("NOLEASE no node could go on with this connection's n
 // after which it has nothing. It asks another node for the rest. If none has that in time, the connection is closed.
 //
 // Tracked keys are not carried over. All are invalidated instead, when the node is lost and again when the next has taken over.
+// So a connection without subscriptions outlasts any outage.
 type feed struct {
 	conn   *conn
-	login  login
 	writer uint64
 	sink   notify.Sink
 	life   context.Context
@@ -41,6 +49,8 @@ type feed struct {
 	answers chan error // one for each request
 
 	mu        sync.Mutex
+	login     login            // for the next node
+	isStale   bool             // the line still has a request that was given up, so its answers do not count
 	interests notify.Interests // as they will be if the present request succeeds
 	request   []byte           // nil unless the connection is waiting
 	out       *outbox          // nil unless a node has all the interests
@@ -72,6 +82,9 @@ func (f *feed) Close() { f.end() }
 
 // Add implements notify.Source. It lets go of the connection's lock meanwhile, as does Remove.
 func (f *feed) Add(kind notify.Kind, names [][]byte) error {
+	if kind == notify.Key {
+		return f.track(names)
+	}
 	var added [][]byte
 	err := f.call(notify.RequestAdd, kind, names, func(name []byte) {
 		if !f.interests.Has(kind, name) {
@@ -79,6 +92,9 @@ func (f *feed) Add(kind notify.Kind, names [][]byte) error {
 			added = append(added, name)
 		}
 	})
+	if err == errNoFeed && kind.IsSubscription() { // Several clients ignore an error in reply to SUBSCRIBE.
+		f.sink.Push(notify.CutFor("no node took a subscription in time"))
+	}
 	if err != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -89,13 +105,33 @@ func (f *feed) Add(kind notify.Kind, names [][]byte) error {
 	return err
 }
 
-// Remove implements notify.Source. It fails only if the connection is ending.
+// track asks once even if there are no keys, since that turns tracking on.
+func (f *feed) track(keys [][]byte) error {
+	for {
+		some := keys[:min(len(keys), namesPerRequest)]
+		keys = keys[len(some):]
+		err := f.call(notify.RequestAdd, notify.Key, some, nil)
+		if err == errNoFeed {
+			f.sink.Push(notify.Push{Type: notify.Invalidation})
+			return nil
+		}
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+	}
+}
+
+// Remove implements notify.Source. If no node answers, the next is never told of the names.
 func (f *feed) Remove(kind notify.Kind, names [][]byte) {
 	_ = f.call(notify.RequestRemove, kind, names, func(name []byte) { delete(f.interests[kind], string(name)) })
 }
 
 // call changes the interests before it asks. The node may send messages for a new name, and be lost before its answer.
 func (f *feed) call(request string, kind notify.Kind, names [][]byte, change func(name []byte)) error {
+	deadline := f.conn.lane.relay.Deadline(f.conn.arrivedAt)
+	if kind == notify.Key {
+		deadline = deadline.Add(-timeToRead)
+	}
 	f.mu.Lock()
 	if kind != notify.Key {
 		for _, name := range names {
@@ -111,22 +147,41 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 
 	f.conn.unlockAndFlush()
 	defer f.conn.mu.Lock()
+	wait := time.Until(deadline)
 	if out != nil {
-		out.flush()
+		out.flushAtOnce()
+		wait = max(wait, feedPatience) // The time may have gone on other commands.
 	}
 	select {
 	case err := <-f.answers:
 		return err
 	case <-f.life.Done():
 		return errNoFeed
+	case <-time.After(wait):
+		return f.giveUp()
 	}
+}
+
+// giveUp ends a request, and the line that has it.
+func (f *feed) giveUp() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.request == nil {
+		return <-f.answers
+	}
+	f.request = nil
+	if f.out != nil {
+		f.isStale = true
+		f.out.fail()
+	}
+	return errNoFeed
 }
 
 // answer ends the connection's wait, if there is one.
 func (f *feed) answer(err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.request != nil && f.life.Err() == nil {
+	if f.request != nil && !f.isStale && f.life.Err() == nil {
 		f.request = nil
 		f.answers <- err
 	}
@@ -144,35 +199,48 @@ func (f *feed) hasSubscriptions() bool {
 	return f.interests.Subscribed()
 }
 
-// run is the feed's goroutine.
+// logIn follows a change of the connection's password.
+func (f *feed) logIn(l login) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.login = l
+}
+
+// run is the feed's goroutine. It goes from node to node, until a subscriber has had none for too long.
 func (f *feed) run() {
 	defer f.end()
-	upstreams := f.conn.edge.upstreams
-	u, err := upstreams.acquire(f.login)
-	if err == nil {
-		defer upstreams.release(u)
-		err = f.followAny(u)
-	}
-	if f.life.Err() == nil {
-		f.sink.Push(notify.CutFor("no node could go on with them: " + err.Error()))
+	var avoid string
+	for lostAt := time.Now(); f.life.Err() == nil; {
+		var err error
+		avoid, err = f.followAny(avoid)
+		switch {
+		case f.lose():
+			lostAt = time.Now()
+		case f.life.Err() != nil:
+		case time.Since(lostAt) <= relay.Timeout:
+			clock.Sleep(f.life, connectRest)
+		case f.subscribed && f.hasSubscriptions():
+			f.sink.Push(notify.CutFor("no node could go on with them: " + err.Error()))
+			return
+		default: // Nobody is tracking the prefixes.
+			f.sink.Push(notify.Push{Type: notify.Invalidation})
+			clock.Sleep(f.life, outageRest)
+		}
 	}
 }
 
-// followAny goes from node to node. It returns the last one's error, once it has had none for too long.
-func (f *feed) followAny(u *upstream) error {
-	var avoid string
-	for lostAt := time.Now(); ; {
-		var err error
-		avoid, err = f.followOne(u, avoid)
-		if f.lose() {
-			lostAt = time.Now()
-		} else if time.Since(lostAt) > relay.Timeout || !clock.Sleep(f.life, connectRest) {
-			return err
-		}
-		if f.life.Err() != nil {
-			return err
-		}
+// followAny is followOne with the connection's present login.
+func (f *feed) followAny(avoid string) (address string, _ error) {
+	f.mu.Lock()
+	l := f.login
+	f.mu.Unlock()
+	upstreams := f.conn.edge.upstreams
+	u, err := upstreams.acquire(l)
+	if err != nil {
+		return "", err
 	}
+	defer upstreams.release(u)
+	return f.followOne(u, avoid)
 }
 
 // lose forgets a line, and reports whether it had taken over.
@@ -182,6 +250,7 @@ func (f *feed) lose() (wasWorking bool) {
 	f.mu.Lock()
 	wasWorking = f.out != nil
 	f.out = nil
+	f.isStale = false
 	f.mu.Unlock()
 	if wasWorking && f.life.Err() == nil {
 		f.sink.Push(notify.Push{Type: notify.Invalidation})

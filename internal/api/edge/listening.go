@@ -18,6 +18,7 @@ type listening struct {
 	conn    *conn
 	session *notify.Session
 	writer  uint64 // marks its writes under NOLOOP
+	feed    *feed  // the session's latest source, or nil
 
 	flight *notify.Flight // of the command that is being taken, until that has a request
 }
@@ -173,8 +174,12 @@ func (l *listening) land(flight *notify.Flight) {
 }
 
 func (l *listening) logIn(user string) {
-	if l != nil && !l.session.LogIn(user) {
+	switch {
+	case l == nil:
+	case !l.session.LogIn(user):
 		l.conn.ending = true
+	case l.feed != nil:
+		l.feed.logIn(l.conn.upstream.login)
 	}
 }
 
@@ -200,7 +205,19 @@ func (l *listening) Deliver() {
 func (l *listening) Drop(reason string) {
 	c := l.conn
 	c.edge.options.Log.Warn("closing a client that would miss notifications", "client", c.socket.RemoteAddr(), "reason", reason)
-	c.kill()
+	c.isDropped.Store(true)
+	go c.visit(c.endAfterWrites) // The caller may have the lock.
+}
+
+// endAfterWrites ends a connection that takes no more commands. Its client would send an unanswered write again.
+func (c *conn) endAfterWrites() {
+	if c.out.size() > allowance && !c.lane.relay.HasWrites() { // It does not read, and its memory is wanted.
+		c.kill()
+		return
+	}
+	c.ending = true
+	c.lane.relay.EndBlockedReads(c.hello.Version.AppendNullArray(nil))
+	c.stopReading()
 }
 
 // Version implements notify.Client.
@@ -211,5 +228,6 @@ func (l *listening) Send(part []byte) { l.conn.out.add(part) }
 
 // OpenSource implements notify.Client.
 func (l *listening) OpenSource(sink notify.Sink) notify.Source {
-	return newFeed(l.conn, sink, l.writer)
+	l.feed = newFeed(l.conn, sink, l.writer)
+	return l.feed
 }

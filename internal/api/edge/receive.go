@@ -80,7 +80,7 @@ func (c *conn) awaitRoom() {
 
 func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }
 
-func (c *conn) isTaking() bool { return !c.ending && c.Alive() }
+func (c *conn) isTaking() bool { return !c.ending && !c.isDropped.Load() && c.Alive() }
 
 // takeNext reports whether the input had another command.
 func (c *conn) takeNext() bool {

@@ -57,6 +57,11 @@ func (c *conn) stopBetweenPipelines() {
 			return
 		}
 	}
+	c.stopReading()
+}
+
+// stopReading has the receiver send the replies that are owed, and close the connection.
+func (c *conn) stopReading() {
 	_ = c.socket.SetReadDeadline(time.Now())
 	time.AfterFunc(drainTimeout, c.kill)
 }

@@ -92,6 +92,8 @@ func (l *Listener) track(keys [][]byte) {
 	for _, key := range keys {
 		if mayRead(l.user, key) {
 			h.tracked.add(key, reader)
+		} else if l.resumable { // An edge would take the key for tracked, and another node may allow its read.
+			l.sink.Push(Push{Type: Invalidation, Body: NewBody(key, nil)})
 		}
 	}
 }

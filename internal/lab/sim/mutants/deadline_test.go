@@ -36,5 +36,8 @@ func init() {
 		{"R20/far_reads_travel_together", "sim.TestAPipelineOfFarReadsTravelsTogether", timing, []patch{
 			{"sequence.Queue.planRead", `f.lastTrip >= farTrip`, `false`},
 		}},
+		{"edge/a_go_clients_blocked_read_keeps_its_start", "client.TestABlockingReadThatMovesKeepsItsStart", unitTest, []patch{
+			{"client.readFromEnd", `read.NeedsPosition()`, `false`},
+		}},
 	}...)
 }

@@ -18,5 +18,8 @@ func init() {
 		{"R27/a_stalled_client_holds_no_floor_down", "relay.TestASlowClientHoldsNoFloorDown", unitTest, []patch{
 			{"relay.Relay.look", `r.abandonSessions()`, ``},
 		}},
+		{"edge/a_feed_takes_a_new_password", "edge.TestAFeedTakesItsConnectionsNewPassword", unitTest, []patch{
+			{"edge.feed.logIn", `f.login = l`, `_ = l`},
+		}},
 	}...)
 }
