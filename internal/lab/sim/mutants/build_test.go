@@ -63,7 +63,7 @@ func load(t *testing.T) *tree {
 	tr := &tree{functions: map[string]*function{}, files: map[string]*file{}, folders: map[string]string{}}
 	root, err := filepath.Abs(internal)
 	must(t, err)
-	for _, path := range sources(t, root) {
+	for _, path := range append(sources(t, root), sources(t, filepath.Join(root, "..", "client"))...) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		syntax, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)
