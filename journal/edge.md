@@ -109,7 +109,7 @@ The reverse goes wrong too: A has both and is frozen, B forbids the first and ru
 | A forbidden write goes through the log, to spend its token | A user who may only read could then fill the log. Not built. |
 | **On a strict connection, a forbidden write or step refuses all later writes, and the relay keeps a write in doubt when a later node forbids it** | Chosen. The next write costs a new line. |
 
-The price: if every node forbids a write, and its first node is lost just then, it stays in doubt until the connection is closed 18.5 s later.
+The price: if every node forbids a write, and its first node is lost just then, it stays in doubt until it is answered `UNKNOWN`, and the connection is then closed.
 
 **A read with no write ahead of it could fail.** `GET a`, `SET b 1` to a node that froze trapped the read for 1 s, and then failed it. We had rejected "send no write until the reads before it are
 answered" as a whole. But a node starts no write behind such a read anyway. So the relay now holds a write back in that case alone, which costs it one local round trip.
@@ -123,7 +123,7 @@ and the node dates it by that arrival. The edge now dates its input as a node do
 That leaves the write 2 or 3 ticks to reach the log, so the edge asks for the tick each second, and not every 10 s. It also ended Unix sockets, which `poll` cannot date.
 Left: an edge knows no tick until some login has succeeded. Such a write, in the same packet as the first `AUTH` since the edge started, gets `UNKNOWN too old`.
 
-**A stop cut pipelines in two.** It now waits up to 2 s for a pause outside a transaction. A crash of the edge itself is still a crash of the server, as far as its clients know.
+**A stop cut pipelines in two.** It now goes by [a node's rule](bugs/edge-restart-repeats-a-pipeline.md). A crash of the edge itself is still a crash of the server, as far as its clients know.
 
 **Refusals had the words that make clients resend a pipeline.** A node avoids them for the libraries that it recognises. The edge avoids them for all: it has been retrying for 3.5 s by then.
 

@@ -172,13 +172,22 @@ func (c *conn) visit(work func()) {
 
 // unlockAndFlush is for the receiver. It waits for the sockets, and so is not read while they are full.
 func (c *conn) unlockAndFlush() {
+	usesTags := c.tagging != nil // Such a client reads while it sends, and its replies cannot be left at the nodes.
 	d := c.leave()
 	d.flushUpstreams()
 	for _, line := range d.lines {
 		line.flush()
 	}
-	c.out.flush()
+	if !usesTags && c.mayRunAhead() {
+		c.out.flushAtOnce()
+	} else {
+		c.out.flush()
+	}
 }
+
+// mayRunAhead reports whether there is memory for more replies that the client does not take. Most libraries read
+// nothing until they have sent a whole pipeline. If the edge waited for them, they would time out and send it again.
+func (c *conn) mayRunAhead() bool { return c.out.size() < maxUnsent && c.edge.memory.isPlentiful() }
 
 // A departure is what has to be sent once the lock has been let go.
 type departure struct {

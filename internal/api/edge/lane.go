@@ -279,21 +279,21 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 		l.relay.Receiving(part)
 	}
 	l.publish()
-	hasWrites := l.relay.HasWrites()
+	mustGoOn := l.relay.HasWrites() || c.hasInput
 	c.leave().sendToNodesAside()
 	if in.isGrown() && !c.edge.memory.hasRoom(0) {
 		in.shrink() // Its replies are in the outbox now, and the client may never read them.
 	}
-	l.flushReplies(ln, hasWrites)
+	l.flushReplies(ln, mustGoOn)
 	return err == resp.ErrIncomplete
 }
 
 // flushReplies waits for a client that does not read, but not at the others' expense. While its writes are
 // unanswered, the session's floor stands still, and nodes keep the replies to all of the login's later writes.
 // So the line is read on while there is memory. After that the relay abandons the session, whose last replies nodes then keep.
-func (l *lane) flushReplies(ln *line, hasWrites bool) {
+func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 	c := l.conn
-	if hasWrites && c.out.size() < maxUnsent && c.edge.memory.isPlentiful() {
+	if mustGoOn && c.mayRunAhead() {
 		c.out.flushAtOnce()
 		return
 	}

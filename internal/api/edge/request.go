@@ -204,7 +204,7 @@ func (r *request) mayKeep(bytes int) bool {
 	case bytes <= allowance && r.header == nil: // A connection has one such command at a time.
 		return true
 	case r.writes: // It may be the only copy of what the write took.
-		return r.conn.out.size()+bytes <= maxUnsent
+		return r.header == nil || r.conn.out.size()+bytes <= maxUnsent
 	}
 	return r.conn.hasRoomForReply(bytes)
 }

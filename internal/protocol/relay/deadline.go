@@ -164,12 +164,25 @@ func (r *Relay) look() {
 		r.line.noteLife(r.host.Now())
 		r.abandonSessions()
 	}
+	r.spareFloor()
 	r.watchLine()
 	r.expire()
 	if r.isHopeless() {
 		r.host.HangUp()
 	}
 	r.dispatch()
+}
+
+// spareFloor keeps the writes that wait behind a blocked read from holding their session's floor down.
+func (r *Relay) spareFloor() {
+	if r.Idle() || !r.queue[0].Blocks {
+		return
+	}
+	for _, c := range r.queue {
+		if r.host.Now().Sub(c.Arrived) > Timeout {
+			c.Number.Abandon()
+		}
+	}
 }
 
 // expire gives up the commands whose time is up. It leaves no line busy with one of them, unless others need that line.

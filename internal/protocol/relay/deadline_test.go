@@ -199,3 +199,14 @@ func TestASlowClientHoldsNoFloorDown(t *testing.T) {
 		t.Errorf("write %d has the floor %d", next.Seq, next.Floor)
 	}
 }
+
+func TestAWriteBehindABlockedReadHoldsNoFloorDown(t *testing.T) {
+	w := pipelining(t)
+	w.block(time.Minute)
+	sender := once.NewSender(once.RandomName)
+	w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Number: sender.Next()})
+	w.run(Timeout + time.Second)
+	if next := sender.Next(); next.Floor != next.Seq {
+		t.Errorf("write %d has the floor %d", next.Seq, next.Floor)
+	}
+}
