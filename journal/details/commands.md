@@ -77,7 +77,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
   In return, a write to any key under such a prefix holds the reads of all of them. That list of prefixes is fixed.
 - **A script that fails keeps its earlier writes,** as in Redis. But it is undone, with the transaction around it, if it passes a limit, touches a key that it may not, or needs the time while that is [in doubt](#expiry).
   Those errors say "had no effect", and `pcall` cannot catch them. A node in doubt gives `TRYAGAIN` to a script that names `PX`, `TIME` or the like. A script's own error that begins with one of [Perch's codes](#errors) or `NOSCRIPT` gets the prefix `ERR the script replied:`, since the script may have written.
-- **Time stands still in a script.** `TIME` has whole milliseconds. It never goes back from one writing script to the next, unless the voters' clocks are set back by over a minute. `math.random` differs in each run.
+- **Time stands still in a script.** `TIME` has whole milliseconds. It never goes back from one writing script to the next, unless the voters' clocks are set back by over a minute. `math.random` differs in each run, and after `math.randomseed` gives Valkey's numbers.
 - **A script cannot call** the commands on [all keys](../../docs/commands.md#all-keys), those of the log, fences, `WATCH`, or any command of the connection but `PING`, `ECHO`, `TIME` and `SELECT 0`.
 - **The cache of scripts is the cluster's.** It outlasts restarts, `FLUSHALL` and a restore. It holds 16 MiB, counting 2 KiB more for each script, and then drops the least used scripts of the user who has most.
   So be ready for `NOSCRIPT` even after `SCRIPT LOAD`. `NOSCRIPT` uses up a `ONCE` token, so send the `EVAL` under a new one.
@@ -99,7 +99,7 @@ Once a user's scripts have run for 750 ms longer than the time that has passed, 
 Scripts differ from Valkey's in these ways:
 
 - `pairs` and `cjson.encode` go in order of insertion, and `table.sort` is stable. `#` of a table with holes, and the texts of syntax errors, may differ. `goto` is reserved, and `'\256'` is accepted.
-- There is no `arg`, coroutine, `string.dump`, `sinh`, `cosh`, `tanh`, `cjson.new`, `redis.acl_check_cmd`, `FUNCTION` or debugger.
+- There is no `arg`, coroutine, `string.dump`, `sinh`, `cosh`, `tanh`, `load` (use `loadstring`), `cjson.new`, cjson's settings of depth, buffers and invalid numbers, `redis.acl_check_cmd`, `FUNCTION` or debugger.
 - `redis.log` prints nothing, cjson's settings last for one run, and flags other than `no-writes` change nothing.
 
 ## Notifications

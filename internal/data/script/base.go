@@ -143,6 +143,12 @@ func baseToNumber(a arguments) value {
 	text := a.text(0)
 	a.check(base >= 2 && base <= 36, 1, "base out of range")
 	a.step(len(text))
+	if a.mended {
+		if n, ok := parseUnsigned(text, base); ok {
+			return float64(n)
+		}
+		return nil
+	}
 	digits := strings.Trim(text, spaces)
 	if base == 16 {
 		digits = strings.TrimPrefix(strings.ToLower(digits), "0x")
@@ -159,7 +165,7 @@ func baseLoadString(a arguments) []value {
 	a.step(CompileSteps(len(source)) + slowParseSteps*min(len(source)/len("1e-100"), maxSlowNumbers))
 	a.alloc(len(source) * nodeBytes)
 	compiled, err := compileCode(source)
-	if _, isLimit := err.(LimitError); isLimit && a.haltsAtLimits {
+	if _, isLimit := err.(LimitError); isLimit && a.mended {
 		a.exceed("%v", err)
 	}
 	if err != nil {

@@ -34,7 +34,8 @@ type machine struct {
 	objects int // how many tables and functions have been made
 	random  uint64
 
-	haltsAtLimits bool
+	mended       bool
+	drawsAsRedis bool // see draw
 
 	frame
 	result    operand // see flow
@@ -74,7 +75,7 @@ func newMachine(request Request) *machine {
 	m.steps = request.Steps
 	m.memory = MaxMemory
 	m.random = request.Seed
-	m.haltsAtLimits = request.HaltsAtLimits
+	m.mended = request.HaltsAtLimits
 	m.json = defaultJSON
 	m.host = request.Host
 	m.version = resp.V2
@@ -141,7 +142,7 @@ func (m *machine) fail(format string, args ...any) { m.failAt(m.line, fmt.Sprint
 
 // exceed is fail for a limit.
 func (m *machine) exceed(format string, args ...any) {
-	if m.haltsAtLimits {
+	if m.mended {
 		panic(halted{fmt.Errorf("ERR the script passed a limit, and had no effect: user_script:%d: %s", m.line, fmt.Sprintf(format, args...))})
 	}
 	m.fail(format, args...)

@@ -98,7 +98,7 @@ func (m *machine) appendReply(dst []byte, v value, depth int) []byte {
 		return resp.AppendBulk(grow(dst, valueBytes+len(v)), v)
 	case *table:
 		if depth > maxNesting {
-			if m.haltsAtLimits {
+			if m.mended {
 				m.exceed("reached lua stack limit")
 			}
 			return resp.AppendError(dst, "ERR reached lua stack limit")

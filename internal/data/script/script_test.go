@@ -96,7 +96,8 @@ func TestLanguage(t *testing.T) {
 	}
 }
 
-func TestLanguageIsValkeys(t *testing.T) {
+// startValkey returns a function that gives the reply to a command.
+func startValkey(t *testing.T) (ask func(words ...string) string) {
 	socket := tool.Valkey9.Start(t)
 	conn, err := net.Dial("unix", socket)
 	for tries := 0; err != nil && tries < 1000; tries++ {
@@ -106,8 +107,8 @@ func TestLanguageIsValkeys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
-	ask := func(words ...string) string {
+	t.Cleanup(func() { _ = conn.Close() })
+	return func(words ...string) string {
 		const marker = "$3\r\nend\r\n"
 		_, _ = conn.Write(resp.AppendCommand(resp.AppendCommand(nil, words...), "ECHO", "end"))
 		var replies []byte
@@ -120,6 +121,10 @@ func TestLanguageIsValkeys(t *testing.T) {
 		}
 		return strings.TrimSuffix(string(replies), marker)
 	}
+}
+
+func TestLanguageIsValkeys(t *testing.T) {
+	ask := startValkey(t)
 	ask("SET", "lock", "token")
 	sources := []string{
 		"#!lua\nerror('x')", "#!LUA flags=\nreturn 1", "#!lua flags=no-writes,allow-oom\nreturn 1",
