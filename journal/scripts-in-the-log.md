@@ -56,7 +56,7 @@ Other commands get an allowance that is a true bound. No look at a script can gi
 
 So what a user has in flight from one node can turn out 16 times its window, which is two seconds of the loop at most. A peak starts at half a millisecond. It is forgotten the sooner the higher it is, since only a high one holds anybody back.
 
-A script that outgrows its allowance has no effect. Its origin sends it again with the largest allowance, if it is tagged or alone on its connection. In a pipeline, or on an edge's ordered connection, that would
+From feature level 1, a script may pass its allowance while [its user's account in the log](bugs/pipelined-script-fails-on-an-idle-cluster.md) lasts. Otherwise one that outgrows it has no effect. Its origin sends it again with the largest allowance, if it is tagged or alone on its connection. In a pipeline, or on an edge's ordered connection, that would
 change the order, so the client gets an error that says to send it again.
 
 Compiling takes up to 43 ms, and nodes differ in what they have compiled. So it cannot count against the allowance. It counts toward the user's turns and debt, and a transaction is bounded by what it would cost a node that has compiled nothing.

@@ -17,6 +17,10 @@ type Machine interface {
 	// and the quote's User and Size. It does there what it can of the estimate.
 	Quote(command []byte) Quote
 
+	// PrepareRead returns a committed read as it is to go through the log. It may then get ReplyOverdue,
+	// unless it has had that already.
+	PrepareRead(read []byte, hasMetOverdueKey bool) []byte
+
 	// RequestLoad returns a command whose only Load is this one, marked as Requested. It changes nothing.
 	RequestLoad(Load) []byte
 
@@ -38,6 +42,9 @@ type Machine interface {
 	// again, which a snapshot has just replaced. The applier must be drained.
 	Reload()
 }
+
+// ReplyOverdue asks for a read to be put in the log again, in a form that ends its overdue keys.
+var ReplyOverdue = []byte("-NOLEASE a key's time has run out, and the log has not ended it yet\r\n")
 
 // Op is what one slot holds for the machine: one command, or several in a row. An Op that is
 // overwritten or out of sequence is dropped after Footprint. Any other is applied, on every node,

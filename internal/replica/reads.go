@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type read struct {
 	done    machine.Done
 	to      *peer
 	since   time.Duration
+
+	hasMetOverdueKey bool
 }
 
 // Read answers a read that the gate refused, or fails with ErrNoLease.
@@ -99,7 +102,11 @@ func (r *Replica) responder(command []byte) *peer {
 	if r.empty() {
 		return nil
 	}
-	keys := r.cfg.Machine.Parse(command).Footprint().Keys
+	footprint := r.cfg.Machine.Parse(command).Footprint()
+	if footprint.Writes {
+		return nil // It has overdue keys to end.
+	}
+	keys := footprint.Keys
 	responds := func(p *peer) bool {
 		return p.is(wire.Leased) &&
 			!slices.ContainsFunc(keys, func(key []byte) bool { return !r.chosen.view.Audience(key).Includes(p.Node) })
@@ -116,12 +123,18 @@ const mostLogged = 16 << 10
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
+	rd.command = r.cfg.Machine.PrepareRead(rd.command, rd.hasMetOverdueKey)
 	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
 	if crowded && !r.intake.accounts.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
 		rd.done(nil, errTooManyReads)
 		return
 	}
 	done := func(reply []byte, err error) {
+		if !rd.hasMetOverdueKey && bytes.Equal(reply, machine.ReplyOverdue) {
+			rd.hasMetOverdueKey = true
+			r.applier.Tell(func() { r.readThroughLog(rd) })
+			return
+		}
 		if err != nil {
 			err = fmt.Errorf("%w, and reached no node that can: %s", machine.ErrNoLease, r.waitingFor())
 		}

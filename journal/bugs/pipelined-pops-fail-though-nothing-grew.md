@@ -8,7 +8,7 @@ Found by a test of the commands by someone who did not write them.
 
 **Cause.** A rehearsal that met a page which an earlier pop had just freed ended at once, and still counted as finished. So the allowance was far too low.
 
-**Fix.** Such a rehearsal counts as unfinished, and the command is then taken to need the most.
+**Fix.** Such a rehearsal counts as unfinished, and the command is then taken to need the most. From feature level 1, [the log also covers a wrong estimate](pipelined-script-fails-on-an-idle-cluster.md).
 
 **Tests.** `kv.TestAPopIsAllowedEnoughAlthoughAnotherOvertakesItsRehearsal`.
 

@@ -4,16 +4,16 @@ The rare cases, thresholds and reasons behind [the manual's page](../../docs/com
 
 ## Expiry
 
-A key is ended by a command that the leader puts in the log, never by a reader's clock. So it ends everywhere at once: when any
-node has shown it gone, none shows it again. In a healthy cluster that is within a second of its time. Until then it is there
-for reads and writes alike, with a `TTL` of 0. While no writes can be ordered, no key ends.
+A key is ended by a command in the log, never by a reader's clock. So it ends everywhere at once: when any
+node has shown it gone, none shows it again. In a healthy cluster the leader orders that within a second of its time.
+A command that meets the key sooner [ends it itself](../overdue-keys.md). While no writes can be ordered, a read of it is refused.
 
 While keys are over 1 s late, writes that set a TTL, and scripts that may write, are slowed to half the rate at which keys end. One that has waited 1 s gets `TRYAGAIN`.
 That spares light users, and about 1,000 single-key writes a second at each node, such as locks. A writer that outruns expiry is slowed in waves, during which keys [were up to 4.3 s late](../bugs/steady-writes-outrun-expiry.md).
 
 A lifetime counts from when the node took the command. Deadlines are wall-clock times, so they are as exact as the nodes'
 clocks. A node whose clock is over 250 ms from the median of the voters', and over a round trip, goes by that median, which `TIME` shows.
-A minority of wrong clocks, however wrong, shortens a lifetime by at most 250 ms, and only if one of them is at the node that took the command.
+A minority of wrong clocks, however wrong, shortens a lifetime by at most 250 ms: half at the node that took the command, and half at one that meets the key.
 Clocks cannot be read at one instant, so one that has been mended counts as wrong for 1.5 s more.
 Where a slow link leaves more doubt about the time, the key ends late and not early: by up to one and a half round trips at that node, and as much at the leader.
 Such a node refuses a transaction that has both a lifetime and a stated deadline, with `TRYAGAIN`, but only while it cannot tell whether that deadline has passed.
@@ -77,7 +77,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
   In return, a write to any key under such a prefix holds the reads of all of them. That list of prefixes is fixed.
 - **A script that fails keeps its earlier writes,** as in Redis. But it is undone, with the transaction around it, if it passes a limit, touches a key that it may not, or needs the time while that is [in doubt](#expiry).
   Those errors say "had no effect", and `pcall` cannot catch them. A node in doubt gives `TRYAGAIN` to a script that names `PX`, `TIME` or the like. A script's own error that begins with one of [Perch's codes](#errors) or `NOSCRIPT` gets the prefix `ERR the script replied:`, since the script may have written.
-- **Time stands still in a script.** `TIME` has whole milliseconds. It never goes back from one writing script to the next, unless the voters' clocks are set back by over a minute. `math.random` differs in each run, and after `math.randomseed` gives Valkey's numbers.
+- **Time stands still in a script.** `TIME` has whole milliseconds. It never goes back from one writing script to the next, unless the voters' clocks are set back by over 3 s. `math.random` differs in each run, and after `math.randomseed` gives Valkey's numbers.
 - **A script cannot call** the commands on [all keys](../../docs/commands.md#all-keys), those of the log, fences, `WATCH`, or any command of the connection but `PING`, `ECHO`, `TIME` and `SELECT 0`.
 - **The cache of scripts is the cluster's.** It outlasts restarts, `FLUSHALL` and a restore. It holds 16 MiB, counting 2 KiB more for each script, and then drops the least used scripts of the user who has most.
   So be ready for `NOSCRIPT` even after `SCRIPT LOAD`. `NOSCRIPT` uses up a `ONCE` token, so send the `EVAL` under a new one.
@@ -92,7 +92,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
 | source | 1 MiB, 50,000 tokens and a nesting of 200. About 150 KB of different sources in one `MULTI`. |
 | recursion | A few thousand calls, tail calls included. |
 
-A pipelined script can get `ERR the script was more work than this node had set aside for it`, if a run takes over a millisecond and over twice as much as that script lately has.
+A pipelined script can get `ERR the script was more work than this node had set aside for it`, once its user's commands have outgrown their estimates by 750 ms of work.
 It had no effect, and passes when you send it again. The node does that itself for a command that is tagged, or alone on its connection.
 Once a user's scripts have run for 750 ms longer than the time that has passed, all but its shortest get that error until time catches up.
 
@@ -298,7 +298,7 @@ If trimming overtakes a long reply, its remaining elements are errors. There is 
 A test sends random commands, transactions and mistakes to Perch and to Redis 7.0, in both protocols, and demands equal replies
 (`go test ./internal/lab/compat`). It needs Redis 7.0 on the `PATH`, and Valkey 9 for scripts, and skips without them. These are the differences, besides the limits below.
 
-- A key that is overdue is still seen until the log ends it. A deadline already past when its command arrives deletes at once.
+- A deadline already past when its command arrives deletes at once.
 - A watch lasts for at least 2 minutes from its transaction's first `WATCH`. After that, after a `WATCH` that failed (inside `MULTI` too), or after a `FLUSHALL` even if the key was
   absent, `EXEC` replies null as if the key had changed.
 - Inside `MULTI`, the commands on all keys, reads of the log, fences, and `AUTH` or `HELLO` with a password are refused, and `EXEC`
@@ -389,7 +389,7 @@ A costly command that does not fit waits for up to 1 s, and so do the commands b
 In a cluster without users, all clients share one such allowance, but cheap commands on other connections still pass.
 
 The estimate goes into the log with the command, along with something to spare: 64 Mi units divided by the number of commands that the user has in flight at that node.
-If writes through *another* node enlarge its keys by more than that meanwhile, the command gets `ERR the command's values grew while it was on its way`.
+If writes through *another* node enlarge its keys by more than that meanwhile, and its user has [no account left](../bugs/pipelined-script-fails-on-an-idle-cluster.md) to cover that, the command gets `ERR the command's values grew while it was on its way`.
 It had no effect, and did not use its `ONCE` token, so send it again; the Go client does. A watched `EXEC` gets null instead, and a read that went through the log gets `NOLEASE`. Later commands of its pipeline do take effect.
 
 ### The memory for tokens

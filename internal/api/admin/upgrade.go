@@ -70,5 +70,6 @@ func (s *Survey) upgradeNote() string {
 	if len(b.older) > 0 {
 		return fmt.Sprintf("an upgrade from feature level %d to %d is under way, and the old build still runs at %s", s.Level, b.newest, strings.Join(b.older, ", "))
 	}
-	return fmt.Sprintf("the cluster is at feature level %d, so any node can still go back to the old build. perch upgrade switches level %d on, for good", s.Level, b.newest)
+	return fmt.Sprintf("the cluster is at feature level %d, so it lacks the fixes of level %d, and any node can still go back to the old build. "+
+		"perch upgrade switches them on, for good", s.Level, b.newest)
 }

@@ -183,7 +183,7 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 	}
 }
 
-func (p *pending) scanKeys() (reply []byte, failure error) {
+func (p *pending) scanOnce() (reply []byte, failure error) {
 	barrier, failure := p.passBarrier()
 	if failure != nil {
 		return nil, failure

@@ -67,10 +67,14 @@ func (p *pending) followPrefix(topic *feed.Topic, slot wire.Slot) (reply []byte,
 	return reply, failure
 }
 
-// userNames returns a query's UserName. The log has only a hash of each name, which stands for a user that is gone.
+// userNames returns a query's UserName. The state lacks the name of a user who has not written since
+// version.Mended. This node's users may have it, and otherwise its hash stands for it.
 func (s *Server) userNames() func(machine.User) string {
 	names := map[machine.User]string{}
 	return func(user machine.User) string {
+		if name, found := s.options.Machine.UserName(user); found {
+			return name
+		}
 		if name, found := names[user]; found {
 			return name
 		}

@@ -207,11 +207,16 @@ func (c *conn) encode(p *pending, r *request) {
 	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
 		p.encoded = c.owner.Claim(p.encoded)
 	}
-	if p.err == nil && p.command.RunsScript(r.args) {
-		p.encoded = kv.ForScripts(p.encoded, p.user, date.Wall-dating.NotTooLate(now).Wall)
+	switch doubt := kv.Doubt(date, dating, now); {
+	case p.err != nil:
+	case p.command.RunsScript(r.args):
+		p.encoded = kv.ForScripts(p.encoded, p.user, doubt)
+	case p.is(kv.Write), p.is(kv.Read):
+		p.encoded = kv.ForScripts(p.encoded, nil, doubt)
 	}
 	if p.is(kv.Write) {
 		p.encoded = c.forListeners(p.encoded, r)
+		p.encoded = c.server.options.Machine.WithUserName(p.encoded, p.owner, c.user)
 	}
 	if p.is(kv.Watch) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
@@ -85,6 +87,7 @@ type localReader struct {
 
 func (l *localReader) init(o *Options, room int) {
 	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+	l.EndKeysBy(o.overdue)
 	l.Confine(room)
 	l.look = func() {
 		r := l.request
@@ -93,9 +96,22 @@ func (l *localReader) init(o *Options, room int) {
 		if r.account != nil {
 			l.out = r.appendLoan(l.out)
 		}
+		loanEnd := len(l.out)
 		l.out = l.Read(l.out, l.version, r.command, r.args, r.hashes)
+		if loanEnd > l.start && !l.limitLoan() {
+			l.out = slices.Delete(l.out, l.start, loanEnd)
+		}
 	}
 }
+
+// limitLoan sees that no cache serves the keys that were just read beyond their deadline. It fails if that is too near.
+func (l *localReader) limitLoan() bool {
+	at, expires := l.Expiry()
+	return !expires || l.request.account.EndLoan(l.request.keys, at)
+}
+
+// overdue returns the time by which a read finds a key overdue.
+func (o *Options) overdue() wire.Time { return o.Backend.Status().Overdue(o.Backend.Now()) }
 
 // hold leaves a read with the gate until the write that it met is released.
 func (c *conn) hold(p *pending, done machine.Done) {

@@ -17,6 +17,8 @@ const (
 	maxLongScans = 2
 	maxScanSteps = 8
 
+	maxScanAttempts = 8
+
 	// A scan lets others have its processor this often. It looks at the clock after so many
 	// bytes of keys and values.
 	scanSlice     = 500 * time.Microsecond
@@ -38,6 +40,30 @@ type scanTurns struct {
 // newScanTurns returns one over divisor of the server's.
 func newScanTurns(divisor int) scanTurns {
 	return scanTurns{long: fair.NewTurns(maxLongScans / divisor), steps: fair.NewTurns(maxScanSteps / divisor)}
+}
+
+// scanKeys starts again if the scan has met overdue keys, once the log has ended them.
+func (p *pending) scanKeys() (reply []byte, failure error) {
+	o := &p.conn.server.options
+	p.scan.EndKeysBy(o.Machine, o.overdue())
+	for range maxScanAttempts {
+		reply, failure = p.scanOnce()
+		ending := p.scan.TakeEnding(p.owner)
+		if ending == nil || failure != nil {
+			break
+		}
+		ended := make(chan error, 1)
+		o.Backend.Read(ending, func(_ []byte, err error) { ended <- err })
+		select {
+		case failure = <-ended:
+		case <-p.wanted.Done():
+			failure = context.Cause(p.wanted)
+		}
+		if failure != nil {
+			return nil, failure
+		}
+	}
+	return reply, failure
 }
 
 // runScan is for a scan that has passed its barrier.

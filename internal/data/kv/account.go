@@ -82,6 +82,7 @@ type account struct {
 	handled int
 	stores  int // how many changes were made
 
+	deadlineState
 	scriptState
 }
 

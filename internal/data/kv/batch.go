@@ -49,6 +49,7 @@ func (m *Machine) beginBatch(slot wire.Slot) {
 // No checkpoint falls between beginBatch and endBatch.
 func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 	changes = m.sealStream(changes)
+	changes = m.scripts.clock.save(changes, &m.spare)
 	changes = m.scripts.cache.save(changes, m.isMended())
 	if m.batch.current() != m.batch.first {
 		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))

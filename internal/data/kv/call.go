@@ -29,8 +29,9 @@ type call struct {
 	hashes []uint64
 
 	// op collects the changes. It is nil for a local read, which has a clock instead.
-	op    *op
-	clock func() wire.Time
+	op         *op
+	clock      func() wire.Time
+	earlyClock func() wire.Time // see Reader.EndKeysBy
 
 	// staged lets a command see its own changes: see stage. It is usually nil.
 	staged map[string]change
@@ -86,14 +87,13 @@ func (c *call) fail(start int, err error) {
 	c.out = resp.AppendError(c.out[:start], err.Error())
 }
 
-// now is the command's time in milliseconds. In the log, that is the time at which
-// its origin took it, and so the same on every node.
+// now is the command's time in milliseconds. In the log, that is the same on every node.
 func (c *call) now() int64 {
 	if c.scriptTime != 0 {
 		return c.scriptTime
 	}
 	if c.op != nil {
-		return c.op.time
+		return c.op.now()
 	}
 	return c.clock().Wall.Milliseconds()
 }
@@ -141,7 +141,7 @@ func (c *call) read(i, limit int) []byte {
 	}
 	if limit == maxRecordHeader && c.isLogged() {
 		if header := c.op.machine.largeHeaders.find(key); header != nil {
-			return header
+			return c.unlessOverdue(i, header)
 		}
 	}
 	record, found := c.get(c.scratch[:0], key, c.hashes[i], limit)
@@ -149,7 +149,7 @@ func (c *call) read(i, limit int) []byte {
 		return nil
 	}
 	c.scratch = record
-	return record
+	return c.unlessOverdue(i, record)
 }
 
 // get is the one place where a command reads the state.
@@ -367,7 +367,8 @@ type Memory interface {
 // KeepTo confines reads to the state's memory. Nil lets them use the disk again.
 func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }
 
-// Cramped reports whether the last read needed more than it was confined to, or a script that this node lacks. Its reply then means nothing.
+// Cramped reports whether the last read needed more than it was confined to, a script that this node lacks, or
+// the log's word on a key that is overdue. Its reply then means nothing.
 func (r *Reader) Cramped() bool { return r.call.cramped }
 
 // Work returns what the last read cost.

@@ -32,11 +32,10 @@ var (
 
 // deadlines finds the keys whose time has come.
 //
-// A deadline does nothing by itself. The key stays, for reads and writes alike, until
-// the leader orders a chore that names the key and that deadline. So no clock decides
-// what a node answers, and a key's end is a write like any other: it is marked and
-// released, and has its place in the stream. The deadline serves as the key's version,
-// since a key that has been written meanwhile and has the same one is due all the same.
+// A deadline does nothing by itself. The key stays until the leader orders a chore that names the
+// key and that deadline, or a command meets it first: see overdue.go. So a key's end is a write like any
+// other: it is marked and released, and has its place in the stream. The deadline serves as the key's
+// version, since a key that has been written meanwhile and has the same one is due all the same.
 //
 // The index is on disk, as records without a value under
 //

@@ -18,7 +18,7 @@ import (
 //	eval.go         finds the script, and runs it on the command's account
 //	evalhost.go     the commands that it calls, and the keys that they may touch
 //	evalorigin.go   what its origin checks, estimates, and writes into its entry
-//	scriptclock.go  the TIME that it sees
+//	clock.go        the TIME that it sees
 //	scriptcache.go  the sources that every node keeps, and SCRIPT
 //	scriptsteps.go  when a command changes those
 
@@ -62,7 +62,7 @@ type opScripts struct {
 
 	cacheResults     []cacheResult // set by Order, for each EVAL and SCRIPT in turn
 	cacheResultsUsed int
-	toldTime         int64 // set by Order: see scriptClock
+	toldTime         int64 // set by Order: see logClock
 	compiling        int   // work that is not in its account
 
 	undeclared [][]byte // the keys that are not in its footprint
@@ -292,8 +292,8 @@ func (c *call) seed() uint64 {
 	return uint64(c.op.time)<<22 ^ uint64(c.op.number) ^ uint64(c.op.cacheResultsUsed)<<48
 }
 
-// finishScripts follows a run of an op that has scripts. It reports false for a read that only the log can answer.
-func (o *op) finishScripts() (answered bool) {
+// finishScripts follows a run of an op that has scripts.
+func (o *op) finishScripts() {
 	c := &o.desk.call
 	o.compiling = max(o.compiling, c.compiling)
 	if o.entry != nil {
@@ -301,7 +301,6 @@ func (o *op) finishScripts() (answered bool) {
 	}
 	c.effects = nil
 	o.undeclared = nil
-	return !c.cramped
 }
 
 // runNoting runs a command that is part of another, and notes it if it changes a key.

@@ -292,7 +292,10 @@ func (h *scriptHost) setTime(command *Command, words [][]byte) error {
 		}
 		return nil
 	}
-	now := estimates{early: c.op.time - c.op.scripting.doubt, late: c.op.time}
+	now := estimates{early: c.op.time - c.op.doubt, late: c.op.now()}
+	if c.op.clock != 0 {
+		now.early = c.op.clock
+	}
 	use := command.usesTime(words, now)
 	c.scriptTime = now.late
 	switch {

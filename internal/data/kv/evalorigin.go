@@ -120,8 +120,8 @@ type scripting struct {
 	user  *access.User // nil may do anything
 }
 
-// ForScripts adds to an encoded command that RunsScript. user is nil where there are none. doubt is the
-// difference between the late and the early estimate of the time: see Date.
+// ForScripts adds to an encoded read or write. user is nil where there are none, and unless the command
+// RunsScript. doubt comes from Doubt, and the logClock needs it of any command.
 func ForScripts(command []byte, user *access.User, doubt time.Duration) []byte {
 	if user == nil && doubt <= 0 {
 		return command

@@ -26,7 +26,7 @@ func (c *call) excerpt() (excerpt, error) {
 		return c.wholeString()
 	}
 	record, size := c.readPart(0, excerptStart)
-	start, ok := stringIn(record)
+	start, ok := stringIn(c.unlessOverdue(0, record))
 	if !ok {
 		return c.wholeString()
 	}

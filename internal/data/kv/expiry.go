@@ -163,6 +163,7 @@ func (c *Command) Date(args [][]byte, dating calendar.Dating, now wire.Time) (wi
 // storeUntil stores the first key's value with a deadline. One that had passed by the
 // command's own time deletes the key, and raises none of the given events.
 func (c *call) storeUntil(old, v value, deadline int64, events ...*notice.Event) {
+	c.setsDeadline = true
 	if deadline <= c.now() {
 		c.remove(0, old)
 		if old.exists() {

@@ -43,12 +43,18 @@ type Limited struct {
 }
 
 // NewLimited takes over a machine that is not beyond the limit.
-func NewLimited(m *Machine, limit Limit) *Limited { return &Limited{Machine: m, limit: limit} }
+func NewLimited(m *Machine, limit Limit) *Limited {
+	l := &Limited{Machine: m, limit: limit}
+	m.hasStopped = l.HasStopped
+	return l
+}
 
 // HasStopped reports whether the limit has been reached.
 func (l *Limited) HasStopped() bool {
 	return l.isLate || !l.limit.Allows(l.stream.last+1, time.Time{})
 }
+
+func (m *Machine) stopsHere() bool { return m.hasStopped != nil && m.hasStopped() }
 
 // Pass says that the log which has run so far ended at about the given time.
 func (l *Limited) Pass(end time.Time) {

@@ -40,7 +40,7 @@ const (
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
 
-	recordScriptTime  byte = 'y' // see scriptClock
+	recordClock       byte = 'y' // see logClock
 	recordScript      byte = 'x' // by SHA: see scriptCache
 	recordScriptStamp byte = 'X' // likewise
 	recordFence       byte = 'i' // by owner and lane: see fences
@@ -70,8 +70,8 @@ type Retention struct {
 //
 // Every node runs the same commands in the same order, and must reach the same results.
 //
-// Clocks and Retention only decide which chores to propose. The only time that a
-// result depends on is the one written into its command.
+// Clocks and Retention only decide which chores to propose. The only times that a
+// result depends on are those written into the log.
 type Machine struct {
 	// Retention and Once may be changed before the machine is first used.
 	Retention Retention
@@ -93,6 +93,8 @@ type Machine struct {
 	squeeze   squeeze
 	orphans   orphanSearch
 
+	hasStopped func() bool // set by a Limited, which may stop between a command and the expiry before it
+
 	watchTable *watchTable
 	fences     fences
 	scripts    scripts
@@ -101,6 +103,7 @@ type Machine struct {
 	desk
 	applierParser parser
 	spare         spare
+	header        [maxRecordHeader]byte // scratch
 
 	// These belong to the loop.
 	_          cpu.CacheLinePad
@@ -113,6 +116,7 @@ type Machine struct {
 	largeHeaders largeHeaders
 	brake        expiry.Brake
 	forecasts    forecasts
+	userNames    userNames
 	queryDesks   sync.Pool
 	_            cpu.CacheLinePad
 
@@ -185,6 +189,8 @@ func (m *Machine) Reload() {
 	m.scripts.cache.load(m.state)
 	m.scripts.clock.load(m.state)
 	m.scripts.budgets = loadScriptBudgets(m.state)
+	m.scripts.readBudgets = scriptBudgets{}
+	m.userNames.load(m.state)
 	m.masters.load(m.state)
 	m.loadLevel()
 	m.deadlines = loadDeadlines(m.state)
@@ -223,7 +229,7 @@ func (p *parser) parse(command []byte) staged {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, isReap(form),
-		isOnceForm(form), form == formFinal, form == formScripting, form == formNotifying:
+		isOnceForm(form), form == formFinal, form == formScripting, form == formNotifying, form == formNamed:
 		o, err := p.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
@@ -249,6 +255,8 @@ func (p *parser) parse(command []byte) staged {
 		return &forget{machine: m, through: wire.Slot(numberOf(command))}
 	case form == formLevel && size == numberSize:
 		return levelOp{machine: m, level: wire.Level(numberOf(command))}
+	case form == formSetClock && size == setClockSize:
+		return setClock{clock: &m.scripts.clock, command: command}
 	case form == formTrim && size == numberSize:
 		return trim{stream: &m.stream, before: numberOf(command)}
 	}
@@ -265,6 +273,9 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	chores = append(m.expiryChores(now), m.orphans.chores(m)...)
 	if now.Wall != 0 {
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
+	}
+	if m.isMended() {
+		chores = append(chores, m.scripts.clock.chores(now)...)
 	}
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
 		chores = append(chores, m.nextTick())

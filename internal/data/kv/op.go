@@ -27,6 +27,7 @@ type op struct {
 	stopped bool   // by a watch: see guardedOp
 	guarded bool   // it is part of a guardedOp
 	listed  bool   // it is part of a watchOp
+	isReap  bool   // its command is reapCommand
 	retry   retry  // if it is a ONCE write
 
 	keys   [][]byte
@@ -34,8 +35,11 @@ type op struct {
 
 	size       int // of its encoding
 	connection uint64
+	doubt      int64  // see scripting
+	userName   []byte // see formNamed
 
 	// From formMetered.
+	meter     byte // which of its forms
 	user      admission.User
 	allowance int
 
@@ -51,6 +55,7 @@ type op struct {
 	// Set by Order.
 	number  number
 	horizon number // tokens and watches through this number are forgotten, as of ours
+	clock   int64  // the logClock with our date; zero below version.Mended
 
 	// entry is the encoded body for the stream. Run drops it if the op is to have none.
 	entry []byte
@@ -58,6 +63,7 @@ type op struct {
 	// Set by Run.
 	result      []byte // valid until the next op runs
 	changes     []change
+	endings     []machine.Mutation // see endHiddenKeys
 	others      []machine.Mutation
 	watchRecord []byte
 	work        int
@@ -95,6 +101,9 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 			return nil, errUnreadable
 		}
 	}
+	if encoded = o.cutUserName(encoded); len(encoded) == 0 {
+		return nil, errUnreadable
+	}
 	if encoded = o.cutNotifying(encoded); len(encoded) == 0 {
 		return nil, errUnreadable
 	}
@@ -102,6 +111,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 	if encoded = forScripts.cut(encoded); len(encoded) == 0 {
 		return nil, errUnreadable
 	}
+	o.doubt = forScripts.doubt
 	owner, encoded := cutOwner(encoded)
 	o.retry.owner = owner
 	o.retry.final, encoded = cutFinal(encoded)
@@ -115,6 +125,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 		return nil, errUnreadable
 	}
 	if isReap(form) {
+		o.isReap = true
 		o.keepsResult = form == formReap
 		o.command, err = &reapCommand, reapCommand.Check(o.args)
 	} else {
@@ -160,7 +171,7 @@ func (o *op) findFootprint(conn uint64) {
 func (o *op) Footprint() machine.Footprint {
 	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, User: o.user}
 	f.Quick = o.command.Keys.Step != 0 && len(o.keys) == 1 && o.size <= maxQuickSize && !o.mayWalkFar()
-	if o.command.Kind == Write && o.command.Keys != noKeys {
+	if o.mayEndKeys() && o.command.Keys != noKeys {
 		f.Writes = true
 		f.Total = o.command.Keys == everything || o.flushesScripts
 	}
@@ -173,8 +184,14 @@ func (o *op) blind() bool {
 
 func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 || o.isKeptRead() }
 
+// runsEverywhere is false for a read in the log that only its origin runs.
+func (o *op) runsEverywhere() bool {
+	return o.command.Kind != Read || o.isKeptRead() || o.meter == formEndingRead && o.runsScripts
+}
+
 func (o *op) Order(slot wire.Slot) {
 	o.number, o.horizon = slot, o.machine.horizon
+	o.orderTime()
 	if o.opScripts != nil {
 		o.orderScripts()
 	}
@@ -191,7 +208,7 @@ func (o *op) Run(wantReply bool) []byte {
 	switch {
 	case o.once():
 		reply = o.callOnce()
-	case o.command.Kind != Read || wantReply:
+	case wantReply || o.runsEverywhere():
 		reply = o.call()
 	}
 	if o.keepsResult {
@@ -223,14 +240,18 @@ func (o *op) call() []byte {
 	}
 	c := &o.desk.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
-	o.limitScripts()
+	granted := o.allowance
+	o.adjustAllowance()
 	c.account = account{work: o.entryWork(), allowance: o.allowance}
 	reply := c.run(o.desk.reply[:0], o.command)
 	o.work = c.work
-	o.chargeScripts()
+	o.chargeBudget(granted)
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil
 		o.changes = nil
+	}
+	if c.hiddenKeys != nil {
+		reply = o.endHiddenKeys(reply)
 	}
 	if c.paging.hasWritten() {
 		c.endPaging(len(o.changes) > 0) // No page changes without its key.
@@ -241,8 +262,16 @@ func (o *op) call() []byte {
 	if o.opScripts != nil {
 		o.changeCache(reply)
 	}
-	if o.runsScripts && !o.finishScripts() {
-		return nil
+	if o.runsScripts {
+		o.finishScripts()
+	}
+	if c.cramped && c.isLogged() {
+		return machine.ReplyOverdue
+	} else if c.cramped {
+		return nil // Only the log can answer this read.
+	}
+	if c.setsDeadline {
+		o.redateEntry()
 	}
 	for i := range o.changes {
 		o.change(&o.changes[i])
@@ -267,6 +296,7 @@ func (o *op) change(ch *change) {
 
 func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	m := o.machine
+	changes = append(changes, o.endings...)
 	for i := range o.changes {
 		ch := &o.changes[i]
 		changes = m.deadlines.settle(appendData(changes, ch.key, ch.record), ch, &m.spare)
@@ -282,6 +312,9 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	}
 	if o.entry == nil {
 		return changes
+	}
+	if o.userName != nil {
+		changes = o.saveUserName(changes)
 	}
 	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything, o.user}, m.squeeze.least(&m.Retention))
 	o.announce(m.stream.last)

@@ -23,7 +23,7 @@ func (q *quote) estimateEarly() {
 	}
 	own := q.machine
 	q.machine = blanks.Get().(*Machine)
-	if q.parse(); q.op != nil && q.op.costsTheSameInAnyState() {
+	if q.parse(); q.op != nil && q.op.costsTheSameInAnyState() && !own.looksForOverdueKeys(q.op) {
 		q.early = q.Estimate(machine.Glance)
 	}
 	q.Shelve()

@@ -19,8 +19,7 @@ import (
 // Its allowance is one more than that number, in units of allowanceUnit.
 //
 // The first byte also says by which rules the command runs, since an entry must replay as it first
-// ran. So a change to what a command does needs a new value here, and a higher store.Format
-// and transport.Version.
+// ran. Later changes go by the feature level. Two more forms are for reads: see formEndingRead.
 const (
 	formMetered byte = 0x22
 
@@ -49,7 +48,7 @@ func (o Owner) Meter(command []byte) []byte {
 
 func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
 
-func isMeter(form byte) bool { return form >= formMeteredLax && form <= formMetered }
+func isMeter(form byte) bool { return form >= formMeteredLax && form <= formWaryRead }
 
 // UserOf returns the user of a command, which is zero unless it comes from Meter.
 func UserOf(command []byte) admission.User {
@@ -71,7 +70,8 @@ func (p *parser) parseMetered(command []byte) staged {
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
-		o.keepsResult = command[0] == formMetered
+		o.keepsResult = command[0] >= formMetered
+		o.meter = command[0]
 		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
 	}
 	return parsed
@@ -230,6 +230,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	if e.needsRehearsal {
 		e.addRehearsal()
 	}
+	e.foreseeOverdueKeys()
 	e.Work = min(e.Work, maxWork)
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
 	e.NeedsClose = len(q.growth) > 0 || q.lifetimes.weight > 0

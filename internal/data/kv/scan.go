@@ -11,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -99,6 +100,9 @@ type Scan struct {
 	stepwise bool // SCAN
 	counting bool // DBSIZE
 	cursor   uint64
+
+	now     int64    // by which keys are overdue, or zero
+	overdue [][]byte // those that the last Run would have shown
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
@@ -124,6 +128,24 @@ func (s *Scan) Prefix() []byte { return s.pattern.prefix() }
 // Unbounded reports whether the scan may visit every key.
 func (s *Scan) Unbounded() bool { return !s.stepwise }
 
+// EndKeysBy has Run refuse to show a key that is overdue by now, which is as for a Reader.
+func (s *Scan) EndKeysBy(m *Machine, now wire.Time) {
+	if m.isMended() {
+		s.now = m.scripts.clock.at(now.Wall.Milliseconds())
+	}
+}
+
+// TakeEnding returns a read that ends the keys for which Run has refused, or nil. The scan can then start again.
+func (s *Scan) TakeEnding(owner Owner) []byte {
+	if s.overdue == nil {
+		return nil
+	}
+	read := owner.Meter(appendBody([]byte{formClient}, nil, s.now, "EXISTS", s.overdue))
+	read[0] = formEndingRead
+	s.overdue = nil
+	return read
+}
+
 // Run returns the reply, which means nothing if ctx has ended.
 func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) []byte {
 	if s.counting {
@@ -140,6 +162,8 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 	}
 	var reply []byte
 	switch keys, count, next := s.collect(ctx, state, from); {
+	case s.overdue != nil:
+		return machine.ReplyOverdue
 	case s.stepwise:
 		reply = appendCursor(nil, cursors.add(next))
 		fallthrough
@@ -158,6 +182,8 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
+	s.overdue = nil
+	overdueBytes := 0
 	scanKeys(state, from, func(key, record []byte) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
@@ -169,8 +195,12 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		budget := legacyLimit // more than any key needs
 		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
 			keys, count = resp.AppendBulk(keys, key), count+1
+			if isOverdue(record, s.now) {
+				s.overdue = append(s.overdue, bytes.Clone(key))
+				overdueBytes += len(key)
+			}
 		}
-		return true
+		return len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
 	})
 	return keys, count, next
 }

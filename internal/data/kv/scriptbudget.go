@@ -33,6 +33,8 @@ const recordScriptBudget byte = 'Y'
 // once, like any that outgrow their allowance. Origins admit at most half of what this account
 // allows, so scripts that cost what was expected never meet it.
 //
+// From version.Mended on, the account also covers wrong estimates. Until it is spent, any command may pass its allowance.
+//
 // The account goes by work and by the dates in the log, and so is the same on every node. It is the time by which
 // the user's scripts would have ended if each had begun at its date, or at the end of the one before. On disk:
 //
@@ -48,42 +50,69 @@ func loadScriptBudgets(state machine.Scanner) scriptBudgets {
 	return budgets
 }
 
-// isBudgeted leaves out reads, which only their origin runs, and scripts without a date.
-func (o *op) isBudgeted() bool { return o.runsScripts && o.command.Kind == Write && o.time != 0 }
+// budgets returns the accounts for an op whose origin has granted it an allowance, or nil if it is not counted.
+func (o *op) budgets(granted int) scriptBudgets {
+	scripts := &o.machine.scripts
+	switch {
+	case o.time == 0, !o.runsScripts && granted >= maxWork:
+		return nil
+	case o.runsScripts && o.command.Kind == Write:
+		return scripts.budgets
+	case o.number == 0, !o.machine.isMended():
+		return nil
+	case o.runsEverywhere():
+		return scripts.budgets
+	}
+	return scripts.readBudgets
+}
 
-// scriptLead returns the op's time, and how far its user's scripts are ahead of that.
-func (o *op) scriptLead() (now, lead time.Duration) {
-	// The scriptClock never goes back, but it stands still for a while after the clocks have.
-	now = time.Duration(min(o.toldTime, o.time+maxDateSpread.Milliseconds())) * time.Millisecond
-	lead = o.machine.scripts.budgets[o.user] - now
+// lead returns the op's time, and how far its user's work is ahead of that.
+func (b scriptBudgets) lead(o *op) (now, lead time.Duration) {
+	clock := o.clock
+	if o.runsScripts {
+		clock = o.toldTime
+	}
+	// The logClock stands still for a while after the clocks have gone back.
+	now = time.Duration(min(clock, o.time+maxDateSpread.Milliseconds())) * time.Millisecond
+	lead = b[o.user] - now
 	if lead < 0 || lead > maxScriptLead+maxWork/workPerNanosecond { // Scripts cannot get that far ahead, so the clocks have been set back.
 		lead = 0
 	}
 	return now, lead
 }
 
-// limitScripts comes before the op runs.
-func (o *op) limitScripts() {
-	if !o.isBudgeted() {
+// adjustAllowance comes before the op runs.
+func (o *op) adjustAllowance() {
+	budgets := o.budgets(o.allowance)
+	if budgets == nil {
 		return
 	}
-	if _, lead := o.scriptLead(); lead > maxScriptLead {
+	switch _, lead := budgets.lead(o); {
+	case lead > maxScriptLead && o.runsScripts && o.command.Kind == Write:
 		o.allowance = min(o.allowance, o.entryWork()+minScriptAllowance)
+	case lead <= maxScriptLead && o.machine.isMended():
+		o.allowance = maxWork
 	}
 }
 
-// chargeScripts comes after it has run.
-func (o *op) chargeScripts() {
-	if !o.isBudgeted() {
+// chargeBudget comes after it has run. A script pays for all its work, and any other command for what was not granted.
+func (o *op) chargeBudget(granted int) {
+	work := min(o.work, o.allowance) - granted
+	if o.runsScripts {
+		work = min(o.work, o.allowance) - o.entryWork()
+	}
+	if work <= 0 || o.runsScripts && work < minBudgetedWork {
 		return
 	}
-	work := min(o.work, o.allowance) - o.entryWork()
-	if work < minBudgetedWork {
+	budgets := o.budgets(granted)
+	if budgets == nil {
 		return
 	}
-	now, lead := o.scriptLead()
+	now, lead := budgets.lead(o)
 	end := now + lead + time.Duration(work/workPerNanosecond)
-	o.machine.scripts.budgets[o.user] = end
-	value := binary.BigEndian.AppendUint64(nil, uint64(end))
-	o.others = append(o.others, o.machine.record(recordScriptBudget, uint64(o.user), value))
+	budgets[o.user] = end
+	if o.runsEverywhere() {
+		value := binary.BigEndian.AppendUint64(nil, uint64(end))
+		o.others = append(o.others, o.machine.record(recordScriptBudget, uint64(o.user), value))
+	}
 }

@@ -28,12 +28,13 @@ const (
 
 // scripts is what a machine shares with the readers beside it.
 type scripts struct {
-	cache     scriptCache
-	clock     scriptClock
-	budgets   scriptBudgets
-	compiled  script.Cache
-	localRuns atomic.Uint64
-	level     atomic.Uint32 // see Machine.Level; it says which commands a script may call
+	cache       scriptCache
+	clock       logClock
+	budgets     scriptBudgets
+	readBudgets scriptBudgets // this node's own, for the reads in the log that only it runs
+	compiled    script.Cache
+	localRuns   atomic.Uint64
+	level       atomic.Uint32 // see Machine.Level; it says which commands a script may call
 }
 
 // A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.

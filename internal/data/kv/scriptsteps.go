@@ -30,9 +30,6 @@ type cacheAccess interface {
 
 // orderScripts is Order for an op that has an EVAL or a SCRIPT.
 func (o *op) orderScripts() {
-	if o.runsScripts {
-		o.orderTime()
-	}
 	var cache cacheAccess = cacheChange{&o.machine.scripts.cache}
 	if o.previewsCache() {
 		cache = &cachePreview{cache: &o.machine.scripts.cache}

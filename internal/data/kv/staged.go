@@ -42,7 +42,15 @@ func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation
 // apply carries the command out as the current one of the running batch.
 func (s single) apply(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
 	s.Order(s.machine.batch.current())
+	var endingWork int
+	if o := opOf(s.staged); o != nil {
+		changes, endingWork = o.endOverdueKeys(changes, o.keys, o.hashes)
+		if endingWork > 0 && s.machine.stopsHere() {
+			return changes
+		}
+	}
 	s.run(result, wantReply)
+	result.Work += endingWork
 	return s.Settle(changes)
 }
 

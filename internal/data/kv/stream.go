@@ -216,7 +216,10 @@ func checkXadd(args [][]byte) error {
 }
 
 // xadd does nothing but have an entry, as every write does.
-func xadd(c *call) error { return c.replyBulk(appendID(nil, c.op.machine.stream.last+1)) }
+func xadd(c *call) error {
+	c.idStarts = append(c.idStarts, len(c.out))
+	return c.replyBulk(appendID(nil, c.op.machine.stream.last+1))
+}
 
 func appendID(dst []byte, position uint64) []byte {
 	return append(strconv.AppendUint(dst, position, 10), "-0"...)

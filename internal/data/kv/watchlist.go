@@ -159,12 +159,24 @@ func (o *guardedOp) Order(slot wire.Slot) {
 
 func (o *guardedOp) Run(wantReply bool) []byte {
 	o.guarded = true
-	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys)
+	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys) || o.watchesAnOverdueKey()
 	reply := o.op.Run(wantReply)
 	if o.outgrown() { // That error says to send it again, but the watch has ended.
 		return resp.V3.AppendNull(nil)
 	}
 	return reply
+}
+
+// watchesAnOverdueKey is for the keys that the transaction does not name, and so has not ended.
+func (o *guardedOp) watchesAnOverdueKey() bool {
+	for _, w := range o.released {
+		for _, k := range w.keys {
+			if key := []byte(k.key); o.machine.passedDeadline(key, gate.Hash(key), o.clock) != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (o *guardedOp) Settle(changes []machine.Mutation) []machine.Mutation {

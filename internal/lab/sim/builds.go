@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"context"
 	"errors"
 
+	"github.com/perchdb/perch/internal/api/admin"
 	levels "github.com/perchdb/perch/internal/protocol/version"
 )
 
@@ -26,4 +28,18 @@ func (p *process) stopsIfTooOld(reason error) bool {
 	p.node.TooOld = reason
 	p.end()
 	return true
+}
+
+func (w *World) firstBuild() Build {
+	if w.options.Newest {
+		return levels.Build
+	}
+	return Build{}
+}
+
+func (w *World) raiseToNewest() {
+	w.Perch(w.File(), "upgrade", func(ctx context.Context, c *admin.Client) error {
+		_, err := c.Upgrade(ctx)
+		return err
+	}).Must()
 }

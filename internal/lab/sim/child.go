@@ -236,6 +236,11 @@ func (c *Child) miss(r *Request) {
 		fill := &Request{node: p.node, Path: Forwarded, Op: history.Op{Args: r.Args}}
 		if command.IsLendable() {
 			fill.beforeLook = func(keys [][]byte) { loan, lent = a.Lend(keys) }
+			fill.afterLook = func(keys [][]byte) {
+				if at, expires := p.reader.Expiry(); lent && expires {
+					lent = a.EndLoan(keys, at)
+				}
+			}
 		}
 		p.read(fill, command)
 		fill.Then(func(*Request) {

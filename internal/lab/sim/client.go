@@ -26,8 +26,8 @@ type Request struct {
 	era   wire.Tag // of its node, when that answered
 	ahead *Request // the one before it in its pipeline
 
-	parents    []*Node             // that filled the entries of a hit in a cache
-	beforeLook func(keys [][]byte) // may be nil
+	parents               []*Node             // that filled the entries of a hit in a cache
+	beforeLook, afterLook func(keys [][]byte) // may be nil
 
 	withdrawn bool // If it still lies unread on its connection (see sendCopy), it is never read.
 }
@@ -144,15 +144,22 @@ func (r *Request) answer(reply []byte, err error) {
 }
 
 func (p *process) encode(args []string, connection uint64) []byte {
+	return p.encodeAs(args, connection, false)
+}
+
+func (p *process) encodeAs(args []string, connection uint64, isFinal bool) []byte {
 	date, _ := p.date(args)
 	command, err := kv.Encode(toBytes(args), connection, date)
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
 	kv.SetKnownTick(command, p.machine.Once.Understate(p.knownBeforeRead()))
+	if isFinal {
+		command = kv.MakeFinal(command)
+	}
 	_, words, _ := kv.CutOnce(toBytes(args))
-	if row, err := kv.Resolve(words); err == nil && row.RunsScript(words) {
-		command = kv.ForScripts(command, nil, date.Wall-p.replica.Dating().NotTooLate(p.clock()).Wall)
+	if row, err := kv.Resolve(words); err == nil && (row.Kind == kv.Read || row.Kind == kv.Write) {
+		command = kv.ForScripts(command, nil, kv.Doubt(date, p.replica.Dating(), p.clock()))
 	}
 	return command
 }
@@ -206,20 +213,23 @@ func (p *process) read(r *Request, command *kv.Command) {
 	keys := command.Keys.Of(args)
 	hashes := hashesOf(keys)
 	var reply []byte
-	var lacksScript bool
+	var needsLog bool
 	look := func() {
 		if r.beforeLook != nil {
 			r.beforeLook(keys)
 		}
 		reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes)
-		lacksScript = p.reader.Cramped()
+		needsLog = p.reader.Cramped()
+		if r.afterLook != nil {
+			r.afterLook(keys)
+		}
 	}
 	forward := func() {
 		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
 	}
 	verdict := p.gate.Try(p.clock(), keys, look)
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
-	if verdict == gate.Answered && lacksScript {
+	if verdict == gate.Answered && needsLog {
 		verdict = gate.Refused
 	}
 	switch verdict {
@@ -232,7 +242,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 		answered := p.expect(r)
 		p.gate.Hold(p.gate.Ticket(p.clock(), keys), keys, look, func(ok bool) {
 			answered()
-			if ok && !lacksScript {
+			if ok && !needsLog {
 				r.Path = Held
 				r.answer(reply, nil)
 			} else {

@@ -210,6 +210,8 @@ type queued struct {
 	reply   []byte
 	failure error
 	ended   bool
+
+	needsLog bool // by its last look
 }
 
 func (c *Connection) parse(r *Request) *queued {
@@ -225,7 +227,10 @@ func (c *Connection) parse(r *Request) *queued {
 }
 
 func (q *queued) look() []byte {
-	return q.connection.process.reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
+	reader := q.connection.process.reader
+	reply := reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
+	q.needsLog = reader.Cramped()
+	return reply
 }
 
 func (q *queued) Answer() bool {
@@ -239,7 +244,7 @@ func (q *queued) Answer() bool {
 		q.reply = q.look()
 	})
 	p.reads.Note(&p.dice, q.Keys, q.verdict == gate.Refused)
-	if q.verdict != gate.Answered {
+	if q.verdict != gate.Answered || q.needsLog {
 		return false
 	}
 	q.request.Path = Local
@@ -270,10 +275,7 @@ func (q *queued) submit() {
 		case p.timeIsInDoubtFor(r):
 			q.done(nil, machine.ErrClocksInDoubt)
 		default:
-			command := p.encode(r.Args, uint64(c.id))
-			if q.Kind == sequence.Write && c.queue.IsStrict() {
-				command = kv.MakeFinal(command)
-			}
+			command := p.encodeAs(r.Args, uint64(c.id), q.Kind == sequence.Write && c.queue.IsStrict())
 			p.offerInPlace(command, &q.Place, 0, p.once(r, q.done))
 		}
 	}})
@@ -288,7 +290,7 @@ func (q *queued) hold() {
 	resumed := p.expect(q.request)
 	look := func() bool {
 		reply = q.look()
-		return true
+		return !q.needsLog
 	}
 	c.queue.Hold(look, func(answered bool) {
 		resumed()

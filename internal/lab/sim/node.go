@@ -95,6 +95,7 @@ func (w *World) NewNode(region string) *Node {
 		world: w, index: len(w.nodes), region: slices.Index(w.regions, region),
 		drift: maxDrift * pick(w, -1, 1, 2*w.rand.Float64()-1), disk: &Disk{},
 	}
+	n.Build = w.firstBuild()
 	n.MaxClockOffset = w.drawBound()
 	n.wallError = w.drawWallErrorWithin(n.MaxClockOffset)
 	n.Daemon = w.drawDaemon()

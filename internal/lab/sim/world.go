@@ -55,6 +55,9 @@ type Options struct {
 
 	Once once.Rule // once.Standard unless given
 
+	// Newest runs the cluster at this build's newest feature level, as perch init does. Otherwise it is at level 0.
+	Newest bool
+
 	// Unformed leaves the nodes empty, for the script to form a cluster of.
 	Unformed bool
 
@@ -189,6 +192,9 @@ func (w *World) form() {
 		})
 	}
 	w.Await("the new cluster is ready", formWithin, func() bool { return all(w.nodes, (*Node).Serving) })
+	if w.options.Newest {
+		w.raiseToNewest()
+	}
 }
 
 func (w *World) loadGeography() {

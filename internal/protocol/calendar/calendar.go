@@ -11,6 +11,10 @@ const (
 	// calendarSlack is more than the error of measuring a clock across an ocean.
 	calendarSlack = 250 * time.Millisecond
 
+	// A lifetime is counted from one node's date, and found to be over by another's. Each may
+	// be wrong by dateSlack, so that together they shorten it by calendarSlack at most.
+	dateSlack = calendarSlack / 2
+
 	// readingLife is how long a reading of a peer's clock counts. It outlasts a takeover or a
 	// restart, and is too short for this node's monotonic clock to drift by the slack.
 	readingLife = 10 * time.Second
@@ -132,11 +136,11 @@ func (k *Confirmer) Confirms(c Calendar, now wire.Time, links []*Link, voter boo
 func (k *Confirmer) Forget() { k.proposed = 0 }
 
 // NotTooEarly returns the time from which a lifetime counts. That is the best guess, unless the
-// right time may be over calendarSlack later.
+// right time may be over dateSlack later.
 func (t TimeOfDay) NotTooEarly(now wire.Time) wire.Time {
 	now = t.Calendar.Correct(now)
 	if t.Latest != 0 {
-		now.Wall = max(now.Wall, now.Mono+time.Duration(t.Latest)-calendarSlack)
+		now.Wall = max(now.Wall, now.Mono+time.Duration(t.Latest)-dateSlack)
 	}
 	return now
 }
@@ -145,12 +149,12 @@ func (t TimeOfDay) NotTooEarly(now wire.Time) wire.Time {
 func (t TimeOfDay) NotTooLate(now wire.Time) wire.Time {
 	now = t.Calendar.Correct(now)
 	if t.Earliest != 0 {
-		now.Wall = min(now.Wall, now.Mono+time.Duration(t.Earliest)+calendarSlack)
+		now.Wall = min(now.Wall, now.Mono+time.Duration(t.Earliest)+dateSlack)
 	}
 	return now
 }
 
-// Passed returns a time that has certainly passed. Keys end by it.
+// Passed returns a time that has certainly passed. The leader ends keys by it.
 func (t TimeOfDay) Passed(now wire.Time) wire.Time {
 	now = t.Calendar.Correct(now)
 	now.Wall = min(now.Wall, now.Mono+time.Duration(t.Earliest))

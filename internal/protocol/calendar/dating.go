@@ -22,3 +22,11 @@ func (d Dating) Due(now wire.Time) wire.Time {
 	}
 	return d.Passed(now)
 }
+
+// Overdue is Due for a command that meets a key. It is the true time unless a clock is wrong or the voters are very far.
+func (d Dating) Overdue(now wire.Time) wire.Time {
+	if d.InDoubt(now) {
+		return wire.Time{Mono: now.Mono}
+	}
+	return d.NotTooLate(now)
+}

@@ -72,8 +72,9 @@ func (a *Account) Grant(now time.Duration, cursor sublease.Position) (g sublease
 		r = l.newRing()
 		a.ring.Store(r)
 	}
+	hasRecalled := a.recallExpiring(r, now)
 	g.Tags, g.Next = r.since(cursor)
-	if g.Next != r.head() || l.unsure { // The child asks again at once.
+	if g.Next != r.head() || l.unsure || !hasRecalled { // The child asks again at once.
 		return g
 	}
 	term, refusal := l.terms.term(now, &a.toll)
@@ -136,9 +137,7 @@ func (a *Account) takeBack(now time.Duration, keys [][]byte) (servedUntil time.D
 			continue
 		}
 		tag := sublease.TagOf(key)
-		if r.lent.remove(tag) {
-			r.add(tag)
-			r.recalled.add(now, tag, a.debt)
+		if a.recall(r, now, tag) {
 			a.examples.offer(tag, key)
 		}
 		if until, found := r.recalled.find(tag); found {
@@ -147,6 +146,16 @@ func (a *Account) takeBack(now time.Duration, keys [][]byte) (servedUntil time.D
 		}
 	}
 	return servedUntil, isLent
+}
+
+// recall lists a tag for the children to drop, if it is lent.
+func (a *Account) recall(r *ring, now time.Duration, tag sublease.Tag) (wasLent bool) {
+	if !r.lent.remove(tag) {
+		return false
+	}
+	r.add(tag)
+	r.recalled.add(now, tag, a.debt)
+	return true
 }
 
 // dropRing makes each child start afresh at its next request.

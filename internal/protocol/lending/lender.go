@@ -4,6 +4,7 @@
 //	lender.go   what the protocol's loop must tell it, and which receipts wait
 //	account.go  one user's grants and loans
 //	ring.go     the keys that are lent, and those that were taken back
+//	expiry.go   loans that end with their keys' deadlines
 //	set.go      a set of tags
 //	extent.go   which ranges those are from
 //	terms.go    how long grants should be, and which keys pay; only speed rests on it

@@ -29,6 +29,7 @@ type ring struct {
 	// These are under the lender's lock.
 	tags     []sublease.Tag // the latest; never changed in place, as grants share them
 	recalled recalled
+	expiries expiries
 }
 
 // newRing gives a ring an id that no other has, at any node.

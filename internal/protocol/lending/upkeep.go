@@ -61,7 +61,7 @@ func (a *Account) memory() int64 {
 	if r == nil {
 		return 0
 	}
-	return ringOverhead + r.lent.bytes.Load() + 4*int64(cap(r.tags))
+	return ringOverhead + r.lent.bytes.Load() + 4*int64(cap(r.tags)) + expirySize*int64(len(r.expiries.queue))
 }
 
 // Tend is called a few times a second. It drops the rings that nobody uses, and the largest if together they take more than so many bytes.

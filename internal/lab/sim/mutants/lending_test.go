@@ -38,7 +38,7 @@ func init() {
 
 		// Receipts.
 		{"R25/a_write_lists_its_tag", cutOff + "set", wrongAnswer, []patch{
-			{"lending.Account.takeBack", `r.add(tag)`, ``},
+			{"lending.Account.recall", `r.add(tag)`, ``},
 		}},
 		{"R25/a_receipt_waits", cutOff + "set", wrongAnswer, []patch{
 			{"release.Evidence.receipt", `report.Receipt(report.Received)`, `report.Received`},

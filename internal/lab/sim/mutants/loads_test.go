@@ -37,7 +37,7 @@ func init() {
 			{"admission.Accounts.Gap", `excess < spacedWork`, `true`},
 		}},
 		{"work/scripts_have_a_budget", "sim.TestDeepPipelinesOfEndlessScriptsAreCutShort", stall, []patch{
-			{"kv.op.limitScripts", `lead > maxScriptLead`, `lead < 0`},
+			{"kv.op.adjustAllowance", `lead > maxScriptLead`, `lead < 0`},
 		}},
 		{"work/the_budget_of_scripts_is_saved", "kv.TestAUsersScriptsStopOnceTheyHaveHeldUpTheLog", unitTest, []patch{
 			{"kv.Machine.Reload", `loadScriptBudgets(m.state)`, `scriptBudgets{}`},

@@ -49,10 +49,10 @@ func init() {
 			{"kv.scriptHost.setTime", `c.scriptTime = now.early`, `c.scriptTime = now.late`},
 		}},
 		{"R23/time_does_not_go_back", "kv.TestTheTimeOfScriptsDoesNotGoBack", unitTest, []patch{
-			{"kv.scriptClock.raise", `date < newest`, `false`},
+			{"kv.logClock.raise", `date < newest`, `false`},
 		}},
 		{"R23/time_is_saved", "kv.TestOneLogHasOneResult", unitTest, []patch{
-			{"kv.scriptClock.load", `int64(binary.BigEndian.Uint64(record))`, `0`},
+			{"kv.logClock.load", `int64(binary.BigEndian.Uint64(record))`, `0`},
 		}},
 		{"R23/chance_comes_from_the_entry", "kv.TestOneLogHasOneResult", unitTest, []patch{
 			{"kv.call.seed", `!c.isLogged()`, `true`},

@@ -1,0 +1,211 @@
+package kv
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file keeps commands from seeing a key after its deadline, from version.Mended on.
+//
+// Only the log ends a key. If a node hid one by its own clock, a PERSIST that is on its way could bring it back.
+//
+//   - A write first ends those of its keys that the logClock has passed, as the leader's chore would have.
+//   - A read that meets such a key is given up. It goes through the log, marks its keys, and ends them likewise.
+//
+// These two stand in place of formMetered, before a read:
+const (
+	formEndingRead byte = 0x23
+
+	// formWaryRead marks no key. It replies machine.ReplyOverdue if it should have been a formEndingRead.
+	formWaryRead byte = 0x24
+)
+
+// mayEndKeys reports whether the op's keys are marked, so that it may change them.
+func (o *op) mayEndKeys() bool { return o.command.Kind == Write || o.meter == formEndingRead }
+
+// PrepareRead implements machine.Machine.
+func (m *Machine) PrepareRead(read []byte, hasMetOverdueKey bool) []byte {
+	if !m.isMended() || !isMetered(read) || read[0] == formEndingRead {
+		return read
+	}
+	read = bytes.Clone(read) // A message or the log may have it.
+	read[0] = formWaryRead
+	if hasMetOverdueKey {
+		read[0] = formEndingRead
+	}
+	return read
+}
+
+// foreseeOverdueKeys makes a formEndingRead of a read whose origin can see that it needs to be one. That
+// saves it two trips, and a read between two writes of a connection could not be sent a second time.
+func (e *estimator) foreseeOverdueKeys() {
+	o, m := e.quote.op, e.quote.machine
+	if !m.looksForOverdueKeys(o) {
+		return
+	}
+	now := m.scripts.clock.at(o.earlyDate())
+	memory := rationedDisk{m, 0}
+	var room [maxRecordHeader]byte
+	for i, hash := range o.hashes {
+		if !m.deadlines.keys.mayHave(hash) {
+			continue
+		}
+		e.Effort += workPerLookup
+		if header, _, _ := memory.GetFromMemory(room[:0], o.keys[i], hash, maxRecordHeader); isOverdue(header, now) {
+			o.meter = formEndingRead
+			e.quote.command[0] = formEndingRead
+			return
+		}
+	}
+}
+
+func (m *Machine) looksForOverdueKeys(o *op) bool { return o.command.Kind == Read && m.isMended() }
+
+func isOverdue(record []byte, now int64) bool {
+	deadline := deadlineIn(record)
+	return deadline != 0 && deadline <= now
+}
+
+// passedDeadline returns a key's deadline if that is at or before now, and otherwise zero. It is for the applier.
+// Nodes differ in which keys they must look at, but not in what they find.
+func (m *Machine) passedDeadline(key []byte, hash uint64, now int64) int64 {
+	if now == 0 || !m.deadlines.keys.mayHave(hash) {
+		return 0
+	}
+	header := m.largeHeaders.find(key)
+	if header == nil {
+		header, _ = m.state.Get(m.header[:0], key, hash, maxRecordHeader)
+	}
+	if !isOverdue(header, now) {
+		return 0
+	}
+	return deadlineIn(header)
+}
+
+// endOverdueKeys applies the chore for those of some keys that are overdue. That has its own
+// entry in the stream, before the op's. So the keys stay ended whatever becomes of the op.
+func (o *op) endOverdueKeys(changes []machine.Mutation, keys [][]byte, hashes []uint64) (_ []machine.Mutation, work int) {
+	m := o.machine
+	if o.clock == 0 || !o.mayEndKeys() || o.isReap {
+		return changes, 0
+	}
+	var operands [][]byte
+	var listed map[string]bool
+	for i, key := range keys {
+		deadline := m.passedDeadline(key, hashes[i], o.clock)
+		if deadline == 0 || listed[string(key)] {
+			continue
+		}
+		if listed == nil {
+			listed = map[string]bool{}
+		}
+		listed[string(key)] = true
+		operands = append(operands, key, indexAt(deadline))
+	}
+	if operands == nil {
+		return changes, 0
+	}
+	chore := new(op)
+	chore.reset(m, 0)
+	chore.desk = new(m.newDesk()) // The op may be in the middle of its run.
+	chore.command = &reapCommand
+	chore.isReap = true
+	chore.keepsResult = true
+	chore.body = body{time: o.clock, args: append([][]byte{[]byte(reapCommand.Name)}, operands...)}
+	chore.findFootprint(0)
+	chore.Order(o.number)
+	chore.Run(false)
+	return chore.Settle(changes), chore.Work()
+}
+
+// endHiddenKeys comes between a run and its changes. The op's scripts have found these keys absent, and have not declared
+// them, so they could not be ended beforehand. It returns the reply, in which each XADD's id has moved on by one.
+func (o *op) endHiddenKeys(reply []byte) []byte {
+	c, stream := &o.desk.call, &o.machine.stream
+	oldID := resp.AppendBulk(nil, appendID(nil, stream.last+1))
+	var work int
+	o.endings, work = o.endOverdueKeys(nil, c.hiddenKeys, c.hiddenHashes)
+	o.work += work
+	if o.machine.stopsHere() {
+		o.entry = nil
+		o.changes = nil
+	}
+	if reply[0] == '-' {
+		return reply
+	}
+	var patched []byte
+	done := 0
+	for _, start := range c.idStarts {
+		patched = resp.AppendBulk(append(patched, reply[done:start]...), appendID(nil, stream.last+1))
+		done = start + len(oldID)
+	}
+	return append(patched, reply[done:]...)
+}
+
+// deadlineState is what a call knows of deadlines.
+type deadlineState struct {
+	firstDeadline int64 // the earliest of the keys that a read has shown, or zero
+	setsDeadline  bool
+
+	// See endHiddenKeys.
+	hiddenKeys   [][]byte
+	hiddenHashes []uint64
+	idStarts     []int // in the reply
+}
+
+// unlessOverdue takes each look at the i-th key's saved record.
+func (c *call) unlessOverdue(i int, record []byte) []byte {
+	if len(record) > 0 && record[0]&flagDeadline != 0 && c.hides(i, deadlineIn(record)) {
+		return nil
+	}
+	return record
+}
+
+// hides reports whether the call will end a key, and so finds it absent. A call that may not is given up instead.
+func (c *call) hides(i int, deadline int64) bool {
+	if o := c.op; o != nil && o.mayEndKeys() {
+		if deadline > o.clock || o.isReap {
+			return false
+		}
+		c.hiddenKeys = append(c.hiddenKeys, c.keys[i])
+		c.hiddenHashes = append(c.hiddenHashes, c.hashes[i])
+		return true
+	}
+	if c.firstDeadline == 0 || deadline < c.firstDeadline {
+		c.firstDeadline = deadline
+		c.cramped = c.cramped || c.needsTheLogsWord(deadline)
+	}
+	return false
+}
+
+func (c *call) needsTheLogsWord(deadline int64) bool {
+	var date int64
+	switch {
+	case c.paging.isRehearsal, !c.isMended(), c.isLogged() && c.op.meter != formWaryRead:
+		return false
+	case c.op != nil:
+		date = c.op.earlyDate()
+	case c.earlyClock != nil:
+		date = c.earlyClock().Wall.Milliseconds()
+	}
+	return deadline <= c.scripts.clock.at(date)
+}
+
+// EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Overdue has it.
+func (r *Reader) EndKeysBy(clock func() wire.Time) { r.call.earlyClock = clock }
+
+// Expiry returns when the first of the last read's keys ends, on the monotonic clock, if any does.
+func (r *Reader) Expiry() (at time.Duration, expires bool) {
+	const century = 100 * 365 * 24 * time.Hour // A Duration holds less than a deadline does.
+	c := &r.call
+	if c.firstDeadline == 0 {
+		return 0, false
+	}
+	now := c.clock()
+	left := min(c.firstDeadline-c.scripts.clock.at(now.Wall.Milliseconds()), century.Milliseconds())
+	return now.Mono + time.Duration(left-1)*time.Millisecond, true // now is up to a millisecond into the first
+}

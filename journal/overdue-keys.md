@@ -1,0 +1,31 @@
+# Overdue keys
+
+## The problem
+Only the leader's chore ended keys, every 250 ms. So [a key was read after its time](bugs/expired-key-is-read.md), and [scripts had another clock than keys](bugs/script-sees-key-expire-before-its-time.md).
+
+## The design
+All of it but the part for caches applies from feature level 1. The code is in `kv/clock.go`, `kv/overdue.go` and `lending/expiry.go`.
+
+- The state has one clock: the newest date that any write's origin has vouched for. A date over 60 s behind sets it back. So does a chore, once it is 3 s ahead of the voters' clocks.
+- A write first ends its overdue keys, by the same code and with the same `EXPIRED` entry as the chore. A watched key that is overdue stops its transaction.
+- A read that meets an overdue key goes through the log, marks its keys, and ends them. It is refused after 2 s. `KEYS` and `SCAN` send such a read, and start again.
+- A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
+
+## Options
+| question | chosen | the other choices |
+|---|---|---|
+| May a read hide a key by its node's clock? | No. | A `PERSIST` on its way would bring the key back. |
+| May a read in the log hide it by the state's clock, and mark nothing? | No. | A node with a slower clock, which has not applied that slot, would show it afterwards. |
+| Which reads in the log mark their keys? | Those whose origin sees an overdue key. Any other is sent again if it meets one. | If all did, a node without a lease would hold up every other node's reads of the keys that it asks for. |
+| By which time is a key overdue? | The node's own, unless the voters' may be over 125 ms earlier. Lifetimes count from a date that is at most 125 ms early, so wrong clocks still cost 250 ms at most. | The chore's time has surely passed, but lags by half a round trip and up to 45 ms more. |
+| How do caches learn of deadlines? | The node keeps them, at about 48 bytes a key. | Not lending such keys would stop the caching of sessions. A deadline in the loan would break older caches. |
+
+## What the first draft got wrong
+A script's undeclared key was ended by a `DEL` among its effects. The simulator's checker failed 12 seeds of 60, since the script's result no longer followed from the entries before it.
+The script now finds such a key absent, and an `EXPIRED` entry is put before its own.
+
+## What remains
+- `DBSIZE` counts a key until it is ended, as in Redis.
+- A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.
+- A read between two writes of one pipeline cannot be sent again. It shows an overdue key, until the chore comes, if its origin could not see that: the key's deadline has not been applied there yet, or the key is not in memory, or a script does not declare it.
+- A node whose time is in doubt goes by the state's clock alone.
