@@ -20,7 +20,7 @@ const maxFormerRegions = 64
 // slot settled, which it saves.
 type ledger struct {
 	slot    wire.Slot
-	view    *roster.View
+	view    *roster.View // never nil
 	lineage lineage.Lineage
 	changes uint64      // see settle, which keeps it only in the ledger that is saved
 	source  wire.NodeID // see compareOutcomes, which does the same
@@ -42,6 +42,9 @@ type ledger struct {
 	// tenures are not saved. Unless the members have never changed, all begin at the checkpoint.
 	tenures roster.Tenures
 }
+
+// emptyLedger is that of a node with no data. Its view has no members, so nobody responds for any key.
+func emptyLedger() ledger { return newLedger(&wire.Checkpoint{Roster: roster.Default()}) }
 
 func newLedger(c *wire.Checkpoint) ledger {
 	l := ledger{slot: c.Slot, lineage: c.Lineage, changes: c.Changes, sessions: map[wire.Incarnation]uint64{}}
