@@ -32,6 +32,9 @@ type Machine interface {
 	// MoreChores goes on with what the last Chores left undone. The leader calls it when there is time to spare.
 	MoreChores(now wire.Time) [][]byte
 
+	// ChoreNeedsRoom returns how full the disks may be for a chore to be ordered.
+	ChoreNeedsRoom(chore []byte) Room
+
 	// Describe returns the words of a client's write, and nil for any other command.
 	Describe(command []byte) [][]byte
 

@@ -118,9 +118,12 @@ func orderChores(r *Replica, commands [][]byte) {
 		return
 	}
 	for _, command := range commands {
-		if r.preloader.IsNeeded() {
+		switch {
+		case !r.chores.room.admits(r, command):
+			r.chores.mayHaveMore = false
+		case r.preloader.IsNeeded():
 			r.chores.add(command, r.cfg.Machine.Parse(command))
-		} else {
+		default:
 			r.proposeQuietly(wire.Write{Command: command})
 		}
 	}

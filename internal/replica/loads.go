@@ -65,6 +65,7 @@ func leasedReports(peers []*peer) (reports []*wire.Report) {
 type choreLine struct {
 	chores []*chore
 	bytes  int
+	room   choreRoom
 
 	isAsking    bool // see askForChores
 	mayHaveMore bool // the last answer had some
@@ -73,6 +74,9 @@ type choreLine struct {
 
 // isFull lets the chores in flight double with each round trip, so that a narrow link is never given much.
 func (l *choreLine) isFull(r *Replica) bool {
+	if r.now.Mono < l.room.pacedUntil {
+		return true
+	}
 	proven := min(2*int(r.pressure.released.bytes), r.cfg.Tuning.FlightBytes/3)
 	if r.cfg.Tuning.FixedChoreWindow {
 		proven = 0

@@ -85,7 +85,7 @@ func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine
 		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
 		return
 	}
-	if r.life.room != machine.Ample && r.life.room > quote.NeedsRoom() {
+	if r.life.room != machine.Ample && r.lacksRoom(quote.NeedsRoom()) { // To ask is to parse.
 		done(nil, machine.ErrDisksFull)
 		return
 	}

@@ -37,6 +37,8 @@ type reads struct {
 	// A read's cost is in its reply, which is known too late. So they are bounded by the
 	// mean size of recent ones.
 	replySize int
+
+	pacedUntil time.Duration // see paceLoggedRead
 }
 
 type read struct {
@@ -125,8 +127,13 @@ const mostLogged = 16 << 10
 func (r *Replica) readThroughLog(rd *read) {
 	rd.command = r.cfg.Machine.PrepareRead(rd.command, rd.hasMetOverdueKey)
 	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
+	crowded = crowded || r.readsOutrunTheDisks()
 	if crowded && !r.intake.accounts.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
 		rd.done(nil, errTooManyReads)
+		return
+	}
+	if r.life.room != machine.Ample && r.lacksRoom(r.cfg.Machine.Quote(rd.command).NeedsRoom()) {
+		rd.done(nil, machine.ErrDisksFull)
 		return
 	}
 	done := func(reply []byte, err error) {
@@ -148,6 +155,7 @@ func (r *Replica) readThroughLog(rd *read) {
 	if p != nil {
 		r.reads.logged = append(r.reads.logged, p)
 		r.counters.ReadsLogged++
+		r.paceLoggedRead(rd.command)
 	}
 }
 

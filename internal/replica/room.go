@@ -26,8 +26,10 @@ func (r *Replica) roomFlags() wire.Flags {
 	switch r.cfg.DiskRoom() {
 	case machine.Scarce:
 		return wire.DiskScarce
+	case machine.Low:
+		return wire.DiskScarce | wire.DiskLow
 	case machine.Exhausted:
-		return wire.DiskScarce | wire.DiskExhausted
+		return wire.DiskScarce | wire.DiskLow | wire.DiskExhausted
 	default:
 		return 0
 	}
@@ -41,10 +43,17 @@ func (r *Replica) clusterRoom() machine.Room {
 	switch {
 	case scarce == 0 || r.countVoters(saying(0))-scarce >= r.chosen.view.Majority():
 		return machine.Ample
-	case r.countVoters(saying(wire.DiskExhausted)) == 0:
-		return machine.Scarce
+	case r.countVoters(saying(wire.DiskExhausted)) > 0:
+		return machine.Exhausted
+	case r.countVoters(saying(wire.DiskLow)) > 0:
+		return machine.Low
 	}
-	return machine.Exhausted
+	return machine.Scarce
+}
+
+// lacksRoom is the rule for all that is about to be logged, given how full the disks may be for it.
+func (r *Replica) lacksRoom(needs machine.Room) bool {
+	return r.life.room > needs
 }
 
 // disksAreFull reports whether writes are refused for want of space, and would be even if every voter
@@ -69,6 +78,11 @@ func (r *Replica) pace(t *ticket) {
 		work /= tightSpeedup
 		until = &r.intake.plainPacedUntil
 	}
+	r.spendTurns(until, work)
+}
+
+// spendTurns puts off the next turn of some kind of command by the time that so much work takes at the pace.
+func (r *Replica) spendTurns(until *time.Duration, work int) {
 	*until = max(*until, r.now.Mono-beat) + time.Duration(work)*time.Second/pacedWork
 }
 
@@ -85,12 +99,57 @@ func (r *Replica) isPaced(t *ticket, excess int) bool {
 // A few of those use up a whole second, and would fail small writes although the disks have room.
 func (r *Replica) hasPlainPace(excess int) bool { return r.life.room == machine.Ample && excess == 0 }
 
-// keepsToPace spares light users, so that a flood cannot keep an operator from deleting. On a small
-// disk, writes never go at full speed: each byte is saved several times, and those in flight could outweigh its headroom.
+// keepsToPace spares light users, so that a flood cannot keep an operator from deleting.
 func (r *Replica) keepsToPace(t *ticket) bool {
+	return !r.bearsFullSpeed() && !t.read && !r.intake.accounts.IsLight(t.quote.User())
+}
+
+// bearsFullSpeed is never true of a small disk: each byte is saved several times, and those in flight could outweigh its headroom.
+func (r *Replica) bearsFullSpeed() bool {
 	tight := r.cfg.DiskTight != nil && r.cfg.DiskTight()
-	if r.life.room == machine.Ample && !tight {
-		return false
+	return r.life.room == machine.Ample && !tight
+}
+
+// paceLoggedRead notes a read that takes a slot. It is saved only in the log, which is cut short on a full disk.
+// So it is never refused for good, but must not come faster than the cuts.
+func (r *Replica) paceLoggedRead(command []byte) {
+	if r.life.room != machine.Ample {
+		r.spendTurns(&r.reads.pacedUntil, admission.WorkPerByte*wire.CommandSize(len(command)))
 	}
-	return !t.read && !r.intake.accounts.IsLight(t.quote.User())
+}
+
+func (r *Replica) readsOutrunTheDisks() bool {
+	const burst = time.Second
+	return r.now.Mono+burst < r.reads.pacedUntil
+}
+
+// choreOverdraft is the bytes of chores that a leader orders each time that the room for them runs out.
+// That ends some thousands of locks and sessions while an operator makes room.
+const choreOverdraft = 256 << 10
+
+// choreRoom keeps the leader's chores to the room on the disks. They take turns apart from the clients' deletions.
+type choreRoom struct {
+	pacedUntil time.Duration
+	overdrawn  int
+}
+
+// admits charges for a chore, or reports that it must be dropped. A later round finds it again.
+func (c *choreRoom) admits(r *Replica, chore []byte) bool {
+	if r.life.room == machine.Ample {
+		c.overdrawn = 0
+	}
+	if r.lacksRoom(r.cfg.Machine.ChoreNeedsRoom(chore)) {
+		if c.overdrawn >= choreOverdraft {
+			return false
+		}
+		c.overdrawn += len(chore)
+	}
+	if !r.bearsFullSpeed() {
+		work := admission.WorkPerByte * len(chore)
+		if r.hasPlainPace(0) {
+			work /= tightSpeedup
+		}
+		r.spendTurns(&c.pacedUntil, work)
+	}
+	return true
 }

@@ -172,39 +172,6 @@ func (q *quote) Footprint() machine.Footprint {
 	return q.staged.Footprint()
 }
 
-func (q *quote) NeedsRoom() machine.Room {
-	if q.parse(); q.op == nil {
-		return machine.Exhausted
-	}
-	if !q.op.command.IsTransaction() {
-		return q.op.command.needsRoom()
-	}
-	room := q.op.command.needsRoom()
-	for command := range steps(q.op.args) {
-		room = min(room, command.needsRoom())
-	}
-	return room
-}
-
-// needsRoom takes any write that it does not know to add data.
-func (c *Command) needsRoom() machine.Room {
-	if c.Kind == Watch { // Its keys are saved.
-		return machine.Scarce
-	}
-	if c.Kind != Write {
-		return machine.Exhausted
-	}
-	switch c.Name {
-	case "FLUSHALL", "FLUSHDB":
-		return machine.Exhausted
-	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName,
-		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
-		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM":
-		return machine.Scarce
-	}
-	return machine.Ample
-}
-
 func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	if q.hasEarlyEstimate() {
 		return q.early

@@ -26,6 +26,12 @@ func TestANewWriteAheadLogTakesItsSpaceInSteps(t *testing.T) {
 	for range 5 {
 		_, _ = file.Write(make([]byte, 1<<10))
 	}
+	if !slices.Equal(disk.ends, []int64{1025}) {
+		t.Errorf("for 5 KiB it grew to %v KiB", disk.ends)
+	}
+	for range 3000 {
+		_, _ = file.Write(make([]byte, 1<<10))
+	}
 	if !slices.Equal(disk.ends, []int64{1025, 2050, 2500}) {
 		t.Errorf("it grew to %v KiB", disk.ends)
 	}

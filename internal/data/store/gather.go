@@ -139,6 +139,10 @@ func (g *gatherer) isWanted() bool {
 	if g.state.saved.Load() == nil || s.Room() != machine.Ample || s.IsTight() {
 		return false
 	}
+	// Other programs may have taken the space that the sets were sized for.
+	if headroom := s.space.headroom.Load(); headroom > 0 && int64(s.options.setSize()) > headroom/exhaustedShare {
+		return false
+	}
 	if s.options.isBusy != nil {
 		return s.options.isBusy()
 	}

@@ -20,6 +20,7 @@ import (
 //	free space below   what happens
 //	twice the headroom the log is kept to an eighth of the disk
 //	the headroom       writes that add data are refused, and deleted data is compacted away
+//	half of it         expiry waits, and reads that would save something are refused
 //	a quarter of it    deletions are refused too, and the log is cut short
 //	an eighth of it    compactions give up, and leave the rest to the log and the write buffers
 //
@@ -27,6 +28,7 @@ import (
 // holds some, and a start that needs it removes the file.
 const (
 	logShare        = 8
+	lowShare        = 2
 	exhaustedShare  = 4
 	compactionShare = 8
 
@@ -105,6 +107,8 @@ func (s *Store) measureSpace() (total int64) {
 	switch {
 	case free < headroom/exhaustedShare:
 		room = machine.Exhausted
+	case free < headroom/lowShare:
+		room = machine.Low
 	case free < headroom:
 		room = machine.Scarce
 	case was != machine.Ample && free < headroom+headroom/16: // so that it does not flap
@@ -132,6 +136,7 @@ func (s *Store) watchSpace() {
 	reserved := false
 	for clock.Sleep(s.ctx, spaceInterval) {
 		total := s.measureSpace()
+		s.must(s.limitBuffers())
 		size := s.options.reserveSize(total)
 		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+2*size {
 			reserved = true
@@ -140,6 +145,25 @@ func (s *Store) watchSpace() {
 			}
 		}
 	}
+}
+
+// limitBuffers flushes write buffers early once other programs have taken the space that they were sized for.
+// A flush takes a buffer's size again, which must fit in what compactions leave.
+func (s *Store) limitBuffers() error {
+	limit := s.space.headroom.Load() / (2 * compactionShare)
+	if limit == 0 || limit >= s.options.memtableSize() {
+		return nil
+	}
+	state := s.acquireView().state
+	defer state.release()
+	for _, db := range []*pebble.DB{s.log.db, state.db} {
+		if buffers := db.Metrics(); buffers.Flush.NumInProgress == 0 && int64(buffers.WAL.Size) > limit {
+			if _, err := db.AsyncFlush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // reserveSize allows for a start, which writes out what both databases had in their write buffers,

@@ -48,18 +48,26 @@ func (f freshFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory)
 	if err != nil {
 		return nil, err
 	}
-	file, err := f.Create(name, category)
-	if err != nil {
-		return nil, err
+	return f.Create(name, category)
+}
+
+// walWrites is what Pebble calls its write-ahead logs.
+const walWrites vfs.DiskWriteCategory = "pebble-wal"
+
+func (f freshFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || category != walWrites {
+		return file, err
 	}
 	return &growingFile{File: file}, nil
 }
 
-// A growingFile takes the space that it is asked to a step at a time, with each write. All of
-// it at once would hold up the first vote, by 36 ms on a file system that clears what it hands out.
+// A growingFile takes the space that it is asked to, but only a step ahead of its writes. Pebble asks for the largest
+// write buffer's, however small this one is, so a few of them could fill the disk. All of it at once would also
+// hold up the first vote, by 36 ms on a file system that clears what it hands out.
 type growingFile struct {
 	vfs.File
-	taken, wanted int64
+	written, taken, wanted int64
 }
 
 func (f *growingFile) Preallocate(offset, length int64) error {
@@ -69,9 +77,11 @@ func (f *growingFile) Preallocate(offset, length int64) error {
 
 func (f *growingFile) Write(p []byte) (int, error) {
 	const step = 1 << 20
-	if more := min(f.wanted-f.taken, step+int64(len(p))); more > 0 {
-		_ = f.File.Preallocate(f.taken, more) // Pebble ignores this error too. The write will tell.
-		f.taken += more
+	f.written += int64(len(p))
+	if f.taken < min(f.written, f.wanted) {
+		end := min(f.written+step, f.wanted)
+		_ = f.File.Preallocate(f.taken, end-f.taken) // Pebble ignores this error too. The write will tell.
+		f.taken = end
 	}
 	return f.File.Write(p)
 }

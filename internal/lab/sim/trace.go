@@ -103,7 +103,7 @@ var flagNames = map[wire.Flags]string{
 	wire.ApplierLags: "applierlags",
 	wire.Strained:    "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
 	wire.GoingRound: "goinground", wire.Outgrown: "outgrown", wire.LargeWrite: "largewrite",
-	wire.DiskScarce: "diskscarce", wire.DiskExhausted: "diskexhausted", wire.Disputed: "disputed",
+	wire.DiskScarce: "diskscarce", wire.DiskLow: "disklow", wire.DiskExhausted: "diskexhausted", wire.Disputed: "disputed",
 	wire.ShutsOut: "shutsout", wire.Dismisses: "dismisses", wire.LongTail: "longtail", wire.Misses: "misses", wire.Burst: "burst",
 }
 

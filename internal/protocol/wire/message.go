@@ -222,6 +222,7 @@ const (
 	ApplierLags                     // released slots have lately had to wait for its applier
 	WantsNotices                    // it leads, and asks the origins to announce their writes (R30)
 	HasBackups                      // it makes scheduled backups, and has not found their location empty
+	DiskLow                         // its disk has room for deletions, but not for expiry
 )
 
 // Has reports whether all of the flags in want are set.

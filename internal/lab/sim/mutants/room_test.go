@@ -7,16 +7,25 @@ func init() {
 			{"replica.Replica.Submit", `r.life.room != machine.Ample`, `false`},
 		}},
 		{"room/deletions_go_on", "sim.TestFullDisksRefuseOnlyWhatAddsData", noProgress, []patch{
-			{"replica.Replica.Submit", `r.life.room > quote.NeedsRoom()`, `true`},
+			{"replica.Replica.Submit", `r.lacksRoom(quote.NeedsRoom())`, `true`},
+		}},
+		{"room/expiry_is_paced", "sim.TestExpiryIsPacedWhileRoomIsScarce", unbounded, []patch{
+			{"replica.choreLine.isFull", `r.now.Mono < l.room.pacedUntil`, `false`},
+		}},
+		{"room/expiry_waits_for_room", "sim.TestExpiryLeavesTheLastRoomToDeletions", unbounded, []patch{
+			{"replica.choreRoom.admits", `c.overdrawn >= choreOverdraft`, `false`},
+		}},
+		{"room/logged_reads_are_paced", "sim.TestReadsThroughTheLogArePacedOnFullDisks", unbounded, []patch{
+			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},
 		}},
 		{"room/every_step_counts", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
 			{"kv.quote.NeedsRoom", `!q.op.command.IsTransaction()`, `true`},
 		}},
 		{"room/rewrites_are_paced", "sim.TestRewritesSlowDownOnFullDisks/allowed", unbounded, []patch{
-			{"replica.Replica.keepsToPace", `r.life.room == machine.Ample`, `true`},
+			{"replica.Replica.bearsFullSpeed", `r.life.room == machine.Ample`, `true`},
 		}},
 		{"room/small_disks_are_paced", "sim.TestRewritesSlowDownOnFullDisks/small_disks", unbounded, []patch{
-			{"replica.Replica.keepsToPace", `!tight`, `(true || tight)`},
+			{"replica.Replica.bearsFullSpeed", `!tight`, `(true || tight)`},
 		}},
 		{"room/plain_writes_are_paced", "sim.TestPlainWritesSlowDownOnSmallDisks", unbounded, []patch{
 			{"replica.Replica.pace", `work /= tightSpeedup`, `work = 0`},

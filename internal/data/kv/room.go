@@ -1,0 +1,54 @@
+package kv
+
+import "github.com/perchdb/perch/internal/machine"
+
+// This file says how full the disks may be for each command to be logged. That is never
+// asked while one runs, since free space differs between nodes.
+
+// ChoreNeedsRoom implements machine.Machine. The end of a key adds its name to the stream, which may take
+// more than its value frees. The other chores are ticks, or free far more than they take.
+func (m *Machine) ChoreNeedsRoom(chore []byte) machine.Room {
+	if isReap(chore[0]) {
+		return machine.Scarce
+	}
+	return machine.Exhausted
+}
+
+func (q *quote) NeedsRoom() machine.Room {
+	if q.parse(); q.op == nil {
+		return machine.Exhausted
+	}
+	if q.op.isKeptRead() { // Its reply is saved.
+		return machine.Scarce
+	}
+	if !q.op.command.IsTransaction() {
+		return q.op.command.needsRoom()
+	}
+	room := q.op.command.needsRoom()
+	for command := range steps(q.op.args) {
+		room = min(room, command.needsRoom())
+	}
+	return room
+}
+
+// needsRoom takes any write that it does not know to add data.
+func (c *Command) needsRoom() machine.Room {
+	if c.Kind == Watch { // Its keys are saved.
+		return machine.Low
+	}
+	if c.Kind == Read && c.IsEval() { // Its source may be saved.
+		return machine.Scarce
+	}
+	if c.Kind != Write {
+		return machine.Exhausted
+	}
+	switch c.Name {
+	case "FLUSHALL", "FLUSHDB":
+		return machine.Exhausted
+	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName,
+		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
+		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM":
+		return machine.Low
+	}
+	return machine.Ample
+}
