@@ -44,7 +44,8 @@ func (s *Store) CountInMemory() (keys int64, isKnown bool) {
 // Its cost does not grow with their number. Any goroutine may call it, but for the protocol's loop.
 //
 // Beyond that size it goes by the files' own counts. It misses new keys that lie among old ones,
-// and counts deleted ones, until compactions have carried the changes down. Those are about a tenth.
+// and counts deleted ones, until compactions have carried the changes down. Those are usually about a tenth.
+// Where the files overlap much more than that, it walks a sample to see how often a key is repeated.
 func (s *Store) EstimateKeys(space machine.Space, from, to []byte) int64 {
 	lower, upper := bounds(space, from, to)
 	all := &s.estimates
@@ -80,7 +81,7 @@ func (d *stateDB) estimateKeys(lower, upper []byte) (keys int64, err error) {
 		}
 	}
 	if size > maxWalkedBytes {
-		return countInFiles(levels), nil
+		return d.estimateFromFiles(levels, lower, upper)
 	}
 	// Write buffers, and files that reach beyond the range, may hold more.
 	left := 8 * maxWalkedBytes
@@ -90,6 +91,48 @@ func (d *stateDB) estimateKeys(lower, upper []byte) (keys int64, err error) {
 		return left > 0
 	})
 	return keys, err
+}
+
+func (d *stateDB) estimateFromFiles(levels [][]pebble.SSTableInfo, lower, upper []byte) (int64, error) {
+	files := slices.Concat(levels...)
+	var entries int64
+	for _, file := range files {
+		entries += int64(file.TableStats.NumEntries)
+	}
+	least := countInFiles(levels)
+	if entries <= least+least/2 {
+		return least, nil
+	}
+	share, err := d.sampleLiveShare(files, lower, upper)
+	return int64(share * float64(entries)), err
+}
+
+// sampleLiveShare returns about what share of the files' entries are the newest of a key that exists.
+// It walks inwards from the ends of some files, which are the only keys of theirs that it knows.
+func (d *stateDB) sampleLiveShare(files []pebble.SSTableInfo, lower, upper []byte) (float64, error) {
+	const walks, keysPerWalk = 16, 64
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return 0, err
+	}
+	var share float64
+	for i := range walks {
+		file := files[i*len(files)/walks]
+		it.ResetStats()
+		step := it.Next
+		if i%2 == 0 {
+			it.SeekGE(file.Smallest.UserKey)
+		} else {
+			it.SeekLT(successor(file.Largest.UserKey))
+			step = it.Prev
+		}
+		keys := 0
+		for ; it.Valid() && keys < keysPerWalk; step() {
+			keys++
+		}
+		share += float64(keys) / float64(max(it.Stats().InternalStats.PointCount, 1)) / walks
+	}
+	return share, it.Close()
 }
 
 // countInFiles returns the larger of two counts that have no key twice: that of the fullest level,

@@ -94,3 +94,30 @@ func TestKeysInMemoryAreCountedExactlyOrNotAtAll(t *testing.T) {
 		t.Error("it counts keys that are not in memory")
 	}
 }
+
+// Each flush holds keys from all over the range, and compactions wait for more layers than these.
+func TestKeysInOverlappingFilesAreEstimated(t *testing.T) {
+	const layers, perLayer = 6, 800
+	for name, keys := range map[string]int{"new_keys": layers * perLayer, "each_twice": layers * perLayer / 2, "the_same_keys": perLayer} {
+		t.Run(name, func(t *testing.T) {
+			options := testOptions(vfs.NewMem())
+			options.Memory = 4 << 30
+			s, err := openIdle(testDir, options)
+			must(t, err)
+			d := &driver{Store: s, t: t, data: map[string]string{}}
+			defer d.stop()
+			value, kinds := randomValue(8<<10), keys/perLayer
+			for layer := range layers {
+				for i := range perLayer {
+					d.put(keyOf(i*kinds+layer%kinds), value)
+				}
+				d.save()
+				must(t, d.flush())
+				must(t, d.state().db.Flush())
+			}
+			if got := int(d.EstimateKeys(machine.Data, nil, nil)); got < keys*9/10 || got > keys*11/10 {
+				t.Errorf("it estimates %d keys of %d", got, keys)
+			}
+		})
+	}
+}
