@@ -27,5 +27,5 @@ The script now finds such a key absent, and an `EXPIRED` entry is put before its
 ## What remains
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.
-- A read between two writes of one pipeline cannot be sent again. It shows an overdue key, until the chore comes, if its origin could not see that: the key's deadline has not been applied there yet, or the key is not in memory, or a script does not declare it.
+- A read between two writes of one pipeline cannot be sent again. It shows an overdue key, until the chore comes, if its origin has not yet applied the write that set the deadline. That takes a lifetime shorter than the node's lag.
 - A node whose time is in doubt goes by the state's clock alone.

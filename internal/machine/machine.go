@@ -17,8 +17,8 @@ type Machine interface {
 	// and the quote's User and Size. It does there what it can of the estimate.
 	Quote(command []byte) Quote
 
-	// PrepareRead returns a committed read as it is to go through the log. It may then get ReplyOverdue,
-	// unless it has had that already.
+	// PrepareRead returns a read that can be sent again, as it is to be quoted. The log may
+	// then give it ReplyOverdue, unless it has had that already.
 	PrepareRead(read []byte, hasMetOverdueKey bool) []byte
 
 	// RequestLoad returns a command whose only Load is this one, marked as Requested. It changes nothing.

@@ -58,7 +58,7 @@ func (r *Replica) Read(command []byte, done machine.Done) {
 		done(nil, fmt.Errorf("%w: it is shutting down", machine.ErrNoLease))
 		return
 	}
-	quote := r.cfg.Machine.Quote(command)
+	quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareRead(command, false))
 	if r.readsAreFull(r.reserveFor(quote.User())) {
 		done(nil, errTooManyReads)
 		return
@@ -125,7 +125,6 @@ const mostLogged = 16 << 10
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
-	rd.command = r.cfg.Machine.PrepareRead(rd.command, rd.hasMetOverdueKey)
 	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
 	crowded = crowded || r.readsOutrunTheDisks()
 	if crowded && !r.intake.accounts.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
@@ -139,6 +138,7 @@ func (r *Replica) readThroughLog(rd *read) {
 	done := func(reply []byte, err error) {
 		if !rd.hasMetOverdueKey && bytes.Equal(reply, machine.ReplyOverdue) {
 			rd.hasMetOverdueKey = true
+			rd.command = r.cfg.Machine.PrepareRead(rd.command, true)
 			r.applier.Tell(func() { r.readThroughLog(rd) })
 			return
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -29,10 +30,14 @@ func (o *op) mayEndKeys() bool { return o.command.Kind == Write || o.meter == fo
 
 // PrepareRead implements machine.Machine.
 func (m *Machine) PrepareRead(read []byte, hasMetOverdueKey bool) []byte {
-	if !m.isMended() || !isMetered(read) || read[0] == formEndingRead {
+	if !m.isMended() || read[0] == formEndingRead {
 		return read
 	}
-	read = bytes.Clone(read) // A message or the log may have it.
+	if isMetered(read) {
+		read = bytes.Clone(read) // A message or the log may have it.
+	} else {
+		read = Owner(0).Meter(read)
+	}
 	read[0] = formWaryRead
 	if hasMetOverdueKey {
 		read[0] = formEndingRead
@@ -40,27 +45,36 @@ func (m *Machine) PrepareRead(read []byte, hasMetOverdueKey bool) []byte {
 	return read
 }
 
-// foreseeOverdueKeys makes a formEndingRead of a read whose origin can see that it needs to be one. That
-// saves it two trips, and a read between two writes of a connection could not be sent a second time.
+// foreseeOverdueKeys makes a formEndingRead of a read whose origin expects it to need that.
 func (e *estimator) foreseeOverdueKeys() {
-	o, m := e.quote.op, e.quote.machine
-	if !m.looksForOverdueKeys(o) {
-		return
+	if o := e.quote.op; e.quote.machine.looksForOverdueKeys(o) && e.expectsOverdueKeys() {
+		o.meter = formEndingRead
+		e.quote.command[0] = formEndingRead
 	}
+}
+
+// expectsOverdueKeys saves a formWaryRead two trips. Any other read lies between two writes of its
+// connection and cannot be sent again, so a key that cannot be looked at counts as overdue.
+func (e *estimator) expectsOverdueKeys() bool {
+	o, m := e.quote.op, e.quote.machine
+	hasOneTry := o.meter != formWaryRead
 	now := m.scripts.clock.at(o.earlyDate())
 	memory := rationedDisk{m, 0}
 	var room [maxRecordHeader]byte
-	for i, hash := range o.hashes {
-		if !m.deadlines.keys.mayHave(hash) {
+	for i, key := range o.keys {
+		if hasOneTry && o.runsScripts && roster.GroupOf(key) != nil {
+			return true
+		}
+		if !m.deadlines.keys.mayHave(o.hashes[i]) {
 			continue
 		}
 		e.Effort += workPerLookup
-		if header, _, _ := memory.GetFromMemory(room[:0], o.keys[i], hash, maxRecordHeader); isOverdue(header, now) {
-			o.meter = formEndingRead
-			e.quote.command[0] = formEndingRead
-			return
+		header, _, isKnown := memory.GetFromMemory(room[:0], key, o.hashes[i], maxRecordHeader)
+		if isOverdue(header, now) || hasOneTry && !isKnown {
+			return true
 		}
 	}
+	return false
 }
 
 func (m *Machine) looksForOverdueKeys(o *op) bool { return o.command.Kind == Read && m.isMended() }

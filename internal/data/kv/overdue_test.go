@@ -115,10 +115,21 @@ func TestAReadOfAnOverdueKeyGetsTheLogsWord(t *testing.T) {
 	}
 }
 
+type emptyCache struct{}
+
+func (emptyCache) InMemory([][]byte, []uint64) bool { return false }
+
 func TestAReadBetweenWritesEndsItsOverdueKeyAtOnce(t *testing.T) {
-	for line, want := range map[string]string{"GET k": "_", "EXISTS k": ":0"} {
+	for _, test := range []struct {
+		line, want string
+		isCold     bool
+	}{{"GET bull:k", "_", false}, {"EXISTS bull:k", ":0", true}, {"EVAL_RO " + relay + " 1 bull:other GET bull:k", "_", false}} {
+		line, want := test.line, test.want
 		n := newMendedNode(t)
-		n.expectAt(1000, "SET k 5 PX 100", "+OK")
+		n.expectAt(1000, "SET bull:k 5 PX 100", "+OK")
+		if test.isCold {
+			n.cache = emptyCache{}
+		}
 		quote := n.Quote(n.dated(1100, 0, line))
 		quote.Estimate(machine.Glance)
 		read := quote.Commit(1)

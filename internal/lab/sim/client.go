@@ -267,5 +267,6 @@ func (p *process) peek(words ...string) string {
 	if err != nil {
 		return err.Error()
 	}
-	return string(p.reader.Read(nil, resp.V2, command, args, hashesOf(command.Keys.Of(args))))
+	reader := new(kv.Machine).NewReader(p.store, p.clock) // At level 0, it shows overdue keys too.
+	return string(reader.Read(nil, resp.V2, command, args, hashesOf(command.Keys.Of(args))))
 }
