@@ -131,6 +131,7 @@ type Client struct {
 	_      cpu.CacheLinePad // Hits use only the fields above, and misses change those below.
 
 	cursors cursors
+	vetting vetting
 
 	routes atomic.Pointer[routes]
 	turn   atomic.Uint64 // counts commands, to rotate over connections

@@ -31,7 +31,13 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	if opts.CurrentTLS != nil {
 		dialer.TLS = opts.CurrentTLS()
 	}
-	return dialer.Dial(ctx, cn.addr)
+	began := time.Now()
+	socket, err := dialer.Dial(ctx, cn.addr)
+	if refusal := cn.vet(ctx, began, socket, err); err == nil && refusal != nil {
+		_ = socket.Close()
+		return nil, refusal
+	}
+	return socket, err
 }
 
 // A greeting is the first few commands on a connection.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -96,4 +98,41 @@ func TestAReloadShutsOutThePeersOfADroppedAuthority(t *testing.T) {
 	})
 	c.eventually("c to refuse reads", func() bool { return redis.HasErrorPrefix(outsider.Get(t.Context(), "ent:1").Err(), "NOLEASE") })
 	c.do("game", "a", "old", "GET", "ent:1")
+}
+
+func TestARemovedNodeGetsNoClientsPassword(t *testing.T) {
+	c := newSecured(t)
+	options := client.Options{TLS: c.tls, Username: "game", Password: c.passwords["game"], Timeout: patience}
+	for _, name := range c.names() {
+		options.Addrs = append(options.Addrs, c.node(name).Client)
+	}
+	earlier, err := client.New(t.Context(), options)
+	c.check(err)
+	c.as("root").must("member", "remove", "c")
+	c.exitCode("c")
+	c.do("game", "a", "OK", "SET", "ent:1", "so a has seen the removal")
+	c.do("game", "b", "OK", "SET", "ent:1", "and b")
+	port := c.listenAs("c", c.node("c").Client)
+	overhear := func() string {
+		caller, err := port.Accept()
+		if err != nil {
+			return ""
+		}
+		defer caller.Close()
+		_, _ = fmt.Fprint(caller, "*0\r\n")
+		heard, _ := io.ReadAll(caller)
+		return string(heard)
+	}
+	heard := overhear()
+	earlier.Close()
+
+	options.Region = c.node("a").Region
+	later, err := client.New(t.Context(), options)
+	c.check(err)
+	defer later.Close()
+	c.check(later.Set(t.Context(), "ent:1", []byte("sword")))
+	heard += overhear() + overhear() // The first may be the earlier client's last.
+	if strings.Contains(heard, options.Password) {
+		t.Errorf("the removed node was sent %q", heard)
+	}
 }

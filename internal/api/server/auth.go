@@ -104,6 +104,8 @@ func (c *conn) authorize(r *request) error {
 	switch {
 	case r.last: // QUIT, or the end of a stream that makes no sense
 		return r.err
+	case r.asksWhoWasRemoved():
+		return nil
 	case !c.followUser():
 		return errNoAuth
 	case r.err != nil:
