@@ -75,7 +75,7 @@ func newMachine(request Request) *machine {
 	m.steps = request.Steps
 	m.memory = MaxMemory
 	m.random = request.Seed
-	m.mended = request.HaltsAtLimits
+	m.mended = request.Mended
 	m.json = defaultJSON
 	m.host = request.Host
 	m.version = resp.V2

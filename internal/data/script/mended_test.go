@@ -10,7 +10,7 @@ import (
 
 func mendedRequest() Request {
 	r := request()
-	r.HaltsAtLimits = true
+	r.Mended = true
 	return r
 }
 

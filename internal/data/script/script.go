@@ -54,9 +54,10 @@ type Request struct {
 	Steps      int    // the budget; a step takes 10 to 40 ns
 	Host       Host
 
-	// HaltsAtLimits makes the limits on recursion, nesting and lists end the run, as those on steps
+	// Mended makes the limits on recursion, nesting and lists end the run, as those on steps
 	// and memory do. Otherwise they raise Lua's own errors, as they do in older logs.
-	HaltsAtLimits bool
+	// It also gives Lua's order of evaluation (see latest), and the rules in clib.go.
+	Mended bool
 }
 
 // A Host runs the commands of a script.
