@@ -14,6 +14,6 @@ The Go client, and so the edge, had the same fault. It now reads a node's name f
 
 **What is left.** If no node that knows of the removal answers, the command cannot tell, and a status or a recovery must work with a single node. A proof of the password in place of the password would close that. It cannot be required while nodes of the last release take only basic authentication, and a thief would ask for the old way. So the name should still be taken out of the files.
 
-**Cost.** One more connection to each node for each command. A client with TLS and a password takes about two more round trips to connect, and up to 3 s more if all other nodes are silent. Anyone who reaches a node can read the removed names. A removed node that still runs shows as unreachable, with the reason.
+**Cost.** One more connection to each node for each command. A client with TLS and a password takes about two more round trips to connect, and up to 2 s more if all other nodes are silent. Anyone who reaches a node can read the removed names. A removed node that still runs shows as unreachable, with the reason.
 
 **Tests.** `node.TestARemovedNodeGetsNoOperatorsPassword`, `node.TestARemovedNodeGetsNoClientsPassword`, `client.TestANewClientWaitsBrieflyForTheOtherNodesWord` and `removal.TestARemovedNodeCanNeitherClearItselfNorShutOutTheRest`.
