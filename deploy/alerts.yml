@@ -166,6 +166,23 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The backups of {{ $labels.job }} are overdue."}
 
+      - alert: PerchBackupIncomplete
+        expr: max by (job) (perch_backup_incomplete) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "Some of the backups of {{ $labels.job }} have been lost or damaged."}
+
+      - alert: PerchBackupMayLoseLog
+        expr: max by (job) (perch_backup_may_lose_log) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The backups of {{ $labels.job }} are behind, and a voter is running out of room for the log that they lack."}
+
+      - alert: PerchBackupLocationsDiffer
+        expr: max by (job) (perch_backup_location) > min by (job) (perch_backup_location > 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The nodes of {{ $labels.job }} keep backups in different locations."}
+
       - alert: PerchUpgradeUnfinished
         expr: max by (job) (perch_build_feature_level) > max by (job) (perch_feature_level)
         for: 14d

@@ -100,6 +100,22 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: one node is enough to tell of damaged backups, of a lack of room, and of a second location
+    interval: 1m
+    input_series:
+      - {series: 'perch_backup_incomplete{job="perch", instance="a"}', values: "0x9 1x10"}
+      - {series: 'perch_backup_may_lose_log{job="perch", instance="a"}', values: "0x9 1x10"}
+      - {series: 'perch_backup_location{job="perch", instance="a"}', values: "7x20"}
+      - {series: 'perch_backup_location{job="perch", instance="b"}', values: "0x9 8x10"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"PerchBackup.*"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname=~"PerchBackup.*"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{}', value: 3}
+
   - name: one node that cannot reach the backups is failing, and they are overdue once most nodes say so
     interval: 1m
     input_series:

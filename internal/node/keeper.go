@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
@@ -10,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/vault/keeper"
 )
 
@@ -18,8 +20,25 @@ type keeperNode struct{ node *node }
 
 func (k keeperNode) Role() keeper.Role {
 	s := k.node.Status()
-	return keeper.Role{Cluster: s.Cluster, Self: s.Node, Leader: s.Leader, Voters: roster.VotersOf(s.Members), IsReady: s.Ready || s.SittingOut}
+	role := keeper.Role{Cluster: s.Cluster, Self: s.Node, Leader: s.Leader, Voters: roster.VotersOf(s.Members), IsReady: s.Ready || s.SittingOut}
+	role.PeerHasLocation = slices.ContainsFunc(s.Peers, func(p replica.PeerStatus) bool {
+		return !p.Silent && p.Report.Flags.Has(wire.HasBackups) && slices.Contains(role.Voters, p.Node)
+	})
+	return role
 }
+
+func (k keeperNode) Clock() keeper.Clock {
+	dating, now := k.node.Status().Dating, k.node.now()
+	date := func(t wire.Time) time.Time { return time.Unix(0, int64(t.Wall)) }
+	c := keeper.Clock{Guess: date(dating.Calendar.Correct(now))}
+	if !dating.InDoubt(now) {
+		c.Earliest = date(dating.Passed(now))
+		c.Latest = date(dating.NotReached(now))
+	}
+	return c
+}
+
+func (k keeperNode) IsShortOfRoom() bool { return k.node.store.MayDropKeptLog() }
 
 func (k keeperNode) Settle(ctx context.Context) (wire.Slot, lineage.Lineage, error) {
 	slot, err := k.node.passBarrier(ctx)
@@ -34,6 +53,13 @@ func (k keeperNode) KeepLogAfter(slot wire.Slot) { k.node.store.KeepLogAfter(slo
 
 func (k keeperNode) WriteBackup(ctx context.Context, out io.Writer, within time.Duration) error {
 	return k.node.store.WritePacedBackup(ctx, out, kv.Head, within)
+}
+
+func (n *node) backupsForReplica() replica.Backups {
+	if n.keeper == nil {
+		return nil
+	}
+	return n.keeper
 }
 
 func (n *node) scheduledBackups() *admin.ScheduledBackups {

@@ -4,15 +4,44 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 )
 
-// The last segment is a named pipe, so the command waits there with all the data in its scratch store.
+// serveAsS3 serves a folder for reading, and returns its location. It tells of each request for a segment, and never answers that.
+func serveAsS3(t *testing.T, dir string, stalled chan<- struct{}) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch name := strings.TrimPrefix(r.URL.Path, "/bucket/"); {
+		case strings.Contains(name, "-log-"):
+			stalled <- struct{}{}
+			<-r.Context().Done()
+		case name != "":
+			http.ServeFile(w, r, filepath.Join(dir, name))
+		default:
+			files, _ := os.ReadDir(dir) // The command fails if this does.
+			var rows strings.Builder
+			for _, file := range files {
+				if info, err := file.Info(); err == nil {
+					fmt.Fprintf(&rows, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", file.Name(), info.Size())
+				}
+			}
+			_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", &rows)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return "s3://bucket?endpoint=" + server.URL
+}
+
+// The command waits for a segment, with all the data in its scratch store.
 func TestNoEndOfARestoreLeavesPlainData(t *testing.T) {
 	c, to := newCluster(t, "a"), t.TempDir()
 	c.form()
@@ -24,13 +53,14 @@ func TestNoEndOfARestoreLeavesPlainData(t *testing.T) {
 	c.awaitBackups()
 	c.awaitBackups()
 	c.kill("a")
-	segments, _ := filepath.Glob(to + "/*-log-*.age")
-	pipe := segments[len(segments)-1]
-	c.check(os.Remove(pipe))
-	c.check(syscall.Mkfifo(pipe, 0o600))
+	stalled := make(chan struct{})
+	to = serveAsS3(t, to, stalled)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
+	// If the tests run under nohup, this keeps the commands from ignoring SIGHUP too.
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
+	defer stop()
 	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGKILL} {
 		scratch := t.TempDir()
 		for _, args := range [][]string{
@@ -38,15 +68,15 @@ func TestNoEndOfARestoreLeavesPlainData(t *testing.T) {
 			{"backup", "extract", to, filepath.Join(scratch, "file")},
 		} {
 			cmd := exec.CommandContext(ctx, binary, append(args, "--key", key)...)
+			cmd.Env = []string{"AWS_ACCESS_KEY_ID=tester", "AWS_SECRET_ACCESS_KEY=not-a-secret"}
 			c.check(cmd.Start())
-			var writer *os.File
-			c.eventually("the command reads the last segment", func() bool {
-				writer, _ = os.OpenFile(pipe, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-				return writer != nil
-			})
+			select {
+			case <-stalled:
+			case <-ctx.Done():
+				t.Fatal("the command asks for no segment")
+			}
 			c.check(cmd.Process.Signal(signal))
 			_ = cmd.Wait() // It has failed.
-			c.check(writer.Close())
 			c.check(filepath.WalkDir(scratch, func(path string, _ fs.DirEntry, err error) error {
 				content, _ := os.ReadFile(path) // A folder has none.
 				if bytes.Contains(content, []byte(secret)) || path != scratch && signal != syscall.SIGKILL {

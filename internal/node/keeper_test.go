@@ -107,20 +107,22 @@ func (c *cluster) awaitBackups() (keeper string) {
 	return keeper
 }
 
-// timeAfterAllWrites waits until the dates of so many writes have passed. A busy node may date a write a little late.
-func (c *cluster) timeAfterAllWrites(name string, count int64) time.Time {
+// isAllDatedBy reports whether so many writes all have a date, and none is after a time. A node that was frozen for seconds may date them late.
+func (c *cluster) isAllDatedBy(name string, count int64, limit time.Time) bool {
 	client := c.redis(name)
-	var read, latest int64
-	c.eventually("the dates of all writes have passed", func() bool {
-		for _, entry := range client.XRangeN(c.Context(), "perch:log", fmt.Sprint(read+1), "+", 10_000).Val() {
+	var read, good int64
+	c.eventually("the stream is read", func() bool {
+		for _, entry := range client.XRangeN(c.Context(), "perch:log", fmt.Sprint(read+1), fmt.Sprint(count), 10_000).Val() {
 			date, err := strconv.ParseInt(fmt.Sprint(entry.Values["time"]), 10, 64)
 			c.check(err)
-			latest = max(latest, date)
+			if date != 0 && date <= limit.UnixMilli() {
+				good++
+			}
 			read++
 		}
-		return read == count && time.Now().UnixMilli() > latest
+		return read == count
 	})
-	return time.Now()
+	return good == count
 }
 
 // successor returns a cluster of one empty node, which is named "new".
@@ -179,8 +181,7 @@ func restoreToAnyPoint(c *cluster, to string) {
 		total = client.Incr(c.Context(), "n").Val()
 		return total > count.Load()
 	})
-	c.awaitBackups()
-	before := c.timeAfterAllWrites(leader, total)
+	before := time.Now()
 	c.awaitBackups()
 	c.expect(leader, "OK", "FLUSHALL")
 	c.awaitBackups()
@@ -197,7 +198,14 @@ func restoreToAnyPoint(c *cluster, to string) {
 		{total - pipeline/3, []string{"--position", fmt.Sprint(total - pipeline/3)}},
 	} {
 		next := c.successor()
-		out := next.must(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
+		out, err := next.run(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
+		if strings.Contains(out, "give a --position from") && !c.isAllDatedBy(leader, total, before) {
+			c.contains(out, fmt.Sprint(" to ", total))
+			continue
+		}
+		if err != nil {
+			c.Fatalf("a restore with %v: %v\n%s", point.flags, err, out)
+		}
 		if point.want > 0 {
 			next.expect("new", fmt.Sprint(point.want+1, "-0"), "XADD", "perch:log", "*", "a", "b")
 		} else {

@@ -2,115 +2,56 @@ package vault
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
-	"time"
+	"strings"
 
-	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
-
-// A Timeline is one log without forks. A restore makes a new Cluster.
-// A forced recovery that loses some of the kept log takes the next Number.
-type Timeline struct {
-	Cluster uint64 `json:"cluster,string"`
-	Number  int    `json:"number"`
-}
-
-func (t Timeline) String() string { return fmt.Sprintf("%016x-%d", t.Cluster, t.Number) }
-
-// An Object is a full backup as of slot Last, or a segment of the log with the slots in (After, Last].
-// Objects never change. Segments may overlap, since two nodes may write at once during a takeover.
-type Object struct {
-	Timeline    Timeline
-	IsFull      bool
-	After, Last wire.Slot
-	Position    uint64 // of a full backup's last write
-	Digest      uint64 // names the whole log through Last: see package lineage
-
-	// A full backup has no write from after its Time. The log through
-	// a segment has every write that was acknowledged before its Time.
-	Time time.Time
-}
-
-const (
-	fullName    = "%016x-%d-full-%020d-position-%d-%016x-%d.age"
-	segmentName = "%016x-%d-log-%020d-after-%d-%016x-%d.age"
-)
-
-// Name has all of the object's fields.
-func (o Object) Name() string {
-	format, detail := segmentName, uint64(o.After)
-	if o.IsFull {
-		format, detail = fullName, o.Position
-	}
-	return fmt.Sprintf(format, o.Timeline.Cluster, o.Timeline.Number, o.Last, detail, o.Digest, o.Time.UnixMilli())
-}
-
-func parseName(name string) (o Object, ok bool) {
-	var millis int64
-	scan := func(format string, detail any) bool {
-		_, err := fmt.Sscanf(name, format, &o.Timeline.Cluster, &o.Timeline.Number, &o.Last, detail, &o.Digest, &millis)
-		return err == nil
-	}
-	o.IsFull = scan(fullName, &o.Position)
-	isSegment := !o.IsFull && scan(segmentName, &o.After) && o.After < o.Last
-	o.Time = time.UnixMilli(millis).UTC()
-	return o, (o.IsFull || isSegment) && o.Name() == name
-}
-
-// Contradicts reports whether the object is proven to be of another log than one which reaches its last slot.
-func (o Object) Contradicts(log lineage.Lineage) bool {
-	digest := log.Digest(o.Last)
-	return digest != 0 && o.Digest != 0 && digest != o.Digest
-}
 
 // A Catalog is the objects of one timeline. Each list is in the order of Last.
 type Catalog struct {
 	Timeline        Timeline
-	Fulls, Segments []Object
+	Fulls, Segments []Object // those with no known Fault
+	Flaws           []Flaw
+
+	notes  []note
+	spares []Object // segments that no restore needs, though they may still show a fork
 }
 
-// Catalogs lists the vault. It ignores files that are not Perch's.
-func (v Vault) Catalogs(ctx context.Context) ([]Catalog, error) {
-	entries, err := v.List(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("cannot list the backups: %w", err)
-	}
-	var names []string
-	for _, e := range entries {
-		names = append(names, e.Name)
-	}
-	slices.Sort(names)
-	var all []Catalog
-	for _, name := range names {
-		o, ok := parseName(name)
-		if !ok {
-			continue
-		}
-		if len(all) == 0 || all[len(all)-1].Timeline != o.Timeline {
-			all = append(all, Catalog{Timeline: o.Timeline})
-		}
-		if c := &all[len(all)-1]; o.IsFull {
-			c.Fulls = append(c.Fulls, o)
-		} else {
-			c.Segments = append(c.Segments, o)
-		}
-	}
-	return all, nil
+// A Flaw is an object that cannot be used.
+type Flaw struct {
+	Fault  Fault
+	IsFull bool
+	Last   wire.Slot
+	Name   string // of its receipt, if it is Lost
 }
 
-// Objects returns both kinds, in the order of Last.
+func (f Flaw) String() string {
+	switch {
+	case f.Fault == Damaged:
+		return f.Name + " is damaged"
+	case f.Fault == Stray:
+		return f.Name + " is of a log that a forced recovery lost"
+	case f.IsFull:
+		return "the full backup that is named in " + f.Name + " is missing"
+	}
+	return "the segment that is named in " + f.Name + " is missing"
+}
+
+// Objects returns all that have no known Fault, in the order of Last.
 func (c Catalog) Objects() []Object {
-	all := slices.Concat(c.Fulls, c.Segments)
+	all := slices.Concat(c.Fulls, c.Segments, c.spares)
 	slices.SortStableFunc(all, func(a, b Object) int { return cmp.Compare(a.Last, b.Last) })
 	return all
 }
 
-// Head returns the object that reaches furthest.
+// Head returns the object that reaches furthest, or else the zero Object.
 func (c Catalog) Head() Object {
 	all := c.Objects()
+	if len(all) == 0 {
+		return Object{}
+	}
 	return all[len(all)-1]
 }
 
@@ -131,35 +72,46 @@ func (c Catalog) End(from Object) Object {
 	return chain[len(chain)-1]
 }
 
-// Prune removes what no restore of a timeline to the cutoff or later needs. It also leaves the last
-// minFulls full backups, at least one, with their log. So a clock that jumps ahead cannot empty the vault.
-func (v Vault) Prune(ctx context.Context, timeline Timeline, cutoff time.Time, minFulls int) error {
-	catalogs, err := v.Catalogs(ctx)
-	for _, c := range catalogs {
-		if c.Timeline == timeline {
-			return v.Delete(ctx, c.expired(cutoff, minFulls))
+// Reach returns the last slot that the timeline is known to have had, even if only in an object that is damaged or lost.
+func (c Catalog) Reach() wire.Slot {
+	reach := c.Head().Last
+	for _, f := range c.Flaws {
+		if f.Fault != Stray {
+			reach = max(reach, f.Last)
 		}
 	}
-	return err
+	return reach
 }
 
-// expired puts full backups first, so that a pruning which is interrupted leaves none without its log.
-func (c Catalog) expired(cutoff time.Time, minFulls int) (names []string) {
-	if len(c.Fulls) == 0 {
-		return nil
-	}
-	isEarlyEnough := func(o Object) bool { return !o.Time.After(cutoff) }
-	fulls := c.Fulls
-	for len(fulls) > max(minFulls, 1) && slices.ContainsFunc(fulls[1:], isEarlyEnough) {
-		names = append(names, fulls[0].Name())
-		fulls = fulls[1:]
-	}
-	for _, s := range c.Segments {
-		if s.Last < fulls[0].Last {
-			names = append(names, s.Name())
+// LastDated returns the last segment with a Time that ends at or before a slot, or else the zero Object.
+func (c Catalog) LastDated(through wire.Slot) Object {
+	for _, s := range slices.Backward(c.Segments) {
+		if s.Last <= through && s.HasTime() {
+			return s
 		}
 	}
-	return names
+	return Object{}
+}
+
+// WithReceipts returns a catalog of only the segments that have one.
+func (c Catalog) WithReceipts() Catalog {
+	return Catalog{Timeline: c.Timeline, Segments: slices.DeleteFunc(slices.Clone(c.Segments), func(s Object) bool { return !s.HasReceipt() })}
+}
+
+// A Gap is slots in (After, Last] that no segment has.
+type Gap struct{ After, Last wire.Slot }
+
+// Gaps returns those between a slot and the last segment.
+func (c Catalog) Gaps(after wire.Slot) (gaps []Gap) {
+	byStart := slices.Clone(c.Segments)
+	slices.SortFunc(byStart, func(a, b Object) int { return cmp.Compare(a.After, b.After) })
+	for _, s := range byStart {
+		if s.After > after {
+			gaps = append(gaps, Gap{after, s.After})
+		}
+		after = max(after, s.Last)
+	}
+	return gaps
 }
 
 // TimeFormat is RFC 3339 with the milliseconds that objects and writes are dated in.
@@ -167,21 +119,33 @@ const TimeFormat = "2006-01-02T15:04:05.000Z07:00"
 
 // String tells an operator what can be restored.
 func (c Catalog) String() string {
-	text := fmt.Sprintln("timeline", c.Timeline)
+	var text strings.Builder
+	fmt.Fprintln(&text, "timeline", c.Timeline)
 	if len(c.Fulls) == 0 {
-		return text + "  no full backup yet\n"
+		fmt.Fprintln(&text, "  no full backup yet")
 	}
 	for i, full := range c.Fulls {
-		text += fmt.Sprintf("  %s  full backup at position %d\n", full.Time.Format(TimeFormat), full.Position)
+		fmt.Fprintf(&text, "  %s  full backup at position %d\n", full.Time.Format(TimeFormat), full.Position)
 		end := c.End(full)
 		if i+1 < len(c.Fulls) && end.Last >= c.Fulls[i+1].Last {
 			continue
 		}
 		what := "end of the kept log"
-		if end.Last < c.Head().Last {
+		if end.Last < c.Reach() {
 			what = "gap in the kept log"
 		}
-		text += fmt.Sprintf("  %s  %s\n", end.Time.Format(TimeFormat), what)
+		if dated := c.LastDated(end.Last); dated.Last >= full.Last && dated.HasTime() {
+			fmt.Fprintf(&text, "  %s  %s\n", dated.Time.Format(TimeFormat), what)
+		} else {
+			fmt.Fprintf(&text, "  then, at no known time: %s\n", what)
+		}
 	}
-	return text
+	const maxShown = 10
+	for _, f := range c.Flaws[:min(len(c.Flaws), maxShown)] {
+		fmt.Fprintln(&text, " ", f)
+	}
+	if more := len(c.Flaws) - maxShown; more > 0 {
+		fmt.Fprintf(&text, "  and %d more objects cannot be used\n", more)
+	}
+	return text.String()
 }

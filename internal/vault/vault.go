@@ -3,9 +3,10 @@
 //	bucket    a folder or an S3 bucket
 //	keeper    what each node runs to fill a vault
 //	rebuild   makes a backup file from a vault, as of a position or a time
+//	scratch   hides the data on which rebuild works
 //
 // Nodes have only the public key, and cannot read what they wrote. So all that they need
-// in order to go on, or to prune, is in the objects' names: see Object.
+// in order to go on, or to prune, is in the objects' names: see Object and Receipt.
 package vault
 
 import (
@@ -34,13 +35,19 @@ func Open(location string) (Vault, error) {
 	return Vault{b}, err
 }
 
-// Write encrypts and stores an object of about the given size.
+// Write encrypts and stores an object of about the given size, and then its receipt. It fills in the size and the checksum.
 func (v Vault) Write(ctx context.Context, o Object, content io.Reader, size int64, keys []age.Recipient) error {
 	encrypted, err := age.EncryptReader(content, keys...)
 	if err != nil {
 		return err
 	}
-	return v.Put(ctx, o.Name(), encrypted, size)
+	var t tally
+	if err := v.Put(ctx, o.Name(), io.TeeReader(encrypted, &t), size); err != nil {
+		return err
+	}
+	o.Receipt.Size = t.size
+	o.Receipt.Checksum = t.hash.Sum64()
+	return v.writeNote(ctx, o, receiptKind)
 }
 
 // Read passes an object's content to use. Every byte that use gets has been verified.
@@ -99,6 +106,18 @@ type Heartbeat struct {
 	LogTime  time.Time   `json:"log_time"`
 	FullTime time.Time   `json:"full_time"`         // of the last full backup that the kept log follows; zero if there is none
 	Failure  string      `json:"failure,omitempty"` // of the last try at a full backup, at any node
+
+	// Earlier releases leave out the rest.
+
+	Location uint32   `json:"location,omitempty"` // drawn at random by the node that found the location empty
+	Era      wire.Tag `json:"era,omitempty"`      // of the cluster, when its log had Slot
+
+	FailedAt []wire.NodeID `json:"failed_at,omitempty"` // the nodes that have had a Failure in a row, the latest last
+	Lacked   wire.Slot     `json:"lacked,omitempty"`    // the first slot of the newest gap that Node cannot fill
+
+	// Flaw says what has been lost or damaged. Nodes warn of it until a time.
+	Flaw      string    `json:"flaw,omitempty"`
+	FlawUntil time.Time `json:"flaw_until,omitzero"`
 }
 
 func heartbeatName(cluster uint64) string { return fmt.Sprintf("%016x.json", cluster) }

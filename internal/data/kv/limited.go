@@ -12,7 +12,7 @@ import (
 // A Limit is where a restore stops. The zero Limit allows everything.
 type Limit struct {
 	Position *uint64   // of the last write to run
-	Time     time.Time // the first write that is dated later does not run, nor any after it
+	Time     time.Time // see Cut
 }
 
 // Allows reports whether a write with the given position and date is within the limit.
@@ -33,36 +33,23 @@ type Limited struct {
 	// Flushes are the positions of the FLUSHALLs and FLUSHDBs that it has run.
 	Flushes []uint64
 
-	// Undated is the position of the first write that has run although it may be later than the limit's time, or zero.
-	// A write has no date if its node was in doubt about the clocks.
-	Undated uint64
-
-	limit  Limit
-	isPast bool // it has run every write that was acknowledged before the limit's time
-	isLate bool // it has met a write that is dated after the limit
+	limit Limit
+	Cut
 }
 
 // NewLimited takes over a machine that is not beyond the limit.
 func NewLimited(m *Machine, limit Limit) *Limited {
-	l := &Limited{Machine: m, limit: limit}
+	l := &Limited{Machine: m, limit: limit, Cut: Cut{time: limit.Time}}
 	m.hasStopped = l.HasStopped
 	return l
 }
 
 // HasStopped reports whether the limit has been reached.
 func (l *Limited) HasStopped() bool {
-	return l.isLate || !l.limit.Allows(l.stream.last+1, time.Time{})
+	return l.isMade || !l.limit.Allows(l.stream.last+1, time.Time{})
 }
 
 func (m *Machine) stopsHere() bool { return m.hasStopped != nil && m.hasStopped() }
-
-// Pass says that the log which has run so far ended at about the given time.
-func (l *Limited) Pass(end time.Time) {
-	l.isPast = end.After(l.limit.Time)
-	if !l.isPast {
-		l.Undated = 0
-	}
-}
 
 // Parse implements machine.Machine.
 func (l *Limited) Parse(command []byte) machine.Op {
@@ -70,30 +57,50 @@ func (l *Limited) Parse(command []byte) machine.Op {
 }
 
 func (l *Limited) stopsBefore(command []byte) bool {
-	if l.HasStopped() || l.limit.Time.IsZero() {
+	if !l.WantsMore() {
 		return l.HasStopped()
 	}
 	parsed := l.parse(command)
 	if o := opOf(parsed); o != nil && o.command.Kind == Write {
-		l.judge(o.time)
+		l.judge(o.time, l.stream.last, o.command == &reapCommand)
 	}
 	l.loopParser.recycle(parsed)
-	return l.isLate
+	return l.HasStopped()
 }
 
-// judge takes the date of the next write, in milliseconds.
-func (l *Limited) judge(date int64) {
-	switch {
-	case time.UnixMilli(date).After(l.limit.Time):
-		l.isLate = true
-	case date != 0:
-		l.Undated = 0
-	case l.isPast:
-		l.isLate = true
-	case l.Undated == 0:
-		l.Undated = l.stream.last + 1
+// Skim shows a machine that has stopped the dates of a later entry.
+func (l *Limited) Skim(command []byte) {
+	for c := range batch.Commands(command) {
+		l.stopsBefore(c)
 	}
 }
+
+// CheckStart is for a saved state of which nothing says that it is from before the limit's time. It goes by the
+// dates of the last writes, and reports false if one is later. One that has no date puts the cut in doubt.
+func (l *Limited) CheckStart(state machine.Scanner) (mayBeEarly bool) {
+	const lastWrites = 10_000 // Dates need not rise, so one is too few.
+	s := &l.stream
+	l.isInDoubt = s.last > 0 && s.first > s.last // They are all trimmed.
+	mayBeEarly = true
+	scanEntries(state, max(s.first, s.last-min(s.last, lastWrites)), func(e *savedEntry) bool {
+		var b body
+		b.parse(e.body)
+		late := time.UnixMilli(b.time).Sub(l.limit.Time)
+		switch {
+		case b.time == 0:
+			l.doubt(e.position - 1)
+		case late > 0:
+			mayBeEarly = false
+		case late < -longestDelay:
+			l.isInDoubt = false
+		}
+		return mayBeEarly
+	})
+	return mayBeEarly
+}
+
+// longestDelay is how long CheckStart takes a write to be on its way to the leader, at most.
+const longestDelay = time.Hour
 
 func (l *Limited) isFlush(command []byte) bool {
 	o := opOf(l.parse(command))
@@ -110,6 +117,9 @@ type limitedOp struct {
 func (o *limitedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
 	l, command := o.machine, o.commands[o.ran]
 	if l.stopsBefore(command) {
+		for _, later := range o.commands[o.ran+1:] {
+			l.stopsBefore(later)
+		}
 		if o.ran > 0 {
 			changes = l.endBatch(changes)
 		}

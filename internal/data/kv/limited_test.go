@@ -1,14 +1,11 @@
 package kv
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func (n *node) applyLimited(l *Limited, commands ...[]byte) {
@@ -43,34 +40,6 @@ func TestALimitInsideABatchLeavesTheStateOfItsPosition(t *testing.T) {
 		}
 		if got.restart(); got.StreamHash() != want.StreamHash() || !slices.Equal(savedData(got), savedData(want)) {
 			t.Errorf("seed %d: the state is not that of position %d", seed, position)
-		}
-	}
-}
-
-func TestAWriteWithNoDateNeverPassesATimeLimitUnnoticed(t *testing.T) {
-	const limit = 100
-	// A step is a write's date, or minus the time at which a segment ends.
-	for want, steps := range map[string][]int64{
-		"ran 1, doubts 0": {90, -110, 0},
-		"ran 2, doubts 2": {90, 0, 110},
-		"ran 2, doubts 0": {90, 0, -95, 110},
-		"ran 3, doubts 0": {90, 0, 100, 101, 99},
-	} {
-		n := newNode(t)
-		l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(limit)})
-		for _, step := range steps {
-			if step < 0 {
-				l.Pass(time.UnixMilli(-step))
-				continue
-			}
-			command, err := Encode(words("INCR n"), 0, wire.Time{Wall: time.Duration(step) * time.Millisecond})
-			if err != nil {
-				t.Fatal(err)
-			}
-			n.applyLimited(l, command)
-		}
-		if got := fmt.Sprintf("ran %d, doubts %d", l.Position(), l.Undated); got != want {
-			t.Errorf("%v: %s, want %s", steps, got, want)
 		}
 	}
 }

@@ -10,6 +10,9 @@ import (
 // The rest of the disk is for clients' writes. Any goroutine may call it.
 func (s *Store) KeepLogAfter(slot wire.Slot) { s.keptAfter.Store(&slot) }
 
+// MayDropKeptLog reports whether the disk is so full that KeepLogAfter will soon have no effect, or has none.
+func (s *Store) MayDropKeptLog() bool { return s.space.free.Load() < 4*s.space.headroom.Load() }
+
 // lastUnkept returns the last slot that KeepLogAfter lets go.
 func (s *Store) lastUnkept() wire.Slot {
 	if s.space.free.Load() < 2*s.space.headroom.Load() {

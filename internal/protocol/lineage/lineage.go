@@ -40,9 +40,12 @@ func (l Lineage) Extend(slot wire.Slot, author wire.Author) Lineage {
 	if author == last.Author {
 		return l
 	}
-	next := wire.Run{First: slot, Author: author, Digest: hash(last.Digest, uint64(slot), uint64(author))}
 	kept := l[max(0, len(l)+1-maxRuns):]
-	return append(slices.Clip(kept), next)
+	return append(slices.Clip(kept), runAfter(last, slot, author))
+}
+
+func runAfter(last wire.Run, first wire.Slot, author wire.Author) wire.Run {
+	return wire.Run{First: first, Author: author, Digest: hash(last.Digest, uint64(first), uint64(author))}
 }
 
 // Digest names the log through a slot, which must not be beyond the log's end. It returns

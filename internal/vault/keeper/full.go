@@ -15,40 +15,31 @@ const (
 	// uploadShare gives a full backup a quarter of its period.
 	uploadShare = 4
 
-	// stallTimeout ends an upload that has stopped moving.
-	stallTimeout = 10 * time.Minute
+	// startTimeout bounds the wait for a backup's first bytes. The bucket bounds the rest.
+	startTimeout = 10 * time.Minute
+
+	pruneEvery = time.Hour
 )
 
-var errStalled = fmt.Errorf("its upload stood still for %v", stallTimeout)
+var errNotBegun = fmt.Errorf("the node did not begin it within %v", startTimeout)
 
 // isFullDue goes by multiples of the period, so that neither takeovers nor slow uploads shift the schedule.
 // A backup from far in the future was dated by a wrong clock, and must not put off all others until then.
 func (k *Keeper) isFullDue() bool {
-	now, last := k.now(), k.shift.fullTime
+	now, last := k.now(), k.shift.base.Time
 	return last.Before(now.Truncate(k.schedule.Every)) || last.Sub(now) > k.schedule.Every
-}
-
-// collect takes the outcomes of the chores that have ended.
-func (s *shift) collect() {
-	s.pruning.collect()
-	if !s.full.collect() {
-		return
-	}
-	s.isPruned = false
-	if s.stored.Last >= s.gapEnd {
-		s.fullTime = s.stored.Time
-	}
 }
 
 func (k *Keeper) startFullIfDue(ctx context.Context) {
 	s := k.shift
-	isWanted := k.isFullDue() || s.full.err != nil
+	isWanted := k.isFullDue() || s.full.err != nil || s.isBaseUnchecked
 	if !isWanted || !s.full.mayStart() {
 		return
 	}
 	s.hasTriedFull = true
+	s.isBaseUnchecked = false
 	if s.full.err != nil {
-		s.isPruned = false // It may have lacked room.
+		s.prunedAt = time.Time{} // It may have lacked room.
 	}
 	s.full.start(ctx, func(ctx context.Context) (err error) {
 		began := k.now()
@@ -61,23 +52,16 @@ func (k *Keeper) startFullIfDue(ctx context.Context) {
 }
 
 // storeFull streams a backup, with no copy on the node's disk. The object's name comes from the backup's header.
-func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (_ vault.Object, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	stall := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	defer func() {
-		if err != nil {
-			err = cmp.Or(context.Cause(ctx), err)
-		}
-		stall.Stop()
-		cancel(nil)
-	}()
+func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (vault.Object, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	content, pipe := io.Pipe()
 	context.AfterFunc(ctx, func() { _ = content.Close() }) // It never fails.
-	go func() {
-		_ = pipe.CloseWithError(k.node.WriteBackup(ctx, watchedWriter{pipe, stall}, k.schedule.Every/uploadShare))
-	}()
+	go func() { _ = pipe.CloseWithError(k.node.WriteBackup(ctx, pipe, k.schedule.Every/uploadShare)) }()
 
+	stall := time.AfterFunc(startTimeout, func() { _ = pipe.CloseWithError(errNotBegun) })
 	h, whole, err := backup.Peek(content)
+	stall.Stop()
 	if err != nil {
 		return vault.Object{}, err
 	}
@@ -85,34 +69,28 @@ func (k *Keeper) storeFull(ctx context.Context, timeline vault.Timeline) (_ vaul
 	if err != nil {
 		return vault.Object{}, err
 	}
-	o := vault.Object{Timeline: timeline, IsFull: true, Last: h.Slot, Position: h.Position, Digest: t.lineage.Digest(h.Slot), Time: t.time}
+	o := vault.Object{Timeline: timeline, IsFull: true, Last: h.Slot, Position: h.Position, Digest: t.lineage.Digest(h.Slot)}
+	o.Time = cmp.Or(t.sent, k.now()).Add(time.Millisecond - 1).Truncate(time.Millisecond)
+	o.Receipt.SentBy = t.sent
 	return o, k.vault.Write(ctx, o, whole, h.Estimate, k.keys)
 }
 
-// A watchedWriter puts off a timer with each write.
-type watchedWriter struct {
-	out   io.Writer
-	stall *time.Timer
-}
-
-func (w watchedWriter) Write(p []byte) (int, error) {
-	w.stall.Reset(stallTimeout)
-	return w.out.Write(p)
+func (k *Keeper) retention() vault.Retention {
+	return vault.Retention{Cutoff: k.now().Add(-k.schedule.Keep), MinFulls: int(k.schedule.Keep/k.schedule.Every) + 1}
 }
 
 // pruneIfDue needs no upload to have succeeded, or a vault that is full would stay so.
 // It leaves other timelines alone. Each may hold the last copy of some writes.
 func (k *Keeper) pruneIfDue(ctx context.Context) {
 	s := k.shift
-	isWanted := !s.isPruned || s.pruning.err != nil
-	if !isWanted || !s.pruning.mayStart() {
+	isWanted := k.now().Sub(s.prunedAt).Abs() >= pruneEvery || s.pruning.err != nil
+	if !isWanted || !s.pruning.mayStart() || s.listing.isRunning() {
 		return
 	}
-	s.isPruned = true
-	cutoff := k.now().Add(-k.schedule.Keep)
-	minFulls := int(k.schedule.Keep/k.schedule.Every) + 1
+	s.prunedAt = k.now()
+	retention := k.retention()
 	s.pruning.start(ctx, func(ctx context.Context) error {
-		if err := k.vault.Prune(ctx, s.timeline, cutoff, minFulls); err != nil {
+		if err := k.vault.Prune(ctx, s.timeline, retention); err != nil {
 			return fmt.Errorf("cannot remove old backups: %w", err)
 		}
 		return nil

@@ -1,18 +1,25 @@
 // Package keeper fills a vault from a running cluster.
 //
 //	keeper.go   which node does it
+//	location.go whether it is the right location
+//	timeline.go whether the log continues the one there
 //	shift.go    keeping the log
 //	full.go     full backups, and pruning
+//	inspect.go  finding what the location has lost, and mending that
+//	scrub.go    finding what it has damaged
+//	clock.go    dating
 //	chore.go    running those beside the log
 //	status.go   what operators see
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,13 +37,13 @@ const (
 	missedBeats   = 3
 	roundsPerRank = 2
 
-	// requestTimeout bounds one small request to the vault or the cluster.
-	requestTimeout = 2 * time.Minute
+	settleTimeout = 2 * time.Minute
 )
 
 // A Node is what a Keeper needs of the node that it runs on.
 type Node interface {
 	Role() Role
+	Clock() Clock
 
 	// Settle returns a slot that covers every write acknowledged before the call, and the lineage through it.
 	// The log is released and saved that far. It fails without a majority.
@@ -48,6 +55,9 @@ type Node interface {
 	// KeepLogAfter stops later entries from being trimmed, while the disk has room.
 	KeepLogAfter(wire.Slot)
 
+	// IsShortOfRoom reports whether the disk will soon have none for that.
+	IsShortOfRoom() bool
+
 	// WriteBackup may take about the given time, so as to leave the node's clients alone. It does not close out.
 	WriteBackup(ctx context.Context, out io.Writer, within time.Duration) error
 }
@@ -58,6 +68,9 @@ type Role struct {
 	Self, Leader wire.NodeID
 	Voters       []wire.NodeID // in the same order at every node
 	IsReady      bool
+
+	// PeerHasLocation says that another voter keeps backups, and has not found their location empty.
+	PeerHasLocation bool
 }
 
 func (r Role) isVoter() bool { return slices.Contains(r.Voters, r.Self) }
@@ -86,7 +99,6 @@ type Keeper struct {
 	keys     []age.Recipient
 	schedule config.Backup
 	log      *slog.Logger
-	now      func() time.Time
 
 	beat     vault.Heartbeat // the last that was read or written
 	silent   int             // rounds since that changed
@@ -95,11 +107,17 @@ type Keeper struct {
 	shift    *shift          // nil while off duty
 	began    time.Time       // when this process first saw its cluster formed
 
+	furthest  vault.Heartbeat // of those since this node last began a shift
+	flaw      flaw
+	location  location
+	skews     skews
+	lastScrub scrub
+
 	report atomic.Pointer[report]
 }
 
-// New checks the settings, and touches neither the vault nor the node.
-func New(node Node, schedule config.Backup, log *slog.Logger) (*Keeper, error) {
+// New checks the settings, and touches neither the vault nor the node. The keeper has one small file in the node's folder.
+func New(node Node, schedule config.Backup, dir string, log *slog.Logger) (*Keeper, error) {
 	keys, err := schedule.Recipients()
 	if err != nil {
 		return nil, err
@@ -108,7 +126,8 @@ func New(node Node, schedule config.Backup, log *slog.Logger) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{node: node, vault: v, keys: keys, schedule: schedule, log: log, now: time.Now}
+	k := &Keeper{node: node, vault: v, keys: keys, schedule: schedule, log: log}
+	k.location.record = filepath.Join(dir, "BACKUPS")
 	k.report.Store(&report{})
 	return k, nil
 }
@@ -148,17 +167,19 @@ func (k *Keeper) round(ctx context.Context) error {
 	if err := k.listen(ctx, role); err != nil {
 		return fmt.Errorf("cannot read from the backups' location: %w", err)
 	}
-	if !role.isVoter() || !role.IsReady || !k.hasTurn(role) {
+	if isUsable, err := k.location.isUsable(role); !isUsable {
+		return err
+	}
+	if !role.isVoter() || !role.IsReady || !k.hasTurn(ctx, role) {
 		return nil
 	}
 	return k.work(ctx, role)
 }
 
 func (k *Keeper) listen(ctx context.Context, role Role) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	beat, err := k.vault.ReadHeartbeat(ctx, role.Cluster)
 	if err != nil {
+		k.location.noteFailure()
 		return err
 	}
 	if k.isReplacedBy(beat, role) {
@@ -170,10 +191,13 @@ func (k *Keeper) listen(ctx context.Context, role Role) error {
 	return nil
 }
 
-// isReplacedBy also holds if the heartbeat has vanished. So may the backups have, and the next shift lists them.
+// isReplacedBy also holds if the heartbeat has vanished, has gone back or is of another location.
+// So may the backups have, and the next shift lists them.
 func (k *Keeper) isReplacedBy(beat vault.Heartbeat, role Role) bool {
-	isNews := beat.Node != k.beat.Node || beat.Slot != k.beat.Slot
-	return isNews && beat.Node != role.Self
+	if beat.Node != role.Self {
+		return beat.Node != k.beat.Node || beat.Slot != k.beat.Slot
+	}
+	return beat.Slot < k.beat.Slot || beat.Location != k.beat.Location
 }
 
 // note has every voter keep the log that the vault lacks, since any may be the next on duty.
@@ -186,27 +210,61 @@ func (k *Keeper) note(beat vault.Heartbeat, role Role) {
 		k.yielding = 0
 	}
 	k.beat = beat
+	k.noteLocation(beat, role)
+	k.skews.forget(beat.LogTime)
+	if cmp.Or(cmp.Compare(beat.Timeline.Number, k.furthest.Timeline.Number), cmp.Compare(beat.Slot, k.furthest.Slot)) > 0 {
+		k.furthest = beat
+	}
+	if k.shift == nil && beat.Flaw != "" {
+		k.flaw = flaw{beat.Flaw, beat.FlawUntil}
+	}
+	if k.now().After(k.flaw.until) {
+		k.flaw = flaw{}
+	}
 	if role.isVoter() {
 		k.node.KeepLogAfter(beat.Slot)
 	}
 }
 
-func (k *Keeper) hasTurn(role Role) bool {
+func (k *Keeper) hasTurn(ctx context.Context, role Role) bool {
 	wait := role.rank() * roundsPerRank
 	switch {
 	case k.beat.Node == role.Self:
 		return true
 	case k.beat.Node == "":
 		return k.silent > wait
-	case k.yielding > wait && role.Self != role.Leader:
+	case k.mayRelieve(role), k.canFillGap(ctx):
 		return true
 	}
 	return k.silent >= missedBeats+wait
 }
 
+// mayRelieve gives every voter its try at a full backup that fails, before any has a second.
+func (k *Keeper) mayRelieve(role Role) bool {
+	if role.Self == role.Leader && len(k.beat.FailedAt) == 0 {
+		return false
+	}
+	rank := role.rank()
+	if i := slices.Index(k.beat.FailedAt, role.Self); i >= 0 {
+		rank = len(role.Voters) + i
+	}
+	return k.yielding > rank*roundsPerRank
+}
+
+// canFillGap holds if this node missed its turn before the gap was left, as by a stalled request.
+func (k *Keeper) canFillGap(ctx context.Context) bool {
+	if k.beat.Lacked == 0 {
+		return false
+	}
+	entries, _ := k.node.ReadLog(ctx, k.beat.Lacked, 1) // It fails only if the node is stopping.
+	return len(entries) > 0
+}
+
 func (k *Keeper) endShift() {
 	if k.shift != nil {
 		k.shift.full.stop()
+		k.shift.listing.stop()
+		k.shift.scrubbing.stop()
 		k.shift.pruning.stop()
 	}
 	k.shift = nil

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -26,10 +27,12 @@ import (
 // A world is three keepers with a real vault, a made-up log and a clock of its own.
 type world struct {
 	*testing.T
+	mu      sync.Mutex // for the log, which a full backup uses beside its round
 	dir     string
 	now     time.Time
 	slot    wire.Slot
 	author  wire.Author
+	authors map[wire.Slot]wire.Author
 	lineage lineage.Lineage
 	leader  wire.NodeID
 	nodes   map[wire.NodeID]*fakeNode
@@ -44,15 +47,26 @@ type fakeNode struct {
 	fullErr       error
 	meanwhile     func() // runs once, in the middle of a round
 	fullTries     int
+	isShort       bool
 }
 
 var everyone = []wire.NodeID{"a", "b", "c"}
 
 func (n *fakeNode) Role() Role {
-	return Role{Cluster: 7, Self: n.name, Leader: n.leader, Voters: everyone, IsReady: true}
+	role := Role{Cluster: 7, Self: n.name, Leader: n.leader, Voters: everyone, IsReady: true}
+	for _, peer := range n.nodes {
+		role.PeerHasLocation = role.PeerHasLocation || peer != n && peer.keeper.MayHaveLocation()
+	}
+	return role
 }
 
+func (n *fakeNode) Clock() Clock { return Clock{n.now, n.now, n.now} }
+
+func (n *fakeNode) IsShortOfRoom() bool { return n.isShort }
+
 func (n *fakeNode) Settle(context.Context) (wire.Slot, lineage.Lineage, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.grow(1)
 	return n.slot, n.lineage, nil
 }
@@ -63,8 +77,10 @@ func (n *fakeNode) ReadLog(_ context.Context, from wire.Slot, _ int) (entries []
 		n.meanwhile = nil
 		meanwhile()
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for slot := from; slot > n.trimmed && slot < from+20; slot++ {
-		entries = append(entries, wire.Entry{Slot: slot})
+		entries = append(entries, wire.Entry{Slot: slot, Author: n.authors[slot]})
 	}
 	return entries, nil
 }
@@ -98,12 +114,12 @@ func newWorld(t *testing.T) *world {
 	w := &world{T: t, dir: t.TempDir(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), leader: "a", nodes: map[wire.NodeID]*fakeNode{}}
 	w.check(err)
 	w.author = lineage.AuthorOf(wire.Ballot{Round: 1})
+	w.authors = map[wire.Slot]wire.Author{}
 	schedule := config.Backup{To: w.dir, PublicKeys: []string{key.Recipient().String()}, Every: time.Hour, LogEvery: time.Second, Keep: 2 * time.Hour}
 	for _, name := range everyone {
 		n := &fakeNode{world: w, name: name}
-		n.keeper, err = New(n, schedule, slog.New(slog.DiscardHandler))
+		n.keeper, err = New(n, schedule, t.TempDir(), slog.New(slog.DiscardHandler))
 		w.check(err)
-		n.keeper.now = func() time.Time { return w.now }
 		n.keeper.vault.Bucket = fillableBucket{n.keeper.vault.Bucket, w}
 		w.nodes[name] = n
 	}
@@ -121,6 +137,7 @@ func (w *world) check(err error) {
 func (w *world) grow(slots int) {
 	for range slots {
 		w.slot++
+		w.authors[w.slot] = w.author
 		w.lineage = w.lineage.Extend(w.slot, w.author)
 	}
 }
@@ -135,6 +152,8 @@ func (w *world) rounds(count int, running ...wire.NodeID) {
 			if k.shift != nil {
 				w.await(&k.shift.full)
 				w.await(&k.shift.pruning)
+				w.await(&k.shift.listing)
+				w.await(&k.shift.scrubbing)
 			}
 		}
 	}
@@ -339,7 +358,7 @@ func TestAFailedFullBackupIsReportedUntilOneSucceeds(t *testing.T) {
 		t.Errorf("%d tries, with no pause between them", tries)
 	}
 	w.failFulls(nil)
-	w.rounds(2*retryRounds, everyone...)
+	w.rounds(retryRounds+2, everyone...)
 	w.expect(w.onDuty(), 2)
 }
 
@@ -347,7 +366,7 @@ func TestANodeWhoseFullBackupsFailIsReplaced(t *testing.T) {
 	w := newWorld(t)
 	w.nodes["b"].fullErr = errors.New("no luck")
 	w.hours(1)
-	w.rounds(2*retryRounds, everyone...)
+	w.rounds(retryRounds+2, everyone...)
 	w.expect("c", 2)
 }
 
@@ -361,11 +380,11 @@ func (stuckBucket) Put(ctx context.Context, _ string, _ io.Reader, _ int64) erro
 
 func TestAnUploadThatStandsStillFails(t *testing.T) {
 	k := newWorld(t).nodes["b"].keeper
-	k.vault.Bucket = stuckBucket{}
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*stallTimeout)
+		k.vault.Bucket = bucket.Bounded(stuckBucket{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		if _, err := k.storeFull(ctx, k.shift.timeline); !errors.Is(err, errStalled) {
+		if _, err := k.storeFull(ctx, k.shift.timeline); !errors.Is(err, bucket.ErrStalled) {
 			t.Fatalf("got %v", err)
 		}
 	})

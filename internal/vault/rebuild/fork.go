@@ -10,6 +10,7 @@ import (
 
 // An upload that was under way during a forced recovery may put an object of the lost log into a timeline
 // which the recovered cluster has gone on with. A position there names two states, and a run gives neither.
+// That is of no concern to a run that starts beyond it, nor once the node on duty has condemned it as vault.Stray.
 
 // checkObjects holds every object that ends at a slot, or before it, to a log which reaches that slot.
 func (r *run) checkObjects(log lineage.Lineage, through wire.Slot) error {

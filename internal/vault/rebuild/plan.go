@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/perchdb/perch/internal/vault"
@@ -34,32 +33,44 @@ func (r Request) chooseCatalog(ctx context.Context) (vault.Catalog, error) {
 	return all[0], nil
 }
 
-// chooseFull returns the last full backup that is not beyond the limit.
-func (r Request) chooseFull(c vault.Catalog) (vault.Object, error) {
-	for _, full := range slices.Backward(c.Fulls) {
-		if r.Limit.Allows(full.Position, full.Time) {
-			return full, nil
-		}
-	}
-	return vault.Object{}, fmt.Errorf("no full backup is early enough:\n%s", c)
-}
-
-// checkEnd judges a replay that ran out of log, at the given object, before it met its limit.
-func (r Request) checkEnd(c vault.Catalog, beat vault.Heartbeat, end vault.Object, position uint64) error {
-	hasTime := !r.Limit.Time.IsZero()
-	if hasTime && !r.Limit.Time.After(end.Time) {
-		return nil // Nothing was written between the two.
-	}
-	known := c.Head().Last
+// checkEnd judges a replay that ran out of log before it met its limit.
+func (r *run) checkEnd(c vault.Catalog, beat vault.Heartbeat) error {
+	known := c.Reach()
 	if beat.Timeline == c.Timeline {
 		known = max(known, beat.Slot)
 	}
-	place := fmt.Sprintf("position %d (%s)", position, end.Time.Format(vault.TimeFormat))
+	hasTime := !r.Limit.Time.IsZero()
+	isCovered := hasTime && !r.Limit.Time.After(r.dated.Time) // Nothing was written between the two.
+	place := fmt.Sprint("position ", r.machine.Position())
+	when := r.dated.Time.Format(vault.TimeFormat)
+	if r.dated.HasTime() {
+		place += " (" + when + ")"
+	}
 	switch {
-	case end.Last < known:
+	case isCovered && r.dated.HasReceipt():
+	case r.reached.Slot < known:
 		return fmt.Errorf("the kept log has a gap after %s: restore to that position, or to a later full backup\n%s", place, c)
-	case hasTime || r.Limit.Position != nil:
+	case !isCovered && (hasTime || r.Limit.Position != nil):
 		return fmt.Errorf("the kept log ends at %s, which is too early", place)
+	case r.dated.HasReceipt():
+		r.Note("That is all of the kept log. It has every write that was acknowledged before %s.", when)
+	case r.dated.HasTime():
+		r.Note("That is all of the kept log. It ends at %s, by the clock of the one node that stored it.", place)
+	default:
+		r.Note("That is all of the kept log. It ends at %s.", place)
+	}
+	return nil
+}
+
+// checkCut fails unless the dates show where the log stood at the limit's time.
+func (r *run) checkCut() error {
+	m := r.machine
+	from, to := m.Choices(m.Position())
+	if from != to {
+		return fmt.Errorf("the nodes' clocks were in doubt at that time, or differed, so the dates do not show which writes came before it: give a --position from %d to %d", from, to)
+	}
+	if m.Overtaken > 0 {
+		r.Note("Some writes were sent before that time, and acknowledged after it. They are left out. To keep them, and some later ones, give --position %d.", to+m.Overtaken)
 	}
 	return nil
 }

@@ -5,10 +5,13 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,6 +22,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -50,12 +54,13 @@ type run struct {
 	machine   *kv.Limited
 	source    backup.Header // of the full backup
 	reached   *wire.Checkpoint
+	dated     vault.Object   // the last segment with a Time that has been entered
 	checked   vault.Object   // the last one that has proved to be of the log which is being run
 	unchecked []vault.Object // those of the timeline that end beyond reached
 }
 
 // WriteBackup writes the backup to a file.
-func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
+func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 	c, err := r.chooseCatalog(ctx)
 	if err != nil {
 		return err
@@ -68,20 +73,36 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
 	if c, err = r.chooseCatalog(ctx); err != nil {
 		return err
 	}
-	full, err := r.chooseFull(c)
-	if err != nil {
-		return err
+	for _, full := range slices.Backward(c.Fulls) {
+		if !r.Limit.Allows(full.Position, full.Time) {
+			continue
+		}
+		if err := r.writeFrom(ctx, file, c, beat, full); !errors.Is(err, errFullIsLate) {
+			return err
+		}
+		r.Note("By their own dates, its last writes are later than the time that was given.")
 	}
+	if len(c.Fulls) == 0 {
+		return fmt.Errorf("there is no full backup that can be used:\n%s", c)
+	}
+	return fmt.Errorf("no full backup is early enough:\n%s", c)
+}
+
+var errFullIsLate = errors.New("the full backup may have writes from after the limit")
+
+func (r Request) writeFrom(ctx context.Context, file io.Writer, c vault.Catalog, beat vault.Heartbeat, full vault.Object) (err error) {
 	disk, err := scratch.NewFS()
 	if err != nil {
 		return err
 	}
-	state, err := store.Open(r.Scratch, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
+	dir := filepath.Join(r.Scratch, "store")
+	state, err := store.Open(dir, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, state.Close()) }()
-	work := &run{Request: r, store: state, unchecked: c.Objects()}
+	defer func() { err = errors.Join(err, state.Close(), os.RemoveAll(dir)) }()
+	work := &run{Request: r, store: state, dated: c.LastDated(full.Last)}
+	work.unchecked = slices.DeleteFunc(c.Objects(), func(o vault.Object) bool { return o.Last < full.Last })
 	end, err := work.follow(ctx, c.Chain(full))
 	if err != nil {
 		return err
@@ -90,45 +111,98 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) (err error) {
 		r.Note("Position %d deletes all keys. To stop before it, give --position %d.", position, position-1)
 	}
 	if !work.machine.HasStopped() {
-		if err := r.checkEnd(c, beat, end, work.machine.Position()); err != nil {
+		if err := work.checkEnd(c, beat); err != nil {
 			return err
 		}
-		r.Note("That is all of the kept log. It has every write that was acknowledged before %s.", end.Time.Format(vault.TimeFormat))
 	}
-	if first := work.machine.Undated; first != 0 && first <= work.machine.Position() {
-		return fmt.Errorf("the nodes' clocks were in doubt at that time, so some writes have no date: give a --position from %d to %d", first-1, work.machine.Position())
+	if err := work.checkCut(); err != nil {
+		return err
+	}
+	if !end.HasTime() {
+		end = full
 	}
 	return work.export(ctx, file, end.Time)
 }
 
-// follow goes along a chain until the machine stops, and returns the last object that it used.
+// follow goes along a chain until the machine stops, and returns the last object that it ran.
 func (r *run) follow(ctx context.Context, chain []vault.Object) (end vault.Object, err error) {
-	end = chain[0]
-	r.Note("Loading the full backup of %s, at position %d.", end.Time.Format(vault.TimeFormat), end.Position)
-	if err := r.Vault.Read(ctx, end, r.Keys, func(content io.Reader) error { return r.load(ctx, content) }); err != nil {
-		return end, err
-	}
-	if r.reached.Cluster != end.Timeline.Cluster || r.reached.Slot != end.Last || end.Contradicts(r.reached.Lineage) {
-		return end, vault.Misnamed(end)
-	}
-	r.checked = end
-	if err := r.checkObjects(r.reached.Lineage, r.reached.Slot); err != nil {
+	end, chain = chain[0], chain[1:]
+	if err := r.start(ctx, end); err != nil {
 		return end, err
 	}
 	r.Note("Running the log that follows it.")
-	for _, segment := range chain[1:] {
-		if r.machine.HasStopped() {
+	for len(chain) > 0 && !r.machine.HasStopped() {
+		if r.enter(chain[0]); r.machine.HasStopped() {
 			break
 		}
-		if err := r.replay(ctx, segment); err != nil {
+		end, chain = chain[0], chain[1:]
+		if err := r.replay(ctx, end); err != nil {
 			return end, err
 		}
-		if segment.Time.After(end.Time) { // Of a round's segments, only the last has the round's time.
-			r.machine.Pass(segment.Time)
-		}
-		end = segment
+	}
+	if err := r.skim(ctx, chain, end.Last); err != nil {
+		return end, fmt.Errorf("%w; it may have writes from before that time, and --position %d goes without them", err, r.machine.Position())
 	}
 	return end, r.checkOverlaps(ctx)
+}
+
+func (r *run) start(ctx context.Context, full vault.Object) error {
+	r.Note("Loading the full backup of %s, at position %d.", full.Time.Format(vault.TimeFormat), full.Position)
+	if err := r.Vault.Read(ctx, full, r.Keys, func(content io.Reader) error { return r.load(ctx, content) }); err != nil {
+		return err
+	}
+	if r.reached.Cluster != full.Timeline.Cluster || r.reached.Slot != full.Last || full.Contradicts(r.reached.Lineage) {
+		return vault.Misnamed(full)
+	}
+	isDateInDoubt := !r.Limit.Time.IsZero() && full.Receipt.SentBy.IsZero()
+	if isDateInDoubt && !r.machine.CheckStart(r.store) {
+		return errFullIsLate
+	}
+	r.checked = full
+	return r.checkObjects(r.reached.Lineage, r.reached.Slot)
+}
+
+// enter tells the machine what is known of the times of the next segment's writes.
+func (r *run) enter(segment vault.Object) {
+	span := kv.Span{SentBy: segment.Receipt.SentBy, Skew: segment.Receipt.Skew, IsSkewKnown: segment.Receipt.IsSkewKnown}
+	if r.dated.HasReceipt() {
+		span.AcknowledgedFrom = r.dated.Time
+	}
+	r.machine.Enter(span)
+	if segment.HasTime() {
+		r.dated = segment
+	}
+}
+
+// skim reads on from a slot at which the machine has stopped, for as long as that wants to see later dates.
+func (r *run) skim(ctx context.Context, chain []vault.Object, after wire.Slot) error {
+	var first time.Time
+	for _, segment := range chain {
+		if r.enter(segment); !r.machine.WantsMore() {
+			return nil
+		}
+		entries, err := r.Vault.ReadSegment(ctx, segment, r.Keys)
+		if err != nil {
+			return err
+		}
+		r.skimEntries(entries[after-segment.After:])
+		after = segment.Last
+		if !segment.HasTime() {
+			continue
+		}
+		if first = cmp.Or(first, segment.Time); segment.Time.Sub(first) > calendar.MaxDateError {
+			return nil // Even a wrong clock tells how much time has passed.
+		}
+	}
+	return nil
+}
+
+func (r *run) skimEntries(entries []wire.Entry) {
+	for i := range entries {
+		if entries[i].Command != nil {
+			r.machine.Skim(entries[i].Command)
+		}
+	}
 }
 
 // load takes a backup as if it were a snapshot. That keeps its checkpoint, which says which entries are repeats.
@@ -177,6 +251,7 @@ func (r *run) replay(ctx context.Context, segment vault.Object) error {
 		}
 		entries = entries[n:]
 	}
+	r.skimEntries(entries)
 	return nil
 }
 

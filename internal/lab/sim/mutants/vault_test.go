@@ -4,16 +4,16 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"vault/a_running_node_notices_a_fork", "keeper.TestAForkBeginsANewTimeline", unitTest, []patch{
-			{"keeper.Keeper.work", `!s.leadsTo(t)`, `false`},
+			{"keeper.Keeper.work", `!s.follow(t)`, `!s.follow(t) && false`},
 		}},
 		{"vault/a_new_shift_notices_a_fork", "keeper.TestAForkBeginsANewTimeline", unitTest, []patch{
-			{"keeper.Keeper.beginShift", `t.continues(latest)`, `true`},
+			{"keeper.Keeper.beginShift", `!continues`, `!continues && false`},
 		}},
 		{"vault/only_released_entries_are_kept", "keeper.TestAnotherTakesOverWithNoGap", unitTest, []patch{
-			{"keeper.Keeper.storeSegment", `min(s.end+wire.Slot(len(entries)), t.slot)`, `s.end+wire.Slot(len(entries))`},
+			{"keeper.Keeper.readLog", `min(wire.Slot(len(entries)), last-after)`, `len(entries)`},
 		}},
 		{"vault/pruning_counts_too", "keeper.TestAClockThatJumpsAheadNeitherEmptiesTheVaultNorStopsTheBackups", unitTest, []patch{
-			{"vault.Catalog.expired", `len(fulls) > max(minFulls, 1)`, `len(fulls) > 1`},
+			{"vault.Catalog.KeptFrom", `len(fulls) > max(r.MinFulls, 1)`, `len(fulls) > 1`},
 		}},
 		{"vault/a_future_backup_puts_off_no_other", "keeper.TestAClockThatJumpsAheadNeitherEmptiesTheVaultNorStopsTheBackups", unitTest, []patch{
 			{"keeper.Keeper.isFullDue", `last.Sub(now) > k.schedule.Every`, `false`},
@@ -31,7 +31,55 @@ func init() {
 			{"store.Store.lastUnkept", `s.space.free.Load() < 2*s.space.headroom.Load()`, `false`},
 		}},
 		{"vault/a_write_with_no_date_is_doubted", "kv.TestAWriteWithNoDateNeverPassesATimeLimitUnnoticed", unitTest, []patch{
-			{"kv.Limited.judge", `date != 0`, `true`},
+			{"kv.Cut.judge", `millis != 0`, `true`},
+		}},
+		{"vault/an_empty_location_waits_for_peers", "keeper.TestANodeWithoutTheVolumeWritesNothingAndSaysSo", unitTest, []patch{
+			{"keeper.location.isUsable", `l.empty == 0`, `true`},
+		}},
+		{"vault/an_emptied_location_is_given_time", "keeper.TestAClusterThatRestartsWithoutItsVolumeSaysSo", unitTest, []patch{
+			{"keeper.location.isUsable", `l.hasBegun`, `false`},
+		}},
+		{"vault/a_heartbeat_may_go_back", "keeper.TestAVolumeThatIsRolledBackIsFilledAtOnce", unitTest, []patch{
+			{"keeper.Keeper.isReplacedBy", `beat.Slot < k.beat.Slot`, `false`},
+		}},
+		{"vault/a_volume_may_return", "keeper.TestAVolumeThatIsMountedAgainHasNoGap", unitTest, []patch{
+			{"keeper.Keeper.isReplacedBy", `beat.Slot < k.beat.Slot || beat.Location != k.beat.Location`, `false`},
+		}},
+		{"vault/a_lost_object_is_noticed", "keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup", unitTest, []patch{
+			{"keeper.Keeper.review", `s.base == l.base`, `false`},
+		}},
+		{"vault/objects_are_read_back", "keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup", unitTest, []patch{
+			{"vault.Vault.IsIntact", `t.hash.Sum64() == o.Receipt.Checksum`, `true`},
+		}},
+		{"vault/a_stray_is_set_apart", "keeper.TestALateObjectOfALostLogIsSetApart", unitTest, []patch{
+			{"keeper.Keeper.review", `!o.Contradicts(s.history)`, `true`},
+		}},
+		{"vault/a_dropped_run_is_traced", "keeper.TestManyTakeoversDuringAnOutageLeaveNoGap", unitTest, []patch{
+			{"keeper.Keeper.traceBack", `from.Digest == 0`, `true`},
+		}},
+		{"vault/a_trace_must_meet_the_lineage", "keeper.TestALogThatCannotBeComparedBeginsATimelineOnlyAfterARecovery", unitTest, []patch{
+			{"lineage.Lineage.TraceBack", `traced[len(traced)-1] == l[0]`, `true`},
+		}},
+		{"vault/any_voter_fills_a_gap", "keeper.TestAVoterThatMissedItsTurnFillsTheGap", unitTest, []patch{
+			{"keeper.Keeper.canFillGap", `k.beat.Lacked == 0`, `true`},
+		}},
+		{"vault/every_voter_tries_a_full_backup", "keeper.TestEveryVoterTriesAFullBackupThatFails", unitTest, []patch{
+			{"keeper.Keeper.mayRelieve", `i >= 0`, `i >= 0 && false`},
+		}},
+		{"vault/a_fast_clock_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
+			{"kv.Cut.judge", `late > c.span.Skew.Ahead`, `late > 0`},
+		}},
+		{"vault/a_slow_clock_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
+			{"kv.Cut.judge", `late <= -c.span.Skew.Behind`, `late <= 0`},
+		}},
+		{"vault/an_overtaken_write_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
+			{"kv.Cut.Choices", `!c.isSkewKnown`, `false`},
+		}},
+		{"vault/one_clock_dates_no_full_backup", "rebuild.TestTheDateOfAFullBackupWithNoReceiptIsNotTrusted", unitTest, []patch{
+			{"rebuild.run.start", `full.Receipt.SentBy.IsZero()`, `false`},
+		}},
+		{"vault/an_earlier_stray_blocks_nothing", "rebuild.TestAStraySegmentBeforeTheFullBackupBlocksNothing", unitTest, []patch{
+			{"rebuild.Request.writeFrom", `o.Last < full.Last`, `false`},
 		}},
 	}...)
 }

@@ -1,0 +1,69 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A cutCase has a limit of 100 ms. Each of its steps is a Span, or the dates of one batch of writes.
+type cutCase struct {
+	steps    []any
+	from, to uint64
+}
+
+type dates []time.Duration
+
+func (c cutCase) check(t *testing.T, name string) {
+	n := newNode(t)
+	l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(100)})
+	for _, step := range c.steps {
+		if span, ok := step.(Span); ok {
+			l.Enter(span)
+			continue
+		}
+		var commands [][]byte
+		for _, date := range step.(dates) {
+			command, err := Encode(words("INCR n"), 0, wire.Time{Wall: date * time.Millisecond})
+			if err != nil {
+				t.Fatal(err)
+			}
+			commands = append(commands, Owner(0).Meter(command))
+		}
+		n.applyLimited(l, commands...)
+	}
+	if from, to := l.Choices(l.Position()); from != c.from || to != c.to {
+		t.Errorf("%s: got positions %d to %d, want %d to %d", name, from, to, c.from, c.to)
+	}
+}
+
+func TestAWriteWithNoDateNeverPassesATimeLimitUnnoticed(t *testing.T) {
+	for name, c := range map[string]cutCase{
+		"in a later span":        {[]any{dates{90}, Span{AcknowledgedFrom: time.UnixMilli(110)}, dates{0}}, 1, 1},
+		"just before a late one": {[]any{dates{90, 0, 110}}, 1, 2},
+		"in an earlier span":     {[]any{Span{SentBy: time.UnixMilli(95)}, dates{90, 0}, Span{}, dates{110}}, 2, 2},
+		"before a delayed write": {[]any{dates{90, 0, 95, 101}}, 1, 3},
+		"before a slow barrier":  {[]any{Span{SentBy: time.UnixMilli(120)}, dates{90, 0}, Span{AcknowledgedFrom: time.UnixMilli(95)}, dates{130}}, 1, 2},
+	} {
+		c.check(t, name)
+	}
+}
+
+func TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed(t *testing.T) {
+	skewed := func(ahead, behind time.Duration) Span {
+		return Span{Skew: calendar.Skew{Ahead: ahead * time.Millisecond, Behind: behind * time.Millisecond}, IsSkewKnown: true}
+	}
+	for name, c := range map[string]cutCase{
+		"true clocks":                    {[]any{skewed(0, 0), dates{90, 100, 101, 99}}, 2, 2},
+		"a fast clock":                   {[]any{skewed(40, 0), dates{90, 135, 99, 141}}, 1, 3},
+		"a fast clock, and nothing more": {[]any{skewed(40, 0), dates{90, 135}}, 1, 2},
+		"a slow clock":                   {[]any{skewed(0, 40), dates{50, 70, 141}}, 1, 2},
+		"no write is near":               {[]any{skewed(40, 40), dates{50, 150}}, 1, 1},
+		"unmeasured, in one batch":       {[]any{dates{90, 135, 99, 141}}, 1, 3},
+		"unmeasured, in the next span":   {[]any{dates{90, 135}, Span{}, dates{136, 99, 141}}, 1, 4},
+	} {
+		c.check(t, name)
+	}
+}

@@ -1,0 +1,108 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/vault"
+)
+
+const (
+	// Each scrub reads again this much of what has gone unread for longest.
+	rereadObjects = 32
+	rereadBytes   = 8 << 20
+
+	// minScrubRate is in bytes a second, as for the upload of a full backup.
+	minScrubRate = 16 << 20
+)
+
+// A scrub reads objects back, to find damage that has left their size as it was. It reads what a restore to
+// the end would need and has not been read yet, what has been changed since it was read, and a little of the rest.
+type scrub struct {
+	number   int
+	seen     map[string]sighting // by name
+	hasFound bool                // some damage
+}
+
+type sighting struct {
+	modified time.Time
+	readIn   int // the number of a scrub, or zero
+}
+
+func (k *Keeper) scrubIfIdle(ctx context.Context, c vault.Catalog) {
+	s, last := k.shift, k.lastScrub
+	if s.scrubbing.isRunning() {
+		return
+	}
+	next := &scrub{number: last.number + 1, seen: map[string]sighting{}}
+	s.scrub = next
+	s.scrubbing.start(ctx, func(ctx context.Context) error {
+		for _, o := range next.choose(c, last) {
+			rate := max(minScrubRate, float64(o.Receipt.Size)/(k.schedule.Every/uploadShare).Seconds())
+			isIntact, err := k.vault.IsIntact(ctx, o, &pacer{ctx: ctx, rate: rate})
+			if err == nil && !isIntact {
+				next.hasFound = true
+				err = k.vault.Condemn(ctx, o, vault.Damaged)
+			}
+			if err != nil && !errors.Is(err, fs.ErrNotExist) { // The next listing tells whether it was pruned or lost.
+				return fmt.Errorf("cannot check %s: %w", o.Name(), err)
+			}
+			next.seen[o.Name()] = sighting{o.Modified, next.number}
+		}
+		return nil
+	})
+}
+
+func (s *scrub) choose(c vault.Catalog, last scrub) (chosen []vault.Object) {
+	type candidate struct {
+		vault.Object
+		readIn int
+	}
+	var rest []candidate
+	for _, o := range c.Objects() {
+		if !o.HasReceipt() {
+			continue
+		}
+		name := o.Name()
+		before, wasSeen := last.seen[name]
+		s.seen[name] = sighting{o.Modified, before.readIn}
+		isNeeded := len(c.Fulls) > 0 && o.Last >= c.Fulls[len(c.Fulls)-1].Last
+		hasChanged := wasSeen && !before.modified.Equal(o.Modified)
+		if hasChanged || isNeeded && before.readIn == 0 {
+			chosen = append(chosen, o)
+		} else if o.Receipt.Size <= rereadBytes {
+			rest = append(rest, candidate{o, before.readIn})
+		}
+	}
+	slices.SortStableFunc(rest, func(a, b candidate) int { return cmp.Compare(a.readIn, b.readIn) })
+	var bytes int64
+	for _, o := range rest[:min(len(rest), rereadObjects)] {
+		if bytes += o.Receipt.Size; bytes <= rereadBytes {
+			chosen = append(chosen, o.Object)
+		}
+	}
+	return chosen
+}
+
+// A pacer takes so many bytes a second.
+type pacer struct {
+	ctx  context.Context
+	rate float64
+	owed time.Duration
+}
+
+func (p *pacer) Write(b []byte) (int, error) {
+	const worthSleeping = 10 * time.Millisecond
+	p.owed += time.Duration(float64(len(b)) / p.rate * float64(time.Second))
+	if p.owed >= worthSleeping {
+		clock.Sleep(p.ctx, p.owed)
+		p.owed = 0
+	}
+	return len(b), nil
+}
