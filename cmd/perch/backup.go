@@ -37,6 +37,9 @@ is as of one released position, and has every write acknowledged before it began
 	})
 	return withAdmin(cmd, func(c *admin.Client, args []string) error {
 		r, err := c.Backup(cmd.Context(), args[0], opts)
+		if err == nil && opts.Salvage {
+			cmd.PrintErrln("Warning: with --salvage, the backup may lack acknowledged writes.")
+		}
 		return describeBackup(cmd, r, err, "The backup is in "+args[0]+".")
 	})
 }

@@ -110,6 +110,9 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 	return openIdle(scratch, options)
 }
 
+// Node returns the name of the node whose folder this is, or is a copy of.
+func (s *Store) Node() string { return s.options.Node }
+
 // ownerOf reads what it can of a folder's identity, which only labels a backup.
 func ownerOf(source string) identity {
 	text, _ := os.ReadFile(filepath.Join(source, identityName))

@@ -70,7 +70,7 @@ func (r *run) checkCut() error {
 		return fmt.Errorf("the nodes' clocks were in doubt at that time, or differed, so the dates do not show which writes came before it: give a --position from %d to %d", from, to)
 	}
 	if m.Overtaken > 0 {
-		r.Note("Some writes were sent before that time, and acknowledged after it. They are left out. To keep them, and some later ones, give --position %d.", to+m.Overtaken)
+		r.Note("Some writes were sent before that time, and acknowledged after it. They are left out. The last is at about position %d.", to+m.Overtaken)
 	}
 	return nil
 }
