@@ -55,6 +55,20 @@ func (w *Write) line() machine.User {
 	return w.user
 }
 
+// A refusable lets a write's connection refuse it for as long as the origin keeps it waiting too.
+type refusable struct {
+	machine.Quote
+	refusal func() error
+}
+
+func (r *refusable) Estimate(depth machine.Depth) machine.Estimate {
+	estimate := r.Quote.Estimate(depth)
+	if estimate.Refusal == nil {
+		estimate.Refusal = r.refusal()
+	}
+	return estimate
+}
+
 // An Origin is a replica.Replica.
 type Origin interface {
 	// HoldsBack reports whether a user's next write should wait.
@@ -116,6 +130,9 @@ func (in *Inbox) Offer(writes ...Write) {
 		w.user = w.Quote.User()
 		w.size = overhead + w.Quote.Size()
 		w.veto = w.Place.Veto()
+		if w.Place != nil && w.Place.Refusal != nil {
+			w.Quote = &refusable{w.Quote, w.Place.Refusal}
+		}
 	}
 	taken := in.lines.OfferAll(writes, func(w Write) (machine.User, int) { return w.line(), w.size })
 	for _, w := range writes[taken:] {

@@ -176,6 +176,6 @@ type Estimate struct {
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64
 
-	// Refusal, unless nil, keeps a command that has just arrived out of the log. It wraps ErrTryAgain.
+	// Refusal, unless nil, keeps the command out of the log. It wraps ErrTryAgain.
 	Refusal error
 }

@@ -19,6 +19,9 @@ const (
 	// One flush spends about this much work, 2.5 ms, on the estimates of a line.
 	maxLineEffort = 5 << 20
 
+	// A walk along a line counts so much of that for each command.
+	effortPerTicket = 32
+
 	// A command with more excess work than this, about 30 µs, has a slot to itself.
 	maxSharingExcess = 64 << 10
 
@@ -427,6 +430,11 @@ func (r *Replica) advanceLine(l *line) {
 		}
 		estimate := t.quote.Estimate(machine.Thorough)
 		effort += estimate.Effort
+		if estimate.Refusal != nil {
+			r.refuseInLine(l, estimate.Refusal, func(other *ticket) bool { return other == t })
+			effort += effortPerTicket * len(l.tickets)
+			continue
+		}
 		if t.excess = admission.Excess(estimate.Work, t.size); !fits(t) {
 			t.quote.Shelve()
 			return
@@ -438,8 +446,7 @@ func (r *Replica) advanceLine(l *line) {
 	}
 }
 
-// expireLine refuses the commands that have waited too long. With each go all that wait
-// behind it on its connection, since a client may send its whole pipeline again.
+// expireLine refuses the commands that have waited too long.
 func (r *Replica) expireLine(l *line) {
 	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+l.timeout() {
 		return
@@ -448,11 +455,17 @@ func (r *Replica) expireLine(l *line) {
 	if r.intake.awaitsExpiry(l.tickets[0], false) {
 		cause = errExpiryIsLate
 	}
+	// Going a beat early saves a walk along the line in every flush.
+	r.refuseInLine(l, cause, func(t *ticket) bool { return r.now.Mono+beat >= t.arrived+l.timeout() })
+}
+
+// refuseInLine refuses some commands. With each go all that wait behind it on
+// its connection, since a client may send its whole pipeline again.
+func (r *Replica) refuseInLine(l *line, cause error, isRefused func(*ticket) bool) {
 	var refused []*ticket
 	broken := map[uint64]bool{}
 	l.tickets = slices.DeleteFunc(l.tickets, func(t *ticket) bool {
-		// Going a beat early saves a walk along the line in every flush.
-		if r.now.Mono+beat < t.arrived+l.timeout() && !broken[t.connection] {
+		if !isRefused(t) && !broken[t.connection] {
 			return false
 		}
 		broken[t.connection] = t.connection != 0

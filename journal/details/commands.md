@@ -399,7 +399,7 @@ of it or 512 MiB, whichever is less. It follows a change of `--memory` within a 
 A node that has no room for those looks the oldest up on its disk meanwhile.
 
 - Seven eighths are for tokens. A token costs 31 bytes and its reply, whatever its length. A session costs 256 bytes, and each of its writes 62 and twice its reply until the floor passes it.
-- One eighth is for replies of over 24 bytes, or for a transaction 24 more for each key, up to 256. Below a session's floor, such a reply still counts a quarter of its size. If there is no room, the write still runs and its client gets the reply. Only a repeat gets `REPLYLOST` in its place, or if it was an error, the start of that.
+- One eighth is for replies of over 24 bytes, or for a transaction 24 more for each key, up to 256. Below a session's floor, such a reply still counts a quarter of its size. If there is no room, a write that changes a key borrows from the tokens' part, or else gets `OOM` and has no effect. At feature level 0, or if it changes nothing, it still runs and its client gets the reply. Only a repeat gets `REPLYLOST` in its place, or if it was an error, the start of that.
 - In each part, a user may hold four times what is left free. So one user can take 80% and no more. Another then has 16% at once, and up to 44% as the first one's tokens expire.
   Several users who all fill their shares leave less, but an eighth of each part is kept for the users in equal floors, whatever the others do. A cluster without users has all of it.
 

@@ -145,7 +145,7 @@ func (c *conn) run() {
 	c.listening.close()
 	c.mu.Unlock()
 
-	c.mail.close()
+	c.closeMail()
 	c.finisher.Wait()
 	c.scouting.running.Wait()
 	c.releaseAllWatches()

@@ -3,6 +3,8 @@ package server
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/perchdb/perch/internal/sys/queue"
 )
@@ -23,8 +25,14 @@ var errReplyDropped = errors.New("there is no memory to keep the reply: read rep
 // A mailbox carries finished commands to a connection's finisher. Its lock is
 // never held across anything slow, so the protocol's loop can afford to take it.
 // It holds no more than the connection has pending.
+//
+// A reply's size is not known when its command is taken, so this is the only place to bound it.
+// One that finds no room is dropped, unless it may be the only copy of some data, as that of LPOP is.
+// That is kept as an overdraft, and no more such writes enter the log until it has been read.
+// So an overdraft is at most the replies to the work that admission lets a user have in flight.
 type mailbox struct {
-	budget *budget
+	share     *share
+	overdraft atomic.Int64 // bytes
 
 	// wake is rung whenever done grows. The receiver makes and closes it.
 	wake queue.Bell
@@ -33,7 +41,9 @@ type mailbox struct {
 
 	mu         sync.Mutex
 	done       []*pending
-	replyBytes int // of large replies posted and not yet sent
+	replyBytes int         // of large replies posted and not yet sent
+	sentBytes  int         // of those, ever
+	watch      *time.Timer // see watchOverdraft
 	closed     bool
 }
 
@@ -52,14 +62,18 @@ func (m *mailbox) post(p *pending) {
 	if m.closed {
 		return
 	}
-	// A reply's size is not known when its command is taken, so this is the only
-	// place to bound it.
-	if size := len(p.reply); size > smallReply {
-		if m.replyBytes+size <= maxReplyBytes && m.budget.take(size) {
-			m.replyBytes += size
-		} else {
-			p.reply, p.failure = nil, errReplyDropped
-		}
+	switch size := len(p.reply); {
+	case size <= smallReply:
+	case m.replyBytes+size <= maxReplyBytes && m.share.buffered.take(size):
+		m.replyBytes += size
+	case p.takesData:
+		m.share.buffered.add(size)
+		m.replyBytes += size
+		p.isOverdraft = true
+		p.conn.addOverdraft(size)
+		p.conn.watchOverdraft()
+	default:
+		p.reply, p.failure = nil, errReplyDropped
 	}
 	m.done = append(m.done, p)
 	m.wake.Ring()
@@ -82,23 +96,34 @@ func (m *mailbox) collect(accept func(*pending)) {
 }
 
 // sent gives back what post took for a reply.
-func (m *mailbox) sent(reply []byte) {
-	if len(reply) <= smallReply {
+func (m *mailbox) sent(p *pending) {
+	size := len(p.reply)
+	if size <= smallReply {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.closed {
-		m.replyBytes -= len(reply)
-		m.budget.add(-len(reply))
+	if m.closed {
+		return
+	}
+	m.replyBytes -= size
+	m.sentBytes += size
+	m.share.buffered.add(-size)
+	if p.isOverdraft {
+		p.conn.addOverdraft(-size)
 	}
 }
 
-func (m *mailbox) close() {
+func (c *conn) closeMail() {
+	m := &c.mail
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.closed = true
-	m.budget.add(-m.replyBytes)
+	m.share.buffered.add(-m.replyBytes)
+	c.addOverdraft(-int(m.overdraft.Load()))
+	if m.watch != nil {
+		m.watch.Stop() // It would keep the connection, with all its replies.
+	}
 	if m.wake != nil {
 		close(m.wake)
 	}

@@ -82,6 +82,8 @@ type pending struct {
 	ownTrail trail
 	mayBlock bool
 
+	takesData, isOverdraft bool // see mailbox
+
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
 	// These are for the lull, and are not set if it is tagged.
@@ -164,6 +166,9 @@ func (c *conn) keep(r *request) *pending {
 	switch {
 	case p.is(kv.Write):
 		c.keepPop(p, r)
+		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
+			p.Refusal = c.refuseTaking
+		}
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
 		p.size += goroutineSize
@@ -244,7 +249,7 @@ func (c *conn) discard(p *pending) {
 		c.lull.Answer()
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
-	c.mail.sent(p.reply)
+	c.mail.sent(p)
 	if p.size > allowance && c.reader.request == &p.request {
 		c.forgetRead()
 	}

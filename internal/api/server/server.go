@@ -179,6 +179,8 @@ type Server struct {
 	buffered *budget
 	outgoing outgoing // may take half of that
 
+	overdraft atomic.Int64 // of all mailboxes
+
 	// commonMemory takes the place of buffered for several users. It lacks what is kept for each.
 	commonMemory *budget
 

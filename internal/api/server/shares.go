@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/data/kv"
 )
@@ -18,8 +19,9 @@ var errTooManyClients = errors.New("ERR max number of clients reached")
 // A connection is charged to the first user who logs in on it. Until then, and in a cluster
 // without users, it has the anonymous share.
 type share struct {
-	name     string
-	buffered *budget
+	name      string
+	buffered  *budget
+	overdraft atomic.Int64 // of its mailboxes
 
 	connections int // under the server's mutex
 
@@ -86,7 +88,7 @@ func (s *Server) recountPlaces() {
 func (c *conn) charge(sh *share) {
 	c.share = sh
 	c.input.budget = sh.buffered
-	c.mail.budget = sh.buffered
+	c.mail.share = sh
 }
 
 // keptMemory returns the bytes that each of several users can have whatever the others do.

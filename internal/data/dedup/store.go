@@ -35,6 +35,9 @@ type Write struct {
 	// OnlyReads leaves half of the memory for long replies to writes, which have more to lose.
 	OnlyReads bool
 
+	// Borrows has a long reply paid from the memory for tokens: see [Store.CanBorrow].
+	Borrows bool
+
 	// OldOverhead is zero unless an earlier release logged the write. It is what that charged for
 	// the token without its reply. Such a write pays by [Store.Prepay].
 	OldOverhead int64
@@ -72,7 +75,7 @@ type Room struct {
 // is in memory at all, is each node's own affair.
 //
 // A write needs room for a short reply before it runs. A longer one is charged to a quota of its own
-// afterwards. If that has no room, only the reply is dropped: a repeat still has no effect.
+// afterwards. If that has no room, the reply may borrow from the first. Or else it is dropped: a repeat still has no effect.
 //
 // It belongs to the applier, but any goroutine may call HasRoom.
 type Store struct {
@@ -163,7 +166,16 @@ func (s *Store) CanKeep(w *Write, replySize int) bool {
 	if w.OnlyReads {
 		need += s.quotas.long.limit / 2
 	}
-	return replySize <= w.ShortReply || s.quotas.long.allows(w.Owner, need)
+	return replySize <= w.ShortReply || w.Borrows || s.quotas.long.allows(w.Owner, need)
+}
+
+// CanBorrow reports whether the memory for tokens can take a long reply. A session gets all of that
+// back once its floor has passed. Enough must be left for the owner's writes with shorter replies.
+func (s *Store) CanBorrow(w *Write, replySize int) bool {
+	const leftPerByte = 256
+	need := w.cost(replySize)
+	left := min(leftPerByte*need, s.quotas.short.limit/keptParts)
+	return s.quotas.short.allows(w.Owner, need+left)
 }
 
 // Add remembers an unknown write that has just run.
@@ -171,7 +183,7 @@ func (s *Store) Add(slot wire.Slot, w *Write, reply []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	paid := Charges{Short: w.cost(len(reply))}
-	if len(reply) > w.ShortReply {
+	if len(reply) > w.ShortReply && !w.Borrows {
 		paid = Charges{Short: w.cost(0), Long: paid.Short}
 	}
 	if w.OldOverhead != 0 {

@@ -17,9 +17,10 @@ const (
 )
 
 // Some clients resend a whole pipeline on TRYAGAIN, although the commands behind the
-// refused one have run. So these two have other codes.
+// refused one have run. So these have other codes.
 var (
 	replyTokensFull = resp.AppendError(nil, "OOM the command had no effect: this user's share of the memory for ONCE tokens is full until older ones expire")
+	replyCannotKeep = resp.AppendError(nil, "OOM the command had no effect: this user's share of the memory for ONCE has no room for its reply until older ones are acknowledged or expire")
 	replyNotKept    = resp.AppendError(nil, "REPLYLOST the write has run once, but this user's share of the memory for long replies had no room for its reply")
 )
 
@@ -35,6 +36,9 @@ type retry struct {
 	aboveFloor uint64 // in a session, its number less its floor
 
 	fingerprint *dedup.Fingerprint // of its token, if its batch has worked that out
+
+	// Set by findRoomForReply.
+	borrows, isUndone bool
 }
 
 // replyRoom is the longest reply that the token's own charge pays for.
@@ -109,9 +113,11 @@ func (o *op) callOnce() []byte {
 		return refusal
 	}
 	reply := o.call()
-	if o.outgrown() && !o.retry.final {
+	mayRunLater := o.outgrown() || o.retry.isUndone && o.hasToken()
+	if mayRunLater && !o.retry.final {
 		return reply // the token stays unused, so that the write can be sent again
 	}
+	w.Borrows = o.retry.borrows
 	reply = o.finalReply(reply)
 	kept := reply
 	if !retries.CanKeep(&w, len(reply)) {
@@ -119,6 +125,26 @@ func (o *op) callOnce() []byte {
 	}
 	retries.Add(o.number, &w, kept)
 	return reply
+}
+
+// findRoomForReply comes after a ONCE write has run, and before its changes take effect. It reports false if they must not.
+//
+// The reply of a write that has changed a key may be the only copy of some data, as that of LPOP is.
+// If its node fails, the client gets that data only by a repeat. So such a reply is never dropped.
+func (o *op) findRoomForReply(reply []byte) bool {
+	if len(reply) <= shortReply || len(o.changes) == 0 || reply[0] == '-' {
+		return true
+	}
+	if !o.once() || !o.machine.isMended() {
+		return true
+	}
+	w, retries := o.onceWrite(), o.machine.retries
+	if retries.CanKeep(&w, len(reply)) {
+		return true
+	}
+	o.retry.borrows = retries.CanBorrow(&w, len(reply))
+	o.retry.isUndone = !o.retry.borrows
+	return o.retry.borrows
 }
 
 func replyToRepeat(kept []byte, status dedup.Status) []byte {

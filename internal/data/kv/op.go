@@ -253,6 +253,10 @@ func (o *op) call() []byte {
 	if c.hiddenKeys != nil {
 		reply = o.endHiddenKeys(reply)
 	}
+	if !o.findRoomForReply(reply) {
+		reply = append(reply[:0], replyCannotKeep...)
+		o.entry, o.changes = nil, nil
+	}
 	if c.paging.hasWritten() {
 		c.endPaging(len(o.changes) > 0) // No page changes without its key.
 	}

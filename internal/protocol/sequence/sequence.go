@@ -110,6 +110,10 @@ type Place struct {
 	// same for all commands of a connection, whoever logs in on it, so that they keep their order.
 	Line uint32
 
+	// Refusal, if set, says why a write must not enter the log just now, or returns nil. Whoever
+	// accepts writes for the log asks it at the last moment, from any goroutine.
+	Refusal func() error
+
 	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 

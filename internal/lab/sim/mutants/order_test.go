@@ -42,10 +42,10 @@ func init() {
 			{"server.pending.Reply", `p.failure = nil`, ``},
 		}},
 		{"transaction/only_watched_exec", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
-			{"server.conn.exec", `c.mustWatch`, `false`},
+			{"server.conn.exec", `r.unwatched = m.watches == nil`, ``},
 		}},
 		{"transaction/only_watched_step", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
-			{"server.conn.take", `c.mustWatch`, `false`},
+			{"server.conn.take", `r.unwatched = true`, ``},
 		}},
 		{"pipeline/scan_gives_way_to_a_write", "server.TestASlowReadKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.limitBarrierRead", `r == nil`, `true`},

@@ -72,7 +72,7 @@ func init() {
 			{"replica.Replica.mayPass", `l.connections[t.connection] > 0`, `false`},
 		}},
 		{"work/line_refuses_the_rest_of_a_pipeline", "sim.TestACommandThatWaitsTooLongTakesItsPipelineWithIt", wrongAnswer, []patch{
-			{"replica.Replica.expireLine", `t.connection != 0`, `false`},
+			{"replica.Replica.refuseInLine", `t.connection != 0`, `false`},
 		}},
 		{"work/overdrawn_has_no_effect", "kv.TestTheLimitsOnWork", unitTest, []patch{
 			{"kv.call.withinLimits", `c.overdrawn()`, `false`},
