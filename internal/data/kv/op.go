@@ -255,7 +255,7 @@ func (o *op) call() []byte {
 	}
 	if !o.findRoomForReply(reply) {
 		reply = append(reply[:0], replyCannotKeep...)
-		o.entry, o.changes = nil, nil
+		o.changes, o.entry = nil, nil
 	}
 	if c.paging.hasWritten() {
 		c.endPaging(len(o.changes) > 0) // No page changes without its key.
