@@ -64,7 +64,7 @@ func (e ServerError) verdict() verdict {
 	switch e.Code() {
 	case "NOLEASE", "TRYAGAIN", "LOADING", "OOM":
 		return refused
-	case "NOPERM": // each node has its own file of users
+	case "NOPERM", "NOAUTH": // each node has its own file of users
 		return rejected
 	case "UNKNOWN":
 		return lost

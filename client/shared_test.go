@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/perchdb/perch/internal/lab/fakeserver"
@@ -16,5 +17,24 @@ func TestNoCommandChangesASharedConnection(t *testing.T) {
 				t.Errorf("%s: %v", name, err)
 			}
 		}
+	}
+}
+
+// The first copy has run, and a reload takes the login away before the second.
+func TestAWriteInDoubtStaysSoAfterNoAuth(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	var hasRun atomic.Bool
+	cluster.Nodes[0].SetHook(func(args []string, run func() string) string {
+		switch {
+		case args[0] != "SET":
+			return run()
+		case hasRun.Swap(true):
+			return "-NOAUTH Authentication required.\r\n"
+		}
+		run()
+		return "-UNKNOWN slow\r\n"
+	})
+	if err := connect(t, cluster, Options{}).Set(t.Context(), "k", nil); !errors.Is(err, ErrUnknown) {
+		t.Errorf("got %v", err)
 	}
 }

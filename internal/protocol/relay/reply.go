@@ -30,7 +30,7 @@ func (r *Relay) Reply(reply []byte) {
 // another node was sent before. That node may have another file of users, and may yet run it.
 // A kept read has no effect to be in doubt about.
 func (r *Relay) forbidsWriteInDoubt(reply []byte) bool {
-	if !isError(reply, "NOPERM User") {
+	if !isError(reply, "NOPERM User", "NOAUTH") {
 		return false
 	}
 	for _, c := range r.queue {
