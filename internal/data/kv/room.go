@@ -21,11 +21,12 @@ func (q *quote) NeedsRoom() machine.Room {
 	if q.op.isKeptRead() { // Its reply is saved.
 		return machine.Scarce
 	}
-	if !q.op.command.IsTransaction() {
-		return q.op.command.needsRoom()
-	}
 	room := q.op.command.needsRoom()
-	for command := range steps(q.op.args) {
+	(&estimator{quote: q}).foreseeOverdueKeys()
+	if q.op.meter == formEndingRead { // It is a deletion.
+		room = min(room, machine.Low)
+	}
+	for command := range q.op.steps() {
 		room = min(room, command.needsRoom())
 	}
 	return room
