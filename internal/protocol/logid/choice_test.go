@@ -32,7 +32,7 @@ func (c *client) hear(d time.Duration, claims ...Claim) (err error) {
 
 func ofProd() *client {
 	c := &client{now: time.Unix(1e9, 0)}
-	c.hear(0, Claim{prod, true}, Claim{prod, true})
+	_ = c.hear(0, Claim{prod, true}, Claim{prod, true})
 	return c
 }
 
@@ -60,7 +60,7 @@ func TestWhichLogIsFollowed(t *testing.T) {
 
 func TestAClientNeverGoesBack(t *testing.T) {
 	c := ofProd()
-	c.hear(time.Minute, Claim{restored, true})
+	_ = c.hear(time.Minute, Claim{restored, true})
 	if c.hear(time.Minute, Claim{prod, true}) == nil {
 		t.Error("it uses the cluster from before the restore")
 	}
@@ -68,7 +68,7 @@ func TestAClientNeverGoesBack(t *testing.T) {
 
 func TestAPauseOfTheClientIsNoOutageOfItsCluster(t *testing.T) {
 	c := ofProd()
-	c.hear(0, Claim{restored, true})
+	_ = c.hear(0, Claim{restored, true})
 	c.now = c.now.Add(time.Hour)
 	if c.hear(time.Second, Claim{restored, true}) == nil {
 		t.Error("it has left a cluster that it had no time to ask")
@@ -83,7 +83,7 @@ func TestTheFirstChoiceGoesByMostNodes(t *testing.T) {
 	if err := c.hear(time.Minute, Claim{staging, true}, Claim{prod, true}); err != errTie {
 		t.Errorf("with two: %v", err)
 	}
-	c.hear(0, Claim{staging, true}, Claim{prod, true}, Claim{prod, false})
+	_ = c.hear(0, Claim{staging, true}, Claim{prod, true}, Claim{prod, false})
 	if id, changes := c.Current(); id != prod || changes != 0 {
 		t.Errorf("it has %v, after %d changes", id, changes)
 	}
