@@ -19,7 +19,7 @@ func init() {
 			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},
 		}},
 		{"room/every_step_counts", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
-			{"kv.quote.NeedsRoom", `!q.op.command.IsTransaction()`, `true`},
+			{"kv.quote.NeedsRoom", `min(room, command.needsRoom())`, `max(room, command.needsRoom())`},
 		}},
 		{"room/rewrites_are_paced", "sim.TestRewritesSlowDownOnFullDisks/allowed", unbounded, []patch{
 			{"replica.Replica.bearsFullSpeed", `r.life.room == machine.Ample`, `true`},
