@@ -19,7 +19,7 @@ const indexInterval = 2 * time.Millisecond
 func (s *Server) follow(prefix []byte) *feed.Topic {
 	topic, wasEmpty := s.prefixes.Follow(prefix, s.options.Machine.Position())
 	if wasEmpty {
-		s.running.Go(func() { s.feedPrefixes(s.abandoned) })
+		s.feeding.Go(func() { s.feedPrefixes(s.abandoned) })
 	}
 	return topic
 }

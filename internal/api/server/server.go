@@ -145,6 +145,7 @@ type Server struct {
 	abandon   context.CancelFunc
 
 	running sync.WaitGroup
+	feeding sync.WaitGroup // feedPrefixes, which outlasts its clients, so a stop does not wait for it to end by itself
 
 	hub     *notify.Hub
 	courier *notify.Courier
@@ -331,6 +332,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	s.stop()
 	s.mu.Unlock()
+	defer s.feeding.Wait()
+	defer s.abandon()
 	cancel := context.AfterFunc(ctx, s.abandon)
 	s.running.Wait()
 	if !cancel() {
