@@ -117,12 +117,32 @@ func (s *Survey) membersAreSaved() bool {
 	return !leader.MembersUnsaved && leader.MembersVersion >= s.foremost.MembersVersion
 }
 
+// aVoterSawMembersSaved is like membersAreSaved, but takes any voter's word. A follower may not yet
+// know of the last change, so this speaks only of the members that the survey shows.
+func (s *Survey) aVoterSawMembersSaved() bool {
+	return slices.ContainsFunc(s.voters(), func(name string) bool {
+		n := s.node(name)
+		return n.Error == "" && !n.MembersUnsaved && n.MembersVersion == s.foremost.MembersVersion
+	})
+}
+
+// awaitSave returns the reason to wait while the members are not known to be saved.
+func (s *Survey) awaitSave(reason string) error {
+	if leader := s.node(s.Leader); leader.Error != "" {
+		return pending("%s; %s leads, and is %s", reason, leader.Name, leader.trouble())
+	}
+	return pending("%s", reason)
+}
+
 // Promote makes a reader a voter. It waits until that has caught up, and then until the voters have saved the change.
 func (c *Client) Promote(ctx context.Context, name string) error {
 	promoted := false
-	unsaved := pending("%s votes, but the voters have yet to save that", name)
 	return c.change(ctx, catchUpPatience, func(s *Survey) error {
+		unsaved := s.awaitSave(name + " votes, but the voters are not yet known to have saved that")
 		m, isMember := s.member(name)
+		if m.Voter && s.node(s.Leader).Error != "" && s.aVoterSawMembersSaved() {
+			return nil
+		}
 		if promoted || m.Voter {
 			if !s.membersAreSaved() {
 				return unsaved
@@ -143,8 +163,8 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 func (c *Client) Remove(ctx context.Context, name string) error {
 	asked, removed := false, false
 	var leaving departure
-	unsaved := pending("%s is not among the members, but keep its data until the voters have saved that", name)
 	return c.change(ctx, patience, func(s *Survey) error {
+		unsaved := s.awaitSave(name + " is not among the members, but keep its data until the voters have saved that")
 		if _, isMember := s.member(name); removed || !isMember {
 			if !s.membersAreSaved() { // even if an earlier command removed it
 				return unsaved
