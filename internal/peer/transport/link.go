@@ -203,6 +203,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 		return false, err
 	}
 	l.noteUp()
+	l.peer.hasAnswered.Store(true)
 	l.peer.welcomed.Add(1)
 	defer l.peer.welcomed.Add(-1)
 	if v.Datagrams && h.Region != "" && l.lane == wire.ControlLane {

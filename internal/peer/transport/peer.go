@@ -50,6 +50,7 @@ type peer struct {
 	expected                atomic.Int64 // the rate given to KeepOpen since the path last looked
 	logReceived             atomic.Uint64
 	welcomed                atomic.Int32 // lanes that are up
+	hasAnswered             atomic.Bool  // a lane has been up, so the address was right
 }
 
 func (t *Transport) startPeer(name wire.NodeID, address string) *peer {

@@ -162,15 +162,19 @@ func (t *Transport) SetMembers(members []wire.Member) {
 	t.reconcile()
 }
 
-// SetNames takes the addresses in the cluster file as it is now. New names count at once, and those that are gone
-// from both the file and the members are dialled no more. Any other keeps its address until the next start,
-// so that an operator can edit the files before moving a node.
+// SetNames takes the addresses in the cluster file as it is now. Names that are gone from both the file and the
+// members are dialled no more. A peer that has answered at an address keeps it until the next start, so that an
+// operator can edit the files before moving a node. Any other address counts at once, since the last may have been wrong.
 func (t *Transport) SetNames(addresses map[wire.NodeID]string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file := maps.Clone(addresses)
 	for name, address := range t.file {
-		if file[name] != "" || t.members[name] != "" {
+		isKept := t.members[name] != ""
+		if p := t.peers[name]; file[name] != "" {
+			isKept = p == nil || p.hasAnswered.Load() // This node is no peer.
+		}
+		if isKept {
 			file[name] = address
 		}
 	}
