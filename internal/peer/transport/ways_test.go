@@ -47,8 +47,8 @@ func TestASessionOutlastsAShortCutAndNoOtherSilence(t *testing.T) {
 	}
 }
 
-// bringToWork has a path's first probe answered.
-func bringToWork(t *testing.T, p *path) {
+// bringToWork has a path's first probe answered, and returns its other end.
+func bringToWork(t *testing.T, p *path) *datagram.Path {
 	other := datagram.NewPath(datagramLanes)
 	now := p.pump.now()
 	if err := cmp.Or(other.StartReceiving(p.offer.Secret), p.state.StartReceiving(other.StartSending(now))); err != nil {
@@ -62,6 +62,7 @@ func bringToWork(t *testing.T, p *path) {
 	if !p.state.Works() {
 		t.Fatal("the path does not work")
 	}
+	return other
 }
 
 func TestTheEndOfABacklogIsToldOnce(t *testing.T) {
