@@ -129,6 +129,7 @@ func (c *conn) postpone(r *request) {
 	if c.order.Idle() {
 		c.progressAt = p.taken
 	}
+	c.notePipelining(p)
 	p.number = c.lull.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys

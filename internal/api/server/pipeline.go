@@ -29,6 +29,7 @@ const deliveryPatience = 5 * time.Second
 
 var (
 	errMoving   = fmt.Errorf("%w: this node is sending its clients elsewhere", machine.ErrTryAgain)
+	errMoved    = fmt.Errorf("%w: this node is sending its clients elsewhere, and runs no more writes on this connection", machine.ErrTryAgain)
 	errNoPermit = fmt.Errorf("%w: this node cannot reach a majority of voters to confirm that it may keep its clients", machine.ErrTryAgain)
 )
 
@@ -57,6 +58,9 @@ type mobility struct {
 	written     int       // bytes of replies
 	delivery    *delivery // nil unless the lull is quiet
 	urgentHold  *Hold     // the last that has set that
+
+	pipelines       bool // its client has sent a write without waiting for a reply, before or behind it
+	lastMayBeResent bool // the last command that joined the queue
 }
 
 // A parkedCommand has not started. The first of a connection is one that must wait, and the rest keep their order.
@@ -246,8 +250,36 @@ func (c *conn) sight(stays bool) sequence.Sight {
 	first := c.parked[0]
 	s.Waiting = true
 	s.WaitingSince = first.taken
+	s.MayResend = c.mayResend(first.pending)
 	s.Stays = stays && !first.opensTransaction() // The hold would have to wait for its EXEC.
 	return s
+}
+
+// mayResend is for the first write that waits. The clients that resend are those of Sentinel, go-redis, and
+// some that send pipelines. For any other, a refusal would cost more than it could save. None resends a watched EXEC that has failed.
+func (c *conn) mayResend(p *pending) bool {
+	if _, fate := c.fate(); fate != Closed || p.watches != nil || p.opensTransaction() {
+		return false
+	}
+	return c.region.Load() != nil || c.mayBeGoRedis || c.pipelines
+}
+
+// notePipelining takes each untagged command that is about to join the queue.
+func (c *conn) notePipelining(p *pending) {
+	if !c.order.Idle() && (p.isResendable() || c.lastMayBeResent) {
+		c.pipelines = true
+	}
+	c.lastMayBeResent = p.isResendable()
+}
+
+// refuseParked answers the first write that waits. If its client is go-redis, the connection is bound to end,
+// and so to run no later write. go-redis may then be left to send the pipeline again: see refusals.go.
+func (c *conn) refuseParked(p *pending, refusal error) {
+	if refusal == errMoving && c.mayBeGoRedis && c.mayResend(p) {
+		c.leaving = true
+		refusal = errMoved
+	}
+	p.done(nil, refusal)
 }
 
 // unpark starts or refuses the commands whose wait is over.
@@ -270,7 +302,7 @@ func (c *conn) unpark(fate Fate) {
 			c.noteStart(p.pending)
 			c.send(p.pending, p.command, maxPause+timeToRun)
 		case verdict == sequence.Refuse:
-			p.done(nil, refusal)
+			c.refuseParked(p.pending, refusal)
 		case !overdue:
 			return
 		case fate == Closed && c.lull.IsQuiet():

@@ -61,8 +61,8 @@ var partings = map[string]func(*node, *pipedClient){
 	"handover": func(n *node, c *pipedClient) {
 		hold := n.HoldWrites(allPaused)
 		defer hold.Release()
-		if !hold.drain() { // The hand-back is called off, so something else must end the test.
-			check(n.t, n.Shutdown(n.t.Context()))
+		if !hold.drain() {
+			n.t.Error("the hand-back did not drain")
 		}
 		synctest.Wait()
 		check(n.t, c.Close()) // at the announcement

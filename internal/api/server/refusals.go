@@ -14,6 +14,7 @@ import (
 //
 // Other writes of that pipeline may have taken effect. The server cannot rule that out, because
 // it cannot know where a pipeline begins and ends. So it never sends those words to those clients.
+// The one exception is errMoved. No write behind it runs, so if it is the first reply, none of its pipeline has.
 
 // refusalCode returns the code for a write that had no effect. Both codes mean
 // the same to a client, and no stock client sends TAGGED.
@@ -39,6 +40,9 @@ func (c *conn) noteLibrary(args [][]byte) {
 // application, whose test for the prefix still holds. Only the client port has writes to protect.
 func (c *conn) wording(failure string) string {
 	reason, refused := strings.CutPrefix(failure, "TRYAGAIN ")
+	if strings.HasSuffix(reason, errMoved.Error()) {
+		return failure
+	}
 	if refused && c.mayBeGoRedis && c.port == ClientPort {
 		return "TRYAGAIN\t" + reason
 	}

@@ -42,6 +42,9 @@ const (
 // Until that is near, they too run after Silence.
 // A write that waits has had no effect, so a client that gives up on it early may send it again.
 //
+// To run a write after Silence is still a guess. Its pipeline may have stalled for longer, and the wait has used up much of its
+// client's time-out. So a client that is likely to resend gets no such guess: its write is refused, or dropped with the connection.
+//
 // The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
 // Judge only while it means to end the connection, or to make its client leave.
 type Lull struct {
@@ -49,12 +52,14 @@ type Lull struct {
 
 	// The commands through owed must be answered before the connection ends. The writes through cleared may start.
 	owed, cleared uint64
+	refused       uint64 // the writes through this one may not
 
 	open     bool
 	refusing bool // until it is no longer open
 
 	lastWrite, lastInput time.Duration
-	whole                int // see wholeLooks
+	lastStart            time.Duration // like lastWrite, but also of a write that was cleared
+	whole                int           // see wholeLooks
 }
 
 // Take returns the number of a command that has arrived, and could not be answered at once.
@@ -72,6 +77,7 @@ func (l *Lull) IsNext(number uint64) bool { return l.answered+1 >= number }
 
 // Start is for a write that a client would resend, and for a WATCH.
 func (l *Lull) Start(number uint64, now time.Duration) {
+	l.lastStart = now
 	if number > l.cleared {
 		l.open = true
 		l.lastWrite = now
@@ -94,6 +100,9 @@ type Sight struct {
 
 	// Stays says that the connection is not about to be closed, nor its client to be sent away.
 	Stays bool
+
+	// MayResend says that the connection is to end, and that its client is likely to resend the waiting write if that goes wrong.
+	MayResend bool
 }
 
 // Look brings the verdicts up to date.
@@ -109,6 +118,9 @@ func (l *Lull) Look(s Sight) {
 	switch {
 	case s.InTransaction:
 		l.open = true
+	case s.MayResend && !l.open:
+	case s.MayResend && (silentFor >= Silence || s.Now-l.lastWrite >= OpenFor):
+		l.refused = l.taken
 	case s.Waiting && silentFor >= Silence && (l.open || s.Stays):
 		l.clear()
 	case !l.open:
@@ -149,14 +161,14 @@ func (l *Lull) Judge(number uint64) Verdict {
 	switch {
 	case number <= l.cleared:
 		return Run
-	case l.refusing, number <= l.owed:
+	case l.refusing, number <= l.refused, number <= l.owed:
 		return Refuse
 	}
 	return Wait
 }
 
 // MayFollowAWrite reports whether a command that arrived at a time may be in one pipeline with a write that has started.
-func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastWrite < OpenFor }
+func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastStart < OpenFor }
 
 // IsOpen reports whether more of a pipeline that has written may arrive.
 func (l *Lull) IsOpen() bool { return l.open }
