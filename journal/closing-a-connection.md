@@ -14,6 +14,7 @@ A connection is *open* for 3 s after a write has started. A write that arrives m
 
 - If nothing follows it for 2.1 s, its pipeline is whole. It runs and is answered.
 - If more follows after 0.4 s, it is refused, and so are all writes until the connection is no longer open.
+- If the connection is to be closed and its client is likely to resend, the write never runs. It is refused: see [why](bugs/stop-repeats-a-stalled-pipeline.md).
 
 The connection ends once the client's machine has acknowledged those replies. `sequence.Lull` has the rule.
 

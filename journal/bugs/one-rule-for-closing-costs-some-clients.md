@@ -15,6 +15,8 @@ Found by the developers and by a tester, who compared real clients against 42778
 | a client with a time-out of 5 s, whose node freezes for 3 s while it stops | The 2.1 s of waiting add up with the freeze, and it resends: 6 writes applied twice. | The wait was 0.4 s. |
 | the clients of a healthy master that is removed | No write for 4.8 s. It is now [as at a stop](#removing-a-master). | 1.2 to 1.9 s. |
 
+**What is mended.** A connection that is to be closed [starts no write](stop-repeats-a-stalled-pipeline.md) if it is named `region=…`, is go-redis 9, or has pipelined a write. For those, the fourth and fifth rows are gone, and so is the first for a pipeline that begins in the move.
+
 **Cause.** A client that stalls between two commands looks idle, and only a reply that it did not ask for could warn it. That reply [crashed other clients](farewell-crashes-other-clients.md).
 Without it, a node must refuse a write or let it wait for long. A removed node is shut out of the log at once, so it cannot name its successor.
 

@@ -123,7 +123,7 @@ Lettuce still resends. If that matters, use [the edge](#the-edge) or the [Go cli
 
 | when the client's node | reads | writes | writes resume after |
 |---|---|---|---|
-| gets SIGTERM | None fails, if go-redis reads by way of `reading`. node-redis pauses for about 0.5 s. | None applies twice. In a pool (go-redis, redis-py), one write waits 2.1 s and succeeds, and the connection then closes. A shared connection (ioredis, node-redis, rueidis) gets 3 s of `TRYAGAIN`. Writes that are waiting at the close fail, and have had no effect. | 2.2 to 4.5 s |
+| gets SIGTERM | None fails, if go-redis reads by way of `reading`. node-redis pauses for about 0.5 s. | None applies twice. In a pool (go-redis, redis-py), up to two writes wait and get `TRYAGAIN`, and the connection then closes. A shared connection (ioredis, node-redis, rueidis) gets 3 s of `TRYAGAIN`. Writes that are waiting at the close fail, and have had no effect. | 2.2 to 4.5 s |
 | hands a region back | The same. | The same, on connections named `region=…`. Others stay open, and their writes wait for up to 3.5 s. Shared ones get 3 s of `TRYAGAIN`. | 2.2 to 4.5 s |
 | freezes for under 5 s | They wait, or go to another node after about 0.5 s. go-redis and node-redis wait. No client gives up on one, provided that node-redis reads by way of `reading`. The node refuses some only if over 16,384 have piled up. | They wait. Those in flight may get `UNKNOWN`, and those behind them `TRYAGAIN`. None applies twice, unless the client's own time-out resends it, as go-redis 8 does after 3 s. | it wakes |
 | is cut off | They get `NOLEASE`, and go to another node after 0.4 s, or 2 s for ioredis and redis-py. | None applies twice. Those in flight get `UNKNOWN` within 2.5 s, and later ones `TRYAGAIN`. After about 5 s the node closes the connections that wrote. | 5.7 to 5.9 s |
@@ -191,11 +191,12 @@ redis-py resends after `LOADING`, so an untagged write gets `TRYAGAIN` in its pl
 
 **A node closes a connection only at a lull,** at any clean stop or move, with or without Sentinel. A write that arrives within 3 s of the last may be the end of that pipeline, so it must be answered. It waits, unstarted:
 
-- If nothing follows it for 2.1 s, its pipeline is whole. It runs, and is answered. If it then takes over 0.8 s, the answer is `UNKNOWN`.
+- If the connection is to be closed, and is named `region=…`, is go-redis 9's or has pipelined a write, it gets `TRYAGAIN` within 2.1 s. go-redis may retry that one, which is safe.
+- Otherwise, if nothing follows it for 2.1 s, its pipeline is whole. It runs, and is answered. If it then takes over 0.8 s, the answer is `UNKNOWN`.
 - If more keeps coming, the connection's writes get `TRYAGAIN` until 3 s after the last that ran.
 
 The node closes the connection once the client's machine has acknowledged those replies, or after 5 s. Writes that arrive meanwhile have no effect. It sends no reply that was not asked for.
 
 An open transaction may run to its `EXEC`, for up to 3 s from its last `WATCH` or `MULTI`, and 6 s in all. A `WATCH` that comes after the node has waited 3 s is refused, and a watched `EXEC` that comes too late gets null.
 
-A client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s if that began during the move: see the [known issues](../../docs/known-issues.md).
+A client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s under the second rule above: see the [known issues](../../docs/known-issues.md).

@@ -12,6 +12,9 @@ func init() {
 		{"R29/level_0_borrows_no_room", "kv.TestAtLevelZeroAWriteRunsThoughItsReplyCannotBeKept", unitTest, []patch{
 			{"kv.op.findRoomForReply", `!o.machine.isMended()`, `false`},
 		}},
+		{"R22/no_guess_for_a_client_that_resends", "server.TestNoWriteStartsInAPartingIfItsClientMayResend", unitTest, []patch{
+			{"server.conn.sight", `c.mayResend(first.pending)`, `false`},
+		}},
 		{"replies/the_only_copy_is_not_dropped", "server.TestNoReplyIsDroppedThatHasTheOnlyCopy", unitTest, []patch{
 			{"server.mailbox.post", `p.takesData`, `false`},
 		}},
