@@ -28,11 +28,13 @@ A successor that lacks the log waits until every voter has had a turn, and only 
 
 Each round sends a barrier through the log. So a node that is cut off writes nothing, and a segment's time means that it has every write acknowledged before then.
 
-**Forks.** Each object's name has the [lineage](../internal/protocol/lineage)'s digest at its last slot, since nodes cannot decrypt. A node that comes on duty compares those with its own, and begins a new timeline unless they are proven equal.
+**Forks.** Each object's name has the [lineage](../internal/protocol/lineage)'s digest at its last slot, since nodes cannot decrypt. A node that comes on duty compares those with its own, and begins a new timeline unless they are [known to be equal](bugs/leader-changes-in-an-outage-leave-a-gap.md).
 A timeline for each era would be simpler, but most recoveries lose nothing. A restore never chooses between timelines: the newest may be a drill.
 
 **Inside a batch.** We first meant to cut the batch by counting commands. But only running a command shows whether it takes a position, so `kv.Limited` stops between two commands and ends the batch there.
-A time goes by the writes' own dates. Those of segments would be exact only to `log_every`.
+A time goes by the writes' own dates. Those of segments would be exact only to `log_every`, but they bound [how far dates are trusted](bugs/restore-to-a-time-drops-earlier-writes.md).
+
+**Trusting the location.** The keeper does not. It [checks objects against receipts](bugs/emptied-backup-object-raises-no-alert.md), and [asks its peers before it fills an empty location](bugs/unmounted-node-keeps-backups-of-its-own.md).
 
 **Libraries.** age encrypts, with its post-quantum keys, since it deprecates the short ones. A public key is then about 2,000 characters. We took minio-go over gocloud.dev, which brings Amazon's SDK and its search for credentials.
 Ours come from the environment alone.
@@ -98,13 +100,24 @@ Six of 7,500 writes got `OOM`. We blamed the kept log, which could then grow alm
 
 SeaweedFS answers after 2 s as a lone master, but then holds writes back until it is 15 s old. The test spends that time idle.
 
+## Seeds
+
+`keeper.TestSeedsRestoreAllThatTheBackupsClaim` runs three keepers on a real log and store. It plays restarts, pauses, takeovers, floods, skewed and doubted clocks, and a bucket that fails, stalls, forgets, is swapped, is rolled back or damages objects.
+Then it restores what the status claims, and both ends and a random point of each stretch in the list, by position and by time. Each must equal the true log. Of the first 30 seeds, two failed:
+
+| fault | now |
+|---|---|
+| An upload that seemed to fail was stored with no receipt. Restores preferred it to its checked copy, and nothing saw its damage. | A segment with no receipt is stored again, and is used only if no other has its slots. |
+| A full backup that was taken while the clocks were in doubt was passed over, and the one before led into a gap. | It is used, and its undated writes stay in doubt until a later receipt covers them. |
+
+Then 150 seeds passed.
+
 ## Open
 
 - A full backup begins again if its upload or its node fails.
 - Every full backup has all the data. A restore needs room for twice that, fetches one segment at a time, and does not load cold keys side by side as the redo does.
-- Nodes notice a lost object within an hour, but never a damaged one. Only an `extract` shows that.
-- Only the heartbeat shows that the last segments are lost, and only for the latest timeline. So a restore to the end always prints the time that it reached.
-- A segment of a lost log may arrive after a forced recovery. A restore into it or past it names an object of each side, and the operator must move one side away.
+- Damage to an object of over 8 MiB that comes after it was read back, and leaves its size and date, shows only in an `extract`.
+- If the last segments are lost with their receipts and the heartbeat, and the cluster too, nothing shows it. So a restore to the end always prints the time that it reached.
 - Old timelines are never pruned.
-- The keeper does not run in the simulator. Its tests use a made-up log and clock, and real processes.
+- The keeper does not run in the simulator, so no seed plays it together with the protocol.
 - Amazon's S3, an endpoint with TLS, and NFS were not tried.
