@@ -1,6 +1,6 @@
 # Four scripts silently got other answers than in Redis
 
-Status: fixed, from feature level 1.
+Status: fixed. The fix applies from feature level 1.
 
 Found by a comparison of scripts with Redis, by someone who did not write the evaluator.
 

@@ -1,6 +1,6 @@
 # `perch status` sent its password to a removed node
 
-Status: fixed, as long as one node that knows of the removal answers.
+Status: fixed. The fix needs an answer from one node that knows of the removal.
 
 Found by a test of the operator's tools by someone who did not write them.
 
