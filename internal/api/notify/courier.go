@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/data/notice"
 )
 
 const tooSlow = "it reads its messages too slowly"
@@ -25,6 +27,7 @@ type Courier struct {
 	limit    int64
 	queued   atomic.Int64 // bytes; a body counts once, however many queues have it
 	shedding sync.Mutex
+	notices  *notice.Queue // fills while a pusher waits; nil at an edge
 
 	directory sync.RWMutex
 	sessions  map[int64]*Session
@@ -38,6 +41,13 @@ type Courier struct {
 // NewCourier returns a courier whose sessions may queue so many bytes in all.
 func NewCourier(memory int) *Courier {
 	return &Courier{limit: int64(memory), sessions: map[int64]*Session{}, width: (runtime.GOMAXPROCS(0) + 1) / 2}
+}
+
+// NewCourier returns a courier for the sessions that listen to this hub.
+func (h *Hub) NewCourier(memory int) *Courier {
+	c := NewCourier(memory)
+	c.notices = h.log.Notices()
+	return c
 }
 
 // Open starts the session of the connection with a CLIENT ID.
@@ -110,6 +120,7 @@ func (c *Courier) charge(body *Body, change int32) {
 //
 // A burst for thousands of clients is queued far quicker than it can be sent, which is no fault of theirs. So the
 // pusher first waits for them. The rest of the burst stays in the notice.Queue, which has each message only once.
+// The wait ends before that overflows, since a gap would cut every subscriber.
 func (c *Courier) keepWithinLimit() {
 	if c.queued.Load() <= c.limit {
 		return
@@ -122,6 +133,9 @@ func (c *Courier) keepWithinLimit() {
 	for range catchUpTime / time.Millisecond { // Counting naps gives a busy machine longer.
 		if c.isHalfFree() {
 			return
+		}
+		if c.notices != nil && c.notices.IsHalfFull() {
+			break
 		}
 		time.Sleep(time.Millisecond)
 	}

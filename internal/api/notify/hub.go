@@ -62,7 +62,7 @@ func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 		overlaps:      overlaps{byUser: map[*access.User]int{}, excess: audience{}},
 	}
 	h.tracked.init(memory * 3 / 8)
-	log.Notices().Attach(memory/4, func() { wake(h) })
+	log.Notices().Attach(memory/2, func() { wake(h) }) // Half of that is a reserve, for while the courier sheds clients.
 	return h
 }
 

@@ -49,7 +49,7 @@ type vigil struct {
 func (s *Server) startNotifying() {
 	memory := max(int(s.buffered.limit)/2, minNotifyMemory)
 	s.hub = notify.NewHub(s.options.Machine, memory*2/3, func(h *notify.Hub) { go h.Dispatch() })
-	s.courier = notify.NewCourier(memory / 3)
+	s.courier = s.hub.NewCourier(memory / 3)
 	s.vigil.server = s
 	s.census.server = s
 	s.census.turns = fair.NewTurns(maxQuestions)

@@ -52,6 +52,13 @@ func (q *Queue) Add(n Notice) {
 	q.bytes += n.Size()
 }
 
+// IsHalfFull reports whether the consumer must hurry to avoid a gap.
+func (q *Queue) IsHalfFull() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes > q.limit/2
+}
+
 // Take empties the queue, in exchange for its last result.
 func (q *Queue) Take(spent []Notice) (notices []Notice) {
 	q.mu.Lock()
