@@ -114,3 +114,12 @@ Six more copies, of the code from before those fixes, shared their cores with a 
 Nodes slow the flood from half of the backlog's limit on, and the writes that are already on their way take it to between 90 and 107% of the limit, in 16 seeds. So any change that moved the simulator's draws tossed a coin.
 
 The test keeps its load, its limits and its first seed. It now plays further seeds until one has filled a disk, and fails if none of 24 does. Each must meet every limit.
+
+## A refused lock waited for ever
+`TestLibrariesThatNeedNotifications/rueidis_and_valkey-go` hung a third time, at c38c3840, while its nodes changed leader eight times in 35 s.
+About 250 runs of the test's program under random pauses of nodes and the edge did not hang. One case does: pause two of three nodes, start one locker, and resume them.
+rueidislock takes `TRYAGAIN` to mean that the lock is held, and waits for an invalidation of its keys. Nobody writes them, so it waits on after the cluster is well.
+This cause fits the failed run, but was not traced in it.
+
+Nodes and edges now invalidate the keys of a tracked command 250 ms after a refusal or an unknown outcome (`notify/refused.go`). The pause keeps the client from spinning.
+`TestATrackedCommandThatFailsHasItsKeysInvalidated` shows it, in `server` and in `edge`. A `TAGGED` command that an overloaded node refuses on arrival gets no invalidation.

@@ -167,8 +167,12 @@ func (l *listening) depart() (flight *notify.Flight) {
 	return flight
 }
 
-func (l *listening) land(flight *notify.Flight) {
-	if flight != nil {
+func (l *listening) land(flight *notify.Flight, reply []byte) {
+	switch {
+	case flight == nil:
+	case notify.IsRefusal(reply):
+		l.session.LandRefused(flight)
+	default:
 		l.session.Land(flight)
 	}
 }

@@ -282,7 +282,7 @@ func (r *request) reword(refusal []byte) []byte {
 func (r *request) Reply() {
 	c := r.conn
 	c.out.add(r.header, r.reply)
-	c.listening.land(r.flight)
+	c.listening.land(r.flight, r.reply)
 	r.reply = nil
 	r.charge(-r.size)
 	c.pending--

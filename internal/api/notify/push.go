@@ -22,6 +22,7 @@
 //	subscribe.go  the SUBSCRIBE family
 //	tracking.go   CLIENT TRACKING and its kin
 //	reads.go      why no reply outlives its invalidation
+//	refused.go    the invalidation that follows a refusal
 //	frames.go     what a node and an edge say to each other
 //	courier.go    the goroutines that send, and the bound on all queues together
 package notify

@@ -57,6 +57,7 @@ type Session struct {
 	framed   bool   // the client is an edge: see frames.go
 	tracking tracking
 	reads    reads
+	refused  refusedKeys
 	scratch  []byte
 
 	mu       sync.Mutex

@@ -153,7 +153,11 @@ func (l *listening) depart() *notify.Flight {
 
 // land follows a reply. As in Redis, what a write means for its own connection leaves together with that.
 func (l *listening) land(p *pending) {
-	if p.flight != nil {
+	switch {
+	case p.flight == nil:
+	case p.failure != nil, invitesResend(p.err), notify.IsRefusal(p.reply):
+		l.session.LandRefused(p.flight)
+	default:
 		l.session.Land(p.flight)
 	}
 	if p.conn.listens && p.is(kv.Write) {
