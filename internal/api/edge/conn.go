@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -39,6 +40,7 @@ type conn struct {
 	edge   *Edge
 	socket net.Conn
 	lender poll.Lender // beneath the socket; may be nil
+	stay   *lobby.Guest
 	id     int64
 	out    *outbox
 
@@ -88,12 +90,12 @@ type conn struct {
 	unflushed []*outbox // of lines
 }
 
-func newConn(e *Edge, socket net.Conn, id int64) *conn {
-	c := &conn{edge: e, socket: socket, lender: poll.LenderOf(socket), id: id, in: newInbox(&e.memory)}
+func newConn(e *Edge, socket net.Conn, stay *lobby.Guest, id int64) *conn {
+	c := &conn{edge: e, socket: socket, stay: stay, lender: poll.LenderOf(socket), id: id, in: newInbox(&e.memory)}
 	c.changed.L = &c.mu
 	c.parting.openedAt = time.Now()
 	c.hello.Version = resp.V2
-	c.alive, c.kill = context.WithCancel(context.Background())
+	c.alive, c.kill = context.WithCancel(stay.Context())
 	c.out = newOutbox(&e.memory, socket, c.kill)
 	c.order = sequence.New[*request](c, nil, nil)
 	c.order.Silence = func() time.Duration { return time.Since(c.inputAt) }

@@ -40,6 +40,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -89,6 +90,7 @@ type Edge struct {
 	upstreams *upstreams
 	memory    budget
 	courier   *notify.Courier
+	strangers *lobby.Lobby // the connections that have never logged in
 	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex
@@ -103,6 +105,7 @@ func New(o Options) *Edge {
 	e := &Edge{options: o, conns: map[*conn]struct{}{}}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
+	e.strangers = lobby.New(o.MaxConnections)
 	e.upstreams = newUpstreams(&e.options)
 	e.upstreams.warmUp()
 	return e
@@ -132,7 +135,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			running.Go(func() { e.serve(ctx, socket) })
+			running.Go(e.admit(ctx, socket))
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -144,34 +147,44 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	}
 }
 
-func (e *Edge) serve(ctx context.Context, socket net.Conn) {
+// admit returns the work that serves a new connection, or turns it away.
+func (e *Edge) admit(ctx context.Context, socket net.Conn) (serve func()) {
 	if e.options.TLS != nil {
 		socket = tls.Server(socket, e.options.TLS)
 	}
-	c := e.admit(socket)
-	if c == nil {
-		_ = socket.SetDeadline(time.Now().Add(lingerTime))
-		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
-		_ = socket.Close()
-		return
+	if !e.makeRoom() {
+		return func() { turnAway(socket) }
 	}
-	c.run(ctx)
+	stay := e.strangers.Enter(context.WithoutCancel(ctx), socket)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	delete(e.conns, c)
+	e.lastID++
+	c := newConn(e, socket, stay, e.lastID)
+	e.conns[c] = struct{}{}
+	return func() {
+		defer stay.Close()
+		c.run(ctx)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.conns, c)
+	}
 }
 
-// admit returns nil if there is no room.
-func (e *Edge) admit(socket net.Conn) *conn {
+// makeRoom reports whether there is room for another connection. One that has yet to give its password gives way.
+func (e *Edge) makeRoom() bool {
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	if len(e.conns) >= e.options.MaxConnections {
-		return nil
+	count := len(e.conns)
+	e.mu.Unlock()
+	if count < e.options.MaxConnections {
+		return true
 	}
-	e.lastID++
-	c := newConn(e, socket, e.lastID)
-	e.conns[c] = struct{}{}
-	return c
+	return !e.upstreams.needNoPassword.Load() && e.strangers.Evict()
+}
+
+func turnAway(socket net.Conn) {
+	_ = socket.SetDeadline(time.Now().Add(lingerTime))
+	_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
+	_ = socket.Close()
 }
 
 func (e *Edge) tidyLines() {

@@ -90,6 +90,7 @@ func (c *conn) become(hello resp.Hello) error {
 	c.logOut()
 	c.hello = hello
 	c.upstream = u
+	c.stay.Leave()
 	c.listening.logIn(hello.User)
 	c.unwatch = context.AfterFunc(u.revoked, c.kill)
 	c.lane.relay.Reconnect()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -83,6 +84,8 @@ type upstreams struct {
 	life    context.Context
 	close   context.CancelFunc
 	bond    client.Bond // keeps all logins to one cluster
+
+	needNoPassword atomic.Bool // as the nodes last said
 
 	mu      sync.Mutex
 	byLogin map[login]*upstream
@@ -206,6 +209,9 @@ func (all *upstreams) connect(u *upstream) {
 		all.noteFailure(u)
 		return
 	}
+	if u.login.password == "" {
+		all.needNoPassword.Store(!all.options.RequirePassword)
+	}
 	u.Client = c
 	all.open[u] = struct{}{}
 	u.stop = context.AfterFunc(all.life, c.Close)
@@ -261,6 +267,7 @@ func (all *upstreams) noteFailure(u *upstream) {
 		all.forget(u)
 		return
 	}
+	all.needNoPassword.Store(false)
 	time.AfterFunc(refusalLinger, func() { all.forgetNow(u) })
 }
 

@@ -86,10 +86,28 @@ func (l *Lobby) EnterAs(ctx context.Context, conn net.Conn, name string) *Guest 
 	g := &Guest{lobby: l, conn: conn}
 	g.ctx, g.cancel = context.WithCancel(context.WithValue(ctx, guestKey{}, g))
 	if evicted := l.admit(g, name); evicted != nil {
-		evicted.cancel()
-		_ = evicted.conn.Close() // its owner may have closed it too
+		evicted.expel()
 	}
 	return g
+}
+
+// Evict closes the guest that a full lobby would, and reports whether there was any.
+func (l *Lobby) Evict() bool {
+	l.mu.Lock()
+	g := l.oldestOfLargestGroup()
+	if g == nil {
+		l.mu.Unlock()
+		return false
+	}
+	l.remove(g)
+	l.mu.Unlock()
+	g.expel()
+	return true
+}
+
+func (g *Guest) expel() {
+	g.cancel()
+	_ = g.conn.Close() // its owner may have closed it too
 }
 
 func (l *Lobby) admit(g *Guest, name string) (evicted *Guest) {
