@@ -131,6 +131,7 @@ type Client struct {
 	_      cpu.CacheLinePad // Hits use only the fields above, and misses change those below.
 
 	cursors cursors
+	awaited awaitedKeys
 	vetting vetting
 
 	routes atomic.Pointer[routes]
@@ -249,8 +250,8 @@ func (c *Client) watch() {
 			for _, cn := range c.conns {
 				cn.expire(now)
 				cn.askForTick(now)
-				if bulk := cn.bulk.Load(); bulk != nil {
-					bulk.expire(now)
+				for _, side := range cn.sideConns() {
+					side.expire(now)
 				}
 			}
 			if c.cache != nil {
@@ -262,8 +263,8 @@ func (c *Client) watch() {
 		case now := <-probes.C:
 			for _, cn := range c.conns {
 				cn.probe(now)
-				if bulk := cn.bulk.Load(); bulk != nil {
-					bulk.probe(now)
+				for _, side := range cn.sideConns() {
+					side.probe(now)
 				}
 			}
 		}

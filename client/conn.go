@@ -35,8 +35,9 @@ type conn struct {
 	claim  atomic.Pointer[logid.Claim] // the last that was accepted; may be nil
 	health
 
-	bulk atomic.Pointer[conn] // nil until it is needed: see bulk.go
-	twin *conn                // the one whose bulk this is, or nil
+	sides      atomic.Pointer[[]*conn] // nil until one is needed, and changed under mu: see bulk.go
+	twin       *conn                   // the one at whose side this is, or nil
+	isForWaits bool
 
 	// Under Client.mu, and one more than the ticks that they stand for.
 	tick          uint64 // the last that the node gave

@@ -152,8 +152,8 @@ func (cn *conn) note(c condition) {
 // stay, since the node may wake before the twins are answered.
 func (cn *conn) hedge() {
 	cn.warnLines()
-	if bulk := cn.bulk.Load(); bulk != nil { // It may still be dialling.
-		bulk.hedge()
+	for _, side := range cn.sideConns() { // It may still be dialling.
+		side.hedge()
 	}
 	other := cn.client.pickHealthy(false, cn)
 	if other == nil {

@@ -17,8 +17,8 @@ func TestStatusWarnsOfAnyNodesTroubleWithTheBackups(t *testing.T) {
 	}
 	for want, other := range map[string]ScheduledBackups{
 		"b finds the backups in another location": {Node: "b", Location: 2},
-		"x is damaged":                            {Flaw: "x is damaged"},
-		"b is running out of room":                {MayLoseLog: true},
+		"x is damaged":             {Flaw: "x is damaged"},
+		"b is running out of room": {MayLoseLog: true},
 	} {
 		if got := rows(other); !strings.Contains(got, want) {
 			t.Errorf("want %q in %s", want, got)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -27,9 +28,10 @@ var replyCannotWait = resp.AppendError(nil, "TRYAGAIN the command had no effect:
 
 // A blockedPop is the part of a request that may take several attempts.
 type blockedPop struct {
-	words    words // as the nodes get them, but for ONCE
-	keys     [][]byte
-	deadline time.Time
+	words      words // as the nodes get them, but for ONCE
+	waiter     *client.Waiter
+	deadline   time.Time
+	isDeferred bool // it has made no attempt, since others were waiting
 }
 
 func cloneWords(args [][]byte) (clones [][]byte) {
@@ -47,7 +49,7 @@ func (c *conn) notePop(r *request, w *words) {
 	}
 	r.pop = &blockedPop{
 		words:    words{args: cloneWords(c.listening.marked(w).args)},
-		keys:     cloneWords(pop.Keys),
+		waiter:   r.upstream.NewWaiter(cloneWords(w.args)),
 		deadline: time.Now().Add(pop.Timeout),
 	}
 	r.relayed.AwaitedUntil = r.pop.deadline.Add(once.PopGrace)
@@ -59,25 +61,49 @@ func (c *conn) notePop(r *request, w *words) {
 // continuePop takes an attempt's reply, and reports whether the pop goes on.
 func (r *request) continuePop(reply []byte) bool {
 	if !blocking.FoundNothing(reply) || !time.Now().Before(r.pop.deadline) {
+		r.endPop()
 		return false
 	}
-	nothing := bytes.Clone(reply)
-	go func() {
-		called, err := r.awaitElements()
-		r.conn.visit(func() {
-			if called && r.conn.isPresent() {
-				r.attemptAgain()
-				return
-			}
-			r.pop = nil
-			if err != nil {
-				r.Done(replyCannotWait, true)
-			} else {
-				r.Done(nothing, false)
-			}
-		})
-	}()
+	go r.awaitTurn(bytes.Clone(reply))
 	return true
+}
+
+// defersPop is for a request that is about to start. It sends a pop behind those that already wait for its keys.
+func (r *request) defersPop() bool {
+	if r.pop == nil || !r.pop.waiter.IsBehindOthers() {
+		return false
+	}
+	r.pop.isDeferred = true
+	r.relayed.Number.Release()
+	go r.awaitTurn(r.upstream.login.version.AppendNullArray(nil))
+	return true
+}
+
+// awaitTurn runs without the lock. It starts the next attempt, or ends the pop.
+func (r *request) awaitTurn(nothing []byte) {
+	called, err := r.awaitElements()
+	r.conn.visit(func() {
+		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
+		switch {
+		case r.pop.isDeferred && r.Vetoed():
+			r.endPop()
+			r.Done(replyBehindRefusal, true)
+		case (called || owesAttempt) && r.conn.isPresent():
+			r.pop.isDeferred = false
+			r.attemptAgain()
+		case err != nil:
+			r.endPop()
+			r.Done(replyCannotWait, true)
+		default:
+			r.endPop()
+			r.Done(nothing, false)
+		}
+	})
+}
+
+func (r *request) endPop() {
+	r.pop.waiter.Close()
+	r.pop = nil
 }
 
 // isPresent is false if an element might be lost on the client, or if the pop would hold up a stop.
@@ -95,7 +121,7 @@ func (r *request) awaitElements() (called bool, err error) {
 		if !present || left <= 0 {
 			return false, nil
 		}
-		called, err = r.upstream.AwaitKeys(c.alive, r.pop.keys, time.Now().Add(min(left, popCheck)))
+		called, err = r.pop.waiter.Await(c.alive, time.Now().Add(min(left, popCheck)))
 		switch {
 		case called:
 			return true, nil

@@ -110,7 +110,9 @@ func (r *request) Start() {
 		return
 	}
 	r.conn.unstarted--
-	r.lane.add(&r.relayed)
+	if !r.defersPop() {
+		r.lane.add(&r.relayed)
+	}
 }
 
 // Abort implements sequence.Command.

@@ -105,7 +105,9 @@ func (c *conn) takeTagged(w *words) {
 	r := c.newRelayed(w, c.describe(w))
 	if r.relayed.Taggable {
 		r.upstream = tagging
-		c.queue(r)
+		if !r.defersPop() {
+			c.queue(r)
+		}
 		return
 	}
 	r.charge(laneOverhead)

@@ -273,6 +273,7 @@ func (c *conn) launch(p *pending) {
 		p.done(nil, p.refusal)
 	case p.is(kv.Write) && o.Full(p.owner.User()):
 		p.done(nil, errTooManyWrites)
+	case p.pop != nil && c.defersPop(p):
 	case p.query != nil:
 		c.launchBarrierRead(p, p.awaitStream)
 	case p.scan != nil:

@@ -2,13 +2,16 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/access"
 )
 
 // This file makes the attempts of a blocking pop, and waits between them: see package blocking.
@@ -18,14 +21,19 @@ import (
 
 var errCannotWait = fmt.Errorf("%w: this node is cut off from the log, and would not hear of new elements", machine.ErrTryAgain)
 
+var errMayNotPop = errors.New("NOPERM only a user who may write these keys may wait in line for their elements")
+
 // A blockedPop is the part of a pending command that may take several attempts.
 type blockedPop struct {
-	keys     [][]byte
+	blocking.Pop
 	deadline time.Time
 	writer   uint64 // of its request
 
-	isWaiting bool // and so not in an attempt
-	isCalled  bool // which is how the wait has ended
+	waiter *blocking.Waiter // nil until it first waits
+
+	hasAttempted bool
+	isWaiting    bool // and so not in an attempt
+	goesOn       bool // the wait has ended, and an attempt is due
 }
 
 // keepPop follows keep, for a write.
@@ -36,7 +44,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.copyArgs(r.args)
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
-	p.pop = &blockedPop{keys: pop.Keys, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
+	p.pop = &blockedPop{Pop: pop, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
@@ -59,6 +67,16 @@ func (c *conn) awaitPop() (mayTake bool) {
 
 // continuePop takes a pop whose attempt or wait has ended, and reports whether it goes on.
 func (c *conn) continuePop(p *pending) bool {
+	if c.startNextStage(p) {
+		return true
+	}
+	if p.pop.waiter != nil {
+		c.room().Leave(p.pop.waiter)
+	}
+	return false
+}
+
+func (c *conn) startNextStage(p *pending) (started bool) {
 	pop := p.pop
 	hasWaited := pop.isWaiting
 	if hasWaited {
@@ -68,7 +86,7 @@ func (c *conn) continuePop(p *pending) bool {
 	switch {
 	case p.failure != nil, !blocking.FoundNothing(p.reply):
 		return false
-	case hasWaited && (!pop.isCalled || c.leaving || c.hasGone()):
+	case hasWaited && (!pop.goesOn || c.leaving || c.hasGone()):
 		return false
 	case hasWaited:
 		pop.isWaiting = false
@@ -77,14 +95,55 @@ func (c *conn) continuePop(p *pending) bool {
 	case !time.Now().Before(pop.deadline):
 		return false
 	}
+	c.startWait(p)
+	return true
+}
+
+// defersPop is for a pop that is being launched. It sends a new one behind those that already wait for its keys.
+func (c *conn) defersPop(p *pending) bool {
+	pop := p.pop
+	if pop.waiter == nil && !pop.hasAttempted && pop.IsWellFormed && c.room().HasLine(pop.Pop) {
+		c.startWait(p)
+		return true
+	}
+	pop.hasAttempted = true
+	return false
+}
+
+func (c *conn) room() *blocking.Room { return c.server.options.Machine.Waiters() }
+
+func (c *conn) startWait(p *pending) {
+	pop := p.pop
+	if pop.waiter == nil {
+		pop.waiter = c.room().Join(pop.Keys, pop.Kind)
+	} else {
+		c.room().Return(pop.waiter)
+	}
 	pop.isWaiting = true
-	nothing := p.reply
 	c.server.running.Go(func() {
 		var failure error
-		pop.isCalled, failure = p.awaitElements(c.alive, pop.keys, time.Until(pop.deadline))
-		p.done(nothing, failure)
+		pop.goesOn, failure = p.awaitTurn()
+		p.done(resp.V3.AppendNull(nil), failure)
 	})
-	return true
+}
+
+// awaitTurn reports whether an attempt is due. Only an attempt can say that a key is empty, or of the wrong type.
+func (p *pending) awaitTurn() (goesOn bool, failure error) {
+	c, pop := p.conn, p.pop
+	if !pop.hasAttempted && c.holdsOtherKind(pop.Keys, pop.Kind) {
+		return true, nil
+	}
+	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, time.Until(pop.deadline))
+	timedOut := !time.Now().Before(pop.deadline)
+	return called || timedOut && !pop.hasAttempted, failure
+}
+
+// holdsOtherKind may wait for the disk.
+func (c *conn) holdsOtherKind(keys [][]byte, wanted blocking.Kind) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		kind, _ := kv.Poppable(c.server.options.State, key)
+		return kind != blocking.Missing && kind != wanted
+	})
 }
 
 func (c *conn) attemptAgain(p *pending) {
@@ -95,34 +154,65 @@ func (c *conn) attemptAgain(p *pending) {
 	c.launch(p)
 }
 
-// awaitKeys is "AWAITKEYS key… timeout". It replies 1 once this node sees an element that no other waiter was told of, or else 0.
+// awaitKeys is "AWAITKEYS key… round". It replies 1 once this node sees an element that is kept for no other waiter, or else 0.
 func (p *pending) awaitKeys() (reply []byte, failure error) {
 	last := len(p.args) - 1
-	timeout, err := blocking.ParseTimeout(p.args[last])
+	keys := p.args[1:last]
+	round, err := blocking.ParseRound(p.args[last])
+	if err == nil && round.Name != "" && !p.mayPop(keys) {
+		err = errMayNotPop
+	}
 	if err != nil {
 		return resp.AppendError(nil, err.Error()), nil
 	}
-	called, failure := p.awaitElements(p.wanted, p.args[1:last], timeout)
+	called, failure := p.awaitRound(keys, round)
 	if called {
 		return resp.AppendInt(nil, 1), nil
 	}
 	return resp.AppendInt(nil, 0), failure
 }
 
+func (p *pending) mayPop(keys [][]byte) bool {
+	return p.user == nil || !slices.ContainsFunc(keys, func(key []byte) bool { return !p.user.May(access.Write, key) })
+}
+
+func (p *pending) awaitRound(keys [][]byte, round blocking.Round) (called bool, failure error) {
+	c, room := p.conn, p.conn.room()
+	switch {
+	case round.Name == "":
+		onlooker := room.Watch(keys)
+		defer room.Leave(onlooker)
+		return p.awaitElements(p.wanted, onlooker, keys, round.Timeout)
+	case round.Kind == blocking.Missing:
+		room.Dismiss(round.Name)
+		return false, nil
+	}
+	waiter, isNew := room.BeginRound(keys, round)
+	called = isNew && c.holdsOtherKind(keys, round.Kind) // It may have made no attempt yet.
+	if !called {
+		called, failure = p.awaitElements(p.wanted, waiter, keys, round.Timeout)
+	}
+	if failure != nil || c.hasGone() {
+		room.Leave(waiter)
+	}
+	room.EndRound(waiter, called)
+	return called, failure
+}
+
 // awaitElements runs on a goroutine of its own. Like a blocked XREAD, it gives up early rather than hold up its connection's end.
-func (p *pending) awaitElements(ctx context.Context, keys [][]byte, timeout time.Duration) (called bool, failure error) {
+func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys [][]byte, timeout time.Duration) (called bool, failure error) {
 	c, o := p.conn, &p.conn.server.options
 	p.hasBlocked = true
 	room := o.Machine.Waiters()
-	waiter := room.Join(keys)
-	defer room.Leave(waiter)
+	call := room.Called(w)
 	expired, checks := time.After(timeout), time.Tick(leaseCheck)
 	for currentAt := time.Now(); ; {
 		for _, key := range keys {
-			room.Note(key, kv.Poppable(o.State, key))
+			kind, size := kv.Poppable(o.State, key)
+			room.Note(key, kind, size)
 		}
 		select {
-		case <-waiter.Called:
+		case <-call:
 			return true, nil
 		case <-checks:
 		case <-expired:

@@ -5,6 +5,7 @@
 // certainly found nothing. So no copy of an attempt can take an element after its client has been told that there was none.
 //
 // Between attempts the client waits in a node's Room. That only says when another attempt is worth making.
+// A pop that finds others waiting goes there first, and makes its first attempt when it is called or its time is up.
 package blocking
 
 import (
@@ -17,7 +18,7 @@ import (
 
 // Valkey's own texts.
 var (
-	errNotTimeout      = errors.New("ERR timeout is not a float or out of range")
+	ErrNotTimeout      = errors.New("ERR timeout is not a float or out of range")
 	errTimeoutRange    = errors.New("ERR timeout is out of range")
 	ErrNegativeTimeout = errors.New("ERR timeout is negative")
 )
@@ -25,11 +26,26 @@ var (
 // Forever is the timeout that is spelled 0.
 const Forever = 100 * 365 * 24 * time.Hour
 
+// A Kind is what a key holds, as far as pops care. A Round carries the number.
+type Kind uint8
+
+// The kinds.
+const (
+	Missing Kind = iota
+	List
+	SortedSet
+	Other
+)
+
 // A Pop is what a blocking command waits for.
 type Pop struct {
 	Keys      [][]byte // part of its arguments
 	Timeout   time.Duration
 	TimeoutAt int // which argument that is
+	Kind      Kind
+
+	// IsWellFormed is false if an attempt might get a syntax error, which must not wait for a turn.
+	IsWellFormed bool
 }
 
 // Parse reports whether some words are a blocking pop whose keys and timeout make sense.
@@ -53,7 +69,36 @@ func Parse(args [][]byte) (p Pop, ok bool) {
 	}
 	timeout, err := ParseTimeout(args[p.TimeoutAt])
 	p.Timeout = timeout
+	p.Kind = List
+	if resp.Upper(name[1]) == 'Z' {
+		p.Kind = SortedSet
+	}
+	p.IsWellFormed = err == nil && p.hasValidOptions(args)
 	return p, err == nil
+}
+
+func (p Pop) hasValidOptions(args [][]byte) bool {
+	switch {
+	case resp.Is(args[0], "BRPOPLPUSH"):
+		return len(args) == 4
+	case resp.Is(args[0], "BLMOVE"):
+		return len(args) == 6 && p.isEnd(args[3]) && p.isEnd(args[4])
+	case p.TimeoutAt != 1:
+		return true
+	}
+	options := args[3+len(p.Keys):]
+	if len(options) == 3 && resp.Is(options[1], "COUNT") {
+		count, ok := resp.ParseInt(options[2])
+		return ok && count > 0 && p.isEnd(options[0])
+	}
+	return len(options) == 1 && p.isEnd(options[0])
+}
+
+func (p Pop) isEnd(word []byte) bool {
+	if p.Kind == SortedSet {
+		return resp.Is(word, "MIN") || resp.Is(word, "MAX")
+	}
+	return resp.Is(word, "LEFT") || resp.Is(word, "RIGHT")
 }
 
 // ParseTimeout reads seconds, and rounds them up to milliseconds.
@@ -62,7 +107,7 @@ func ParseTimeout(arg []byte) (time.Duration, error) {
 	millis := math.Ceil(seconds * 1000)
 	switch {
 	case !ok:
-		return 0, errNotTimeout
+		return 0, ErrNotTimeout
 	case millis < 0:
 		return 0, ErrNegativeTimeout
 	case millis >= math.MaxInt64:

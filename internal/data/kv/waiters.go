@@ -15,15 +15,28 @@ func (m *Machine) callWaiters(ch *change) {
 	if m.waiters.IsEmpty() {
 		return
 	}
-	if v := parseRecord(ch.record); !v.exists() || isOrdered(v.kind&^flagLarge) {
-		m.waiters.Note(ch.key, v.poppable())
+	if v := parseRecord(ch.record); v.kindForPops() != blocking.Other {
+		m.waiters.Note(ch.key, v.kindForPops(), v.poppable())
 	}
 }
 
-// Poppable returns the size that a list or a sorted set has on this node, and zero for any other key. It may be stale.
-func Poppable(state machine.State, key []byte) int {
+// Poppable returns what a key holds on this node, and its size if that is a list or a sorted set. It may be stale.
+func Poppable(state machine.State, key []byte) (_ blocking.Kind, size int) {
 	record, _ := state.Get(nil, key, gate.Hash(key), maxRecordHeader+tree.SmallSize)
-	return parseRecord(record).poppable()
+	v := parseRecord(record)
+	return v.kindForPops(), v.poppable()
+}
+
+func (v value) kindForPops() blocking.Kind {
+	switch kind := v.kind &^ flagLarge; {
+	case !v.exists():
+		return blocking.Missing
+	case kind == typeList:
+		return blocking.List
+	case kind == typeSortedSet:
+		return blocking.SortedSet
+	}
+	return blocking.Other
 }
 
 func (v value) poppable() int {

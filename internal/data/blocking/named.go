@@ -1,0 +1,127 @@
+package blocking
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// This file is for the waiters of edges and Go clients. Those make their own attempts, and wait in short rounds of
+// AWAITKEYS, so that they notice a node that has failed. A name lets the room know such a waiter from one round to the next.
+
+const (
+	maxNameSize = 64
+
+	// Between its rounds a waiter is charged to no connection. So all such waiters together may keep only this much.
+	maxAwayBytes  = 16 << 20
+	placeOverhead = 512
+)
+
+// A Round is the last argument of AWAITKEYS: "timeout", or "timeout:kind:name".
+type Round struct {
+	Timeout time.Duration
+	Kind    Kind   // Missing says that the named waiter's command is over
+	Name    string // empty for an onlooker
+}
+
+// String spells a round that has a name.
+func (r Round) String() string {
+	return fmt.Sprintf("%s:%d:%s", strconv.FormatFloat(r.Timeout.Seconds(), 'f', -1, 64), r.Kind, r.Name)
+}
+
+// ParseRound reads either form.
+func ParseRound(arg []byte) (r Round, err error) {
+	if parts := bytes.SplitN(arg, []byte(":"), 3); len(parts) == 3 {
+		kind, err := strconv.ParseUint(string(parts[1]), 10, 8)
+		if err != nil || Kind(kind) >= Other || len(parts[2]) > maxNameSize {
+			return r, ErrNotTimeout
+		}
+		r = Round{Kind: Kind(kind), Name: string(parts[2])}
+		arg = parts[0]
+	}
+	r.Timeout, err = ParseTimeout(arg)
+	return r, err
+}
+
+// remote is the part of a Waiter that has a name.
+type remote struct {
+	name    string
+	bytes   int
+	rounds  int         // that are running
+	wasTold bool        // of its call, so its next round follows an attempt
+	absence *time.Timer // nil unless it is between rounds
+}
+
+// BeginRound finds or adds the waiter with a name. EndRound must follow.
+func (r *Room) BeginRound(keys [][]byte, round Round) (w *Waiter, isNew bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w = r.named[round.Name]
+	if w == nil {
+		isNew = true
+		w = r.add(keys, round.Kind)
+		w.name = round.Name
+		for _, key := range keys {
+			w.bytes += placeOverhead + len(key)
+		}
+		r.named[w.name] = w
+	}
+	r.endAbsence(w)
+	w.rounds++
+	if w.wasTold {
+		w.wasTold = false
+		r.putBack(w)
+	}
+	return w, isNew
+}
+
+// EndRound keeps a waiter's place, and its turn if it has one, for turnTime.
+func (r *Room) EndRound(w *Waiter, wasCalled bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w.rounds--
+	w.wasTold = wasCalled
+	switch {
+	case w.hasLeft, w.rounds > 0:
+	case r.awayBytes+w.bytes > maxAwayBytes:
+		r.remove(w)
+	default:
+		r.beginAbsence(w)
+	}
+}
+
+func (r *Room) beginAbsence(w *Waiter) {
+	r.awayBytes += w.bytes
+	var timer *time.Timer
+	timer = time.AfterFunc(turnTime, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if w.absence == timer {
+			r.remove(w)
+		}
+	})
+	w.absence = timer
+}
+
+func (r *Room) endAbsence(w *Waiter) {
+	if w.absence != nil {
+		w.absence.Stop()
+		w.absence = nil
+		r.awayBytes -= w.bytes
+	}
+}
+
+// Dismiss is Leave for the waiter with a name, if there is one.
+func (r *Room) Dismiss(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w := r.named[name]; w != nil {
+		r.remove(w)
+	}
+}
+
+func (r *Room) forgetName(w *Waiter) {
+	r.endAbsence(w)
+	delete(r.named, w.name)
+}

@@ -1,0 +1,17 @@
+# New pops starved a blocked waiter
+
+Status: fixed.
+
+Found by a test of the commands by someone who did not write that code.
+
+**How it showed.** A worker gave a token back and asked again in one pipeline. Another timed out after 8 s, while 357 to 467 later pops were served.
+
+**The cause.** A pop made its first attempt without a look at the line. A waiter whose attempt found nothing went to the back.
+
+**The fix.** A pop that finds others waiting joins them first. It makes an attempt when it is called or its time is up, and at once if it is malformed or a key has another type. A waiter that finds nothing keeps its place.
+
+**The test.** `server.TestANewPopGoesBehindThoseThatWait`, `TestAPopBehindOthersGetsWhatNeedsNoTurn` and `compat.TestAnEdgeServesItsWaitersInTurn`.
+
+**What is left.** An edge or a Go client looks only for waiters of its own login, so its new pop can pass one that waits by another way. So can the attempt at a time-out. Without that attempt, a null might contradict a read.
+
+**The cost.** Such a pop replies null one write's time after its time-out.
