@@ -127,7 +127,7 @@ These things differ from Redis:
 - **Its reply counts only the subscribers of the node that took it,** and is 0 in a script.
 - `PUBSUB` counts all nodes that answer within 1.5 s, and takes as long as two writes.
 - Subscriptions, `PUBSUB`, `CONFIG SET` and the commands for caching are refused inside `MULTI`. Subscriptions and the commands for caching cannot be `TAGGED`.
-- Tracking may invalidate keys that have not changed. A script tracks only its declared keys, and `perch:log` is not tracked. `REDIRECT` needs a connection of the same user, at the same node or edge.
+- Tracking may invalidate keys that have not changed. After a script on `bull:` or `asynq:`, the next change there invalidates all keys. `perch:log` is not tracked. `REDIRECT` needs a connection of the same user, at the same node or edge.
 
 **Set `TryNextAfter` to 4 s in rueidislock.** By default it gives a write 20 ms, and can then wait for ever.
 

@@ -16,7 +16,7 @@
 //	cache.go     reads that the cache answers
 //	info.go      what the edge says of its cache
 //	listening.go subscriptions and tracking
-//	feed.go      what brings those their news from some node, with feedline.go
+//	feed.go      what brings those their news from some node, with feedline.go and feedkeys.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
 //	collector.go how much garbage may gather
@@ -91,6 +91,7 @@ type Edge struct {
 	memory    budget
 	courier   *notify.Courier
 	strangers *lobby.Lobby // the connections that have never logged in
+	keyRoom   atomic.Int64 // see feedKeys
 	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex
@@ -105,6 +106,7 @@ func New(o Options) *Edge {
 	e := &Edge{options: o, conns: map[*conn]struct{}{}}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
+	e.keyRoom.Store(e.memory.limit / 4)
 	e.strangers = lobby.New(o.MaxConnections)
 	e.upstreams = newUpstreams(&e.options)
 	e.upstreams.warmUp()

@@ -46,6 +46,10 @@ type feed struct {
 	life   context.Context
 	end    context.CancelFunc
 
+	keys feedKeys
+
+	caughtUpAt int // how much input the connection had received at the last CatchUp
+
 	answers chan error // one for each request
 
 	mu        sync.Mutex
@@ -70,6 +74,8 @@ type feed struct {
 func newFeed(c *conn, sink notify.Sink, writer uint64) *feed {
 	f := &feed{conn: c, login: c.upstream.login, writer: writer, sink: sink, answers: make(chan error, 1)}
 	f.life, f.end = context.WithCancel(c.alive)
+	f.keys.room = &c.edge.keyRoom
+	context.AfterFunc(f.life, f.keys.close)
 	go f.run()
 	return f
 }
@@ -107,12 +113,13 @@ func (f *feed) Add(kind notify.Kind, names [][]byte) error {
 
 // track asks once even if there are no keys, since that turns tracking on.
 func (f *feed) track(keys [][]byte) error {
+	f.keys.add(keys)
 	for {
 		some := keys[:min(len(keys), namesPerRequest)]
 		keys = keys[len(some):]
 		err := f.call(notify.RequestAdd, notify.Key, some, nil)
 		if err == errNoFeed {
-			f.sink.Push(notify.Push{Type: notify.Invalidation})
+			f.invalidateCache()
 			return nil
 		}
 		if err != nil || len(keys) == 0 {
@@ -123,7 +130,18 @@ func (f *feed) track(keys [][]byte) error {
 
 // Remove implements notify.Source. If no node answers, the next is never told of the names.
 func (f *feed) Remove(kind notify.Kind, names [][]byte) {
+	if kind == notify.Key {
+		f.keys.take()
+	}
 	_ = f.call(notify.RequestRemove, kind, names, func(name []byte) { delete(f.interests[kind], string(name)) })
+}
+
+// CatchUp implements notify.Source. One call serves all commands that had arrived by then.
+func (f *feed) CatchUp() {
+	if f.caughtUpAt != f.conn.received {
+		f.caughtUpAt = f.conn.received
+		_ = f.call(notify.RequestCatchUp, notify.Channel, nil, nil)
+	}
 }
 
 // call changes the interests before it asks. The node may send messages for a new name, and be lost before its answer.
@@ -223,7 +241,7 @@ func (f *feed) run() {
 			f.sink.Push(notify.CutFor("no node could go on with them: " + err.Error()))
 			return
 		default: // Nobody is tracking the prefixes.
-			f.sink.Push(notify.Push{Type: notify.Invalidation})
+			f.invalidateCache()
 			clock.Sleep(f.life, outageRest)
 		}
 	}
@@ -253,7 +271,7 @@ func (f *feed) lose() (wasWorking bool) {
 	f.isStale = false
 	f.mu.Unlock()
 	if wasWorking && f.life.Err() == nil {
-		f.sink.Push(notify.Push{Type: notify.Invalidation})
+		f.invalidateCache()
 	}
 	return wasWorking
 }
@@ -294,6 +312,7 @@ func (f *feed) take(p notify.Push, out *outbox) error {
 			return errTooManyMessages
 		}
 	case notify.Invalidation:
+		f.keys.forget(p)
 		f.sink.Push(p)
 	case notify.Refusal:
 		err := errors.New(string(p.Name))
@@ -340,7 +359,7 @@ func (f *feed) acknowledge(out *outbox) {
 // after the opening was made, so it is sent again. To repeat one does no harm.
 func (f *feed) takeOver(out *outbox) {
 	if f.started { // Nobody was tracking the prefixes meanwhile.
-		f.sink.Push(notify.Push{Type: notify.Invalidation})
+		f.invalidateCache()
 	}
 	f.started = true
 	f.mu.Lock()

@@ -12,6 +12,7 @@ import (
 //
 //	CLIENT LISTEN ADD kind name…
 //	CLIENT LISTEN REMOVE kind name…
+//	CLIENT LISTEN CATCHUP 0
 //	CLIENT LISTEN WRITER number
 //	CLIENT LISTEN START 0
 //	CLIENT LISTEN RESUME position
@@ -28,11 +29,12 @@ const NoLoop = "NOLOOP"
 
 // The requests.
 const (
-	RequestAdd    = "ADD"
-	RequestRemove = "REMOVE"
-	RequestWriter = "WRITER"
-	RequestStart  = "START"
-	RequestResume = "RESUME"
+	RequestAdd     = "ADD"
+	RequestRemove  = "REMOVE"
+	RequestCatchUp = "CATCHUP"
+	RequestWriter  = "WRITER"
+	RequestStart   = "START"
+	RequestResume  = "RESUME"
 )
 
 const (
@@ -104,6 +106,8 @@ func carryOut(source resumableSource, request string, number uint64, names [][]b
 		return source.Add(Kind(number), names)
 	case request == RequestRemove:
 		source.Remove(Kind(number), names)
+	case request == RequestCatchUp:
+		source.CatchUp()
 	case request == RequestStart:
 		source.Start()
 	default:

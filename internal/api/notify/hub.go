@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -147,7 +148,10 @@ func (h *Hub) invalidate(key []byte, n *notice.Notice) {
 		}
 		l.sink.Push(Push{Type: Invalidation, Body: body})
 	}
-	h.tracked.invalidate(key, n, tell)
+	h.tracked.invalidate(key, key, n, tell)
+	if group := roster.GroupOf(key); group != nil { // A script may have read any key of its groups.
+		h.tracked.invalidate(group, key, n, func(l *Listener) { l.sink.Push(Push{Type: Invalidation, Body: NewBody(group, nil)}) })
+	}
 	h.topics.prefixes.visit(key, func(_ string, listeners audience) {
 		for l := range listeners {
 			if l.writer != n.Writer && mayRead(l.user, key) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -90,7 +91,7 @@ func (l *Listener) track(keys [][]byte) {
 	}
 	reader := reader{listener: l, epoch: l.epoch.Load(), seen: h.log.Position()}
 	for _, key := range keys {
-		if mayRead(l.user, key) {
+		if roster.IsWholeGroup(key) || mayRead(l.user, key) {
 			h.tracked.add(key, reader)
 		} else if l.resumable { // An edge would take the key for tracked, and another node may allow its read.
 			l.sink.Push(Push{Type: Invalidation, Body: NewBody(key, nil)})
@@ -129,6 +130,9 @@ func (l *Listener) Remove(kind Kind, names [][]byte) {
 		}
 	}
 }
+
+// CatchUp implements Source, for the messages that this node has applied.
+func (l *Listener) CatchUp() { l.hub.Dispatch() }
 
 // Close implements Source.
 func (l *Listener) Close() {

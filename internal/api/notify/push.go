@@ -148,6 +148,9 @@ type Source interface {
 	// Remove returns once nothing more will be pushed for these names. For a Key, it forgets all keys.
 	Remove(kind Kind, names [][]byte)
 
+	// CatchUp returns once all messages that have been acknowledged are pushed, unless the log cannot be reached.
+	CatchUp()
+
 	Interests() *Interests
 	Close()
 }

@@ -95,6 +95,8 @@ func (s *Session) unsubscribe(kind Kind, names [][]byte) {
 	if len(s.interests()[kind]) == 0 {
 		return
 	}
+	s.source.CatchUp()
+	s.drain(s.backlog()) // No delivery could take the lock meanwhile.
 	s.source.Remove(kind, names)
 	s.drain(s.bytesThroughLast(func(p Push) bool { return p.Type == Message && !s.interests().brought(p) }))
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/protocol/roster"
 )
 
 const (
@@ -108,7 +109,8 @@ func (s *trackedShard) evictAny() {
 }
 
 // invalidate tells and forgets the readers that may have missed a change. The writer itself stays, since it may keep what it wrote.
-func (t *tracked) invalidate(key []byte, n *notice.Notice, tell func(*Listener)) {
+// The tracked key is the changed one, or its group.
+func (t *tracked) invalidate(key, changed []byte, n *notice.Notice, tell func(*Listener)) {
 	s := t.shardOf(key)
 	s.Lock()
 	defer s.Unlock()
@@ -121,6 +123,8 @@ func (t *tracked) invalidate(key []byte, n *notice.Notice, tell func(*Listener))
 		switch {
 		case r.isGone():
 		case n.Position <= r.seen, n.Writer == r.listener.writer:
+			staying = append(staying, r)
+		case roster.IsWholeGroup(key) && !mayRead(r.listener.user, changed):
 			staying = append(staying, r)
 		default:
 			tell(r.listener)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/roster"
 )
 
 // maxPrefixes bounds the search for prefixes that overlap.
@@ -286,7 +287,7 @@ func (s *Session) sendInvalidation(p Push) {
 	default:
 		return
 	}
-	if p.Body == nil {
+	if p.Body == nil || roster.IsWholeGroup(p.Name) { // Nobody knows which of a group's keys a script has read.
 		s.sendScratch(version.AppendNull(out))
 	} else {
 		s.sendScratch(resp.AppendCommand(out, p.Name))

@@ -72,7 +72,7 @@ type conn struct {
 	dead    bool // no more replies are sent
 	backlog
 	outbox    outbox
-	blockedBy *pending // an untagged pop, or a transaction that may change the name, which is not over
+	blockedBy *pending // an untagged pop, a change of subscriptions, or a transaction that may change the name, which is not over
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 

@@ -23,6 +23,8 @@ type listening struct {
 	writer  uint64       // marks its writes under NOLOOP
 
 	tracked [][]byte // the keys of the request that is being taken
+
+	caughtUpAt int // how much input the connection had received at the last CatchUp
 }
 
 // listenCommands are rows of localCommands.
@@ -131,6 +133,11 @@ func (c *conn) heedLocal(r *request) {
 	default:
 		c.listen()
 	}
+}
+
+// changesSubscriptions reports whether the commands behind this one must not be judged until it has run.
+func (p *pending) changesSubscriptions() bool {
+	return p.local != nil && len(p.args) > 0 && notify.LookupVerb(p.args[0]) != nil
 }
 
 // replyWith takes a reply in RESP3. A plain OK, as of CLIENT CACHING, does not part the writes around it.
@@ -267,6 +274,16 @@ func (s source) Add(kind notify.Kind, names [][]byte) error {
 		}
 	}
 	return s.Listener.Add(kind, names)
+}
+
+// CatchUp needs a barrier, since PUBLISH is acknowledged before a far node has applied it. One serves all commands that had arrived by then.
+func (s source) CatchUp() {
+	if c := s.conn; c.listening.caughtUpAt != c.input.received {
+		c.listening.caughtUpAt = c.input.received
+		c.server.passBarrier(c.alive)
+		c.order.ForgetTime()
+	}
+	s.Listener.CatchUp()
 }
 
 func (s source) Close() {

@@ -125,6 +125,9 @@ func (c *conn) postpone(r *request) {
 	if p.locals != nil && p.locals.mayRename { // The writes behind it would start before its steps have run.
 		c.blockedBy = p
 	}
+	if p.changesSubscriptions() {
+		c.blockedBy = p
+	}
 	p.taken = c.age()
 	if c.order.Idle() {
 		c.progressAt = p.taken

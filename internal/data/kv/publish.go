@@ -150,15 +150,14 @@ func (o *op) announce(position uint64) {
 }
 
 // ShownKeys returns the keys whose values a client may keep from a command's reply. The result may be part of args.
+// A script's keys include those that stand for its groups.
 func (c *Command) ShownKeys(args [][]byte) (keys [][]byte) {
 	switch {
 	case c.IsTransaction():
 		for command, step := range steps(args) {
 			keys = append(keys, command.ShownKeys(step)...)
 		}
-	case c.IsEval():
-		keys = DeclaredKeys(args)
-	case c.Kind == Read:
+	case c.IsEval(), c.Kind == Read:
 		keys = c.Keys.Of(args)
 	}
 	return keys

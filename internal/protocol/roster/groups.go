@@ -37,8 +37,8 @@ func Unit(key []byte) []byte {
 	return key
 }
 
-// isWholeGroup reports whether a key stands for all of a group.
-func isWholeGroup(key []byte) bool { return string(key) == bullGroup || string(key) == asynqGroup }
+// IsWholeGroup reports whether a key stands for all of a group.
+func IsWholeGroup(key []byte) bool { return string(key) == bullGroup || string(key) == asynqGroup }
 
 func groupSpan(prefix string) Span {
 	start, end := Interval(prefix)

@@ -46,7 +46,7 @@ type Keys []Span
 
 // Contains reports whether key is in the set. It is on the read path.
 func (k Keys) Contains(key []byte) bool {
-	if isWholeGroup(key) { // R23
+	if IsWholeGroup(key) { // R23
 		return k.coversSpan(groupSpan(string(key)))
 	}
 	if len(k) == 1 {

@@ -109,7 +109,7 @@ func (v *View) Majority() int { return len(v.Voters)/2 + 1 }
 
 // Audience returns the audience of a write to key.
 func (v *View) Audience(key []byte) *Audience {
-	if isWholeGroup(key) { // R23
+	if IsWholeGroup(key) { // R23
 		return v.groups[string(key)]
 	}
 	return v.audiences[v.RangeOf(key)]

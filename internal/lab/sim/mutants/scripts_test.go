@@ -8,10 +8,10 @@ func init() {
 			{"gate.Gate.id", `roster.Unit(key)`, `key[:]`},
 		}},
 		{"R23/a_write_waits_for_the_whole_group", "sim.TestR23AScriptWaitsForTheRespondersOfAllItsGroup", wrongAnswer, []patch{
-			{"roster.View.Audience", `isWholeGroup(key)`, `false`},
+			{"roster.View.Audience", `IsWholeGroup(key)`, `false`},
 		}},
 		{"R23/a_reader_responds_for_the_whole_group", "sim.TestR23OnlyAResponderOfAllItsGroupRunsAScript", wrongAnswer, []patch{
-			{"roster.Keys.Contains", `isWholeGroup(key)`, `false`},
+			{"roster.Keys.Contains", `IsWholeGroup(key)`, `false`},
 		}},
 		{"R23/no_other_key", "kv.TestAScriptThatIsStoppedHasNoEffect", unitTest, []patch{
 			{"kv.scriptHost.admit", `!known && !hasKey(`, `false && !hasKey(`},
