@@ -30,7 +30,7 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 	}
 	waiter := &Waiter{client: c, pop: pop}
 	defer waiter.Close()
-	if waiter.IsBehindOthers() {
+	if waiter.GoesBehindOthers() {
 		if _, err := waiter.Await(ctx, deadline); err != nil {
 			return Reply{}, err
 		}

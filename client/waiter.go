@@ -21,6 +21,8 @@ type Waiter struct {
 	client *Client
 	pop    blocking.Pop
 
+	isUntried bool // until its first round is over
+
 	// These are set by the first Await.
 	name    string
 	unwatch func() bool
@@ -58,9 +60,10 @@ func (c *Client) NewWaiter(args [][]byte) *Waiter {
 	return &Waiter{client: c, pop: pop}
 }
 
-// IsBehindOthers reports whether a new pop must Await its turn before its first attempt. It must still make one at its deadline.
-func (w *Waiter) IsBehindOthers() bool {
-	return w.pop.IsWellFormed && w.client.awaited.hasAny(w.pop.Keys)
+// GoesBehindOthers reports whether a new pop must Await its turn before its first attempt. It must still make one at its deadline.
+func (w *Waiter) GoesBehindOthers() bool {
+	w.isUntried = w.pop.IsWellFormed && w.client.awaited.hasAny(w.pop.Keys)
+	return w.isUntried
 }
 
 // Await reports true when an attempt is worth making, and false at the deadline. The place is given up when ctx ends.
@@ -71,16 +74,20 @@ func (w *Waiter) Await(ctx context.Context, deadline time.Time) (bool, error) {
 		c.awaited.add(w.pop.Keys, 1)
 		w.unwatch = context.AfterFunc(ctx, w.leave)
 	}
-	return c.awaitInRounds(deadline, func(wait time.Duration) (Reply, error) {
-		reply, err := c.Run(ctx, awaitCommand(w.pop.Keys, blocking.Round{Timeout: wait, Kind: w.pop.Kind, Name: w.name}.String()))
-		switch refusal, _ := errors.AsType[ServerError](err); {
-		case string(refusal) == blocking.ErrNotTimeout.Error(): // This node is yet to be upgraded.
-			return c.Run(ctx, awaitCommand(w.pop.Keys, inSeconds(wait)))
-		case refusal.Code() == "NOPERM": // The attempt will get the pop's own error.
-			return Reply{Int: 1}, nil
-		}
-		return reply, err
-	})
+	return c.awaitInRounds(deadline, func(wait time.Duration) (Reply, error) { return w.runRound(ctx, wait) })
+}
+
+func (w *Waiter) runRound(ctx context.Context, wait time.Duration) (Reply, error) {
+	round := blocking.Round{Timeout: wait, Kind: w.pop.Kind, Name: w.name, IsUntried: w.isUntried}
+	reply, err := w.client.Run(ctx, awaitCommand(w.pop.Keys, round.String()))
+	w.isUntried = w.isUntried && err != nil
+	switch refusal, _ := errors.AsType[ServerError](err); {
+	case string(refusal) == blocking.ErrNotTimeout.Error(): // This node is yet to be upgraded.
+		return w.client.Run(ctx, awaitCommand(w.pop.Keys, inSeconds(wait)))
+	case refusal.Code() == "NOPERM": // The attempt will get the pop's own error.
+		return Reply{Int: 1}, nil
+	}
+	return reply, err
 }
 
 // Close passes the turn on. It returns at once.

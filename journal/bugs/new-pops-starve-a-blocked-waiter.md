@@ -8,7 +8,7 @@ Found by a test of the commands by someone who did not write that code.
 
 **The cause.** A pop made its first attempt without a look at the line. A waiter whose attempt found nothing went to the back.
 
-**The fix.** A pop that finds others waiting joins them first. It makes an attempt when it is called or its time is up, and at once if it is malformed or a key has another type. A waiter that finds nothing keeps its place.
+**The fix.** A pop that finds others waiting joins them first. It makes an attempt when it is called or its time is up, at once if it is malformed, and within 0.5 s if a key has another type. A waiter that finds nothing keeps its place.
 
 **The test.** `server.TestANewPopGoesBehindThoseThatWait`, `TestAPopBehindOthersGetsWhatNeedsNoTurn` and `compat.TestAnEdgeServesItsWaitersInTurn`.
 

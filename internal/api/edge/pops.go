@@ -70,7 +70,7 @@ func (r *request) continuePop(reply []byte) bool {
 
 // defersPop is for a request that is about to start. It sends a pop behind those that already wait for its keys.
 func (r *request) defersPop() bool {
-	if r.pop == nil || !r.pop.waiter.IsBehindOthers() {
+	if r.pop == nil || !r.pop.waiter.GoesBehindOthers() {
 		return false
 	}
 	r.pop.isDeferred = true

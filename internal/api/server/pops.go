@@ -127,23 +127,13 @@ func (c *conn) startWait(p *pending) {
 	})
 }
 
-// awaitTurn reports whether an attempt is due. Only an attempt can say that a key is empty, or of the wrong type.
+// awaitTurn reports whether an attempt is due. Only an attempt can say that a key is empty.
 func (p *pending) awaitTurn() (goesOn bool, failure error) {
 	c, pop := p.conn, p.pop
-	if !pop.hasAttempted && c.holdsOtherKind(pop.Keys, pop.Kind) {
-		return true, nil
-	}
-	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, time.Until(pop.deadline))
+	round := blocking.Round{Timeout: time.Until(pop.deadline), Kind: pop.Kind, IsUntried: !pop.hasAttempted}
+	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
 	timedOut := !time.Now().Before(pop.deadline)
 	return called || timedOut && !pop.hasAttempted, failure
-}
-
-// holdsOtherKind may wait for the disk.
-func (c *conn) holdsOtherKind(keys [][]byte, wanted blocking.Kind) bool {
-	return slices.ContainsFunc(keys, func(key []byte) bool {
-		kind, _ := kv.Poppable(c.server.options.State, key)
-		return kind != blocking.Missing && kind != wanted
-	})
 }
 
 func (c *conn) attemptAgain(p *pending) {
@@ -182,16 +172,13 @@ func (p *pending) awaitRound(keys [][]byte, round blocking.Round) (called bool, 
 	case round.Name == "":
 		onlooker := room.Watch(keys)
 		defer room.Leave(onlooker)
-		return p.awaitElements(p.wanted, onlooker, keys, round.Timeout)
+		return p.awaitElements(p.wanted, onlooker, keys, round)
 	case round.Kind == blocking.Missing:
 		room.Dismiss(round.Name)
 		return false, nil
 	}
-	waiter, isNew := room.BeginRound(keys, round)
-	called = isNew && c.holdsOtherKind(keys, round.Kind) // It may have made no attempt yet.
-	if !called {
-		called, failure = p.awaitElements(p.wanted, waiter, keys, round.Timeout)
-	}
+	waiter := room.BeginRound(keys, round)
+	called, failure = p.awaitElements(p.wanted, waiter, keys, round)
 	if failure != nil || c.hasGone() {
 		room.Leave(waiter)
 	}
@@ -200,16 +187,23 @@ func (p *pending) awaitRound(keys [][]byte, round blocking.Round) (called bool, 
 }
 
 // awaitElements runs on a goroutine of its own. Like a blocked XREAD, it gives up early rather than hold up its connection's end.
-func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys [][]byte, timeout time.Duration) (called bool, failure error) {
+func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys [][]byte, round blocking.Round) (called bool, failure error) {
 	c, o := p.conn, &p.conn.server.options
 	p.hasBlocked = true
 	room := o.Machine.Waiters()
+	began := time.Now()
 	call := room.Called(w)
-	expired, checks := time.After(timeout), time.Tick(leaseCheck)
-	for currentAt := time.Now(); ; {
+	expired, checks := time.After(round.Timeout), time.Tick(leaseCheck)
+	for currentAt := began; ; {
 		for _, key := range keys {
 			kind, size := kv.Poppable(o.State, key)
+			if round.IsUntried && kind != blocking.Missing && kind != round.Kind {
+				return true, nil
+			}
 			room.Note(key, kind, size)
+		}
+		if time.Since(began) >= leaseCheck { // The writes before the pop have run, and it waits on through later ones.
+			round.IsUntried = false
 		}
 		select {
 		case <-call:

@@ -18,26 +18,28 @@ const (
 	placeOverhead = 512
 )
 
-// A Round is the last argument of AWAITKEYS: "timeout", or "timeout:kind:name".
+// A Round is the last argument of AWAITKEYS: "timeout", or "timeout:kind:untried:name".
 type Round struct {
 	Timeout time.Duration
 	Kind    Kind   // Missing says that the named waiter's command is over
 	Name    string // empty for an onlooker
+
+	IsUntried bool // the pop is new and has made no attempt, so it is also called for a key of the wrong kind
 }
 
 // String spells a round that has a name.
 func (r Round) String() string {
-	return fmt.Sprintf("%s:%d:%s", strconv.FormatFloat(r.Timeout.Seconds(), 'f', -1, 64), r.Kind, r.Name)
+	return fmt.Sprintf("%s:%d:%t:%s", strconv.FormatFloat(r.Timeout.Seconds(), 'f', -1, 64), r.Kind, r.IsUntried, r.Name)
 }
 
 // ParseRound reads either form.
 func ParseRound(arg []byte) (r Round, err error) {
-	if parts := bytes.SplitN(arg, []byte(":"), 3); len(parts) == 3 {
+	if parts := bytes.SplitN(arg, []byte(":"), 4); len(parts) == 4 {
 		kind, err := strconv.ParseUint(string(parts[1]), 10, 8)
-		if err != nil || Kind(kind) >= Other || len(parts[2]) > maxNameSize {
+		if err != nil || Kind(kind) >= Other || len(parts[3]) > maxNameSize {
 			return r, ErrNotTimeout
 		}
-		r = Round{Kind: Kind(kind), Name: string(parts[2])}
+		r = Round{Kind: Kind(kind), IsUntried: string(parts[2]) == "true", Name: string(parts[3])}
 		arg = parts[0]
 	}
 	r.Timeout, err = ParseTimeout(arg)
@@ -54,12 +56,11 @@ type remote struct {
 }
 
 // BeginRound finds or adds the waiter with a name. EndRound must follow.
-func (r *Room) BeginRound(keys [][]byte, round Round) (w *Waiter, isNew bool) {
+func (r *Room) BeginRound(keys [][]byte, round Round) *Waiter {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w = r.named[round.Name]
+	w := r.named[round.Name]
 	if w == nil {
-		isNew = true
 		w = r.add(keys, round.Kind)
 		w.name = round.Name
 		for _, key := range keys {
@@ -73,7 +74,7 @@ func (r *Room) BeginRound(keys [][]byte, round Round) (w *Waiter, isNew bool) {
 		w.wasTold = false
 		r.putBack(w)
 	}
-	return w, isNew
+	return w
 }
 
 // EndRound keeps a waiter's place, and its turn if it has one, for turnTime.

@@ -91,7 +91,7 @@ func TestAWaiterThatFoundNothingKeepsItsPlace(t *testing.T) {
 
 func TestANamedWaiterKeepsItsPlaceUntilItStaysAway(t *testing.T) {
 	play(t, func(s *scene) {
-		round, err := ParseRound([]byte(Round{time.Second, List, "name"}.String()))
+		round, err := ParseRound([]byte(Round{Timeout: time.Second, Kind: List, Name: "name"}.String()))
 		if err != nil {
 			s.t.Fatal(err)
 		}
