@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/perchdb/perch/internal/api/notify"
@@ -22,6 +23,8 @@ func (h *heardPushes) Push(p notify.Push) {
 func TestAFeedPassesOnOnlyWholeCommands(t *testing.T) {
 	var heard heardPushes
 	f := &feed{sink: &heard, life: t.Context()}
+	f.keys.room = new(atomic.Int64) // With no room for names, a cached key takes a flush.
+	cached := [][]byte{[]byte("key")}
 	out := newOutbox(new(budget), io.Discard, nil)
 	receive := func(pushes ...notify.Push) {
 		for _, p := range pushes {
@@ -36,7 +39,9 @@ func TestAFeedPassesOnOnlyWholeCommands(t *testing.T) {
 	receive(paused, notify.Push{Type: notify.Ack, Position: 4})
 	f.interests.Add(notify.Channel, "news")
 	receive(message("a"), notify.Push{Type: notify.Mark, Position: 5}, message("b"))
+	f.keys.add(cached)
 	f.lose()
+	f.keys.add(cached)
 	if requests := f.opening(); !bytes.HasSuffix(requests, notify.AppendRequest(nil, notify.RequestResume, 5, nil)) {
 		t.Errorf("the next node gets %q", requests)
 	}

@@ -49,8 +49,10 @@ func (k *feedKeys) add(keys [][]byte) {
 }
 
 func (k *feedKeys) charge(bytes int64) {
-	k.bytes += bytes
-	k.room.Add(-bytes)
+	if bytes != 0 {
+		k.bytes += bytes
+		k.room.Add(-bytes)
+	}
 }
 
 // forget must come before an invalidation is pushed.

@@ -95,7 +95,7 @@ func TestANamedWaiterKeepsItsPlaceUntilItStaysAway(t *testing.T) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		first, _ := s.BeginRound(keys, round)
+		first := s.BeginRound(keys, round)
 		s.waiters = append(s.waiters, first)
 		s.join(2)
 		for range 3 {

@@ -51,6 +51,12 @@ func init() {
 		{"R28/an_evicted_key_is_invalidated", "server.TestTrackedKeysAreBounded", unitTest, []patch{
 			{"notify.trackedShard.evictAny", `!r.isGone()`, `false`},
 		}},
+		{"R28/a_scripts_groups_are_tracked", "server.TestAScriptsUndeclaredKeysAreTracked", unitTest, []patch{
+			{"notify.Session.sendInvalidation", ` || roster.IsWholeGroup(p.Name)`, ` || roster.IsWholeGroup(nil)`},
+		}},
+		{"R28/a_group_tells_only_of_readable_keys", "server.TestAScriptsUndeclaredKeysAreTracked", unitTest, []patch{
+			{"notify.tracked.invalidate", `!mayRead(r.listener.user, changed)`, `false`},
+		}},
 		{"R28/an_invalidated_key_is_tracked_again", "notify.TestAKeyIsTrackedAheadOnlyUntilItIsInvalidated", unitTest, []patch{
 			{"notify.reads.isUntracked", `k.trackedAt != k.invalidations+r.flushes+1`, `k.trackedAt == 0`},
 		}},
