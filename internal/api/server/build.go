@@ -69,7 +69,10 @@ func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
 }
 
 func (c *conn) deliver(p *parcel) {
-	if c.server.outgoing.deliver(p) != nil {
+	c.beginWrite()
+	err := c.server.outgoing.deliver(p)
+	c.endWrite()
+	if err != nil {
 		c.failWrite()
 	}
 	c.order.ForgetTime()

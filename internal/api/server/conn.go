@@ -93,6 +93,7 @@ type conn struct {
 	mail     mailbox
 	finisher sync.WaitGroup
 	scouting scouting
+	spool    spool
 	counters counters
 	tallies  diagnosis.Tallies
 	streak   streak
@@ -417,7 +418,10 @@ func (c *conn) write() {
 	}
 	c.written += len(c.out)
 	c.counters.sent.Add(uint64(len(c.out)))
-	if _, err := c.socket.Write(c.out); err != nil {
+	c.beginWrite()
+	_, err := c.socket.Write(c.out)
+	c.endWrite()
+	if err != nil {
 		c.failWrite()
 	}
 }

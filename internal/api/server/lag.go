@@ -70,13 +70,13 @@ func (c *conn) watchLag(rest []request) {
 	c.lag.sample(now, inHand, c.unreadBytes())
 }
 
-// unreadBytes returns how much input the kernel holds. Where that is not known, no read
+// unreadBytes returns how much input the kernel and the spool hold. Where that is not known, no read
 // is ever refused for lagging.
 func (c *conn) unreadBytes() int {
 	if c.lender == nil {
 		return 0
 	}
-	return c.lender.Unread()
+	return c.lender.Unread() + int(c.spool.size.Load())
 }
 
 // wireSize is about what the request took in the input.

@@ -6,7 +6,6 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/logid"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 var errTokenOfAnother = errors.New("ERR the transaction had no effect, because another write has used its ONCE token: give each write its own")
@@ -21,7 +20,7 @@ func (r *request) isOnceTransaction() bool {
 // connection is read again, and not later, when its turn comes.
 func (c *conn) claimOnce(command []byte, final bool) []byte {
 	rule := c.server.options.Machine.Once
-	kv.SetKnownTick(command, rule.Understate(poll.KnownBeforeRead(c.socket)))
+	kv.SetKnownTick(command, rule.Understate(c.knownBeforeInput()))
 	if final {
 		command = kv.MakeFinal(command)
 	}

@@ -34,15 +34,9 @@ func (c *conn) receive() {
 		c.lender.HurryReads(true)
 		defer c.lender.HurryReads(false)
 	}
+	defer c.closeSpool()
 	for timed := false; ; timed = c.input.grown() {
-		n, err := c.socket.Read(c.input.space())
-		switch {
-		case err != poll.ErrEmpty:
-		case n > 0: // TLS may give both, and a guest would read over these bytes
-			err = nil
-		default:
-			err = c.lender.Lend(guest{c})
-		}
+		n, err := c.readInput()
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			c.hungUp.Store(true)
 		}
@@ -139,6 +133,20 @@ func (g guest) Answer() bool {
 func (g guest) Send() {
 	g.flush()
 	g.withdraw()
+}
+
+// BeginWait implements poll.Waiting.
+func (g guest) BeginWait() {
+	g.spool.reading.Unlock()
+	g.mu.Lock()
+	g.beginWrite()
+}
+
+// EndWait implements poll.Waiting.
+func (g guest) EndWait() {
+	g.endWrite()
+	g.mu.Unlock()
+	g.spool.reading.Lock()
 }
 
 func (g guest) withdraw() {

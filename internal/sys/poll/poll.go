@@ -99,6 +99,13 @@ type Lender interface {
 	HurryWrites(bool)
 }
 
+// Waiting is a Guest that is to know when Lend sends what it has left, which takes as long as the client likes.
+// Both calls come on the owner's goroutine.
+type Waiting interface {
+	BeginWait()
+	EndWait()
+}
+
 // A Guest does a connection's work on a worker's time. Other connections are waiting, so
 // it does only what is quick.
 //

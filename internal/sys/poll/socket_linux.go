@@ -144,11 +144,21 @@ func (s *socket) Lend(guest Guest) error {
 	s.in.wait()
 	s.setGuest(nil)
 	if s.behind.Load() {
-		if _, err := s.Write(nil); err != nil {
+		if err := s.catchUp(guest); err != nil {
 			return err
 		}
 	}
 	return s.in.check()
+}
+
+// catchUp sends what a guest has left.
+func (s *socket) catchUp(guest Guest) error {
+	if w, ok := guest.(Waiting); ok {
+		w.BeginWait()
+		defer w.EndWait()
+	}
+	_, err := s.Write(nil)
+	return err
 }
 
 func (s *socket) setGuest(guest Guest) {
