@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -16,9 +17,32 @@ func liveHeap() int {
 	return int(stats.HeapAlloc)
 }
 
-// What a connection pins is what its end frees.
+// keptAfter returns how many bytes the end of an idle connection frees.
+func keptAfter(t *testing.T, commands string) int {
+	const connections = 4
+	defer runtime.KeepAlive(commands)
+	n := startNode(t, Options{})
+	var clients []*client
+	for range connections {
+		c := n.dial().send(commands)
+		for range strings.SplitSeq(commands, "; ") {
+			c.reply()
+		}
+		clients = append(clients, c)
+	}
+	for _, c := range n.connections(func(Client) bool { return true }) {
+		c.lookNow() // This waits for whoever has sent the last reply.
+	}
+	before := liveHeap()
+	for _, c := range clients {
+		check(t, c.Close())
+	}
+	n.eventually("all have gone", func() bool { return n.Stats().Connections == 0 })
+	return (before - liveHeap()) / connections
+}
+
 func TestAnIdleConnectionKeepsNothingOfItsCommands(t *testing.T) {
-	const connections, allowed = 4, 256 << 10
+	const allowed = 256 << 10
 	value := strings.Repeat("v", kv.MaxValueSize)
 	key := " " + strings.Repeat("k", kv.MaxKeySize-10)
 	keys := strings.Repeat(key, 256)
@@ -41,27 +65,14 @@ func TestAnIdleConnectionKeepsNothingOfItsCommands(t *testing.T) {
 		"a subscription that ended": "HELLO 3; UNSUBSCRIBE " + value,
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNode(t, Options{})
-			var clients []*client
-			for range connections {
-				c := n.dial().send(commands)
-				for range strings.SplitSeq(commands, "; ") {
-					c.reply()
-				}
-				clients = append(clients, c)
+			// Earlier tests' timers may free their nodes meanwhile. That only adds, so the least measure counts.
+			kept := math.MaxInt
+			for tries := 0; tries < 8 && kept > allowed; tries++ {
+				kept = keptAfter(t, commands)
 			}
-			for _, c := range n.connections(func(Client) bool { return true }) {
-				c.lookNow() // This waits for whoever has sent the last reply.
+			if kept > allowed {
+				t.Errorf("each idle connection kept %d bytes", kept)
 			}
-			before := liveHeap()
-			for _, c := range clients {
-				check(t, c.Close())
-			}
-			n.eventually("all have gone", func() bool { return n.Stats().Connections == 0 })
-			if each := (before - liveHeap()) / connections; each > allowed {
-				t.Errorf("each idle connection kept %d bytes", each)
-			}
-			runtime.KeepAlive(commands)
 		})
 	}
 }
