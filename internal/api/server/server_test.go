@@ -165,7 +165,7 @@ func TestServerWideLimits(t *testing.T) {
 	c.send("ONCE b INCR n; INCR n").expect("-OOM ...", ":2")
 
 	n.manual.Store(true)
-	c.send("SET k v GET")
+	c.send("SET k v") // With GET, its reply would be the only copy of a value, and so be kept.
 	n.nextCall().done(resp.AppendBulk(nil, make([]byte, 200<<10)), nil)
 	c.expect("-UNKNOWN ...")
 }
