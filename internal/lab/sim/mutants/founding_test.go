@@ -99,6 +99,12 @@ var founding = []mutant{
 	{"founding/promotion_is_saved_first", "sim.TestAPromotionIsOnDiskWhenItsCommandReturns", noProgress, []patch{
 		{"admin.Client.Promote", `!s.membersAreSaved()`, `false`},
 	}},
+	{"founding/follower_shows_the_promotion", "admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved", unitTest, []patch{
+		{"admin.Client.Promote", `m.Voter && s.node`, `s.node`},
+	}},
+	{"founding/follower_saw_the_promotion_saved", "admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved", unitTest, []patch{
+		{"admin.Survey.aVoterSawMembersSaved", `!n.MembersUnsaved`, `true`},
+	}},
 	{"founding/new_voter_has_a_whole_disk", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
 		{"replica.Replica.Promote", `|wire.WholeDisk`, ``},
 	}},
