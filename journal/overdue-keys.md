@@ -24,6 +24,10 @@ All of it but the part for caches applies from feature level 1. The code is in `
 A script's undeclared key was ended by a `DEL` among its effects. The simulator's checker failed 12 seeds of 60, since the script's result no longer followed from the entries before it.
 The script now finds such a key absent, and an `EXPIRED` entry is put before its own.
 
+## Cost
+In the state machine alone, a `SET` took about 6% longer than before, and one with `EX` 15%, since it looks at the old header twice. A `GET` took 53 to 61 ns, where it took 50.
+Those are the best of 24 short runs on a busy machine, so they are rough. They leave out the reading of the clock that a `GET` of a key with a TTL now needs.
+
 ## What remains
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.

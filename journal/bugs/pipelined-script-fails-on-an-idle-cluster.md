@@ -14,5 +14,6 @@ Found by the developers, and shown by a test of the commands by someone who did 
 To mend it, the log would have to stop the rest of that connection, and its node or edge send them all again. That is not built.
 
 **Tests.** `kv.TestACommandMayPassAWrongEstimate` and `TestWorkBeyondEstimatesIsBounded`. `TestNoPipelineFailsForItsEstimates` shows what is left, and is expected to fail.
+The offence `surprising-scripts` of `lab/abuse` demanded this bug's error. It now demands that of the limit on work.
 
 **Cost.** One user's wrong estimates can hold up the log for about 750 ms, as its scripts already could.

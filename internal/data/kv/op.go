@@ -250,7 +250,7 @@ func (o *op) call() []byte {
 		o.entry = nil
 		o.changes = nil
 	}
-	if c.hiddenKeys != nil {
+	if c.hidden != nil {
 		reply = o.endHiddenKeys(reply)
 	}
 	if !o.findRoomForReply(reply) {

@@ -142,7 +142,7 @@ func (o *op) endHiddenKeys(reply []byte) []byte {
 	c, stream := &o.desk.call, &o.machine.stream
 	oldID := resp.AppendBulk(nil, appendID(nil, stream.last+1))
 	var work int
-	o.endings, work = o.endOverdueKeys(nil, c.hiddenKeys, c.hiddenHashes)
+	o.endings, work = o.endOverdueKeys(nil, c.hidden.keys, c.hidden.hashes)
 	o.work += work
 	if o.machine.stopsHere() {
 		o.entry = nil
@@ -153,7 +153,7 @@ func (o *op) endHiddenKeys(reply []byte) []byte {
 	}
 	var patched []byte
 	done := 0
-	for _, start := range c.idStarts {
+	for _, start := range c.hidden.idStarts {
 		patched = resp.AppendBulk(append(patched, reply[done:start]...), appendID(nil, stream.last+1))
 		done = start + len(oldID)
 	}
@@ -165,10 +165,21 @@ type deadlineState struct {
 	firstDeadline int64 // the earliest of the keys that a read has shown, or zero
 	setsDeadline  bool
 
-	// See endHiddenKeys.
-	hiddenKeys   [][]byte
-	hiddenHashes []uint64
-	idStarts     []int // in the reply
+	hidden *hiddenKeys // usually nil
+}
+
+// hiddenKeys is what endHiddenKeys needs of a call.
+type hiddenKeys struct {
+	keys     [][]byte
+	hashes   []uint64
+	idStarts []int // in the reply
+}
+
+func (d *deadlineState) ownHidden() *hiddenKeys {
+	if d.hidden == nil {
+		d.hidden = new(hiddenKeys)
+	}
+	return d.hidden
 }
 
 // unlessOverdue takes each look at the i-th key's saved record.
@@ -185,8 +196,9 @@ func (c *call) hides(i int, deadline int64) bool {
 		if deadline > o.clock || o.isReap {
 			return false
 		}
-		c.hiddenKeys = append(c.hiddenKeys, c.keys[i])
-		c.hiddenHashes = append(c.hiddenHashes, c.hashes[i])
+		hidden := c.ownHidden()
+		hidden.keys = append(hidden.keys, c.keys[i])
+		hidden.hashes = append(hidden.hashes, c.hashes[i])
 		return true
 	}
 	if c.firstDeadline == 0 || deadline < c.firstDeadline {

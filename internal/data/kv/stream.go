@@ -217,7 +217,10 @@ func checkXadd(args [][]byte) error {
 
 // xadd does nothing but have an entry, as every write does.
 func xadd(c *call) error {
-	c.idStarts = append(c.idStarts, len(c.out))
+	if c.op.runsScripts {
+		hidden := c.ownHidden()
+		hidden.idStarts = append(hidden.idStarts, len(c.out))
+	}
 	return c.replyBulk(appendID(nil, c.op.machine.stream.last+1))
 }
 

@@ -18,7 +18,7 @@ func init() {
 		offence{name: "greedy-scripts", commit: repeatScript("EVAL", greedyScript), told: "script allocated over"},
 		offence{name: "greedy-read-scripts", commit: repeatScript("EVAL_RO", greedyScript), told: "script allocated over"},
 		offence{name: "held-read-scripts", commit: holdEndlessScripts, told: "script is too much work"},
-		offence{name: "surprising-scripts", commit: hideEndlessRuns, told: "more work than"},
+		offence{name: "surprising-scripts", commit: hideEndlessRuns, told: "script is too much work"},
 		offence{name: "new-scripts", commit: sendNewSources(1)},
 		offence{name: "new-large-scripts", commit: sendNewSources(6000)},
 	)
