@@ -110,7 +110,7 @@ func TestAHeldWriteIsDroppedIfItsClientHangsUp(t *testing.T) {
 
 // The write reaches the hold late, since it is behind a slow command.
 func TestAWriteThatAwaitsItsTurnIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
-	for _, commands := range []string{"ONCE token INCR b; PING; INCR a", "ONCE token INCR b; WATCH b; MULTI; INCR a; EXEC"} {
+	for _, commands := range []string{"ONCE token INCR b; PING; INCR a", "ONCE token INCR b; CLIENT SETNAME x; INCR a", "ONCE token INCR b; WATCH b; MULTI; INCR a; EXEC"} {
 		onSimulatedTime(t, 2*time.Second, func(t *testing.T, n *node, leaver *pipedClient) {
 			hold := n.sealedHold(allPaused)
 			mustSend(t, leaver, packet(commands))
