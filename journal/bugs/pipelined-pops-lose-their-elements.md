@@ -14,6 +14,6 @@ So an overdraft is at most the replies to the work that one user may have in fli
 
 **The test.** `compat.TestNoPopOfALongPipelineLosesItsElement` has a real node, and failed before. `server.TestNoReplyIsDroppedThatHasTheOnlyCopy` covers six kinds of write, and fails under its mutant.
 
-**The cost.** One or two small allocations for each write that may take data. A pipeline whose replies outrun its reader by 64 MiB is refused from there on, and not slowed.
+**The cost.** One or two small allocations for each write that may take data. A pipeline whose replies outrun its reader by 64 MiB is refused from there on, and not slowed: in the case above, 9,642 jobs arrived and 2,358 stayed in the list.
 
 **Not chosen.** To reserve the largest possible reply for each pop would allow 64 in flight, or about 300 a second across the world. An estimate from earlier replies is no bound, since the next element may be far larger.

@@ -10,7 +10,7 @@ Found by a test of the node's limits by someone who did not write them.
 
 **The fix.** `Shape.Append` accepts any reply. It flattens one only if every element is a pair, and otherwise passes it on as it is. Edges and the Go client get their replies through this function. Nothing in the log changes, so this holds at feature level 0 too.
 
-**The test.** `server.TestAReusedTokenGetsAWholeReply` panicked before.
+**The test.** `server.TestAReusedTokenGetsAWholeReply` panicked before. `compat.TestNoCommandCausesAPanicOrAMalformedReply` searches for more of the kind: random commands and transactions under reused tokens, in both protocols, at a voter, an edge, and a reader that stops, catches up and starts empty. One run with `-search 20m` had 1.5 million commands answered, and found nothing.
 
 **The cost.** None.
 
