@@ -15,7 +15,7 @@ func TestAScriptsUndeclaredKeysAreTracked(t *testing.T) {
 	n := startGuarded(t)
 	c, writer := n.as("game"), n.as("default")
 	c.send("HELLO 3; CLIENT TRACKING ON").expect("%[server ...", "+OK")
-	n.vigil.stop() // It might invalidate all keys too.
+	n.stopVigil() // It might invalidate all keys too.
 	c.send("GET ent:1; EVAL_RO return(redis.call('GET','bull:game:job')) 1 bull:game:meta").expect("_", "_")
 	writer.send("SET bull:secret 1; SET ent:1 1; SET bull:game:job 1").expect("+OK", "+OK", "+OK")
 	c.expect(">[invalidate [ent:1]]", ">[invalidate _]")
@@ -27,10 +27,10 @@ func TestUnsubscribingWaitsForEarlierMessages(t *testing.T) {
 		n := startNode(t, Options{})
 		c := n.dial()
 		c.send("SUBSCRIBE news").expect("[subscribe news :1]")
-		n.vigil.stop()
+		n.stopVigil()
 		n.manual.Store(true)
 		n.dial().send("PUBLISH news hello")
-		publish := n.nextCall()
+		publish := n.nextCallWith("hello")
 		c.send(command)
 		barrier := n.nextCall()
 		n.carryOut(publish)

@@ -57,7 +57,8 @@ func TestAPopBehindOthersGetsWhatNeedsNoTurn(t *testing.T) {
 	n := startNode(t, Options{})
 	n.block("BLPOP jobs 0", 1)
 	c := n.dial()
-	c.send("SET text a; RPUSH other b; BLPOP jobs text 0").expect("+OK", ":1", "-WRONGTYPE...")
+	c.send("SET text a; RPUSH other b").expect("+OK", ":1")
+	c.send("BLPOP jobs text 0").expect("-WRONGTYPE...")
 	c.send("BLMOVE jobs taken UP DOWN 0; BLMPOP 0 1 jobs LEFT COUNT 0").expect("-ERR syntax...", "-ERR count...")
 	c.send("BLPOP jobs other 0; BLPOP jobs 0.01").expect("[other b]", "*-1")
 }
