@@ -1,10 +1,10 @@
 package server
 
 import (
-	"math"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
 )
@@ -65,9 +65,10 @@ func TestAnIdleConnectionKeepsNothingOfItsCommands(t *testing.T) {
 		"a subscription that ended": "HELLO 3; UNSUBSCRIBE " + value,
 	} {
 		t.Run(name, func(t *testing.T) {
-			// Earlier tests' timers may free their nodes meanwhile. That only adds, so the least measure counts.
-			kept := math.MaxInt
-			for tries := 0; tries < 8 && kept > allowed; tries++ {
+			// Earlier tests' timers may free their nodes meanwhile. That only adds, so measure again once they are over.
+			kept := keptAfter(t, commands)
+			for rest := time.Second / 4; rest < patience && kept > allowed; rest *= 2 {
+				time.Sleep(rest)
 				kept = keptAfter(t, commands)
 			}
 			if kept > allowed {
