@@ -110,8 +110,8 @@ func (r *Replica) bearsFullSpeed() bool {
 	return r.life.room == machine.Ample && !tight
 }
 
-// paceLoggedRead notes a read that takes a slot. It is saved only in the log, which is cut short on a full disk.
-// So it is never refused for good, but must not come faster than the cuts.
+// paceLoggedRead notes a read that takes a slot. Most are saved only in the log, which is cut short on a full disk.
+// So those are never refused for good, but must not come faster than the cuts.
 func (r *Replica) paceLoggedRead(command []byte) {
 	if r.life.room != machine.Ample {
 		r.spendTurns(&r.reads.pacedUntil, admission.WorkPerByte*wire.CommandSize(len(command)))

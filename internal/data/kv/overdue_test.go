@@ -131,8 +131,8 @@ func TestAReadBetweenWritesEndsItsOverdueKeyAtOnce(t *testing.T) {
 			n.cache = emptyCache{}
 		}
 		quote := n.Quote(n.dated(1100, 0, line))
-		if quote.NeedsRoom() != n.Quote(encode(t, "DEL k")).NeedsRoom() && !strings.HasPrefix(line, "EVAL") {
-			t.Errorf("%s is taken by disks that refuse a deletion", line)
+		if quote.NeedsRoom() != machine.Scarce {
+			t.Errorf("%s is taken by disks on which expiry waits", line)
 		}
 		quote.Estimate(machine.Glance)
 		read := quote.Commit(1)

@@ -5,11 +5,13 @@ import "github.com/perchdb/perch/internal/machine"
 // This file says how full the disks may be for each command to be logged. That is never
 // asked while one runs, since free space differs between nodes.
 
-// ChoreNeedsRoom implements machine.Machine. The end of a key adds its name to the stream, which may take
-// more than its value frees. The other chores are ticks, or free far more than they take.
+// The end of a key adds its name to the stream, which may take more than its value frees.
+const roomForExpiry = machine.Scarce
+
+// ChoreNeedsRoom implements machine.Machine. All chores but expiry are ticks, or free far more than they take.
 func (m *Machine) ChoreNeedsRoom(chore []byte) machine.Room {
 	if isReap(chore[0]) {
-		return machine.Scarce
+		return roomForExpiry
 	}
 	return machine.Exhausted
 }
@@ -23,8 +25,8 @@ func (q *quote) NeedsRoom() machine.Room {
 	}
 	room := q.op.command.needsRoom()
 	(&estimator{quote: q}).foreseeOverdueKeys()
-	if q.op.meter == formEndingRead { // It is a deletion.
-		room = min(room, machine.Low)
+	if q.op.meter == formEndingRead { // It does the chore's work.
+		room = min(room, roomForExpiry)
 	}
 	for command := range q.op.steps() {
 		room = min(room, command.needsRoom())

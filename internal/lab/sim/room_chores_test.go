@@ -12,10 +12,12 @@ import (
 
 const briefKeys = 6000 // of 1 kB each
 
+func briefKey(i int) string { return fmt.Sprint(i, strings.Repeat("k", 1000)) }
+
 // storeBriefKeys returns when its keys fall due. They are off the record.
 func storeBriefKeys(n *Node) (due time.Duration) {
 	for i := range briefKeys {
-		n.SendAs(offender, 0, []string{"SET", fmt.Sprint(i, strings.Repeat("k", 1000)), "v", "PX", "2000"}, func([]byte, error) {})
+		n.SendAs(offender, 0, []string{"SET", briefKey(i), "v", "PX", "2000"}, func([]byte, error) {})
 	}
 	due = n.world.Now() + 2*time.Second
 	n.world.Run(1500 * ms)

@@ -15,6 +15,9 @@ func init() {
 		{"room/expiry_waits_for_room", "sim.TestExpiryLeavesTheLastRoomToDeletions", unbounded, []patch{
 			{"replica.choreRoom.admits", `c.overdrawn >= choreOverdraft`, `false`},
 		}},
+		{"room/reads_end_no_keys_without_room", "sim.TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions", unbounded, []patch{
+			{"kv.quote.NeedsRoom", `q.op.meter == formEndingRead`, `false`},
+		}},
 		{"room/logged_reads_are_paced", "sim.TestReadsThroughTheLogArePacedOnFullDisks", unbounded, []patch{
 			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},
 		}},

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// readBriefKeysOnFullDisks has room fall to where expiry waits, and then reads each key that is due.
+func readBriefKeysOnFullDisks(w *World) (leader *Node, refused int) {
+	leader, _ = w.cast()
+	due := storeBriefKeys(leader)
+	setRoom(machine.Low, w.Nodes()...)
+	w.Run(due + time.Second - w.Now())
+	for i := range briefKeys {
+		leader.onLoop(fromWrites, func(p *process) {
+			p.replica.Read(offender.Meter(p.encode([]string{"GET", briefKey(i)}, 0)), func(_ []byte, err error) {
+				if err != nil {
+					refused++
+				}
+			})
+		})
+		w.Run(ms)
+	}
+	w.Run(3 * time.Second)
+	return leader, refused
+}
+
+func TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions(t *testing.T) {
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
+		leader, _ := readBriefKeysOnFullDisks(w)
+		if ended := briefKeys - briefKeysLeft(leader); ended > 600 {
+			w.Failf("unbounded: reads ended %d kB of keys on disks with no room for that", ended)
+		}
+		setRoom(machine.Ample, w.Nodes()...)
+	})
+}
+
+func TestFullDisksAnswerReadsOfOverdueKeys(t *testing.T) {
+	knownbug.Shows(t, "full-disks-refuse-reads-of-expired-keys", "reads were refused", func(t *testing.T) {
+		playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
+			if _, refused := readBriefKeysOnFullDisks(w); refused > 0 {
+				w.Failf("no progress: %d reads were refused", refused)
+			}
+		})
+	})
+}
+
+func TestAWatchOfAnOverdueKeyLetsItsTransactionRun(t *testing.T) {
+	knownbug.Shows(t, "watch-of-an-expired-key-aborts-exec", "nobody wrote the key", func(t *testing.T) {
+		rareChores := replica.Tuning{ChoreInterval: 20 * time.Second}
+		scenario(t, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true, Tuning: rareChores}, func(w *World) {
+			leader, _ := w.cast()
+			leader.Send("SET k 1 PX 100").Wait()
+			w.Run(300 * ms)
+			var list *kv.WatchList
+			leader.Watch([]string{"k"}, func(l *kv.WatchList) { list = l })
+			w.Await("the key is watched", time.Second, func() bool { return list != nil })
+			if r := leader.SendIfUnchanged(list, strings.Fields("EXEC 3 SET k 2")).Wait(); !r.OK() {
+				w.Failf("wrong answer: nobody wrote the key, and yet %v", r)
+			}
+		})
+	})
+}
