@@ -12,6 +12,6 @@ Found by a test of c38c3840 by someone who did not write it.
 
 **Test.** `store.TestKeysInOverlappingFilesAreEstimated` got 800 keys for 4,800 before the fix.
 
-**Cost.** Such an estimate reads about a thousand keys from the disk. It is reused for a hundred times as long as it took, up to 10 s.
+**Cost.** Such an estimate reads up to a thousand keys, or 32 MiB, from the disk. Our first version had no bound on bytes, and `TestAnEstimateReadsLittleOfLargeValues` fails with it. It is reused for a hundred times as long as it took, up to 10 s.
 
-**Left.** It is still an estimate. The walks begin at files' ends, so hot keys there make it too low. So do files whose counts Pebble has not yet loaded, in the moment after a start.
+**Left.** It is still an estimate. While the files hold over 2 MiB of deleted data, no sample is taken, and the count can be as low as before. The walks begin at files' ends, so hot keys there make it too low. So do files whose counts Pebble has not yet loaded, in the moment after a start.

@@ -16,6 +16,9 @@ const (
 	// Keys are counted one by one if their files are no larger than this. Most of them may still be in write buffers.
 	maxWalkedBytes = 32 << 20
 
+	// A sample is of so many short walks, which read about as much in all.
+	sampleWalks = 16
+
 	// An estimate is reused for this many times as long as it took, and for maxEstimateAge at most.
 	estimateReuse  = 100
 	maxEstimateAge = 10 * time.Second
@@ -95,12 +98,19 @@ func (d *stateDB) estimateKeys(lower, upper []byte) (keys int64, err error) {
 
 func (d *stateDB) estimateFromFiles(levels [][]pebble.SSTableInfo, lower, upper []byte) (int64, error) {
 	files := slices.Concat(levels...)
-	var entries int64
+	var entries, deletions, size int64
 	for _, file := range files {
 		entries += int64(file.TableStats.NumEntries)
+		deletions += int64(file.TableStats.NumDeletions)
+		size += int64(file.Size)
 	}
 	least := countInFiles(levels)
-	if entries <= least+least/2 {
+	isUncounted := func(file pebble.SSTableInfo) bool { return file.TableStats.NumEntries == 0 } // Pebble counts some later.
+	if entries <= least+least/2 || slices.ContainsFunc(files, isUncounted) {
+		return least, nil
+	}
+	// One step of a walk passes over any number of deleted keys, and reads their old values.
+	if deleted := deletions * (size / max(entries-deletions, 1)); deleted > maxWalkedBytes/sampleWalks {
 		return least, nil
 	}
 	share, err := d.sampleLiveShare(files, lower, upper)
@@ -110,7 +120,7 @@ func (d *stateDB) estimateFromFiles(levels [][]pebble.SSTableInfo, lower, upper 
 // sampleLiveShare returns about what share of the files' entries are the newest of a key that exists.
 // It walks inwards from the ends of some files, which are the only keys of theirs that it knows.
 func (d *stateDB) sampleLiveShare(files []pebble.SSTableInfo, lower, upper []byte) (float64, error) {
-	const walks, keysPerWalk = 16, 64
+	const walks, keysPerWalk, bytesPerWalk = sampleWalks, 64, maxWalkedBytes / sampleWalks
 	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return 0, err
@@ -127,7 +137,7 @@ func (d *stateDB) sampleLiveShare(files []pebble.SSTableInfo, lower, upper []byt
 			step = it.Prev
 		}
 		keys := 0
-		for ; it.Valid() && keys < keysPerWalk; step() {
+		for ; it.Valid() && keys < keysPerWalk && (keys == 0 || it.Stats().InternalStats.ValueBytes < bytesPerWalk); step() {
 			keys++
 		}
 		share += float64(keys) / float64(max(it.Stats().InternalStats.PointCount, 1)) / walks

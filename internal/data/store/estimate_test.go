@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -119,5 +120,37 @@ func TestKeysInOverlappingFilesAreEstimated(t *testing.T) {
 				t.Errorf("it estimates %d keys of %d", got, keys)
 			}
 		})
+	}
+}
+
+func TestAnEstimateReadsLittleOfLargeValues(t *testing.T) {
+	const layers, perLayer = 4, 80
+	var reads atomic.Int64 // each of one value
+	options := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, statePrefix) && strings.Contains(string(debug.Stack()), "estimateKeys") {
+			reads.Add(1)
+		}
+		return nil
+	})))
+	options.Memory = 8 << 30
+	s, err := openIdle(testDir, options)
+	must(t, err)
+	d := &driver{Store: s, t: t, data: map[string]string{}}
+	defer d.stop()
+	for _, value := range [][]byte{randomValue(256 << 10), nil} {
+		for layer := range layers {
+			for i := range perLayer {
+				d.put(keyOf(i*layers+layer), value)
+			}
+			if d.save(); value != nil || layer == layers-1 {
+				must(t, d.flush())
+				must(t, d.state().db.Flush())
+			}
+		}
+		_, err := d.state().estimateKeys(bounds(machine.Data, nil, nil))
+		must(t, err)
+		if got := reads.Swap(0); got > layers*perLayer/2 {
+			t.Errorf("with values of %d bytes, it read the disk %d times", len(value), got)
+		}
 	}
 }
