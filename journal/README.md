@@ -136,6 +136,7 @@ After [the design](../docs/design.md), in this order:
 | page | what it decided or found |
 |---|---|
 | [Types, TTLs and watches](commands.md) | They cost a plain key one byte. |
+| [Overdue keys](overdue-keys.md) | Only the log ends a key, so a read that meets one waits for it. |
 | [Watches](watches.md) | No hash that a client can choose may change an answer. |
 | [Large collections](large-collections.md) | Trees of pages under hidden keys. |
 | [Lua](scripts.md) | Our own evaluator, with gopher-lua's parser. |
