@@ -103,6 +103,7 @@ type Scan struct {
 
 	now     int64    // by which keys are overdue, or zero
 	overdue [][]byte // those that the last Run would have shown
+	through []byte // the last key that this step has ended, or nil
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
@@ -142,6 +143,9 @@ func (s *Scan) TakeEnding(owner Owner) []byte {
 	}
 	read := owner.Meter(appendBody([]byte{formClient}, nil, s.now, "EXISTS", s.overdue))
 	read[0] = formEndingRead
+	if s.stepwise { // It goes no further, or each try could meet more.
+		s.through = s.overdue[len(s.overdue)-1]
+	}
 	s.overdue = nil
 	return read
 }
@@ -188,7 +192,8 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
 		}
-		if left--; left < 0 || len(keys) > limit {
+		isBeyond := s.through != nil && bytes.Compare(key, s.through) > 0
+		if left--; left < 0 || len(keys) > limit || isBeyond {
 			next = bytes.Clone(key)
 			return false
 		}
