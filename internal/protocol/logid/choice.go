@@ -38,6 +38,7 @@ type Claim struct {
 type Choice struct {
 	current  ID
 	isProven bool
+	backers  int // the most listed nodes that were ever of the current cluster at once
 	changes  uint64
 	left     []uint64 // the ids of earlier clusters
 
@@ -75,13 +76,19 @@ func (c *Choice) Judge(address string, claim Claim, listed int, now time.Time) e
 			return err
 		}
 	}
-	if claim.ID != c.current && c.mayFollow(claim, now) {
+	switch {
+	case claim.ID == c.current:
+	case c.isOutvotedBy(claim, listed):
+		c.current = claim.ID
+		c.changes++
+	case c.mayFollow(claim, now):
 		if claim.Cluster != c.current.Cluster {
 			c.left = append(c.left, c.current.Cluster)
 		}
 		c.current = claim.ID
 		c.changes++
 	}
+	c.backers = max(c.backers, c.supportOf(c.current.Cluster, c.current.Name)[ownNodes])
 	if claim.ID != c.current {
 		return fmt.Errorf("it is of cluster %v, and not of %v: check its address, or restart this program to change clusters", claim.ID, c.current)
 	}
@@ -90,6 +97,19 @@ func (c *Choice) Judge(address string, claim Claim, listed int, now time.Time) e
 		c.servedAt = now
 	}
 	return nil
+}
+
+// isOutvotedBy reports whether the choice rests on a minority of the list, and more nodes serve the claim's cluster.
+// The client may have started while only a stale address answered, or while its own nodes named no log.
+func (c *Choice) isOutvotedBy(claim Claim, listed int) bool {
+	if isFinal := 2*c.backers > listed; isFinal {
+		return false
+	}
+	if !claim.IsLeased || slices.Contains(c.left, claim.Cluster) {
+		return false
+	}
+	theirs, ours := c.supportOf(claim.Cluster, claim.Name), c.supportOf(c.current.Cluster, c.current.Name)
+	return theirs[leasedNodes] > c.backers && slices.Compare(theirs, ours) > 0
 }
 
 func (c *Choice) mayFollow(claim Claim, now time.Time) bool {
@@ -133,7 +153,7 @@ func (c *Choice) chooseFirst(listed int, now time.Time) error {
 			best.Era = max(best.Era, claim.Era)
 		}
 	}
-	hasMajority := 2*most[1] > listed
+	hasMajority := 2*most[leasedNodes] > listed
 	switch {
 	case !hasMajority && len(c.claims) < listed && now.Sub(c.firstAt) < firstWait:
 		return ErrUndecided
@@ -143,6 +163,13 @@ func (c *Choice) chooseFirst(listed int, now time.Time) error {
 	c.current = best
 	return nil
 }
+
+// These are the places of supportOf's counts, the weightiest first.
+const (
+	namedNodes = iota
+	leasedNodes
+	ownNodes
+)
 
 // supportOf counts the nodes with a cluster's name, its own nodes that hold a lease, and all of its own.
 func (c *Choice) supportOf(cluster uint64, name string) []int {
@@ -158,5 +185,5 @@ func (c *Choice) supportOf(cluster uint64, name string) []int {
 			}
 		}
 	}
-	return []int{named, leased, own}
+	return []int{namedNodes: named, leasedNodes: leased, ownNodes: own}
 }

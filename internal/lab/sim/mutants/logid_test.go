@@ -25,6 +25,15 @@ func init() {
 		{"logid/never_back", "logid.TestAClientNeverGoesBack", unitTest, []patch{
 			{"logid.Choice.Judge", `c.left = append(c.left, c.current.Cluster)`, ``},
 		}},
+		{"logid/a_minority_yields", "logid.TestTheChoiceOfAMinorityYieldsToMoreNodes", unitTest, []patch{
+			{"logid.Choice.isOutvotedBy", `2*c.backers > listed`, `true`},
+		}},
+		{"logid/a_majority_is_final", "logid.TestTheChoiceOfAMajorityIsFinal", unitTest, []patch{
+			{"logid.Choice.isOutvotedBy", `2*c.backers > listed`, `false`},
+		}},
+		{"logid/no_vote_undoes_a_restore", "logid.TestMoreNodesDoNotUndoARestore", unitTest, []patch{
+			{"logid.Choice.isOutvotedBy", ` || slices.Contains(c.left, claim.Cluster)`, ``},
+		}},
 		{"logid/a_call_in_doubt_stays", "client.TestAWriteInDoubtIsNotSentToAnotherLog", unitTest, []patch{
 			{"client.call.followLog", `k.inDoubt || `, ``},
 		}},
