@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/client"
@@ -119,12 +120,14 @@ func (c *copier) copyKey(ctx context.Context, it *item) error {
 	draft := &draft{copier: c, item: it}
 	var words []string
 	size := 0
+	var hash uint64 // as fingerprints has it for a list
 	err := it.eachMember(ctx, func(member []string) (err error) {
 		if size >= writeSize || len(words) >= writeWords {
 			err = draft.add(ctx, words)
 			words, size = nil, 0
 		}
 		for _, word := range member {
+			hash = xxh3.HashStringSeed(word, hash)
 			if len(word) > kv.MaxValueSize {
 				it.err = fmt.Errorf("a member has %d bytes, and the limit is %d", len(word), kv.MaxValueSize)
 			}
@@ -133,6 +136,9 @@ func (c *copier) copyKey(ctx context.Context, it *item) error {
 		size += sizeOf(member)
 		return err
 	})
+	if err == nil {
+		err = it.confirmList(ctx, hash)
+	}
 	switch {
 	case err != nil:
 		return err

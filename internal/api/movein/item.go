@@ -147,6 +147,28 @@ func (it *item) recheck(ctx context.Context) error {
 	return nil
 }
 
+// confirmList reads a list of several pages again, and compares it with the hash of the first reading.
+// Its pages go by index. So a pop and a push between two of them lose or repeat an element, and leave the length as it was.
+func (it *item) confirmList(ctx context.Context, hash uint64) error {
+	if it.kind != "list" || it.err != nil || it.pages == 1 {
+		return nil
+	}
+	again := *it
+	again.pager = pager{}
+	prints, err := again.fingerprints(ctx)
+	switch {
+	case err != nil:
+		return err
+	case again.err != nil:
+		it.err = again.err
+	case again.kind == absent:
+		it.kind = absent
+	case prints[0] != hash:
+		it.err = errChanged
+	}
+	return nil
+}
+
 func checkFits(key, kind string) error {
 	_, isKnown := kinds[kind]
 	switch {
