@@ -83,6 +83,7 @@ func (r *request) defersPop() bool {
 func (r *request) awaitTurn(nothing []byte) {
 	called, err := r.awaitElements()
 	r.conn.visit(func() {
+		r.hasWaited = true
 		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
 		switch {
 		case r.pop.isDeferred && r.Vetoed():
@@ -104,6 +105,18 @@ func (r *request) awaitTurn(nothing []byte) {
 func (r *request) endPop() {
 	r.pop.waiter.Close()
 	r.pop = nil
+}
+
+// endIfGone takes a command that is over. If it blocked, and its client has gone meanwhile, no write behind it runs.
+func (r *request) endIfGone() {
+	hasBlocked := r.hasWaited || r.relayed.Blocks
+	if !hasBlocked || r.header != nil || !poll.HasHungUp(r.conn.lender) {
+		return
+	}
+	r.conn.ending = true
+	if r.relayed.Blocks { // The commands behind a pop have not been taken yet.
+		r.lane.relay.ClientGone(&r.relayed)
+	}
 }
 
 // isPresent is false if an element might be lost on the client, or if the pop would hold up a stop.

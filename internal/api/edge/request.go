@@ -56,6 +56,7 @@ type request struct {
 	isFetched bool
 
 	pop        *blockedPop // nil unless it may take several attempts
+	hasWaited  bool        // it is a pop that has waited for elements
 	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
 
 	reply  []byte
@@ -234,6 +235,7 @@ func (r *request) Done(reply []byte, refused bool) {
 	if r.pop != nil && r.continuePop(reply) {
 		return
 	}
+	r.endIfGone()
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}

@@ -11,6 +11,7 @@
 //	deadline.go     giving up on a command
 //	stall.go        noticing a line that passes nothing
 //	stop.go         writes that wait, and reads that must not, while the host stops
+//	gone.go         writes whose client went while they waited
 //	transaction.go  what a new node must be told of a transaction that is under way
 //
 // It has no goroutines, sockets or parser, so its tests run on simulated time.
@@ -132,6 +133,7 @@ type Relay struct {
 
 	added     uint64 // commands, ever
 	lastWrite uint64 // the serial of the newest
+	goneAt    uint64 // that of a blocked command whose client has gone, until the next dispatch; or zero
 
 	line    line
 	address string // of the line's node, or of the last one's
@@ -232,6 +234,7 @@ func (r *Relay) WaitingSince() (since time.Time, patient bool) {
 
 // dispatch sends what can be sent.
 func (r *Relay) dispatch() {
+	r.refuseOrphans()
 	if !r.alone {
 		r.dropSettled()
 		for r.line.sent < len(r.queue) && r.advance(r.queue[r.line.sent]) {
