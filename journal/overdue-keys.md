@@ -31,5 +31,5 @@ Those are the best of 24 short runs on a busy machine, so they are rough. They l
 ## What remains
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.
-- A read between two writes of one pipeline cannot be sent again. It shows an overdue key, until the chore comes, if its origin has not yet applied the write that set the deadline. That takes a lifetime shorter than the node's lag.
+- A read between two writes of one pipeline cannot be sent again. It [shows an overdue key](bugs/pipelined-read-shows-an-overdue-key.md), until the chore comes, if its origin has not yet applied the write that set the deadline. That takes a lifetime shorter than the node's lag.
 - A node whose time is in doubt goes by the state's clock alone.

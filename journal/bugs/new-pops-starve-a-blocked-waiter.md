@@ -12,6 +12,6 @@ Found by a test of the commands by someone who did not write that code.
 
 **The test.** `server.TestANewPopGoesBehindThoseThatWait`, `TestAPopBehindOthersGetsWhatNeedsNoTurn` and `compat.TestAnEdgeServesItsWaitersInTurn`.
 
-**What is left.** An edge or a Go client looks only for waiters of its own login, so its new pop can pass one that waits by another way. So can the attempt at a time-out. Without that attempt, a null might contradict a read. If a write before it in its pipeline takes over 0.5 s to give a key another type, the pop gets its `WRONGTYPE` only at its attempt.
+**What is left.** An edge or a Go client looks only for waiters of its own login, so its new pop [can pass one that waits by another way](new-pop-passes-waiters-elsewhere.md). So can the attempt at a time-out. Without that attempt, a null might contradict a read. If a write before it in its pipeline takes over 0.5 s to give a key another type, the pop gets its `WRONGTYPE` only at its attempt.
 
 **The cost.** Such a pop replies null one write's time after its time-out.
