@@ -107,22 +107,18 @@ func (c *cluster) awaitBackups() (keeper string) {
 	return keeper
 }
 
-// isAllDatedBy reports whether so many writes all have a date, and none is after a time. A node that was frozen for seconds may date them late.
-func (c *cluster) isAllDatedBy(name string, count int64, limit time.Time) bool {
+// dates returns those of the first so many writes, in milliseconds. A node that was frozen for seconds may date them late, or give 0.
+func (c *cluster) dates(name string, count int64) (dates []int64) {
 	client := c.redis(name)
-	var read, good int64
 	c.eventually("the stream is read", func() bool {
-		for _, entry := range client.XRangeN(c.Context(), "perch:log", fmt.Sprint(read+1), fmt.Sprint(count), 10_000).Val() {
+		for _, entry := range client.XRangeN(c.Context(), "perch:log", fmt.Sprint(len(dates)+1), fmt.Sprint(count), 10_000).Val() {
 			date, err := strconv.ParseInt(fmt.Sprint(entry.Values["time"]), 10, 64)
 			c.check(err)
-			if date != 0 && date <= limit.UnixMilli() {
-				good++
-			}
-			read++
+			dates = append(dates, date)
 		}
-		return read == count
+		return int64(len(dates)) == count
 	})
-	return good == count
+	return dates
 }
 
 // successor returns a cluster of one empty node, which is named "new".
@@ -181,7 +177,12 @@ func restoreToAnyPoint(c *cluster, to string) {
 		total = client.Incr(c.Context(), "n").Val()
 		return total > count.Load()
 	})
-	before := time.Now()
+	atOnce := time.Now()
+	c.awaitBackups()
+	dates := c.dates(leader, total)
+	isInDoubt := slices.Contains(dates, 0) || slices.Max(dates) > atOnce.UnixMilli()
+	c.eventually("the dates of all writes have passed", func() bool { return time.Now().UnixMilli() > slices.Max(dates) })
+	later := time.Now()
 	c.awaitBackups()
 	c.expect(leader, "OK", "FLUSHALL")
 	c.awaitBackups()
@@ -190,16 +191,18 @@ func restoreToAnyPoint(c *cluster, to string) {
 	}
 
 	for _, point := range []struct {
-		want  int64
-		flags []string
+		want      int64
+		mayRefuse bool
+		flags     []string
 	}{
-		{0, nil},
-		{total, []string{"--time", before.Format(time.RFC3339Nano)}},
-		{total - pipeline/3, []string{"--position", fmt.Sprint(total - pipeline/3)}},
+		{0, false, nil},
+		{total, isInDoubt, []string{"--time", atOnce.Format(time.RFC3339Nano)}},
+		{total, false, []string{"--time", later.Format(time.RFC3339Nano)}},
+		{total - pipeline/3, false, []string{"--position", fmt.Sprint(total - pipeline/3)}},
 	} {
 		next := c.successor()
 		out, err := next.run(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
-		if strings.Contains(out, "give a --position from") && !c.isAllDatedBy(leader, total, before) {
+		if point.mayRefuse && strings.Contains(out, "give a --position from") {
 			c.contains(out, fmt.Sprint(" to ", total))
 			continue
 		}
