@@ -3,11 +3,11 @@ package edge
 import (
 	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -27,18 +27,33 @@ func agreeToAll(args []string, run func() string) string {
 	return "+OK\r\n"
 }
 
-// expectLastWrite reads the reply to a write that waits for a silence, and then the connection's end.
-// If the machine stalls meanwhile, the write's time may be up.
-func (a *application) expectLastWrite(sentAt time.Time) {
-	a.t.Helper()
-	reply, err := a.in.ReadString('\n')
-	check(a.t, err)
-	isLate := strings.HasPrefix(reply, "-") && time.Since(sentAt) > sequence.MaxWait-sequence.Silence
-	if reply != "+OK\r\n" && !isLate {
-		a.t.Errorf("the last write got %q", reply)
-	}
+// skip moves the lull's clock ahead, and not that of the commands' deadlines.
+func (p *parting) skip(d time.Duration) { p.openedAt = p.openedAt.Add(-d) }
+
+// finishPipeline sends a last write, which must succeed before the connection ends.
+// It skips the silence for which that write waits, since a short stall after that would use up the write's time.
+func (h *harness) finishPipeline(a *application, rest string) {
+	h.t.Helper()
+	_, err := io.WriteString(a, rest)
+	check(h.t, err)
+	h.eventually("the edge takes the last write", func() bool {
+		return h.count(func(c *conn) bool {
+			if len(c.parting.held) > 0 {
+				c.parting.skip(sequence.Silence)
+				return false
+			}
+			return !c.ending
+		}) == 0
+	})
+	a.expect("+OK")
 	if _, err := a.in.ReadByte(); err != io.EOF {
-		a.t.Errorf("after the pipeline: %v", err)
+		h.t.Errorf("after the pipeline: %v", err)
+	}
+}
+
+func TestAStopHoldsNoWriteUntilItsTimeIsUp(t *testing.T) {
+	if longest := max(sequence.Silence, sequence.MaxWait) + sequence.LookInterval; longest >= relay.Timeout {
+		t.Errorf("a write may be held for %v of its %v", longest, relay.Timeout)
 	}
 }
 
@@ -59,12 +74,26 @@ func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
 			a.expect("+OK")
 			h.stop()
 			time.Sleep(500 * time.Millisecond)
-			sentAt := time.Now()
-			_, err = io.WriteString(a, parts[1])
-			check(t, err)
-			a.expectLastWrite(sentAt)
+			h.finishPipeline(a, parts[1])
 		})
 	}
+}
+
+func TestAStopWaitsLongerForTheRestOfACommand(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	h.hook(agreeToAll)
+	a := h.dial()
+	_, err := io.WriteString(a, "SET a 1\r\nSET b")
+	check(t, err)
+	a.expect("+OK")
+	h.count(func(c *conn) bool {
+		c.parting.skip(sequence.OpenFor)
+		return true
+	})
+	h.stop()
+	time.Sleep(500 * time.Millisecond)
+	h.finishPipeline(a, " 2\r\n")
 }
 
 func TestAStopEndsTheWaitsInAPipeline(t *testing.T) {
