@@ -32,6 +32,7 @@ type location struct {
 	hasBegun bool   // this node has found backups there, in this process or an earlier one
 	wasFound bool   // in this one
 	empty    int    // rounds for which it has had none
+	failures int    // rounds in a row in which it could not be read
 
 	isLacking atomic.Bool // what peers are told
 }
@@ -39,9 +40,11 @@ type location struct {
 // MayHaveLocation implements replica.Backups.
 func (k *Keeper) MayHaveLocation() bool { return !k.location.isLacking.Load() }
 
-// noteFailure keeps a node that has never reached the location from holding up those that can.
+// noteFailure keeps a node that cannot reach the location from holding up those that can.
+// What it found there earlier counts for emptyRounds, since the location may have been replaced.
 func (l *location) noteFailure() {
-	if !l.wasFound {
+	l.failures++
+	if !l.wasFound || l.failures > emptyRounds {
 		l.isLacking.Store(true)
 	}
 }
@@ -49,6 +52,7 @@ func (l *location) noteFailure() {
 // noteLocation takes the heartbeat that a round has read or written.
 func (k *Keeper) noteLocation(beat vault.Heartbeat, role Role) {
 	l := &k.location
+	l.failures = 0
 	name := fmt.Sprintf("%016x %s\n", role.Cluster, k.schedule.To)
 	if !l.hasBegun {
 		recorded, _ := os.ReadFile(l.record) // There may be none.
