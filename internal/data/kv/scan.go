@@ -103,7 +103,7 @@ type Scan struct {
 
 	now     int64    // by which keys are overdue, or zero
 	overdue [][]byte // those that the last Run would have shown
-	through []byte // the last key that this step has ended, or nil
+	through []byte   // the last key that this step has ended, or nil
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
