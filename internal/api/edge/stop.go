@@ -25,6 +25,8 @@ type parting struct {
 	openedAt time.Time // the lull's clock counts from it
 	taken    uint64    // the lull's number for the newest command
 
+	pipelines bool // its client has sent a write without waiting for a reply, before or behind it
+
 	isStopping bool
 	held       []heldWrite
 }
@@ -36,6 +38,13 @@ type heldWrite struct {
 }
 
 func (c *conn) age() time.Duration { return c.lane.Now().Sub(c.parting.openedAt) }
+
+// notePipelining is for each untagged command that is about to join the queue.
+func (c *conn) notePipelining(r *request) {
+	if !c.order.Idle() && (r.writes || c.lane.relay.HasWrites()) {
+		c.parting.pipelines = true
+	}
+}
 
 // noteWrite is for the newest command, before it reaches the relay. One with the application's own token may be repeated.
 func (c *conn) noteWrite(r *request) {
@@ -75,6 +84,7 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 	if len(p.held) > 0 {
 		sight.Waiting = true
 		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
+		sight.MayResend = p.pipelines && !p.held[0].isWatched
 	} else if waited < cmp.Or(c.edge.options.transactionPatience, transactionPatience) {
 		sight.InTransaction = c.multi.open || c.multi.watching
 	}
@@ -85,6 +95,10 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 	}
 	p.lull.Look(sight)
 	c.judgeHeldWrites()
+	// The lull does not close while a write waits, and a steady writer has another waiting at every look.
+	if wereRefused := sight.Waiting && len(p.held) == 0; wereRefused && p.lull.IsOpen() {
+		return c.lookForLull(waited)
+	}
 	if !p.lull.IsOpen() {
 		c.ending = true
 	}

@@ -85,6 +85,7 @@ func (c *conn) describe(w *words) relay.Command {
 
 // addInOrder is for an untagged command. It reaches the relay at once, unless it is a write that follows a refusal.
 func (c *conn) addInOrder(r *request) {
+	c.notePipelining(r)
 	r.lane = c.lane
 	r.Kind = sequence.Relayed
 	if r.writes {

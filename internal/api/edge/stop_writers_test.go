@@ -1,0 +1,88 @@
+package edge
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+func (h *harness) beginStop() {
+	h.stop()
+	h.eventually("the stop has begun", func() bool { return h.count(func(c *conn) bool { return !c.parting.isStopping }) == 0 })
+}
+
+func TestASteadyWriterDoesNotHoldUpAStop(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	h.hook(agreeToAll)
+	a := h.dial()
+	a.say("SET a 1").expect("+OK")
+	var c *conn
+	h.count(func(only *conn) bool { c = only; return true })
+	for range 100 { // Each look finds a new write, and is 100 ms later on the connection's clock.
+		isOver := false
+		c.visit(func() {
+			c.parting.isStopping = true
+			c.parting.openedAt = c.parting.openedAt.Add(-100 * time.Millisecond)
+			c.arrivedAt = time.Now()
+			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+			c.take(&w)
+			isOver = c.lookForLull(0)
+		})
+		if isOver {
+			return
+		}
+	}
+	t.Error("the connection is still open 10 s after its last write that ran")
+}
+
+// firstOfStalledPipeline returns the reply to a write that comes during a stop, with nothing behind it yet.
+func firstOfStalledPipeline(h *harness, a *application) string {
+	h.count(func(c *conn) bool { // No stall of the test may close the connection before the write has come.
+		c.multi.watching = true
+		return true
+	})
+	h.beginStop()
+	_, err := io.WriteString(a, "INCR coins\r\n")
+	check(h.t, err)
+	reply, _ := a.in.ReadString('\n')
+	return reply
+}
+
+func TestAStopStartsNoWriteOfAClientThatPipelines(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{transactionPatience: patience})
+	h.hook(agreeToAll)
+	a := h.dial()
+	a.say("SET a 1; SET b 1").expect("+OK", "+OK")
+	if reply := firstOfStalledPipeline(h, a); !strings.HasPrefix(reply, "-TRYAGAIN") {
+		t.Errorf("the write got %q", reply)
+	}
+}
+
+func TestAStopStartsNoWriteOfAFirstPipeline(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "edge-stop-repeats-a-stalled-first-pipeline", "the write would run", func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		a.say("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
+		a.say("SET a 1").expect("+OK")
+		var c *conn
+		h.count(func(only *conn) bool { c = only; return true })
+		c.visit(func() {
+			c.parting.isStopping = true
+			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+			c.take(&w)
+			c.parting.openedAt = c.parting.openedAt.Add(-sequence.Silence)
+			c.lookForLull(0)
+			if c.parting.lull.Judge(c.parting.taken) == sequence.Run {
+				t.Error("the write would run, and the connection end before the rest of its pipeline")
+			}
+		})
+	})
+}
