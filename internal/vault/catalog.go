@@ -15,6 +15,10 @@ type Catalog struct {
 	Fulls, Segments []Object // those with no known Fault
 	Flaws           []Flaw
 
+	// Suspects are the Damaged objects that have the size on their receipts. Only reading one shows whether
+	// it is still damaged, since a good copy may keep its old date, and a read may have failed by chance.
+	Suspects []Object
+
 	notes  []note
 	spares []Object // segments that no restore needs, though they may still show a fork
 }
@@ -42,9 +46,23 @@ func (f Flaw) String() string {
 // Objects returns all that have no known Fault, in the order of Last.
 func (c Catalog) Objects() []Object {
 	all := slices.Concat(c.Fulls, c.Segments, c.spares)
-	slices.SortStableFunc(all, func(a, b Object) int { return cmp.Compare(a.Last, b.Last) })
+	slices.SortStableFunc(all, byLast)
 	return all
 }
+
+// Readmit takes one of the Suspects for sound, in this catalog alone.
+func (c *Catalog) Readmit(o Object) {
+	name := o.Name()
+	c.Flaws = slices.DeleteFunc(c.Flaws, func(f Flaw) bool { return f.Name == name })
+	list := &c.Segments
+	if o.IsFull {
+		list = &c.Fulls
+	}
+	i, _ := slices.BinarySearchFunc(*list, o, byLast)
+	*list = slices.Insert(*list, i, o)
+}
+
+func byLast(a, b Object) int { return cmp.Compare(a.Last, b.Last) }
 
 // Head returns the object that reaches furthest, or else the zero Object.
 func (c Catalog) Head() Object {

@@ -126,6 +126,9 @@ func (c *Catalog) add(d *dossier) {
 		c.Flaws = append(c.Flaws, Flaw{Stray, d.isFull, d.last, d.entry.Name})
 	case d.isDamaged():
 		c.Flaws = append(c.Flaws, Flaw{Damaged, d.isFull, d.last, d.entry.Name})
+		if o.HasReceipt() && d.entry.Size == o.Receipt.Size {
+			c.Suspects = append(c.Suspects, o)
+		}
 	case o.IsFull:
 		c.Fulls = append(c.Fulls, o)
 	default:

@@ -109,9 +109,14 @@ func (v Vault) writeNote(ctx context.Context, o Object, kind string) error {
 	return v.Put(ctx, note{o.subject(), kind, o.Receipt}.name(), strings.NewReader(text), int64(len(text)))
 }
 
-// Condemn keeps an object out of every later Catalog, unless a good copy is put in its place.
+// Condemn keeps an object out of every later Catalog, until it is replaced by a newer file or acquitted.
 func (v Vault) Condemn(ctx context.Context, o Object, fault Fault) error {
 	return v.writeNote(ctx, o, string(fault))
+}
+
+// Acquit deletes the note which says that an object is Damaged.
+func (v Vault) Acquit(ctx context.Context, o Object) error {
+	return v.Delete(ctx, []string{note{subject: o.subject(), kind: string(Damaged)}.name()})
 }
 
 // A tally counts and hashes what is written to it.

@@ -54,7 +54,7 @@ func (v Vault) Write(ctx context.Context, o Object, content io.Reader, size int6
 func (v Vault) Read(ctx context.Context, o Object, keys []age.Identity, use func(io.Reader) error) error {
 	encrypted, err := v.Get(ctx, o.Name())
 	if err != nil {
-		return err
+		return fmt.Errorf("cannot read %s: %w", o.Name(), err)
 	}
 	defer func() { _ = encrypted.Close() }() // It was only read.
 	content, err := age.Decrypt(encrypted, keys...)

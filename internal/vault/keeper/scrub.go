@@ -18,6 +18,9 @@ const (
 	rereadObjects = 32
 	rereadBytes   = 8 << 20
 
+	// An object counts as damaged once so many scrubs in a row have failed to read it. A store with checksums reports damage that way.
+	maxReadFailures = 3
+
 	// minScrubRate is in bytes a second, as for the upload of a full backup.
 	minScrubRate = 16 << 20
 )
@@ -28,11 +31,13 @@ type scrub struct {
 	number   int
 	seen     map[string]sighting // by name
 	hasFound bool                // some damage
+	err      error               // with an object that it then passed over
 }
 
 type sighting struct {
 	modified time.Time
 	readIn   int // the number of a scrub, or zero
+	failures int // reads in a row
 }
 
 func (k *Keeper) scrubIfIdle(ctx context.Context, c vault.Catalog) {
@@ -42,21 +47,46 @@ func (k *Keeper) scrubIfIdle(ctx context.Context, c vault.Catalog) {
 	}
 	next := &scrub{number: last.number + 1, seen: map[string]sighting{}}
 	s.scrub = next
-	s.scrubbing.start(ctx, func(ctx context.Context) error {
-		for _, o := range next.choose(c, last) {
-			rate := max(minScrubRate, float64(o.Receipt.Size)/(k.schedule.Every/uploadShare).Seconds())
-			isIntact, err := k.vault.IsIntact(ctx, o, &pacer{ctx: ctx, rate: rate})
-			if err == nil && !isIntact {
-				next.hasFound = true
-				err = k.vault.Condemn(ctx, o, vault.Damaged)
+	s.scrubbing.start(ctx, func(ctx context.Context) error { return k.readBack(ctx, next, c, next.choose(c, last)) })
+}
+
+func (k *Keeper) readBack(ctx context.Context, s *scrub, c vault.Catalog, chosen []vault.Object) error {
+	var damaged []vault.Object
+	hasRead := false
+	for _, o := range chosen {
+		rate := max(minScrubRate, float64(o.Receipt.Size)/(k.schedule.Every/uploadShare).Seconds())
+		isIntact, err := k.vault.IsIntact(ctx, o, &pacer{ctx: ctx, rate: rate})
+		hasRead = hasRead || err == nil
+		seen := sighting{modified: o.Modified, readIn: s.number}
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case slices.Contains(c.Suspects, o):
+			if err == nil && isIntact {
+				s.err = cmp.Or(s.err, k.vault.Acquit(ctx, o))
 			}
-			if err != nil && !errors.Is(err, fs.ErrNotExist) { // The next listing tells whether it was pruned or lost.
-				return fmt.Errorf("cannot check %s: %w", o.Name(), err)
+		case errors.Is(err, fs.ErrNotExist): // The next listing tells whether it was pruned or lost.
+		case err != nil:
+			s.err = fmt.Errorf("cannot check %s: %w", o.Name(), err)
+			seen.failures = s.seen[o.Name()].failures + 1
+			if seen.failures >= maxReadFailures {
+				damaged = append(damaged, o)
 			}
-			next.seen[o.Name()] = sighting{o.Modified, next.number}
+		case !isIntact:
+			damaged = append(damaged, o)
 		}
-		return nil
-	})
+		s.seen[o.Name()] = seen
+	}
+	if !hasRead {
+		return nil // The fault is the location's, or this node's.
+	}
+	for _, o := range damaged {
+		s.hasFound = true
+		if err := k.vault.Condemn(ctx, o, vault.Damaged); err != nil {
+			return fmt.Errorf("cannot note that %s is damaged: %w", o.Name(), err)
+		}
+	}
+	return nil
 }
 
 func (s *scrub) choose(c vault.Catalog, last scrub) (chosen []vault.Object) {
@@ -65,16 +95,16 @@ func (s *scrub) choose(c vault.Catalog, last scrub) (chosen []vault.Object) {
 		readIn int
 	}
 	var rest []candidate
-	for _, o := range c.Objects() {
+	for _, o := range append(c.Objects(), c.Suspects...) {
 		if !o.HasReceipt() {
 			continue
 		}
 		name := o.Name()
 		before, wasSeen := last.seen[name]
-		s.seen[name] = sighting{o.Modified, before.readIn}
+		s.seen[name] = sighting{o.Modified, before.readIn, before.failures}
 		isNeeded := len(c.Fulls) > 0 && o.Last >= c.Fulls[len(c.Fulls)-1].Last
 		hasChanged := wasSeen && !before.modified.Equal(o.Modified)
-		if hasChanged || isNeeded && before.readIn == 0 {
+		if hasChanged || before.failures > 0 || isNeeded && before.readIn == 0 {
 			chosen = append(chosen, o)
 		} else if o.Receipt.Size <= rereadBytes {
 			rest = append(rest, candidate{o, before.readIn})

@@ -112,6 +112,7 @@ func (k *Keeper) collect() {
 	s.pruning.collect()
 	if s.scrubbing.collect() {
 		k.lastScrub = *s.scrub
+		s.scrubbing.err = s.scrub.err
 		if s.scrub.hasFound {
 			s.untilListing = 0
 		}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/vault"
 )
 
@@ -31,6 +33,26 @@ func (r Request) chooseCatalog(ctx context.Context) (vault.Catalog, error) {
 		return vault.Catalog{}, fmt.Errorf("the backups are of several logs, as after a restore or a forced recovery: choose one with --timeline\n%s", &list)
 	}
 	return all[0], nil
+}
+
+// readmitSuspects reads the condemned objects that the restore could use, and takes those that match their receipts.
+func (r Request) readmitSuspects(ctx context.Context, c *vault.Catalog) {
+	var from wire.Slot
+	for _, full := range c.Fulls {
+		mayBeLate := !r.Limit.Time.IsZero() && full.Receipt.SentBy.IsZero()
+		if r.Limit.Allows(full.Position, full.Time) && !mayBeLate {
+			from = full.Last
+		}
+	}
+	for _, o := range c.Suspects {
+		if o.Last < from || o.IsFull && !r.Limit.Allows(o.Position, o.Time) {
+			continue
+		}
+		r.Note("Checking whether %s is still damaged.", o.Name())
+		if isIntact, err := r.Vault.IsIntact(ctx, o, io.Discard); err == nil && isIntact {
+			c.Readmit(o)
+		}
+	}
 }
 
 // checkEnd judges a replay that ran out of log before it met its limit.

@@ -73,6 +73,7 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 	if c, err = r.chooseCatalog(ctx); err != nil {
 		return err
 	}
+	r.readmitSuspects(ctx, &c)
 	for _, full := range slices.Backward(c.Fulls) {
 		if !r.Limit.Allows(full.Position, full.Time) {
 			continue
