@@ -10,6 +10,8 @@ Found by a test of the node's limits by someone who did not write them.
 
 **The fix.** `sendReply` asks `kv.FitsTransaction` of each transaction under `ONCE`. Unless the reply is an error, null, or an array with an element for each step, the client gets an error which says that another write has used the token. An edge passes that on, and runs none of its own steps. Nothing in the log changes.
 
+The reply `0` passes too. Our first version refused it, and so changed what a transaction gets whose token [a probe has settled](../../docs/commands.md#sending-a-watched-transaction-again). `blackbox` caught that, and `server.TestATransactionWhoseTokenIsSettledGetsTheProbesReply` now does.
+
 **The test.** `server.TestATransactionNeverGetsTheWrongNumberOfReplies` failed before.
 
 **The cost.** One more walk over the steps of a transaction under `ONCE`.

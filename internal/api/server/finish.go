@@ -81,7 +81,7 @@ func (c *conn) sendReply(p *pending) {
 		c.out = c.version.AppendNullArray(c.out)
 	case p.failure != nil:
 		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
-	case p.isOnceTransaction() && !kv.FitsTransaction(p.reply, p.steps):
+	case p.hasReplyOfAnother():
 		c.fail(errTokenOfAnother)
 	case p.query != nil:
 		c.sendPages(p)

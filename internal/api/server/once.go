@@ -14,6 +14,12 @@ func (r *request) isOnceTransaction() bool {
 	return r.once && r.is(kv.Write) && r.command.IsTransaction()
 }
 
+// hasReplyOfAnother reports whether a transaction has got a kept reply that its client could misread.
+// Zero is the documented sign that the token was settled by a DEL of no key.
+func (p *pending) hasReplyOfAnother() bool {
+	return p.isOnceTransaction() && string(p.reply) != ":0\r\n" && !kv.FitsTransaction(p.reply, p.steps)
+}
+
 // claimOnce gives an encoded ONCE write its owner and its tick (R16).
 //
 // The tick is that of the socket's latest read. So the write must come here before the

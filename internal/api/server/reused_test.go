@@ -50,3 +50,12 @@ func TestATransactionNeverGetsTheWrongNumberOfReplies(t *testing.T) {
 		c.send("GET a").expect("1")
 	}
 }
+
+func TestATransactionWhoseTokenIsSettledGetsTheProbesReply(t *testing.T) {
+	c := startNode(t, Options{}).dial()
+	c.send("ONCE token DEL no-such-key").expect(":0")
+	if got := c.transact("token", "INCR a; PING"); got != ":0" {
+		t.Errorf("got %s", got)
+	}
+	c.send("EXISTS a").expect(":0")
+}

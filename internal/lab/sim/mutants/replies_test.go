@@ -19,7 +19,7 @@ func init() {
 			{"server.mailbox.post", `p.takesData`, `false`},
 		}},
 		{"replies/a_transaction_gets_one_for_each_step", "server.TestATransactionNeverGetsTheWrongNumberOfReplies", unitTest, []patch{
-			{"server.conn.sendReply", `p.isOnceTransaction()`, `false`},
+			{"server.conn.sendReply", `p.hasReplyOfAnother()`, `false`},
 		}},
 		{"replies/none_outlives_its_right", "server.TestAQueuedCommandOutlivesTheLossOfAnotherRight", unitTest, []patch{
 			{"server.pending.checkRights", `user == p.warrant.user`, `true`},
