@@ -40,7 +40,7 @@ Count each such note as a failure until it has been traced to that.
 
 ## New tests on real time
 
-`server.TestAScanShowsNoOverdueKey` always failed once a step of a scan stopped at the last key that it had ended. It now follows the cursor, and expects the same keys.
+`server.TestAScanShowsNoOverdueKey` always failed once a step of a scan stopped at the last key that it had ended. It now follows the cursor, and expects the same keys. That change was then undone, and the scan mended so that the old test passes.
 
 We saw none fail by chance. On four busy cores, with their process stopped for 300 ms about twice a second, the new tests of `client` passed 100 times, and the others of `edge`, `server`, `admin` and `cmd/perch` at least four times.
 Those that `node` and `lab/compat` had at 3c7b7715 passed twice, without such stops. Tests through an edge would fail if it stood still for 2.5 s.

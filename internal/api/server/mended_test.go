@@ -16,21 +16,13 @@ func (n *node) raiseToMended() *node {
 }
 
 func TestAScanShowsNoOverdueKey(t *testing.T) {
-	keys := func(c *client) { c.send("KEYS *").expect("[b]") }
-	scan := func(c *client) { // A step stops at the last key that it has ended.
-		cursor, shown, _ := strings.Cut(c.send("SCAN 0").reply()[1:], " ")
-		if shown != "[]]" {
-			t.Fatalf("the first step gave [%s %s", cursor, shown)
-		}
-		c.send("SCAN " + cursor).expect("[0 [b]]")
-	}
-	for _, expectOnlyB := range []func(*client){keys, scan} {
+	for line, want := range map[string]string{"KEYS *": "[b]", "SCAN 0": "[0 [b]]"} {
 		n := startNode(t, Options{}).raiseToMended()
 		n.wall.Store(int64(time.Second))
 		c := n.dial()
 		c.send("SET a 1 PX 100; SET b 1 PX 2000").expect("+OK", "+OK")
 		n.wall.Add(int64(time.Second))
-		expectOnlyB(c)
+		c.send(line).expect(want)
 	}
 }
 

@@ -103,7 +103,7 @@ type Scan struct {
 
 	now     int64    // by which keys are overdue, or zero
 	overdue [][]byte // those that the last Run would have shown
-	through []byte   // the last key that this step has ended, or nil
+	through []byte   // the last key that this step can end, or nil
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
@@ -143,9 +143,6 @@ func (s *Scan) TakeEnding(owner Owner) []byte {
 	}
 	read := owner.Meter(appendBody([]byte{formClient}, nil, s.now, "EXISTS", s.overdue))
 	read[0] = formEndingRead
-	if s.stepwise { // It goes no further, or each try could meet more.
-		s.through = s.overdue[len(s.overdue)-1]
-	}
 	s.overdue = nil
 	return read
 }
@@ -205,7 +202,11 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 				overdueBytes += len(key)
 			}
 		}
-		return len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
+		mayEndMore := len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
+		if !mayEndMore && s.stepwise { // Its next try goes no further, or each could meet more.
+			s.through = bytes.Clone(key)
+		}
+		return mayEndMore
 	})
 	return keys, count, next
 }
