@@ -8,7 +8,7 @@ Found by a test of the fixes for expiry, by someone who did not write them. No r
 
 **Cause.** A scan [ends the overdue keys that it meets](../overdue-keys.md), and starts again. Each try ended a thousand, and met the next thousand, until it had used its eight.
 
-**Fix.** If a step meets more than one write can end, its next try stops at the last key that it has ended, and returns its cursor.
+**Fix.** Unless a step has reached the last key of all, its next try stops at the last key that it has ended, and returns its cursor.
 
 **Test.** `kv.TestAStepOfAScanEndsOverdueKeysOnlyOnce` failed before the fix.
 

@@ -184,7 +184,7 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		from = prefix
 	}
 	s.overdue = nil
-	overdueBytes := 0
+	overdueBytes, mayEndMore := 0, true
 	scanKeys(state, from, func(key, record []byte) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
@@ -202,12 +202,13 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 				overdueBytes += len(key)
 			}
 		}
-		mayEndMore := len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
-		if !mayEndMore && s.stepwise { // Its next try goes no further, or each could meet more.
-			s.through = bytes.Clone(key)
-		}
+		mayEndMore = len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
 		return mayEndMore
 	})
+	hasMoreKeys := next != nil || !mayEndMore
+	if s.stepwise && s.overdue != nil && hasMoreKeys { // Its next try goes no further, or each could meet more.
+		s.through = s.overdue[len(s.overdue)-1]
+	}
 	return keys, count, next
 }
 
