@@ -27,6 +27,9 @@ func (r *Replica) measureSkew() {
 	skew := r.dating.SkewOf(r.now, 0, 0)
 	for _, p := range r.peers {
 		skew = skew.Union(p.link.Lateness(r.now))
+		if p.member.Node != "" && p.heard != 0 {
+			skew = skew.Union(calendar.LatenessAfter(r.awake - p.heard))
+		}
 		if p.silent {
 			continue
 		}

@@ -91,8 +91,7 @@ func (l *Link) reading(now wire.Time, own Calendar, since time.Duration) (theirs
 			best, ok = s, true
 		}
 	}
-	// A time daemon may have slewed this node's clock since, by up to a twelfth.
-	doubt := Calendar(best.roundTrip/2 + (now.Mono-best.at)/11)
+	doubt := Calendar(best.roundTrip/2 + maxSlew(now.Mono-best.at))
 	theirs = TimeOfDay{best.calendar, best.calendar - doubt, best.calendar + doubt}
 	if time.Duration(best.calendar-own).Abs() <= best.roundTrip {
 		theirs.Calendar = own

@@ -42,6 +42,18 @@ func (l *Link) Lateness(now wire.Time) Skew {
 	return Skew{Ahead: max(time.Duration(theirs.Latest-theirs.Earliest)/2-calendarSlack, 0)}
 }
 
+// LatenessAfter returns how late a node may date writes if it returns now from a silence, in which its readings have aged.
+func LatenessAfter(silence time.Duration) Skew {
+	const priorAge = time.Second // While exchanges go on, no reading in use is older.
+	if silence > readingLife+priorAge {
+		return Skew{} // It has no reading left, and gives no dates.
+	}
+	return Skew{Ahead: max(maxSlew(min(silence+priorAge, readingLife))-dateSlack, 0)}
+}
+
+// maxSlew returns how far a time daemon may have moved a clock in an interval. It slews by up to a twelfth.
+func maxSlew(interval time.Duration) time.Duration { return interval / 11 }
+
 // NotReached is the counterpart of Passed: a time that the right one is certainly not beyond.
 func (t TimeOfDay) NotReached(now wire.Time) wire.Time {
 	now = t.Calendar.Correct(now)

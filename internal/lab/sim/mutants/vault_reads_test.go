@@ -1,6 +1,6 @@
 package mutants
 
-// These guards keep failed reads at the backups' location from stopping backups or restores.
+// These guards keep failed reads and silent nodes from stopping backups or spoiling restores.
 func init() {
 	table = append(table, []mutant{
 		{"vault/a_failing_voter_withdraws_its_report", "keeper.TestAVoterThatCannotReachARenewedLocationStopsNoOther", unitTest, []patch{
@@ -14,6 +14,9 @@ func init() {
 		}},
 		{"vault/only_a_sound_object_is_readmitted", "rebuild.TestACondemnedObjectThatIsStillDamagedIsPassedOver", unitTest, []patch{
 			{"rebuild.Request.readmitSuspects", `err == nil && isIntact`, `err == nil || isIntact`},
+		}},
+		{"vault/a_silent_node_may_date_late", "replica.TestTheSkewCoversTheDatesOfAReaderThatWakes", unitTest, []patch{
+			{"replica.Replica.measureSkew", `p.heard != 0`, `false`},
 		}},
 	}...)
 }

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+type notedSkew struct{ calendar.Skew }
+
+func (*notedSkew) MayHaveLocation() bool { return true }
+
+func (n *notedSkew) NoteSkew(_ time.Duration, skew calendar.Skew) { n.Skew = n.Union(skew) }
+
+func trueTimeAfter(d time.Duration) wire.Time {
+	return wire.Time{Mono: time.Hour + d, Wall: 1000*time.Hour + d}
+}
+
+// skewAfterSilence returns what a node tells the backups when it has not heard a member for so long.
+func skewAfterSilence(length time.Duration, isVoter bool) calendar.Skew {
+	var noted notedSkew
+	start, now := trueTimeAfter(0), trueTimeAfter(length)
+	p := &peer{heard: start.Mono, silent: true, member: wire.Member{Node: "p", Voter: isVoter}}
+	if isVoter {
+		p.link.Observe(start, 0, start.Wall)
+	}
+	r := &Replica{now: now, awake: now.Mono, peers: []*peer{p}}
+	r.cfg.Backups = &noted
+	r.dating.Calendar = calendar.Calendar(now.Wall - now.Mono)
+	r.dating.SureUntil = now.Mono + time.Second
+	r.measureSkew()
+	return noted.Skew
+}
+
+func TestTheSkewCoversTheDatesOfAReaderThatWakes(t *testing.T) {
+	const readingAge = 500 * time.Millisecond // when the pause begins
+	var link calendar.Link
+	read := trueTimeAfter(-readingAge)
+	link.Observe(read, 0, read.Wall)
+	for pause := time.Second; pause <= 9*time.Second; pause += time.Second {
+		now := trueTimeAfter(pause)
+		day, _ := calendar.NewCalendar(now, []*calendar.Link{&link}, false, 0)
+		late := day.NotTooEarly(now).Wall - now.Wall
+		if skew := skewAfterSilence(pause, false); late <= 0 || skew.Ahead < late {
+			t.Errorf("after %v it dates writes %v late, and the skew is %+v", pause, late, skew)
+		}
+	}
+	for _, harmless := range []time.Duration{300 * time.Millisecond, time.Minute} {
+		if skew := skewAfterSilence(harmless, false); skew.Ahead != 0 {
+			t.Errorf("after %v the skew is %+v", harmless, skew)
+		}
+	}
+}
+
+// The voter never returns, so it dates nothing.
+func TestAStoppedVoterAddsNoSkew(t *testing.T) {
+	knownbug.Shows(t, "stopped-voter-refuses-restores-to-a-time", "all dates are right", func(t *testing.T) {
+		if skew := skewAfterSilence(9*time.Second, true); skew.Ahead != 0 {
+			t.Errorf("all dates are right, but the skew is %+v", skew)
+		}
+	})
+}
