@@ -38,6 +38,7 @@ The cluster kept its value and took writes each time. In the simulator, 200 seed
 
 The second of these is not beyond every system. Where the node has kept its key, its later folder could sign with that key as well, and the copy could check it. That is not built.
 4277865 did stop such a copy, although it let removed keys stop any cluster. `TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret` is the first test as it was, and is expected to fail.
+A check by someone who did not write this code showed that case on real processes, as `copy-from-before-the-upgrade-serves-in-view-of-the-cluster`. After an upgrade by way of 6106633, the copy served on in 3 runs of 3.
 
 A node of 6106633 drops the earlier changes from its checkpoints. So the third fix covers only the changes that a side forgets under this release.
 
