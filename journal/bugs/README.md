@@ -5,20 +5,60 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [Both sides of a fork serve, although each has noticed it](both-sides-of-a-fork-serve-for-ever.md)
+- [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
+- [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
+- [Bull's delayed jobs never run once many are due](bull-delayed-jobs-never-run.md)
+- [A Celery worker hangs while it restores its tasks](celery-worker-hangs-restoring-tasks.md)
+- [A node that crashes with a full log pipe never exits](crashed-node-hangs-on-a-full-log-pipe.md)
+- [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
+- [An edge goes on using a node whose authority it has dropped](edge-keeps-a-node-of-a-dropped-authority.md)
+- [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
+- [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
+- [The first takeover floods its links](first-takeover-floods-its-links.md)
 - [Tests failed by chance](flaky-tests.md)
+- [Full disks refuse reads and scans that meet an overdue key](full-disks-refuse-reads-of-expired-keys.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
+- [A hung disk holds GETs of keys that are in memory](hung-disk-holds-gets-of-keys-in-memory.md)
+- [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
+- [A recovery that never started loses a write that a returned voter has](killed-recovery-on-an-old-disk-loses-a-write.md)
+- [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
+- [A large watched read gets NOLEASE at every node](large-watched-read-always-gets-nolease.md)
+- [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [Some answers come late](late-answers.md)
+- [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
+- [An edge closes a connection whose write has been in doubt for 18 s](long-outage-closes-an-edge-connection.md)
+- [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
+- [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
+- [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
+- [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
+- [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
+- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old disk that has gone on alone is not always stopped when it meets the cluster](old-side-is-not-always-stopped.md)
+- [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
+- [A read between two pipelined writes can show a key after its deadline](pipelined-read-shows-an-overdue-key.md)
+- [A pipelined script failed on an idle cluster](pipelined-script-fails-on-an-idle-cluster.md)
+- [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
+- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
+- [Putting a voter's true folder back stops the true cluster](second-rollback-stops-the-true-cluster.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
+- [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
+- [A sole voter drops a damaged last write without a warning](sole-voter-drops-a-damaged-last-write.md)
+- [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
+- [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
+- [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
+- [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
+- [`UNSUBSCRIBE` can miss an earlier message at a node that lags by over 1 s](unsubscribe-at-a-lagging-node-misses-a-message.md)
+- [A `WATCH` of a key that has just expired aborts its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 
 ## Recovery, old disks and forks
 
@@ -51,17 +91,22 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Restarts and changes of members
 
 - [`perch member add` succeeded before the disks had the new voter](add-returns-before-it-is-saved.md)
+- [A corrected address was never used, so `perch member add` waited for ever](corrected-address-hangs-member-add.md)
 - [A dead process's late messages hid the process that had replaced it](dead-process-hides-its-successor.md)
+- [An empty node panicked when a cache renewed its sub-lease](empty-node-panics-on-cache-renewal.md)
 - [A voter that moves back to a former address is never reached](former-address-blocks-a-restart.md)
 - [An init or a restore that raced an emptied node's start formed a second cluster](init-races-an-emptied-node.md)
 - [An upgraded folder passed for an earlier release's for seconds after its node had joined](joined-but-history-unsaved.md)
+- [A large roster locked out a distant operator](large-roster-locks-out-a-distant-operator.md)
 - [`perch member` put a majority of the voters in one region, and nothing warned](member-puts-majority-in-one-region.md)
 - [The guide left a moved voter with a certificate for its old host](moved-voter-keeps-its-certificate.md)
 - [`perch member remove` gave up on a leader that had just begun](new-leader-cannot-be-removed.md)
 - [After a name was added again elsewhere, a restart with the old file left a healthy majority unable to serve](old-address-stops-majority.md)
+- [After a read of a prefix, a node took 9 s to stop](prefix-read-stalls-every-stop.md)
 - [A reader that the cluster file puts in a distant region stayed without a lease](reader-in-the-wrong-region.md)
 - [`perch member remove` succeeded before the voters had saved the removal](remove-returns-before-it-is-saved.md)
 - [A restore could take an emptied member, if the new file gave it another name](renamed-node-ignores-callers.md)
+- [A repeated `perch member add` never ended, and gave a false reason](repeated-member-add-waits-for-ever.md)
 - [A voter that was replaced under its name, but still ran, let another node read stale data](replaced-voter-still-grants.md)
 - [A restart or a recovery stalled if one link carried reports but not the log](restart-stalls-on-one-bad-link.md)
 - [With one voter of three down, a restart of another stops the cluster](restart-with-a-voter-down-stops-all.md)
@@ -74,8 +119,13 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One start of a voter hid that its log had lost synced writes](a-start-hides-a-cut-log.md)
 - [A node that found damage while it was stopping forgot the SIGTERM, and went on running](damage-cancels-sigterm.md)
 - [Damage to a crashed node's newest writes passed for a torn write](damaged-log-passes-for-torn.md)
+- [Expiry used up the headroom, and every voter exited](expiry-fills-every-disk.md)
+- [Two megabytes of writes overran the headroom, and every voter exited](first-writes-overrun-the-headroom.md)
+- [A user who could only read filled every disk](kept-reads-fill-every-disk.md)
 - [A user's key made a manifest that a full disk had cut short count as damaged](key-makes-a-torn-manifest-damage.md)
 - [Going back to an older release dropped writes without a word](older-release-opens-newer-folder.md)
+- [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
+- [An SMOVE made a node fork at the upgrade from 4277865](smove-forks-nodes-at-the-upgrade.md)
 - [Keys that are deleted during a snapshot may not give their room back](snapshot-keeps-deleted-data.md)
 - [A sole voter served although it knew that its log had lost writes](sole-voter-serves-a-cut-log.md)
 - [A block that could not be read put a node in a crash loop that only an operator ended](unreadable-block-loops-for-ever.md)
@@ -84,21 +134,48 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Commands and their answers
 
+- [A blocked pop was woken by a key of another type](blocked-pop-wakes-for-another-type.md)
+- [Lexical ranges missed members, and removed others](bylex-misses-members.md)
+- [A draining transaction deleted a list that it could not read](drain-transaction-deletes-what-it-could-not-read.md)
+- [EVALSHAs in one transaction exhausted every node's memory](evalsha-in-multi-exhausts-every-nodes-memory.md)
+- [A refused WATCH failed the next caller's transaction](failed-watch-spoils-another-callers-exec.md)
+- [`INFO keyspace` missed most keys once data exceeded memory](info-keyspace-misses-most-keys.md)
 - [`KEYS` and `GET` saw two writes in opposite orders](keys-contradicts-get.md)
+- [KEYS and SCAN showed half of an atomic write](keys-shows-half-a-write.md)
 - [A write that stated tick n took effect after `LASTTICK` had said n + 30](lasttick-outruns-its-writes.md)
 - [Writes became visible in another order than the log's](log-order-release.md)
+- [Four scripts silently got other answers than in Redis](lua-differs-from-valkey-unlisted.md)
+- [New pops starved a blocked waiter](new-pops-starve-a-blocked-waiter.md)
+- [A node kept each connection's last write in memory](node-keeps-each-connections-last-write.md)
 - [A used ONCE token did not stop a FENCE](once-fence.md)
+- [One ZADD exhausted every node's memory](one-zadd-exhausts-every-nodes-memory.md)
+- [only-watched did not guard its own pipeline](only-watched-misses-its-own-pipeline.md)
 - [A transaction with too large a reply took effect](oversized-step-does-not-stop-transaction.md)
+- [PINGs between writes failed a pipeline at a node](ping-between-writes-fails-a-pipeline.md)
+- [Pipelined pops failed with "values grew", although nothing grew](pipelined-pops-fail-though-nothing-grew.md)
 - [A plain read could get an error that is meant for writes](read-gets-a-writes-error.md)
+- [A refused EXEC left its transaction open for the next caller](refused-exec-leaves-its-transaction-open.md)
+- [After a refused ONCE MULTI, the steps ran one by one](refused-multi-runs-its-steps-unwatched.md)
+- [Removing a user changed its past entries of perch:log](reload-rewrites-the-user-of-log-entries.md)
 - [`REPLYLOST` could stand for a write that had failed](replylost-hides-an-error.md)
+- [A reused ONCE token crashed a majority](reused-token-crashes-a-majority.md)
+- [A reused ONCE token shifted a connection's later replies](reused-token-shifts-later-replies.md)
+- [Blocked pops that rotate a list were served one a second](rotating-pops-are-served-one-a-second.md)
+- [SCRIPT FLUSH ran in a failed transaction, and again under one token](script-flush-runs-when-it-should-not.md)
+- [A script that passed a limit kept half of its writes](script-past-a-limit-keeps-its-writes.md)
+- [Commands behind a write and SUBSCRIBE ignored the subscription](subscribe-behind-a-write-comes-late.md)
+- [Tracking missed keys that a script read without declaring them](tracking-misses-a-scripts-undeclared-keys.md)
 - [Three refusals did not say what had happened](unclear-refusals.md)
 - [A read of very many keys got a final error, but only on some ways](wide-read-gets-a-final-error.md)
 
 ## Clocks and expiry
 
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
+- [A key was read after its TTL had run out](expired-key-is-read.md)
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
+- [`SCAN` failed on a healthy cluster while many keys fell due](mass-expiry-fails-a-scan.md)
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
+- [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [A minority of wrong clocks could end keys early](wrong-minority-ends-keys.md)
@@ -131,42 +208,82 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A clean stop made go-redis apply a write twice](clean-stop-repeats-pipeline.md)
 - [A node that came back from a cut named new masters for healthy regions](cut-off-sentinel-moves-a-healthy-master.md)
 - [A sentinel that is cut off keeps its clients at a master that then fails](cut-off-sentinel-names-a-dead-master.md)
+- [An edge kept to one stray node, and refused its own cluster for ever](edge-bonds-to-one-stray-node-for-ever.md)
+- [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
+- [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)
+- [An edge's connection hung behind an XREAD that the edge had failed](edge-hangs-behind-an-xread-it-has-failed.md)
+- [The edge held a refusal past 3 s, so a write applied twice](edge-holds-refusal-past-3s-timeout.md)
+- [The edge ignored the name only-watched](edge-ignores-only-watched.md)
+- [The edge kept each connection's large buffer](edge-keeps-each-connections-large-buffer.md)
+- [The edge and the Go client used a node of another cluster](edge-mixes-nodes-of-two-clusters.md)
+- [The edge did not track a key that had been refused before](edge-never-tracks-a-key-it-was-refused.md)
+- [At an edge, commands behind a blocked one ran after their client had gone](edge-pipeline-behind-a-blocked-command-outlives-its-client.md)
+- [A pipeline of far reads outlasted 3 s, and its write repeated](edge-pipeline-of-far-reads-repeats-a-write.md)
+- [A clean restart of the edge applied part of a pipeline twice](edge-restart-repeats-a-pipeline.md)
+- [Through an edge, blocked pops were served out of turn](edge-serves-blocked-pops-out-of-turn.md)
+- [A clean stop of an edge applied part of a stalled pipeline twice](edge-stop-repeats-a-stalled-pipeline.md)
+- [After a restore, an edge's subscriber stayed connected and heard nothing](edge-subscriber-is-deaf-after-a-restore.md)
+- [The edge's wait for a node added to its 2.75 s, and a write repeated](edge-wait-for-a-node-repeats-a-write.md)
+- [The edge kept no deadline on a line that had stalled](edge-waits-for-ever-on-a-stalled-line.md)
+- [A blocked XREAD from $ skipped entries when it changed node](edge-xread-dollar-skips-entries.md)
 - [With the documented settings, a failed WATCH failed the transaction of the connection's next borrower](failed-watch-stays-in-a-pool.md)
 - [A farewell that was meant for go-redis crashed other clients](farewell-crashes-other-clients.md)
 - [A cluster's first Sentinel client could apply a write twice](first-sentinel-client-is-not-handed-over.md)
+- [A forbidden read between two writes wedged an edge's connection](forbidden-read-wedges-an-edge-connection.md)
 - [The Go client could not finish a long SCAN in a region of two nodes](go-client-cannot-finish-scan.md)
 - [Over TLS, the Go client timed out on a long reply](go-client-chokes-on-a-long-reply.md)
+- [The Go client dropped the caller's token from a blocking pop](go-client-drops-own-token-on-blocking-pop.md)
 - [The Go client waited for a frozen region until its time-out](go-client-runs-out-of-hedges.md)
+- [A Go client's writes delayed its reads](go-client-writes-delay-its-reads.md)
+- [The Go client's XREAD from $ skipped entries when its node froze](go-client-xread-dollar-skips-entries.md)
 - [With the documented settings, a failed WATCH of go-redis failed the transaction of the connection's next borrower](go-redis-keeps-a-failed-watch.md)
 - [With the documented settings, go-redis never left the sentinel of a frozen node](go-redis-stays-with-a-frozen-sentinel.md)
 - [A clean stop or a handover made ioredis and node-redis run a transaction without its watch](handover-drops-a-watch.md)
 - [A handover fails commands of plain go-redis clients](handover-fails-plain-clients.md)
 - [A sentinel that had been cut off corrected its guess with no handover](healed-sentinel-corrects-its-guess.md)
+- [Idle blocked pops stalled the other clients of an edge](idle-pops-stall-every-client-of-an-edge.md)
 - [With the documented settings, a transaction made ioredis return another key's value](ioredis-multi-shifts-replies.md)
 - [A late packet from a sentinel made go-redis apply writes twice](late-news-repeats-go-redis-writes.md)
 - [A refusal made a stock client resend a pipeline of which a late part had run](late-packet-repeats-pipeline.md)
 - [When a lost majority returned, sentinels sent clients from node to node with no handover](lost-majority-shuffles-masters.md)
 - [A master that could hear but not send was replaced while it had writes in flight](mute-master-loses-its-writers.md)
+- [NOAUTH on a retry hid that a write may have run](noauth-hides-a-write-in-doubt.md)
 - [With the documented settings, node-redis applied writes twice when its node crashed](node-redis-resends-writes.md)
 - [With the documented settings, one clean stop could make node-redis's `use` hang for good](node-redis-use-hangs-after-a-stop.md)
 - [With the documented settings, node-redis waited without end for a frozen node that it had just dialled](node-redis-waits-for-a-frozen-node.md)
+- [One node's crash lost elements that were popped through the edge](one-crash-loses-large-popped-elements.md)
+- [Commands behind a blocked pop ran after their client had gone](pipeline-behind-a-pop-outlives-its-client.md)
+- [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
 - [With the documented settings, a short freeze or a clean stop failed transactions of reads](read-transactions-fail-in-a-freeze.md)
 - [With the documented settings, redis-py ran a watched transaction twice when its master froze](redis-py-repeats-watched-exec.md)
+- [A rejected write made an edge connection's next watched EXEC reply null](rejected-write-spoils-a-later-watch-at-an-edge.md)
 - [A removed node that ran again named itself master of every region](removed-node-names-itself-master.md)
 - [With the documented settings, node-redis could reset a connection before its WATCH had been sent](reset-overtakes-a-watch.md)
+- [rueidisaside hung when a node behind its edge restarted](rueidisaside-hangs-when-a-node-restarts.md)
 - [A flood of questions at a sentinel port could take a node's lease](sentinel-flood-takes-a-lease.md)
 - [A region whose only node was removed lost its Sentinel service](sentinel-forgets-a-region.md)
 - [With the documented settings, one slow read stopped every read of ioredis](slow-read-stops-ioredis.md)
+- [One stalled client of an edge stopped the writes of all edges](stalled-edge-client-stops-all-writes.md)
+- [A steady writer kept an edge from stopping](steady-writer-keeps-an-edge-from-stopping.md)
 - [After lapsed leases, three stock clients failed reads or stayed in another region](stock-readers-after-lapses.md)
 - [With the documented settings, a short freeze failed reads in go-redis and node-redis](stock-reads-fail-in-a-freeze.md)
+- [A stopping master that was cut off held a scan until its write was resent](stop-and-cut-repeat-a-write-before-a-scan.md)
+- [A stop and a freeze of 3 s applied a write twice](stop-and-pause-repeat-writes.md)
+- [A clean stop applied part of a stalled pipeline twice](stop-repeats-a-stalled-pipeline.md)
+- [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)
+- [UNSUBSCRIBE dropped messages that were acknowledged before it](unsubscribe-drops-acknowledged-messages.md)
+- [A wide tracked read hung at an edge, which dialled the nodes without end](wide-tracked-read-spins-an-edge-for-ever.md)
 
 ## Users, security and overload
 
 - [A user confined to one prefix could tell when another's key was written](collision-shows-writes.md)
 - [A user with a crafted key could stall other users' writes for seconds](collision-stalls-writes.md)
 - [Every user of the machine could read the data, if the data folder existed with mode 0755](data-files-readable-by-others.md)
+- [A peer kept all access after its authority was dropped](dropped-authority-keeps-its-peer.md)
+- [One client of an edge changed the login that others share](edge-client-changes-shared-login.md)
 - [One user's flood could outrun one very slow disk](flood-outruns-one-slow-disk.md)
 - [A flood of writes that store nothing crowded out a modest user](futile-writes-crowd-out-a-light-user.md)
+- [A restore that got SIGHUP left the data unencrypted](hung-up-restore-leaves-plain-data.md)
 - [Hanging up behind pipelined WATCHes flooded the log](hung-up-watches-flood-the-log.md)
 - [A user who hangs up behind pipelines of writes floods a node](hung-up-writes-flood-a-node.md)
 - [A loopback address with a zone made a node listen on every interface, without passwords](loopback-with-zone-listens-everywhere.md)
@@ -175,31 +292,72 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An idle cluster refuses most of one long pipeline](one-pipeline-is-mostly-refused.md)
 - [One user could fill every disk, and no node could start again](one-user-fills-every-disk.md)
 - [One user left another too few connections](one-user-leaves-too-few-connections.md)
+- [A password's rotation closed edge subscribers that had the new password](password-rotation-closes-edge-subscribers.md)
 - [A user who administered one prefix could grow the roster without bound](prefix-admin-kills-cluster.md)
+- [A user who may only read stalled others' blocked pops](reader-stalls-blocked-pops.md)
 - [A login that was answered with an error still changed the user](refused-auth-logs-in.md)
+- [A reload took a certificate that no client accepts](reload-takes-a-certificate-that-no-client-accepts.md)
 - [A removed node's key still got all data](removed-node-keeps-its-key.md)
+- [A removed user went on reading, by taking its replies slowly](removed-user-reads-on-by-reading-slowly.md)
 - [A slow transaction holds up writes to another user's key that it reads](slow-transaction-holds-a-key-it-reads.md)
 - [Users who together could shut out another](small-admitted.md)
 - [A node with the least allowed `--memory` did not get back into service while a modest write load lasted](smallest-node-stays-behind.md)
+- [The status page sent its viewer's password to a removed node](status-page-sends-password-to-removed-node.md)
+- [`perch status` sent its password to a removed node](status-sends-password-to-a-removed-node.md)
+- [Connections that never logged in filled the edge](strangers-fill-the-edge.md)
+- [One stuck subscriber got all of a node's subscribers closed](stuck-subscriber-closes-all-subscribers.md)
 - [`perch user` altered a prefix that was not UTF-8](user-prefix-is-altered.md)
+- [XADD forged an entry's user and effects](xadd-forges-user-and-effects.md)
 
 ## Imports, backups and restores
 
 - [`perch backup folder` refused good folders after any forced recovery, and did not say which to use](backup-folder-across-eras.md)
 - [`perch backup folder` found that a log had lost synced writes, and said nothing](backup-folder-hides-cut-log.md)
+- [A backup lacked writes that were acknowledged before it began](backup-misses-acknowledged-writes.md)
+- [A backup of all folders took an old side's data](backup-of-folders-takes-the-old-side.md)
+- [A backup from folders did not say that it might lack acknowledged writes](backup-of-too-few-folders-is-silent.md)
+- [A decimal comma made a size ten times larger](decimal-comma-makes-a-size-ten-times-larger.md)
+- [An empty file passed for the only full backup](emptied-backup-object-raises-no-alert.md)
+- [An import that failed destroyed the collection that Perch had](failed-import-destroys-what-perch-had.md)
 - [`FENCE` replied while the writes that it had let through were yet to take effect](fence-outruns-its-writes.md)
+- [Heavy writes stopped the backup of the log](heavy-writes-stop-the-backup-of-the-log.md)
+- [An import made its source evict keys](import-evicts-keys-from-its-source.md)
 - [An import reported success with wrong keys, because a restore gave its fence number out again](import-fence-reused-after-restore.md)
 - [The guide to `perch import` promised two things after a restore](import-guide-contradicts-itself.md)
+- [An import held twice its source in memory](import-holds-its-source-in-memory.md)
 - [`perch import` took a misspelt region without a word](import-ignores-unknown-region.md)
 - [`perch import` stored wrong keys from ordinary files](import-misreads-files.md)
+- [An import took one shard of a Redis Cluster for the whole](import-misses-cluster-shards-without-info.md)
 - [An import reported success with a value from a line that was no longer in its input](import-resumed-past-a-changed-line.md)
+- [An import shortened lifetimes by as long as its source stalled](import-shortens-ttls-when-source-stalls.md)
+- [An import skipped keys, and reported success, when its source restarted](import-skips-keys-when-source-restarts.md)
+- [An import stored a cut line, and reported success, when its file shrank](import-stores-a-cut-line-when-its-file-shrinks.md)
+- [An import stored headers as keys, and merged two keys into one](import-stores-headers-and-merges-keys.md)
+- [An import succeeded with elements missing from the middle of a list](import-tears-a-list-of-steady-length.md)
+- [An import from a machine with a slow clock dropped keys](import-with-a-slow-clock-drops-keys.md)
+- [One late segment blocked restores from every later full backup](late-segment-blocks-every-restore.md)
+- [Many takeovers during an outage of the backups left a gap](leader-changes-in-an-outage-leave-a-gap.md)
+- [A good copy of a damaged object was refused if it kept its date](mended-backup-object-stays-condemned.md)
+- [One voter that could not reach a renewed location stopped all backups](one-unreachable-voter-stops-all-backups.md)
+- [A rebuilt voter left a gap that others could fill](rebuilt-voter-makes-a-gap-that-others-could-fill.md)
+- [A second import from Redis was undone by the first](redis-import-rerun-is-undone-by-first-run.md)
+- [A backup folder that was mounted again had a gap, and the status showed none](remounted-backup-folder-leaves-a-gap.md)
+- [A removed administrator still got the rest of a backup](removed-admin-finishes-a-backup.md)
 - [A restore that was repeated at once could find a node still busy with the first](repeated-restore-finds-a-node-busy.md)
 - [A restore could take emptied members of a cluster that holds no leases just then](restore-beside-a-cluster-without-leases.md)
 - [`perch restore` failed if the cluster file had more than about 200 nodes](restore-refuses-large-cluster.md)
+- [A restore to a time dropped a write that was acknowledged before it](restore-to-a-time-drops-earlier-writes.md)
+- [A restore to a time dropped acknowledged writes just after a node's pause](restore-to-a-time-drops-writes-after-a-pause.md)
+- [A restore to a time kept a later FLUSHALL that had no date](restore-to-a-time-keeps-an-undated-flushall.md)
+- [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
 - [`perch backup --salvage` could copy the side that a forced recovery had left out](salvage-ignores-eras.md)
 - [`perch backup folder --skip-log` dropped the good logs with the damaged one](skip-log-drops-good-logs.md)
 - [`perch backup folder --skip-log` refused a good state beside a snapshot that had just begun](skip-log-refuses-a-good-state.md)
 - [After a refused restore, a staged backup kept an emptied node out for two minutes](staged-backup-holds-up-a-rejoin.md)
+- [One stalled reply from S3 hung a restore, or ended all pruning](stalled-s3-reply-hangs-restore-and-pruning.md)
+- [Two voters passed a failing full backup back and forth](two-voters-pass-a-failing-full-backup-back-and-forth.md)
+- [A node without the shared volume kept backups of its own](unmounted-node-keeps-backups-of-its-own.md)
+- [An object that could not be read was never mended](unreadable-backup-object-is-never-mended.md)
 
 ## Tests and checkers
 

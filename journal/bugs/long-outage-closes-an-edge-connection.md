@@ -4,7 +4,7 @@ Status: open. No fix has been tried.
 
 Found by [a checked record of c38c3840](../runs/testing-c38c3840.md), by someone who did not write the code.
 
-**How it showed.** In a long pause or cut of the nodes, an edge closed its client's connection, although the manual says that connections stay open. Every command had its reply by then.
+**How it showed.** In a long pause or cut of the nodes, an edge closed its client's connection, although the manual says that connections stay open. A write that its user may not make brings that after 3 s, if the edge has lost the node that first had it.
 
 **Cause.** It does so on purpose (`maxOverdue`). Later commands must not pass a write that may still take effect, and the edge cannot learn its fate.
 
