@@ -123,3 +123,7 @@ This cause fits the failed run, but was not traced in it.
 
 Nodes and edges now invalidate the keys of a tracked command 250 ms after a refusal or an unknown outcome (`notify/refused.go`). The pause keeps the client from spinning.
 `TestATrackedCommandThatFailsHasItsKeysInvalidated` shows it, in `server` and in `edge`. A `TAGGED` command that an overloaded node refuses on arrival gets no invalidation.
+
+## A blocked read at a starved edge
+`edge.TestAStopEndsTheWaitsInAPipeline` failed once, at a load of about 100 on 32 cores: its blocked `XREAD` got `NOLEASE` after 2.82 s. It then passed 100 runs, and forced pauses did not bring that back. The test is unchanged, and the cause is not mended.
+By reading, a blocked read gets new time only from a probe that is answered while its node is not suspect, or from its first move. A starved node may be suspect at every probe.
