@@ -7,7 +7,7 @@ All of this but the costs ran on a machine whose load was mostly 60 to 100 on 32
 At c181da85, 84 of the 87 scripts for crashes, the edge, backups, imports, answers and security were quiet, in one run each. So were all 45 of earlier releases' bugs.
 
 - [The unseen bad clock](../bugs/unseen-bad-clock-gives-stale-reads.md) still shows.
-- [The flood beside the kept log](../bugs/heavy-writes-stop-the-backup-of-the-log.md) left it 12.7 s behind, where the script allows 8. An earlier run had 6.8 s.
+- [The flood beside the kept log](../bugs/heavy-writes-stop-the-backup-of-the-log.md) left it 12.7 s behind, where the script allows 8. An earlier run had 6.8 s, and a later one 1.8 s, on six cores of its own.
 - [The stop before a scan](../bugs/stop-and-cut-repeat-a-write-before-a-scan.md) reaches no verdict, since its write no longer starts. An adapted copy was quiet, and has had no second reader.
 
 ## Attempts to break the fixes
@@ -33,8 +33,13 @@ This is [the extended recorder](testing-c38c3840.md).
 | A rolling upgrade from c38c3840 under faults, with kills, snapshots, a rollback and `perch upgrade` | 0d131dc7 | Passed. |
 | All kinds of request, with faults, imports and backups | c181da85 | **Failed** two checks, where c38c3840 failed 17. Edges closed 8 connections, those that we read all [of the user whose writes are forbidden](../bugs/long-outage-closes-an-edge-connection.md). And the log had an import's deletions of its own spare keys, which the recorder does not know. |
 | All kinds, with power cuts and full disks | c181da85 | **Failed** two. Edges closed 5 connections likewise. One `SCAN` of a few keys [took two steps](../bugs/mass-expiry-fails-a-scan.md), which the judge counts as a stale read; such a scan now takes one again. |
+| All kinds, with faults, imports and backups | 6004b3ee | **Failed** three. Edges closed 6 connections as above. The import's spare keys again, and one `DEL` of them whose result the replay did not give, probably because it leaves out the imported keys. |
+| All kinds, with power cuts and full disks | 6004b3ee | **Failed** one. Edges closed 11 connections as above. |
+| The rolling upgrade | 6004b3ee | **Failed** one. An `XREAD BLOCK 700` at an edge got null, although 172 entries had been acknowledged before it. That is **not traced, and has no test**. No write was lost, and no node forked. |
 
-Edges closed 18 more connections after outages, which the recorder only notes. We did not trace those. In each run, 0.07 to 0.5% of edges' replies took over 3 s.
+`perch verify` on 6004b3ee has no verdict: it had six cores, and we cut it short after 150 s. One of its takeovers took 1.014 s.
+
+Edges closed 31 more connections after outages, which the recorder only notes. We did not trace those. In each run, 0.07 to 0.5% of edges' replies took over 3 s.
 
 ## What the fixes cost
 
