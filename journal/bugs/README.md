@@ -53,6 +53,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A sole voter drops a damaged last write without a warning](sole-voter-drops-a-damaged-last-write.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
+- [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)

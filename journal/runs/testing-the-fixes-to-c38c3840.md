@@ -35,7 +35,7 @@ This is [the extended recorder](testing-c38c3840.md).
 | All kinds, with power cuts and full disks | c181da85 | **Failed** two. Edges closed 5 connections likewise. One `SCAN` of a few keys [took two steps](../bugs/mass-expiry-fails-a-scan.md), which the judge counts as a stale read; such a scan now takes one again. |
 | All kinds, with faults, imports and backups | 6004b3ee | **Failed** three. Edges closed 6 connections as above. The import's spare keys again, and one `DEL` of them whose result the replay did not give, probably because it leaves out the imported keys. |
 | All kinds, with power cuts and full disks | 6004b3ee | **Failed** one. Edges closed 11 connections as above. |
-| The rolling upgrade | 6004b3ee | **Failed** one. An `XREAD BLOCK 700` at an edge got null, although 172 entries had been acknowledged before it. That is **not traced, and has no test**. No write was lost, and no node forked. |
+| The rolling upgrade | 6004b3ee | **Failed** one. An `XREAD BLOCK 700` at an edge got null, although 172 entries had been acknowledged before it. [The edge was stopping](../bugs/stopping-edge-gives-a-stale-null.md). No write was lost, and no node forked. |
 
 `perch verify` on 6004b3ee has no verdict: it had six cores, and we cut it short after 150 s. One of its takeovers took 1.014 s.
 
