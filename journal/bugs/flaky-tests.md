@@ -127,3 +127,9 @@ Nodes and edges now invalidate the keys of a tracked command 250 ms after a refu
 ## A blocked read at a starved edge
 `edge.TestAStopEndsTheWaitsInAPipeline` failed once, at a load of about 100 on 32 cores: its blocked `XREAD` got `NOLEASE` after 2.82 s. It then passed 100 runs, and forced pauses did not bring that back. The test is unchanged, and the cause is not mended.
 By reading, a blocked read gets new time only from a probe that is answered while its node is not suspect, or from its first move. A starved node may be suspect at every probe.
+
+## A compiler beside the clusters
+`TestLibrariesThatNeedNotifications/rueidis_and_valkey-go` was again killed at 120 s in the `readme` lane, at 0fd26006. This time the log shows that what was killed was `go build`, with a cold cache, on four full cores. That is probably the earlier failure's cause too.
+`TestLibrariesThatNeedScripts` failed likewise, and `TestGoClient` beside them, among many takeovers. That last failure is not traced. `.ci/install` now compiles those libraries before any test starts.
+
+In that run `TestNoCommandCausesAPanicOrAMalformedReply` refused [the `0` of a settled token](reused-token-shifts-later-replies.md), which `blackbox` relies on. It now accepts that one reply. That change has had no second reader.

@@ -99,6 +99,7 @@ func judgeForm(commands [][]string, replies []reply, kinds string) error {
 			queued = 0
 		case r.head == "+QUEUED":
 			queued++
+		case command[0] == "ONCE" && r.head == ":0": // An EXEC gets this if its token is settled.
 		case command[len(command)-1] == "EXEC" && !r.failed() && !slices.Contains([]string{"_", "*-1", fmt.Sprint("*", queued)}, r.head):
 			return errors.New("an EXEC lacks one reply for each step")
 		}
