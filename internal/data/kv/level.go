@@ -28,6 +28,11 @@ func (m *Machine) isMended() bool { return m.Level() >= version.Mended }
 
 func (c *call) isMended() bool { return wire.Level(c.scripts.level.Load()) >= version.Mended }
 
+// isRevised is isMended for version.Revised.
+func (m *Machine) isRevised() bool { return m.Level() >= version.Revised }
+
+func (c *call) isRevised() bool { return wire.Level(c.scripts.level.Load()) >= version.Revised }
+
 // LevelCommand returns the command that brings the machine to a level, or nil if it is there. Any goroutine may call it.
 func (m *Machine) LevelCommand(level wire.Level) []byte {
 	if level <= m.Level() {

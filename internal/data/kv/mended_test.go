@@ -18,6 +18,12 @@ func newMendedNode(t testing.TB) *node {
 	return n
 }
 
+func newRevisedNode(t testing.TB) *node {
+	n := newNode(t)
+	n.apply(n.LevelCommand(version.Revised))
+	return n
+}
+
 // applySlot carries out a command or a batch as the applier does, and returns the last reply.
 func (n *node) applySlot(command []byte) (reply string, changes []machine.Mutation) {
 	op := n.Parse(command)

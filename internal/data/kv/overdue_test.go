@@ -201,8 +201,9 @@ func TestOneLogHasOneResultAcrossARaise(t *testing.T) {
 			w.steps = slices.Concat(randomSteps, collectionSteps)
 		}
 		for len(w.log) < 500 {
-			if w.step(); len(w.log) >= 100 && w.Level() == 0 {
-				w.append(w.LevelCommand(version.Mended))
+			w.step()
+			if raise := w.LevelCommand(min(wire.Level(len(w.log)/100), version.Build.Newest)); raise != nil {
+				w.append(raise)
 			}
 		}
 		first := newNode(t)

@@ -38,11 +38,15 @@ type Range struct {
 	Newest wire.Level `json:"newest"`
 }
 
-// Mended is the level that corrects the results and charges of logged commands. CHANGELOG.md lists them.
-const Mended wire.Level = 1
+// Each of these levels corrects results and charges of logged commands. CHANGELOG.md lists them.
+// A level never changes once it is released.
+const (
+	Mended  wire.Level = 1
+	Revised wire.Level = 2
+)
 
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: Mended}
+var Build = Range{Oldest: 0, Newest: Revised}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")
