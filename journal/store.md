@@ -47,7 +47,7 @@ It fails if either database's sync is removed.
 - Pebble's `MemFS` can deadlock when it is cloned during `Lock`. The test's disk keeps the two apart.
 
 ## What cannot be seen from here
-Damage to [the last batch](bugs/damaged-log-passes-for-torn.md) of a write-ahead log looks like a torn write, and an old copy of the folder passes every
+Among several voters, damage to [the last batch](bugs/sole-voter-drops-a-damaged-last-write.md) before a power cut looks like a torn write, and an old copy of the folder passes every
 checksum. R13 covers both. Damage in a file is found when it is next read, compacted or scrubbed ([guarantees.md](../docs/guarantees.md#disks)).
 
 ## A cancelled compaction can panic

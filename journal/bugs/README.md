@@ -51,7 +51,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Putting a voter's true folder back stops the true cluster](second-rollback-stops-the-true-cluster.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
-- [A sole voter drops a damaged last write without a warning](sole-voter-drops-a-damaged-last-write.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
@@ -128,6 +127,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
 - [An SMOVE made a node fork at the upgrade from 4277865](smove-forks-nodes-at-the-upgrade.md)
 - [Keys that are deleted during a snapshot may not give their room back](snapshot-keeps-deleted-data.md)
+- [A sole voter dropped a damaged last write without a word](sole-voter-drops-a-damaged-last-write.md)
 - [A sole voter served although it knew that its log had lost writes](sole-voter-serves-a-cut-log.md)
 - [A block that could not be read put a node in a crash loop that only an operator ended](unreadable-block-loops-for-ever.md)
 - [After an upgrade, a transaction that the first release refused took effect](upgrade-replays-mset-differently.md)

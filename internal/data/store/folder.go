@@ -61,6 +61,7 @@ const (
 //	data/SECRET     a wire.Secret in hex, then a line with its checksum
 //	data/FINDINGS   a wire.Findings, then a line with its checksum
 //	data/DISPLACED  writes that a forced recovery pushed out of the log; only operators read it
+//	data/SYNCED     how many batches the log has synced, then a line with its checksum
 //	data/log/       the vote, the entries, and which N is the state
 //	data/log.mark   random bytes that begin each batch of the log since the last start
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter

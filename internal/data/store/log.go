@@ -55,7 +55,8 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 // a seek finds the one with a given slot, and trimming never takes one that is needed.
 type logDB struct {
 	chain
-	note uint64 // that every batch leaves: zero, and then founded for good
+	synced *syncedFile
+	note   uint64 // that every batch leaves: zero, and then founded for good
 
 	noted *wire.Checkpoint // the last that this run put under redoKey
 
@@ -73,9 +74,16 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	synced, err := s.folder.openSynced()
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	synced.isDurable.Store(s.options.Irreplaceable)
 	// Until a save has looked, any slot may be taken.
-	return &logDB{chain: chain{db: db, indexed: true, mark: mark}, highest: math.MaxUint64}, nil
+	return &logDB{chain: chain{db: db, indexed: true, mark: mark}, synced: synced, highest: math.MaxUint64}, nil
 }
+
+func (l *logDB) close() error { return errors.Join(l.db.Close(), l.synced.file.Close()) }
 
 func (l *logDB) vote() (wire.Vote, error) {
 	vote, err := readRecord(l.db, voteKey, codec.ParseVote)
@@ -94,7 +102,11 @@ func (l *logDB) has(key []byte) (bool, error) {
 }
 
 func (l *logDB) write(fill func(*pebble.Batch) error) error {
-	return l.commit(pebble.Sync, l.note, fill)
+	before := l.last.Load()
+	if err := l.commit(pebble.Sync, l.note, fill); err != nil || l.last.Load() == before {
+		return err
+	}
+	return l.synced.set(l.last.Load())
 }
 
 // save also notes the checkpoint that a start should redo, unless that is nil: see redoKey.

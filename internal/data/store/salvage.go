@@ -89,14 +89,11 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 			}
 		}
 	}
-	if mark, err := os.ReadFile(filepath.Join(source, markName)); err == nil && !skipLog {
-		if err := f.write(markName, mark); err != nil {
-			return nil, err
-		}
-	}
-	if found, err := os.ReadFile(filepath.Join(source, findingsName)); err == nil && !skipLog {
-		if err := f.write(findingsName, found); err != nil {
-			return nil, err
+	for _, name := range []string{markName, syncedName, findingsName} {
+		if content, err := os.ReadFile(filepath.Join(source, name)); err == nil && !skipLog {
+			if err := f.write(name, content); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if skipLog {
@@ -169,7 +166,7 @@ func startLog(f folder, generations []uint64, options Options) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.adopt(generation, 1), log.db.Close())
+	return errors.Join(log.adopt(generation, 1), log.close())
 }
 
 // latestState picks among a folder's states without the log, which names the right one.

@@ -312,6 +312,11 @@ func (s *Store) checkChains(state *stateDB) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", stateName(state.generation), err)
 	}
+	synced, err := s.folder.syncedBatches()
+	if err != nil {
+		return err
+	}
+	logBatches = max(logBatches, synced)
 	if s.log.last.Load() >= logBatches {
 		return nil
 	}
@@ -481,7 +486,7 @@ func (s *Store) release(state *stateDB) error {
 		errs = append(errs, state.close())
 	}
 	if s.log != nil {
-		errs = append(errs, s.log.db.Close())
+		errs = append(errs, s.log.close())
 	}
 	if s.unlockSource != nil {
 		errs = append(errs, s.unlockSource())
