@@ -125,8 +125,14 @@ Nodes and edges now invalidate the keys of a tracked command 250 ms after a refu
 `TestATrackedCommandThatFailsHasItsKeysInvalidated` shows it, in `server` and in `edge`. A `TAGGED` command that an overloaded node refuses on arrival gets no invalidation.
 
 ## A blocked read at a starved edge
-`edge.TestAStopEndsTheWaitsInAPipeline` failed once, at a load of about 100 on 32 cores: its blocked `XREAD` got `NOLEASE` after 2.82 s. It then passed 100 runs, and forced pauses did not bring that back. The test is unchanged, and the cause is not mended.
-By reading, a blocked read gets new time only from a probe that is answered while its node is not suspect, or from its first move. A starved node may be suspect at every probe.
+`edge.TestAStopEndsTheWaitsInAPipeline` failed once, at a load of about 100 on 32 cores: its blocked `XREAD` got `NOLEASE` after 2.82 s. It then passed 100 runs, and forced pauses did not bring that back.
+A blocked read got new time only from its first move, or from a probe that was answered while its node was not suspect. On simulated time, starvation failed it in three ways:
+
+- Its node was late with a `PING` at every probe. An answered probe now counts, unless the node has no lease.
+- Its line left one slow node after another before any probe was due. After a move it now stays for 64 ms, then 256, then 1 s, until a probe is answered.
+- The edge itself did not run, and so sent no probe. That time no longer counts.
+
+`relay.TestABlockedReadOutlastsNodesThatAreOnlySlow` and `TestABlockedReadOutlastsAPauseOfItsHost` failed before. We do not know which way the real failure took.
 
 ## A compiler beside the clusters
 `TestLibrariesThatNeedNotifications/rueidis_and_valkey-go` was again killed at 120 s in the `readme` lane, at 0fd26006. This time the log shows that what was killed was `go build`, with a cold cache, on four full cores. That is probably the earlier failure's cause too.

@@ -181,7 +181,13 @@ func (l *lane) Open(prefer, avoid string) string {
 	}
 	ln := &line{}
 	ln.Line = l.conn.upstream.NewLine(prefer, avoid, func(othersAreWell bool) {
-		l.visitFor(ln, func() { l.relay.Suspect(othersAreWell) })
+		l.visitFor(ln, func() {
+			if ln.IsUnfit() {
+				l.relay.Suspect(othersAreWell)
+			} else {
+				l.relay.Silent(othersAreWell)
+			}
+		})
 	})
 	if ln.Line == nil {
 		return ""

@@ -153,10 +153,21 @@ func (r *Relay) lookBy(at time.Time) {
 	r.host.After(max(at.Sub(r.host.Now()), time.Millisecond), func() {
 		if r.lookAt.Equal(at) {
 			r.lookAt = time.Time{}
+			r.excuseOwnPause(r.host.Now().Sub(at))
 			r.look()
 		}
 	})
 }
+
+// excuseOwnPause keeps a blocked read from failing because the host did not run, and so sent no probes.
+func (r *Relay) excuseOwnPause(lateness time.Duration) {
+	if lateness > lookInterval && r.isBlocked() {
+		r.renew()
+	}
+}
+
+// isBlocked reports whether the first command is a blocking read that its client still waits for.
+func (r *Relay) isBlocked() bool { return !r.Idle() && r.queue[0].Blocks && r.isPatient(r.queue[0]) }
 
 func (r *Relay) look() {
 	if r.host.ClientIsSlow() {

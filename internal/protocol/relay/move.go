@@ -31,6 +31,8 @@ type trouble struct {
 	lastRefusal []byte
 	resting     bool // before the next line
 
+	unprobedMoves int // since a probe was last answered
+
 	suspectedAt    time.Time // last
 	suspectedSince time.Time // without a break
 
@@ -39,6 +41,7 @@ type trouble struct {
 
 func (t *trouble) end() {
 	t.failures = 0
+	t.unprobedMoves = 0
 	t.lastRefusal = nil
 	t.suspectedAt = time.Time{}
 }
@@ -74,8 +77,14 @@ func (r *Relay) LogChanged() {
 	}
 }
 
-// Suspect says that the line's node is silent, or has no lease.
+// Suspect says that the line's node has no lease, or that the host has lost it.
 func (r *Relay) Suspect(othersAreWell bool) {
+	r.line.unfitAt = r.host.Now()
+	r.Silent(othersAreWell)
+}
+
+// Silent says that the line's node is late with a PING. That makes it suspect, but it may only be slow.
+func (r *Relay) Silent(othersAreWell bool) {
 	t := &r.trouble
 	now := r.host.Now()
 	if !t.suspects(now) {
@@ -96,6 +105,9 @@ func (r *Relay) timeToWait() time.Duration {
 	const fewWrites, perFew, longestFirst = 64, 16 * time.Millisecond, 200 * time.Millisecond
 	if r.movingLosesSomething() {
 		return patience
+	}
+	if moves := r.trouble.unprobedMoves; moves > 0 && r.isBlocked() {
+		return min(perFew<<min(2*moves, 6), patience) // It must stay somewhere long enough for a probe.
 	}
 	first := min(time.Duration(r.line.writes/fewWrites)*perFew, longestFirst)
 	return min(first<<min(r.trouble.failures, 6), patience)
@@ -130,6 +142,7 @@ func (r *Relay) move(writesMayRun bool) {
 	if r.trouble.failures == 0 && !r.Idle() && r.isPatient(r.queue[0]) {
 		r.renew()
 	}
+	r.trouble.unprobedMoves++
 	r.closeLine()
 
 	trapped := false

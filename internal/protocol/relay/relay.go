@@ -82,6 +82,7 @@ type line struct {
 
 	aliveAt  time.Time // when it last brought something, or began to owe
 	probedAt time.Time // zero unless a probe is out
+	unfitAt  time.Time // of the last call of Suspect
 
 	replayed int // replies that are to come before the first command's
 	sent     int // commands at the front of the queue that are on it

@@ -20,9 +20,10 @@ func (l *line) noteLife(now time.Time) {
 func (r *Relay) ProbeAnswered() {
 	now := r.host.Now()
 	r.line.noteLife(now)
-	if r.line.sent == 0 || r.trouble.suspects(now) {
+	if r.line.sent == 0 || now.Sub(r.line.unfitAt) < suspicionLingers {
 		return
 	}
+	r.trouble.unprobedMoves = 0
 	// A read that does not block must end, even if one node after another fails it slowly.
 	if c := r.queue[0]; r.isPatient(c) && (c.Blocks || r.trouble.failures <= 1) {
 		r.renew()
