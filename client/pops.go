@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/blocking"
-	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // startPop runs BLPOP or one of its kin as a series of attempts, each with a ONCE number of its own: see package blocking.
 // The command's timeout bounds the series, and Options.Timeout only an attempt that no node has taken.
+// Only ctx bounds an attempt that is in doubt, since its reply may be the only copy of an element.
 func (c *Client) startPop(ctx context.Context, cmd *Command, h Handler) {
 	args := cmd.cloneWords()
 	go func() { h.Handle(c.pop(ctx, args)) }()
@@ -25,9 +25,7 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 		attempt.Add(arg)
 	}
 	deadline := time.Now().Add(pop.Timeout)
-	attempt.isStillWanted = func(now time.Time) bool {
-		return ctx.Err() == nil && now.Before(deadline.Add(once.PopGrace))
-	}
+	attempt.isStillWanted = func() bool { return ctx.Err() == nil }
 	waiter := &Waiter{client: c, pop: pop}
 	defer waiter.Close()
 	if waiter.GoesBehindOthers() {

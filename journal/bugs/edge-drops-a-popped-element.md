@@ -12,4 +12,4 @@ Found by a test of the edge and the Go client by someone who did not write them.
 
 **Test.** `TestAPopWaitsForTheOutcomeOfItsAttempt`, in `relay` and in `client`, fails without the fix.
 
-**Cost.** In an outage a pop with a time-out can reply up to 9 s late. We chose that over a lost element: go-redis waits 10 s beyond the time-out. After that it gets `UNKNOWN`, and [an element can still be lost](long-outage-loses-a-popped-element.md).
+**Cost.** In an outage a pop with a time-out can reply up to 9 s late. We chose that over a lost element: go-redis waits 10 s beyond the time-out. [A later fix](long-outage-loses-a-popped-element.md) removed that limit.

@@ -7,7 +7,6 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
-	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -52,7 +51,7 @@ func (c *conn) notePop(r *request, w *words) {
 		waiter:   r.upstream.NewWaiter(cloneWords(w.args)),
 		deadline: time.Now().Add(pop.Timeout),
 	}
-	r.relayed.AwaitedUntil = r.pop.deadline.Add(once.PopGrace)
+	r.relayed.IsPop = true
 	if w.tag == nil {
 		c.blockedBy = r
 	}
@@ -148,7 +147,7 @@ func (r *request) awaitElements() (called bool, err error) {
 }
 
 func (r *request) attemptAgain() {
-	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, AwaitedUntil: r.relayed.AwaitedUntil}
+	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, IsPop: true}
 	r.wasInDoubt = false
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
 	if r.lane != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
@@ -159,7 +158,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 func (r *request) isPopInDoubt(err error) bool {
 	r.wasInDoubt = r.wasInDoubt || errors.Is(err, client.ErrUnknown)
 	timedOut := errors.Is(err, context.DeadlineExceeded)
-	return r.wasInDoubt && timedOut && time.Now().Before(r.relayed.AwaitedUntil)
+	return r.wasInDoubt && timedOut && r.relayed.IsPop
 }
 
 // releaseNumber is for a tagged command, which no relay has.

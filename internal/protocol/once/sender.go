@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"strconv"
 	"sync"
-	"time"
 )
 
 // PrefixWords is how many words [Number.AppendPrefix] adds to a command.
@@ -12,10 +11,6 @@ const PrefixWords = 8
 
 // BelowFloor begins the reply to a write whose number is below its session's floor.
 const BelowFloor = "UNKNOWN too old for its session"
-
-// PopGrace is how long after a blocking pop's own timeout its sender still asks for the outcome of an attempt that is
-// in doubt. That reply may be the only copy of an element. go-redis waits 10 s beyond the timeout.
-const PopGrace = 9 * time.Second
 
 // A Sender numbers a client's writes. It is the client's side of rule R27.
 //

@@ -71,8 +71,8 @@ type Command struct {
 	// Arrived is when the host read the command. If it is zero, that is now.
 	Arrived time.Time
 
-	// AwaitedUntil is set for an attempt of a blocking pop: see deadline.go.
-	AwaitedUntil time.Time
+	// IsPop is set for an attempt of a blocking pop: see deadline.go.
+	IsPop bool
 
 	serial        uint64 // counts the client's commands
 	trafficBefore int    // the pipeline's, when it came

@@ -117,11 +117,10 @@ func (r *Relay) mayTakeEffect(index int) bool {
 
 func (r *Relay) deadlineOf(index int) time.Time {
 	c := r.queue[index]
-	deadline := r.Deadline(c.Arrived)
-	if r.mayTakeEffect(index) && !c.isForbidden {
-		return later(deadline, c.AwaitedUntil)
+	if c.IsPop && r.mayTakeEffect(index) && !c.isForbidden {
+		return r.host.Now().Add(Timeout) // It never comes.
 	}
-	return deadline
+	return r.Deadline(c.Arrived)
 }
 
 // isLeftToHost reports whether the host will end a command soon after its deadline. It can say more of why.

@@ -152,7 +152,7 @@ func TestNothingWaitsBehindABlockedReadThatHasFailed(t *testing.T) {
 func TestAPopWaitsForTheOutcomeOfItsAttempt(t *testing.T) {
 	for _, w := range []*world{newWorld(t, 1), pipelining(t)} {
 		w.outage = true
-		pop := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Taggable: true, AwaitedUntil: w.now.Add(time.Hour)})
+		pop := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Taggable: true, IsPop: true})
 		w.run(time.Minute)
 		w.outage = false
 		w.run(time.Second)

@@ -102,7 +102,7 @@ func (r *Relay) AloneFailed(inDoubt bool, refusal []byte) {
 	c := r.queue[0]
 	c.inDoubt = inDoubt && c.Kind.Writes()
 	r.trouble.lastRefusal = refusal
-	if isAwaited := c.inDoubt && r.host.Now().Before(c.AwaitedUntil); !isAwaited {
+	if isAwaited := c.inDoubt && c.IsPop; !isAwaited {
 		r.giveUp(0)
 	}
 	r.dispatch()
