@@ -220,7 +220,7 @@ func (c *conn) endAfterWrites() {
 		return
 	}
 	c.ending = true
-	c.lane.relay.EndBlockedReads(c.hello.Version.AppendNullArray(nil))
+	c.lane.relay.EndBlockedReads()
 	c.stopReading()
 }
 

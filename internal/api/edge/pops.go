@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -23,11 +24,15 @@ const (
 	popPatience = 2 * relay.Timeout
 )
 
-var replyCannotWait = resp.AppendError(nil, "TRYAGAIN the command had no effect: no node would tell the edge of new elements")
+var (
+	replyEnding     = resp.AppendError(nil, "TRYAGAIN the command had no effect: its connection is ending")
+	replyCannotWait = resp.AppendError(nil, "TRYAGAIN the command had no effect: no node would tell the edge of new elements")
+)
 
 // A blockedPop is the part of a request that may take several attempts.
 type blockedPop struct {
 	words      words // as the nodes get them, but for ONCE
+	keys       [][]byte
 	waiter     *client.Waiter
 	deadline   time.Time
 	isDeferred bool // it has made no attempt, since others were waiting
@@ -48,6 +53,7 @@ func (c *conn) notePop(r *request, w *words) {
 	}
 	r.pop = &blockedPop{
 		words:    words{args: cloneWords(c.listening.marked(w).args)},
+		keys:     cloneWords(pop.Keys),
 		waiter:   r.upstream.NewWaiter(cloneWords(w.args)),
 		deadline: time.Now().Add(pop.Timeout),
 	}
@@ -94,9 +100,25 @@ func (r *request) awaitTurn(nothing []byte) {
 		case err != nil:
 			r.endPop()
 			r.Done(replyCannotWait, true)
+		case r.pop.isDeferred:
+			go r.endUntried(r.pop.keys, nothing)
+			r.endPop()
 		default:
 			r.endPop()
 			r.Done(nothing, false)
+		}
+	})
+}
+
+// endUntried runs without the lock. It is for a pop that has made no attempt, and must make none.
+func (r *request) endUntried(keys [][]byte, nothing []byte) {
+	exists := client.Spelled(resp.AppendCommand(nil, slices.Concat([][]byte{[]byte("EXISTS")}, keys)...), true)
+	count, err := r.upstream.Run(r.conn.alive, &exists)
+	r.conn.visit(func() {
+		if err == nil && count.Int == 0 {
+			r.Done(nothing, false)
+		} else {
+			r.Done(replyEnding, true)
 		}
 	})
 }

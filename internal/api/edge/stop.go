@@ -103,7 +103,7 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 		c.ending = true
 	}
 	if c.ending || isUnread {
-		c.lane.relay.EndBlockedReads(c.hello.Version.AppendNullArray(nil))
+		c.lane.relay.EndBlockedReads()
 	}
 	return c.ending && len(p.held) == 0
 }

@@ -16,6 +16,8 @@ func agreeToAll(args []string, run func() string) string {
 	switch {
 	case args[0] == "LASTTICK":
 		return run()
+	case isLastRead(args):
+		return "*-1\r\n"
 	case args[0] == "XREAD":
 		return fakeserver.Withhold
 	case args[0] == "AWAITKEYS":
@@ -26,6 +28,9 @@ func agreeToAll(args []string, run func() string) string {
 	}
 	return "+OK\r\n"
 }
+
+// isLastRead reports whether a command is an XREAD whose time is all but up.
+func isLastRead(args []string) bool { return args[0] == "XREAD" && args[2] == "1" }
 
 // skip moves the lull's clock ahead, and not that of the commands' deadlines.
 func (p *parting) skip(d time.Duration) { p.openedAt = p.openedAt.Add(-d) }

@@ -75,6 +75,12 @@ func (r *Read) First(now time.Time) []byte {
 	return resp.AppendCommand(nil, r.args...)
 }
 
+// Hurry ends the read's time. The next node that gets it answers at once.
+func (r *Read) Hurry() {
+	r.timeout = time.Millisecond
+	r.deadline = time.Time{}
+}
+
 // Next takes a reply, and returns the next command for the same node, or nil if that reply is the read's own.
 func (r *Read) Next(reply []byte, now time.Time) []byte {
 	switch {

@@ -43,6 +43,9 @@ type Stages interface {
 
 	// Next returns the one that follows a reply on the same line, or nil if that reply is the client's.
 	Next(reply []byte, now time.Time) []byte
+
+	// Hurry leaves the read no more time to wait for entries.
+	Hurry()
 }
 
 // A Command is one of the client's. The host sets the exported fields.
@@ -79,6 +82,7 @@ type Command struct {
 	givenUpAt     time.Time
 	isKept        bool // it came as a read: see between.go
 	hasBlocked    bool // it has Stages, and has been sent
+	isHurried     bool // by EndBlockedReads
 	isFetching    bool
 	isForbidden   bool // by a node, while it was in doubt
 	inDoubt       bool // a copy of this write may take effect, or has

@@ -95,7 +95,10 @@ func later(a, b time.Time) time.Time {
 func (r *Relay) renew() { r.renewedAt = r.host.Now() }
 
 func (r *Relay) isPatient(c *Command) bool {
-	return !c.done && (c.Blocks || c.Slow && !r.pipeline.writes)
+	if c.done || c.isHurried {
+		return false
+	}
+	return c.Blocks || c.Slow && !r.pipeline.writes
 }
 
 // noteProgress is for a reply to the first command, or a part of one.

@@ -21,18 +21,20 @@ func (r *Relay) RefuseHeld(c *Command) {
 	r.dispatch()
 }
 
-// EndBlockedReads gives each read that has Stages a reply, as if its time were up.
-func (r *Relay) EndBlockedReads(reply []byte) {
+// EndBlockedReads sends each read that has Stages again, with no time left. Only a node can say that there are no entries.
+func (r *Relay) EndBlockedReads() {
 	for i, c := range r.queue {
-		if c.Stages == nil {
+		if c.Stages == nil || c.isHurried {
 			continue
 		}
-		c.finish(reply, false)
-		r.renew()
+		if i == 0 {
+			r.renew()
+		}
+		c.isHurried = true
+		c.Stages.Hurry()
 		if i < r.line.sent {
 			r.move(true)
 		}
-		c.disarm()
 	}
 	r.dispatch()
 }
