@@ -50,6 +50,7 @@ type conn struct {
 
 	// These belong to the receiver, or its guest.
 	in      *inbox
+	backlog backlog
 	parser  resp.Parser
 	args    [][]byte
 	guestly departure // what a guest is yet to send
@@ -70,7 +71,7 @@ type conn struct {
 
 	inputAt     time.Time // of the last read that brought any
 	arrivedAt   time.Time // from which the commands in the inbox count their time
-	hasOldInput bool      // the socket's bytes came while the receiver waited, and count from arrivedAt too
+	lastReadEnd uint64    // in the socket
 
 	now time.Time // zero until somebody asks, each time that mu is taken
 
@@ -152,10 +153,22 @@ func (c *conn) await(ready func() bool) {
 	for !ready() && c.Alive() {
 		c.changed.Wait()
 	}
+	c.noteOldInput()
 }
 
-// noteOldInput follows a wait of the receiver for the nodes.
-func (c *conn) noteOldInput() { c.hasOldInput = c.lender != nil && c.lender.Unread() > 0 }
+// noteOldInput follows each wait of the receiver for the nodes.
+func (c *conn) noteOldInput() {
+	if c.lender != nil {
+		_, taken := poll.LastRead(c.socket)
+		c.backlog.note(taken, c.lender.Unread(), c.arrivedAt, time.Now())
+	}
+}
+
+// renewInput follows a wait that does not count for the commands behind it.
+func (c *conn) renewInput() {
+	c.backlog.clear()
+	c.arrivedAt = time.Now()
+}
 
 // visit does some work under the lock, unless the connection has ended. It waits for no socket.
 func (c *conn) visit(work func()) {
@@ -178,13 +191,25 @@ func (c *conn) unlockAndFlush() {
 	d := c.leave()
 	d.flushUpstreams()
 	for _, line := range d.lines {
-		line.flush()
+		if isSlow(line.flush) {
+			c.mu.Lock()
+			c.noteOldInput()
+			c.mu.Unlock()
+		}
 	}
 	if !usesTags && c.mayRunAhead() {
 		c.out.flushAtOnce()
-	} else {
-		c.out.flush()
+	} else if isSlow(c.out.flush) {
+		c.mu.Lock()
+		c.renewInput() // The client has not been waiting for replies.
+		c.mu.Unlock()
 	}
+}
+
+func isSlow(flush func()) bool {
+	began := time.Now()
+	flush()
+	return time.Since(began) > slowWrite
 }
 
 // mayRunAhead reports whether there is memory for more replies that the client does not take. Most libraries read

@@ -6,6 +6,7 @@
 //	conn.go      one application's connection
 //	stop.go      ending it between two pipelines
 //	receive.go   reading its commands
+//	backlog.go   when those arrived that it had no time to read
 //	route.go     what each command is
 //	take.go      where it goes
 //	once.go      the number or token, and the tick, of each write

@@ -163,8 +163,19 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 	}
 	f.mu.Unlock()
 
-	f.conn.unlockAndFlush()
-	defer f.conn.mu.Lock()
+	c := f.conn
+	c.unlockAndFlush()
+	err := f.awaitAnswer(out, deadline)
+	c.mu.Lock()
+	c.noteOldInput()
+	if err != errNoFeed && c.backlog.noteAnswer() {
+		c.renewInput()
+	}
+	return err
+}
+
+// awaitAnswer takes the outbox that has the request, or nil if no node is ready for it.
+func (f *feed) awaitAnswer(out *outbox, deadline time.Time) error {
 	wait := time.Until(deadline)
 	if out != nil {
 		out.flushAtOnce()

@@ -36,6 +36,7 @@ func (c *conn) receive() {
 		case n > 0: // TLS may give both.
 			err = nil
 		default:
+			c.backlog.clear()
 			err = c.lender.Lend(guest{c})
 		}
 		if !c.serve(n) || err != nil {
@@ -64,17 +65,24 @@ func (c *conn) arrived(bytes int) {
 	}
 	c.now = time.Now()
 	c.inputAt = c.now
-	if !c.hasOldInput {
-		c.arrivedAt = c.inputAt
+	start, end := poll.LastRead(c.socket)
+	switch {
+	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.
+	case c.backlog.isEmpty():
+		c.arrivedAt = c.now
+	default:
+		if date := c.backlog.dateOf(start, c.now); date.After(c.arrivedAt) {
+			c.arrivedAt = date
+		}
 	}
-	c.hasOldInput = false
+	c.lastReadEnd = end
 }
 
 // awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		c.await(c.hasRoom)
-		c.arrivedAt = time.Now()
+		c.renewInput()
 	}
 }
 

@@ -121,7 +121,7 @@ func (c *conn) upstreamForTagged() *upstream {
 func (c *conn) awaitAnswers() {
 	if c.tagged > 0 { // Any of them may block.
 		c.await(func() bool { return c.tagged == 0 })
-		c.arrivedAt = time.Now()
+		c.renewInput()
 	}
 	c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
 	c.arrivedAt = c.lane.relay.Deadline(c.arrivedAt).Add(-relay.Timeout)

@@ -33,12 +33,14 @@ const (
 	// If a node forbids that write, the others most likely do too. This is time for the client to get its replies.
 	maxForbidden = 100 * time.Millisecond
 
-	// A pipeline is long if so many commands wait at once, or so many bytes pass while one waits.
-	longPipeline      = 64
-	longPipelineBytes = 1 << 20
-
 	// A relay that owes replies looks at them at least this often.
 	lookInterval = 250 * time.Millisecond
+)
+
+// A pipeline is long if so many commands wait at once, or so many bytes pass while one waits.
+const (
+	LongPipeline      = 64
+	LongPipelineBytes = 1 << 20
 )
 
 var (
@@ -62,7 +64,7 @@ func (r *Relay) noteAdded(c *Command) {
 	p.writes = c.Kind.Writes() || p.writes && len(r.queue) > 1
 	c.trafficBefore = p.traffic
 	r.noteTraffic(len(c.Wire))
-	if first := len(r.queue) - longPipeline; first >= 0 && !r.queue[first].done {
+	if first := len(r.queue) - LongPipeline; first >= 0 && !r.queue[first].done {
 		p.longThrough = r.added
 	}
 }
@@ -70,7 +72,7 @@ func (r *Relay) noteAdded(c *Command) {
 func (r *Relay) noteTraffic(bytes int) {
 	p := &r.pipeline
 	p.traffic += bytes
-	if p.traffic-r.queue[0].trafficBefore >= longPipelineBytes {
+	if p.traffic-r.queue[0].trafficBefore >= LongPipelineBytes {
 		p.longThrough = r.added
 	}
 }

@@ -13,7 +13,7 @@ func (w *world) expectInTime(s *sent) {
 	const limit = 2900 * ms
 	w.After(limit, func() {
 		switch {
-		case s.reply != "", len(w.commands) >= longPipeline:
+		case s.reply != "", len(w.commands) >= LongPipeline:
 		case w.now.Sub(w.excusedUntil) < limit:
 			w.expectInTime(s)
 		default:

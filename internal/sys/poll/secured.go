@@ -28,3 +28,11 @@ func Redate(conn net.Conn, known once.Tick) {
 		noteTick(c, known)
 	}
 }
+
+// LastRead returns the offsets at which a connection's latest read began and ended. It is for the goroutine that reads.
+func LastRead(conn net.Conn) (start, end uint64) {
+	if c, ok := beneath(conn).(metered); ok {
+		return c.input().start, c.input().taken
+	}
+	return 0, 0
+}
