@@ -263,6 +263,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [rueidisaside hung when a node behind its edge restarted](rueidisaside-hangs-when-a-node-restarts.md)
 - [A flood of questions at a sentinel port could take a node's lease](sentinel-flood-takes-a-lease.md)
 - [A region whose only node was removed lost its Sentinel service](sentinel-forgets-a-region.md)
+- [In a stall, an edge took a shared connection's backlog for a long pipeline](shared-connection-passes-for-a-long-pipeline.md)
 - [With the documented settings, one slow read stopped every read of ioredis](slow-read-stops-ioredis.md)
 - [One stalled client of an edge stopped the writes of all edges](stalled-edge-client-stops-all-writes.md)
 - [A steady writer kept an edge from stopping](steady-writer-keeps-an-edge-from-stopping.md)

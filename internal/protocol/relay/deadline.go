@@ -33,11 +33,14 @@ const (
 	// If a node forbids that write, the others most likely do too. This is time for the client to get its replies.
 	maxForbidden = 100 * time.Millisecond
 
+	// Commands that are further apart are those of many callers, which pile up on a shared connection in any stall.
+	together = 50 * time.Millisecond
+
 	// A relay that owes replies looks at them at least this often.
 	lookInterval = 250 * time.Millisecond
 )
 
-// A pipeline is long if so many commands wait at once, or so many bytes pass while one waits.
+// A pipeline is long if so many commands arrive together, or so many bytes pass while one waits.
 const (
 	LongPipeline      = 64
 	LongPipelineBytes = 1 << 20
@@ -64,7 +67,10 @@ func (r *Relay) noteAdded(c *Command) {
 	p.writes = c.Kind.Writes() || p.writes && len(r.queue) > 1
 	c.trafficBefore = p.traffic
 	r.noteTraffic(len(c.Wire))
-	if first := len(r.queue) - LongPipeline; first >= 0 && !r.queue[first].done {
+	if len(r.queue) < LongPipeline {
+		return
+	}
+	if first := r.queue[len(r.queue)-LongPipeline]; !first.done && c.Arrived.Sub(first.Arrived) <= together {
 		p.longThrough = r.added
 	}
 }
