@@ -46,6 +46,7 @@ type Options struct {
 	TLS *tls.Config
 
 	// CurrentTLS, if set, takes the place of TLS. It is asked for each connection, so the authority can change.
+	// Client.CheckCertificates applies a change to those that are open.
 	CurrentTLS func() *tls.Config
 
 	// RESP3 has the nodes reply in that version of the protocol. It is off because only Reply.Raw
@@ -133,6 +134,7 @@ type Client struct {
 	cursors cursors
 	awaited awaitedKeys
 	vetting vetting
+	secured sync.Map // its keys are the open *tls.Conns: see trust.go
 
 	routes atomic.Pointer[routes]
 	turn   atomic.Uint64 // counts commands, to rotate over connections

@@ -33,6 +33,9 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	}
 	began := time.Now()
 	socket, err := dialer.Dial(ctx, cn.addr)
+	if err == nil {
+		err = cn.client.enrol(ctx, socket, dialer.TLS)
+	}
 	if refusal := cn.vet(ctx, began, socket, err); err == nil && refusal != nil {
 		_ = socket.Close()
 		return nil, refusal

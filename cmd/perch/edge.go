@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,8 @@ type edgeFlags struct {
 	authority, certificate, key string
 	skew                        clock.Skew
 	log                         *logs.Log
+
+	running atomic.Pointer[edge.Edge]
 }
 
 func newEdgeCommand() *cobra.Command {
@@ -88,7 +91,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 		go edge.PaceCollector(cmd.Context())
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
-	server := edge.New(e.Options)
+	server := e.newEdge()
 	port, err := tcp.ListenForClients(e.listen)
 	if err != nil {
 		return fmt.Errorf("%w; give another address with --listen", err)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/sys/certs"
 )
 
@@ -39,10 +40,21 @@ func (e *edgeFlags) loadCertificates() error {
 				continue
 			}
 			current.Store(next)
+			if server := e.running.Load(); server != nil {
+				server.CheckCertificates()
+			}
 			e.Log.Info("reloaded the certificates")
 		}
 	}()
 	return nil
+}
+
+// newEdge returns an edge that heeds each reload, including one that comes while it starts.
+func (e *edgeFlags) newEdge() *edge.Edge {
+	server := edge.New(e.Options)
+	e.running.Store(server)
+	server.CheckCertificates()
+	return server
 }
 
 func (e *edgeFlags) readCertificates() (_ *edgeCertificates, err error) {

@@ -18,7 +18,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/sys/certs"
@@ -123,37 +122,35 @@ func (w reloadWatch) Write(line []byte) (int, error) {
 }
 
 func TestAnEdgeLeavesTheNodesOfADroppedAuthority(t *testing.T) {
-	knownbug.Shows(t, "edge-keeps-a-node-of-a-dropped-authority", "a node of the dropped authority took a write", func(t *testing.T) {
-		old, nodePort := clusterOfOneSurvivor(t)
-		node := fakeserver.Start(t, "c").Nodes[0]
-		go serveEach(nodePort, func(caller net.Conn) {
-			if plain, err := net.Dial("tcp", node.Client); err == nil {
-				defer plain.Close()
-				go func() { _, _ = io.Copy(caller, plain) }()
-				_, _ = io.Copy(plain, caller)
-			}
-		})
-		reloaded := make(reloadWatch)
-		e := edgeFlags{authority: filepath.Join(old.Certs, "ca.crt")}
-		e.Nodes = []string{nodePort.Addr().String()}
-		e.Log = slog.New(slog.NewTextHandler(reloaded, nil))
-		mustSucceed(t, e.loadCertificates())
-		edgePort, err := poll.Listen(openPort(t))
-		mustSucceed(t, err)
-		server := edge.New(e.Options)
-		go func() { _ = server.Serve(t.Context(), edgePort) }()
-		application := redis.NewClient(&redis.Options{Addr: edgePort.Addr().String(), Protocol: 2, DisableIdentity: true})
-		defer func() { _ = application.Close() }()
-		mustSucceed(t, writeThrough(t.Context(), application))
-
-		next, _ := clusterOfOneSurvivor(t)
-		mustSucceed(t, os.Rename(filepath.Join(next.Certs, "ca.crt"), e.authority))
-		mustSucceed(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
-		<-reloaded
-		if writeThrough(t.Context(), application) == nil {
-			t.Error("after the reload, a node of the dropped authority took a write")
+	old, nodePort := clusterOfOneSurvivor(t)
+	node := fakeserver.Start(t, "c").Nodes[0]
+	go serveEach(nodePort, func(caller net.Conn) {
+		if plain, err := net.Dial("tcp", node.Client); err == nil {
+			defer plain.Close()
+			go func() { _, _ = io.Copy(caller, plain) }()
+			_, _ = io.Copy(plain, caller)
 		}
 	})
+	reloaded := make(reloadWatch)
+	e := edgeFlags{authority: filepath.Join(old.Certs, "ca.crt")}
+	e.Nodes = []string{nodePort.Addr().String()}
+	e.Log = slog.New(slog.NewTextHandler(reloaded, nil))
+	mustSucceed(t, e.loadCertificates())
+	edgePort, err := poll.Listen(openPort(t))
+	mustSucceed(t, err)
+	server := e.newEdge()
+	go func() { _ = server.Serve(t.Context(), edgePort) }()
+	application := redis.NewClient(&redis.Options{Addr: edgePort.Addr().String(), Protocol: 2, DisableIdentity: true})
+	defer func() { _ = application.Close() }()
+	mustSucceed(t, writeThrough(t.Context(), application))
+
+	next, _ := clusterOfOneSurvivor(t)
+	mustSucceed(t, os.Rename(filepath.Join(next.Certs, "ca.crt"), e.authority))
+	mustSucceed(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
+	<-reloaded
+	if writeThrough(t.Context(), application) == nil {
+		t.Error("after the reload, a node of the dropped authority took a write")
+	}
 }
 
 // writeThrough tags its write, since the fake node knows ONCE only after a tag.

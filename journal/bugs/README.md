@@ -13,7 +13,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A node that crashes with a full log pipe never exits](crashed-node-hangs-on-a-full-log-pipe.md)
 - [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
-- [An edge goes on using a node whose authority it has dropped](edge-keeps-a-node-of-a-dropped-authority.md)
 - [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [The first takeover floods its links](first-takeover-floods-its-links.md)
@@ -30,7 +29,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [An edge closes a connection whose write has been in doubt for 18 s](long-outage-closes-an-edge-connection.md)
-- [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
@@ -52,10 +50,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
-- [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
-- [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
 - [`UNSUBSCRIBE` can miss an earlier message at a node that lags by over 1 s](unsubscribe-at-a-lagging-node-misses-a-message.md)
 - [A `WATCH` of a key that has just expired aborts its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
@@ -215,6 +211,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An edge's connection hung behind an XREAD that the edge had failed](edge-hangs-behind-an-xread-it-has-failed.md)
 - [The edge held a refusal past 3 s, so a write applied twice](edge-holds-refusal-past-3s-timeout.md)
 - [The edge ignored the name only-watched](edge-ignores-only-watched.md)
+- [An edge goes on using a node whose authority it has dropped](edge-keeps-a-node-of-a-dropped-authority.md)
 - [The edge kept each connection's large buffer](edge-keeps-each-connections-large-buffer.md)
 - [The edge and the Go client used a node of another cluster](edge-mixes-nodes-of-two-clusters.md)
 - [The edge did not track a key that had been refused before](edge-never-tracks-a-key-it-was-refused.md)
@@ -246,6 +243,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With the documented settings, a transaction made ioredis return another key's value](ioredis-multi-shifts-replies.md)
 - [A late packet from a sentinel made go-redis apply writes twice](late-news-repeats-go-redis-writes.md)
 - [A refusal made a stock client resend a pipeline of which a late part had run](late-packet-repeats-pipeline.md)
+- [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
 - [When a lost majority returned, sentinels sent clients from node to node with no handover](lost-majority-shuffles-masters.md)
 - [A master that could hear but not send was replaced while it had writes in flight](mute-master-loses-its-writers.md)
 - [NOAUTH on a retry hid that a write may have run](noauth-hides-a-write-in-doubt.md)
@@ -272,6 +270,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A stopping master that was cut off held a scan until its write was resent](stop-and-cut-repeat-a-write-before-a-scan.md)
 - [A stop and a freeze of 3 s applied a write twice](stop-and-pause-repeat-writes.md)
 - [A clean stop applied part of a stalled pipeline twice](stop-repeats-a-stalled-pipeline.md)
+- [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
+- [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)
 - [UNSUBSCRIBE dropped messages that were acknowledged before it](unsubscribe-drops-acknowledged-messages.md)
 - [A wide tracked read hung at an edge, which dialled the nodes without end](wide-tracked-read-spins-an-edge-for-ever.md)

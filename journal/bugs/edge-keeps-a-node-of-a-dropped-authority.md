@@ -1,13 +1,15 @@
 # An edge goes on using a node whose authority it has dropped
 
-Status: open. No fix has been tried. [The same fault between nodes](dropped-authority-keeps-its-peer.md) is fixed.
+Status: fixed.
 
-Found in the work on that fix.
+Found in the work on [the same fault between nodes](dropped-authority-keeps-its-peer.md).
 
-**How it shows.** An edge's `--ca` is replaced, and it logs that it has reloaded. It still sends writes to a node that has a key of the old authority, and passes on its replies.
+**How it showed.** An edge's `--ca` was replaced, and it logged that it had reloaded. It still sent writes to a node that had a key of the old authority, and passed on its replies.
 
-**Cause.** A node's certificate is checked only in the handshake, so a reload applies only to new connections.
+**Cause.** A node's certificate was checked only in the handshake, so a reload applied only to new connections.
 
-**What to try.** Check the chain of each open connection again at a reload, as the nodes' transport does, and close those that fail.
+**Fix.** The Go client notes every connection where it dials, so the lines of pipelines and subscribers are among them. `Client.CheckCertificates` checks their chains again, and closes those that fail. An edge calls it before it logs the reload. A handshake that a reload overtook is checked again too.
 
-**Test.** `TestAnEdgeLeavesTheNodesOfADroppedAuthority`, in `cmd/perch`, is expected to fail.
+**Test.** `TestAnEdgeLeavesTheNodesOfADroppedAuthority`, in `cmd/perch`, failed before.
+
+**Cost.** A reload also ends the connections to a node whose certificate has expired.

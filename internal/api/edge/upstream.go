@@ -132,6 +132,15 @@ func (all *upstreams) knownTick() (latest once.Tick) {
 	return latest
 }
 
+// CheckCertificates leaves the nodes that Options.NodeTLS no longer trusts.
+func (e *Edge) CheckCertificates() {
+	e.upstreams.mu.Lock()
+	defer e.upstreams.mu.Unlock()
+	for u := range e.upstreams.open {
+		u.CheckCertificates()
+	}
+}
+
 // acquire returns a client with which a running node has accepted a login. A node closes the
 // connections of a login that it no longer has, so it would accept this one again.
 func (all *upstreams) acquire(l login) (*upstream, error) {
@@ -214,6 +223,7 @@ func (all *upstreams) connect(u *upstream) {
 	}
 	u.Client = c
 	all.open[u] = struct{}{}
+	c.CheckCertificates() // It may have missed a reload.
 	u.stop = context.AfterFunc(all.life, c.Close)
 	all.region = c.Region()
 	go all.watchLogin(u)

@@ -1,0 +1,15 @@
+package mutants
+
+func init() {
+	table = append(table, []mutant{
+		{"edge/a_wait_for_tracking_counts", "edge.TestTheWaitForTrackingCountsTowardsTheDeadline", unitTest, []patch{
+			{"edge.feed.call", `c.noteOldInput()`, ``},
+		}},
+		{"edge/an_untried_pop_gets_no_stale_null", "edge.TestAStopGivesNoNullToAPopThatHasNotLooked", unitTest, []patch{
+			{"edge.request.endUntried", `count.Int == 0`, `count.Int >= 0`},
+		}},
+		{"relay/a_long_pipeline_arrives_together", "relay.TestABacklogOfSingleCommandsIsNoLongPipeline", unitTest, []patch{
+			{"relay.Relay.noteAdded", ` && c.Arrived.Sub(first.Arrived) <= together`, ``},
+		}},
+	}...)
+}
