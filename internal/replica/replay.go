@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -21,7 +22,8 @@ const replayBytes = 4 << 20
 //
 // No one node need have the best log. The longest may be that of a leader which was cut off, and
 // went on taking writes that nobody acknowledged. So each slot goes to the highest ballot,
-// unless a disk knows it to be chosen. Writes that only an earlier release's no-ops have pushed out follow at the end.
+// unless a disk knows it to be chosen. A recovery that never started outranks nothing with its own entries.
+// Writes that only an earlier release's no-ops have pushed out follow at the end.
 //
 // The nodes may be of different eras, as long as their chosen logs are prefixes of one. They always
 // are if every recovery had good disks. Otherwise the error is a [SidesError].
@@ -45,7 +47,9 @@ func Merge(boots []machine.Boot) (latest int, merged machine.Boot, err error) {
 	ballot := wire.Ballot{Era: math.MaxUint64}
 	var promises []*wire.Promise
 	for _, boot := range boots {
-		paxos.Vouch(boot.Entries, max(boot.Vote.Released, boot.Vote.Chosen))
+		chosen := max(boot.Vote.Released, boot.Vote.Chosen)
+		boot.Entries = recovery.WithoutOpenings(boot.Entries, boot.Checkpoint.Lineage, chosen)
+		paxos.Vouch(boot.Entries, chosen)
 		promises = append(promises, &wire.Promise{Ballot: ballot, After: boot.Checkpoint.Slot, Entries: boot.Entries})
 	}
 	saved := merged.Checkpoint

@@ -21,7 +21,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [A hung disk holds GETs of keys that are in memory](hung-disk-holds-gets-of-keys-in-memory.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
-- [A recovery that never started loses a write that a returned voter has](killed-recovery-on-an-old-disk-loses-a-write.md)
 - [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [A large watched read gets NOLEASE at every node](large-watched-read-always-gets-nolease.md)
@@ -63,6 +62,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A recovery on an old disk could lose a write even if it failed](failed-recovery-on-an-old-disk.md)
 - [A node whose log had forked was taken back, and answered from it for good](forked-node-serves-for-ever.md)
 - [A recovery of former voters made the running majority set its data aside](former-voters-replace-a-running-majority.md)
+- [A recovery that never started lost a write that a returned voter had](killed-recovery-on-an-old-disk-loses-a-write.md)
 - [A second recovery on an old disk can give one era two logs](late-consent-forks-an-era.md)
 - [An order to recover that was held up could start a recovery long afterwards](late-order-to-recover.md)
 - [Late promises of dead incarnations counted in a restart, and forked the log](late-promises-undo-a-write.md)

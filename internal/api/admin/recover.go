@@ -42,6 +42,7 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 		return s.errShort(absent)
 	}
 	r := &recovering{Client: c, confirm: confirm, began: c.link.Now(), fetched: map[string]int64{}}
+	defer r.warnOfDisplaced()
 	if err := r.hurry(ctx, s); !isPending(err) {
 		return err
 	}
@@ -69,6 +70,8 @@ type recovering struct {
 	fitAt     time.Time // when they were last those that would be chosen
 	announced recovery.Step
 	hadLeader bool // since the command began
+
+	displaced []string // the warnings of the last survey
 
 	fetched  map[string]int64 // by each founder, when last seen
 	hasMoved bool             // one has fetched more, or the operator has taken time, since the command's patience began
@@ -118,7 +121,14 @@ func countAnswers(nodes []NodeStatus) (count int) {
 	return count
 }
 
+func (r *recovering) warnOfDisplaced() {
+	for _, warning := range r.displaced {
+		r.note("WARNING: %s.", warning)
+	}
+}
+
 func (r *recovering) step(ctx context.Context, s *Survey) error {
+	r.displaced = s.displacedWarnings()
 	if s.Leader != "" {
 		r.hadLeader = true
 		if leader := s.node(s.Leader); leader.Disputed { // It would never be ready.

@@ -98,6 +98,9 @@ type NodeStatus struct {
 	// DiskFull says that its disk has no room for writes that add data.
 	DiskFull bool `json:"disk_full,omitempty"`
 
+	// Displaced counts the writes that recoveries have pushed out of its log, and that its folder lists.
+	Displaced int `json:"displaced,omitempty"`
+
 	// SetAside is the data that it no longer uses, and keeps for an operator.
 	SetAside []store.SetAside `json:"set_aside,omitempty"`
 
@@ -211,6 +214,7 @@ func describe(v View) NodeStatus {
 	}
 	s.Roster = describeRoster(r)
 	s.Placement = describePlacement(r.Placement)
+	s.Displaced = r.Displaced
 	s.SetAside = v.SetAside
 	for _, p := range r.Peers {
 		traffic := v.Traffic[p.Node]

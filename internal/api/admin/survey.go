@@ -190,7 +190,7 @@ func (s *Survey) Print(w io.Writer) error {
 		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
 	rows = append(rows, s.strayVoterRows()...)
-	for _, warning := range s.FileWarnings {
+	for _, warning := range slices.Concat(s.FileWarnings, s.displacedWarnings()) {
 		rows = append(rows, nil, []string{"Warning: " + warning + "."})
 	}
 	rows = append(rows, s.backupRows()...)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
-	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -119,48 +118,5 @@ func TestR14AnOldDiskAndARemovedVoterAreNoMajority(t *testing.T) {
 				w.Failf("wrong answer: %s answers from old data", forgetful)
 			}
 		})
-	})
-}
-
-// The first attempt serves no client, and all voters take part in the second.
-func TestR14ARepeatedRecoveryKeepsAWriteThatAReturnedVoterHas(t *testing.T) {
-	t.Run("sealed", func(t *testing.T) { killARecoveryOnAnOldDisk(t, recovery.Sealed) })
-	t.Run("committed", func(t *testing.T) {
-		knownbug.Shows(t, "killed-recovery-on-an-old-disk-loses-a-write", "the acknowledged write is lost", func(t *testing.T) {
-			killARecoveryOnAnOldDisk(t, recovery.Committed)
-		})
-	})
-}
-
-func killARecoveryOnAnOldDisk(t *testing.T, step recovery.Step) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		forgetful, others := w.cast()
-		behind, holder := others[0], others[1]
-		forgetful.set("k", "outdated")
-		w.Run(time.Second)
-		disk := forgetful.CopyDisk()
-		behind.Crash()
-		w.Run(3 * time.Second)
-		forgetful.set("k", "new")
-		holder.Crash() // It has the write, but has not saved that it was chosen.
-		w.expectFork()
-		forgetful.SwapDisk(disk)
-		w.Run(500 * ms) // for what is on its way to arrive
-
-		forgetful.Start()
-		behind.Start()
-		w.Run(3 * time.Second)
-		w.PerchRecover().failAt(step, forgetful, behind)
-		behind.mustRefuse("k")
-		holder.Start()
-		w.Run(3 * time.Second)
-		w.PerchRecover().Must()
-		w.awaitServing(w.Nodes()...)
-		if holder.readsValue("outdated") {
-			w.Failf("wrong answer: the acknowledged write is lost")
-		}
-		if !holder.readsValue("new") {
-			w.Failf("no progress: %s does not read the write", holder)
-		}
 	})
 }

@@ -10,7 +10,7 @@
 //	         The command then works out the new era's log (Plan).
 //	stage    It fetches what it lacks of that log, for as long as that takes.
 //	commit   It enters the era and accepts that log, in one write to its disk.
-//	start    It takes that log for chosen, and votes again.
+//	start    It saves that this log is chosen, and then votes again.
 //
 // Why each wait is there:
 //

@@ -50,7 +50,7 @@ func tailsOf(logs ...string) (tails []*Tail) {
 	for i, text := range logs {
 		log, chosen := logOf(text)
 		chosen.Log.Era = wire.Era(i)
-		tails = append(tails, describe(peer(string(rune('a'+i))), log, chosen))
+		tails = append(tails, describe(peer(string(rune('a'+i))), log, chosen, log.Highest()))
 	}
 	return tails
 }

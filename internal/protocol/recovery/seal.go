@@ -93,7 +93,8 @@ type Seal struct {
 	started wire.Era  // the era whose start that slot shows
 	saved   wire.Vote // what a restart would find
 
-	part *part // nil unless this process is frozen
+	part      *part // nil unless this process is frozen
+	committed *Plan // the last that this process has committed
 
 	described *Tail // the latest, which Describe uses again
 	logState  [3]wire.Slot
@@ -108,6 +109,7 @@ type part struct {
 	server   server
 
 	committed bool
+	starting  bool  // it starts once its disk says that the plan is chosen
 	bypassed  spell // see IsBypassed
 }
 
@@ -143,7 +145,12 @@ func (s *Seal) Record(v *wire.Vote) {
 }
 
 // Saved notes that a vote is on disk, with the entries that were received before it.
-func (s *Seal) Saved(v wire.Vote) { s.saved = v }
+func (s *Seal) Saved(v wire.Vote) {
+	s.saved = v
+	if s.IsFrozen() && s.part.starting && v.Chosen >= s.chosen {
+		s.start()
+	}
+}
 
 // MayWitness reports whether this process's reports may count toward a release. After a recovery they do only once
 // the node would know, after a power cut, that its era has started. Every later majority then has such a node.
@@ -186,7 +193,7 @@ func (s *Seal) Obey(o Order) error {
 	case o.Step == Committed && s.step() == Staged:
 		return s.commit()
 	case o.Step == Started && s.step() == Committed:
-		s.start()
+		s.beginStart()
 		return nil
 	}
 	return fmt.Errorf("this node is only %v", s.step())
@@ -202,7 +209,8 @@ func (s *Seal) seal(o Order) error {
 	s.attempt = o.Attempt
 	s.sealed = true
 	s.chosen = s.log.Chosen()
-	s.part = &part{founders: o.Founders, tail: describe(s.self, s.log, s.host.Chosen())}
+	chosen := s.host.Chosen()
+	s.part = &part{founders: o.Founders, tail: describe(s.self, s.log, chosen, s.lastVote(o.Founders, chosen))}
 	s.host.Freeze()
 	return nil
 }
@@ -224,8 +232,19 @@ func (s *Seal) commit() error {
 		s.host.Accept(&entries[i])
 	}
 	s.part.committed = true
+	s.committed = stage.plan
 	stage.fetched = nil
 	return nil
+}
+
+// beginStart has a voter save that the plan is chosen, before any node can hear so: see opening.go.
+// Any other founder starts when it hears of one that has.
+func (s *Seal) beginStart() {
+	plan := s.part.stage.plan
+	if slices.Contains(plan.Voters, s.self.Node) {
+		s.part.starting = true
+		s.chosen = plan.end()
+	}
 }
 
 func (s *Seal) start() {
@@ -299,7 +318,7 @@ func (s *Seal) presentTail() *Tail {
 	chosen := s.host.Chosen()
 	state := [...]wire.Slot{s.log.Chosen(), s.log.Received(), chosen.Saved}
 	if s.described == nil || s.described.Ballot != s.log.Ballot() || state != s.logState {
-		s.described = describe(s.self, s.log, chosen)
+		s.described = describe(s.self, s.log, chosen, s.log.Highest())
 		s.logState = state
 	}
 	return s.described

@@ -60,13 +60,13 @@ type Chosen struct {
 	Saved wire.Slot
 }
 
-// describe returns the tail of a log.
-func describe(self wire.Peer, log *paxos.Log, chosen Chosen) *Tail {
+// describe returns the tail of a log, as far as a slot.
+func describe(self wire.Peer, log *paxos.Log, chosen Chosen, last wire.Slot) *Tail {
 	t := &Tail{
 		Of: self, Ballot: log.Ballot(), Log: chosen.Log, Saved: chosen.Saved,
 		Version: chosen.View.Version, Members: chosen.View.Members,
 	}
-	for slot := log.Chosen() + 1; slot <= log.Highest(); slot++ {
+	for slot := log.Chosen() + 1; slot <= last; slot++ {
 		e := log.At(slot)
 		if paxos.IsVoid(e) {
 			break

@@ -175,6 +175,7 @@ var recoveryMutants = []mutant{
 		{"replica.recoveryHost.Resume", `h.life.join = join`, ``},
 	}},
 	{"R14/start_is_remembered", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", forkOrLoss, []patch{
+		{"recovery.Seal.Obey", `s.beginStart()`, `s.start()`}, // a second guard
 		{"recovery.Seal.Record", `s.chosen = s.log.Chosen()`, ``},
 	}},
 	{"R14/era_is_remembered", "sim.TestR14EraIsRememberedThroughAPowerCut", wrongAnswer, []patch{
@@ -398,7 +399,7 @@ var recoveryMutants = []mutant{
 		{"admin.Client.salvageSource", `!n.side().Agrees(best.side())`, `false`},
 	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
-		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
+		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `wire.Slot(0)`},
 	}},
 	{"salvage/overruled_side_is_not_named", "sim.TestSalvageNamesNoSideThatWasOverruled", wrongAnswer, []patch{
 		{"replica.Side.Replaces", `s.Version < o.Version`, `false`},

@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// An era's opening is the no-op and the Joins that end its plan. If the attempt ran on an old disk, the
+// opening may lie in slots where an absent voter has acknowledged writes, and its ballot outranks theirs:
+//
+//	slot                 7  8      9
+//	founders             a  no-op  Join      committed, and never started
+//	the absent voter     a  write
+//
+// An opening is chosen only by a start, and the first founder to start is a voter that has saved that. So a
+// later attempt that includes every such voter needs no vote for an opening. If it was chosen, a founder
+// says so. The tails of that attempt leave it out, and the write is found.
+
+// openings finds the openings with which a log ends.
+type openings struct {
+	author wire.Author // of the last entry
+	count  wire.Slot   // of the entries at the end that belong to one
+}
+
+// add takes the log's next entry. An era's first author writes its opening, and nothing else.
+func (o *openings) add(e *wire.Entry) {
+	isNoOp := e.Origin == 0 && e.Join == nil && e.Members == nil
+	begins := isNoOp && e.Author.Era() != o.author.Era()
+	goesOn := o.count > 0 && e.Author == o.author && e.Join != nil
+	o.author = e.Author
+	if e.Ballot == firstBallot(e.Ballot.Era) && (begins || goesOn) {
+		o.count++
+	} else {
+		o.count = 0
+	}
+}
+
+// WithoutOpenings returns a stopped node's entries without the openings at their end, unless those are known to be chosen.
+// The lineage is that of the slots before the entries.
+func WithoutOpenings(entries []wire.Entry, before lineage.Lineage, chosen wire.Slot) []wire.Entry {
+	if len(entries) == 0 {
+		return entries
+	}
+	found := openings{author: before.Author(entries[0].Slot - 1)}
+	end := 0
+	for ; end < len(entries) && !paxos.IsVoid(&entries[end]); end++ {
+		found.add(&entries[end])
+	}
+	end -= int(found.count)
+	if found.count == 0 || entries[end].Slot <= chosen {
+		return entries
+	}
+	return entries[:end]
+}
+
+// lastVote returns the last slot that this node's tail must describe to an attempt with the given founders.
+func (s *Seal) lastVote(founders []wire.Peer, chosen Chosen) wire.Slot {
+	isAbsent := func(node wire.NodeID) bool {
+		return !slices.ContainsFunc(founders, func(f wire.Peer) bool { return f.Node == node })
+	}
+	view := chosen.View
+	voters := roster.VotersOf(view.Members)
+	last := s.log.Chosen()
+	found := openings{author: lineage.Lineage(chosen.Log.Lineage).Author(last)}
+	for ; last < s.log.Highest() && !paxos.IsVoid(s.log.At(last+1)); last++ {
+		e := s.log.At(last + 1)
+		found.add(e)
+		if next := view.WithMembership(&e.Write); next != view {
+			view = next
+			voters = append(voters, roster.VotersOf(view.Members)...)
+		}
+	}
+	if !slices.ContainsFunc(voters, isAbsent) {
+		return last - found.count
+	}
+	// A process that committed the last opening itself knows which voters could have started it.
+	if plan := s.committed; plan != nil && found.count > 0 && last == plan.end() {
+		if starters, _ := plan.Attendance(); !slices.ContainsFunc(starters, isAbsent) {
+			return plan.Last
+		}
+	}
+	return last
+}
