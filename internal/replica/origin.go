@@ -57,6 +57,8 @@ type origin struct {
 
 	waiting []*proposal // includes all that owe an answer
 
+	lingering []*lingering // in log order
+
 	// forming is the batch that clients' commands join, or nil. It gets its number when it is sealed.
 	forming *proposal
 	builder batch.Builder

@@ -1,13 +1,18 @@
 # A clock a little outside its bound gives stale reads, and nothing warns
 
-Status: open. No fix has been tried.
+Status: fixed. [Two reads of a write in flight can still disagree](slightly-wrong-clock-lets-two-reads-disagree.md).
 
 Found by a test of c38c3840 by someone who did not write it.
 
 **How it showed.** Three voters were 260 ms apart, with a `max_clock_offset` of 1 ms, and one clock was 12 ms behind. There, 693 of 719 reads that closely followed a write missed it. `perch status` gave no warning.
 
-**Cause.** Package `clocktrust` accepts the bound plus a margin of 2 ms and a twentieth of the round trip. Reads rely on the bound alone.
+**Cause.** Package `clocktrust` accepts the bound plus a margin of 2 ms and a twentieth of the round trip. Reads relied on the bound alone.
 
-**What to try.** The operator's bound is broken here, and no check can notice every such clock. But writes could wait out the check's own margin before they are acknowledged, and the status could name a clock that looks out of bounds.
+**Fix.** A write's origin keeps the reply until the stop time has passed on the slowest clock that it has measured (`replica/lingering.go`). The write is released and runs as before, so no read waits.
+The status names a clock that seems over 2 ms outside its bound to most voters, once witnesses have been allowed for. With right clocks, that named one node on 1 of 60 random geographies.
 
-**Test.** `sim.TestAClockWithinTheChecksMarginGivesNoStaleRead` is expected to fail.
+**Not built.** A wait for the whole margin would also cover a clock that a lopsided link hides. It adds 15 ms to every stamped write on `kestrel`, whatever the clocks.
+
+**Test.** `sim.TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite`, its twin for R17, and the mutants `R9/reply_*`. On real processes, 0 of 1,386 reads were stale.
+
+**Cost.** Nothing where clocks seem within their bound. Elsewhere a stamped write's reply waits for the seeming excess and 2 ms, and at most 4 ms and a tenth of the longest round trip. Lopsided links cost that too.

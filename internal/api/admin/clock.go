@@ -18,10 +18,16 @@ type Clock struct {
 
 	// Fault says why there is no bound. A read then waits for all of a write's flight.
 	Fault string `json:"fault,omitempty"`
+
+	// AheadMS is set if the clock seems outside its bound, but by too little to be distrusted. It may be negative.
+	AheadMS float64 `json:"ahead_ms,omitempty"`
 }
 
 func describeClock(c clocktrust.Status) Clock {
-	return Clock{Source: c.Source, ErrorMS: milliseconds(c.Error), ReadWaitMS: milliseconds(c.Wait), Fault: c.Fault}
+	return Clock{
+		Source: c.Source, ErrorMS: milliseconds(c.Error), ReadWaitMS: milliseconds(c.Wait),
+		Fault: c.Fault, AheadMS: milliseconds(c.Ahead),
+	}
 }
 
 func (c Clock) bound() string {
@@ -48,7 +54,12 @@ func (c Clock) wait() string {
 
 // clockNote says what is wrong with a node's clock, if its file gives it a source.
 func (n NodeStatus) clockNote() string {
+	const advice = "most voters', which breaks its bound: check its time service"
 	switch {
+	case n.Clock.AheadMS > 0:
+		return fmt.Sprintf("its clock seems %.0f ms ahead of %s", n.Clock.AheadMS, advice)
+	case n.Clock.AheadMS < 0:
+		return fmt.Sprintf("its clock seems %.0f ms behind %s", -n.Clock.AheadMS, advice)
 	case n.Clock.Source == clocktrust.DaemonSource:
 		return n.Clock.Fault
 	case n.BadClock:

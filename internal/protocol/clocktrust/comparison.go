@@ -26,6 +26,7 @@ const (
 type comparison struct {
 	samples [window]sample
 	count   int
+	bound   time.Duration // as of the latest
 
 	// The clocks are close if they seem so now. They are apart once that has been proved, or
 	// seen on a steady link, and until they are close again. They may be neither.
@@ -88,6 +89,7 @@ func measure(now wire.Time, sent, theirs time.Duration) sample {
 
 // observe takes a sample of two clocks that are promised to be within a bound.
 func (c *comparison) observe(latest sample, bound time.Duration) {
+	c.bound = bound
 	proved := latest.proves(bound)
 	stepped := c.proof.showsOtherStepped(latest)
 	if stepped {

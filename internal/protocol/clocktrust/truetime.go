@@ -96,6 +96,9 @@ type Status struct {
 
 	// Wait is about the longest that this clock makes a read wait for a stamped write.
 	Wait time.Duration
+
+	// Ahead is set if the clock seems outside its bound, but by too little to be distrusted. It may be negative.
+	Ahead time.Duration
 }
 
 // Status returns the verdict.
@@ -105,6 +108,7 @@ func (j *Judge) Status() Status {
 		i, _ := j.Interval()
 		s = Status{Source: DaemonSource, Error: i.Error, Wait: 2 * i.Error, Fault: j.daemon.fault(j.steps.last)}
 	}
+	s.Ahead = j.seemsOut()
 	switch {
 	case j.promisesNothing():
 		return Status{Source: NoSource, Fault: "its file sets neither clock_source nor max_clock_offset"}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Each error is within the margin that the nodes' check of each other's clocks allows on such links.
+func TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		bound, ahead time.Duration
+	}{
+		"slow voter":      {bound: ms, ahead: -12 * ms},
+		"fast voter":      {bound: ms, ahead: 12 * ms},
+		"with wide bound": {bound: 50 * ms, ahead: -60 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, MaxClockOffset: c.bound}, func(w *World) {
+				w.clockRecord = newClockRecord(w) // Two reads of a write that is still in flight may disagree.
+				agreeClocks(w)
+				wrong := w.nodes[len(w.nodes)-1]
+				wrong.restartWith(c.bound, c.ahead)
+				readAfterEachWrite(w, 6*time.Second)
+				if clock := wrong.Status().Clock; (clock.Ahead - c.ahead).Abs() > 2*ms {
+					w.Failf("the status does not name a clock that is %v ahead: %+v", c.ahead, clock)
+				}
+				if clock := w.nodes[0].Status().Clock; clock.Ahead != 0 {
+					w.Failf("the status names a good clock: %+v", clock)
+				}
+			})
+		})
+	}
+}
+
+// The last reader is in a region that has no voter, which would notice the error.
+func TestR9AReadersClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
+	playSeeds(t, 2, Options{Geography: "kestrel", Voters: 3, Readers: 2, MaxClockOffset: ms}, func(w *World) {
+		w.clockRecord = newClockRecord(w)
+		agreeClocks(w)
+		wrong := w.nodes[len(w.nodes)-1]
+		wrong.restartWith(ms, -5*ms)
+		readAfterEachWrite(w, 5*time.Second)
+		if fault := wrong.Status().Clock.Fault; fault != "" {
+			w.Failf("the script's wrong clock, of %s, was noticed: %s", wrong, fault)
+		}
+	})
+}
+
+func TestR17ADaemonWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, DaemonError: ms / 2}, func(w *World) {
+		w.cast()
+		wrong := w.nodes[2]
+		wrong.Crash()
+		wrong.Daemon.Ahead = -10 * ms
+		wrong.Start()
+		w.Await("it serves again", recoverWithin, wrong.Serving)
+		readAfterEachWrite(w, 6*time.Second)
+	})
+}
+
+// readAfterEachWrite increments a key at any node, and reads it at all of them as soon as that is acknowledged.
+func readAfterEachWrite(w *World, lasts time.Duration) {
+	number := func(r *Request) int {
+		lines := strings.Fields(r.Reply)
+		n, _ := strconv.Atoi(strings.TrimPrefix(lines[len(lines)-1], ":")) // Null counts as zero.
+		return n
+	}
+	stamped := w.Counters().Stamped
+	for end := w.Now() + lasts; w.Now() < end; w.Run(60 * ms) {
+		pick(w, w.nodes...).send("INCR", "k").Then(func(write *Request) {
+			for _, n := range w.nodes {
+				n.send("GET", "k").Then(func(read *Request) {
+					if write.OK() && read.OK() && number(read) < number(write) {
+						w.Failf("wrong answer: %s read %d after %d was acknowledged", n, number(read), number(write))
+					}
+				})
+			}
+		})
+	}
+	if w.Counters().Stamped == stamped {
+		w.Failf("the script's writes were not stamped")
+	}
+}

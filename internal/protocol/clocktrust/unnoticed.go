@@ -1,0 +1,75 @@
+package clocktrust
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// The check accepts a clock that seems a little outside the bound, since a lopsided link makes a right one seem so.
+// This file is for the case that the clock really is wrong. Nothing in it makes a read wait.
+
+// Tolerance returns the most by which the check lets two clocks seem to break the bound, over a round trip.
+func Tolerance(roundTrip time.Duration) time.Duration {
+	s := sample{roundTrip: roundTrip}
+	return s.margin() + s.maxLean() + measurementNoise
+}
+
+// AtWorst takes how far another clock seems ahead. If that puts it behind the bound, it also allows for jitter in the measurement.
+func AtWorst(ahead, bound time.Duration) time.Duration {
+	if ahead < -bound {
+		return ahead - measurementNoise
+	}
+	return ahead
+}
+
+// Slowest returns the earliest time that this node, or a voter that may rely on its clock, now seems to compare with
+// stop times. A node that has no bound to check measures nothing.
+func (j *Judge) Slowest() (_ time.Duration, ok bool) {
+	own := j.Claim()
+	if j.promised > 0 {
+		own.Middle = j.steps.last.Wall
+	}
+	if own == (wire.Interval{}) {
+		return 0, false
+	}
+	slowest := own.Middle + own.Error
+	if !j.trusted {
+		slowest = math.MaxInt64
+	}
+	for _, c := range j.comparisons {
+		if c.count > 0 && (c.relies || !c.apart) {
+			best := c.best()
+			slowest = min(slowest, own.Middle+AtWorst(best.offset, c.bound+best.errors)+best.errors-own.Error)
+		}
+	}
+	return slowest, true
+}
+
+// seemsOut returns how far this clock seems ahead, if it is trusted although it seems to break the bound with most
+// of the other voters, all in one direction. Otherwise it returns zero.
+func (j *Judge) seemsOut() time.Duration {
+	if !j.trusted {
+		return 0
+	}
+	var ahead, behind []time.Duration
+	for _, c := range j.comparisons {
+		s, ok := c.current(j.steps.last.Mono)
+		s = c.straighten(s, c.bound)
+		switch limit := c.bound + s.errors + measurementNoise; {
+		case ok && s.offset < -limit:
+			ahead = append(ahead, -s.offset)
+		case ok && s.offset > limit:
+			behind = append(behind, -s.offset)
+		}
+	}
+	switch most := len(j.comparisons)/2 + 1; {
+	case len(ahead) >= most:
+		return slices.Min(ahead)
+	case len(behind) >= most:
+		return slices.Max(behind)
+	}
+	return 0
+}
