@@ -66,3 +66,5 @@ Only a voter that replaced the leader on its own word would save one, and then a
 
 `TestFarLeaderPausesWhileTwoOtherLinksAreCut` shows it, and is expected to fail.
 Real processes of c38c3840 agree. With voters 300 ms apart and two of one follower's links cut, that follower resumed after 1.13 to 1.16 s in six pauses. With no cut it took 0.86 s.
+
+A test of c38c3840 on real processes knows this as `two-cut-links-slow-a-takeover`.

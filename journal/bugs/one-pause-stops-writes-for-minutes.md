@@ -170,3 +170,5 @@ A link now stays busy for a second (`TestAVoterThatCatchesUpKeepsALinkThatPauses
   Over datagrams the same case takes 0.86 s. Over TCP one lost packet can silence a leader for 190 ms longer than it may be silent there, and the backlog grows meanwhile.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. That was over TCP.
   Over datagrams it [now takes about 1 s](../narrow-links-after-a-fault.md#results).
+
+A test of c38c3840 on real processes knows this as `takeover-without-udp-stalls-on-busy-links`.

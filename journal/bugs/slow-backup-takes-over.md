@@ -61,3 +61,5 @@ To end its lease at the takeover would take longer than to wait for it. Only ref
 The far voter need not be the backup. On real processes of c38c3840, with one voter 600 ms from four that were 300 ms apart, the near ones resumed after 1.13 to 1.18 s in six pauses.
 
 **Tried, and taken out.** Passing over every backup whose answers are overdue, barred or not, still left 1,017 ms on `wide`. It also let one voter's lost answers take the turn from a healthy backup.
+
+A test of c38c3840 on real processes knows this as `far-voter-slows-every-takeover`.

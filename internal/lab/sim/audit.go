@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -145,7 +146,7 @@ func (w *World) audit() {
 		w.Failf("%v", result)
 	}
 	for _, n := range members[1:] {
-		if a, b := members[0].contents(), n.contents(); !slices.Equal(a, b) {
+		if a, b := members[0].contents(), n.contents(); !slices.EqualFunc(a, b, bytes.Equal) {
 			w.Failf("the saved states of %s and %s differ:\n%q\n%q", members[0], n, a, b)
 		}
 	}
@@ -209,11 +210,11 @@ func (n *Node) stream() (entries []history.Entry) {
 	return entries
 }
 
-// contents lists all that the node has saved.
-func (n *Node) contents() (pairs []string) {
+// contents lists all that the node has saved, as keys and values in turn. They are the simulated disk's own.
+func (n *Node) contents() (pairs [][]byte) {
 	for _, space := range []machine.Space{machine.Data, machine.Records} {
 		n.process.store.Scan(space, nil, nil, func(key, value []byte) bool {
-			pairs = append(pairs, string(key)+"="+string(value))
+			pairs = append(pairs, key, value)
 			return true
 		})
 	}

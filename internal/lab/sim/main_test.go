@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +25,11 @@ func TestMain(m *testing.M) {
 	const garbagePerCore = 128 << 20
 	ballast := make([]byte, garbagePerCore*runtime.GOMAXPROCS(0))
 	defer runtime.KeepAlive(ballast)
+
+	if testing.Short() { // A few runs keep over a gigabyte, and their garbage would double that.
+		const memoryPerCore = 1 << 30
+		debug.SetMemoryLimit(memoryPerCore * int64(runtime.GOMAXPROCS(0)+1))
+	}
 
 	if *digestsFlag != "" {
 		defer listDigests(*digestsFlag)()

@@ -123,6 +123,9 @@ func TestExpiryKeepsUpWithWritersThatOutrunItsLeastWindow(t *testing.T) {
 
 // That is more than the leader's least window of chores can end between regions.
 func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 200 MB")
+	}
 	playExpiryRace(t, 3, replica.Tuning{FixedChoreWindow: true}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
 		r.drain()
