@@ -48,6 +48,8 @@ type request struct {
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
 
+	mayBeRetried bool // a stop has refused it, and will run no later write of its connection
+
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
 	held   []byte
 
@@ -273,7 +275,7 @@ func (r *request) reword(refusal []byte) []byte {
 		return resp.AppendError(nil, "OOM "+reason)
 	case r.isWatched && !disksAreFull: // Every client then starts again from WATCH.
 		return r.upstream.login.version.AppendNullArray(nil)
-	case r.header != nil:
+	case r.header != nil, r.mayBeRetried:
 		return bytes.Clone(refusal)
 	}
 	// Some clients send a whole pipeline again if a reply begins with "TRYAGAIN " or "LOADING ".

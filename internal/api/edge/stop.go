@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -25,6 +26,7 @@ type parting struct {
 	openedAt time.Time // the lull's clock counts from it
 	taken    uint64    // the lull's number for the newest command
 
+	library   resp.Library
 	pipelines bool // its client has sent a write without waiting for a reply, before or behind it
 
 	isStopping bool
@@ -38,6 +40,20 @@ type heldWrite struct {
 }
 
 func (c *conn) age() time.Duration { return c.lane.Now().Sub(c.parting.openedAt) }
+
+// noteLibrary takes each untagged command that the cache has not answered.
+func (p *parting) noteLibrary(w *words) {
+	switch {
+	case w.err != nil:
+	case w.route == write, w.route == transaction:
+		p.library.NoteSpelling(w.args[0])
+	case w.route != ownCommand:
+	case w.is("HELLO"):
+		p.library.NoteHello(w.args[0])
+	case len(w.args) == 4 && resp.Is(w.args[1], "SETINFO"):
+		p.library.NoteInfo(w.args[2], w.args[3])
+	}
+}
 
 // notePipelining is for each untagged command that is about to join the queue.
 func (c *conn) notePipelining(r *request) {
@@ -79,12 +95,12 @@ func (c *conn) stopReading() {
 func (c *conn) lookForLull(waited time.Duration) bool {
 	p := &c.parting
 	p.isStopping = true
-	sight := sequence.Sight{Now: c.age()}
+	sight := sequence.Sight{Now: c.age(), MayLinger: true}
 	_, sight.More = c.Input()
 	if len(p.held) > 0 {
 		sight.Waiting = true
 		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
-		sight.MayResend = p.pipelines && !p.held[0].isWatched
+		sight.MayResend = (p.pipelines || p.library.Resender() != 0) && !p.held[0].isWatched
 	} else if waited < cmp.Or(c.edge.options.transactionPatience, transactionPatience) {
 		sight.InTransaction = c.multi.open || c.multi.watching
 	}
@@ -99,10 +115,10 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 	if wereRefused := sight.Waiting && len(p.held) == 0; wereRefused && p.lull.IsOpen() {
 		return c.lookForLull(waited)
 	}
-	if !p.lull.IsOpen() {
+	if !p.lull.IsOpen() && !p.lull.Lingers() {
 		c.ending = true
 	}
-	if c.ending || isUnread {
+	if c.ending || isUnread || !p.lull.IsOpen() {
 		c.lane.relay.EndBlockedReads()
 	}
 	return c.ending && len(p.held) == 0
@@ -117,6 +133,7 @@ func (c *conn) judgeHeldWrites() {
 		case sequence.Run:
 			r.lane.relay.Unhold(&r.relayed)
 		case sequence.Refuse:
+			r.mayBeRetried = p.library.Resender().IsGoRedis()
 			r.lane.relay.RefuseHeld(&r.relayed)
 		}
 	}

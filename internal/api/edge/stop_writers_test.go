@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -66,23 +65,21 @@ func TestAStopStartsNoWriteOfAClientThatPipelines(t *testing.T) {
 
 func TestAStopStartsNoWriteOfAFirstPipeline(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "edge-stop-repeats-a-stalled-first-pipeline", "the write would run", func(t *testing.T) {
-		h := start(t, Options{})
-		h.hook(agreeToAll)
-		a := h.dial()
-		a.say("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
-		a.say("SET a 1").expect("+OK")
-		var c *conn
-		h.count(func(only *conn) bool { c = only; return true })
-		c.visit(func() {
-			c.parting.isStopping = true
-			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
-			c.take(&w)
-			c.parting.openedAt = c.parting.openedAt.Add(-sequence.Silence)
-			c.lookForLull(0)
-			if c.parting.lull.Judge(c.parting.taken) == sequence.Run {
-				t.Error("the write would run, and the connection end before the rest of its pipeline")
-			}
-		})
+	h := start(t, Options{})
+	h.hook(agreeToAll)
+	a := h.dial()
+	a.say("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
+	a.say("SET a 1").expect("+OK")
+	var c *conn
+	h.count(func(only *conn) bool { c = only; return true })
+	c.visit(func() {
+		c.parting.isStopping = true
+		w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+		c.take(&w)
+		c.parting.openedAt = c.parting.openedAt.Add(-sequence.Silence)
+		c.lookForLull(0)
+		if c.parting.lull.Judge(c.parting.taken) == sequence.Run {
+			t.Error("the write would run, and the connection end before the rest of its pipeline")
+		}
 	})
 }

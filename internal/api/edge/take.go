@@ -26,6 +26,7 @@ func (c *conn) take(w *words) {
 	c.sendHits()
 	if w.tag == nil {
 		c.parting.taken = c.parting.lull.Take(c.age())
+		c.parting.noteLibrary(w)
 	}
 	if _, malformed := w.err.(resp.ProtocolError); malformed {
 		c.ending = true

@@ -27,7 +27,7 @@ type clients struct {
 
 func (c *clients) Pause(move master.Move) {
 	c.sentinel.log.Info("sending Sentinel's clients to another master", "regions", len(move.Since))
-	c.Hold = c.sentinel.server.HoldWrites(c.sentinel.fateIn(move))
+	c.Hold = c.sentinel.server.HoldWrites(c.sentinel.unnamed.closeToo(c.sentinel.fateIn(move)))
 }
 
 // Resume leaves a stopping node's hold in place, so that a client that dials late starts no write.

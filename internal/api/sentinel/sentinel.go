@@ -8,6 +8,7 @@
 //	advice.go     what package master needs to know of the cluster, and when a region is handed back
 //	vigil.go      whether a master's process has died
 //	clients.go    what a change of master does to this node's connections
+//	unnamed.go    which connections without a name a hand-back closes
 //	stop.go       the order in which a node that stops lets its clients go
 //	directory.go  what clients are told, and the events that a change of it publishes
 //	session.go    the commands of the sentinel port
@@ -86,6 +87,8 @@ type Sentinel struct {
 	guests   period // the last in which it had other regions' readers
 	sweptAt  time.Time
 	gaveUpAt time.Duration
+
+	unnamed unnamedClients
 
 	standings        []Standing
 	censuses         map[string]census // by region
@@ -195,8 +198,10 @@ func (s *Sentinel) look(now time.Time) {
 	var self *candidate
 	if s.isListed() {
 		self = &candidate{Listing: s.describeSelf(status, a.regions), node: status.Node}
+		self.Unnamed = s.unnamed.findHere(s.server, now)
 		all = append(all, self)
 	}
+	s.unnamed.gather(all)
 	a.view = newView(all)
 	reading := s.tendSeats(a, informed)
 	if self == nil {

@@ -79,8 +79,6 @@ type conn struct {
 	listening *listening // may be nil
 	listens   bool       // it has subscribed, or turned tracking on
 
-	mayBeGoRedis bool // see wording
-
 	// order has the untagged commands that wait, and the time that reads go by.
 	order *sequence.Queue[*pending]
 
@@ -144,6 +142,8 @@ func (c *conn) run() {
 		c.roomy.Wait()
 	}
 	c.listening.close()
+	c.noteLastReply()
+	farewell := c.lastWords
 	c.mu.Unlock()
 
 	c.closeMail()
@@ -153,6 +153,7 @@ func (c *conn) run() {
 	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
 	c.input.releaseWide()
+	c.bidFarewell(farewell)
 	hangUp(c.socket)
 }
 

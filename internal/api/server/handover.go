@@ -21,6 +21,11 @@ type Client struct {
 
 	// Wrote is set once it has started a write that a stock client would resend, or a WATCH.
 	Wrote bool
+
+	Resender resp.Resender // may be zero
+
+	// HearsSentinel is set once it has subscribed at the sentinel port.
+	HearsSentinel bool
 }
 
 func (c *conn) setName(name string) {
@@ -37,6 +42,7 @@ func (c *conn) setName(name string) {
 
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened, Wrote: c.wrote.Load()}
+	client.Resender, client.HearsSentinel = resp.Resender(c.resender.Load()), c.hearsSentinel.Load()
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}
@@ -56,6 +62,14 @@ func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
 
 // CountClients returns how many connections are selected.
 func (s *Server) CountClients(selected func(Client) bool) int { return len(s.connections(selected)) }
+
+// Resenders returns the libraries of the connections that are selected.
+func (s *Server) Resenders(selected func(Client) bool) (all resp.Resender) {
+	for _, c := range s.connections(selected) {
+		all |= c.client().Resender
+	}
+	return all
+}
 
 func onClientPort(c Client) bool { return c.Port == ClientPort }
 
@@ -130,8 +144,13 @@ func (h *Hold) hasReached(goal int32) bool {
 func (h *Hold) Drained() bool { return h.hasReached(drained) }
 
 // Seal lets no new pipeline start, and reports whether the others have all been answered.
+// It ends the connections that get a farewell, since that must arrive before the news of a master.
 func (h *Hold) Seal() (answered bool) {
-	h.sealed.Store(true)
+	if !h.sealed.Swap(true) {
+		for _, c := range h.connections() {
+			go c.lookNow()
+		}
+	}
 	return h.hasReached(quiet)
 }
 

@@ -132,7 +132,8 @@ func selectDB(c *conn, args [][]byte) {
 }
 
 func hello(c *conn, args [][]byte) {
-	c.noteLibrary(args)
+	c.library.NoteHello(args[0])
+	c.noteLibrary()
 	if err := c.negotiate(args[1:]); err != nil {
 		c.fail(err)
 		return
@@ -178,7 +179,8 @@ func clientSetInfo(c *conn, args [][]byte) {
 	} else if resp.Is(args[2], "LIB-VER") {
 		c.badge.libraryVersion.set(string(args[3]))
 	}
-	c.noteLibrary(args)
+	c.library.NoteInfo(args[2], args[3])
+	c.noteLibrary()
 	replyOK(c, args)
 }
 

@@ -104,6 +104,7 @@ func (c *conn) control(r *request, name string) error {
 	case name == "MULTI":
 		m.open = true
 		m.renewed = time.Now()
+		c.noteSpelling(r.args[0])
 		r.heldMulti = c.isLoneMultiHeld()
 		for _, word := range r.oncePrefix() {
 			m.once = append(m.once, bytes.Clone(word))

@@ -132,7 +132,7 @@ func (c *conn) postpone(r *request) {
 	if c.order.Idle() {
 		c.progressAt = p.taken
 	}
-	c.notePipelining(p)
+	c.noteHabits(p, r)
 	p.number = c.lull.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
@@ -37,7 +38,10 @@ var (
 type mobility struct {
 	opened time.Time
 	region atomic.Pointer[string]
-	wrote  atomic.Bool // see Client
+
+	// See Client.
+	wrote, hearsSentinel atomic.Bool
+	resender             atomic.Uint32
 
 	// taking ends when no more input is to be read. The commands that have been taken are still answered, but one that blocks gives up.
 	taking  context.Context
@@ -59,8 +63,10 @@ type mobility struct {
 	delivery    *delivery // nil unless the lull is quiet
 	urgentHold  *Hold     // the last that has set that
 
-	pipelines       bool // its client has sent a write without waiting for a reply, before or behind it
-	lastMayBeResent bool // the last command that joined the queue
+	library         resp.Library
+	lastWords       string // its farewell, once all that it has started is answered
+	pipelines       bool   // its client has sent a write without waiting for a reply, before or behind it
+	lastMayBeResent bool   // the last command that joined the queue
 }
 
 // A parkedCommand has not started. The first of a connection is one that must wait, and the rest keep their order.
@@ -166,35 +172,40 @@ func (c *conn) look() {
 		c.drop() // A client that has only half closed would pass an error to its caller.
 	}
 	if c.dead {
-		c.progress.Store(quiet)
+		if c.lastWords == "" {
+			c.progress.Store(quiet)
+		}
 		return
 	}
 	h, fate := c.fate()
 	if fate != Spared {
 		c.progress.Store(min(c.progress.Load(), drained)) // A hold that is sealed from now on waits for this look.
 		c.noteUrgency(h)
-		c.lull.Look(c.sight(h != nil && !c.leaving && !c.barred.Load() && !h.sealed.Load()))
+		sight := c.sight(h != nil && !c.leaving && !c.barred.Load() && !h.sealed.Load())
+		sight.MayLinger = c.mayLinger(h, fate)
+		c.lull.Look(sight)
 	}
 	c.unpark(fate)
-	if c.barred.Load() || fate == Closed && h != nil && h.closing.Load() {
+	owesFarewell := fate == Closed && c.farewell() != ""
+	if c.barred.Load() || fate == Closed && h != nil && (h.closing.Load() || owesFarewell && h.sealed.Load()) {
 		c.leaving = true
 	}
-	c.owing.Store(fate != Spared && !c.lull.IsOpen() && !c.lull.IsQuiet())
+	c.owing.Store(fate != Spared && !c.lull.IsQuiet())
 	isQuiet := c.hasDelivered(fate != Spared && c.lull.IsQuiet())
 	switch {
 	case fate == Spared:
 		c.progress.Store(unseen)
-	case isQuiet:
+	case isQuiet && !owesFarewell:
 		c.progress.Store(quiet)
 	case c.lull.IsOpen():
 		c.progress.Store(open)
 	default:
 		c.progress.Store(drained)
 	}
-	if c.leaving && isQuiet {
+	if c.leaving && isQuiet && !c.lull.Lingers() {
 		c.closeInLull()
 	}
-	if len(c.parked) > 0 || fate != Spared && (!isQuiet || !c.order.Idle()) {
+	if len(c.parked) > 0 || fate != Spared && (!isQuiet || !c.order.Idle() || c.lull.Lingers()) {
 		c.keepLooking()
 	}
 }
@@ -255,33 +266,6 @@ func (c *conn) sight(stays bool) sequence.Sight {
 	return s
 }
 
-// mayResend is for the first write that waits. The clients that resend are those of Sentinel, go-redis, and
-// some that send pipelines. For any other, a refusal would cost more than it could save. None resends a watched EXEC that has failed.
-func (c *conn) mayResend(p *pending) bool {
-	if _, fate := c.fate(); fate != Closed || p.watches != nil || p.opensTransaction() {
-		return false
-	}
-	return c.region.Load() != nil || c.mayBeGoRedis || c.pipelines
-}
-
-// notePipelining takes each untagged command that is about to join the queue.
-func (c *conn) notePipelining(p *pending) {
-	if !c.order.Idle() && (p.isResendable() || c.lastMayBeResent) {
-		c.pipelines = true
-	}
-	c.lastMayBeResent = p.isResendable()
-}
-
-// refuseParked answers the first write that waits. If its client is go-redis, the connection is bound to end,
-// and so to run no later write. go-redis may then be left to send the pipeline again: see refusals.go.
-func (c *conn) refuseParked(p *pending, refusal error) {
-	if refusal == errMoving && c.mayBeGoRedis && c.mayResend(p) {
-		c.leaving = true
-		refusal = errMoved
-	}
-	p.done(nil, refusal)
-}
-
 // unpark starts or refuses the commands whose wait is over.
 func (c *conn) unpark(fate Fate) {
 	for len(c.parked) > 0 {
@@ -295,7 +279,7 @@ func (c *conn) unpark(fate Fate) {
 		switch {
 		case verdict == sequence.Run && waited <= sequence.MaxWait:
 			c.noteStart(p.pending)
-			c.send(p.pending, p.command, beforeTimeOut)
+			c.send(p.pending, p.command, c.timeForHeldWrite())
 		case verdict == sequence.Run && waited < afterTimeOut && c.awaitsReplies():
 			return
 		case verdict == sequence.Run:
@@ -316,6 +300,14 @@ func (c *conn) unpark(fate Fate) {
 	}
 }
 
+// timeForHeldWrite returns how soon a write that has waited for under sequence.MaxWait is answered, if only by UNKNOWN.
+func (c *conn) timeForHeldWrite() time.Duration {
+	if c.isLikelyToResend() {
+		return beforeTimeOut
+	}
+	return maxPause + timeToRun
+}
+
 // awaitsReplies is false for a connection that many callers share. Each of its writes would delay the next for ever.
 func (c *conn) awaitsReplies() bool {
 	return c.age()-c.parked[len(c.parked)-1].taken >= sequence.Silence
@@ -326,6 +318,7 @@ func (c *conn) closeInLull() {
 	c.stopTaking()
 	if len(c.parked) > 0 && c.lull.IsNext(c.parked[0].number) {
 		c.flush()
+		c.noteLastReply()
 		c.drop()
 	}
 }

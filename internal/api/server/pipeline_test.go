@@ -212,7 +212,10 @@ func mustSend(t *testing.T, c *pipedClient, p []byte) {
 
 // Many Node.js clients end their process at a reply that they did not ask for. These open as such clients do.
 func TestNoClientGetsAReplyThatItDidNotAskFor(t *testing.T) {
-	openings := []string{"", "hello 3; ", "hello 3; info nothing; ", "hello 3; client setinfo lib-name other; ", "client setinfo lib-name go-redis; "}
+	openings := []string{
+		"", "hello 3; ", "hello 3; info nothing; ", "hello 3; client setinfo lib-name other; ",
+		"client setinfo lib-name ioredis; client setinfo lib-ver 6.2.0; ", "client setinfo lib-name node-redis; client setinfo lib-ver 1.6.1; ",
+	}
 	for name, part := range partings {
 		for _, opening := range openings {
 			onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
@@ -275,9 +278,12 @@ func TestAHandoverAnswersABlockedReadBehindAWrite(t *testing.T) {
 		go func() { replies <- c.exchange(2, 0, packet("INCR n; XREAD BLOCK 30000 STREAMS perch:log $")) }()
 		synctest.Wait()
 		began := time.Now()
-		partings["handover"](n, c)
-		if got := <-replies; len(got) != 2 || time.Since(began) > sequence.OpenFor+master.Notice+time.Second {
+		go partings["handover"](n, c)
+		if got := <-replies; len(got) != 2 || time.Since(began) > 2*time.Second {
 			t.Errorf("after %v, the replies are %v", time.Since(began), got)
+		}
+		if c.exchange(1, 0) != nil || time.Since(began) > sequence.OpenFor+time.Second {
+			t.Errorf("the news came after %v", time.Since(began))
 		}
 		check(t, n.Shutdown(t.Context()))
 		time.Sleep(time.Minute)
@@ -313,6 +319,24 @@ func TestAHandoverWaitsUntilItsRepliesAreAcknowledged(t *testing.T) {
 		defer hold.Release()
 		if !hold.drain() || !link.healed.Load() {
 			t.Error("it drained before the client could have had its reply, or not at all")
+		}
+	})
+}
+
+func TestNoStopCutsAPipelineThatStallsForLong(t *testing.T) {
+	partAfter(t, 50*time.Millisecond, partings["shutdown"], func(c *pipedClient, key string) []string {
+		return c.exchange(2, 5*time.Second, packet("INCR "+key), packet("SET seen 1"))
+	})
+}
+
+func TestAStopAnswersAPoolWhoseWritesAreSlow(t *testing.T) {
+	onSimulatedTime(t, 900*time.Millisecond, func(t *testing.T, n *node, c *pipedClient) {
+		defer n.followTime()()
+		c.ask("INCR n")
+		partings["stray"](n, c)
+		synctest.Wait()
+		if replies := c.exchange(1, 0, packet("INCR n")); replies != nil && replies[0] != ":2" {
+			t.Errorf("the reply is %s", replies[0])
 		}
 	})
 }

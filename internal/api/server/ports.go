@@ -55,6 +55,10 @@ var sharedWithSentinel = []string{"HELLO", "AUTH", "QUIT", "CLIENT", "INFO"}
 
 // sentinelCommand stands for all the others.
 var sentinelCommand = localCommand{"SENTINEL", -1, func(c *conn, args [][]byte) {
+	if resp.Is(args[0], "SUBSCRIBE") || resp.Is(args[0], "PSUBSCRIBE") {
+		c.noteSpelling(args[0])
+		c.hearsSentinel.Store(true)
+	}
 	c.out = c.sentinel.Answer(c.out, c.version, args)
 	c.begin() // Answers that have waited all end together, however short of processors the node is.
 }}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"strings"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -25,17 +24,6 @@ func (r *request) refusalCode(loading bool) string {
 	return "TRYAGAIN"
 }
 
-// noteLibrary takes a HELLO or a CLIENT SETINFO. go-redis can be told to keep its name to itself, but it always opens with
-// a HELLO in lower case. Only the wording depends on this, so another client that is taken for it just gets a tab.
-func (c *conn) noteLibrary(args [][]byte) {
-	if string(args[0]) == "hello" {
-		c.mayBeGoRedis = true
-	}
-	if len(args) == 4 && resp.Is(args[2], "LIB-NAME") {
-		c.mayBeGoRedis = bytes.HasPrefix(args[3], []byte("go-redis"))
-	}
-}
-
 // wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
 // application, whose test for the prefix still holds. Only the client port has writes to protect.
 func (c *conn) wording(failure string) string {
@@ -43,7 +31,7 @@ func (c *conn) wording(failure string) string {
 	if strings.HasSuffix(reason, errMoved.Error()) {
 		return failure
 	}
-	if refused && c.mayBeGoRedis && c.port == ClientPort {
+	if refused && c.library.Resender() == resp.GoRedis && c.port == ClientPort {
 		return "TRYAGAIN\t" + reason
 	}
 	return failure

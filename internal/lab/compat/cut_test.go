@@ -6,16 +6,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // The end of a pipeline is lost for good, and its node then stops. The node sees a client that has had its reply, and is idle.
 func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	skipIfShort(t)
-	knownbug.Shows(t, "one-rule-for-closing-costs-some-clients", "one increment gave 2", func(t *testing.T) {
 		stopInsideAPipeline(t, "lost.mjs", "the pipeline failed")
-	})
 }
 
 func TestNodeRedisResendsNoPipelineWhoseEndIsLateAtAStop(t *testing.T) {

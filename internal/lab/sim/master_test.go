@@ -66,7 +66,7 @@ func TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing(t *testing.T) 
 	})
 }
 
-// With no client to wait for, only closingTime keeps an old answer from arriving behind the news.
+// With no client to wait for, only ClosingTime keeps an old answer from arriving behind the news.
 func TestR22NoAnswerWithTheOldMasterArrivesBehindTheNews(t *testing.T) {
 	playSeeds(t, effort(6, 12, 20), Options{Voters: 3, RoundTrip: 10 * ms}, func(w *World) {
 		s := newMasterStage(w)

@@ -13,7 +13,7 @@ func packListing(l *wire.Listing) *pb.Listing {
 	})
 	return &pb.Listing{
 		Version: l.Version, Region: l.Region, Client: l.Client, Replica: l.Replica, Sentinel: l.Sentinel,
-		Serving: l.Serving, Stopping: l.Stopping, Told: l.Told, Masters: l.Masters, Distances: distances,
+		Serving: l.Serving, Stopping: l.Stopping, Told: l.Told, Unnamed: l.Unnamed, Masters: l.Masters, Distances: distances,
 	}
 }
 
@@ -23,6 +23,6 @@ func unpackListing(p *pb.Listing) *wire.Listing {
 	})
 	return &wire.Listing{
 		Version: p.Version, Region: p.Region, Client: p.Client, Replica: p.Replica, Sentinel: p.Sentinel,
-		Serving: p.Serving, Stopping: p.Stopping, Told: p.Told, Masters: names[string](p.Masters), Distances: distances,
+		Serving: p.Serving, Stopping: p.Stopping, Told: p.Told, Unnamed: p.Unnamed, Masters: names[string](p.Masters), Distances: distances,
 	}
 }

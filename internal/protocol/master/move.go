@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// closingTime is the least for which a seat is Closing. Sentinels name the old master for up to Validity. The rest is
+	// ClosingTime is the least for which a seat is Closing. Sentinels name the old master for up to Validity. The rest is
 	// for such an answer to arrive: go-redis believes whatever it heard last, and would hang up on the new master.
-	closingTime = Validity + time.Second
+	ClosingTime = Validity + time.Second
 
 	// drainTime is how long a move waits for its clients' pipelines and transactions.
 	drainTime = 9 * time.Second
@@ -40,7 +40,7 @@ const (
 // A Move is a master's giving up of some seats:
 //
 //  1. It makes them Closing, so that sentinels send no more clients, and pauses those that it has.
-//  2. It waits until their pipelines have ended and been answered, and for closingTime.
+//  2. It waits until their pipelines have ended and been answered, and for ClosingTime.
 //  3. It closes the connections that are not to stay, and then names the successors.
 //  4. After a hand-back it holds the other connections until Notice after every sentinel has told its clients.
 type Move struct {
@@ -145,7 +145,7 @@ func (k *Keeper) advance(m *move, seats []Seat, now time.Duration, advice Advice
 		if seat.State != Closing {
 			changes = append(changes, seat.in(Closing))
 		}
-		if seat.State != Closing || now-k.watch(seat.Region).seenAt < closingTime {
+		if seat.State != Closing || now-k.watch(seat.Region).seenAt < ClosingTime {
 			waited = false
 		}
 	}

@@ -9,6 +9,9 @@ const (
 	// OpenFor is how long the rest of a pipeline may take to arrive after a write has started.
 	OpenFor = 3 * time.Second
 
+	// MaxStall takes the place of OpenFor where waiting delays no other client. It outlasts go-redis 9's time-out of 5 s.
+	MaxStall = 5200 * time.Millisecond
+
 	// Silence is how long a client may stall behind a write that waits. That outlasts a packet that is lost three times.
 	// It cannot be OpenFor, since the write must then run and be answered before a time-out of 3 s.
 	Silence = 2100 * time.Millisecond
@@ -45,6 +48,9 @@ const (
 // To run a write after Silence is still a guess. Its pipeline may have stalled for longer, and the wait has used up much of its
 // client's time-out. So a client that is likely to resend gets no such guess: its write is refused, or dropped with the connection.
 //
+// A connection that has sent no write since its last that ran may still be stalled after OpenFor. It then lingers until MaxStall:
+// it holds up no move, but its host does not close it, and a write opens it again.
+//
 // The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
 // Judge only while it means to end the connection, or to make its client leave.
 type Lull struct {
@@ -56,6 +62,9 @@ type Lull struct {
 
 	open     bool
 	refusing bool // until it is no longer open
+
+	mayBeStalled bool // no write has waited since lastWrite
+	lingering    bool
 
 	lastWrite, lastInput time.Duration
 	lastStart            time.Duration // like lastWrite, but also of a write that was cleared
@@ -81,6 +90,7 @@ func (l *Lull) Start(number uint64, now time.Duration) {
 	if number > l.cleared {
 		l.open = true
 		l.lastWrite = now
+		l.mayBeStalled = true
 	}
 }
 
@@ -103,6 +113,9 @@ type Sight struct {
 
 	// MayResend says that the connection is to end, and that its client is likely to resend the waiting write if that goes wrong.
 	MayResend bool
+
+	// MayLinger says that the connection is to end, but need not do so before MaxStall.
+	MayLinger bool
 }
 
 // Look brings the verdicts up to date.
@@ -114,6 +127,10 @@ func (l *Lull) Look(s Sight) {
 	silentFor := s.Now - l.lastInput
 	if s.More {
 		silentFor = 0
+	}
+	if s.Waiting {
+		l.mayBeStalled = false
+		l.open = l.open || l.lingering
 	}
 	switch {
 	case s.InTransaction:
@@ -131,6 +148,7 @@ func (l *Lull) Look(s Sight) {
 	case s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence):
 		l.close()
 	}
+	l.lingering = s.MayLinger && l.mayBeStalled && s.Now-l.lastWrite < MaxStall
 }
 
 // clear lets the commands that have arrived run, as one whole pipeline.
@@ -175,3 +193,6 @@ func (l *Lull) IsOpen() bool { return l.open }
 
 // IsQuiet reports whether the connection may end now. Its client would resend no write that has started.
 func (l *Lull) IsQuiet() bool { return !l.open && l.answered >= l.owed }
+
+// Lingers reports whether a connection should not be closed yet, although it is not open.
+func (l *Lull) Lingers() bool { return l.lingering }

@@ -31,7 +31,7 @@ func init() {
 			{"master.Reading.Master", `seat.State == Seated`, `seat.Term != 0`},
 		}},
 		{"R22/closing_outlasts_late_answers", "sim.TestR22NoAnswerWithTheOldMasterArrivesBehindTheNews", wrongAnswer, []patch{
-			{"master.Keeper.advance", `now-k.watch(seat.Region).seenAt < closingTime`, `false`},
+			{"master.Keeper.advance", `now-k.watch(seat.Region).seenAt < ClosingTime`, `false`},
 		}},
 		{"R22/move_drains", "sim.TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing", wrongAnswer, []patch{
 			{"master.Keeper.advance", `overdue || k.clients.Drained() && k.clients.Seal()`, `true`},

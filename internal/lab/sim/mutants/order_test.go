@@ -30,7 +30,7 @@ func init() {
 			{"sequence.Queue.lookForPause", `r.intervals >= minIntervals`, `true`},
 		}},
 		{"pipeline/go-redis_does_not_resend", "server.TestGoRedisResendsNoPipelineHoweverLateItsPackets", unitTest, []patch{
-			{"server.conn.wording", `c.mayBeGoRedis`, `false`},
+			{"server.conn.wording", `c.library.Resender() == resp.GoRedis`, `false`},
 		}},
 		{"pipeline/redis-py_does_not_resend", "server.TestOnlyATaggedWriteIsRefusedWithLoading", unitTest, []patch{
 			{"server.request.refusalCode", ` && r.tagged`, ``},

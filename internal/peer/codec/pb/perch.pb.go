@@ -3404,6 +3404,7 @@ type Listing struct {
 	Masters       []string               `protobuf:"bytes,9,rep,name=masters,proto3" json:"masters,omitempty"`
 	Distances     []*Distance            `protobuf:"bytes,10,rep,name=distances,proto3" json:"distances,omitempty"`
 	Told          uint64                 `protobuf:"varint,11,opt,name=told,proto3" json:"told,omitempty"`
+	Unnamed       uint32                 `protobuf:"varint,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3504,6 +3505,13 @@ func (x *Listing) GetDistances() []*Distance {
 func (x *Listing) GetTold() uint64 {
 	if x != nil {
 		return x.Told
+	}
+	return 0
+}
+
+func (x *Listing) GetUnnamed() uint32 {
+	if x != nil {
+		return x.Unnamed
 	}
 	return 0
 }
@@ -4437,7 +4445,7 @@ const file_perch_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x1e\n" +
 	"\n" +
 	"unpromised\x18\x05 \x01(\bR\n" +
-	"unpromised\"\xa2\x02\n" +
+	"unpromised\"\xbc\x02\n" +
 	"\aListing\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -4449,7 +4457,8 @@ const file_perch_proto_rawDesc = "" +
 	"\amasters\x18\t \x03(\tR\amasters\x12-\n" +
 	"\tdistances\x18\n" +
 	" \x03(\v2\x0f.perch.DistanceR\tdistances\x12\x12\n" +
-	"\x04told\x18\v \x01(\x04R\x04toldJ\x04\b\b\x10\t\"A\n" +
+	"\x04told\x18\v \x01(\x04R\x04told\x12\x18\n" +
+	"\aunnamed\x18\f \x01(\rR\aunnamedJ\x04\b\b\x10\t\"A\n" +
 	"\bDistance\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +

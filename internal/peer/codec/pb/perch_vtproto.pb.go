@@ -3324,6 +3324,11 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unnamed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unnamed))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Told != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Told))
 		i--
@@ -5422,6 +5427,9 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if m.Told != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Told))
+	}
+	if m.Unnamed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unnamed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13709,6 +13717,25 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Told |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unnamed", wireType)
+			}
+			m.Unnamed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unnamed |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

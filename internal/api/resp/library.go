@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"bytes"
+	"strings"
+)
+
+// A Resender is a client library that sends a whole pipeline again if its connection ends before the last reply.
+// Each is one bit, so that a node can tell its peers of several. The values are part of the peers' protocol.
+type Resender uint32
+
+// The resenders.
+const (
+	GoRedis    Resender = 1 << iota // from version 9
+	OldGoRedis                      // or another that gives no name, and writes in lower case
+	NodeRedis                       // from version 5, in Sentinel mode
+	RedisPy                         // from version 6
+)
+
+// IsGoRedis holds for any version. Each sends a pipeline again if its first reply begins with "TRYAGAIN ".
+func (r Resender) IsGoRedis() bool { return r == GoRedis || r == OldGoRedis }
+
+// A Library is what a client has shown of its library. The zero value is one that has shown nothing.
+type Library struct {
+	hasName bool
+	named   Resender // zero for any other name
+	major   int64
+
+	greetsInLowerCase, writesInLowerCase bool
+}
+
+var resenders = map[string]Resender{"go-redis": GoRedis, "node-redis": NodeRedis, "redis-py": RedisPy}
+
+// NoteHello takes the name of a HELLO, as it was spelled. go-redis can be told to give no name, but it always sends "hello".
+func (l *Library) NoteHello(name []byte) { l.greetsInLowerCase = string(name) == "hello" }
+
+// NoteInfo takes the last two words of a CLIENT SETINFO.
+func (l *Library) NoteInfo(attribute, value []byte) {
+	switch {
+	case Is(attribute, "LIB-NAME"):
+		name, _, _ := bytes.Cut(value, []byte("("))
+		l.hasName, l.named = true, resenders[string(name)]
+	case Is(attribute, "LIB-VER"):
+		major, _, _ := bytes.Cut(value, []byte("."))
+		l.major, _ = ParseInt(major)
+	}
+}
+
+// NoteSpelling takes the name of a write or a SUBSCRIBE.
+func (l *Library) NoteSpelling(name []byte) {
+	l.writesInLowerCase = l.writesInLowerCase || name[0] != Upper(name[0])
+}
+
+// Resender returns zero unless the client is likely to be one.
+func (l *Library) Resender() Resender {
+	switch {
+	case l.named == NodeRedis && l.major < 5, l.named == RedisPy && l.major < 6:
+		return 0
+	case l.hasName:
+		return l.named
+	case l.greetsInLowerCase:
+		return GoRedis
+	case l.writesInLowerCase:
+		return OldGoRedis
+	}
+	return 0
+}
+
+const (
+	// cutShort is no valid reply. go-redis and redis-py retry nothing that meets it.
+	cutShort = "UNKNOWN the node has ended this connection, perhaps in the middle of a pipeline\r\n"
+
+	notRun = " the node has ended this connection, and runs no more commands on it\r\n"
+)
+
+// Over TLS, go-redis cannot see that an idle connection has input, so it takes the farewell for the replies to its next pipeline.
+// It resends that only if the first reply is READONLY, and then none of it has run. The later errors must not say that a
+// command had no effect: they stay on the commands if the pipeline is resent and its new replies are lost.
+var goRedisFarewell = "-READONLY" + notRun + strings.Repeat("-"+cutShort, 63) + cutShort
+
+// Farewell returns the bytes that should follow a connection's last reply, if the server ends it.
+//
+// A client whose pipeline has stalled takes them for an error that it does not retry. An idle one discards the connection.
+// Several other libraries crash at a reply that they did not ask for, so a guess is not enough: the client must have given its name.
+func (l *Library) Farewell() string {
+	if !l.hasName {
+		return ""
+	}
+	switch l.Resender() {
+	case GoRedis:
+		return goRedisFarewell
+	case NodeRedis: // It resends after a protocol error too, but stops at the first error reply.
+		return "-TRYAGAIN" + notRun
+	case RedisPy:
+		return cutShort
+	}
+	return ""
+}

@@ -1,0 +1,25 @@
+package mutants
+
+// These guard the clients that resend pipelines, when a node or an edge parts from them.
+func init() {
+	table = append(table, []mutant{
+		{"R22/a_stalled_connection_lingers", "server.TestNoClosingCutsAPipelineOfAResenderThatStallsForFiveSeconds", unitTest, []patch{
+			{"sequence.Lull.Lingers", `l.lingering`, `false`},
+		}},
+		{"R22/a_late_write_opens_a_lingering_connection", "server.TestNoStopCutsAPipelineThatStallsForLong", unitTest, []patch{
+			{"sequence.Lull.Look", `l.open = l.open || l.lingering`, ``},
+		}},
+		{"R22/a_resender_gets_a_farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
+			{"server.conn.noteLastReply", `c.lastWords = c.farewell()`, ``},
+		}},
+		{"R22/a_farewell_precedes_the_news", "server.TestAHoldDrainsOnlyOnceItsFarewellsAreAcknowledged", unitTest, []patch{
+			{"server.conn.look", `isQuiet && !owesFarewell`, `isQuiet`},
+		}},
+		{"R22/a_hand-back_closes_unnamed_followers", "sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow", unitTest, []patch{
+			{"sentinel.unnamedClients.gather", `u.anywhere |= resp.Resender(c.Unnamed)`, `_ = c`},
+		}},
+		{"edge/a_stop_knows_a_resender_by_its_library", "edge.TestAStopStartsNoWriteOfAFirstPipeline", unitTest, []patch{
+			{"edge.conn.lookForLull", `p.library.Resender() != 0`, `false`},
+		}},
+	}...)
+}
