@@ -137,11 +137,16 @@ func (f *feed) Remove(kind notify.Kind, names [][]byte) {
 }
 
 // CatchUp implements notify.Source. One call serves all commands that had arrived by then.
-func (f *feed) CatchUp() {
-	if f.caughtUpAt != f.conn.received {
-		f.caughtUpAt = f.conn.received
-		_ = f.call(notify.RequestCatchUp, notify.Channel, nil, nil)
+func (f *feed) CatchUp() error {
+	if f.caughtUpAt == f.conn.received {
+		return nil
 	}
+	f.caughtUpAt = f.conn.received
+	err := f.call(notify.RequestCatchUp, notify.Channel, nil, nil)
+	if err != nil {
+		f.conn.ending = true
+	}
+	return err
 }
 
 // call changes the interests before it asks. The node may send messages for a new name, and be lost before its answer.

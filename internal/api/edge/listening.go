@@ -52,7 +52,7 @@ func (c *conn) heed(w *words) (answered bool) {
 	switch {
 	case w.isExactly("RESET") && c.listening != nil && w.tag == nil:
 		c.listening.session.StopTracking()
-		c.listening.session.UnsubscribeAll()
+		w.err = c.listening.session.UnsubscribeAll()
 	case w.is("HELLO"), w.is("CLIENT") && subcommand == nil: // Its reply may have the id by which another redirects to it.
 		c.listen()
 	case w.err != nil, verb == nil && subcommand == nil:

@@ -107,7 +107,7 @@ func carryOut(source resumableSource, request string, number uint64, names [][]b
 	case request == RequestRemove:
 		source.Remove(Kind(number), names)
 	case request == RequestCatchUp:
-		source.CatchUp()
+		return source.CatchUp()
 	case request == RequestStart:
 		source.Start()
 	default:

@@ -42,6 +42,7 @@ type Hub struct {
 	trackers      int
 	interestBytes map[*access.User]int
 	interestLimit int
+	namingLimit   int // for the pushes of one invalidateAll
 
 	index  sync.RWMutex
 	topics topics
@@ -60,6 +61,7 @@ func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 		listeners:     map[*Listener]struct{}{},
 		interestBytes: map[*access.User]int{},
 		interestLimit: memory / 8,
+		namingLimit:   memory / 4,
 		overlaps:      overlaps{byUser: map[*access.User]int{}, excess: audience{}},
 	}
 	h.tracked.init(memory * 3 / 8)
@@ -95,7 +97,7 @@ func (h *Hub) dispatch(n *notice.Notice) {
 		h.cutSubscribers("this node has skipped a part of the log")
 	}
 	if n.Gap || n.Flushed {
-		h.invalidateAll()
+		h.invalidateAll(!n.Flushed)
 	}
 	for key := range n.Changed.All() { // A message may tell a client to read one of these again.
 		h.invalidate(key, n)
@@ -161,10 +163,23 @@ func (h *Hub) invalidate(key []byte, n *notice.Notice) {
 	})
 }
 
-func (h *Hub) invalidateAll() {
-	h.tracked.clear() // It comes first, so that a key that it forgets is one that the push covers.
+// invalidateAll can name the keys, as far as they are known and fit in the queues. Redis invalidates all
+// keys with one push only at a flush, and some libraries are not ready for that to be routine: rueidisaside deadlocks.
+func (h *Hub) invalidateAll(byName bool) {
+	sent, total := map[*Listener]int{}, 0
+	overfull := map[*Listener]bool{}
+	h.tracked.takeAll(func(key string, l *Listener) { // It comes first, so that a key that it forgets is one that the last push covers.
+		if !byName || sent[l] > MaxQueued/4 || total > h.namingLimit {
+			overfull[l] = true
+			return
+		}
+		push := Push{Type: Invalidation, Body: &Body{Name: []byte(key)}}
+		sent[l] += push.Memory()
+		total += push.Memory()
+		l.sink.Push(push)
+	})
 	for l := range h.listeners {
-		if l.tracks {
+		if l.tracks && (!byName || overfull[l] || len(l.interests[Prefix]) > 0) {
 			l.sink.Push(Push{Type: Invalidation})
 		}
 	}
@@ -202,7 +217,7 @@ func (h *Hub) Beat() {
 // InvalidateAll is for a node that may be missing writes.
 func (h *Hub) InvalidateAll() {
 	defer h.lock()()
-	h.invalidateAll()
+	h.invalidateAll(true)
 }
 
 // CutSubscribers is for a node that has been out of touch for long.

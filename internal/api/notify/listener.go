@@ -132,7 +132,10 @@ func (l *Listener) Remove(kind Kind, names [][]byte) {
 }
 
 // CatchUp implements Source, for the messages that this node has applied.
-func (l *Listener) CatchUp() { l.hub.Dispatch() }
+func (l *Listener) CatchUp() error {
+	l.hub.Dispatch()
+	return nil
+}
 
 // Close implements Source.
 func (l *Listener) Close() {

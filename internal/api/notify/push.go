@@ -148,8 +148,8 @@ type Source interface {
 	// Remove returns once nothing more will be pushed for these names. For a Key, it forgets all keys.
 	Remove(kind Kind, names [][]byte)
 
-	// CatchUp returns once all messages that have been acknowledged are pushed, unless the log cannot be reached.
-	CatchUp()
+	// CatchUp returns once all messages that have been acknowledged are pushed. If the log cannot be reached, it fails and ends the connection.
+	CatchUp() error
 
 	Interests() *Interests
 	Close()

@@ -58,9 +58,11 @@ func (s *Session) Run(v *Verb, names [][]byte) error {
 		names = s.namesOf(v.kind)
 	}
 	counts := s.countsAfterEach(v, names)
-	if !v.adds {
-		s.unsubscribe(v.kind, names)
-	} else if err := s.subscribe(v.kind, names); err != nil {
+	change := s.unsubscribe
+	if v.adds {
+		change = s.subscribe
+	}
+	if err := change(v.kind, names); err != nil {
 		return err
 	}
 	version := s.client.Version()
@@ -91,21 +93,28 @@ func (s *Session) subscribe(kind Kind, names [][]byte) error {
 }
 
 // unsubscribe also sends all that is queued through their last message.
-func (s *Session) unsubscribe(kind Kind, names [][]byte) {
+func (s *Session) unsubscribe(kind Kind, names [][]byte) error {
 	if len(s.interests()[kind]) == 0 {
-		return
+		return nil
 	}
-	s.source.CatchUp()
+	err := s.source.CatchUp()
 	s.drain(s.backlog()) // No delivery could take the lock meanwhile.
+	if err != nil {
+		return err
+	}
 	s.source.Remove(kind, names)
 	s.drain(s.bytesThroughLast(func(p Push) bool { return p.Type == Message && !s.interests().brought(p) }))
+	return nil
 }
 
 // UnsubscribeAll is for RESET. It confirms nothing.
-func (s *Session) UnsubscribeAll() {
+func (s *Session) UnsubscribeAll() error {
 	for _, kind := range []Kind{Channel, Pattern, Shard} {
-		s.unsubscribe(kind, s.namesOf(kind))
+		if err := s.unsubscribe(kind, s.namesOf(kind)); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func (s *Session) namesOf(kind Kind) (names [][]byte) {

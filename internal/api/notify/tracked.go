@@ -144,8 +144,16 @@ func (t *tracked) noteClosed() {
 	})
 }
 
-func (t *tracked) clear() {
+func (t *tracked) clear() { t.takeAll(func(string, *Listener) {}) }
+
+// takeAll forgets every key, and visits its readers.
+func (t *tracked) takeAll(visit func(key string, l *Listener)) {
 	t.eachShard(func(s *trackedShard) {
+		for key, readers := range s.readers {
+			for _, r := range slices.DeleteFunc(readers, reader.isGone) {
+				visit(key, r.listener)
+			}
+		}
 		s.readers = nil
 		s.bytes = 0
 	})

@@ -173,11 +173,12 @@ func (l *listening) land(p *pending) {
 	}
 }
 
-func (l *listening) reset() {
-	if l != nil {
-		l.session.UnsubscribeAll()
-		l.conn.badge.subscribes.Store(false)
+func (l *listening) reset() error {
+	if l == nil {
+		return nil
 	}
+	l.conn.badge.subscribes.Store(false)
+	return l.session.UnsubscribeAll()
 }
 
 func (l *listening) close() {
@@ -277,13 +278,16 @@ func (s source) Add(kind notify.Kind, names [][]byte) error {
 }
 
 // CatchUp needs a barrier, since PUBLISH is acknowledged before a far node has applied it. One serves all commands that had arrived by then.
-func (s source) CatchUp() {
+func (s source) CatchUp() error {
 	if c := s.conn; c.listening.caughtUpAt != c.input.received {
+		defer c.order.ForgetTime()
+		if !c.server.awaitBarrier(c.alive) {
+			c.stopTaking()
+			return errMayMissMessages
+		}
 		c.listening.caughtUpAt = c.input.received
-		c.server.passBarrier(c.alive)
-		c.order.ForgetTime()
 	}
-	s.Listener.CatchUp()
+	return s.Listener.CatchUp()
 }
 
 func (s source) Close() {

@@ -140,6 +140,7 @@ func TestANodeThatIsCutOffSaysSo(t *testing.T) {
 	n := startNode(t, Options{})
 	subscriber, tracker := n.dial(), n.tracker("")
 	subscriber.send("SUBSCRIBE c").expect("[subscribe c :1]")
+	tracker.send("GET cached").expect("_")
 	n.manual.Store(true)
 	go func() {
 		for {
@@ -153,7 +154,7 @@ func TestANodeThatIsCutOffSaysSo(t *testing.T) {
 		}
 	}()
 	n.dial().send("SUBSCRIBE c").expect("-NOLEASE ...", "EOF")
-	tracker.expect(">[invalidate _]")
+	tracker.expect(">[invalidate [cached]]")
 	subscriber.expect("EOF")
 }
 

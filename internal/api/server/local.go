@@ -112,7 +112,10 @@ func ping(c *conn, args [][]byte) {
 }
 
 func reset(c *conn, _ [][]byte) {
-	c.listening.reset()
+	if err := c.listening.reset(); err != nil {
+		c.fail(err)
+		return
+	}
 	c.version = resp.V2
 	c.setName("")
 	c.out = resp.AppendStatus(c.out, "RESET")

@@ -29,6 +29,8 @@ const (
 
 var errNotCurrent = errors.New("NOLEASE this node is behind the log or cut off from it, and so cannot start a subscription")
 
+var errMayMissMessages = errors.New("NOLEASE this node is behind the log or cut off from it, so the subscription may have missed its last messages")
+
 // A vigil keeps listeners from taking silence for good news. A node that is cut off settles nothing,
 // so its subscribers would wait for ever, and its clients' caches would stay as they are.
 //
@@ -132,12 +134,29 @@ func (s *Server) isCurrent(ctx context.Context) bool {
 
 // passBarrier reports whether this node has now settled every write that was acknowledged before the call.
 func (s *Server) passBarrier(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, barrierPatience)
+	defer cancel()
+	return s.tryBarrier(ctx)
+}
+
+// awaitBarrier is passBarrier with as much patience as the vigil has with subscribers.
+func (s *Server) awaitBarrier(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, outOfTouch)
+	defer cancel()
+	for !s.tryBarrier(ctx) {
+		if !clock.Sleep(ctx, briefWait) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) tryBarrier(ctx context.Context) bool {
 	passed := make(chan bool, 1)
 	s.options.Backend.Submit(kv.Barrier(), nil, func(_ []byte, err error) { passed <- err == nil })
 	select {
 	case ok := <-passed:
 		return ok
-	case <-time.After(barrierPatience):
 	case <-ctx.Done():
 	}
 	return false
