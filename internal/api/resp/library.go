@@ -68,7 +68,7 @@ func (l *Library) Resender() Resender {
 
 const (
 	// cutShort is no valid reply. go-redis and redis-py retry nothing that meets it.
-	cutShort = "UNKNOWN the node has ended this connection, perhaps in the middle of a pipeline\r\n"
+	cutShort = "UNKNOWN the server has ended this connection, perhaps in the middle of a pipeline\r\n"
 
 	notRun = " the node has ended this connection, and runs no more commands on it\r\n"
 )
@@ -95,4 +95,14 @@ func (l *Library) Farewell() string {
 		return cutShort
 	}
 	return ""
+}
+
+// Overflow returns the last bytes of a connection whose pipeline was too large, and has been discarded from some command on.
+// They stand for the replies to those commands. A library that would read on after an error, and then resend, also gets cutShort.
+func (l *Library) Overflow() string {
+	const refusal = "-ERR this command and those behind it had no effect: the pipeline is too large, so read its replies sooner\r\n"
+	if !l.hasName || l.named == GoRedis || l.named == RedisPy {
+		return refusal + cutShort
+	}
+	return refusal
 }

@@ -76,7 +76,11 @@ func (c *conn) farewell() string {
 
 // noteLastReply is called once no command that has started is without its reply. Otherwise a farewell could stand for that reply.
 func (c *conn) noteLastReply() {
-	if c.leaving && !c.dead && !c.hungUp.Load() {
+	switch {
+	case c.dead || c.hungUp.Load():
+	case c.spool.hasOverflowed.Load():
+		c.lastWords = c.library.Overflow()
+	case c.leaving:
 		c.lastWords = c.farewell()
 	}
 }

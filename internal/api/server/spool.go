@@ -1,6 +1,8 @@
 package server
 
 import (
+	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,11 +26,15 @@ const (
 //
 // Most libraries read nothing until they have sent a whole pipeline. If the node read no more either, both would
 // wait until the client timed out, and sent it all again. The receiver takes what is here before it reads the socket.
+//
+// If the spool is full and the client still does not read, the rest of its input is discarded, and the connection ends with an error.
 type spool struct {
 	timer   *time.Timer   // under the connection's lock
 	isTimed bool          // likewise: the timer runs for the present write
 	stop    chan struct{} // fillSpool ends when it has received from this
 	size    atomic.Int64
+
+	hasOverflowed atomic.Bool
 
 	// reading is held by whoever reads the socket, and guards the rest.
 	reading sync.Mutex
@@ -62,6 +68,7 @@ func (c *conn) endWrite() {
 
 // fillSpool runs beside that write, whose goroutine holds the connection's lock.
 func (c *conn) fillSpool() {
+	var standoff poll.Standoff
 	for rest := time.Duration(0); ; {
 		select {
 		case <-c.spool.stop:
@@ -69,21 +76,30 @@ func (c *conn) fillSpool() {
 		case <-time.After(rest):
 		}
 		rest = min(max(2*rest, minSpoolRest), maxSpoolRest)
-		if c.spoolOnce() {
+		if c.spoolOnce(&standoff) {
 			rest = 0
 		}
 	}
 }
 
 // spoolOnce reports whether it has read anything. It leaves half of the user's memory for commands and replies.
-func (c *conn) spoolOnce() bool {
+func (c *conn) spoolOnce(standoff *poll.Standoff) bool {
 	s, memory := &c.spool, c.share.buffered
 	if !s.reading.TryLock() {
 		return false
 	}
 	defer s.reading.Unlock()
+	if s.hasOverflowed.Load() {
+		n, _ := io.CopyN(io.Discard, c.socket, maxSpooled/64) // It ends when the socket is empty.
+		return n > 0
+	}
 	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == chunkSize {
 		hasRoom := s.size.Load() < maxSpooled && memory.hasRoom(int(memory.limit/2))
+		if !hasRoom && standoff.IsHopeless(c.lender, c.wrote.Load()) {
+			s.hasOverflowed.Store(true)
+			c.emptySpool()
+			return true
+		}
 		if !hasRoom || c.lender.Unread() == 0 {
 			return false
 		}
@@ -111,6 +127,9 @@ func (c *conn) readInput() (int, error) {
 	s := &c.spool
 	s.reading.Lock()
 	defer s.reading.Unlock()
+	if s.hasOverflowed.Load() {
+		return 0, os.ErrDeadlineExceeded // as at a dismissal
+	}
 	if len(s.chunks) > 0 {
 		return c.unspool(c.input.space()), nil
 	}
@@ -141,8 +160,13 @@ func (c *conn) unspool(space []byte) int {
 
 // closeSpool is the receiver's last act. It keeps the lock, so that nothing more is read.
 func (c *conn) closeSpool() {
+	c.spool.reading.Lock()
+	c.emptySpool()
+}
+
+func (c *conn) emptySpool() {
 	s := &c.spool
-	s.reading.Lock()
 	c.share.buffered.add(-chunkSize * len(s.chunks))
 	s.chunks = nil
+	s.size.Store(0)
 }

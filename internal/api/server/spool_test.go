@@ -1,9 +1,12 @@
 package server
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 func TestAClientMaySendALargePipelineBeforeItReads(t *testing.T) {
@@ -27,4 +30,20 @@ func TestAClientMaySendALargePipelineBeforeItReads(t *testing.T) {
 			c.expect(":1")
 		})
 	}
+}
+
+func TestGoRedisResendsNoPipelineThatIsTooLargeToSpool(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, Options{MaxBuffered: 8 << 20})
+	c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience, MaxRetries: 1})
+	defer c.Close()
+	pipeline, text := c.Pipeline(), strings.Repeat("x", 8<<10)
+	pipeline.Incr(t.Context(), "coins")
+	for range 8000 {
+		pipeline.Echo(t.Context(), text)
+	}
+	if _, err := pipeline.Exec(t.Context()); err == nil || os.IsTimeout(err) {
+		t.Errorf("the pipeline got %v", err)
+	}
+	n.dial().send("GET coins").expect("1")
 }
