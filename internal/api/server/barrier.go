@@ -71,10 +71,14 @@ func (c *conn) endBarrierRead() {
 	c.barrierRead = nil
 }
 
+func (p *pending) joinBarrier() *sharedBarrier {
+	backend, barrier := p.conn.server.options.Backend, p.owner.Meter(kv.Barrier())
+	return p.conn.share.barriers.join(func(done machine.Done) { backend.Submit(bytes.Clone(barrier), nil, done) })
+}
+
 // passBarrier returns the barrier's reply.
 func (p *pending) passBarrier() ([]byte, error) {
-	backend, barrier := p.conn.server.options.Backend, p.owner.Meter(kv.Barrier())
-	b := p.conn.share.barriers.join(func(done machine.Done) { backend.Submit(bytes.Clone(barrier), nil, done) })
+	b := p.joinBarrier()
 	select {
 	case <-b.passed:
 		return b.reply, b.err

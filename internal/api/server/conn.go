@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -54,6 +55,7 @@ type conn struct {
 	batch    batch
 	multi    multi
 	borrower borrower
+	vouchers voucher.Book[kv.Owner]
 	session
 	stay *lobby.Guest // nil if nobody has to log in
 

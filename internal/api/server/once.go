@@ -4,8 +4,10 @@ import (
 	"errors"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/logid"
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 var errTokenOfAnother = errors.New("ERR the transaction had no effect, because another write has used its ONCE token: give each write its own")
@@ -24,13 +26,42 @@ func (p *pending) hasReplyOfAnother() bool {
 //
 // The tick is that of the socket's latest read. So the write must come here before the
 // connection is read again, and not later, when its turn comes.
-func (c *conn) claimOnce(command []byte, final bool) []byte {
+func (c *conn) claimOnce(command, token []byte, final bool) []byte {
 	rule := c.server.options.Machine.Once
 	kv.SetKnownTick(command, rule.Understate(c.knownBeforeInput()))
+	if tick := c.vouchers.Tick(c.owner, token); tick != 0 {
+		kv.StateTick(command, max(tick, c.assumedTick()))
+	}
 	if final {
 		command = kv.MakeFinal(command)
 	}
 	return c.owner.Claim(command)
+}
+
+// assumedTick returns the date of a token in the input in hand.
+func (c *conn) assumedTick() once.Tick {
+	rule := c.server.options.Machine.Once
+	return rule.Assume(rule.Understate(c.knownBeforeInput()))
+}
+
+// renewVouchers is for the receiver, while it waits behind a pop.
+func (c *conn) renewVouchers(pop *blockedPop) {
+	o := &c.server.options
+	backlog := voucher.Backlog{Assumed: c.assumedTick(), Now: o.Machine.Tick(), Key: pop.Keys[0]}
+	if !c.input.parser.Skipping() {
+		backlog.Tokens = voucher.Tokens(c.input.buffer[c.input.start:c.input.end])
+	}
+	for _, r := range c.batch.requests[c.batch.taken:] {
+		backlog.Tokens = voucher.AppendToken(backlog.Tokens, r.all)
+	}
+	c.vouchers.Renew(o.Machine.Once, c.owner, backlog, func(words [][]byte, done func([]byte)) {
+		command, err := kv.AppendEncoded(nil, words, 0, o.date(o.Backend.Now()))
+		if err != nil {
+			done(nil)
+			return
+		}
+		o.Backend.Submit(c.owner.Meter(c.owner.Claim(command)), nil, func(reply []byte, _ error) { done(reply) })
+	})
 }
 
 // lastTick answers LASTTICK. An old tick is safe to state, so it needs no lease.

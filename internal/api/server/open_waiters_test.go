@@ -37,19 +37,17 @@ func TestAnEdgesNewPopGoesBehindANodesWaiter(t *testing.T) {
 }
 
 func TestAQueuedPopWaitsOnThroughAnotherType(t *testing.T) {
-	knownbug.Shows(t, "queued-pop-gets-wrongtype", `the second pop got "-WRONGTYPE`, func(t *testing.T) {
-		onSimulatedTime(t, 10*time.Millisecond, func(t *testing.T, n *node, first *pipedClient) {
-			second, writer := n.dialPipe(), n.dialPipe()
-			defer second.Close()
-			defer writer.Close()
-			for _, c := range []*pipedClient{first, second} {
-				mustSend(t, c, packet("BLPOP k 0"))
-				time.Sleep(100 * time.Millisecond)
-			}
-			mustSend(t, writer, packet("ZADD k 1 member"))
-			if got := second.linesWithin(2 * time.Second); got != "" {
-				t.Errorf("the second pop got %q", got)
-			}
-		})
+	onSimulatedTime(t, 10*time.Millisecond, func(t *testing.T, n *node, first *pipedClient) {
+		second, writer := n.dialPipe(), n.dialPipe()
+		defer second.Close()
+		defer writer.Close()
+		for _, c := range []*pipedClient{first, second} {
+			mustSend(t, c, packet("BLPOP k 0"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		mustSend(t, writer, packet("ZADD k 1 member"))
+		if got := second.linesWithin(2 * time.Second); got != "" {
+			t.Errorf("the second pop got %q", got)
+		}
 	})
 }

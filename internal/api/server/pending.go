@@ -56,6 +56,7 @@ type backlog struct {
 	watchingInbox bool          // see watchInbox
 
 	barrierRead *barrierRead // nil unless one is running
+	queuedPops  []*pending   // see atFront
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -211,7 +212,7 @@ func (c *conn) encode(p *pending, r *request) {
 	}
 	p.encoded, p.err = kv.AppendEncoded(c.outbox.scratch(), r.all, tie, date)
 	if p.once && p.is(kv.Write) {
-		p.encoded = c.claimOnce(p.encoded, p.isFinal())
+		p.encoded = c.claimOnce(p.encoded, r.all[1], p.isFinal())
 	}
 	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
 		p.encoded = c.owner.Claim(p.encoded)
@@ -251,6 +252,7 @@ func (c *conn) discard(p *pending) {
 	}
 	if !p.tagged {
 		c.lull.Answer()
+		c.advancePops()
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.mail.sent(p)

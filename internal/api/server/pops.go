@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -30,6 +32,8 @@ type blockedPop struct {
 	writer   uint64 // of its request
 
 	waiter *blocking.Waiter // nil until it first waits
+
+	atFront chan struct{} // if set, it is closed once the commands before the pop have been answered
 
 	hasAttempted bool
 	isWaiting    bool // and so not in an attempt
@@ -57,8 +61,14 @@ func (c *conn) awaitPop() (mayTake bool) {
 		return false
 	}
 	c.flush()
-	for c.blockedBy != nil && !c.dead && !c.order.WithholdsReply() {
+	for renewedAt := time.Now(); c.blockedBy != nil && !c.dead && !c.order.WithholdsReply(); {
+		if c.blockedBy.pop != nil && time.Since(renewedAt) >= voucher.Interval {
+			renewedAt = time.Now()
+			c.renewVouchers(c.blockedBy.pop)
+		}
+		alarm := time.AfterFunc(voucher.Interval, c.roomy.Broadcast)
 		c.roomy.Wait()
+		alarm.Stop()
 	}
 	c.begin()
 	c.heedDismissal()
@@ -103,11 +113,23 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 func (c *conn) defersPop(p *pending) bool {
 	pop := p.pop
 	if pop.waiter == nil && !pop.hasAttempted && pop.IsWellFormed && c.room().HasLine(pop.Pop) {
+		if !p.tagged && !c.lull.IsNext(p.number) {
+			pop.atFront = make(chan struct{})
+			c.queuedPops = append(c.queuedPops, p)
+		}
 		c.startWait(p)
 		return true
 	}
 	pop.hasAttempted = true
 	return false
+}
+
+// advancePops follows the reply to each untagged command.
+func (c *conn) advancePops() {
+	if len(c.queuedPops) > 0 && c.lull.IsNext(c.queuedPops[0].number) {
+		close(c.queuedPops[0].pop.atFront)
+		c.queuedPops = slices.Delete(c.queuedPops, 0, 1)
+	}
 }
 
 func (c *conn) room() *blocking.Room { return c.server.options.Machine.Waiters() }
@@ -130,6 +152,13 @@ func (c *conn) startWait(p *pending) {
 // awaitTurn reports whether an attempt is due. Only an attempt can say that a key is empty.
 func (p *pending) awaitTurn() (goesOn bool, failure error) {
 	c, pop := p.conn, p.pop
+	if pop.atFront != nil { // A write before it may give a key another type.
+		select {
+		case <-pop.atFront:
+		case <-c.alive.Done():
+			return false, nil
+		}
+	}
 	round := blocking.Round{Timeout: time.Until(pop.deadline), Kind: pop.Kind, IsUntried: !pop.hasAttempted}
 	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
 	timedOut := !time.Now().Before(pop.deadline)
@@ -191,23 +220,26 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 	c, o := p.conn, &p.conn.server.options
 	p.hasBlocked = true
 	room := o.Machine.Waiters()
-	began := time.Now()
 	call := room.Called(w)
+	var isCurrent <-chan struct{}
+	if round.IsUntried {
+		isCurrent = p.whenCurrent(keys)
+	}
 	expired, checks := time.After(round.Timeout), time.Tick(leaseCheck)
-	for currentAt := began; ; {
+	for currentAt := time.Now(); ; {
 		for _, key := range keys {
 			kind, size := kv.Poppable(o.State, key)
-			if round.IsUntried && kind != blocking.Missing && kind != round.Kind {
-				return true, nil
-			}
 			room.Note(key, kind, size)
-		}
-		if time.Since(began) >= leaseCheck { // The writes before the pop have run, and it waits on through later ones.
-			round.IsUntried = false
 		}
 		select {
 		case <-call:
 			return true, nil
+		case <-isCurrent: // As in Redis, only the types at its start can fail a pop. It waits on through later ones.
+			if p.hasOtherKind(keys, round.Kind) {
+				return true, nil
+			}
+			isCurrent = nil
+			continue
 		case <-checks:
 		case <-expired:
 			return false, nil
@@ -225,6 +257,24 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 			return false, errCannotWait
 		}
 	}
+}
+
+// whenCurrent returns a channel that is closed once this node has applied the acknowledged writes to some keys, or has failed to.
+func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
+	o := &p.conn.server.options
+	if o.Gate.Try(o.Backend.Now(), keys, func() {}) != gate.Answered {
+		return p.joinBarrier().passed
+	}
+	now := make(chan struct{})
+	close(now)
+	return now
+}
+
+func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		kind, _ := kv.Poppable(p.conn.server.options.State, key)
+		return kind != blocking.Missing && kind != wanted
+	})
 }
 
 // isLeaving takes the lock itself.
