@@ -127,11 +127,12 @@ func TestASnapshotClosesSubscribersAndEmptiesCaches(t *testing.T) {
 	n := startNode(t, Options{})
 	subscriber, tracker := n.dial(), n.tracker("")
 	subscriber.send("SUBSCRIBE c").expect("[subscribe c :1]")
+	tracker.send("GET cached").expect("_")
 	n.mu.Lock()
 	n.machine.Reload()
 	n.mu.Unlock()
 	subscriber.expect("EOF")
-	tracker.expect(">[invalidate _]")
+	tracker.expect(">[invalidate [cached]]")
 	tracker.send("PING").expect("+PONG")
 }
 
