@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/perchdb/perch/internal/data/pagesum"
 )
 
 // MaxTried is the largest block, and so the largest value, that Ask takes. A larger one would keep its caller too long.
@@ -24,9 +26,9 @@ type version struct {
 
 // A blockReader has the memory for reading one block at a time.
 type blockReader struct {
-	stored, plain, key []byte
-	decoder            colblk.DataBlockDecoder
-	rows               colblk.DataBlockIter
+	pages, stored, plain, key []byte
+	decoder                   colblk.DataBlockDecoder
+	rows                      colblk.DataBlockIter
 }
 
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
@@ -66,21 +68,38 @@ func (r *blockReader) try(f *file, handle block.Handle) (Answer, error) {
 	if f.alwaysWaits.Load() {
 		return OnDisk, nil
 	}
-	r.makeRoom(handle)
-	n, err := readCached(f.Fd(), r.stored, int64(handle.Offset))
+	start, length := f.pagesOf(handle)
+	r.pages = slices.Grow(r.pages[:0], length)[:length]
+	n, err := readCached(f.Fd(), r.pages, start)
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
 		f.alwaysWaits.Store(true)
 		return OnDisk, nil
 	case err != nil && err != syscall.EAGAIN:
 		return OnDisk, nil
-	case n < len(r.stored):
+	case n < length:
 		return Coming, nil
+	}
+	if err := r.takeFrom(r.pages, f, handle); err != nil {
+		return Unknown, err
 	}
 	if size, err := r.plainSize(); err != nil || size > MaxTried {
 		return OnDisk, nil
 	}
 	return Present, nil
+}
+
+// pagesOf returns the whole pages in which a block lies.
+func (f *file) pagesOf(handle block.Handle) (start int64, length int) {
+	return f.Span(int64(handle.Offset), int(handle.Length+block.TrailerLen))
+}
+
+// takeFrom is for pages that have come by another way than the file's ReadAt, and so are yet to be checked.
+func (r *blockReader) takeFrom(pages []byte, f *file, handle block.Handle) error {
+	lead := handle.Offset % pagesum.PageSize
+	r.makeRoom(handle)
+	copy(r.stored, pages[lead:])
+	return f.Check(pages, int64(handle.Offset-lead))
 }
 
 func (f *file) check(stored []byte, handle block.Handle) error {

@@ -99,7 +99,7 @@ func (b *builder) addFiles() error {
 		if e.file = b.files[e.name]; e.file != nil {
 			e.deletes = len(e.file.deletions) > 0
 			count += e.file.descriptors()
-			b.bytes += e.file.index.memory.size()
+			b.bytes += e.file.index.memory.size() + e.file.sums.size()
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/sys/direct"
 )
 
@@ -23,7 +24,8 @@ var errForeign = errors.New("the file has an unusual form")
 
 // A file is one open sorted file. Pebble's own packages check and decode its blocks.
 type file struct {
-	vfs.File
+	*pagesum.File
+	sums     region
 	direct   *direct.File // the same again, or nil
 	path     string
 	checksum block.ChecksumType
@@ -44,7 +46,7 @@ type deletion struct {
 
 // openFile returns neither a file nor an error if only Pebble can read it.
 func openFile(disk vfs.FS, path string, options sstable.ReaderOptions) (*file, error) {
-	opened, err := disk.Open(path, vfs.RandomReadsOption)
+	opened, err := pagesum.Open(disk, path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +60,19 @@ func openFile(disk vfs.FS, path string, options sstable.ReaderOptions) (*file, e
 	return f, nil
 }
 
-func (f *file) close() error { return errors.Join(f.Close(), f.direct.Close(), f.index.memory.free()) }
+func (f *file) close() error {
+	return errors.Join(f.Close(), f.direct.Close(), f.index.memory.free(), f.sums.free())
+}
+
+func (f *file) loadSums() (err error) {
+	if f.LoadSize() == 0 {
+		return nil
+	}
+	if f.sums, err = newRegion(f.LoadSize()); err != nil {
+		return err
+	}
+	return f.Load(f.sums)
+}
 
 func (f *file) descriptors() int {
 	if f.direct == nil {
@@ -73,6 +87,9 @@ type lent struct{ vfs.File }
 func (lent) Close() error { return nil }
 
 func (f *file) describe(options sstable.ReaderOptions) (err error) {
+	if err := f.loadSums(); err != nil {
+		return err
+	}
 	readable, err := sstable.NewSimpleReadable(lent{f.File})
 	if err != nil {
 		return err

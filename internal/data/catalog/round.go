@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/sys/direct"
 )
 
@@ -53,7 +54,8 @@ func (r *Round) fetch(c *Catalog, reader *blockReader, f *file, handle block.Han
 	case handle.Length > MaxTried || len(r.orders) == maxOrders:
 		return OnDisk, nil
 	case r.Bypass && f.direct != nil && r.prepareBatch(c):
-		number := r.batch.Add(f.direct, int64(handle.Offset), int(handle.Length+block.TrailerLen))
+		start, length := f.pagesOf(handle)
+		number := r.batch.Add(f.direct, start, length)
 		r.orders = append(r.orders, order{f, handle.Offset, number})
 		return Coming, nil
 	}
@@ -73,14 +75,13 @@ func (r *Round) collect(reader *blockReader, o order, handle block.Handle) (Answ
 	if o.number < 0 || r.batch.Result(o.number) == nil {
 		return reader.read(o.file, handle)
 	}
-	reader.stored = append(reader.stored[:0], r.batch.Result(o.number)...)
-	return Present, nil
+	return Present, reader.takeFrom(r.batch.Result(o.number), o.file, handle)
 }
 
 func (r *Round) prepareBatch(c *Catalog) bool {
 	if r.batch == nil && !r.noBatch {
 		var err error
-		r.batch, err = direct.NewBatch(maxOrders, MaxTried+block.TrailerLen)
+		r.batch, err = direct.NewBatch(maxOrders, MaxTried+2*pagesum.PageSize)
 		r.noBatch = err != nil
 	}
 	switch {

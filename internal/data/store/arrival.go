@@ -89,7 +89,7 @@ func (a *arrival) path() string { return a.store.options.FS.PathJoin(a.dir, a.na
 func (a *arrival) startFile(name string) error {
 	a.endFile()
 	a.name = name
-	file, err := a.store.options.FS.Create(a.path(), vfs.WriteCategoryUnspecified)
+	file, err := a.store.summedFS().Create(a.path(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

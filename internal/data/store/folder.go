@@ -68,6 +68,7 @@ const (
 //	data/image-N/   links to the files of a snapshot or a backup that is being sent
 //	data/litter-*/  what a start has found to be litter, until that is removed
 //	data/copy/      while KeepCopy is at work
+//	data/*/N.sums   checksums of the pages of N.sst: see package pagesum
 //	data/*.opening  while that database is being opened
 //	damaged/        a data/ that was set aside; later ones are damaged.2/ and so on
 type folder struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/codec"
 )
@@ -61,6 +62,7 @@ func (s *Store) makeImage(state *stateDB, head Head) (*image, error) {
 	for _, step := range []func() error{
 		state.gatherer.flush,
 		state.db.Flush,
+		func() error { return s.manifests.verify(s.options.FS) },
 		func() error { return state.db.Checkpoint(im.dir) },
 		im.listFiles,
 		func() error { return s.describe(im, head) },
@@ -83,6 +85,9 @@ func (im *image) listFiles() error {
 	var chunks uint64
 	for _, name := range names {
 		path := im.fs.PathJoin(im.dir, name)
+		if pagesum.IsCompanion(name) {
+			continue // It serves to check what is sent. The receiver makes its own.
+		}
 		if !imageName.MatchString(name) {
 			err = errors.Join(err, im.fs.Remove(path))
 			continue

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -74,9 +75,12 @@ func (o Options) fenceWidth() int64 { return max(o.layerSize()/16, 2<<20) }
 
 func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
+// summedFS is the one through which sorted files must be written and read.
+func (s *Store) summedFS() pagesum.FS { return pagesum.FS{FS: s.options.FS} }
+
 func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 	o := &pebble.Options{
-		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{s.options.FS}, s}, s}, s}}},
+		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{manifestFS{s.summedFS(), &s.manifests}}, s}, s}, s}}},
 		Cache:                       s.cache,
 		ErrorIfNotExists:            mustExist,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -221,6 +225,9 @@ func (s *Store) openPebble(name string, o *pebble.Options) (*pebble.DB, error) {
 		if err := f.write(note, nil); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.summedFS().RemoveOrphans(f.path(name)); err != nil {
+		return nil, err
 	}
 	db, err := pebble.Open(f.path(name), o)
 	if err != nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/data/pagesum"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -35,28 +37,63 @@ const (
 // for one bad disk at a time, which is only reasonable if each is soon found.
 func (s *Store) scrub() {
 	for {
-		files, err := s.tableFiles()
-		s.must(err)
-		for _, path := range files {
-			err := s.verifyFile(s.ctx, path, scrubRate)
-			if s.ctx.Err() != nil {
-				return
-			}
-			// A file may have been compacted or trimmed since it was listed.
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				s.must(fmt.Errorf("scrub %s: %w", path, err))
-			}
-		}
-		s.forgetUnreadable()
-		s.scrubs.Add(1)
+		s.scrubOnce()
 		if !clock.Sleep(s.ctx, scrubRest) {
 			return
 		}
+		s.must(s.retireWALs())
 	}
 }
 
-// tableFiles lists the files that both databases consist of, but for those that
-// Pebble reads whole whenever it opens.
+func (s *Store) scrubOnce() {
+	s.must(s.manifests.verify(s.options.FS))
+	files, err := s.tableFiles()
+	s.must(err)
+	for _, path := range files {
+		err := s.verifyFile(s.ctx, path, scrubRate)
+		if err == nil {
+			err = s.supplySums(path)
+		}
+		if s.ctx.Err() != nil {
+			return
+		}
+		// A file may have been compacted or trimmed since it was listed.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.must(fmt.Errorf("scrub %s: %w", path, err))
+		}
+	}
+	s.forgetUnreadable()
+	s.scrubs.Add(1)
+}
+
+// retireWALs moves all that the write-ahead logs hold from memory to sorted files, where the
+// scrub can check it. A quiet node would otherwise rely on the same unread bytes for months.
+func (s *Store) retireWALs() error { return s.flushBuffersOver(0) }
+
+// supplySums gives checksums to the pages of a file that an earlier release wrote, or that lost them in a power cut.
+func (s *Store) supplySums(path string) error {
+	file, err := pagesum.Open(s.options.FS, path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	if has, err := file.HasSums(); has || err != nil || s.Room() != machine.Ample {
+		return err
+	}
+	paced := &pacedFile{File: file, pacer: pacer{ctx: s.ctx, rate: scrubRate}}
+	save, err := s.summedFS().Adopt(path, io.NewSectionReader(paced, 0, math.MaxInt64))
+	if err != nil {
+		return err
+	}
+	state := s.acquireView().state
+	defer state.release()
+	if dir := s.options.FS.PathDir(path); dir != s.folder.path(logName) && dir != s.folder.path(stateName(state.generation)) {
+		return nil // A snapshot has replaced that state, and a new file would fail the removal of its folder.
+	}
+	return save()
+}
+
+// tableFiles lists the sorted files of both databases.
 func (s *Store) tableFiles() (paths []string, err error) {
 	state := s.acquireView().state
 	defer state.release()
@@ -82,7 +119,7 @@ func (s *Store) verifyFile(ctx context.Context, path string, rate int64) error {
 	if !strings.HasSuffix(path, tableSuffix) {
 		return nil
 	}
-	file, err := s.options.FS.Open(path)
+	file, err := s.summedFS().Open(path)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (s *Store) verifyAhead(ctx context.Context, files []imageFile, rate int64, 
 
 // sendFile writes a file from one of its chunks on. Each is the file's name, and then a piece of it.
 func (s *Store) sendFile(ctx context.Context, w *backup.Writer, f imageFile, from uint64) error {
-	file, err := s.options.FS.Open(f.path)
+	file, err := s.summedFS().Open(f.path)
 	if err != nil {
 		return s.judgeRead(ctx, err)
 	}

@@ -109,6 +109,7 @@ type Store struct {
 	staging  staging
 
 	estimates estimates
+	manifests liveManifests
 
 	unpinning sync.Mutex
 
@@ -450,14 +451,18 @@ func (s *Store) Stats() Stats {
 // EmptyBuffers writes out large write buffers, unless the disk is short of room. Open reads all that
 // they held into memory, which may be too much if the node has less of that by then.
 func (s *Store) EmptyBuffers() error {
+	const harmless = 4 << 20 // even for the smallest node
+	return s.flushBuffersOver(harmless)
+}
+
+func (s *Store) flushBuffersOver(size uint64) error {
 	if s.Room() != machine.Ample || s.IsTight() {
 		return nil
 	}
 	state := s.acquireView().state
 	defer state.release()
-	const harmless = 4 << 20 // even for the smallest node
 	for _, db := range []*pebble.DB{s.log.db, state.db} {
-		if db.Metrics().WAL.Size <= harmless {
+		if db.Metrics().WAL.Size <= size {
 			continue
 		}
 		if err := db.Flush(); err != nil {

@@ -103,7 +103,15 @@ func TestOpeningAnOlderFolderLocksOlderReleasesOut(t *testing.T) {
 func TestUnsavedChangesOutliveEviction(t *testing.T) {
 	const keys = 3000
 	d := start(t, testOptions(vfs.NewMem()))
-	d.fill(keys, 8<<10)
+	for i := range keys {
+		if d.put(keyOf(i), randomValue(8<<10)); i%100 < 99 {
+			continue
+		}
+		d.save()
+		if d.view.Load().table.Evicted() {
+			d.awaitCatalog() // Until then the table must keep these keys, whatever its limit.
+		}
+	}
 	if stats := d.Stats(); stats.Complete || stats.TableBytes > minMemory {
 		t.Fatalf("with more data than memory: %+v", stats)
 	}
