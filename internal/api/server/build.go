@@ -21,19 +21,23 @@ const slowBuild = 10 * time.Millisecond
 // by itself, and for any other it waits for one of a few builders.
 type builder struct {
 	reader localReader
+	state  faraway
 	out    []byte
 }
 
 func (s *Server) newBuilder() any {
 	b := &builder{}
 	b.reader.init(&s.options, 0)
+	b.reader.KeepTo(&b.state)
 	return b
 }
 
-// build lets fill append a reply of any size to c.out. fill must not wait for the client.
-func (c *conn) build(fill func(*builder)) {
+// build lets fill append a reply of any size to c.out. fill must not wait for the client, nor long for the disk.
+func (c *conn) build(fill func(*builder)) { c.buildInTurn(c.server.building, fill) }
+
+func (c *conn) buildInTurn(turns *fair.Turns, fill func(*builder)) {
 	s, own, asked := c.server, c.out, time.Now()
-	turn := c.takeTurn(s.building)
+	turn := c.takeTurn(turns)
 	if turn.Waited && c.isReset() {
 		turn.End()
 		c.failWrite()

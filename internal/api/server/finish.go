@@ -100,13 +100,14 @@ func (c *conn) sendReply(p *pending) {
 }
 
 // sendPages reads the stream as fast as the client takes it. A reply that has begun cannot become an error.
+// So a page must wait for the disk, however long that takes, and has other turns than the replies from memory.
 func (c *conn) sendPages(p *pending) {
 	for more := true; more && !c.dead; {
 		if p.checkRightsToReply(); p.err != nil {
 			c.failWrite()
 			return
 		}
-		c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
+		c.buildInTurn(c.server.paging, func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
 	}
 }
 

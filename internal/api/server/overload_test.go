@@ -25,12 +25,12 @@ type watchedState struct {
 	onLarge func()
 }
 
-func (s watchedState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	value, found := s.State.Get(dst, key, hash, limit)
+func (s watchedState) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	value, found, known = s.State.GetAtOnce(dst, key, hash, limit)
 	if len(value) > ownRoom {
 		s.onLarge()
 	}
-	return value, found
+	return value, found, known
 }
 
 // watchLargeReads must come before the connections that it is to see.

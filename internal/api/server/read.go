@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -45,16 +46,36 @@ func (c *conn) sampleQueued(p *pending) {
 // readLarge starts again with a read that the connection had no room for.
 func (c *conn) readLarge(r *request) (answered bool) {
 	if c.lag.refusing {
-		c.counters.refused.Add(uint64(len(r.keys)))
-		c.beginReply(r)
-		c.fail(errFallingBehind)
-		if !r.tagged {
-			c.order.Refuse()
-		}
-		c.endReply()
+		c.refuseLargeRead(r, errFallingBehind)
 		return true
 	}
 	c.lag.large = true
+	for patience := firstDiskPatience; ; patience = min(2*patience, hungDiskTime) {
+		answered, late := c.tryLargeRead(r, patience)
+		if answered || late == nil {
+			return answered || c.dead // or the protocol's loop would do the work, for nobody
+		}
+		isHung := !late.endsWithin(hungDiskTime)
+		c.order.ForgetTime()
+		if isHung {
+			c.refuseLargeRead(r, errDiskIsBusy)
+			return true
+		}
+	}
+}
+
+func (c *conn) refuseLargeRead(r *request, why error) {
+	c.counters.refused.Add(uint64(len(r.keys)))
+	c.beginReply(r)
+	c.fail(why)
+	if !r.tagged {
+		c.order.Refuse()
+	}
+	c.endReply()
+}
+
+// tryLargeRead also returns the read of the disk that it has given up on, if any.
+func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, late *diskRead) {
 	endScriptTurn := func() {}
 	if r.command.RunsScript(r.args) {
 		endScriptTurn = c.scriptTurn()
@@ -62,13 +83,15 @@ func (c *conn) readLarge(r *request) (answered bool) {
 	}
 	c.build(func(b *builder) {
 		defer endScriptTurn() // before the reply is sent, which may wait for the client
+		b.state = faraway{server: c.server, patience: patience}
 		start := len(c.out)
 		c.beginReply(r)
 		if answered = c.readLocally(r, &b.reader); !answered {
 			c.out = c.out[:start]
 		}
+		late = b.state.gaveUpOn
 	})
-	return answered || c.dead // or the protocol's loop would do the work, for nobody
+	return answered, late
 }
 
 // A localReader builds the reply to one read at a time, as often as the gate
@@ -124,9 +147,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 	rate.charge(now, workPerHeldKey*len(p.keys))
 	reader := &localReader{request: &p.request, version: resp.V3}
 	reader.init(o, 0)
-	if len(p.keys) > cheapHeldKeys {
-		reader.KeepTo(o.State) // the loop must not wait for the disk so many times
-	}
+	reader.KeepTo(o.State) // The loop must not wait for the disk.
 	look := func() {
 		now := o.Backend.Now().Mono
 		if rate.exceeded(now) {

@@ -187,7 +187,9 @@ type Server struct {
 
 	building  *fair.Turns // one for each builder
 	scripting *fair.Turns // see scriptTurn
+	paging    *fair.Turns // see sendPages
 	builders  sync.Pool
+	lateRead  lateRead
 
 	readTimes, writeTimes histogram // of the commands that waited
 
@@ -237,6 +239,7 @@ func New(o Options) *Server {
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
 	s.scripting = fair.NewTurns(scriptTurns())
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
+	s.paging = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.builders.New = s.newBuilder
 	s.startNotifying()
 	s.stopping, s.stop = context.WithCancel(context.Background())
