@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"os"
 	"os/signal"
 	"sync/atomic"
 	"syscall"
@@ -47,6 +48,9 @@ type Log struct {
 // Open is New for the log of a whole process. It also takes in what libraries write to the standard
 // loggers, and ignores the signals with which the system punishes a process for its output.
 func Open(out io.Writer, format string, level slog.Level) (*Log, error) {
+	if out == os.Stderr {
+		out = unblockStderr()
+	}
 	l, err := New(out, format, level)
 	if err != nil {
 		return nil, err
