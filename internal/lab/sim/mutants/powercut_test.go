@@ -1,0 +1,10 @@
+package mutants
+
+// These syncs keep acknowledged writes through a loss of power.
+func init() {
+	table = append(table, []mutant{
+		{"disk/log_is_synced", "powercut.TestThreeVotersKeepTheirWritesThroughPowerCuts", failure{"lost write", `lost write:`}, []patch{
+			{"store.logDB.write", `pebble.Sync`, `pebble.NoSync`},
+		}},
+	}...)
+}
