@@ -37,7 +37,8 @@ type disk struct {
 	whole bool      // see wire.Vote.Whole
 	vote  wire.Vote // as of the last save issued
 
-	wholeSaved bool // a restart would find the disk whole
+	wholeSaved  bool // a restart would find the disk whole
+	hasSetAside bool // see machine.Boot
 
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
