@@ -10,7 +10,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [Bull's delayed jobs never run once many are due](bull-delayed-jobs-never-run.md)
 - [A Celery worker hangs while it restores its tasks](celery-worker-hangs-restoring-tasks.md)
-- [A node that crashes with a full log pipe never exits](crashed-node-hangs-on-a-full-log-pipe.md)
 - [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
@@ -19,7 +18,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Tests failed by chance](flaky-tests.md)
 - [Full disks refuse reads and scans that meet an overdue key](full-disks-refuse-reads-of-expired-keys.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
-- [A hung disk holds GETs of keys that are in memory](hung-disk-holds-gets-of-keys-in-memory.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
@@ -114,13 +112,17 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [One start of a voter hid that its log had lost synced writes](a-start-hides-a-cut-log.md)
 - [A node that found damage while it was stopping forgot the SIGTERM, and went on running](damage-cancels-sigterm.md)
+- [Three voters with one damaged disk did not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [Damage to a crashed node's newest writes passed for a torn write](damaged-log-passes-for-torn.md)
 - [Expiry used up the headroom, and every voter exited](expiry-fills-every-disk.md)
 - [Two megabytes of writes overran the headroom, and every voter exited](first-writes-overrun-the-headroom.md)
+- [A hung disk held GETs of keys that were in memory](hung-disk-holds-gets-of-keys-in-memory.md)
 - [A user who could only read filled every disk](kept-reads-fill-every-disk.md)
 - [A user's key made a manifest that a full disk had cut short count as damaged](key-makes-a-torn-manifest-damage.md)
+- [A sorted file that was overwritten by another gave wrong values](misplaced-block-gives-wrong-values.md)
 - [Going back to an older release dropped writes without a word](older-release-opens-newer-folder.md)
 - [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
+- [The scrub skipped the manifests and the write-ahead logs](scrub-skips-the-manifest.md)
 - [An SMOVE made a node fork at the upgrade from 4277865](smove-forks-nodes-at-the-upgrade.md)
 - [Keys that are deleted during a snapshot may not give their room back](snapshot-keeps-deleted-data.md)
 - [A sole voter dropped a damaged last write without a word](sole-voter-drops-a-damaged-last-write.md)
@@ -184,6 +186,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A bare majority that went round a link changed ballots for ever](bare-majority-changes-ballots-for-ever.md)
 - [Both ends of a dead link kept detours that led nowhere](blind-detours.md)
 - [One stalled log and a clean restart stopped the cluster](blocked-log-freezes-the-node.md)
+- [A node that crashed with a full log pipe never exited](crashed-node-hangs-on-a-full-log-pipe.md)
 - [A deaf voter that went round a link kept a leader that had no majority](deaf-voter-on-a-detour-keeps-the-leader.md)
 - [When all delays tripled at once, a needless takeover could time writes out](delay-step-costs-a-takeover.md)
 - [A survey that came late undid the ranking of backups](late-survey-splits-takeover.md)

@@ -28,4 +28,4 @@ The process's last words go through the same queue. Every exit, and the restart 
 
 **Tests.** `node.TestANodeStartsServesAndStopsWithAFullPipeForItsLog`, `TestANodeOutlivesTheReaderOfItsLogAndItsTerminal` and `TestANodeCountsTheLogLinesThatAFullDiskRefuses` failed before. `TestANodesLastLinesAreWritten` guards the cost of the fix.
 
-**What remains.** The Go runtime prints a panic by itself, directly. With a full pipe, a node that panics [hangs instead of exiting](crashed-node-hangs-on-a-full-log-pipe.md). To its peers that is a pause, and `/healthz` stops answering. Lines that are still queued at a `SIGKILL` are lost.
+**What remains.** The Go runtime prints a panic by itself, which needed [a fix of its own](crashed-node-hangs-on-a-full-log-pipe.md). Lines that are still queued at a `SIGKILL` are lost.

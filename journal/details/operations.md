@@ -192,6 +192,8 @@ a voter that is far behind, until it has its snapshot.
 | 5 | 3 | all 5, and 4 with their data | 3 |
 | 7 | 4 | all 7, and 5 with their data | 4 |
 
+If a voter lacks its data because it has set that aside as damaged, a majority with their data is enough.
+
 `perch status` and `/readyz` name the voters that the cluster waits for. Take the first of these three ways that is open to you. Empty no folder meanwhile.
 
 ### 1. Start the voters

@@ -49,6 +49,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing forced recovery](testing-recovery.md)
 - [Testing scripts, and four mends, on real processes](testing-scripts.md)
 - [A review of the last fixes](testing-the-last-fixes.md)
+- [Ten minutes on full disks](ten-minutes-on-full-disks.md)
 - [Testing the write path](testing-the-write-path.md)
 
 ## Checks from outside
