@@ -8,7 +8,7 @@ Found by a test of the import by someone who did not write it.
 
 **Cause.** `PTTL` was counted from before the question was sent, and the source had measured it after the stall.
 
-**Fix.** A lifetime counts from the answer (`movein/lifetime.go`), so a delay can only lengthen it. A read or a write of lifetimes that took over 1.5 s is done again, up to four times in all. `--compare` takes each lifetime as the interval between its question and its answer.
+**Fix.** A lifetime counts from the answer (`movein/lifetime.go`), so a delay can only lengthen it. A read of lifetimes that took over 1.5 s is done again, up to four times in all. `--compare` takes each lifetime as the interval between its question and its answer.
 
 **Cost.** A key ends later than at its source, by the time that the answer and the write were on their way.
 

@@ -39,6 +39,28 @@ func Begin(ctx context.Context, link Link, lane int, first []string) (_ *Run, er
 
 // Write runs all the steps or none, and returns the integer that the last replied with. It may be called concurrently.
 func (r *Run) Write(ctx context.Context, steps ...[]string) (last int64, err error) {
+	replies, err := r.exec(ctx, steps...)
+	if err != nil || len(replies) == 0 {
+		return 0, err
+	}
+	return replies[len(replies)-1].Int, nil
+}
+
+// Date returns the time from which the cluster counts lifetimes, in Unix milliseconds, as of some moment during the
+// call. It needs a spare key, and leaves that absent. TIME would not do, since it answers even while the clocks are in doubt.
+func (r *Run) Date(ctx context.Context, spare string) (int64, error) {
+	const lifetime = 3_600_000
+	replies, err := r.exec(ctx, []string{"SET", spare, "", "PX", strconv.Itoa(lifetime)}, []string{"PEXPIRETIME", spare}, []string{"DEL", spare})
+	if err != nil {
+		return 0, err
+	}
+	if len(replies) != 3 || replies[1].Int < lifetime {
+		return 0, errors.New("the cluster did not tell its time")
+	}
+	return replies[1].Int - lifetime, nil
+}
+
+func (r *Run) exec(ctx context.Context, steps ...[]string) ([]client.Reply, error) {
 	args := []string{strconv.Itoa(r.fence.lane), strconv.FormatInt(r.fence.number, 10)}
 	for _, step := range steps {
 		args = append(append(args, strconv.Itoa(len(step))), step...)
@@ -50,13 +72,11 @@ func (r *Run) Write(ctx context.Context, steps ...[]string) (last int64, err err
 		switch {
 		case strings.HasPrefix(string(refusal), "ERR the command's values grew") && try < tries:
 		case strings.HasPrefix(string(refusal), "ERR unknown command"):
-			return 0, errOldCluster
+			return nil, errOldCluster
 		case refusal.Code() == "REPLYLOST": // It has run. The reply to a few steps is always kept.
-			return 0, nil
-		case err != nil, len(reply.Elems) == 0:
-			return 0, explainFenced(err)
+			return nil, nil
 		default:
-			return reply.Elems[len(reply.Elems)-1].Int, nil
+			return reply.Elems, explainFenced(err)
 		}
 	}
 }

@@ -50,7 +50,8 @@ type copier struct {
 	writers sync.WaitGroup
 	fail    context.CancelCauseFunc
 
-	spares chan string // that are free
+	spares    chan string // that are free
+	dateSpare string
 
 	// These are small keys that wait to be written together.
 	batch                 []whole
@@ -73,7 +74,8 @@ func Copy(ctx context.Context, source *Server, target Target, report *Report) er
 		return err
 	}
 	c := &copier{run: run, report: report, room: semaphore.NewWeighted(maxInFlight), spares: make(chan string, len(spares))}
-	for _, spare := range spares {
+	c.dateSpare = spares[0]
+	for _, spare := range spares[1:] {
 		c.spares <- spare
 	}
 	if err = c.copyAll(ctx, source); err == nil {
@@ -102,6 +104,7 @@ func (c *copier) copyPage(ctx context.Context, source *Server, keys []string) er
 	if err != nil {
 		return err
 	}
+	c.askDate(ctx, items)
 	for from, to := range spans(len(items), source.budget, func(i int) int { return items[i].wholeSize() }) {
 		if err := source.readSmall(ctx, items[from:to]); err != nil {
 			return err
@@ -113,6 +116,26 @@ func (c *copier) copyPage(ctx context.Context, source *Server, keys []string) er
 		}
 	}
 	return c.flush(ctx)
+}
+
+// askDate fetches the cluster's date in the background, if any of a page's keys has a lifetime.
+func (c *copier) askDate(ctx context.Context, items []*item) {
+	if !slices.ContainsFunc(items, func(it *item) bool { return it.lifetime != nil }) {
+		return
+	}
+	date := sync.OnceValues(func() (d dating, err error) {
+		for range lifetimeTries {
+			d.asked = time.Now()
+			if d.millis, err = c.run.Date(ctx, c.dateSpare); err != nil || time.Since(d.asked) <= slowTrip {
+				break
+			}
+		}
+		return d, err
+	})
+	for _, it := range items {
+		it.date = date
+	}
+	c.writers.Go(func() { _, _ = date() }) // The writes that need it report its error.
 }
 
 // copyKey adds a key to the batch if it fits in one write, and otherwise builds it in a spare key.
@@ -189,12 +212,14 @@ func (c *copier) start(ctx context.Context, size int, write func() error) error 
 // writeBatch halves a batch that is refused, to find the keys at fault.
 func (c *copier) writeBatch(ctx context.Context, batch []whole) error {
 	var steps [][]string
-	items := make([]*item, len(batch))
-	for i, w := range batch {
-		items[i] = w.item
-		steps = w.appendSteps(steps)
+	for _, w := range batch {
+		deadline, err := w.deadline()
+		if err != nil {
+			return err
+		}
+		steps = w.appendSteps(steps, deadline)
 	}
-	refusal, err := c.replace(ctx, steps, items...)
+	refusal, err := c.replace(ctx, steps, batch[0].key)
 	if err != nil {
 		return err
 	}
@@ -212,43 +237,43 @@ func (c *copier) writeBatch(ctx context.Context, batch []whole) error {
 	return nil
 }
 
-func (w whole) appendSteps(steps [][]string) [][]string {
+// deadline returns "" for a key that never ends.
+func (it *item) deadline() (string, error) {
+	if it.lifetime == nil {
+		return "", nil
+	}
+	date, err := it.date()
+	if err != nil {
+		return "", fmt.Errorf("write %.100q: %w", it.key, err)
+	}
+	return it.lifetime.deadline(date), nil
+}
+
+func (w whole) appendSteps(steps [][]string, deadline string) [][]string {
 	write := append([]string{kinds[w.kind].write, w.key}, w.words...)
 	switch {
 	case w.kind != "string":
-		return w.appendExpiry(append(steps, []string{"DEL", w.key}, write))
-	case w.lifetime != nil:
-		write = append(write, "PX", w.lifetime.argument())
+		return w.appendExpiry(append(steps, []string{"DEL", w.key}, write), deadline)
+	case deadline != "":
+		write = append(write, "PXAT", deadline)
 	}
 	return append(steps, write)
 }
 
-func (it *item) appendExpiry(steps [][]string) [][]string {
-	if it.lifetime == nil {
+func (it *item) appendExpiry(steps [][]string, deadline string) [][]string {
+	if deadline == "" {
 		return steps
 	}
-	return append(steps, []string{"PEXPIRE", it.key, it.lifetime.argument()})
+	return append(steps, []string{"PEXPIREAT", it.key, deadline})
 }
 
-// replace runs the steps that give some keys their new values. If that was slow, it shortens their lifetimes to match.
-func (c *copier) replace(ctx context.Context, steps [][]string, items ...*item) (refusal, err error) {
-	sent := time.Now()
-	if _, err = c.run.Write(ctx, steps...); isRefusal(err) {
+// replace runs the steps that give some keys their new values. No later write may touch those keys, since
+// applications may have written them since.
+func (c *copier) replace(ctx context.Context, steps [][]string, firstKey string) (refusal, err error) {
+	if _, err = c.run.Write(ctx, steps...); err == nil || isRefusal(err) {
 		return err, nil
 	}
-	for try := 1; err == nil && time.Since(sent) > slowTrip && try < lifetimeTries; try++ {
-		sent, steps = time.Now(), nil
-		for _, it := range items {
-			steps = it.appendExpiry(steps)
-		}
-		if len(steps) > 0 {
-			_, err = c.run.Write(ctx, steps...)
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("write %.100q: %w", items[0].key, err)
-	}
-	return nil, nil
+	return nil, fmt.Errorf("write %.100q: %w", firstKey, err)
 }
 
 // isRefusal reports whether a write had no effect, for a reason that concerns only its keys.

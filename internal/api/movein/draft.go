@@ -108,7 +108,11 @@ func (d *draft) commit(ctx context.Context) (err error) {
 	case d.added != it.length:
 		reason = errChanged
 	default:
-		if reason, err = d.replace(ctx, it.appendExpiry([][]string{{"RENAME", d.spare, it.key}}), it); err != nil {
+		deadline, err := it.deadline()
+		if err != nil {
+			return err
+		}
+		if reason, err = d.replace(ctx, it.appendExpiry([][]string{{"RENAME", d.spare, it.key}}, deadline), it.key); err != nil {
 			return err
 		}
 	}

@@ -42,7 +42,8 @@ type item struct {
 	length int // in members, or bytes for a string
 	memory int // that the server says a collection takes, or zero
 
-	lifetime *lifetime // or nil
+	lifetime *lifetime              // or nil
+	date     func() (dating, error) // waits for the one that its lifetime counts from, in a copy
 
 	pager
 }

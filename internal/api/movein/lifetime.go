@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A slow read or write of a lifetime makes its key end that much too late. So one that takes
+	// A slow read of a lifetime, or of the cluster's date, makes keys end that much too late. So one that takes
 	// longer than slowTrip is done again, up to lifetimeTries times in all.
 	slowTrip      = 1500 * time.Millisecond
 	lifetimeTries = 4
@@ -17,8 +17,8 @@ const (
 
 // A lifetime is what a key had left at some moment between a question and its answer.
 //
-// It is passed on as a lifetime, and never as a date. So this machine's clock only
-// measures how long that takes, and no two clocks need agree.
+// It is added to a date of the cluster's own. So this machine's clock only measures the time between the two
+// questions, no two clocks need agree, and a write that is held up sets the same deadline.
 type lifetime struct {
 	millis          int64
 	asked, answered time.Time
@@ -33,9 +33,16 @@ func (l *lifetime) atMost(now time.Time) int64 {
 
 func (l *lifetime) atLeast(now time.Time) int64 { return l.millis - now.Sub(l.asked).Milliseconds() }
 
-// argument is for PX or PEXPIRE. It adds the millisecond that each server may have rounded away.
-func (l *lifetime) argument() string {
-	return strconv.FormatInt(max(l.atMost(time.Now()), 0)+1, 10)
+// A dating is the cluster's time at some moment after a question.
+type dating struct {
+	millis int64
+	asked  time.Time
+}
+
+// deadline is for PXAT or PEXPIREAT. The date must have been asked for after the lifetime was read, so that a pause
+// which this machine's clock misses can only lengthen it. It adds the millisecond that each server may have rounded away.
+func (l *lifetime) deadline(d dating) string {
+	return strconv.FormatInt(d.millis+max(l.atMost(d.asked), 0)+1, 10)
 }
 
 // mayEqual takes nil for a key that never ends.

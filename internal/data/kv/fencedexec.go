@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	fencedSteps   = []string{"SET", "DEL", "HSET", "SADD", "ZADD", "RPUSH", "PEXPIRE", "RENAME"}
+	fencedSteps   = []string{"SET", "DEL", "HSET", "SADD", "ZADD", "RPUSH", "PEXPIRE", "PEXPIREAT", "PEXPIRETIME", "RENAME"}
 	errFencedStep = errors.New("ERR each step follows the number of its words, and is one of " + strings.Join(fencedSteps, ", "))
 )
 

@@ -47,6 +47,9 @@ func (m *Machine) CheckLevel(command *Command) error {
 	if version.Build.Newest == 0 {
 		return nil
 	}
+	if command.IsExecFenced() && !m.isRevised() { // Builds of version.Mended lack some of its steps.
+		return command.needsLevel(version.Revised)
+	}
 	return command.checkLevel(m.Level())
 }
 
@@ -54,7 +57,11 @@ func (c *Command) checkLevel(level wire.Level) error {
 	if c.existsAt(level) {
 		return nil
 	}
-	return fmt.Errorf("ERR unknown command '%s': it needs feature level %d, which `perch upgrade` switches on", c.Name, commandLevels[c.Name])
+	return c.needsLevel(commandLevels[c.Name])
+}
+
+func (c *Command) needsLevel(level wire.Level) error {
+	return fmt.Errorf("ERR unknown command '%s': it needs feature level %d, which `perch upgrade` switches on", c.Name, level)
 }
 
 func (c *Command) existsAt(level wire.Level) bool {

@@ -156,6 +156,37 @@ func TestASourceThatStallsShortensNoLifetime(t *testing.T) {
 	demandCopies(t, source.storedKeys(), target.storedKeys())
 }
 
+// A second write might come after an application's.
+func TestAnImportThatIsHeldUpWritesEachKeyOnce(t *testing.T) {
+	t.Parallel()
+	source := startOldRedis(t, tool.Redis7)
+	c, addresses := startCluster(t, 0, "use")
+	node := string(c.Config().Nodes[0].Name)
+	source.all(commandsIn("RPUSH banned v; EXPIRE banned 9000")...)
+	var resumed sync.WaitGroup
+	w := source.watchImport(c.ConfigPath(), atCommand("LRANGE", 1, func(*watchedImport) {
+		check(t, c.Pause(node))
+		resumed.Go(func() {
+			time.Sleep(2 * time.Second)
+			if err := c.Resume(node); err != nil {
+				t.Error(err)
+			}
+		})
+	}), nil)
+	resumed.Wait()
+	target := connect(t, "tcp", addresses[0])
+	writes := 0
+	for _, entry := range target.do("XRANGE", "perch:log", "-", "+").elements {
+		if strings.Contains(entry.String(), "banned") {
+			writes++
+		}
+	}
+	if !w.succeeded || writes != 1 {
+		t.Errorf("the key was written %d times, and the import says %q", writes, w.output)
+	}
+	demandCopies(t, source.storedKeys(), target.storedKeys())
+}
+
 func TestAnImportNeedsNoRightClock(t *testing.T) {
 	t.Parallel()
 	source := startOldRedis(t, tool.Redis7)
