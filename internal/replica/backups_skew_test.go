@@ -55,6 +55,29 @@ func TestTheSkewCoversTheDatesOfAReaderThatWakes(t *testing.T) {
 	}
 }
 
+// Its own pause is no silence of its peers.
+func TestTheSkewCoversTheDatesOfAKeeperThatWakes(t *testing.T) {
+	for pause := 1500 * time.Millisecond; pause <= 9*time.Second; pause += 250 * time.Millisecond {
+		start, now := trueTimeAfter(0), trueTimeAfter(pause)
+		var noted notedSkew
+		r := &Replica{now: now, awake: start.Mono}
+		r.cfg.Backups = &noted
+		var links []*calendar.Link
+		for _, name := range []wire.NodeID{"p", "q"} {
+			p := &peer{heard: start.Mono, member: wire.Member{Node: name, Voter: true}}
+			p.link.Observe(start, 0, start.Wall)
+			r.peers = append(r.peers, p)
+			links = append(links, &p.link)
+		}
+		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
+		r.dating.SureUntil = now.Mono + time.Second
+		r.measureSkew()
+		if late := r.dating.NotTooEarly(now).Wall - now.Wall; late <= 0 || noted.Ahead < late {
+			t.Errorf("after %v it dates writes %v late, and the skew is %+v", pause, late, noted.Skew)
+		}
+	}
+}
+
 // The voter never returns, so it dates nothing.
 func TestAStoppedVoterAddsNoSkew(t *testing.T) {
 	knownbug.Shows(t, "stopped-voter-refuses-restores-to-a-time", "all dates are right", func(t *testing.T) {

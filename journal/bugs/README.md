@@ -352,13 +352,16 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore that was repeated at once could find a node still busy with the first](repeated-restore-finds-a-node-busy.md)
 - [A restore could take emptied members of a cluster that holds no leases just then](restore-beside-a-cluster-without-leases.md)
 - [`perch restore` failed if the cluster file had more than about 200 nodes](restore-refuses-large-cluster.md)
+- [A restore to a time dropped a write that the keeper took as it woke](restore-to-a-time-drops-a-woken-keepers-write.md)
 - [A restore to a time dropped a write that was acknowledged before it](restore-to-a-time-drops-earlier-writes.md)
 - [A restore to a time dropped acknowledged writes just after a node's pause](restore-to-a-time-drops-writes-after-a-pause.md)
 - [A restore to a time kept a later FLUSHALL that had no date](restore-to-a-time-keeps-an-undated-flushall.md)
 - [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
+- [A restore to a time took an unmeasured skew for none](restore-to-a-time-trusts-dates-after-a-keepers-restart.md)
 - [`perch backup --salvage` could copy the side that a forced recovery had left out](salvage-ignores-eras.md)
 - [`perch backup folder --skip-log` dropped the good logs with the damaged one](skip-log-drops-good-logs.md)
 - [`perch backup folder --skip-log` refused a good state beside a snapshot that had just begun](skip-log-refuses-a-good-state.md)
+- [A slow import put the source's TTL on a value that was written after it](slow-import-puts-a-ttl-on-a-later-write.md)
 - [After a refused restore, a staged backup kept an emptied node out for two minutes](staged-backup-holds-up-a-rejoin.md)
 - [One stalled reply from S3 hung a restore, or ended all pruning](stalled-s3-reply-hangs-restore-and-pruning.md)
 - [Two voters passed a failing full backup back and forth](two-voters-pass-a-failing-full-backup-back-and-forth.md)

@@ -21,10 +21,9 @@ type Cut struct {
 	isInDoubt bool   // a write has been let through that may have been sent later
 	sure      uint64 // the position before the first such
 
-	isMade      bool
-	isSkewKnown bool   // where it was made
-	skimmed     uint64 // writes since
-	isFinal     bool   // no further write can have been acknowledged before the time
+	isMade  bool
+	skimmed uint64 // writes since
+	isFinal bool   // no further write can have been acknowledged before the time
 }
 
 // A Span is what is known of a part of a log. Its times are by most voters' clocks, and zero if they are not known.
@@ -41,6 +40,9 @@ func (c *Cut) Enter(span Span) {
 	if !c.WantsMore() {
 		return
 	}
+	if !span.IsSkewKnown {
+		span.Skew.Ahead = max(span.Skew.Ahead, calendar.MaxLateness())
+	}
 	c.span = span
 	if !span.AcknowledgedFrom.Before(c.time) {
 		c.isMade = true
@@ -55,16 +57,16 @@ func (c *Cut) isSpanEarly() bool { return !c.span.SentBy.IsZero() && !c.span.Sen
 // WantsMore reports whether the dates of further writes could matter.
 func (c *Cut) WantsMore() bool { return !c.time.IsZero() && !c.isFinal }
 
-// judge takes the date of the write that follows a position, in milliseconds. An expiry is dated early on purpose.
-func (c *Cut) judge(millis int64, position uint64, isExpiry bool) {
+// judge takes the write that follows a position. An expiry is dated early on purpose.
+func (c *Cut) judge(o *op, position uint64) {
+	millis, isExpiry := o.time, o.command == &reapCommand
 	isDated, late := millis != 0, time.UnixMilli(millis).Sub(c.time)
 	switch {
 	case c.isMade:
-	case c.isSpanEarly(), isDated && late <= -c.span.Skew.Behind:
+	case c.isSpanEarly(), isDated && late <= -c.earliness(o):
 		return
 	case isDated && late > c.span.Skew.Ahead:
 		c.isMade = true
-		c.isSkewKnown = c.span.IsSkewKnown
 	default:
 		c.doubt(position)
 		return
@@ -76,6 +78,16 @@ func (c *Cut) judge(millis int64, position uint64, isExpiry bool) {
 	c.isFinal = late > calendar.MaxDateError
 }
 
+// earliness returns by how much a write may be dated early. A node that dates most writes late
+// dates one early if it states a deadline that is about to pass: see Command.Date.
+func (c *Cut) earliness(o *op) time.Duration {
+	skew := c.span.Skew
+	if o.command.timeUse(o.args, estimates{o.time, o.time + 2*skew.Ahead.Milliseconds()})&nearDeadline != 0 {
+		return max(skew.Behind, skew.Ahead)
+	}
+	return skew.Behind
+}
+
 func (c *Cut) doubt(after uint64) {
 	if !c.isInDoubt {
 		c.isInDoubt = true
@@ -84,16 +96,11 @@ func (c *Cut) doubt(after uint64) {
 }
 
 // Choices returns the positions between which the right cut lies, given the one at which it was made.
-//
-// A write that was overtaken by one which was sent later cannot have been acknowledged
-// in time. But unless the skew is known, that other may only have had a fast clock.
+// A write that was overtaken by one which was sent later cannot have been acknowledged in time.
 func (c *Cut) Choices(position uint64) (from, to uint64) {
 	from, to = position, position
 	if c.isInDoubt {
 		from = c.sure
-	}
-	if !c.isSkewKnown {
-		to += c.Overtaken
 	}
 	return from, to
 }

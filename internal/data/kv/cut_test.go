@@ -19,6 +19,7 @@ type dates []time.Duration
 func (c cutCase) check(t *testing.T, name string) {
 	n := newNode(t)
 	l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(100)})
+	l.Enter(Span{IsSkewKnown: true})
 	for _, step := range c.steps {
 		if span, ok := step.(Span); ok {
 			l.Enter(span)
@@ -41,11 +42,11 @@ func (c cutCase) check(t *testing.T, name string) {
 
 func TestAWriteWithNoDateNeverPassesATimeLimitUnnoticed(t *testing.T) {
 	for name, c := range map[string]cutCase{
-		"in a later span":        {[]any{dates{90}, Span{AcknowledgedFrom: time.UnixMilli(110)}, dates{0}}, 1, 1},
+		"in a later span":        {[]any{dates{90}, Span{AcknowledgedFrom: time.UnixMilli(110), IsSkewKnown: true}, dates{0}}, 1, 1},
 		"just before a late one": {[]any{dates{90, 0, 110}}, 1, 2},
-		"in an earlier span":     {[]any{Span{SentBy: time.UnixMilli(95)}, dates{90, 0}, Span{}, dates{110}}, 2, 2},
+		"in an earlier span":     {[]any{Span{SentBy: time.UnixMilli(95), IsSkewKnown: true}, dates{90, 0}, Span{IsSkewKnown: true}, dates{110}}, 2, 2},
 		"before a delayed write": {[]any{dates{90, 0, 95, 101}}, 1, 3},
-		"before a slow barrier":  {[]any{Span{SentBy: time.UnixMilli(120)}, dates{90, 0}, Span{AcknowledgedFrom: time.UnixMilli(95)}, dates{130}}, 1, 2},
+		"before a slow barrier":  {[]any{Span{SentBy: time.UnixMilli(120), IsSkewKnown: true}, dates{90, 0}, Span{AcknowledgedFrom: time.UnixMilli(95), IsSkewKnown: true}, dates{130}}, 1, 2},
 	} {
 		c.check(t, name)
 	}
@@ -61,9 +62,26 @@ func TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed(t *testing.T) {
 		"a fast clock, and nothing more": {[]any{skewed(40, 0), dates{90, 135}}, 1, 2},
 		"a slow clock":                   {[]any{skewed(0, 40), dates{50, 70, 141}}, 1, 2},
 		"no write is near":               {[]any{skewed(40, 40), dates{50, 150}}, 1, 1},
-		"unmeasured, in one batch":       {[]any{dates{90, 135, 99, 141}}, 1, 3},
-		"unmeasured, in the next span":   {[]any{dates{90, 135}, Span{}, dates{136, 99, 141}}, 1, 4},
+		"unmeasured, in one batch":       {[]any{dates{90}, Span{}, dates{135, 99, 141}}, 1, 4},
+		"unmeasured, in the next span":   {[]any{dates{90}, Span{}, dates{135}, Span{}, dates{136, 99, 2101}}, 1, 4},
+		"unmeasured, and late":           {[]any{dates{90}, Span{}, dates{600}}, 1, 2},
 	} {
 		c.check(t, name)
+	}
+}
+
+func TestAWriteThatMayBeDatedEarlyNeverPassesATimeLimitUnnoticed(t *testing.T) {
+	for command, sure := range map[string]uint64{"SET k v PXAT 120": 0, "SET k v PXAT 9000": 1} {
+		n := newNode(t)
+		l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(100)})
+		l.Enter(Span{Skew: calendar.Skew{Ahead: 40 * time.Millisecond}, IsSkewKnown: true})
+		encoded, err := Encode(words(command), 0, wire.Time{Wall: 90 * time.Millisecond})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.applyLimited(l, Owner(0).Meter(encoded))
+		if from, to := l.Choices(l.Position()); from != sure || to != 1 {
+			t.Errorf("%s: got positions %d to %d", command, from, to)
+		}
 	}
 }

@@ -62,7 +62,7 @@ func (l *Limited) stopsBefore(command []byte) bool {
 	}
 	parsed := l.parse(command)
 	if o := opOf(parsed); o != nil && o.command.Kind == Write {
-		l.judge(o.time, l.stream.last, o.command == &reapCommand)
+		l.judge(o, l.stream.last)
 	}
 	l.loopParser.recycle(parsed)
 	return l.HasStopped()

@@ -13,6 +13,9 @@ const MaxDateError = 2 * time.Second
 // by its own clock while that is within calendarSlack. An error that a round trip could explain is not seen.
 type Skew struct{ Ahead, Behind time.Duration }
 
+// MaxLateness is the most that NotTooEarly adds to the right time.
+func MaxLateness() time.Duration { return slowestReading/2 + maxSlew(readingLife) - dateSlack }
+
 // Union returns a skew that covers both.
 func (s Skew) Union(other Skew) Skew {
 	return Skew{max(s.Ahead, other.Ahead), max(s.Behind, other.Behind)}
@@ -33,13 +36,21 @@ func (t TimeOfDay) SkewOf(now wire.Time, offset, roundTrip time.Duration) Skew {
 	return Skew{Behind: doubt - ahead}
 }
 
+// readingGap is by how much the ages of the quickest readings at the two ends of a link can differ.
+const readingGap = 500 * time.Millisecond
+
 // Lateness returns how late a node at either end may date writes, because its readings are slow or old: see NotTooEarly.
 func (l *Link) Lateness(now wire.Time) Skew {
 	theirs, ok := l.reading(now, 0, 0)
 	if !ok {
 		return Skew{}
 	}
-	return Skew{Ahead: max(time.Duration(theirs.Latest-theirs.Earliest)/2-calendarSlack, 0)}
+	// The other end's reading may be somewhat older.
+	late := time.Duration(theirs.Latest-theirs.Earliest)/2 + maxSlew(readingGap) - dateSlack
+	if roundTrip, _, _ := l.Best(); late <= roundTrip/2 { // as in SkewOf
+		return Skew{}
+	}
+	return Skew{Ahead: late}
 }
 
 // LatenessAfter returns how late a node may date writes if it returns now from a silence, in which its readings have aged.

@@ -89,7 +89,7 @@ func (r *run) checkCut() error {
 	m := r.machine
 	from, to := m.Choices(m.Position())
 	if from != to {
-		return fmt.Errorf("the nodes' clocks were in doubt at that time, or differed, or a node had just fallen silent, so the dates do not show which writes came before it: give a --position from %d to %d", from, to)
+		return fmt.Errorf("the nodes' clocks were in doubt or unmeasured at that time, or differed, or a node had just fallen silent, so the dates do not show which writes came before it: give a --position from %d to %d", from, to)
 	}
 	if m.Overtaken > 0 {
 		r.Note("Some writes were sent before that time, and acknowledged after it. They are left out. The last is at about position %d.", to+m.Overtaken)

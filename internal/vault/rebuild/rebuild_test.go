@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,6 +83,15 @@ func (v *oldVault) expect(limit kv.Limit, file string) {
 	}
 }
 
+// expectChoice is for a time at which the log stood at position 3. The next write is dated about a second later, by an unmeasured clock.
+func (v *oldVault) expectChoice() {
+	v.Helper()
+	v.Limit = v.beforeTheFlush()
+	if err := v.WriteBackup(v.Context(), io.Discard); err == nil || !strings.HasSuffix(err.Error(), "--position from 3 to 4") {
+		v.Errorf("got %v", err)
+	}
+}
+
 func TestScheduledBackupsWithoutReceiptsRestoreWhole(t *testing.T) {
 	v := newOldVault(t)
 	v.expect(kv.Limit{}, "end.perch")
@@ -89,7 +99,7 @@ func TestScheduledBackupsWithoutReceiptsRestoreWhole(t *testing.T) {
 		t.Errorf("it vouches for one node's clock: %s", v.notes)
 	}
 	v.expect(kv.Limit{Position: new(uint64(3))}, "before.perch")
-	v.expect(v.beforeTheFlush(), "before.perch")
+	v.expectChoice()
 }
 
 func TestTheDateOfAFullBackupWithNoReceiptIsNotTrusted(t *testing.T) {
@@ -99,7 +109,7 @@ func TestTheDateOfAFullBackupWithNoReceiptIsNotTrusted(t *testing.T) {
 		slow.Time = o.Time.Add(-time.Hour)
 		v.check(os.Rename(v.path(o), v.path(slow)))
 	}
-	v.expect(v.beforeTheFlush(), "before.perch")
+	v.expectChoice()
 }
 
 func TestAStraySegmentBeforeTheFullBackupBlocksNothing(t *testing.T) {

@@ -70,10 +70,10 @@ func init() {
 			{"kv.Cut.judge", `late > c.span.Skew.Ahead`, `late > 0`},
 		}},
 		{"vault/a_slow_clock_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
-			{"kv.Cut.judge", `late <= -c.span.Skew.Behind`, `late <= 0`},
+			{"kv.Cut.judge", `late <= -c.earliness(o)`, `late <= 0`},
 		}},
 		{"vault/an_overtaken_write_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
-			{"kv.Cut.Choices", `!c.isSkewKnown`, `false`},
+			{"kv.Cut.Enter", `!span.IsSkewKnown`, `false`},
 		}},
 		{"vault/one_clock_dates_no_full_backup", "rebuild.TestTheDateOfAFullBackupWithNoReceiptIsNotTrusted", unitTest, []patch{
 			{"rebuild.run.start", `full.Receipt.SentBy.IsZero()`, `false`},
