@@ -19,16 +19,16 @@ func (n *node) newMachine(s *store.Store) *kv.Machine {
 // redo is a store.Options' Redo. The node goes on with the same machine, which may have taken seconds to load.
 func (n *node) redo(s *store.Store, from, to *wire.Checkpoint) error {
 	m := n.newMachine(s)
-	if err := redoWith(m, s, from, to); err != nil {
+	if err := redoWith(m, s, s, from, to); err != nil {
 		return err
 	}
 	n.redone = m
 	return nil
 }
 
-func redoWith(m *kv.Machine, s *store.Store, from, to *wire.Checkpoint) error {
+func redoWith(m *kv.Machine, s *store.Store, log machine.Archive, from, to *wire.Checkpoint) error {
 	load := func(ops []machine.Op) { loadSideBySide(m, ops) }
-	return replica.Redo(from, to, s, m, load, func(save *machine.Save) error { return s.SaveState([]*machine.Save{save}) })
+	return replica.Redo(from, to, log, m, load, func(save *machine.Save) error { return s.SaveState([]*machine.Save{save}) })
 }
 
 // loadSideBySide brings the keys that some ops will read into memory. A start has none there, and

@@ -26,18 +26,7 @@ import (
 //
 // With skipLog it ignores the log, which may be the part that is damaged.
 func OpenCopy(source, scratch string, skipLog bool, options Options) (*Store, error) {
-	source, err := filepath.Abs(source)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(filepath.Join(source, dataName)); err == nil {
-		source = filepath.Join(source, dataName)
-	}
-	generations := stateGenerations(source)
-	if len(generations) == 0 {
-		return nil, fmt.Errorf("%s holds no data: name a node's --data folder, or a damaged folder inside one", source)
-	}
-	unlock, err := lockSource(source)
+	source, generations, unlock, err := claimSource(source)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +36,23 @@ func OpenCopy(source, scratch string, skipLog bool, options Options) (*Store, er
 	}
 	s.unlockSource = unlock
 	return s, nil
+}
+
+// claimSource finds the data in a folder, and its states, and locks it.
+func claimSource(folder string) (source string, generations []uint64, unlock func() error, err error) {
+	source, err = filepath.Abs(folder)
+	if err != nil {
+		return "", nil, nil, err
+	}
+	if _, err := os.Stat(filepath.Join(source, dataName)); err == nil {
+		source = filepath.Join(source, dataName)
+	}
+	generations = stateGenerations(source)
+	if len(generations) == 0 {
+		return "", nil, nil, fmt.Errorf("%s holds no data: name a node's --data folder, or a damaged folder inside one", source)
+	}
+	unlock, err = lockSource(source)
+	return source, generations, unlock, err
 }
 
 // lockSource keeps a node from running on the data meanwhile. None runs on a folder that is
@@ -72,29 +78,8 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 	options.Node = owner.Node
 	options.isCopy = true
 	f := folder{vfs.Default, scratch}
-	databases := []string{logName}
-	if skipLog {
-		databases = nil
-	}
-	for _, generation := range generations {
-		databases = append(databases, stateName(generation))
-	}
-	for _, name := range databases {
-		if err := copyDatabase(filepath.Join(source, name), f.path(name)); err != nil {
-			return nil, f.diagnose(err)
-		}
-		if _, err := os.Stat(filepath.Join(source, name+openingSuffix)); err == nil {
-			if err := f.write(name+openingSuffix, nil); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for _, name := range []string{markName, syncedName, findingsName} {
-		if content, err := os.ReadFile(filepath.Join(source, name)); err == nil && !skipLog {
-			if err := f.write(name, content); err != nil {
-				return nil, err
-			}
-		}
+	if err := f.copyFrom(source, skipLog, generations); err != nil {
+		return nil, err
 	}
 	if skipLog {
 		if err := startLog(f, generations, options); err != nil {
@@ -105,6 +90,34 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 		return nil, err
 	}
 	return openIdle(scratch, options)
+}
+
+func (f folder) copyFrom(source string, skipLog bool, generations []uint64) error {
+	databases := []string{logName}
+	if skipLog {
+		databases = nil
+	}
+	for _, generation := range generations {
+		databases = append(databases, stateName(generation))
+	}
+	for _, name := range databases {
+		if err := copyDatabase(filepath.Join(source, name), f.path(name)); err != nil {
+			return f.diagnose(err)
+		}
+		if _, err := os.Stat(filepath.Join(source, name+openingSuffix)); err == nil {
+			if err := f.write(name+openingSuffix, nil); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range []string{markName, syncedName, findingsName} {
+		if content, err := os.ReadFile(filepath.Join(source, name)); err == nil && !skipLog {
+			if err := f.write(name, content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Node returns the name of the node whose folder this is, or is a copy of.

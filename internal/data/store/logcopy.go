@@ -1,0 +1,136 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+// A LogCopy is the whole log of a stopped node whose state is damaged. It can bring another node's state up to date.
+type LogCopy struct {
+	Node   string
+	Boot   machine.Boot // with the last checkpoint that can still be read
+	Damage error        // what is wrong with the state
+
+	store *Store // with only its log open
+}
+
+// OpenLogCopy reads all of a folder's state, on the terms of OpenCopy. It returns nil if that is sound, or if the log
+// cannot be used either. OpenCopy then says what is wrong, if anything.
+func OpenLogCopy(ctx context.Context, source, scratch string, options Options) (*LogCopy, error) {
+	source, generations, unlock, err := claimSource(source)
+	if err != nil {
+		return nil, err
+	}
+	options.isCopy = true
+	s := &Store{options: options.withDefaults(), folder: folder{vfs.Default, scratch}, flushed: queue.NewBell(), unlockSource: unlock}
+	owner := ownerOf(source)
+	c := &LogCopy{Node: owner.Node, store: s}
+	isOfUse := owner.Format <= Format && s.folder.copyFrom(source, false, generations) == nil && c.load(ctx) == nil && c.Damage != nil
+	if !isOfUse || ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), c.Close())
+	}
+	return c, nil
+}
+
+func (c *LogCopy) load(ctx context.Context) (err error) {
+	s := c.store
+	if s.log, err = s.openLog(true); err != nil {
+		return err
+	}
+	generation, err := s.log.generation()
+	if err != nil {
+		return err
+	}
+	logBatches, err := c.examineState(ctx, generation)
+	if err == nil || !IsUnreadable(err) && !errors.Is(s.folder.diagnose(err), ErrDamaged) {
+		return err
+	}
+	c.Damage = err
+	if err := c.checkLog(logBatches); err != nil {
+		return err
+	}
+	return c.readBoot()
+}
+
+// examineState takes the state's checkpoint if it can, and returns how many batches the log had by then.
+func (c *LogCopy) examineState(ctx context.Context, generation uint64) (logBatches uint64, err error) {
+	s, name := c.store, stateName(generation)
+	options := s.stateOptions(true)
+	options.DisableAutomaticCompactions = true
+	db, err := s.openPebble(name, options)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	if logBatches, err = (&chain{db: db}).load(); err != nil {
+		return 0, err
+	}
+	if c.Boot.Checkpoint, err = readRecord(db, checkpointKey, codec.ParseCheckpoint); err != nil {
+		return logBatches, err
+	}
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if err := s.verifyFile(ctx, s.folder.path(name, tableName(table)), unpaced); err != nil {
+			return logBatches, err
+		}
+	}
+	return logBatches, err
+}
+
+// checkLog refuses a log that has lost its end, since entries that were replaced may be back in it.
+func (c *LogCopy) checkLog(logBatches uint64) error {
+	log := c.store.log
+	_, chainErr := log.load()
+	synced, countErr := c.store.folder.syncedBatches()
+	wasCut, noteErr := log.has(lossKey)
+	if wasCut || log.last.Load() < max(logBatches, synced) {
+		return errors.New("the log has lost writes that were synced")
+	}
+	return errors.Join(chainErr, countErr, noteErr)
+}
+
+func (c *LogCopy) readBoot() error {
+	s, boot := c.store, &c.Boot
+	noted, err := readRecord(s.log.db, redoKey, codec.ParseCheckpoint)
+	if err != nil {
+		return err
+	}
+	if boot.Checkpoint == nil || slotOf(noted) > boot.Checkpoint.Slot {
+		boot.Checkpoint = noted
+	}
+	if boot.Checkpoint == nil {
+		return errors.New("nothing says whose log this is")
+	}
+	if boot.Vote, err = s.log.vote(); err != nil {
+		return err
+	}
+	if boot.Findings, err = s.folder.findings(); err != nil {
+		return err
+	}
+	if boot.Entries, err = s.log.tail(boot.Checkpoint.Slot + 1); err != nil {
+		return err
+	}
+	return version.Build.CheckSaved("the data folder", boot.Checkpoint, boot.Entries)
+}
+
+// Entries implements machine.Archive.
+func (c *LogCopy) Entries(from wire.Slot, limit int) []wire.Entry {
+	return c.store.Entries(from, limit)
+}
+
+// Close frees the source.
+func (c *LogCopy) Close() (err error) {
+	if c.store.log != nil {
+		err = c.store.log.close()
+	}
+	return errors.Join(err, c.store.unlockSource())
+}
