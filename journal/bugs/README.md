@@ -101,6 +101,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`perch member remove` succeeded before the voters had saved the removal](remove-returns-before-it-is-saved.md)
 - [A restore could take an emptied member, if the new file gave it another name](renamed-node-ignores-callers.md)
 - [A repeated `perch member add` never ended, and gave a false reason](repeated-member-add-waits-for-ever.md)
+- [An interrupted `perch member remove` never succeeded when repeated](repeated-removal-never-succeeds.md)
 - [A voter that was replaced under its name, but still ran, let another node read stale data](replaced-voter-still-grants.md)
 - [A restart or a recovery stalled if one link carried reports but not the log](restart-stalls-on-one-bad-link.md)
 - [With one voter of three down, a restart of another stops the cluster](restart-with-a-voter-down-stops-all.md)

@@ -169,7 +169,7 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 			if !s.membersAreSaved() { // even if an earlier command removed it
 				return unsaved
 			}
-			if !asked {
+			if !asked && !slices.Contains(s.foremost.Retired, wire.NodeID(name)) {
 				return fmt.Errorf("%s is not a member: see perch status", name)
 			}
 			return nil

@@ -77,6 +77,9 @@ type NodeStatus struct {
 	BadClock bool   `json:"bad_clock"`
 	Clock    Clock  `json:"clock"`
 
+	// Retired has the names that were removed, and can never return.
+	Retired []wire.NodeID `json:"retired,omitempty"`
+
 	// Joined says that its start is in the log, so that its vote counts (R13).
 	Joined bool `json:"joined"`
 
@@ -186,6 +189,7 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
+	s.Retired = r.Retired
 	s.Files = v.Files
 	s.ScheduledBackups = v.ScheduledBackups
 	s.MasterOf = v.MasterOf

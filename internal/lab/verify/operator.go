@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/config"
@@ -66,8 +65,7 @@ func (b *blow) promoteReader() error {
 func (b *blow) replacement() func() error {
 	removed := b.moment()
 	return func() error {
-		// An earlier attempt may have taken effect after it had given up.
-		if err := b.insist("member", "remove", b.target, anyRegion); err != nil && (!b.shared || !isGone(err)) {
+		if err := b.insist("member", "remove", b.target, anyRegion); err != nil {
 			return err
 		}
 		time.Sleep(removed)
@@ -86,8 +84,6 @@ func (b *blow) replacement() func() error {
 	}
 }
 
-func isGone(err error) bool { return strings.Contains(err.Error(), "is not a member") }
-
 func (b *blow) moment() time.Duration { return time.Duration(b.random.Int64N(int64(2 * b.second))) }
 
 // insist repeats an operator's command that another fault may have foiled. The
@@ -95,7 +91,7 @@ func (b *blow) moment() time.Duration { return time.Duration(b.random.Int64N(int
 func (b *blow) insist(args ...string) error {
 	const attempts = 8
 	err := b.command(args)
-	for i := 1; i < attempts && err != nil && b.shared && !isGone(err); i++ {
+	for i := 1; i < attempts && err != nil && b.shared; i++ {
 		time.Sleep(b.second)
 		err = b.command(args)
 	}
