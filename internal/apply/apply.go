@@ -67,7 +67,15 @@ type Outcome struct {
 	// Reply is that of the last command, if the slot has Callers.
 	Reply []byte
 
+	Deferred []Deferred
+
 	room *[]machine.Mutation // that Changes came from
+}
+
+// Deferred is one of a slot's commands that has not run. Its caller has had no answer.
+type Deferred struct {
+	machine.Deferral
+	Command int
 }
 
 // A Host gives an Applier its goroutine. Any goroutine may call these functions, and none may wait.

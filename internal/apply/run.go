@@ -88,7 +88,10 @@ func (r *runner) execute(s *Slot, mayBlock bool) (work int, more bool) {
 		s.Took += took
 	}
 	r.warmth.use(result.Keys)
-	if s.Callers != nil {
+	if result.Deferral != nil {
+		s.Deferred = append(s.Deferred, Deferred{*result.Deferral, r.command})
+		s.Reply = result.Reply
+	} else if s.Callers != nil {
 		r.answer(s, &result)
 	}
 	r.command++

@@ -21,6 +21,12 @@ type Machine interface {
 	// then give it ReplyOverdue, unless it has had that already.
 	PrepareRead(read []byte, hasMetOverdueKey bool) []byte
 
+	// PrepareAgain returns a command that the log has deferred, as it is to be quoted.
+	PrepareAgain(command []byte, d Deferral) []byte
+
+	// Resume returns the command after which the log runs a connection's commands again.
+	Resume(connection uint64) []byte
+
 	// RequestLoad returns a command whose only Load is this one, marked as Requested. It changes nothing.
 	RequestLoad(Load) []byte
 
@@ -82,6 +88,9 @@ type Result struct {
 
 	// Size is the command's bytes in the log, and Keys is how many it names.
 	Size, Keys int
+
+	// Deferral is nil if the command has run.
+	Deferral *Deferral
 
 	// More says that the Op has another command.
 	More bool

@@ -62,7 +62,7 @@ var errExpiryIsLate = fmt.Errorf("%w: keys are expiring late, so writes that set
 // package preload. Everything else goes straight on.
 type intake struct {
 	accounts *admission.Accounts
-	lines    []*line // none is empty
+	lines    []*line // none is empty, unless it is suspended
 
 	count, bytes int // of the commands in all lines
 
@@ -88,6 +88,8 @@ type line struct {
 	connections map[uint64]int // how many tickets each has
 
 	unloaded []*ticket // those whose loads have not begun, and some that have left since
+
+	suspension *suspension // nil unless the log is deferring its commands
 }
 
 // awaited is what the first command of a line waited for.
@@ -97,6 +99,10 @@ const (
 	ownNode awaited = iota
 	farLoads
 	farParcel
+
+	// These are for commands that the log has deferred.
+	secondTry
+	resumption
 )
 
 // A ticket follows a client's command from its arrival until it starts.
@@ -118,6 +124,8 @@ type ticket struct {
 	excess   int // as last estimated
 	reserved int
 	keys     int
+
+	wasDeferred bool
 }
 
 func (in *intake) newTicket() *ticket {
@@ -170,8 +178,7 @@ func (r *Replica) take(t *ticket) {
 		return
 	}
 	if l == nil {
-		l = &line{user: user, awaits: t.awaits(), connections: map[uint64]int{}}
-		in.lines = append(in.lines, l)
+		l = in.addLine(user, t.awaits())
 	}
 	t.quote.Shelve()
 	in.push(l, t)
@@ -191,12 +198,16 @@ func (t *ticket) awaits() awaited {
 	return ownNode
 }
 
-// timeout returns how long the line's commands may wait. One with a parcel must not be refused for that, nor those behind it.
-func (l *line) timeout() time.Duration {
-	if l.hadParcel {
-		return parcelPatience + 2*beat
+// giveUpAt returns when a command has waited too long. One with a parcel must not be refused for that, nor those behind it.
+// A write that the log has deferred, or that waits behind one, has as long as it could still be answered in time.
+func (l *line) giveUpAt(t *ticket) time.Duration {
+	switch {
+	case l.awaits >= secondTry && !t.read:
+		return t.deadline - timeToRerun
+	case l.hadParcel:
+		return t.arrived + parcelPatience + 2*beat
 	}
-	return lineTimeout
+	return t.arrived + lineTimeout
 }
 
 // mayPass reports whether a command may start ahead of its user's line, which may be nil.
@@ -204,7 +215,7 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if l == nil {
 		return r.hasRoom(t, excess)
 	}
-	if t.connection != 0 && l.connections[t.connection] > 0 {
+	if l.has(t.connection) {
 		return false
 	}
 	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t, excess)
@@ -300,7 +311,9 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 		return false
 	case excess == 0:
 		return true
-	case !accounts.Fits(t.account, excess):
+	case t.wasDeferred && !accounts.FitsAgain(t.account, excess):
+		return false
+	case !t.wasDeferred && !accounts.Fits(t.account, excess):
 		return false
 	case !t.read && accounts.Gap(t.account, excess) > 0:
 		r.wakeIn(accounts.Gap(t.account, excess))
@@ -392,7 +405,7 @@ func (r *Replica) advanceLines() {
 		l.beginLoads(r)
 		r.advanceLine(l)
 	}
-	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 })
+	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 && l.suspension == nil })
 	r.origin.endRound()
 }
 
@@ -418,7 +431,7 @@ func (r *Replica) advanceLine(l *line) {
 	for effort := 0; len(l.tickets) > 0; {
 		t := l.tickets[0]
 		switch {
-		case !t.isLoaded(r):
+		case l.suspension != nil, !t.isLoaded(r):
 			return
 		case effort > maxLineEffort:
 			r.wakeIn(0)
@@ -448,7 +461,10 @@ func (r *Replica) advanceLine(l *line) {
 
 // expireLine refuses the commands that have waited too long.
 func (r *Replica) expireLine(l *line) {
-	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+l.timeout() {
+	if r.life.leaving && l.awaits >= secondTry { // Their clients must hear before the node stops.
+		r.refuseInLine(l, errLeaving, func(*ticket) bool { return true })
+	}
+	if len(l.tickets) == 0 || r.now.Mono < l.giveUpAt(l.tickets[0]) {
 		return
 	}
 	cause := errCostly
@@ -456,7 +472,7 @@ func (r *Replica) expireLine(l *line) {
 		cause = errExpiryIsLate
 	}
 	// Going a beat early saves a walk along the line in every flush.
-	r.refuseInLine(l, cause, func(t *ticket) bool { return r.now.Mono+beat >= t.arrived+l.timeout() })
+	r.refuseInLine(l, cause, func(t *ticket) bool { return r.now.Mono+beat >= l.giveUpAt(t) })
 }
 
 // refuseInLine refuses some commands. With each go all that wait behind it on
@@ -472,6 +488,10 @@ func (r *Replica) refuseInLine(l *line, cause error, isRefused func(*ticket) boo
 		refused = append(refused, t)
 		return true
 	})
+	if s := l.suspension; s != nil {
+		s.isBroken = true
+		s.returned = min(s.returned, len(l.tickets))
+	}
 	for _, t := range refused {
 		r.intake.leave(l, t)
 		t.account.Close(t.size)
@@ -496,22 +516,40 @@ func (in *intake) lineOf(user admission.User, awaits awaited) *line {
 // lineWith returns the line in which a connection has commands, or nil.
 func (in *intake) lineWith(connection uint64) *line {
 	for _, l := range in.lines {
-		if connection != 0 && l.connections[connection] > 0 {
+		if l.has(connection) {
 			return l
 		}
 	}
 	return nil
 }
 
+// has reports whether a connection's next command must wait in this line.
+func (l *line) has(connection uint64) bool {
+	if l.suspension != nil {
+		return connection == l.suspension.connection
+	}
+	return connection != 0 && l.connections[connection] > 0
+}
+
+func (in *intake) addLine(user admission.User, awaits awaited) *line {
+	l := &line{user: user, awaits: awaits, connections: map[uint64]int{}}
+	in.lines = append(in.lines, l)
+	return l
+}
+
 func (in *intake) push(l *line, t *ticket) {
+	l.add(t)
+	in.count++
+	in.bytes += t.size
+}
+
+func (l *line) add(t *ticket) {
 	l.tickets = append(l.tickets, t)
 	if t.isUnloaded {
 		l.unloaded = append(l.unloaded, t)
 	}
 	l.hadParcel = l.hadParcel || t.parcel != nil
 	l.connections[t.connection]++
-	in.count++
-	in.bytes += t.size
 }
 
 func (in *intake) leave(l *line, t *ticket) {

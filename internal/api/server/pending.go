@@ -223,6 +223,8 @@ func (c *conn) encode(p *pending, r *request) {
 		p.encoded = kv.ForScripts(p.encoded, p.user, doubt)
 	case p.is(kv.Write), p.is(kv.Read):
 		p.encoded = kv.ForScripts(p.encoded, nil, doubt)
+	case p.is(kv.Watch):
+		p.encoded = c.server.options.Machine.DateWatch(p.encoded, doubt)
 	}
 	if p.is(kv.Write) {
 		p.encoded = c.forListeners(p.encoded, r)

@@ -126,6 +126,10 @@ func ForScripts(command []byte, user *access.User, doubt time.Duration) []byte {
 	if user == nil && doubt <= 0 {
 		return command
 	}
+	return withScripting(command, user, doubt)
+}
+
+func withScripting(command []byte, user *access.User, doubt time.Duration) []byte {
 	millis := (max(doubt, 0) + time.Millisecond - 1).Milliseconds()
 	longer := append(make([]byte, 0, 32+len(command)), formScripting)
 	longer = binary.AppendUvarint(longer, uint64(millis))
@@ -260,9 +264,6 @@ func (c *call) noteScriptWork(name []byte, work int) {
 func (e *estimator) addScript(args [][]byte) {
 	q := e.quote
 	q.scripted = true
-	if q.wantsAll {
-		e.Work += maxWork
-	}
 	if f, known := q.machine.forecasts.find(forecastKey{q.User(), xxh3.Hash(args[1])}); known {
 		e.Work += f.estimate()
 	} else {
@@ -274,9 +275,11 @@ func (e *estimator) addScript(args [][]byte) {
 // MeterInFull is Meter for a script that has been Outgrown. It gets the largest allowance, and waits for room for that.
 func (o Owner) MeterInFull(command []byte) []byte {
 	metered := o.Meter(command)
-	binary.BigEndian.PutUint16(metered[5:], 0)
+	askForAllWork(metered)
 	return metered
 }
+
+func askForAllWork(metered []byte) { binary.BigEndian.PutUint16(metered[5:], 0) }
 
 var replyScriptOutgrown = resp.AppendError(nil, errScriptOutgrown.Error())
 

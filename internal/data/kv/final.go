@@ -20,8 +20,8 @@ var (
 // The log may turn away any other write, and leave its token unused. The writes behind it on its
 // connection have their slots by then, so a copy that ran later would change places with them.
 //
-// A final write uses its token even if it outgrows its allowance. Its owner's quota is judged by
-// its origin, which can still refuse the writes behind it. So a quota can be overdrawn by the
+// A final write uses its token even if it outgrows its allowance, unless it is deferred with all behind it. Its owner's
+// quota is judged by its origin, which can still refuse the writes behind it. So a quota can be overdrawn by the
 // writes that are in flight.
 func MakeFinal(command []byte) []byte {
 	final := make([]byte, 0, 1+len(command))

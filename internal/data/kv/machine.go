@@ -97,6 +97,7 @@ type Machine struct {
 
 	watchTable *watchTable
 	fences     fences
+	suspended  suspensions
 	scripts    scripts
 	masters    masters
 
@@ -186,6 +187,7 @@ func (m *Machine) Reload() {
 	m.watches = loadWatches(m.state, m.horizon)
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
+	m.suspended = loadSuspensions(m.state)
 	m.scripts.cache.load(m.state)
 	m.scripts.clock.load(m.state)
 	m.scripts.budgets = loadScriptBudgets(m.state)
@@ -255,6 +257,8 @@ func (p *parser) parse(command []byte) staged {
 		return &forget{machine: m, through: wire.Slot(numberOf(command))}
 	case form == formLevel && size == numberSize:
 		return levelOp{machine: m, level: wire.Level(numberOf(command))}
+	case form == formResume && size == numberSize:
+		return resumeOp{machine: m, connection: numberOf(command)}
 	case form == formSetClock && size == setClockSize:
 		return setClock{clock: &m.scripts.clock, command: command}
 	case form == formTrim && size == numberSize:

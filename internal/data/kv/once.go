@@ -114,7 +114,7 @@ func (o *op) callOnce() []byte {
 	}
 	reply := o.call()
 	mayRunLater := o.outgrown() || o.retry.isUndone && o.hasToken()
-	if mayRunLater && !o.retry.final {
+	if o.deferral != nil || mayRunLater && !o.retry.final {
 		return reply // the token stays unused, so that the write can be sent again
 	}
 	w.Borrows = o.retry.borrows

@@ -27,6 +27,7 @@ type op struct {
 	stopped bool   // by a watch: see guardedOp
 	guarded bool   // it is part of a guardedOp
 	listed  bool   // it is part of a watchOp
+	isDated bool   // it is a WATCH that goes by the time: see DateWatch
 	isReap  bool   // its command is reapCommand
 	retry   retry  // if it is a ONCE write
 
@@ -68,6 +69,7 @@ type op struct {
 	watchRecord []byte
 	work        int
 	overdrawn   bool // it ran out of allowance, and had no effect
+	deferral    *machine.Deferral
 
 	lackedTime                  bool // a script needed the time, and was undone
 	runsScripts, flushesScripts bool
@@ -249,6 +251,7 @@ func (o *op) call() []byte {
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil
 		o.changes = nil
+		o.deferOverdraft(granted)
 	}
 	if c.hidden != nil {
 		reply = o.endHiddenKeys(reply)

@@ -53,12 +53,18 @@ func (e *estimator) foreseeOverdueKeys() {
 	}
 }
 
-// expectsOverdueKeys saves a formWaryRead two trips. Any other read lies between two writes of its
-// connection and cannot be sent again, so a key that cannot be looked at counts as overdue.
+// foresight is about the most by which other nodes' dates move the logClock while a command is on its way, in milliseconds.
+const foresight = 300
+
+// expectsOverdueKeys saves a formWaryRead two trips. Any other read would have its whole connection deferred,
+// or below version.Revised show the key. So a key that cannot be looked at counts as overdue, as does one that soon will be.
 func (e *estimator) expectsOverdueKeys() bool {
 	o, m := e.quote.op, e.quote.machine
 	hasOneTry := o.meter != formWaryRead
 	now := m.scripts.clock.at(o.earlyDate())
+	if hasOneTry {
+		now += foresight
+	}
 	memory := rationedDisk{m, 0}
 	var room [maxRecordHeader]byte
 	for i, key := range o.keys {
@@ -77,7 +83,24 @@ func (e *estimator) expectsOverdueKeys() bool {
 	return false
 }
 
-func (m *Machine) looksForOverdueKeys(o *op) bool { return o.command.Kind == Read && m.isMended() }
+func (m *Machine) looksForOverdueKeys(o *op) bool {
+	return o.isDated || o.command.Kind == Read && m.isMended()
+}
+
+// meetsUnmarkedOverdueKey reports whether the op names a key that is overdue, and that it may not end.
+func (o *op) meetsUnmarkedOverdueKey() bool {
+	m := o.machine
+	if o.mayEndKeys() || !m.looksForOverdueKeys(o) {
+		return false
+	}
+	now := m.scripts.clock.at(o.earlyDate())
+	for i, key := range o.keys {
+		if m.passedDeadline(key, o.hashes[i], now) != 0 {
+			return true
+		}
+	}
+	return false
+}
 
 func isOverdue(record []byte, now int64) bool {
 	deadline := deadlineIn(record)

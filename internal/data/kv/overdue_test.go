@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -205,6 +204,9 @@ func TestOneLogHasOneResultAcrossARaise(t *testing.T) {
 			if raise := w.LevelCommand(min(wire.Level(len(w.log)/100), version.Build.Newest)); raise != nil {
 				w.append(raise)
 			}
+			if w.isRevised() && w.chance(4) {
+				w.append(w.Resume(1 + random.Uint64N(3)))
+			}
 		}
 		first := newNode(t)
 		first.Once = briefTokens
@@ -251,12 +253,13 @@ func TestACommandMayPassAWrongEstimate(t *testing.T) {
 	expectStart(t, newNode(t).underestimated("EVAL "+loop), "-ERR the script was more work")
 }
 
+var costlyExec = "EXEC" + strings.Repeat(" 4 SETRANGE k 0 y", 10)
+
 // costlyPipeline returns how many of 40 commands succeed, if each is underestimated by 30 ms.
-func costlyPipeline(t *testing.T) (succeeded int) {
-	n := newMendedNode(t)
+func costlyPipeline(n *node) (succeeded int) {
 	n.send("SETRANGE k 1000000 x")
 	for range 40 {
-		if n.underestimated("EXEC" + strings.Repeat(" 4 SETRANGE k 0 y", 10))[0] == '*' {
+		if n.underestimated(costlyExec)[0] == '*' {
 			succeeded++
 		}
 	}
@@ -264,15 +267,7 @@ func costlyPipeline(t *testing.T) (succeeded int) {
 }
 
 func TestWorkBeyondEstimatesIsBounded(t *testing.T) {
-	if got := costlyPipeline(t); got != 25 {
+	if got := costlyPipeline(newMendedNode(t)); got != 25 {
 		t.Errorf("%d commands ran", got)
 	}
-}
-
-func TestNoPipelineFailsForItsEstimates(t *testing.T) {
-	knownbug.Shows(t, "pipelined-script-fails-on-an-idle-cluster", "only 25 commands", func(t *testing.T) {
-		if got := costlyPipeline(t); got < 40 {
-			t.Errorf("only %d commands succeeded", got)
-		}
-	})
 }

@@ -35,22 +35,36 @@ func (m *Machine) Fetch(buffer, key []byte, hash uint64, wholeValue bool) []byte
 
 // AppendLoads implements machine.Op.
 func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
-	if len(o.keys) == 0 || !o.readsKeys(true) {
+	if len(o.keys) == 0 {
 		return loads
 	}
-	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: o.command.Kind == Read && !o.isKeptRead()}
-	if o.blind() {
-		load.Keys = nil
-		load.Hashes = nil
-		for i, hash := range o.hashes {
-			if o.machine.deadlines.keys.mayHave(hash) {
-				load.Keys = append(load.Keys, o.keys[i])
-				load.Hashes = append(load.Hashes, hash)
-			}
+	forReply := o.command.Kind == Read && !o.isKeptRead()
+	if o.isDated || forReply && o.mayBeDeferred() { // Every node looks for overdue keys.
+		if load := o.loadOfDeadlines(); len(load.Keys) > 0 {
+			loads = append(loads, load)
 		}
+	}
+	if !o.readsKeys(true) {
+		return loads
+	}
+	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: forReply}
+	if o.blind() {
+		load = o.loadOfDeadlines()
 	}
 	o.addWalk(&load)
 	return append(loads, load)
+}
+
+// loadOfDeadlines is for the headers of those keys that may have a deadline.
+func (o *op) loadOfDeadlines() machine.Load {
+	load := machine.Load{User: o.user}
+	for i, hash := range o.hashes {
+		if o.machine.deadlines.keys.mayHave(hash) {
+			load.Keys = append(load.Keys, o.keys[i])
+			load.Hashes = append(load.Hashes, hash)
+		}
+	}
+	return load
 }
 
 // RequestLoad implements machine.Machine.

@@ -19,7 +19,7 @@ import (
 // Its allowance is one more than that number, in units of allowanceUnit.
 //
 // The first byte also says by which rules the command runs, since an entry must replay as it first
-// ran. Later changes go by the feature level. Two more forms are for reads: see formEndingRead.
+// ran. Later changes go by the feature level. For the other forms, see formEndingRead and formResent.
 const (
 	formMetered byte = 0x22
 
@@ -48,7 +48,7 @@ func (o Owner) Meter(command []byte) []byte {
 
 func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
 
-func isMeter(form byte) bool { return form >= formMeteredLax && form <= formWaryRead }
+func isMeter(form byte) bool { return form >= formMeteredLax && form <= formResent }
 
 // UserOf returns the user of a command, which is zero unless it comes from Meter.
 func UserOf(command []byte) admission.User {
@@ -199,6 +199,9 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	}
 	e.foreseeOverdueKeys()
 	e.Work = min(e.Work, maxWork)
+	if q.wantsAll {
+		e.Work = maxWork
+	}
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
 	e.NeedsClose = len(q.growth) > 0 || q.lifetimes.weight > 0
 	q.work = e.Work
@@ -211,6 +214,8 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 func (q *quote) Commit(inFlight int) []byte {
 	allowance := maxWork
 	switch {
+	case q.scripted && q.command[0] == formResent:
+		allowance = q.work
 	case q.scripted:
 		allowance = min(scriptLeeway*q.work+scriptSpare*maxWork/inFlight, maxWork)
 	case q.variable:

@@ -88,17 +88,20 @@ func (o *op) adjustAllowance() {
 		return
 	}
 	switch _, lead := budgets.lead(o); {
-	case lead > maxScriptLead && o.runsScripts && o.command.Kind == Write:
+	case lead > maxScriptLead && o.paysForAllItsWork() && o.command.Kind == Write:
 		o.allowance = min(o.allowance, o.entryWork()+minScriptAllowance)
 	case lead <= maxScriptLead && o.machine.isMended():
 		o.allowance = maxWork
 	}
 }
 
-// chargeBudget comes after it has run. A script pays for all its work, and any other command for what was not granted.
+// paysForAllItsWork is true of a script that is granted more than its origin has set aside. Any other op pays for what was not granted.
+func (o *op) paysForAllItsWork() bool { return o.runsScripts && o.meter != formResent }
+
+// chargeBudget comes after the op has run.
 func (o *op) chargeBudget(granted int) {
 	work := min(o.work, o.allowance) - granted
-	if o.runsScripts {
+	if o.paysForAllItsWork() {
 		work = min(o.work, o.allowance) - o.entryWork()
 	}
 	if work <= 0 || o.runsScripts && work < minBudgetedWork {

@@ -41,17 +41,24 @@ func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation
 
 // apply carries the command out as the current one of the running batch.
 func (s single) apply(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
-	s.Order(s.machine.batch.current())
+	m, o := s.machine, opOf(s.staged)
+	if o != nil {
+		if d := o.deferralBeforeRun(); d != nil {
+			*result = machine.Result{Reply: replyDeferred, User: o.user, Work: o.entryWork(), Size: s.size, Keys: len(o.keys), Deferral: d}
+			return m.suspend(changes, d)
+		}
+	}
+	s.Order(m.batch.current())
 	var endingWork int
-	if o := opOf(s.staged); o != nil {
+	if o != nil {
 		changes, endingWork = o.endOverdueKeys(changes, o.keys, o.hashes)
-		if endingWork > 0 && s.machine.stopsHere() {
+		if endingWork > 0 && m.stopsHere() {
 			return changes
 		}
 	}
 	s.run(result, wantReply)
 	result.Work += endingWork
-	return s.Settle(changes)
+	return m.suspend(s.Settle(changes), result.Deferral)
 }
 
 func (s single) Query() (result machine.Result) {
@@ -78,6 +85,7 @@ func (s single) run(result *machine.Result, wantReply bool) {
 	if o := opOf(s.staged); o != nil {
 		result.User = o.user
 		result.Keys = len(o.keys)
+		result.Deferral = o.deferral
 	} else if memo, ok := s.staged.(memoOp); ok {
 		result.User = memo.Footprint().User
 	}

@@ -140,8 +140,15 @@ func (t *watchTable) hold(id uint64, owner Owner, slot wire.Slot, keys [][]byte)
 	return w
 }
 
-// release ends a list, and returns its WATCHes, if it is held. It is for Order, and the
-// caller must pass them to free when it settles.
+// held returns a list's WATCHes, or nil.
+func (t *watchTable) held(id uint64) []*heldWatch {
+	if l := t.lists[id]; l != nil {
+		return l.watches
+	}
+	return nil
+}
+
+// release ends a list, and returns its WATCHes, if it is held. The caller must pass them to free when it settles.
 func (t *watchTable) release(id uint64) []*heldWatch {
 	l := t.lists[id]
 	if l == nil {

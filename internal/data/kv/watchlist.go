@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
@@ -51,6 +52,15 @@ func (l *WatchList) Watch(owner Owner, command []byte) []byte {
 	return append(appendNumber(nil, formWatch, l.id), owner.Claim(command)...)
 }
 
+// DateWatch comes before Watch, and takes what Doubt returns. The WATCH then ends its overdue keys
+// before it begins, so that their end is no change. Any goroutine may call it.
+func (m *Machine) DateWatch(command []byte, doubt time.Duration) []byte {
+	if !m.isRevised() {
+		return command
+	}
+	return withScripting(command, nil, doubt)
+}
+
 // Confirm takes the machine's reply to a WATCH, and reports whether that succeeded.
 func (l *WatchList) Confirm(keys [][]byte, reply []byte) bool {
 	if string(reply) != "+OK\r\n" {
@@ -93,13 +103,18 @@ func (p *parser) parseWatchOp(command []byte) staged {
 	if len(rest) == 0 || len(hashes)%8 != 0 {
 		return unreadable{err: errUnreadable}
 	}
+	owner, claimed := cutOwner(rest)
+	isDated := form == formWatch && claimed[0] == formScripting
+	if isDated {
+		rest = claimed
+	}
 	o, err := p.parseOp(rest)
 	if err != nil {
 		return unreadable{err: err}
 	}
 	if form == formWatch {
-		owner, _ := cutOwner(rest)
 		o.listed = true
+		o.isDated = isDated
 		return &watchOp{op: o, id: id, account: owner}
 	}
 	return &guardedOp{op: o, id: id, watchedKeys: len(hashes) / 8}
@@ -147,19 +162,19 @@ type guardedOp struct {
 	id          uint64
 	watchedKeys int
 
-	released []*heldWatch
-	expired  []*heldWatch
+	watches []*heldWatch
+	expired []*heldWatch
 }
 
 func (o *guardedOp) Order(slot wire.Slot) {
 	o.op.Order(slot)
 	o.expired = o.machine.watchTable.expire(o.horizon)
-	o.released = o.machine.watchTable.release(o.id)
+	o.watches = o.machine.watchTable.held(o.id)
 }
 
 func (o *guardedOp) Run(wantReply bool) []byte {
 	o.guarded = true
-	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys) || o.watchesAnOverdueKey()
+	o.stopped = !o.machine.watchTable.unchanged(o.watches, o.watchedKeys) || o.watchesAnOverdueKey()
 	reply := o.op.Run(wantReply)
 	if o.outgrown() { // That error says to send it again, but the watch has ended.
 		return resp.V3.AppendNull(nil)
@@ -169,7 +184,7 @@ func (o *guardedOp) Run(wantReply bool) []byte {
 
 // watchesAnOverdueKey is for the keys that the transaction does not name, and so has not ended.
 func (o *guardedOp) watchesAnOverdueKey() bool {
-	for _, w := range o.released {
+	for _, w := range o.watches {
 		for _, k := range w.keys {
 			if key := []byte(k.key); o.machine.passedDeadline(key, gate.Hash(key), o.clock) != 0 {
 				return true
@@ -180,8 +195,11 @@ func (o *guardedOp) watchesAnOverdueKey() bool {
 }
 
 func (o *guardedOp) Settle(changes []machine.Mutation) []machine.Mutation {
-	changes = o.machine.watchTable.free(changes, o.expired)
-	changes = o.machine.watchTable.free(changes, o.released)
+	table := o.machine.watchTable
+	changes = table.free(changes, o.expired)
+	if o.deferral == nil {
+		changes = table.free(changes, table.release(o.id))
+	}
 	return o.op.Settle(changes)
 }
 

@@ -34,6 +34,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Scripts {
 			n.traffic.addScripts()
 		}
+		if options.BriefKeys {
+			n.traffic.addBriefKeys()
+		}
 		if options.Edge {
 			n.traffic.addEdge()
 		}

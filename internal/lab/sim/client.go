@@ -158,8 +158,13 @@ func (p *process) encodeAs(args []string, connection uint64, isFinal bool) []byt
 		command = kv.MakeFinal(command)
 	}
 	_, words, _ := kv.CutOnce(toBytes(args))
-	if row, err := kv.Resolve(words); err == nil && (row.Kind == kv.Read || row.Kind == kv.Write) {
-		command = kv.ForScripts(command, nil, kv.Doubt(date, p.replica.Dating(), p.clock()))
+	doubt := kv.Doubt(date, p.replica.Dating(), p.clock())
+	switch row, err := kv.Resolve(words); {
+	case err != nil:
+	case row.Kind == kv.Read, row.Kind == kv.Write:
+		command = kv.ForScripts(command, nil, doubt)
+	case row.Kind == kv.Watch:
+		command = p.machine.DateWatch(command, doubt)
 	}
 	return command
 }

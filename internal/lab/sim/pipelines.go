@@ -18,6 +18,16 @@ func (t *traffic) addPipelines() {
 	}
 }
 
+// addBriefKeys makes half of all writes set keys that end before other nodes hear of them, and adds pipelines that meet those.
+func (t *traffic) addBriefKeys() {
+	setBriefly := func() []string { return append(t.set(), "PX", pick(t.World, "1", "5", "30")) }
+	t.writes = append(t.writes, slices.Repeat([]func() []string{setBriefly}, len(t.writes))...)
+	for range 2 {
+		client := &pipeliner{traffic: t, writeShare: 0.5}
+		t.every(t.scale(20*time.Millisecond, 200*time.Millisecond), client.send)
+	}
+}
+
 type pipeliner struct {
 	*traffic
 	writeShare float64

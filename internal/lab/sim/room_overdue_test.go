@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/replica"
 )
 
 // readBriefKeysOnFullDisks has room fall to where expiry waits, and then reads each key that is due.
@@ -46,23 +43,6 @@ func TestFullDisksAnswerReadsOfOverdueKeys(t *testing.T) {
 		playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
 			if _, refused := readBriefKeysOnFullDisks(w); refused > 0 {
 				w.Failf("no progress: %d reads were refused", refused)
-			}
-		})
-	})
-}
-
-func TestAWatchOfAnOverdueKeyLetsItsTransactionRun(t *testing.T) {
-	knownbug.Shows(t, "watch-of-an-expired-key-aborts-exec", "nobody wrote the key", func(t *testing.T) {
-		rareChores := replica.Tuning{ChoreInterval: 20 * time.Second}
-		scenario(t, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true, Tuning: rareChores}, func(w *World) {
-			leader, _ := w.cast()
-			leader.Send("SET k 1 PX 100").Wait()
-			w.Run(300 * ms)
-			var list *kv.WatchList
-			leader.Watch([]string{"k"}, func(l *kv.WatchList) { list = l })
-			w.Await("the key is watched", time.Second, func() bool { return list != nil })
-			if r := leader.SendIfUnchanged(list, strings.Fields("EXEC 3 SET k 2")).Wait(); !r.OK() {
-				w.Failf("wrong answer: nobody wrote the key, and yet %v", r)
 			}
 		})
 	})

@@ -94,6 +94,10 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 	}
 	result, changes := o.Op.Apply(slot, wantReply, changes)
 	o.node.spend(result.Work)
+	if d := result.Deferral; d != nil {
+		o.node.world.probes["a command was deferred"]++
+		o.node.world.probeIf(d.Follows, "a command was deferred behind another")
+	}
 	return result, changes
 }
 

@@ -73,6 +73,7 @@ type Options struct {
 
 	Scripts     bool // a chaotic run has the traffic of addScripts
 	Collections bool // and that of addCollections
+	BriefKeys   bool // and that of addBriefKeys
 
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool

@@ -125,6 +125,11 @@ func (s *Accounts) Fits(a *Account, excess int) bool {
 	return a.reserved+a.debt+excess <= s.window
 }
 
+// FitsAgain is Fits for a command that was admitted once, and then deferred. Debts since then hold back only new commands.
+func (s *Accounts) FitsAgain(a *Account, excess int) bool {
+	return a.reserved == 0 || a.reserved+excess <= s.window
+}
+
 // FitsWide is what a wide command must pass besides Fits. A user's first one goes alone.
 func (s *Accounts) FitsWide(a *Account, excess int) bool {
 	if a.reserved == 0 {

@@ -22,7 +22,7 @@ func init() {
 			{"replica.orderChores", `r.preloader.IsNeeded()`, `false`},
 		}},
 		{"loads/a_connection_keeps_its_order", "sim.TestACommandThatWaitsForItsKeysKeepsItsPlace/many_keys", wrongAnswer, []patch{
-			{"replica.intake.lineWith", `connection != 0`, `false`},
+			{"replica.line.has", `connection != 0`, `false`},
 		}},
 		{"loads/wide_commands_wait_apart", "sim.TestAWideCommandHoldsUpNoOtherConnectionOfItsUser", timing, []patch{
 			{"replica.ticket.awaits", `t.loads.request != nil`, `false`},

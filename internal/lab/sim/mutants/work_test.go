@@ -69,7 +69,7 @@ func init() {
 			{"replica.Replica.feedsFlood", `float64(r.origin.bytes) >= window`, `window < 0`},
 		}},
 		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{
-			{"replica.Replica.mayPass", `l.connections[t.connection] > 0`, `false`},
+			{"replica.Replica.mayPass", `l.has(t.connection)`, `false`},
 		}},
 		{"work/line_refuses_the_rest_of_a_pipeline", "sim.TestACommandThatWaitsTooLongTakesItsPipelineWithIt", wrongAnswer, []patch{
 			{"replica.Replica.refuseInLine", `t.connection != 0`, `false`},

@@ -1,0 +1,37 @@
+package mutants
+
+// These are the guards of commands that the log defers.
+func init() {
+	table = append(table, []mutant{
+		{"deferred/a_read_shows_no_overdue_key", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
+			{"kv.op.deferralBeforeRun", `!o.meetsUnmarkedOverdueKey()`, `true`},
+		}},
+		{"deferred/nothing_passes_in_the_log", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
+			{"kv.Machine.suspend", `d.Follows`, `true`},
+		}},
+		{"deferred/nothing_passes_at_the_origin", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
+			{"replica.putBack", `s != nil`, `false`},
+		}},
+		{"deferred/waiting_commands_stay_behind", "sim.TestAWaitingWriteStaysBehindADeferredOne", wrongAnswer, []patch{
+			{"replica.lineForDeferred", `in.moveConnection(d.Connection, old, l)`, ``},
+		}},
+		{"deferred/nothing_passes_a_lost_write", "sim.TestNothingPassesADeferredWriteWhoseTimeIsUp", wrongAnswer, []patch{
+			{"replica.takeBackDeferred", `breakSuspension(r, l)`, ``},
+		}},
+		{"deferred/nothing_passes_an_unseen_write", "sim.TestAConnectionGoesOnAfterASnapshotHasHiddenItsSuspension", wrongAnswer, []patch{
+			{"replica.lineForDeferred", `d.Follows`, `false`},
+		}},
+		{"deferred/a_wrong_estimate_fails_nothing", "sim.TestAWrongEstimateOnlyDelaysAPipeline", wrongAnswer, []patch{
+			{"kv.op.call", `o.deferOverdraft(granted)`, ``},
+		}},
+		{"deferred/a_watch_ends_overdue_keys", "sim.TestAWatchOfAnOverdueKeyLetsItsTransactionRun", wrongAnswer, []patch{
+			{"kv.Machine.DateWatch", `!m.isRevised()`, `true`},
+		}},
+		{"deferred/the_token_stays_unused", "kv.TestADeferredTransactionKeepsItsWatchAndItsToken", unitTest, []patch{
+			{"kv.op.callOnce", `o.deferral != nil`, `false`},
+		}},
+		{"R29/old_levels_defer_nothing", "kv.TestReleasedLevelsKeepTheirResults", unitTest, []patch{
+			{"kv.op.mayBeDeferred", `isRevised`, `isMended`},
+		}},
+	}...)
+}
