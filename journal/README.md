@@ -137,6 +137,7 @@ After [the design](../docs/design.md), in this order:
 |---|---|
 | [Types, TTLs and watches](commands.md) | They cost a plain key one byte. |
 | [Overdue keys](overdue-keys.md) | Only the log ends a key, so a read that meets one waits for it. |
+| [Deferred commands](deferred-commands.md) | The log puts off a command that its origin misjudged, with the rest of its connection. |
 | [Watches](watches.md) | No hash that a client can choose may change an answer. |
 | [Large collections](large-collections.md) | Trees of pages under hidden keys. |
 | [Lua](scripts.md) | Our own evaluator, with gopher-lua's parser. |

@@ -9,6 +9,7 @@ All of it but the part for caches applies from feature level 1. The code is in `
 - The state has one clock: the newest date that any write's origin has vouched for. A date over 60 s behind sets it back. So does a chore, once it is 3 s ahead of the voters' clocks.
 - A write first ends its overdue keys, by the same code and with the same `EXPIRED` entry as the chore. A watched key that is overdue stops its transaction.
 - A read that meets an overdue key goes through the log, marks its keys, and ends them. It is refused after 2 s. `KEYS` and `SCAN` send such a read, and start again.
+- From level 2, a `WATCH` does the same. So does a read between two writes whose node has not foreseen the key, by being [deferred](deferred-commands.md).
 - A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
 
 ## Options
@@ -31,5 +32,5 @@ Those are the best of 24 short runs on a busy machine, so they are rough. They l
 ## What remains
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.
-- A read between two writes of one pipeline cannot be sent again. It [shows an overdue key](bugs/pipelined-read-shows-an-overdue-key.md), until the chore comes, if its origin has not yet applied the write that set the deadline. That takes a lifetime shorter than the node's lag.
+- Below feature level 2, a read between two writes of one pipeline [can show an overdue key](bugs/pipelined-read-shows-an-overdue-key.md).
 - A node whose time is in doubt goes by the state's clock alone.

@@ -56,8 +56,8 @@ Other commands get an allowance that is a true bound. No look at a script can gi
 
 So what a user has in flight from one node can turn out 16 times its window, which is two seconds of the loop at most. A peak starts at half a millisecond. It is forgotten the sooner the higher it is, since only a high one holds anybody back.
 
-From feature level 1, a script may pass its allowance while [its user's account in the log](bugs/pipelined-script-fails-on-an-idle-cluster.md) lasts. Otherwise one that outgrows it has no effect. Its origin sends it again with the largest allowance, if it is tagged or alone on its connection. In a pipeline, or on an edge's ordered connection, that would
-change the order, so the client gets an error that says to send it again.
+From feature level 1, a script may pass its allowance while [its user's account in the log](bugs/pipelined-script-fails-on-an-idle-cluster.md) lasts. Otherwise one that outgrows it has no effect. From level 2 it is [deferred](deferred-commands.md) with the rest of its connection, and sent again with the largest allowance.
+Below that, only one that is tagged or alone on its connection is sent again.
 
 Compiling takes up to 43 ms, and nodes differ in what they have compiled. So it cannot count against the allowance. It counts toward the user's turns and debt, and a transaction is bounded by what it would cost a node that has compiled nothing.
 The test of accounts found a hole there: a source that does not compile was tried again for each of 4,000 steps. Origins refuse such a source, but the log must not rely on that.

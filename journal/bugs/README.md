@@ -38,8 +38,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [A read between two pipelined writes can show a key after its deadline](pipelined-read-shows-an-overdue-key.md)
-- [A pipelined script failed on an idle cluster](pipelined-script-fails-on-an-idle-cluster.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
@@ -51,7 +49,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
 - [`UNSUBSCRIBE` can miss an earlier message at a node that lags by over 1 s](unsubscribe-at-a-lagging-node-misses-a-message.md)
-- [A `WATCH` of a key that has just expired aborts its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 
 ## Recovery, old disks and forks
 
@@ -153,6 +150,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A transaction with too large a reply took effect](oversized-step-does-not-stop-transaction.md)
 - [PINGs between writes failed a pipeline at a node](ping-between-writes-fails-a-pipeline.md)
 - [Pipelined pops failed with "values grew", although nothing grew](pipelined-pops-fail-though-nothing-grew.md)
+- [A pipelined script failed on an idle cluster](pipelined-script-fails-on-an-idle-cluster.md)
 - [A plain read could get an error that is meant for writes](read-gets-a-writes-error.md)
 - [A refused EXEC left its transaction open for the next caller](refused-exec-leaves-its-transaction-open.md)
 - [After a refused ONCE MULTI, the steps ran one by one](refused-multi-runs-its-steps-unwatched.md)
@@ -175,10 +173,12 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
 - [`SCAN` failed on a healthy cluster while many keys fell due](mass-expiry-fails-a-scan.md)
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
+- [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
 - [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
+- [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 - [A minority of wrong clocks could end keys early](wrong-minority-ends-keys.md)
 
 ## Takeovers and stalls

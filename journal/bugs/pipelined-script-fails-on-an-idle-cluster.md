@@ -1,19 +1,21 @@
 # A pipelined script failed on an idle cluster
 
-Status: partly fixed.
+Status: fixed. The whole fix applies from feature level 2.
 
 Found by the developers, and shown by a test of the commands by someone who did not write them.
 
-**How it showed.** In 300 pipelined runs of one script, the one that looped 20,000 times got `ERR the command outgrew its estimate`.
+**How it showed.** In 300 pipelined runs of one script, the one that looped 20,000 times got `ERR the command outgrew its estimate`. The later ones ran.
 
-**Cause.** A script's allowance comes from its earlier runs, and a pipelined one cannot be sent again without changing the order.
+**Cause.** A script's allowance comes from its earlier runs, and a pipelined one could not be sent again without changing the order.
 
-**Fix.** From feature level 1, any command may pass its allowance, up to the limit on work. The log's own account of each user pays for that, so the excess stays bounded: 750 ms of work ahead of the log's clock.
+**Fix.** From feature level 1, any command may pass its allowance while its user's account in the log lasts. That is 750 ms of work, so the 26th of 40 large commands still failed.
+From level 2 the log then [defers](../deferred-commands.md) the command and the rest of its connection, and their node sends them again with better estimates.
 
-**What is left.** Once that account is spent, commands fail as before, and later ones of the connection may pass them. That takes some 25 commands of the greatest size at once, all estimated low.
-To mend it, the log would have to stop the rest of that connection, and its node or edge send them all again. That is not built.
+**Limits.** A write is still answered within 4 s. What cannot start in that time gets `TRYAGAIN`, with all behind it, as in any overload.
+A read that only its own node runs cannot be deferred. It gets `NOLEASE` once its user's reads have passed their estimates by 750 ms.
 
-**Tests.** `kv.TestACommandMayPassAWrongEstimate` and `TestWorkBeyondEstimatesIsBounded`. `TestNoPipelineFailsForItsEstimates` shows what is left, and is expected to fail.
+**Tests.** `kv.TestACommandMayPassAWrongEstimate`, `kv.TestWorkBeyondEstimatesIsBounded`, `sim.TestAWrongEstimateOnlyDelaysAPipeline` and `sim.TestTooMuchUnforeseenWorkIsRefusedInOrder`.
+The third takes the place of a test of the state machine alone, which could not send a command again.
 The offence `surprising-scripts` of `lab/abuse` demanded this bug's error. It now demands that of the limit on work.
 
-**Cost.** One user's wrong estimates can hold up the log for about 750 ms, as its scripts already could.
+**Cost.** One user's wrong estimates can hold up the log for about 750 ms, as its scripts already could. Its deferred commands may then take half of the applier for 2 s.

@@ -92,9 +92,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
 | source | 1 MiB, 50,000 tokens and a nesting of 200. About 150 KB of different sources in one `MULTI`. |
 | recursion | A few thousand calls, tail calls included. |
 
-A pipelined script can get `ERR the script was more work than this node had set aside for it`, once its user's commands have outgrown their estimates by 750 ms of work.
-It had no effect, and passes when you send it again. The node does that itself for a command that is tagged, or alone on its connection.
-Once a user's scripts have run for 750 ms longer than the time that has passed, all but its shortest get that error until time catches up.
+Once a user's scripts have run for 750 ms longer than the time that has passed, the log [defers](../deferred-commands.md) all but its shortest, and their nodes send them again at a slower pace.
 
 Scripts differ from Valkey's in these ways:
 
@@ -389,8 +387,8 @@ A costly command that does not fit waits for up to 1 s, and so do the commands b
 In a cluster without users, all clients share one such allowance, but cheap commands on other connections still pass.
 
 The estimate goes into the log with the command, along with something to spare: 64 Mi units divided by the number of commands that the user has in flight at that node.
-If writes through *another* node enlarge its keys by more than that meanwhile, and its user has [no account left](../bugs/pipelined-script-fails-on-an-idle-cluster.md) to cover that, the command gets `ERR the command's values grew while it was on its way`.
-It had no effect, and did not use its `ONCE` token, so send it again; the Go client does. A watched `EXEC` gets null instead, and a read that went through the log gets `NOLEASE`. Later commands of its pipeline do take effect.
+If writes through *another* node enlarge its keys by more than that meanwhile, and its user has [no account left](../bugs/pipelined-script-fails-on-an-idle-cluster.md) to cover that, the command is [deferred](../deferred-commands.md), and its node sends it again.
+A read that went through the log gets `NOLEASE` instead.
 
 ### The memory for tokens
 
