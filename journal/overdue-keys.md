@@ -6,10 +6,12 @@ Only the leader's chore ended keys, every 250 ms. So [a key was read after its t
 ## The design
 All of it but the part for caches applies from feature level 1. The code is in `kv/clock.go`, `kv/overdue.go` and `lending/expiry.go`.
 
-- The state has one clock: the newest date that any write's origin has vouched for. A date over 60 s behind sets it back. So does a chore, once it is 3 s ahead of the voters' clocks.
+- The state has one clock: the newest date that any write's origin has vouched for. A chore sets it back once it is 3 s ahead of the voters' clocks. At level 1, [so does a date over 60 s behind](bugs/late-write-sets-time-back.md).
 - A write first ends its overdue keys, by the same code and with the same `EXPIRED` entry as the chore. A watched key that is overdue stops its transaction.
 - A read that meets an overdue key goes through the log, marks its keys, and ends them. It is refused after 2 s. `KEYS` and `SCAN` send such a read, and start again.
 - From level 2, a `WATCH` does the same. So does a read between two writes whose node has not foreseen the key, by being [deferred](deferred-commands.md).
+- On [full disks](bugs/full-disks-refuse-reads-of-expired-keys.md), such a read marks its keys and moves the clock, but ends none.
+- The [reads in a connection's queue](bugs/expiring-keys-stall-a-connections-reads.md) end their keys together.
 - A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
 
 ## Options

@@ -134,6 +134,9 @@ type Quote interface {
 	// NeedsRoom returns how full the disks may be for the command to be taken.
 	NeedsRoom() Room
 
+	// FitTo makes the command keep within what NeedsRoom has said, on disks that are so full. It comes after the last Estimate.
+	FitTo(Room)
+
 	// Estimate bounds the work of the command by the present state. It may be repeated.
 	Estimate(Depth) Estimate
 

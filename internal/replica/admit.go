@@ -336,6 +336,7 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	r.pace(t)
 	if !t.read {
 		r.intake.accounts.Space(t.quote.User(), t.reserved)
+		t.quote.FitTo(r.life.room)
 	}
 	sharesSlot := !t.read && estimate.MayShareSlot && t.reserved <= maxSharingExcess
 	var until, stop time.Duration

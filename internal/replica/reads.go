@@ -131,9 +131,14 @@ func (r *Replica) readThroughLog(rd *read) {
 		rd.done(nil, errTooManyReads)
 		return
 	}
-	if r.life.room != machine.Ample && r.lacksRoom(r.cfg.Machine.Quote(rd.command).NeedsRoom()) {
-		rd.done(nil, machine.ErrDisksFull)
-		return
+	if r.life.room != machine.Ample {
+		quote := r.cfg.Machine.Quote(bytes.Clone(rd.command)) // A message may have it.
+		if r.lacksRoom(quote.NeedsRoom()) {
+			rd.done(nil, machine.ErrDisksFull)
+			return
+		}
+		quote.FitTo(r.life.room)
+		rd.command = quote.Bytes()
 	}
 	done := func(reply []byte, err error) {
 		if !rd.hasMetOverdueKey && bytes.Equal(reply, machine.ReplyOverdue) {

@@ -16,7 +16,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [The first takeover floods its links](first-takeover-floods-its-links.md)
 - [Tests failed by chance](flaky-tests.md)
-- [Full disks refuse reads and scans that meet an overdue key](full-disks-refuse-reads-of-expired-keys.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
@@ -170,7 +169,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A key was read after its TTL had run out](expired-key-is-read.md)
+- [Expiring keys stalled a connection's reads](expiring-keys-stall-a-connections-reads.md)
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
+- [Full disks refused reads and scans that met an overdue key](full-disks-refuse-reads-of-expired-keys.md)
+- [A late write set scripts' time back](late-write-sets-time-back.md)
 - [`SCAN` failed on a healthy cluster while many keys fell due](mass-expiry-fails-a-scan.md)
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)

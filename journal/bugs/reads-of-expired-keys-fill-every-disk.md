@@ -12,4 +12,4 @@ Found by a test of [the fix for expiry on full disks](expiry-fills-every-disk.md
 
 **Test.** `sim.TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions` failed before the fix, and has a mutant.
 
-**Cost.** [Those reads are refused](full-disks-refuse-reads-of-expired-keys.md) from half of the headroom on, and not from a quarter.
+**Cost.** At feature level 1, [those reads are refused](full-disks-refuse-reads-of-expired-keys.md) from half of the headroom on, and not from a quarter.

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -57,6 +58,8 @@ type backlog struct {
 
 	barrierRead *barrierRead // nil unless one is running
 	queuedPops  []*pending   // see atFront
+
+	earlyEndings earlyEndings
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -139,6 +142,7 @@ func (c *conn) postpone(r *request) {
 	p.Keys = p.keys
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
+		c.endOverdueKeysEarly(p)
 	}
 	c.order.Add(p)
 	if c.server.hold.Load() != nil || c.barred.Load() && p.isResendable() {
@@ -251,6 +255,9 @@ func (c *conn) discard(p *pending) {
 	c.endTrail(p)
 	if p.mayBlock {
 		c.blocking--
+	}
+	if p.is(kv.Write) {
+		c.earlyEndings.writtenAt = c.server.options.Machine.TimeAt(wire.Time{})
 	}
 	if !p.tagged {
 		c.lull.Answer()

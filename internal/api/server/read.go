@@ -120,7 +120,9 @@ func (l *localReader) init(o *Options, room int) {
 			l.out = r.appendLoan(l.out)
 		}
 		loanEnd := len(l.out)
+		l.ArrivedAt(r.arrivalTime)
 		l.out = l.Read(l.out, l.version, r.command, r.args, r.hashes)
+		l.ArrivedAt(0)
 		if loanEnd > l.start && !l.limitLoan() {
 			l.out = slices.Delete(l.out, l.start, loanEnd)
 		}

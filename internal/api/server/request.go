@@ -54,6 +54,8 @@ type request struct {
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
 
+	arrivalTime int64 // of a read that is queued: see endOverdueKeysEarly
+
 	tally *diagnosis.Tally
 	trail *trail // nil unless it is pending
 

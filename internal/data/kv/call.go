@@ -29,9 +29,10 @@ type call struct {
 	hashes []uint64
 
 	// op collects the changes. It is nil for a local read, which has a clock instead.
-	op         *op
-	clock      func() wire.Time
-	earlyClock func() wire.Time // see Reader.EndKeysBy
+	op          *op
+	clock       func() wire.Time
+	earlyClock  func() wire.Time // see Reader.EndKeysBy
+	arrivalTime int64            // see Reader.ArrivedAt
 
 	// staged lets a command see its own changes: see stage. It is usually nil.
 	staged map[string]change

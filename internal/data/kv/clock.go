@@ -13,8 +13,8 @@ import (
 
 // These are in milliseconds.
 const (
-	// maxClockLag is how far a command's own date may be behind the clock and still be raised. If it is
-	// further behind, the voters' clocks have been set back, and time must not stand still until they catch up.
+	// maxClockLag is how far a command's own date may be behind the clock and still be raised.
+	// Below version.Revised, one that is further behind sets the clock back.
 	maxClockLag = 60_000
 
 	// maxClockLead is how far the clock may be ahead of the voters' before the leader sets it back. A date
@@ -35,6 +35,9 @@ const (
 type logClock struct {
 	newest atomic.Int64 // local reads look at it too
 	saved  int64
+
+	isSteady atomic.Bool  // no date sets it back, but only the chore
+	hidden   atomic.Int64 // no formHidingRead has gone by a later time
 }
 
 func (c *logClock) load(state machine.Scanner) {
@@ -44,6 +47,7 @@ func (c *logClock) load(state machine.Scanner) {
 		return false
 	})
 	c.newest.Store(c.saved)
+	c.hidden.Store(c.saved)
 }
 
 func (c *logClock) save(changes []machine.Mutation, spare *spare) []machine.Mutation {
@@ -57,7 +61,7 @@ func (c *logClock) save(changes []machine.Mutation, spare *spare) []machine.Muta
 
 // raise returns what the clock says once it has been shown a date.
 func (c *logClock) raise(date int64) int64 {
-	if newest := c.newest.Load(); date < newest && newest-date <= maxClockLag {
+	if newest := c.newest.Load(); date < newest && (newest-date <= maxClockLag || c.isSteady.Load()) {
 		return newest
 	}
 	return date
@@ -94,8 +98,11 @@ func (o *op) orderTime() {
 	switch {
 	case m.isMended():
 		o.clock = clock.at(o.earlyDate())
-		if o.mayEndKeys() && o.clock != clock.newest.Load() {
+		if o.marksKeys() && o.clock != clock.newest.Load() {
 			clock.newest.Store(o.clock)
+		}
+		if o.meter == formHidingRead {
+			clock.hidden.Store(o.clock)
 		}
 		if o.runsScripts {
 			o.toldTime = o.clock
@@ -159,5 +166,8 @@ type setClock struct {
 }
 
 func (s setClock) Order(number) {
-	s.clock.newest.CompareAndSwap(int64(numberOf(s.command)), int64(binary.BigEndian.Uint64(s.command[numberSize:])))
+	to := int64(binary.BigEndian.Uint64(s.command[numberSize:]))
+	if s.clock.newest.CompareAndSwap(int64(numberOf(s.command)), to) {
+		s.clock.hidden.Store(0)
+	}
 }

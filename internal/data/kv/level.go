@@ -74,7 +74,12 @@ func (m *Machine) loadLevel() {
 		level = n
 		return true
 	})
+	m.setLevel(wire.Level(level))
+}
+
+func (m *Machine) setLevel(level wire.Level) {
 	m.scripts.level.Store(uint32(level))
+	m.scripts.clock.isSteady.Store(m.isRevised())
 }
 
 type levelOp struct {
@@ -88,6 +93,6 @@ func (o levelOp) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.level <= m.Level() {
 		return changes
 	}
-	m.scripts.level.Store(uint32(o.level))
+	m.setLevel(o.level)
 	return append(changes, m.record(recordLevel, uint64(o.level), []byte{1}))
 }

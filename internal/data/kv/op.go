@@ -173,7 +173,7 @@ func (o *op) findFootprint(conn uint64) {
 func (o *op) Footprint() machine.Footprint {
 	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, User: o.user}
 	f.Quick = o.command.Keys.Step != 0 && len(o.keys) == 1 && o.size <= maxQuickSize && !o.mayWalkFar()
-	if o.mayEndKeys() && o.command.Keys != noKeys {
+	if o.marksKeys() && o.command.Keys != noKeys {
 		f.Writes = true
 		f.Total = o.command.Keys == everything || o.flushesScripts
 	}

@@ -17,15 +17,22 @@ import (
 //   - A write first ends those of its keys that the logClock has passed, as the leader's chore would have.
 //   - A read that meets such a key is given up. It goes through the log, marks its keys, and ends them likewise.
 //
-// These two stand in place of formMetered, before a read:
+// These stand in place of formMetered, before a read:
 const (
 	formEndingRead byte = 0x23
 
 	// formWaryRead marks no key. It replies machine.ReplyOverdue if it should have been a formEndingRead.
 	formWaryRead byte = 0x24
+
+	// formHidingRead is a formEndingRead for disks that have no room for the end of a key. It finds the keys
+	// absent, and saves only the logClock. That keeps any later command from finding them.
+	formHidingRead byte = 0x26
 )
 
-// mayEndKeys reports whether the op's keys are marked, so that it may change them.
+// marksKeys reports whether no node can read the op's keys without it, once it has run anywhere.
+func (o *op) marksKeys() bool { return o.mayEndKeys() || o.meter == formHidingRead }
+
+// mayEndKeys reports whether the op may change its keys.
 func (o *op) mayEndKeys() bool { return o.command.Kind == Write || o.meter == formEndingRead }
 
 // PrepareRead implements machine.Machine.
@@ -47,10 +54,37 @@ func (m *Machine) PrepareRead(read []byte, hasMetOverdueKey bool) []byte {
 
 // foreseeOverdueKeys makes a formEndingRead of a read whose origin expects it to need that.
 func (e *estimator) foreseeOverdueKeys() {
-	if o := e.quote.op; e.quote.machine.looksForOverdueKeys(o) && e.expectsOverdueKeys() {
-		o.meter = formEndingRead
-		e.quote.command[0] = formEndingRead
+	q := e.quote
+	if !q.op.marksKeys() && q.machine.looksForOverdueKeys(q.op) && e.expectsOverdueKeys() {
+		q.setMeter(formEndingRead)
 	}
+}
+
+func (q *quote) setMeter(form byte) {
+	q.op.meter = form
+	q.command[0] = form
+}
+
+// EndingRead returns a read that ends those of some keys that are overdue by now, which comes from TimeAt.
+func EndingRead(owner Owner, keys [][]byte, now int64) []byte {
+	read := owner.Meter(appendBody([]byte{formClient}, nil, now, "EXISTS", keys))
+	read[0] = formEndingRead
+	return read
+}
+
+// TimeAt returns the time by which keys are overdue for a read, or zero if none is. It takes
+// what calendar.Dating.Overdue returns. Any goroutine may call it.
+func (m *Machine) TimeAt(now wire.Time) int64 {
+	if !m.isMended() {
+		return 0
+	}
+	return m.scripts.clock.at(now.Wall.Milliseconds())
+}
+
+// IsOverdue reports whether a key is in memory, and overdue by what TimeAt has returned.
+func IsOverdue(memory Memory, key []byte, hash uint64, now int64) bool {
+	header, _, _ := memory.GetFromMemory(nil, key, hash, maxRecordHeader)
+	return isOverdue(header, now)
 }
 
 // foresight is about the most by which other nodes' dates move the logClock while a command is on its way, in milliseconds.
@@ -90,7 +124,7 @@ func (m *Machine) looksForOverdueKeys(o *op) bool {
 // meetsUnmarkedOverdueKey reports whether the op names a key that is overdue, and that it may not end.
 func (o *op) meetsUnmarkedOverdueKey() bool {
 	m := o.machine
-	if o.mayEndKeys() || !m.looksForOverdueKeys(o) {
+	if o.marksKeys() || !m.looksForOverdueKeys(o) {
 		return false
 	}
 	now := m.scripts.clock.at(o.earlyDate())
@@ -215,6 +249,9 @@ func (c *call) unlessOverdue(i int, record []byte) []byte {
 
 // hides reports whether the call will end a key, and so finds it absent. A call that may not is given up instead.
 func (c *call) hides(i int, deadline int64) bool {
+	if o := c.op; o != nil && o.meter == formHidingRead {
+		return deadline <= o.clock
+	}
 	if o := c.op; o != nil && o.mayEndKeys() {
 		if deadline > o.clock || o.isReap {
 			return false
@@ -238,6 +275,8 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 		return false
 	case c.op != nil:
 		date = c.op.earlyDate()
+	case c.arrivalTime != 0:
+		return deadline <= max(c.arrivalTime, c.scripts.clock.hidden.Load())
 	case c.earlyClock != nil:
 		date = c.earlyClock().Wall.Milliseconds()
 	}
@@ -246,6 +285,9 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 
 // EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Overdue has it.
 func (r *Reader) EndKeysBy(clock func() wire.Time) { r.call.earlyClock = clock }
+
+// ArrivedAt has the next reads show the keys that were alive at some earlier time, which comes from TimeAt. Zero is the present.
+func (r *Reader) ArrivedAt(time int64) { r.call.arrivalTime = time }
 
 // Expiry returns when the first of the last read's keys ends, on the monotonic clock, if any does.
 func (r *Reader) Expiry() (at time.Duration, expires bool) {

@@ -48,7 +48,7 @@ func (o Owner) Meter(command []byte) []byte {
 
 func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
 
-func isMeter(form byte) bool { return form >= formMeteredLax && form <= formResent }
+func isMeter(form byte) bool { return form >= formMeteredLax && form <= formHidingRead }
 
 // UserOf returns the user of a command, which is zero unless it comes from Meter.
 func UserOf(command []byte) admission.User {

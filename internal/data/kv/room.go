@@ -23,6 +23,9 @@ func (q *quote) NeedsRoom() machine.Room {
 	if q.op.isKeptRead() { // Its reply is saved.
 		return machine.Scarce
 	}
+	if q.canHide() {
+		return machine.Exhausted
+	}
 	room := q.op.command.needsRoom()
 	(&estimator{quote: q}).foreseeOverdueKeys()
 	if q.op.meter == formEndingRead { // It does the chore's work.
@@ -32,6 +35,21 @@ func (q *quote) NeedsRoom() machine.Room {
 		room = min(room, command.needsRoom())
 	}
 	return room
+}
+
+// canHide reports whether the command can become a formHidingRead, which needs no room.
+func (q *quote) canHide() bool { return q.op.command.Kind == Read && q.machine.isRevised() }
+
+func (q *quote) FitTo(room machine.Room) {
+	if room <= roomForExpiry {
+		return
+	}
+	if q.parse(); q.op == nil || !q.canHide() {
+		return
+	}
+	if q.op.meter == formEndingRead || q.op.opScripts != nil {
+		q.setMeter(formHidingRead)
+	}
 }
 
 // needsRoom takes any write that it does not know to add data.

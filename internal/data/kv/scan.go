@@ -101,9 +101,12 @@ type Scan struct {
 	counting bool // DBSIZE
 	cursor   uint64
 
+	machine *Machine
 	now     int64    // by which keys are overdue, or zero
 	overdue [][]byte // those that the last Run would have shown
 	through []byte   // the last key that this step can end, or nil
+
+	ended map[string]bool // by TakeEnding; full disks still have them
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
@@ -131,18 +134,22 @@ func (s *Scan) Unbounded() bool { return !s.stepwise }
 
 // EndKeysBy has Run refuse to show a key that is overdue by now, which is as for a Reader.
 func (s *Scan) EndKeysBy(m *Machine, now wire.Time) {
-	if m.isMended() {
-		s.now = m.scripts.clock.at(now.Wall.Milliseconds())
-	}
+	s.now = m.TimeAt(now)
+	s.machine = m
 }
 
-// TakeEnding returns a read that ends the keys for which Run has refused, or nil. The scan can then start again.
+// TakeEnding returns a read that ends the keys for which Run has refused, or nil. Once that is answered, the scan can start again.
 func (s *Scan) TakeEnding(owner Owner) []byte {
 	if s.overdue == nil {
 		return nil
 	}
-	read := owner.Meter(appendBody([]byte{formClient}, nil, s.now, "EXISTS", s.overdue))
-	read[0] = formEndingRead
+	if s.ended == nil {
+		s.ended = map[string]bool{}
+	}
+	for _, key := range s.overdue {
+		s.ended[string(key)] = true
+	}
+	read := EndingRead(owner, s.overdue, s.now)
 	s.overdue = nil
 	return read
 }
@@ -160,6 +167,9 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 	from, known := cursors.find(s.cursor)
 	if !known {
 		return resp.AppendError(nil, errUnknownCursor.Error())
+	}
+	if m := s.machine; m != nil && m.isRevised() && s.ended == nil { // Its barrier may have brought a formHidingRead.
+		s.now = max(s.now, m.scripts.clock.hidden.Load())
 	}
 	var reply []byte
 	switch keys, count, next := s.collect(ctx, state, from); {
@@ -196,8 +206,9 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		}
 		budget := legacyLimit // more than any key needs
 		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
-			keys, count = resp.AppendBulk(keys, key), count+1
-			if isOverdue(record, s.now) {
+			if !isOverdue(record, s.now) {
+				keys, count = resp.AppendBulk(keys, key), count+1
+			} else if !s.ended[string(key)] {
 				s.overdue = append(s.overdue, bytes.Clone(key))
 				overdueBytes += len(key)
 			}

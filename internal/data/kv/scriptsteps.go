@@ -31,7 +31,7 @@ type cacheAccess interface {
 // orderScripts is Order for an op that has an EVAL or a SCRIPT.
 func (o *op) orderScripts() {
 	var cache cacheAccess = cacheChange{&o.machine.scripts.cache}
-	if o.previewsCache() {
+	if o.previewsCache() || o.meter == formHidingRead { // The second has no room to save a source.
 		cache = &cachePreview{cache: &o.machine.scripts.cache}
 	}
 	for command, step := range o.steps() {

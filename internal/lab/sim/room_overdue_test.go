@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -16,9 +15,11 @@ func readBriefKeysOnFullDisks(w *World) (leader *Node, refused int) {
 	w.Run(due + time.Second - w.Now())
 	for i := range briefKeys {
 		leader.onLoop(fromWrites, func(p *process) {
-			p.replica.Read(offender.Meter(p.encode([]string{"GET", briefKey(i)}, 0)), func(_ []byte, err error) {
+			p.replica.Read(offender.Meter(p.encode([]string{"GET", briefKey(i)}, 0)), func(reply []byte, err error) {
 				if err != nil {
 					refused++
+				} else if string(reply) != "_\r\n" {
+					w.Failf("wrong answer: an overdue key was read as %q", reply)
 				}
 			})
 		})
@@ -39,11 +40,10 @@ func TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions(t *testing.T) {
 }
 
 func TestFullDisksAnswerReadsOfOverdueKeys(t *testing.T) {
-	knownbug.Shows(t, "full-disks-refuse-reads-of-expired-keys", "reads were refused", func(t *testing.T) {
-		playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
-			if _, refused := readBriefKeysOnFullDisks(w); refused > 0 {
-				w.Failf("no progress: %d reads were refused", refused)
-			}
-		})
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
+		if _, refused := readBriefKeysOnFullDisks(w); refused > 0 {
+			w.Failf("no progress: %d reads were refused", refused)
+		}
+		setRoom(machine.Ample, w.Nodes()...)
 	})
 }

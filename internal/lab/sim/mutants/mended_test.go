@@ -33,7 +33,7 @@ func init() {
 			{"kv.Machine.PrepareRead", `read[0] = formWaryRead`, ``},
 		}},
 		{"expiry/a_read_that_ends_keys_marks_them", "kv.TestAReadBetweenWritesEndsItsOverdueKeyAtOnce", unitTest, []patch{
-			{"kv.op.Footprint", `o.mayEndKeys()`, `o.command.Kind == Write`},
+			{"kv.op.Footprint", `o.marksKeys()`, `o.command.Kind == Write`},
 		}},
 		{"expiry/a_write_ends_its_keys", "kv.TestAWriteEndsTheOverdueKeysThatItNames", unitTest, []patch{
 			{"kv.op.endOverdueKeys", `!o.mayEndKeys()`, `true`},
@@ -48,7 +48,7 @@ func init() {
 			{"kv.guardedOp.Run", ` || o.watchesAnOverdueKey()`, ``},
 		}},
 		{"expiry/a_scan_starts_again", "server.TestAScanShowsNoOverdueKey", unitTest, []patch{
-			{"kv.Scan.EndKeysBy", `m.isMended()`, `false`},
+			{"kv.Scan.EndKeysBy", `m.TimeAt(now)`, `0`},
 		}},
 		{"expiry/a_guess_ends_no_key", "kv.TestAKeyEndsOnlyByATimeThatItsOriginVouchesFor", unitTest, []patch{
 			{"kv.op.earlyDate", `o.doubt == totalDoubt`, `false`},

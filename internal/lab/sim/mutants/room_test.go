@@ -16,7 +16,7 @@ func init() {
 			{"replica.choreRoom.admits", `c.overdrawn >= choreOverdraft`, `false`},
 		}},
 		{"room/reads_end_no_keys_without_room", "sim.TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions", unbounded, []patch{
-			{"kv.quote.NeedsRoom", `q.op.meter == formEndingRead`, `false`},
+			{"kv.quote.FitTo", `q.op.meter == formEndingRead`, `false`},
 		}},
 		{"room/logged_reads_are_paced", "sim.TestReadsThroughTheLogArePacedOnFullDisks", unbounded, []patch{
 			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},

@@ -1,0 +1,72 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// readOnFullDisks fails unless the read marks its keys, and saves only the time.
+func (n *node) readOnFullDisks(read []byte) (reply string) {
+	n.t.Helper()
+	quote := n.Quote(read)
+	if room := quote.NeedsRoom(); room != machine.Exhausted {
+		n.t.Fatalf("%q needs disks that are %v", read, room)
+	}
+	quote.Estimate(machine.Thorough)
+	quote.FitTo(machine.Exhausted)
+	read = quote.Commit(1)
+	reply, changes := n.applySlot(read)
+	if !n.Parse(read).Footprint().Writes || len(changes) > 1 {
+		n.t.Errorf("%q marks no key, or has made the changes %v", read, changes)
+	}
+	return reply
+}
+
+func TestAKeyThatFullDisksHideStaysAbsent(t *testing.T) {
+	const due = 1_000_100
+	for _, line := range []string{"GET bull:k", "EVAL_RO " + relay + " 1 bull:other GET bull:k"} {
+		n := newRevisedNode(t)
+		n.expectAt(due-100, "SET bull:k 5 PX 100", "+OK")
+		expectStart(t, n.readOnFullDisks(n.dated(due, 0, line)), "_")
+
+		slowClock := func() wire.Time { return wallAt(due - 50) }
+		reader := n.NewReader(n.state, slowClock)
+		reader.EndKeysBy(slowClock)
+		for _, arrival := range []int64{0, due - 50} {
+			reader.ArrivedAt(arrival)
+			if _, isLocal := readLocally(reader, "GET bull:k"); isLocal {
+				t.Error("a node with a slow clock shows the key")
+			}
+		}
+		n.restart()
+		n.expectAt(1000, "PERSIST bull:k", ":0")
+	}
+}
+
+func TestFullDisksAnswerAScan(t *testing.T) {
+	n := newRevisedNode(t)
+	n.expectAt(1000, execOf("SET a 1 PX 100", "SET b 1"), "*2 +OK +OK")
+	scan, err := ParseScan(words("KEYS *"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	scan.EndKeysBy(n.Machine, wallAt(1050)) // This node lags, and its clock is slow.
+	n.readOnFullDisks(n.dated(1100, 0, "GET a"))
+	scan.Run(t.Context(), n.state, new(Cursors))
+	n.readOnFullDisks(scan.TakeEnding(0))
+	expectStart(t, oneLine(scan.Run(t.Context(), n.state, new(Cursors))), "*1 $1 b")
+}
+
+func TestALateWriteDoesNotSetTheClockBack(t *testing.T) {
+	const tellTime = "EVAL " + relay + " 0 TIME"
+	n := newRevisedNode(t)
+	n.expectAt(100_000, tellTime, "*2 $3 100 $1 0")
+	n.restart()
+	n.expectAt(30_000, tellTime, "*2 $3 100 $1 0")
+	for _, chore := range withoutTicks(n.Chores(wallAt(40_000))) { // The voters' clocks have been set back.
+		n.applySlot(chore)
+	}
+	n.expectAt(41_000, tellTime, "*2 $2 41 $1 0")
+}

@@ -1,0 +1,19 @@
+package mutants
+
+// These are the guards of keys that are overdue, and not yet ended.
+func init() {
+	table = append(table, []mutant{
+		{"overdue/full_disks_answer", "sim.TestFullDisksAnswerReadsOfOverdueKeys", noProgress, []patch{
+			{"kv.quote.canHide", `q.machine.isRevised()`, `false`},
+		}},
+		{"overdue/full_disks_hide", "sim.TestFullDisksAnswerReadsOfOverdueKeys", wrongAnswer, []patch{
+			{"kv.call.hides", `deadline <= o.clock`, `false`},
+		}},
+		{"overdue/no_queued_read_shows_a_hidden_key", "kv.TestAKeyThatFullDisksHideStaysAbsent", unitTest, []patch{
+			{"kv.op.orderTime", `o.meter == formHidingRead`, `false`},
+		}},
+		{"overdue/no_date_sets_the_clock_back", "kv.TestALateWriteDoesNotSetTheClockBack", unitTest, []patch{
+			{"kv.logClock.raise", `c.isSteady.Load()`, `false`},
+		}},
+	}...)
+}
