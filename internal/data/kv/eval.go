@@ -37,6 +37,8 @@ type scriptState struct {
 	localTime  int64 // see toldTime
 	compiling  int   // the work that this node has done to compile them
 
+	jobWork int // see allowForJob
+
 	effects []byte // the commands that have changed keys, as a client would send them
 
 	// See mayCompile.

@@ -20,6 +20,12 @@ const (
 	// Nothing loads an undeclared key ahead of its script, so the loop may have to wait for the disk.
 	// This lets a script touch about 1,300.
 	workPerUndeclaredKey = 48 << 10
+	maxUndeclaredKeys    = maxWork / workPerUndeclaredKey
+
+	// Job queues move up to 1,000 jobs in one script, and their users cannot split that. So from version.Revised
+	// on, each undeclared key raises a write's limit on work. That is enough for jobs of about 20 kB.
+	workPerJob = 192 << 10
+	maxJobWork = 4 * maxWork
 
 	// A script with more than fewKeys gets an index of them.
 	fewKeys = 8
@@ -125,7 +131,7 @@ func (h *scriptHost) pinOnlyKey() (unpin func()) {
 
 // grantSteps turns what is left of the allowance into steps.
 func (h *scriptHost) grantSteps() int {
-	h.steps = max(min(h.allowance, maxWork)-h.spent(), 0) / workPerScriptStep
+	h.steps = max(min(h.allowance, maxWork+h.jobWork)-h.spent(), 0) / workPerScriptStep
 	return h.steps
 }
 
@@ -258,10 +264,27 @@ func (h *scriptHost) addUndeclared(key []byte) {
 	h.admitted[string(key)] = key
 	if h.op != nil {
 		h.op.undeclared = append(h.op.undeclared, key)
+		h.allowForJob()
 	}
 	if h.afford(workPerUndeclaredKey) {
 		h.fetch(len(h.keys) - 1)
 	}
+}
+
+// allowForJob adds to an allowance that is the largest already. The number of undeclared keys stays as bounded as it was.
+func (h *scriptHost) allowForJob() {
+	o := h.op
+	hasLargest := o.allowance == maxWork+h.jobWork
+	if !hasLargest || o.command.Kind != Write || !h.isRevised() {
+		return
+	}
+	if len(o.undeclared) > maxUndeclaredKeys {
+		h.attempt(maxJobWork)
+		return
+	}
+	h.jobWork = min(h.jobWork+workPerJob, maxJobWork-maxWork)
+	o.allowance = maxWork + h.jobWork
+	h.allowance = o.allowance
 }
 
 // checkRight is for the keys of groups. The script's origin has checked those that it declares.

@@ -75,7 +75,11 @@ func (b scriptBudgets) lead(o *op) (now, lead time.Duration) {
 	// The logClock stands still for a while after the clocks have gone back.
 	now = time.Duration(min(clock, o.time+maxDateSpread.Milliseconds())) * time.Millisecond
 	lead = b[o.user] - now
-	if lead < 0 || lead > maxScriptLead+maxWork/workPerNanosecond { // Scripts cannot get that far ahead, so the clocks have been set back.
+	var longest time.Duration = maxWork / workPerNanosecond
+	if o.machine.isRevised() {
+		longest = maxJobWork / workPerNanosecond
+	}
+	if lead < 0 || lead > maxScriptLead+longest { // Scripts cannot get that far ahead, so the clocks have been set back.
 		lead = 0
 	}
 	return now, lead
