@@ -54,7 +54,7 @@ var (
 	// A client cannot know that its read went through the log, so it gets a read's usual refusal.
 	errReadOutgrown = errors.New("NOLEASE the read went through the log, and its values grew on the way: send it again")
 
-	// A local read pays nothing to enter the log, and so may well succeed.
+	// A local read pays nothing to enter the log, and so may well succeed. This is for levels below version.Revised.
 	errReadTooWide = errors.New("NOLEASE the read names too many keys to go to another node or through the log: split it, or send it by itself to a node that responds for its keys")
 
 	errTooManyKeys = fmt.Errorf("ERR a write may name at most %d keys: split it", MaxWrittenKeys)
@@ -115,7 +115,7 @@ func (c *call) overdraft() error {
 	switch {
 	case c.allowance >= maxWork && c.ranScript:
 		return errScriptTooLong
-	case c.allowance >= maxWork && isLoggedRead && c.spent()-c.op.entryWork() <= maxWork:
+	case c.allowance >= maxWork && isLoggedRead && !c.isRevised() && c.spent()-c.op.entryWork() <= maxWork:
 		return errReadTooWide
 	case c.allowance >= maxWork:
 		return errTooMuchWork
@@ -155,6 +155,15 @@ func (c *call) pastLegacyLimit() bool { return c.allowance == unmetered && c.han
 // entryWork is what an op costs before it runs.
 func (o *op) entryWork() int {
 	return workPerCommandByte*o.size + workPerArgument*len(o.args) + workPerLoggedKey*len(o.keys)
+}
+
+// waivedWork is the part of entryWork that does not count against the allowance. A read that some node could
+// answer by itself must succeed in the log too, since a watched one has no other way.
+func (o *op) waivedWork() int {
+	if o.command.Kind == Read && o.machine.isRevised() {
+		return o.entryWork()
+	}
+	return 0
 }
 
 // storeWork is the price of a change, with what it does to the index of deadlines.

@@ -244,9 +244,10 @@ func (o *op) call() []byte {
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
 	granted := o.allowance
 	o.adjustAllowance()
-	c.account = account{work: o.entryWork(), allowance: o.allowance}
+	waived := o.waivedWork()
+	c.account = account{work: o.entryWork() - waived, allowance: o.allowance}
 	reply := c.run(o.desk.reply[:0], o.command)
-	o.work = c.work
+	o.work = c.work + waived
 	o.chargeBudget(granted)
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil
