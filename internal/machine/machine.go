@@ -1,6 +1,10 @@
 package machine
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // Machine is the replicated state machine.
 //
@@ -143,6 +147,10 @@ type Quote interface {
 	// AwaitsExpiry reports whether the command should wait, by its last estimate, because it sets
 	// lifetimes and keys are ending late. hasJustCome says that it is not yet waiting for anything.
 	AwaitsExpiry(hasJustCome bool) bool
+
+	// Yields returns how long after its arrival the command should start, by its last estimate, so that
+	// a watched transaction can succeed. That falls to zero once one has.
+	Yields() time.Duration
 
 	// AppendLoads is as for an Op.
 	AppendLoads(loads []Load) []Load

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -99,6 +100,7 @@ const (
 	ownNode awaited = iota
 	farLoads
 	farParcel
+	watchersTurn // see package contention
 
 	// These are for commands that the log has deferred.
 	secondTry
@@ -168,7 +170,7 @@ func (r *Replica) take(t *ticket) {
 			t.loads = beginLoads(r, user, t.quote)
 		}
 	}
-	isReady := estimate.Known && t.isLoaded(r) && !in.awaitsExpiry(t, true)
+	isReady := estimate.Known && t.isLoaded(r) && !in.awaitsExpiry(t, true) && !t.yields(r)
 	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, t.awaits()))
 	if isReady && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
@@ -188,8 +190,12 @@ func (t *ticket) isLoaded(r *Replica) bool {
 	return !t.isUnloaded && t.loads.isOver(r) && !t.awaitsParcel(r)
 }
 
+func (t *ticket) yields(r *Replica) bool { return r.now.Mono < t.arrived+t.quote.Yields() }
+
 func (t *ticket) awaits() awaited {
 	switch {
+	case t.quote.Yields() > 0:
+		return watchersTurn
 	case t.parcel != nil:
 		return farParcel
 	case t.loads.request != nil:
@@ -206,6 +212,8 @@ func (l *line) giveUpAt(t *ticket) time.Duration {
 		return t.deadline - timeToRerun
 	case l.hadParcel:
 		return t.arrived + parcelPatience + 2*beat
+	case l.awaits == watchersTurn:
+		return t.arrived + contention.MaxTurn + lineTimeout
 	}
 	return t.arrived + lineTimeout
 }
@@ -434,6 +442,8 @@ func (r *Replica) advanceLine(l *line) {
 		switch {
 		case l.suspension != nil, !t.isLoaded(r):
 			return
+		case l.awaits == watchersTurn && t.yields(r):
+			return
 		case effort > maxLineEffort:
 			r.wakeIn(0)
 			return
@@ -462,7 +472,7 @@ func (r *Replica) advanceLine(l *line) {
 
 // expireLine refuses the commands that have waited too long.
 func (r *Replica) expireLine(l *line) {
-	if r.life.leaving && l.awaits >= secondTry { // Their clients must hear before the node stops.
+	if r.life.leaving && l.awaits >= watchersTurn { // Their clients must hear before the node stops.
 		r.refuseInLine(l, errLeaving, func(*ticket) bool { return true })
 	}
 	if len(l.tickets) == 0 || r.now.Mono < l.giveUpAt(l.tickets[0]) {

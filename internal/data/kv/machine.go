@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -117,6 +118,7 @@ type Machine struct {
 	largeHeaders largeHeaders
 	brake        expiry.Brake
 	forecasts    forecasts
+	turns        contention.Turns
 	userNames    userNames
 	queryDesks   sync.Pool
 	_            cpu.CacheLinePad
@@ -270,6 +272,7 @@ func (p *parser) parse(command []byte) staged {
 // Chores implements machine.Machine.
 func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.retries.Sweep()
+	m.turns.Age(now.Wall)
 	m.watches.sweep(m.horizon, sweptPerChores)
 	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
 	m.squeeze.review(&m.Retention)

@@ -41,5 +41,7 @@ func (o *op) costsTheSameInAnyState() bool {
 	return tariffOf(o.command, o.args).perByte == 0
 }
 
-// hasEarlyEstimate is false while keys are ending late, since that estimate has counted no lifetimes.
-func (q *quote) hasEarlyEstimate() bool { return q.early.Known && !q.machine.brake.IsOn() }
+// hasEarlyEstimate is false while some writes must wait, since that estimate has counted no lifetimes, and found no turn.
+func (q *quote) hasEarlyEstimate() bool {
+	return q.early.Known && !q.machine.brake.IsOn() && !q.machine.turns.IsOn()
+}

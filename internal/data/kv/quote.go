@@ -3,10 +3,12 @@ package kv
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/sys/flat"
 )
 
@@ -130,6 +132,9 @@ type quote struct {
 	growth   []growth
 
 	lifetimes lifetimes
+
+	turn *contention.Turn // see findTurn
+	date time.Duration
 }
 
 // A growth is how many bytes a write in flight may add to a key.
@@ -198,6 +203,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 		e.addRehearsal()
 	}
 	e.foreseeOverdueKeys()
+	q.findTurn()
 	e.Work = min(e.Work, maxWork)
 	if q.wantsAll {
 		e.Work = maxWork

@@ -62,6 +62,7 @@ type heldWatch struct {
 	owner Owner
 	cost  int
 	keys  []*watchedKey
+	date  int64 // zero after a restart, so no result may depend on it
 }
 
 type watchedKey struct {

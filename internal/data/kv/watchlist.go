@@ -137,6 +137,7 @@ func (o *watchOp) Order(slot wire.Slot) {
 	o.expired = table.expire(o.horizon)
 	if table.hasRoom(o.account, o.keys) {
 		o.held = table.hold(o.id, o.account, slot, o.keys)
+		o.held.date = o.time
 	}
 }
 
@@ -175,6 +176,7 @@ func (o *guardedOp) Order(slot wire.Slot) {
 func (o *guardedOp) Run(wantReply bool) []byte {
 	o.guarded = true
 	o.stopped = !o.machine.watchTable.unchanged(o.watches, o.watchedKeys) || o.watchesAnOverdueKey()
+	o.noteContention()
 	reply := o.op.Run(wantReply)
 	if o.outgrown() { // That error says to send it again, but the watch has ended.
 		return resp.V3.AppendNull(nil)

@@ -5,24 +5,21 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // Celery restores a task by such a loop, while each task of any other worker changes the key.
 // This client takes no time between WATCH and EXEC, so on Redis its first try would succeed.
 func TestATransactionOnABusyKeySucceedsInTheEnd(t *testing.T) {
-	knownbug.Shows(t, "celery-worker-hangs-restoring-tasks", "no progress: every try", func(t *testing.T) {
-		threeTrials(t, func(c *trial) {
-			c.lighten(200 * ms)
-			c.keepSending(c.leader, 1, 50*ms)
-			worker := c.anotherVoter()
-			for !worker.tryWatched("bulk", "SET restored 1") {
-				if c.Now()-c.start > 10*time.Second {
-					c.Failf("no progress: every try for 10 s has met a change of the key")
-				}
+	threeTrials(t, func(c *trial) {
+		c.lighten(200 * ms)
+		c.keepSending(c.leader, 1, 50*ms)
+		worker := c.anotherVoter()
+		for !worker.tryWatched("bulk", "SET restored 1") {
+			if c.Now()-c.start > 10*time.Second {
+				c.Failf("no progress: every try for 10 s has met a change of the key")
 			}
-			c.load.Stop()
-		})
+		}
+		c.load.Stop()
 	})
 }
 
