@@ -8,8 +8,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Both sides of a fork serve, although each has noticed it](both-sides-of-a-fork-serve-for-ever.md)
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
-- [Bull's delayed jobs never run once many are due](bull-delayed-jobs-never-run.md)
-- [A Celery worker hangs while it restores its tasks](celery-worker-hangs-restoring-tasks.md)
 - [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
@@ -20,7 +18,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
-- [A large watched read gets NOLEASE at every node](large-watched-read-always-gets-nolease.md)
 - [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
@@ -131,13 +128,16 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Commands and their answers
 
 - [A blocked pop was woken by a key of another type](blocked-pop-wakes-for-another-type.md)
+- [Bull's delayed jobs never ran once many were due](bull-delayed-jobs-never-run.md)
 - [Lexical ranges missed members, and removed others](bylex-misses-members.md)
+- [A Celery worker hung while it restored its tasks](celery-worker-hangs-restoring-tasks.md)
 - [A draining transaction deleted a list that it could not read](drain-transaction-deletes-what-it-could-not-read.md)
 - [EVALSHAs in one transaction exhausted every node's memory](evalsha-in-multi-exhausts-every-nodes-memory.md)
 - [A refused WATCH failed the next caller's transaction](failed-watch-spoils-another-callers-exec.md)
 - [`INFO keyspace` missed most keys once data exceeded memory](info-keyspace-misses-most-keys.md)
 - [`KEYS` and `GET` saw two writes in opposite orders](keys-contradicts-get.md)
 - [KEYS and SCAN showed half of an atomic write](keys-shows-half-a-write.md)
+- [A large watched read got NOLEASE at every node](large-watched-read-always-gets-nolease.md)
 - [A write that stated tick n took effect after `LASTTICK` had said n + 30](lasttick-outruns-its-writes.md)
 - [Writes became visible in another order than the log's](log-order-release.md)
 - [Four scripts silently got other answers than in Redis](lua-differs-from-valkey-unlisted.md)

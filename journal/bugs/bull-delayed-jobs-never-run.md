@@ -1,13 +1,21 @@
-# Bull's delayed jobs never run once many are due
+# Bull's delayed jobs never ran once many were due
 
-Status: open.
+Status: fixed. The fix applies from feature level 2.
 
 Found by the review that listed the bugs of c38c3840, on real processes.
 
 **How it showed.** With Bull 4.16.5, 800 to 1,000 delayed jobs fell due together. None ran, nor did one that was added later. Every 5 s the queue reported `ERR the script is too much work`.
 
-**Cause.** Bull moves up to 1,000 jobs in one script, and touches each job's hash without declaring it. `addUndeclared` in `data/kv/evalhost.go` charges 48 Ki units for each, of 64 Mi in all. With its commands' own work the script passes the limit, and is undone. Each try meets the same jobs.
+**Cause.** Bull moves up to 1,000 jobs in one script, and touches each job's hash without declaring it. Each such key costs 48 Ki units, of 64 Mi in all. With its commands' own work the script passed the limit, and was undone. Each try met the same jobs.
 
-**Test.** `kv.TestAScriptMovesAThousandDelayedJobs` is expected to fail. It passes with 500 jobs.
+**Fix.** Each undeclared key adds 192 Ki to a writing script's limit, up to 256 Mi in all. It may still touch only about 1,300 of them, since each may be read from the disk.
+A lower charge for each key would have served only tiny jobs, because `HSET` saves the whole hash again:
 
-**What is left.** No fix has been tried. The charge bounds how long a script may wait for the disk while later writes wait for it. A change to it needs a feature level.
+| data of each of 1,000 jobs | 2 B | 4 kB | 15 kB | 50 kB |
+|---|---|---|---|---|
+| work, in Mi | 73 | 103 | 187 | 454 |
+| time in the state machine, in ms | 17 | 21 | 47 | 106 |
+
+**Tests.** `kv.TestAScriptMovesAThousandDelayedJobs` and `kv.TestAScriptOnManyJobsIsStillBounded`.
+
+**Cost and limit.** Such a script can hold up other writes four times as long as any other. Jobs that are due together and hold over about 20 MB still never move.

@@ -87,7 +87,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
 
 | limit of a script | |
 |---|---|
-| steps | About 1 million, or 10 to 50 ms, less the [work](#work) of its commands. There is no `BUSY` state, so `SCRIPT KILL` always says `NOTBUSY`. |
+| steps | About 1 million, or 10 to 50 ms, less the [work](#work) of its commands. A write that touches 1,000 undeclared keys gets four times that. There is no `BUSY` state, so `SCRIPT KILL` always says `NOTBUSY`. |
 | memory | 16 MiB allocated in all, and never refunded. Build long strings with `table.concat`. |
 | source | 1 MiB, 50,000 tokens and a nesting of 200. About 150 KB of different sources in one `MULTI`. |
 | recursion | A few thousand calls, tail calls included. |

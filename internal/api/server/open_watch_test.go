@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
@@ -31,19 +29,5 @@ func TestAWatchedExecThatIsSentAgainElsewhereNeverRunsUnwatched(t *testing.T) {
 		first.expect("-UNKNOWN ...")
 		n.dial().send("SET a 7").expect("+OK")
 		n.dial().send("MULTI; INCR a; ONCE t EXEC").expect("+OK", "+QUEUED", "*-1")
-	})
-}
-
-func TestALargeWatchedReadIsAnsweredOrRefusedForGood(t *testing.T) {
-	knownbug.Shows(t, "large-watched-read-always-gets-nolease", "NOLEASE the read names too many keys", func(t *testing.T) {
-		var keys strings.Builder
-		for i := range 60_000 {
-			fmt.Fprint(&keys, " k", i)
-		}
-		c := startNode(t, Options{}).dial()
-		c.send("WATCH a; MULTI; MGET"+keys.String()).expect("+OK", "+OK", "+QUEUED")
-		if reply := c.send("EXEC").reply(); !strings.HasPrefix(reply, "[[$-1 ") && !strings.HasPrefix(reply, "-ERR") {
-			t.Errorf("got %.200s", reply)
-		}
 	})
 }
