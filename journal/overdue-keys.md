@@ -11,7 +11,7 @@ All of it but the part for caches applies from feature level 1. The code is in `
 - A read that meets an overdue key goes through the log, marks its keys, and ends them. It is refused after 2 s. `KEYS` and `SCAN` send such a read, and start again.
 - From level 2, a `WATCH` does the same. So does a read between two writes whose node has not foreseen the key, by being [deferred](deferred-commands.md).
 - On [full disks](bugs/full-disks-refuse-reads-of-expired-keys.md), such a read marks its keys and moves the clock, but ends none.
-- The [reads in a connection's queue](bugs/expiring-keys-stall-a-connections-reads.md) end their keys together.
+- The [reads in a connection's queue](bugs/expiring-keys-stall-a-connections-reads.md) end their keys together, and [those of a hot key](bugs/hot-keys-expiry-refuses-reads.md) share one entry.
 - A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
 
 ## Options
@@ -35,4 +35,4 @@ Those are the best of 24 short runs on a busy machine, so they are rough. They l
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile.
 - Below feature level 2, a read between two writes of one pipeline [can show an overdue key](bugs/pipelined-read-shows-an-overdue-key.md).
-- A node whose time is in doubt goes by the state's clock alone.
+- A node whose time is in doubt ends keys by the state's clock alone, and [refuses those that seem overdue](bugs/woken-node-revives-expired-keys.md).

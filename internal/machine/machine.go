@@ -148,6 +148,9 @@ type Quote interface {
 	// lifetimes and keys are ending late. hasJustCome says that it is not yet waiting for anything.
 	AwaitsExpiry(hasJustCome bool) bool
 
+	// SeemsOverdue follows an Estimate that says IsUndated. It reports whether a key in memory has a deadline at or before a guess at the time.
+	SeemsOverdue(guess wire.Time) bool
+
 	// Yields returns how long after its arrival the command should start, by its last estimate, so that
 	// a watched transaction can succeed. That falls to zero once one has.
 	Yields() time.Duration
@@ -192,6 +195,9 @@ type Estimate struct {
 
 	// NeedsClose is false if Close would do nothing, so that the quote need not be kept after Commit.
 	NeedsClose bool
+
+	// IsUndated says that the clocks were in doubt when the command came, so it would find overdue keys alive.
+	IsUndated bool
 
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64

@@ -22,3 +22,6 @@ var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete k
 
 // ErrClocksInDoubt is for a write that would give a key a deadline: see calendar.Dating.
 var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime", ErrTryAgain)
+
+// ErrDeadlineInDoubt is for a command that has no date, and names a key that seems overdue.
+var ErrDeadlineInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to tell whether a key has expired", ErrTryAgain)

@@ -154,7 +154,7 @@ func (r *Replica) noticePause() {
 // take starts a command at once, or puts it in its user's line.
 func (r *Replica) take(t *ticket) {
 	in, user := &r.intake, t.quote.User()
-	estimate := t.quote.Estimate(machine.Glance)
+	estimate := t.estimate(r, machine.Glance)
 	if estimate.Refusal != nil {
 		t.done(nil, estimate.Refusal)
 		return
@@ -184,6 +184,14 @@ func (r *Replica) take(t *ticket) {
 	}
 	t.quote.Shelve()
 	in.push(l, t)
+}
+
+func (t *ticket) estimate(r *Replica, depth machine.Depth) machine.Estimate {
+	estimate := t.quote.Estimate(depth)
+	if estimate.IsUndated && t.quote.SeemsOverdue(r.dating.Suspect(r.now)) {
+		estimate.Refusal = machine.ErrDeadlineInDoubt
+	}
+	return estimate
 }
 
 func (t *ticket) isLoaded(r *Replica) bool {
@@ -452,7 +460,7 @@ func (r *Replica) advanceLine(l *line) {
 		case !fits(t): // by its last estimate, which is not worth repeating yet
 			return
 		}
-		estimate := t.quote.Estimate(machine.Thorough)
+		estimate := t.estimate(r, machine.Thorough)
 		effort += estimate.Effort
 		if estimate.Refusal != nil {
 			r.refuseInLine(l, estimate.Refusal, func(other *ticket) bool { return other == t })

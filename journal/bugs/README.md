@@ -172,6 +172,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Expiring keys stalled a connection's reads](expiring-keys-stall-a-connections-reads.md)
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
 - [Full disks refused reads and scans that met an overdue key](full-disks-refuse-reads-of-expired-keys.md)
+- [When a hot key expired, its reads flooded the log](hot-keys-expiry-refuses-reads.md)
 - [A late write set scripts' time back](late-write-sets-time-back.md)
 - [`SCAN` failed on a healthy cluster while many keys fell due](mass-expiry-fails-a-scan.md)
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
@@ -181,6 +182,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
 - [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
+- [Nodes that woke from a pause showed and revived expired keys](woken-node-revives-expired-keys.md)
 - [A minority of wrong clocks could end keys early](wrong-minority-ends-keys.md)
 
 ## Takeovers and stalls
@@ -355,6 +357,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A removed administrator still got the rest of a backup](removed-admin-finishes-a-backup.md)
 - [A restore that was repeated at once could find a node still busy with the first](repeated-restore-finds-a-node-busy.md)
 - [A restore could take emptied members of a cluster that holds no leases just then](restore-beside-a-cluster-without-leases.md)
+- [A restore kept the token of a script that it left out](restore-keeps-the-token-of-a-script-it-left-out.md)
 - [`perch restore` failed if the cluster file had more than about 200 nodes](restore-refuses-large-cluster.md)
 - [A restore to a time dropped a write that the keeper took as it woke](restore-to-a-time-drops-a-woken-keepers-write.md)
 - [A restore to a time dropped a write that was acknowledged before it](restore-to-a-time-drops-earlier-writes.md)

@@ -12,5 +12,5 @@ Found by a test of the fixes for expiry, by someone who did not write them. It w
 
 **Tests.** `sim.TestFullDisksAnswerReadsOfOverdueKeys`, `kv.TestAKeyThatFullDisksHideStaysAbsent` and `kv.TestFullDisksAnswerAScan`.
 
-**Cost.** Each such read takes a write's time until there is room. The key's `EXPIRED` entry comes only then, after reads have found it absent.
+**Cost.** Each such read takes two writes' time until there is room. The key's `EXPIRED` entry comes only then, after reads have found it absent.
 If the voters' clocks are meanwhile set back by over 3 s, to before its deadline, the key is there again. A `KEYS` that meets very many overdue keys is still refused, as in any mass expiry; `SCAN` is not.

@@ -68,7 +68,7 @@ func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.
 func (p *pending) Answer() bool {
 	p.checkRights()
 	if p.arrivalTime != 0 {
-		p.arrivalTime = max(p.arrivalTime, p.conn.earlyEndings.writtenAt)
+		p.arrivalTime = max(p.arrivalTime, p.conn.writtenAt)
 	}
 	if !p.conn.answer(&p.request) {
 		if p.cold {

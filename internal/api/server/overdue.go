@@ -1,54 +1,112 @@
 package server
 
 import (
-	"time"
+	"errors"
+	"sync"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// A read that meets an overdue key takes a write's time, and the reads behind it wait. Among many keys with
-// lifetimes, the next such read would come sooner than that, and the queue would only grow.
+// Only the log can end a key, so a read that meets an overdue one takes a write's time.
 //
-// So a queued read goes by the time of its arrival, and its overdue keys are ended from then on,
-// beside those of the reads ahead of it. No read then waits for much over one write's time.
+//   - Reads of a hot key would each take a slot meanwhile. So they all wait for one ending, and then start again.
+//   - Among many keys with lifetimes, a queue's next such read would come before the last was answered. So a queued
+//     read has its keys ended from its arrival on, and goes by the time of that.
 
-// A connection ends at most maxEarlyEndings keys in this way in each endingPeriod. The leader's chore is quicker for more.
 const (
-	maxEarlyEndings = 1024
-	endingPeriod    = 500 * time.Millisecond
+	// A user's reads end at most maxEndings keys at a time in this way. The leader's chore is quicker for more.
+	maxEndings = 4096
+
+	// A read with more overdue keys than this goes through the log itself.
+	maxEndedKeys = 256
 )
 
-type earlyEndings struct {
-	hashes map[uint64]bool // of the keys of this period
-	until  time.Duration
+var errNotEnded = errors.New("NOLEASE a key's time has run out, and the log could not end it in time")
 
-	// writtenAt is the state's time after the connection's last write. No later read may go by an earlier one.
-	writtenAt int64
+// endings has the overdue keys that one user's reads have asked the log to end. Any goroutine may use it.
+type endings struct {
+	mu      sync.Mutex
+	waiting map[uint64][]*pending // by the hash of the first key
 }
 
-// endOverdueKeysEarly is for a read that joins the queue behind other commands.
-func (c *conn) endOverdueKeysEarly(p *pending) {
-	if p.command.RunsScript(p.args) {
-		return // It could compare TIME with a deadline.
+// overdue returns the time by which a read ends a key. It has no wall time while the clocks are in doubt.
+func (o *Options) overdue() wire.Time { return o.Backend.Status().Overdue(o.Backend.Now()) }
+
+// suspect returns the time from which a read may not show a key.
+func (o *Options) suspect() wire.Time { return o.Backend.Status().Suspect(o.Backend.Now()) }
+
+// endOverdueKeys is for a read that has just become pending. Unless that is queued behind
+// other commands, it may become Unready, until it comes back by the mailbox.
+func (c *conn) endOverdueKeys(p *pending) {
+	o := &c.server.options
+	date := o.overdue()
+	now := o.Machine.TimeAt(date)
+	if date.Wall == 0 || now == 0 {
+		return
 	}
-	o, e := &c.server.options, &c.earlyEndings
-	p.arrivalTime = o.Machine.TimeAt(o.overdue())
-	if p.arrived > e.until {
-		e.hashes = nil
+	if !p.command.RunsScript(p.args) { // That could compare TIME with a deadline.
+		p.arrivalTime = now
 	}
-	var keys [][]byte
-	for i, hash := range p.hashes {
-		if len(e.hashes) == maxEarlyEndings || e.hashes[hash] || !kv.IsOverdue(o.State, p.keys[i], hash, p.arrivalTime) {
-			continue
+	var overdue keyList
+	for i, key := range p.keys {
+		if kv.IsOverdue(o.State, key, p.hashes[i], now) {
+			overdue.keys = append(overdue.keys, key)
+			overdue.hashes = append(overdue.hashes, p.hashes[i])
 		}
-		if e.hashes == nil {
-			e.hashes = map[uint64]bool{}
-			e.until = p.arrived + endingPeriod
+		if len(overdue.keys) > maxEndedKeys {
+			return
 		}
-		e.hashes[hash] = true
-		keys = append(keys, p.keys[i])
 	}
-	if keys != nil {
-		o.Backend.Read(kv.EndingRead(p.owner, keys, p.arrivalTime), func([]byte, error) {})
+	if overdue.keys == nil {
+		return
+	}
+	all, name := &c.share.endings, overdue.hashes[0]
+	hasItsTurn := p.tagged || c.order.Idle()
+	if all.join(name, p, hasItsTurn && !p.cold) {
+		o.Backend.Read(kv.EndingRead(p.owner, overdue.keys, now), func(_ []byte, err error) { all.finish(name, err) })
+	}
+}
+
+// join reports whether the caller must begin the ending.
+func (e *endings) join(name uint64, p *pending, waits bool) (isFirst bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	waiting, isBegun := e.waiting[name]
+	if !isBegun && len(e.waiting) == maxEndings {
+		return false
+	}
+	if waits {
+		p.Unready = true
+		p.awaitsEnding = true
+		waiting = append(waiting, p)
+	}
+	if e.waiting == nil {
+		e.waiting = map[uint64][]*pending{}
+	}
+	e.waiting[name] = waiting
+	return !isBegun
+}
+
+func (e *endings) finish(name uint64, err error) {
+	e.mu.Lock()
+	waiting := e.waiting[name]
+	delete(e.waiting, name)
+	e.mu.Unlock()
+	for _, p := range waiting {
+		p.failure = err
+		p.conn.mail.post(p)
+	}
+}
+
+// noteEnding is for the finisher, when a read has come back from endOverdueKeys.
+func (c *conn) noteEnding(p *pending) {
+	p.awaitsEnding = false
+	if p.failure != nil { // To try by itself would take as long again.
+		p.failure = nil
+		p.err = errNotEnded
+		c.counters.refused.Add(uint64(len(p.keys)))
+		p.keys = nil
+		p.Kind, p.Keys = p.kind(), nil
 	}
 }

@@ -59,7 +59,8 @@ type backlog struct {
 	barrierRead *barrierRead // nil unless one is running
 	queuedPops  []*pending   // see atFront
 
-	earlyEndings earlyEndings
+	// writtenAt is the state's time after the last write. No later read may go by an earlier one.
+	writtenAt int64
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -100,8 +101,9 @@ type pending struct {
 	reply   []byte // in RESP3
 	failure error  // from the backend
 
-	metHungDisk bool // while its keys were fetched
-	hasBlocked  bool // it has waited for a later write
+	awaitsEnding bool // see endOverdueKeys
+	metHungDisk  bool // while its keys were fetched
+	hasBlocked   bool // it has waited for a later write
 }
 
 // postpone copies a request, and starts it or puts it in the queue.
@@ -118,6 +120,9 @@ func (c *conn) postpone(r *request) {
 	}
 	if p.cold = r.cold && p.is(kv.Read); !p.cold {
 		c.foreseeMisses(p)
+	}
+	if p.is(kv.Read) {
+		c.endOverdueKeys(p)
 	}
 	if p.tagged {
 		c.launchTagged(p)
@@ -142,7 +147,6 @@ func (c *conn) postpone(r *request) {
 	p.Keys = p.keys
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
-		c.endOverdueKeysEarly(p)
 	}
 	c.order.Add(p)
 	if c.server.hold.Load() != nil || c.barred.Load() && p.isResendable() {
@@ -257,7 +261,7 @@ func (c *conn) discard(p *pending) {
 		c.blocking--
 	}
 	if p.is(kv.Write) {
-		c.earlyEndings.writtenAt = c.server.options.Machine.TimeAt(wire.Time{})
+		c.writtenAt = c.server.options.Machine.TimeAt(wire.Time{})
 	}
 	if !p.tagged {
 		c.lull.Answer()

@@ -110,7 +110,7 @@ type localReader struct {
 
 func (l *localReader) init(o *Options, room int) {
 	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
-	l.EndKeysBy(o.overdue)
+	l.EndKeysBy(o.suspect)
 	l.Confine(room)
 	l.look = func() {
 		r := l.request
@@ -134,9 +134,6 @@ func (l *localReader) limitLoan() bool {
 	at, expires := l.Expiry()
 	return !expires || l.request.account.EndLoan(l.request.keys, at)
 }
-
-// overdue returns the time by which a read finds a key overdue.
-func (o *Options) overdue() wire.Time { return o.Backend.Status().Overdue(o.Backend.Now()) }
 
 // hold leaves a read with the gate until the write that it met is released.
 func (c *conn) hold(p *pending, done machine.Done) {

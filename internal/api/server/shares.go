@@ -28,6 +28,7 @@ type share struct {
 	scans    scanTurns
 	cursors  kv.Cursors // so that nobody can push out another's
 	barriers barriers
+	endings  endings
 	held     heldRate
 }
 

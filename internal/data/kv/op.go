@@ -267,7 +267,7 @@ func (o *op) call() []byte {
 	if c.effects != nil && !o.runsScripts && o.entry != nil {
 		o.entry = entryWithEffects(o.entry, c.effects)
 	}
-	if o.opScripts != nil {
+	if o.opScripts != nil && o.deferral == nil {
 		o.changeCache(reply)
 	}
 	if o.runsScripts {

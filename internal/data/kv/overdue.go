@@ -117,6 +117,19 @@ func (e *estimator) expectsOverdueKeys() bool {
 	return false
 }
 
+func (q *quote) SeemsOverdue(guess wire.Time) bool {
+	q.parse()
+	m := q.machine
+	known, now := m.TimeAt(wire.Time{}), m.TimeAt(guess)
+	for i, key := range q.op.keys {
+		hash, memory := q.op.hashes[i], &rationedDisk{m, 0}
+		if m.deadlines.keys.mayHave(hash) && IsOverdue(memory, key, hash, now) && !IsOverdue(memory, key, hash, known) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Machine) looksForOverdueKeys(o *op) bool {
 	return o.isDated || o.command.Kind == Read && m.isMended()
 }
@@ -202,6 +215,7 @@ func (o *op) endHiddenKeys(reply []byte) []byte {
 	o.endings, work = o.endOverdueKeys(nil, c.hidden.keys, c.hidden.hashes)
 	o.work += work
 	if o.machine.stopsHere() {
+		o.deferral = new(machine.Deferral) // It keeps its token and its watch.
 		o.entry = nil
 		o.changes = nil
 	}
@@ -283,7 +297,7 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 	return deadline <= c.scripts.clock.at(date)
 }
 
-// EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Overdue has it.
+// EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Suspect has it.
 func (r *Reader) EndKeysBy(clock func() wire.Time) { r.call.earlyClock = clock }
 
 // ArrivedAt has the next reads show the keys that were alive at some earlier time, which comes from TimeAt. Zero is the present.

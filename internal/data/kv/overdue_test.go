@@ -190,6 +190,19 @@ func TestARestoreStopsBetweenAnExpiryAndTheWriteThatCausedIt(t *testing.T) {
 	n.expectStream("SET@1000 EXPIRED@1100")
 }
 
+func TestARestoreKeepsNoTokenOfAScriptThatItLeavesOut(t *testing.T) {
+	script := "ONCE token EVAL " + relay + " 1 bull:other INCR bull:k"
+	n := newMendedNode(t)
+	n.expectAt(1000, "SET bull:k 5 PX 100", "+OK")
+	limited := NewLimited(NewMachine(n.state), Limit{Position: new(uint64(2))})
+	n.slot++
+	_, changes := limited.Parse(Owner(0).Meter(n.dated(1100, 0, script))).Apply(n.slot, false, nil)
+	n.state.Apply(changes)
+	n.restart()
+	n.expectAt(1100, script, ":1")
+	n.expectAt(1100, "GET bull:k", "$1 1")
+}
+
 // This is TestOneLogHasOneResult for logs whose level is raised on the way, and whose reads then end keys.
 func TestOneLogHasOneResultAcrossARaise(t *testing.T) {
 	t.Parallel()

@@ -188,6 +188,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	e := estimator{quote: q, depth: depth, Estimate: machine.Estimate{Known: true, Connection: o.connection}}
 	e.Work = o.entryWork()
 	e.Keys = len(o.keys)
+	e.IsUndated = o.earlyDate() == 0 && !o.blind()
 	e.Refusal = o.originRefusal()
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.early = machine.Estimate{}

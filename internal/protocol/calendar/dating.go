@@ -30,3 +30,12 @@ func (d Dating) Overdue(now wire.Time) wire.Time {
 	}
 	return d.NotTooLate(now)
 }
+
+// Suspect is Overdue, but gives the best guess while the time is in doubt. No key
+// may be ended by a guess. A command that meets one which seems overdue is refused instead.
+func (d Dating) Suspect(now wire.Time) wire.Time {
+	if d.InDoubt(now) {
+		return d.Calendar.Correct(now)
+	}
+	return d.NotTooLate(now)
+}

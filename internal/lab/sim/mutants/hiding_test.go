@@ -12,6 +12,15 @@ func init() {
 		{"overdue/no_queued_read_shows_a_hidden_key", "kv.TestAKeyThatFullDisksHideStaysAbsent", unitTest, []patch{
 			{"kv.op.orderTime", `o.meter == formHidingRead`, `false`},
 		}},
+		{"overdue/doubt_revives_no_key", "sim.TestWokenNodesFindNoKeyThatEndedMeanwhile", wrongAnswer, []patch{
+			{"replica.ticket.estimate", `estimate.IsUndated`, `false`},
+		}},
+		{"overdue/a_restore_keeps_no_later_token", "kv.TestARestoreKeepsNoTokenOfAScriptThatItLeavesOut", unitTest, []patch{
+			{"kv.op.endHiddenKeys", `new(machine.Deferral)`, `nil`},
+		}},
+		{"overdue/reads_share_an_ending", "server.TestReadsOfAnOverdueKeyShareOneEnding", unitTest, []patch{
+			{"server.endings.join", `return !isBegun`, `return true`},
+		}},
 		{"overdue/no_date_sets_the_clock_back", "kv.TestALateWriteDoesNotSetTheClockBack", unitTest, []patch{
 			{"kv.logClock.raise", `c.isSteady.Load()`, `false`},
 		}},
