@@ -15,7 +15,7 @@ Each of these was admitted, suspected or never attacked. We tried each briefly, 
 
 `LOGID` takes its answer from a status that may be 10 ms old, so a node that has just got its lease might name the era before a recovery. In the simulator, on links of 0.3 ms, we timed how long a node
 takes from entering the era to holding a lease, with 32 seeds for each case. That was at least 95 ms for the recovering voters, 49 ms for a voter or reader that restarted later, and 328 ms for one that had been cut off.
-No rule ensures those times. An empty voter had its lease 9 ms after its snapshot, so it might just state a cluster id of zero. That names no real log, and would make an import fail or start again. We changed nothing.
+No rule ensures those times. An empty voter had its lease 9 ms after its snapshot, so it might just state a cluster id of zero. That names no real log, and would make an import fail or start again. Both are [now refused](bugs/new-node-names-a-log-of-zeros.md).
 
 We ran `BenchmarkOverload/crowd` once, with three nodes on four cores: 2,000 connections of small reads, at three times the node's peak for 13 s. It missed its limit again, as latency was not normal after 20 s.
 The node answered at 110% of its peak, refused nothing, stayed at 248 MiB and kept its lease. The wait was in the sockets: their receive queues held up to 540 MiB, and their send queues 1,750 MiB, which drained at a steady rate.

@@ -255,6 +255,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
 - [When a lost majority returned, sentinels sent clients from node to node with no handover](lost-majority-shuffles-masters.md)
 - [A master that could hear but not send was replaced while it had writes in flight](mute-master-loses-its-writers.md)
+- [A node that had just got its lease could name a log of zeros](new-node-names-a-log-of-zeros.md)
 - [NOAUTH on a retry hid that a write may have run](noauth-hides-a-write-in-doubt.md)
 - [With the documented settings, node-redis applied writes twice when its node crashed](node-redis-resends-writes.md)
 - [With the documented settings, one clean stop could make node-redis's `use` hang for good](node-redis-use-hangs-after-a-stop.md)

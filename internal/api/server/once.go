@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 var errTokenOfAnother = errors.New("ERR the transaction had no effect, because another write has used its ONCE token: give each write its own")
@@ -75,10 +76,10 @@ var errLogUnknown = errors.New("NOLEASE this node cannot prove that its log is s
 // either may lose writes. A node that was left out has the old ones, but holds no lease.
 func logID(c *conn, _ [][]byte) {
 	o := &c.server.options
-	if !o.Gate.Leased(o.Backend.Now()) {
+	status := o.Backend.Status() // It may be from before the gate's lease, and so from before the node had its log.
+	if !o.Gate.Leased(o.Backend.Now()) || !status.Flags.Has(wire.Leased) {
 		c.fail(errLogUnknown)
 		return
 	}
-	status := o.Backend.Status()
 	c.out = resp.AppendBulk(c.out, logid.ID{Cluster: status.Cluster, Era: status.Lead.Ballot.Era}.Short())
 }
