@@ -72,6 +72,10 @@ func hashOf(t *testing.T, password string) string {
 
 // startNodes starts empty nodes. With users they also have root, and TLS.
 func startNodes(t *testing.T, count int, users ...access.User) *cluster {
+	return startNodesOf(t, harness.Perch(), count, users...)
+}
+
+func startNodesOf(t *testing.T, binary string, count int, users ...access.User) *cluster {
 	c := &cluster{t: t, dir: t.TempDir(), file: &config.Cluster{Name: "operate"}, processes: make([]*harness.Process, count)}
 	for i := range count {
 		c.file.Nodes = append(c.file.Nodes, config.Node{
@@ -95,7 +99,7 @@ func startNodes(t *testing.T, count int, users ...access.User) *cluster {
 	})
 	for i := range count {
 		c.writeFile(i)
-		c.start(i, harness.Perch())
+		c.start(i, binary)
 	}
 	return c
 }

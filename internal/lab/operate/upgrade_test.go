@@ -13,11 +13,16 @@ import (
 
 // buildNextRelease builds this source with one more feature level, which adds the command NEXTINCR.
 func buildNextRelease(t *testing.T) (binary string) {
+	return buildWith(t, map[string]string{"protocol/version": "version.go.txt", "data/kv": "kv.go.txt"})
+}
+
+// buildWith builds this source, with a file from testdata added to each of some packages.
+func buildWith(t *testing.T, files map[string]string) (binary string) {
 	added := map[string]string{}
-	for _, pkg := range []string{"protocol/version", "data/kv"} {
+	for pkg, file := range files {
 		path, err := filepath.Abs(filepath.Join("../..", pkg, "a_next_release.go"))
 		check(t, err)
-		added[path] = filepath.Join("testdata", filepath.Base(pkg)+".go.txt")
+		added[path] = filepath.Join("testdata", file)
 	}
 	text, err := json.Marshal(map[string]any{"Replace": added})
 	check(t, err)
