@@ -306,7 +306,8 @@ A test sends random commands, transactions and mistakes to Perch and to Redis 7.
 - A score of -0 is kept as 0, and the last of 16 or more digits of a score may differ. A negative `LIMIT` offset gives nothing. There is no `IFDEQ` or `IFDNE`.
 - `COMMAND DOCS` and `LATENCY` are empty. In `INFO`, `expired_keys` is missing, `avg_ttl` and `rejected_calls` are 0, and a miss is a read with a null reply.
 - `SLOWLOG` keeps 128 entries, and leaves out reads that were answered at once from memory, and `XREAD BLOCK`. An edge has no `CLIENT LIST` or `KILL`.
-- Floats are decimal, and within the range of a 64-bit double.
+- Where Valkey 9 and Redis 7.0 differ, Perch follows Redis: `GETEX` looks at its key before its TTL, `LSET` refuses a huge index, and a score may be hexadecimal.
+- Other floats are decimal, and within the range of a 64-bit double.
 - `XADD` takes no id, `MAXLEN` or other option, and there are no consumer groups.
 - `HELLO`, `INFO`, `COMMAND` and `CONFIG GET` describe Perch.
 

@@ -34,6 +34,19 @@ These gave Valkey's results at both the node and the edge:
 
 None was changed, since each is a result in the log.
 
+That script was not kept. A second comparison, with Valkey 9.1.0 at feature level 2, sent 810,000 pipelined commands in RESP2 to one node, with extreme numbers among their arguments.
+Its differences were sorted by command and kind of reply, and each kind was read:
+
+| difference | Redis 7.0 |
+|---|---|
+| Valkey refuses a bad TTL of `GETEX` before it looks at the key, even an absent one. | as Perch |
+| Valkey's `LSET` takes an index of 2³², as 0. | as Perch |
+| Valkey refuses a score or weight in hexadecimal. | as Perch |
+| Perch replies `0` for `-0`. | as Valkey |
+| One score of 17 digits was spelled otherwise. | not tried |
+
+None stores or shows another number than Redis does, so none was changed.
+
 ## Idle connections and faults at an edge
 
 ioredis and node-redis each idled for 36 s with a watch, an open, empty or spoiled `MULTI`, a blocked pop, a scan or a subscription in progress, and node-redis with tracking. All went on correctly.
