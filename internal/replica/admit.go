@@ -212,18 +212,23 @@ func (t *ticket) awaits() awaited {
 	return ownNode
 }
 
-// giveUpAt returns when a command has waited too long. One with a parcel must not be refused for that, nor those behind it.
-// A write that the log has deferred, or that waits behind one, has as long as it could still be answered in time.
-func (l *line) giveUpAt(t *ticket) time.Duration {
+// timeout returns how long the line's commands may wait. One with a parcel must not be refused for that, nor those behind it.
+func (l *line) timeout() time.Duration {
 	switch {
-	case l.awaits >= secondTry && !t.read:
-		return t.deadline - timeToRerun
 	case l.hadParcel:
-		return t.arrived + parcelPatience + 2*beat
+		return parcelPatience + 2*beat
 	case l.awaits == watchersTurn:
-		return t.arrived + contention.MaxTurn + lineTimeout
+		return contention.MaxTurn + lineTimeout
 	}
-	return t.arrived + lineTimeout
+	return lineTimeout
+}
+
+// giveUpAt lets a write that the log has deferred, or one behind that, wait for as long as it could still be answered in time.
+func (l *line) giveUpAt(t *ticket) time.Duration {
+	if l.awaits >= secondTry && !t.read {
+		return t.deadline - timeToRerun
+	}
+	return t.arrived + l.timeout()
 }
 
 // mayPass reports whether a command may start ahead of its user's line, which may be nil.

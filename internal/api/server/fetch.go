@@ -164,7 +164,7 @@ func (c *conn) resume(p *pending) {
 	p.checkRights()
 	switch {
 	case !p.tagged:
-	case c.answer(&p.request):
+	case c.answerPending(p):
 		c.discard(p)
 	default:
 		c.launchTagged(p)

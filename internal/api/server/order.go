@@ -67,10 +67,7 @@ func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {
 	p.checkRights()
-	if p.arrivalTime != 0 {
-		p.arrivalTime = max(p.arrivalTime, p.conn.writtenAt)
-	}
-	if !p.conn.answer(&p.request) {
+	if !p.conn.answerPending(p) {
 		if p.cold {
 			p.conn.fetch(p)
 		}

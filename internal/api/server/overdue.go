@@ -68,6 +68,16 @@ func (c *conn) endOverdueKeys(p *pending) {
 	}
 }
 
+// answerPending is answer, but has a read go by the time of its arrival.
+func (c *conn) answerPending(p *pending) bool {
+	if p.arrivalTime != 0 {
+		p.arrivalTime = max(p.arrivalTime, c.writtenAt)
+	}
+	c.readsAsOf = p.arrivalTime
+	defer func() { c.readsAsOf = 0 }()
+	return c.answer(&p.request)
+}
+
 // join reports whether the caller must begin the ending.
 func (e *endings) join(name uint64, p *pending, waits bool) (isFirst bool) {
 	e.mu.Lock()

@@ -61,6 +61,8 @@ type backlog struct {
 
 	// writtenAt is the state's time after the last write. No later read may go by an earlier one.
 	writtenAt int64
+
+	readsAsOf int64 // see answerPending
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -101,9 +103,10 @@ type pending struct {
 	reply   []byte // in RESP3
 	failure error  // from the backend
 
-	awaitsEnding bool // see endOverdueKeys
-	metHungDisk  bool // while its keys were fetched
-	hasBlocked   bool // it has waited for a later write
+	arrivalTime  int64 // see endOverdueKeys
+	awaitsEnding bool  // likewise
+	metHungDisk  bool  // while its keys were fetched
+	hasBlocked   bool  // it has waited for a later write
 }
 
 // postpone copies a request, and starts it or puts it in the queue.

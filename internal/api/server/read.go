@@ -16,6 +16,7 @@ import (
 func (c *conn) readLocally(r *request, reader *localReader) bool {
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
 	c.nearby.reset()
+	reader.ArrivedAt(c.readsAsOf)
 	if r.tagged {
 		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, reader.look)
 	} else {
@@ -120,9 +121,7 @@ func (l *localReader) init(o *Options, room int) {
 			l.out = r.appendLoan(l.out)
 		}
 		loanEnd := len(l.out)
-		l.ArrivedAt(r.arrivalTime)
 		l.out = l.Read(l.out, l.version, r.command, r.args, r.hashes)
-		l.ArrivedAt(0)
 		if loanEnd > l.start && !l.limitLoan() {
 			l.out = slices.Delete(l.out, l.start, loanEnd)
 		}
@@ -146,6 +145,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 	rate.charge(now, workPerHeldKey*len(p.keys))
 	reader := &localReader{request: &p.request, version: resp.V3}
 	reader.init(o, 0)
+	reader.ArrivedAt(p.arrivalTime)
 	reader.KeepTo(o.State) // The loop must not wait for the disk.
 	look := func() {
 		now := o.Backend.Now().Mono

@@ -54,8 +54,6 @@ type request struct {
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
 
-	arrivalTime int64 // of a read that is pending: see endOverdueKeys
-
 	tally *diagnosis.Tally
 	trail *trail // nil unless it is pending
 
