@@ -79,6 +79,7 @@ After [the design](../docs/design.md), in this order:
 | [Stranded voters](stranded-voters.md) | Compare the logs themselves to decide who may follow a recovery. |
 | [Removed names](removed-names.md) | A removed name never returns. |
 | [Signatures](signatures.md) | Voters sign each change of members, so that an old disk finds itself out. |
+| [Two sides](two-sides.md) | One rule says which side of a fork stops. If it cannot, both do, and an operator chooses. |
 | [Disputes](disputes.md) | Nodes whose results differ, with no majority, answer nobody. |
 
 ## Retries and overload

@@ -84,7 +84,5 @@ The old side's search does not restart often enough to age a lineage, which is w
 ## What stays
 
 - The old side serves until its first contact. Its writes are then in its folders only.
-- It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
-- If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
-  The evidence is the same as in the first case, with the sides swapped.
-- A copy from before the upgrade had no secret, and a side with 64 changes of members had forgotten what it signed. The second has [since been mended](bugs/old-side-is-not-always-stopped.md), and the first in part.
+- The rule was silent if the forgetful voters had been replaced, and wrong if one was moved back to the true side. [A later rule](two-sides.md) covers both.
+- A copy from before the upgrade had no secret, and a side with 64 changes of members had forgotten what it signed. Both have [since been mended](bugs/old-side-is-not-always-stopped.md).

@@ -26,13 +26,17 @@ func newRecoverCommand() *cobra.Command {
 		Long: recoveryRisk + `
 
 The command is safe to interrupt, to repeat, and to run twice at once. Once it has
-sealed the voters, run it again until it succeeds, even if the absent ones return.`,
+sealed the voters, run it again until it succeeds, even if the absent ones return.
+
+If a fork has stopped both of its sides, --keep chooses the one that goes on. The
+writes that only the other side took stay in its folders.`,
 		Args: cobra.NoArgs,
 	}
 	// --yes lets a script recover with nobody to answer; there is no gain to measure. It is off because a recovery on
 	// an old disk can lose acknowledged writes. Pass it only once you have accepted recoveryRisk. No journal entry
 	// covers the flag; journal/forced-recovery.md covers the risk.
 	yes := cmd.Flags().Bool("yes", false, "accept the risk without being asked")
+	keep := cmd.Flags().String("keep", "", "after a fork that has stopped both sides, go on with the side of this `node`")
 	confirm := func(present, absent []string) error {
 		cmd.PrintErrf("%s\n\nGoing on with: %s\nWithout:       %s\n\n", recoveryRisk, strings.Join(present, ", "), cmp.Or(strings.Join(absent, ", "), "-"))
 		if *yes || askYes(cmd) {
@@ -42,6 +46,9 @@ sealed the voters, run it again until it succeeds, even if the absent ones retur
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
 		c.Unattended = *yes
+		if *keep != "" {
+			return announce(cmd, c.Keep(cmd.Context(), *keep, confirm), "That side goes on, and takes writes.")
+		}
 		return announce(cmd, c.Recover(cmd.Context(), confirm), "The cluster has recovered, and takes writes.")
 	})
 }

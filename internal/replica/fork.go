@@ -50,7 +50,7 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 	if r.countVoters(against) >= own.View.Majority() {
 		r.stopForFork("they have chosen other writes")
 	} else {
-		r.stopForGood(from.fork.Supersedes(own, r.awake))
+		r.stopServing(from.fork.Supersedes(own, r.awake))
 	}
 	return true
 }
@@ -87,35 +87,86 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 	switch b := m.Body.(type) {
 	case *wire.Report:
 		shown := r.chosen.signatures.ToShow(m.From.Node, m.Log, r.ownLog())
-		if len(shown) > 0 && r.signer.MayShow(m.From.Node, r.awake) {
-			serves := r.permit.held && b.Flags.Has(wire.HasJoined)
+		serves := r.permit.held && b.Flags.Has(wire.HasJoined)
+		isKnown := r.byName[m.From.Node] != nil || r.shutsOut(m.From.Node) // A relay can make up any number of names.
+		contests := serves && isKnown && r.ownLog().HasParted(m.Log)
+		if (len(shown) > 0 || contests) && r.signer.MayShow(m.From.Node, r.awake) {
 			r.answer(m, &wire.Proof{Signatures: shown, Serves: serves, Voters: roster.VotersOf(r.chosen.view.Members)})
 		}
 	case *wire.Proof:
-		r.stopForGood(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt, r.shutsOut))
+		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt, r.shutsOut))
+		r.contest(m, b)
 		return true
 	case *wire.Stop:
 		_, isMember := r.chosen.view.Member(m.From.Node)
-		if isMember && !r.shutsOut(m.Via) && !r.shutsOut(m.Then) && r.ownLog().IsStoppedBy(b) {
-			r.stopForGood(b)
+		counts := isMember || b.Undecided != nil // which may come from the other side
+		if counts && r.takesWordOf(m) && !r.kept.Settles(b.Undecided) && r.ownLog().IsStoppedBy(b) {
+			r.stopServing(b)
 		}
 		return true
 	}
 	return false
 }
 
-// stopForGood does nothing if there is no Stop.
-func (r *Replica) stopForGood(stop *wire.Stop) {
-	if stop == nil {
+// takesWordOf reports whether a message cannot have been made up with the key of a name that was removed.
+func (r *Replica) takesWordOf(m *wire.Message) bool {
+	return !r.shutsOut(m.From.Node) && !r.shutsOut(m.Via) && !r.shutsOut(m.Then)
+}
+
+// contest takes a Proof whose signatures have decided nothing.
+func (r *Replica) contest(m *wire.Message, proof *wire.Proof) {
+	own := r.ownLog()
+	bothServe := proof.Serves && r.permit.held && own.HasParted(m.Log)
+	if bothServe && r.takesWordOf(m) && r.contested.Note(r.awake) {
+		r.stopServing(own.Against(fork.Side{Log: m.Log, Voters: proof.Voters}))
+	}
+}
+
+// stopServing does nothing if there is no Stop, or the node has stopped already.
+func (r *Replica) stopServing(stop *wire.Stop) {
+	if stop == nil || r.stopped() {
 		return
+	}
+	if r.kept.Settles(stop.Undecided) { // This node has seen for itself that the other side still serves.
+		stop.Undecided.Round = r.kept.Round + 1
 	}
 	r.cfg.Log.Error("this node serves no more: " + fork.WhyStopped(stop))
 	r.stop = stop
 	r.updatePermit()
 }
 
-// stopped reports whether this node's log must never serve again. The node then hears nothing, changes
-// nothing and answers no client. It stays up to say why, to its operator and to the other members.
+// Keep carries out an operator's choice of this node's side, in a fork that has stopped both. The node saves
+// that, and starts over. The order quotes the Moment of the status on which it was based.
+func (r *Replica) Keep(seen Moment) error {
+	r.readClock()
+	if seen.isStale(r.self.Incarnation, r.now.Mono) {
+		return errors.New("the order to keep this side came too late, or was meant for an earlier process")
+	}
+	if !r.stopped() || r.stop.Undecided == nil {
+		return errors.New("this node waits for no choice between the sides of a fork")
+	}
+	r.kept = r.stop.Undecided
+	return nil
+}
+
+// lastingStop returns the Stop that holds for the next process too, if any.
+func (r *Replica) lastingStop() *wire.Stop {
+	if r.stopped() && r.kept.Settles(r.stop.Undecided) {
+		return nil
+	}
+	return r.stop
+}
+
+// side names this node's side in a fork that an operator must settle, or has settled. It is zero if there is none.
+func (r *Replica) side() uint64 {
+	if r.stopped() {
+		return r.ownLog().SideOf(r.stop.Undecided)
+	}
+	return r.ownLog().SideOf(r.kept)
+}
+
+// stopped reports whether this process must never serve again. The node then hears nothing, changes
+// nothing and answers no client. It stays up to say why, to its operator and to its peers.
 func (r *Replica) stopped() bool { return r.stop != nil }
 
 // answers reports whether this node may answer clients from its own data.
@@ -127,6 +178,16 @@ func (r *Replica) keepStopped() {
 	r.updatePermit()
 	r.applier.Nudge()
 	r.save()
+	if r.findings.Stop == nil && len(r.disk.pending) == 0 {
+		r.out.Halt = fmt.Errorf("%w: an operator has kept its side of a fork", ErrStartOver)
+	}
+}
+
+// answerStopped is all that Step does at such a node. The other side's nodes may be no members here.
+func (r *Replica) answerStopped(m *wire.Message) {
+	if _, isReport := m.Body.(*wire.Report); isReport && m.To == r.self.Node && r.stop.Undecided != nil {
+		r.answer(m, r.stop)
+	}
 }
 
 func (r *Replica) tellOfStop() {

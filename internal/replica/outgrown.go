@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -178,7 +179,7 @@ func (r *Replica) whyOutgrown() string {
 			r.door.Claim(r.lead.Ballot.Era).By)
 	}
 	if r.lacksSignedSlots() {
-		return "its data is an old copy, since a peer has shown it a change of members that it once signed and now lacks: start it with an empty data folder and today's cluster file or, if that cluster is gone for good, see `perch recover`"
+		return "its data may be an old copy, since a peer has shown it a change of members that it once signed and now lacks: if that peer's side is gone for good or not wanted, see `perch recover`; otherwise " + fork.Advice
 	}
 	if why := r.whyRemovedNewcomer(); why != "" {
 		return why

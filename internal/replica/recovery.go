@@ -13,9 +13,8 @@ import (
 
 // This file joins package recovery to the rest of a replica.
 
-// ErrStartOver halts a process that a recovery froze, once the cluster has gone on without that recovery.
-// Its data is good. The host must start a new incarnation on it.
-var ErrStartOver = errors.New("a recovery sealed this node and failed, and the cluster has gone on")
+// ErrStartOver halts a process that can take no further part, although its data is good. The host must start a new incarnation on it.
+var ErrStartOver = errors.New("this node must start over")
 
 // An order to recover or to upgrade holds for this long after the command saw the node. So a command that was
 // interrupted, or gave up, cannot take a step much later.
@@ -115,7 +114,7 @@ func (h recoveryHost) flushFrozen() {
 	// A majority may run without a lease, while it waits to compare its data with this node's (R21).
 	eraGoesOn := h.nearest(saying(wire.HasJoined|wire.Leased)) != nil || h.hearsJoinedMajority()
 	if h.seal.IsBypassed(eraGoesOn, h.awake) && h.out.Halt == nil {
-		h.out.Halt = ErrStartOver
+		h.out.Halt = fmt.Errorf("%w: a recovery sealed this node and failed, and the cluster has gone on", ErrStartOver)
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/perchdb/perch/internal/peer/route"
+	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/removal"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -86,8 +87,11 @@ func (r *Replica) tellOfRemoval(m *wire.Message) {
 
 // noteShutOut takes a report from a peer that shuts this node out. If that peer has later members, this node
 // has been removed. Otherwise an earlier release may have added it again, and the peer is the one that is behind.
-func (r *Replica) noteShutOut(report *wire.Report) {
+func (r *Replica) noteShutOut(from *peer, report *wire.Report) {
 	l := &r.life
+	if side := (fork.Log{ChosenLog: from.log}).SideOf(r.kept); side != 0 && side != r.side() {
+		return // An operator has overruled that side.
+	}
 	if !r.inEraOf(report.Lead.Ballot) {
 		// A recovery may have undone the removal, and only a side that runs can overrule that. If this
 		// side runs too, the other was recovered from an old disk.

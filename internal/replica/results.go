@@ -50,9 +50,9 @@ func (r *Replica) reviewResults() {
 
 // unsavedFindings returns the Findings for a Save, or nil.
 func (r *Replica) unsavedFindings() *wire.Findings {
-	if r.findings.Stop == r.stop && slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
+	if r.findings.Stop == r.lastingStop() && slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
 		return nil
 	}
-	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.stop}
+	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.lastingStop(), Kept: r.kept}
 	return new(r.findings)
 }

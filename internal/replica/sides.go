@@ -22,7 +22,7 @@ type Side struct {
 // sideOf returns what a disk is sure of, or what it cannot rule out if an earlier release wrote it.
 func sideOf(b machine.Boot) Side {
 	s := Side{Ballot: b.Checkpoint.Ballot, Version: b.Checkpoint.Version}
-	s.Stopped = b.Findings.Stop != nil
+	s.Stopped = b.Findings.Stop != nil && b.Findings.Stop.Undecided == nil
 	if b.Vote.Promised.Compare(s.Ballot) > 0 {
 		s.Ballot = b.Vote.Promised
 	}

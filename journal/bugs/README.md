@@ -5,7 +5,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
-- [Both sides of a fork serve, although each has noticed it](both-sides-of-a-fork-serve-for-ever.md)
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
@@ -28,16 +27,12 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
-- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
-- [An old disk that has gone on alone is not always stopped when it meets the cluster](old-side-is-not-always-stopped.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
-- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
-- [Putting a voter's true folder back stops the true cluster](second-rollback-stops-the-true-cluster.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
@@ -48,6 +43,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Recovery, old disks and forks
 
+- [Both sides of a fork served, although each had noticed it](both-sides-of-a-fork-serve-for-ever.md)
+- [A copy from before the upgrade served old data in view of the cluster](copy-from-before-the-upgrade-serves-in-view-of-the-cluster.md)
 - [`perch recover` cannot warn of a replaced voter whose folder is an earlier release's](earlier-folder-hides-a-replacement.md)
 - [Recoveries that failed could fork the log, or lose a later write](failed-recoveries-fork-the-log.md)
 - [A recovery on an old disk could lose a write even if it failed](failed-recovery-on-an-old-disk.md)
@@ -61,15 +58,19 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Logs could not be compared after 64 changes of leader, or across an upgrade](logs-cannot-be-compared.md)
 - [`perch recover` did not warn of a replaced voter whose `data/PROCESSES` was missing](missing-processes-file-hides-a-replacement.md)
 - [A node that got another result from the same log went on answering](no-node-notices-a-fork.md)
+- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [Old disks that have gone on alone are not always the side that stops](old-disks-go-on-alone.md)
+- [An old disk that has gone on alone was not always stopped when it met the cluster](old-side-is-not-always-stopped.md)
 - [An old disk from a smaller cluster forked it](one-voter-disk-forks-cluster.md)
 - [A recovery failed each time that a voter heard of it from a third node](recovery-heard-at-second-hand.md)
 - [A forced recovery may not bring service back on narrow links](recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md)
 - [A forced recovery was slow if a link needed seconds for one voter's tail](recovery-on-a-narrow-link.md)
 - [A forced recovery can end a dispute in favour of the altered data](recovery-settles-a-dispute.md)
+- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A voter that alone has seen its removal chosen could strand a recovery](removed-voter-strands-a-recovery.md)
 - [A replaced voter that still ran could fork the log in a recovery](replaced-voter-still-consents.md)
 - [A recovery on good disks lost writes that were acknowledged after an earlier recovery](second-recovery-loses-new-writes.md)
+- [Putting a voter's true folder back stopped the true cluster, and only that](second-rollback-stops-the-true-cluster.md)
 - [Recoveries stranded good disks](two-good-disks-stranded.md)
 - [Five voters lost acknowledged writes when two came back with old disks](two-old-disks-lose-writes.md)
 - [A leader that woke from a freeze made the running cluster set its data aside](woken-leader-wipes-running-majority.md)

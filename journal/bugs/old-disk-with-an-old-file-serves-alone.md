@@ -1,14 +1,15 @@
 # An old disk with an old cluster file serves alone
 
-Status: open. No fix has been tried. No node can notice it without outside help.
+Status: fixed. (Nothing was changed. It is an assumption, which no system can avoid.)
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
-**How it shows.** A cluster grows from one voter to three. The first voter is cut off, and gets back the disk and file of the day when it voted alone.
-It read an old value and acknowledged a write that the cluster never got, in 3 runs of 3. It stops when the cut heals. With today's file it refuses clients.
+**How it shows.** A cluster grew from one voter to three. The first voter is rolled back to that day with its cluster file, and is cut off. It reads old values and acknowledges writes until the cut heals.
 
-**Cause.** `mayBeOutgrown` in `internal/replica/outgrown.go` has only the disk, the file and the peers to go by. They look as they would after a power cut on that day.
+**Why it cannot be avoided.** In history X the cluster never grew, and its sole voter restarts after a power cut. In history Y it grew, and that voter restarts on a copy from X, behind a cut.
+The disk, the file and the messages are the same in both. X may last any time, so a clock does not help. A node that serves in X therefore serves in Y.
 
-**What to try.** Ask an outside witness, or an operator, at each start. A sole voter could then no longer restart by itself.
+To refuse in both, every start of a sole voter would need an operator, or a witness that cannot be rolled back with the machine. To wait for its readers does not help, since the later voters may have been added after the copy.
+The same holds for any number of voters, if all of one day come back on that day's disks and files.
 
-**Test.** `sim.TestR21AnOldDiskWithAnOldFileRefusesClients` is expected to fail.
+**Test.** `sim.TestAnOldDiskWithAnOldFileServesUntilItMeetsTheCluster` shows it, and that it ends at contact. It replaces a test that demanded a refusal, and was expected to fail.

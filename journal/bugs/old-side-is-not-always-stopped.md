@@ -1,6 +1,6 @@
-# An old disk that has gone on alone is not always stopped when it meets the cluster
+# An old disk that has gone on alone was not always stopped when it met the cluster
 
-Status: open. One case of three is left, in part.
+Status: fixed. What no evidence can decide is [a limit](../two-sides.md#what-stays).
 
 Found by the developers, while they built [signatures](../signatures.md).
 
@@ -31,14 +31,7 @@ A peer that is not shut out can already send writes, so it gains no power. Witho
 
 The cluster kept its value and took writes each time. In the simulator, 200 seeds of `TestOldSideSeeds` also passed with every voter on an upgraded folder. That variant is not in the tree.
 
-**What is left.** The two logs are symmetrical, so only a signature can say which side must stop. Both sides go on if the old one has changed its members, and:
-- The cluster has no signature of any of its voters, as when they were all removed before the upgrade. Nothing then shows that any node was on both sides.
-- Or the copy is from before the upgrade, shares no secret with the folder that signed, and shuts out every node that it meets. A thief with one removed key could send every byte that it hears.
-  It shares none if the node's key was replaced in between, if the node was emptied and not upgraded, or if 6106633 upgraded it.
-
-The second of these is not beyond every system. Where the node has kept its key, its later folder could sign with that key as well, and the copy could check it. That is not built.
-4277865 did stop such a copy, although it let removed keys stop any cluster. `TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret` is the first test as it was, and is expected to fail.
-A check by someone who did not write this code showed that case on real processes, as `copy-from-before-the-upgrade-serves-in-view-of-the-cluster`. After an upgrade by way of 6106633, the copy served on in 3 runs of 3.
+**Two cases were mended later:** [an old side without a voter that signed](both-sides-of-a-fork-serve-for-ever.md), and [a copy that shares no secret with the folder that signed](copy-from-before-the-upgrade-serves-in-view-of-the-cluster.md).
 
 A node of 6106633 drops the earlier changes from its checkpoints. So the third fix covers only the changes that a side forgets under this release.
 

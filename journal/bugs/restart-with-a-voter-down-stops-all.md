@@ -12,6 +12,9 @@ Found by the review that listed the bugs of 580e070.
 **Cause.** A restart from disks must hear every voter (R14). The two would see exactly the same if the third were only cut off, had acknowledged a write with the second alone, and the second had then been rolled back.
 That is one bad disk, so the write must survive. After a crash, therefore, no fix can let the two go on.
 
+A clean stop changes nothing, if only the disk tells of it. In history X, b stops cleanly and starts again, beside a, with c dead. In history Y that stop came earlier and b's disk was copied. b then ran on with c,
+took a write while a was cut off, and now starts on the copy, with c cut off. a and b see the same in both. Only a bound on the time between the stop and the start could tell them apart, and that was tried.
+
 **Tried, and taken out.** Commits b38a11e and 6509f18 let a clean stop avoid the wait. A voter whose stop left no majority *sealed* its disk last of all, and named one running process as its *voucher*.
 For 20 s, a process that started from that disk could vote in the stopped one's place, but only beside the voucher. A sealed disk counted in no recovery or restart until those 20 s were surely over.
 On real processes, writes resumed 2.8 s after the start. The price was that some recoveries and restarts took 27 s. The rule passed its random faults, and was never released.

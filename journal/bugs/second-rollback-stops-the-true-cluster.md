@@ -1,14 +1,17 @@
-# Putting a voter's true folder back stops the true cluster
+# Putting a voter's true folder back stopped the true cluster, and only that
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
-**How it shows.** One voter of three starts on an early copy of its folder, goes on alone, and adds two voters. Then it gets its true folder and file back.
-All true voters stopped for good and advised emptying their folders, while the old side answered from old data, in 3 runs of 3. Started empty, the voter did no such harm.
+**How it showed.** One voter of three starts on an early copy of its folder, goes on alone, and adds two voters. Then it gets its true folder and file back.
+All true voters stopped for good and advised emptying their folders, while the old side answered from old data, in 3 runs of 3.
 
-**Cause.** `Judge` in `internal/protocol/signature/signer.go` takes any forgotten signature for proof against its own log. `tellOfStop` in `internal/replica/fork.go` spreads that to the healthy voters.
+**Cause.** `Signer.Judge` took any forgotten signature for proof against its own log. It proves only that there is a fork.
 
-**What to try.** The logs alone cannot say which side is true. Stop both, or date the signatures: the true side's first change is the earlier.
+**Fix.** Under [one rule for two sides](../two-sides.md), both stop if either may be the true one, and `perch recover --keep` lets one go on. `perch backup folder` prefers neither.
+No message about a fork advises emptying a folder any more. They say to move it away and keep it.
 
-**Test.** `sim.TestR21AVotersTrueDiskDoesNotLeaveOnlyTheOldSideServing` is expected to fail.
+**Cost.** An old side that has outgrown its old disks, and has restarted since, leaves the same evidence. It used to stop alone, and now takes the true side with it until an operator chooses.
+
+**Tests.** `sim.TestR21AVotersTrueDiskDoesNotLeaveOnlyTheOldSideServing` and `sim.TestAgedSideSeeds`.

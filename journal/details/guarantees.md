@@ -152,9 +152,8 @@ So keep `voter` true to the log in every node's file, and keep the file out of a
 
 That ends when the forgetful voter first hears the real cluster, which shows it a change of members that it once signed (R21). Within a round trip or two, every node of its side stops for good and keeps its data. The limits are:
 
-- A forgetful voter must still be on that side. If you have replaced them all, both sides go on, and report the difference.
-- A copy of a folder from 4277865 or earlier has no secret of its own. If it has removed every node that it meets, it [may not stop](../bugs/old-side-is-not-always-stopped.md). The real cluster keeps its data.
-- If the voter's folder is rolled back twice, so that it has forgotten both sides, the evidence is symmetrical. The side that it is on stops, even if that is the true one.
+- If the old side has a majority of new voters, the evidence may be symmetrical. [Both sides then stop](../two-sides.md), until an operator keeps one.
+- A side that has removed every node that it meets, and can check no signature, [goes on](../two-sides.md#what-stays).
 
 The file is ignored where the old disks would have to be most of its voters, as when two voters are left and it still lists a third.
 Such a file gives no warning of later voters that it lacks, and the old disks of removed voters that it lists count among the bad ones.

@@ -22,6 +22,7 @@ const (
 	verbFound   verb = "found"
 	verbRestore verb = "restore"
 	verbRecover verb = "recover"
+	verbKeep    verb = "keep"
 	verbLead    verb = "lead"
 	verbPin     verb = "pin"
 	verbUnpin   verb = "unpin"
@@ -75,6 +76,8 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
 	case verbRecover:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(o.Seen, o.Recovery)) }, nil
+	case verbKeep:
+		return func(r *replica.Replica, done machine.Done) { done(nil, r.Keep(o.Seen)) }, nil
 	case verbUpgrade:
 		return func(r *replica.Replica, done machine.Done) { replica.RaiseLevel(r, o.Seen, o.Level, done) }, nil
 	case verbLead:

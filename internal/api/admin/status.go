@@ -92,8 +92,11 @@ type NodeStatus struct {
 	// StrayVoters are voters in its cluster file and not in its log. A restart of the majority may wait for them (R14).
 	StrayVoters []string `json:"stray_voters,omitempty"`
 
-	// Stopped says that its log has forked and will never serve again. Waiting says why.
+	// Stopped says that its log has forked and does not serve. Waiting says why.
 	Stopped bool `json:"stopped,omitempty"`
+
+	// Side names its side of a fork that an operator must settle, or has settled.
+	Side uint64 `json:"side,omitempty,string"`
 
 	// Disputed says that its data differs from a voter's, so that it refuses clients until an operator chooses a side.
 	Disputed bool `json:"disputed,omitempty"`
@@ -205,6 +208,7 @@ func describe(v View) NodeStatus {
 	s.Started = r.Started
 	s.Caution = r.Caution
 	s.Stopped = r.Stopped
+	s.Side = r.Side
 	s.Disputed = r.Flags.Has(wire.Disputed)
 	s.StrayVoters = v.StrayVoters
 	s.DiskFull = r.Flags.Has(wire.DiskScarce)

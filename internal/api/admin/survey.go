@@ -49,7 +49,7 @@ type Survey struct {
 func summarize(cluster string, nodes []NodeStatus) *Survey {
 	for i, n := range nodes {
 		if n.Stopped { // No command may go by its log, or count on it.
-			nodes[i] = NodeStatus{Name: n.Name, Region: n.Region, Stopped: true, Error: cmp.Or(n.Waiting, n.Error)}
+			nodes[i] = NodeStatus{Name: n.Name, Region: n.Region, Stopped: true, Side: n.Side, Moment: n.Moment, Error: cmp.Or(n.Waiting, n.Error)}
 		}
 	}
 	s := &Survey{Cluster: cluster, Nodes: nodes}

@@ -304,7 +304,7 @@ func TestR14RunningMajorityOutlivesARecoveryOfFormerVoters(t *testing.T) {
 		w.nothingWasSetAside()
 		w.mustKeepWhatWasAcknowledged(running)
 		w.Run(time.Second)
-		forgetful.mustSay("empty data folder")
+		forgetful.mustSay("move its data folder away")
 		forgetful.restartOn(&Disk{})
 	})
 }

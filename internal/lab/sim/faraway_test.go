@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -97,14 +96,12 @@ func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
 
 // The same, but the node's later folder has drawn its own secret, as one does that was emptied, or that 6106633 upgraded.
 func TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret(t *testing.T) {
-	knownbug.Shows(t, "old-side-is-not-always-stopped", "still serves its own log", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			w.earlierRelease = true
-			first, disk, _ := returnBesideAnOldDisk(w)
-			first.goOnAlone(disk).Mend()
-			w.Run(5 * time.Second)
-			mustStopForGood(first)
-		})
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		first, disk, _ := returnBesideAnOldDisk(w)
+		first.goOnAlone(disk).Mend()
+		w.Run(5 * time.Second)
+		mustStopForGood(first)
 	})
 }
 
@@ -113,10 +110,10 @@ func TestR21AnOldDiskFromBeforeTheUpgradeStopsAfterChanges(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		first, disk, _ := outgrowACopy(w)
+		disk.secret = wire.InheritedSecret([]byte("another key"))
 		links := first.goOnAlone(disk)
 		first.disown(w.Nodes()[3:])
 		links.Mend()
-		w.Run(5 * time.Second)
 		mustStopForGood(first)
 	})
 }

@@ -485,6 +485,7 @@ func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
 			w.Run(time.Second)
 			first.RemoveMember(unheard).Must()
 		}
+		withhold(first, is[*wire.Proof]) // which would stop it
 		first.Links().Mend()
 		mustOnlyWarn(w, others[0], others[1])
 		others[0].set("k", "newer")
@@ -718,6 +719,7 @@ func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
 			first.RemoveMember(unheard).Must()
 		}
 		for _, n := range side {
+			withhold(n, is[*wire.Proof]) // which would stop it
 			n.Links().Mend()
 		}
 		mustOnlyWarn(w, voters...)

@@ -130,6 +130,7 @@ func newProcess(n *Node) *process {
 	p.applier = newApplier(p)
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
+		NodeSecret:     []byte(n.Name), // as in newSecret
 		Build:          n.Build,
 		LevelCommand:   p.machine.LevelCommand,
 		MaxClockOffset: n.MaxClockOffset,

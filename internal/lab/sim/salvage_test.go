@@ -129,6 +129,7 @@ func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 		forgetful, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
 		withhold(forgetful, is[*wire.Proof]) // which would stop it
+		withhold(replaced, is[*wire.Proof])
 		links.Mend()
 		w.Run(10 * time.Second)
 		replaced.Crash()

@@ -29,7 +29,7 @@ func mustBeStopped(nodes ...*Node) {
 			n.world.Failf("wrong answer: %s still takes writes", n)
 		}
 		n.mustRefuse("k")
-		n.mustSay("stopped for good", "empty data folder")
+		n.mustSay("stopped for good", "move its data folder away")
 	}
 }
 
@@ -293,7 +293,7 @@ func TestR21AnOldSideJoinsNoRestartInSightOfTheCluster(t *testing.T) {
 		if first.hasStopped() || first.Status().Flags.Has(wire.HasJoined) {
 			w.Failf("wrong answer: %s has restarted from its old log, or has stopped before it joined", first)
 		}
-		first.mustSay("once signed", "empty data folder")
+		first.mustSay("once signed", "move its data folder away")
 		first.File = nil
 		first.forked = false
 		w.ledger.newest = promoted[0].disk.checkpoint()

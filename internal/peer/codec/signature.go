@@ -36,6 +36,10 @@ func packStop(s *wire.Stop) *pb.Stop {
 	if s.Signature != nil {
 		p.Signature = packSignature(*s.Signature)
 	}
+	if f := s.Undecided; f != nil {
+		p.Sides = f.Sides[:]
+		p.Round = f.Round
+	}
 	return p
 }
 
@@ -43,6 +47,9 @@ func unpackStop(p *pb.Stop) *wire.Stop {
 	s := &wire.Stop{Slot: wire.Slot(p.Slot), Digest: p.Digest}
 	if p.Signature != nil {
 		s.Signature = new(unpackSignature(p.Signature))
+	}
+	if len(p.Sides) == 2 {
+		s.Undecided = &wire.Fork{Sides: [2]uint64(p.Sides), Round: p.Round}
 	}
 	return s
 }

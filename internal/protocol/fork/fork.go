@@ -2,14 +2,13 @@
 //
 // That takes old disks which have gone on by themselves, an altered folder, or a bug. Every message names
 // its sender's chosen log, and a node drops all that comes from a rival. So neither gets a vote, a grant
-// or a slot from the other. Nothing in two logs says which is the true one, so a node gives way in only three cases:
+// or a slot from the other. A node gives way in two cases:
 //
-//	a majority of its own voters runs the other log          it sets its data aside, and copies theirs
-//	the other side runs, and only that has changed members   it stops for good, and keeps its data
-//	a node of its log has proof that its disk was old        the same: see package signature
+//	a majority of its own voters runs the other log   it sets its data aside, and copies theirs
+//	each side has a majority of its own               one side stops or both do, and keep their data: see verdict.go
 //
-// The first cannot happen to a majority, since any two majorities share a voter. The second cannot happen to
-// a cluster that old disks have split off from. Those can go on only because they have missed a change of members.
+// The first cannot happen to a majority, since any two majorities share a voter. The evidence for the second is
+// the word of a name that is not shut out, or the node's own signature: see package signature.
 package fork
 
 import (
@@ -57,6 +56,9 @@ func (l Log) IsRival(other wire.ChosenLog) bool {
 	return l.Differ(other, l.ChosenLog) || lineage.IsBeyondComparison(other, l.ChosenLog, min(other.Through, l.Through))
 }
 
+// HasParted reports whether another log is a rival, or of another era.
+func (l Log) HasParted(other wire.ChosenLog) bool { return other.Era != l.Era || l.IsRival(other) }
+
 // Lacks reports whether the log has gone past a signed slot, and is proven not to have what was signed.
 func (l Log) Lacks(s *wire.Signature) bool {
 	if l.Through < s.Slot {
@@ -101,6 +103,5 @@ func (r *Rival) Supersedes(own Log, now time.Duration) *wire.Stop {
 	if !isRenewed || !hasLaterMembers || !hasNotChanged {
 		return nil
 	}
-	parted := min(own.Through, r.log.Through)
-	return &wire.Stop{Slot: parted, Digest: own.Digest(parted)}
+	return own.stopBeside(r.log)
 }

@@ -75,4 +75,4 @@ func (l List) CheckNew(node wire.NodeID) error {
 }
 
 // Advice says how to bring back a machine whose name was removed.
-const Advice = "a removed name never returns: give the node a new name in the cluster file, and an empty data folder, and run `perch member add` with that name"
+const Advice = "a removed name never returns: give the node a new name in the cluster file, and a new data folder, and run `perch member add` with that name"

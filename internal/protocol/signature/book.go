@@ -30,8 +30,7 @@ func (b Book) ToShow(node wire.NodeID, theirs wire.ChosenLog, own fork.Log) (sho
 			continue
 		}
 		log := fork.Log{ChosenLog: theirs, View: own.View}
-		hasParted := theirs.Era != own.Era || own.IsRival(theirs)
-		if hasParted || theirs.Through < s.Slot || log.Lacks(s) {
+		if own.HasParted(theirs) || theirs.Through < s.Slot || log.Lacks(s) {
 			shown = append(shown, *s)
 		}
 	}

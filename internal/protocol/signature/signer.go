@@ -13,11 +13,12 @@
 //
 //   - If it has not joined, it takes no part in a restart until it has caught up.
 //   - If it has joined, its log has forked, since a Join comes after all that was chosen before the process started.
-//     It stops for good and tells its peers, unless the other side is the one that must give way.
+//     It stops for good and tells its peers, unless the other side is the one that must give way. But the folder may
+//     have been put back twice, and be on the true side again. Where that is possible, both sides stop: see package fork.
 //
 // A copy from 4277865 or earlier has no secret. So such a folder derives one from its node's private key, and its copies
-// derive the same. That fails if the key or the folder was replaced in between. But the folder is older than every
-// signature, whichever folder made that. So it also takes the word of any peer that it does not shut out.
+// derive the same. Every other folder signs with that secret too, and heeds only its own. That fails if the key was replaced
+// in between. But the copy is older than every signature, so it also takes the word of any peer that it does not shut out.
 package signature
 
 import (
@@ -40,10 +41,12 @@ type Signer struct {
 	secret wire.Secret
 	key    uint64 // names the secret
 
+	forCopies *Signer // signs for the node's folders from before signatures; nil if this one does
+
 	proposed uint64          // the version of the members whose signature is on its way into the log
 	missing  *wire.Signature // the latest that was shown before this process joined, and that its log lacked then
 
-	shownAt map[wire.NodeID]time.Duration // only names that have signed
+	shownAt map[wire.NodeID]time.Duration // only names that have signed, or that serve another log
 }
 
 // NewSigner returns the Signer of a node's folder.
@@ -52,6 +55,13 @@ func NewSigner(self wire.NodeID, secret wire.Secret) *Signer {
 	name := s.mac(0, &wire.Signature{Node: self})
 	s.key = binary.BigEndian.Uint64(name[:])
 	return s
+}
+
+// SignForCopies has the Signer also sign with the secret that a folder from before signatures would derive from the node's.
+func (s *Signer) SignForCopies(nodeSecret []byte) {
+	if inherited := wire.InheritedSecret(nodeSecret); inherited != s.secret {
+		s.forCopies = NewSigner(s.self, inherited)
+	}
 }
 
 // mac is part of the format of a checkpoint, and must never change.
@@ -69,6 +79,9 @@ func (s *Signer) mac(cluster uint64, signed *wire.Signature) wire.MAC {
 // Sign has a voter that has joined propose a signature, if its log has none of this folder's for the present members.
 // The function reports whether the write was taken. If so, it will be chosen or the process will end.
 func (s *Signer) Sign(cluster uint64, own fork.Log, book Book, propose func(wire.Write) bool) {
+	if s.forCopies != nil {
+		s.forCopies.Sign(cluster, own, book, propose)
+	}
 	version := own.View.Version
 	if version == 0 || version == s.proposed || len(own.Milestones) == 0 {
 		return
@@ -96,7 +109,7 @@ func (s *Signer) MayShow(node wire.NodeID, now time.Duration) bool {
 	return true
 }
 
-// Judge takes a message with a Proof. It returns a Stop if this node's log must never serve again.
+// Judge takes a message with a Proof. It returns a Stop if this node's log must not serve.
 // The slot is at or after this process's Join, or zero if it has not seen that chosen.
 func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedAt wire.Slot, shutsOut func(wire.NodeID) bool) *wire.Stop {
 	signed := s.findForgotten(m, proof, own)
@@ -118,6 +131,9 @@ func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedA
 	mayPrevail := signed.Era >= own.Era && isOutnumbered(own, proof.Voters, m.From.Node)
 	if !proof.Serves && !mayPrevail {
 		return nil
+	}
+	if stop := own.MayBeTrue(fork.Side{Log: m.Log, Voters: proof.Voters}, s.self, joinedAt); stop != nil {
+		return stop
 	}
 	return stopAfter(joinedAt, own, signed)
 }

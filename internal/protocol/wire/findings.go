@@ -5,6 +5,7 @@ package wire
 type Findings struct {
 	Disputes []Dispute `json:"disputes,omitempty"`
 	Stop     *Stop     `json:"stop,omitempty"`
+	Kept     *Fork     `json:"kept,omitempty"` // the last in which an operator has kept this node's side
 }
 
 // A Dispute says that a voter's result differed from this node's at a slot, and that no majority

@@ -39,7 +39,7 @@ type Signature struct {
 	MAC MAC `json:"mac"`
 }
 
-// Proof shows a node its own signatures, which its log may lack.
+// Proof shows a node its own signatures, which its log may lack. A node that serves sends one to any peer of another log, even with none.
 type Proof struct {
 	Signatures []Signature
 
@@ -56,6 +56,20 @@ type Stop struct {
 
 	// Signature, if there is one, is what that log lacks.
 	Signature *Signature `json:"signature,omitempty"`
+
+	// Undecided, if set, takes the place of all the rest. Both sides of that fork stop until an operator keeps one.
+	Undecided *Fork `json:"undecided,omitempty"`
+}
+
+// A Fork names two logs that have parted, of which either may be the true one.
+type Fork struct {
+	Sides [2]uint64 `json:"sides"` // the digest of the first milestone that only one has, for each; sorted
+	Round uint64    `json:"round"` // how often both were found to serve after an operator had kept one
+}
+
+// Settles reports whether an operator's choice in one Fork, which may be nil, holds for another.
+func (f *Fork) Settles(other *Fork) bool {
+	return f != nil && other != nil && f.Sides == other.Sides && f.Round >= other.Round
 }
 
 // Lane implements Body.

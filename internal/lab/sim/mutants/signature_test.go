@@ -28,7 +28,7 @@ func init() {
 			{"replica.Replica.checkSignatures", `isMember &&`, `(isMember || true) &&`},
 		}},
 		{"R21/removed_relay_spreads_no_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
-			{"replica.Replica.checkSignatures", `!r.shutsOut(m.Via)`, `true`},
+			{"replica.Replica.takesWordOf", `!r.shutsOut(m.Via)`, `true`},
 		}},
 		{"R21/digest_shows_a_lack", "sim.TestR21AnOldDiskWithAsManyChangesStopsServing", wrongAnswer, []patch{
 			{"lineage.Milestones.Lack", `m.Digest(slot) != digest`, `false`},

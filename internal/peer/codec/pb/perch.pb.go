@@ -3633,6 +3633,8 @@ type Stop struct {
 	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Signature     *Signature             `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Sides         []uint64               `protobuf:"fixed64,4,rep,packed,name=sides,proto3" json:"sides,omitempty"`
+	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3686,6 +3688,20 @@ func (x *Stop) GetSignature() *Signature {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Stop) GetSides() []uint64 {
+	if x != nil {
+		return x.Sides
+	}
+	return nil
+}
+
+func (x *Stop) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type Omission struct {
@@ -4468,11 +4484,13 @@ const file_perch_proto_rawDesc = "" +
 	"signatures\x18\x01 \x03(\v2\x10.perch.SignatureR\n" +
 	"signatures\x12\x16\n" +
 	"\x06serves\x18\x02 \x01(\bR\x06serves\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"b\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\x8e\x01\n" +
 	"\x04Stop\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12.\n" +
-	"\tsignature\x18\x03 \x01(\v2\x10.perch.SignatureR\tsignature\"8\n" +
+	"\tsignature\x18\x03 \x01(\v2\x10.perch.SignatureR\tsignature\x12\x14\n" +
+	"\x05sides\x18\x04 \x03(\x06R\x05sides\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"8\n" +
 	"\bOmission\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x1c\n" +
