@@ -141,10 +141,12 @@ func (h recoveryHost) status() recovery.Status {
 	return status
 }
 
-// whyKeepData says why the snapshot that a founder is about to take may destroy something of value, or is nil.
+// whyKeepData says why the snapshot that a node is about to take may destroy something of value, or is nil.
 // A founder cannot wait for a better source, as other nodes do while results differ (R21).
-func (h recoveryHost) whyKeepData() error {
+func (h recoveryHost) whyKeepData(c *wire.Checkpoint) error {
 	switch {
+	case h.chosen.slot > 0 && !h.chosen.lineage.Matches(c.Lineage, h.chosen.slot):
+		return errors.New("this data could not be shown to be an earlier state of the cluster's, and a snapshot replaced it")
 	case !h.seal.IsFrozen():
 		return nil
 	case h.seal.MustKeepData():

@@ -57,7 +57,7 @@ func (r *Replica) answerRelayed(m *wire.Message) {
 	}
 	own := r.ownLog()
 	mayBeOld := !report.Flags.Has(wire.HasJoined) && report.Chosen < r.log.Chosen()
-	if !mayBeOld && r.inEraOf(report.Lead.Ballot) && !own.Differ(m.Log, own.ChosenLog) {
+	if !mayBeOld && r.inEraOf(report.Lead.Ballot) && !own.IsRival(m.Log) {
 		return // There is nothing to notice, and the sender might answer the answer.
 	}
 	r.answer(m, new(r.reports.toInner.report))

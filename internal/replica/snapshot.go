@@ -81,7 +81,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	if err := r.cfg.Build.CheckSaved("the snapshot", c, nil); err != nil {
 		return false, err
 	}
-	if reason := (recoveryHost{r}).whyKeepData(); reason != nil {
+	if reason := (recoveryHost{r}).whyKeepData(c); reason != nil {
 		if err := r.cfg.KeepData(reason); err != nil {
 			return false, err
 		}

@@ -71,6 +71,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A replaced voter that still ran could fork the log in a recovery](replaced-voter-still-consents.md)
 - [A recovery on good disks lost writes that were acknowledged after an earlier recovery](second-recovery-loses-new-writes.md)
 - [Putting a voter's true folder back stopped the true cluster, and only that](second-rollback-stops-the-true-cluster.md)
+- [A snapshot replaced data that could not be compared, with nothing set aside](snapshot-replaces-data-that-cannot-be-compared.md)
 - [Recoveries stranded good disks](two-good-disks-stranded.md)
 - [Five voters lost acknowledged writes when two came back with old disks](two-old-disks-lose-writes.md)
 - [A leader that woke from a freeze made the running cluster set its data aside](woken-leader-wipes-running-majority.md)

@@ -173,7 +173,7 @@ Within the assumptions above, no two nodes differ. In case they do all the same,
   For an audit, every voter reads all its data once, on at most half a processor. A difference there counts like any other.
 
 The check cannot tell who is right, only who is in the minority. It misses a value that was altered on a disk, with its checksums, until a write depends on it or an audit reads it.
-If a node has missed over 64 changes of leader, logs are compared only at their changes of members. That node catches up, perhaps by a snapshot that replaces its data, and is compared in full only then.
+If a node has missed over 64 changes of leader, logs are compared only at their changes of members. That node is compared in full once it has caught up by the log. If it needs a snapshot, it first sets a copy of its data aside.
 One that has also missed 64 changes of members counts as forked, and sets its data aside.
 
 ## Overload

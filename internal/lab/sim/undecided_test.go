@@ -39,6 +39,8 @@ func mustAwaitAChoice(nodes ...*Node) {
 			n.world.Failf("wrong answer: %s still serves one side of a fork", n)
 		}
 		n.mustRefuse("k")
+	}
+	for _, n := range nodes {
 		n.mustSay("perch recover --keep", "only copy")
 	}
 }

@@ -65,6 +65,11 @@ func (l Lineage) Differs(other Lineage, through wire.Slot) bool {
 	return l.runOf(through).Digest != other.runOf(through).Digest
 }
 
+// Matches reports whether two logs can be compared through a slot that both have, and do not differ.
+func (l Lineage) Matches(other Lineage, through wire.Slot) bool {
+	return !l.HasDropped(through) && !other.HasDropped(through) && !l.Differs(other, through)
+}
+
 // HasDropped reports whether a slot's run may have been dropped. The log then cannot be compared there,
 // which shows neither that it is the same as another nor that it differs.
 func (l Lineage) HasDropped(slot wire.Slot) bool { return len(l) >= maxRuns && slot < l[0].First }

@@ -66,7 +66,9 @@ func Compare(a, b wire.ChosenLog) Relation {
 	switch {
 	case lineage.Differ(a, b, a.Through):
 		return Differ
-	case a.Through == 0, a.Era == b.Era:
+	case a.Through == 0:
+		return Agree
+	case a.Era == b.Era && !lineage.Lineage(b.Lineage).HasDropped(a.Through):
 		return Agree
 	case lineage.Lineage(b.Lineage).Digest(a.Through) != 0:
 		return Agree

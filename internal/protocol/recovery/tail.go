@@ -153,7 +153,7 @@ func (t *Tail) through(slot wire.Slot) (lineage.Lineage, bool) {
 	return log, last >= slot
 }
 
-// hasCommittedAgainst reports whether a node holds the plan of an era above a keeper's, which contradicts the keeper's chosen log.
+// hasCommittedAgainst reports whether a node holds the plan of an era above a keeper's, which may contradict the keeper's chosen log.
 func (t *Tail) hasCommittedAgainst(keeper *Tail) bool {
 	author := lineage.AuthorOf(firstBallot(t.Log.Era))
 	if t.Log.Era <= keeper.Log.Era || !slices.ContainsFunc(t.Runs, func(run Run) bool { return run.Author == author }) {
@@ -161,7 +161,7 @@ func (t *Tail) hasCommittedAgainst(keeper *Tail) bool {
 	}
 	last := min(keeper.Log.Through, t.Runs[len(t.Runs)-1].Last)
 	log, _ := t.through(last)
-	return log.Differs(keeper.Log.Lineage, last)
+	return !log.Matches(keeper.Log.Lineage, last)
 }
 
 func (t *Tail) differs(other *Tail) bool { return Compare(t.Log, other.Log) == Differ }

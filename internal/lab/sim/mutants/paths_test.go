@@ -26,7 +26,7 @@ func init() {
 			{"replica.Replica.turnsAway", `r.shutsOut(m.Then)`, `false`},
 		}},
 		{"removed/second_relay_stops_nobody", "sim.TestR15ARemovedNameIsNoSecondRelay/stop", fork, []patch{
-			{"replica.Replica.checkSignatures", `!r.shutsOut(m.Then)`, `true`},
+			{"replica.Replica.takesWordOf", `!r.shutsOut(m.Then)`, `true`},
 		}},
 		{"stalls/leader_is_the_last_relay", "sim.TestLeaderPausesWhileOtherLinksAreCut/two_links_of_aps", timing, []patch{
 			{"route.Router.detourLength", `via.Name == r.leader`, `false`},

@@ -296,7 +296,7 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/digests_after_a_sleep", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
 		{"recovery.Compare", `lineage.Lineage(b.Lineage).Digest(a.Through) != 0`, `false`},
-		{"recovery.Compare", `a.Through == 0, `, ``},
+		{"recovery.Compare", `a.Through == 0`, `false`},
 	}},
 	{"R14/set_aside_takes_a_lease", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{
 		{"recovery.Apart.Serves", `a.leased.outlastsALease()`, `true`},

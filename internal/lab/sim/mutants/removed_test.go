@@ -31,10 +31,11 @@ func init() {
 			{"removal.Door.Update", `d.inFile(node)`, `false`},
 		}},
 		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
+			{"replica.New", `r.signer.SignForCopies(cfg.NodeSecret)`, ``}, // a second guard
 			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
 		}},
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{
-			{"replica.Replica.answerRelayed", `!own.Differ(m.Log, own.ChosenLog)`, `own.View == nil`},
+			{"replica.Replica.answerRelayed", `!own.IsRival(m.Log)`, `own.View == nil`},
 		}},
 		{"removed/an_old_disk_is_answered", "sim.TestR14AnOldDiskWaitsForVotersBehindARemovedRelay/no_secret", fork, []patch{
 			{"replica.Replica.answerRelayed", `!mayBeOld`, `(!mayBeOld || true)`},

@@ -25,7 +25,8 @@ func init() {
 			{"signature.isMissing", `own.Lacks(signed)`, `true`},
 		}},
 		{"R21/only_members_spread_a_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
-			{"replica.Replica.checkSignatures", `isMember &&`, `(isMember || true) &&`},
+			{"replica.Replica.checkSignatures", `isMember ||`, `isMember || true ||`},
+			{"replica.Replica.takesWordOf", `!r.shutsOut(m.From.Node)`, `true`}, // a second guard
 		}},
 		{"R21/removed_relay_spreads_no_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
 			{"replica.Replica.takesWordOf", `!r.shutsOut(m.Via)`, `true`},
@@ -123,9 +124,11 @@ func init() {
 			{"lineage.IsBeyondComparison", `through > 0`, `true`},
 		}},
 		{"R21/archive_shows_a_lack", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
+			{"replica.Replica.checkSignatures", `r.contest(m, b)`, ``}, // a second guard
 			{"lineage.Milestones.Lack", `earlier.Since != 0`, `false`},
 		}},
 		{"R21/archive_is_saved", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
+			{"replica.Replica.checkSignatures", `r.contest(m, b)`, ``}, // a second guard
 			{"replica.newLedger", `l.archive = c.Archive`, ``},
 		}},
 		{"R21/archived_signature_stops_nobody", "sim.TestR21AnArchivedSignatureStopsNobody", fork, []patch{
