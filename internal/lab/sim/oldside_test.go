@@ -70,7 +70,7 @@ func playSides(seed uint64, trace io.Writer, messages, ages bool) Result {
 				w.Run(3 * time.Second)
 				old = append(old, addToOldSide(w, old, trueSide))
 			}
-			if w.chance(0.2) {
+			if seed%19 == 1 { // It costs as much as ten other runs.
 				ageLineage(w, old)
 			}
 			if hasOutgrown(old) && w.chance(0.7) {
