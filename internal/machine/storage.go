@@ -15,8 +15,9 @@ type Boot struct {
 	// HasSetAside is whether the disk also has data that this node has stopped using, as after damage.
 	HasSetAside bool
 
-	Secret   wire.Secret
-	Findings wire.Findings
+	Secret     wire.Secret
+	NodeSecret []byte // depends only on the node's private key, and is nil if it has none
+	Findings   wire.Findings
 
 	// Checkpoint is nil on an empty disk. The state machine's data is exactly
 	// as of its slot.

@@ -17,7 +17,9 @@ const firstFormatWithSecret = 6
 
 // secret returns the folder's secret, and makes one if there is none. A damaged one is replaced too. No answer rests
 // on it, and the voter signs again. Only the copies of the folder that have the damage too then go unrecognised.
+// It also passes on the node's secret, with which the voter signs for copies that had none.
 func (s *Store) secret(isInherited bool) (secret wire.Secret, err error) {
+	s.boot.NodeSecret = s.options.NodeSecret
 	if s.options.isCopy {
 		return secret, nil
 	}

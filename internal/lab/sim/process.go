@@ -115,6 +115,7 @@ func newProcess(n *Node) *process {
 		n.disk.secret = n.newSecret(p.incarnation)
 	}
 	boot := n.disk.boot()
+	boot.NodeSecret = []byte(n.Name) // as in newSecret
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
@@ -130,7 +131,6 @@ func newProcess(n *Node) *process {
 	p.applier = newApplier(p)
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
-		NodeSecret:     []byte(n.Name), // as in newSecret
 		Build:          n.Build,
 		LevelCommand:   p.machine.LevelCommand,
 		MaxClockOffset: n.MaxClockOffset,

@@ -31,7 +31,7 @@ func init() {
 			{"removal.Door.Update", `d.inFile(node)`, `false`},
 		}},
 		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
-			{"replica.New", `r.signer.SignForCopies(cfg.NodeSecret)`, ``}, // a second guard
+			{"replica.New", `r.signer.SignForCopies(boot.NodeSecret)`, ``}, // a second guard
 			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
 		}},
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{

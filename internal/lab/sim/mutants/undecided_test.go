@@ -35,7 +35,7 @@ func init() {
 			{"replica.Replica.stopServing", `r.kept.Round + 1`, `r.kept.Round`},
 		}},
 		{"R21/voters_sign_for_earlier_copies", "sim.TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret", wrongAnswer, []patch{
-			{"replica.New", `r.signer.SignForCopies(cfg.NodeSecret)`, ``},
+			{"replica.New", `r.signer.SignForCopies(boot.NodeSecret)`, ``},
 		}},
 		{"R21/weaker_claim_stops_alone", "fork.TestTwoSidesThatServeReachOneVerdict", unitTest, []patch{
 			{"fork.Log.Against", `own < theirs`, `false`},
