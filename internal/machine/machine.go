@@ -9,7 +9,7 @@ import (
 // Machine is the replicated state machine.
 //
 // Two goroutines use it at once. The applier changes the state, by Op.Apply, and it alone may call
-// Chores, MoreChores and StreamHash. The protocol's loop parses and quotes commands, and may not
+// Chores, ExpiryChores, MoreChores and StreamHash. The protocol's loop parses and quotes commands, and may not
 // look at anything that the applier changes, except through State.Get.
 type Machine interface {
 	// Parse reads a command, without looking at any state. It accepts any
@@ -38,6 +38,9 @@ type Machine interface {
 	// commands that it returns; they may be lost or repeated. The wall time is that
 	// of most voters, or zero while that is in doubt.
 	Chores(now wire.Time) [][]byte
+
+	// ExpiryChores is the part of Chores that ends keys. Its time has passed, but may be long ago.
+	ExpiryChores(passed wire.Time) [][]byte
 
 	// MoreChores goes on with what the last Chores left undone. The leader calls it when there is time to spare.
 	MoreChores(now wire.Time) [][]byte

@@ -30,6 +30,11 @@ func (r *Replica) setCalendar() {
 		}
 	}
 	read, sure := calendar.NewCalendar(r.now, links, r.isVoter(), 0)
+	if sure || !r.knowsTheVoters() {
+		r.chores.lowerBound = calendar.LowerBound{}
+	} else {
+		r.chores.lowerBound.Note(r.now, links, r.isVoter())
+	}
 	switch {
 	case !sure:
 		r.confirmer.Forget()
@@ -71,12 +76,18 @@ func (r *Replica) doChores() {
 		return
 	}
 	date := r.dating.Due(r.now)
-	if r.chores.isFull(r) {
+	find := r.cfg.Machine.Chores
+	switch passed := r.chores.lowerBound.Passed(r.now); {
+	case r.chores.isFull(r):
 		date.Wall = 0 // No more keys fall due until these have expired.
+	case passed.Wall != 0:
+		find = func(date wire.Time) [][]byte {
+			return append(r.cfg.Machine.ExpiryChores(passed), r.cfg.Machine.Chores(date)...)
+		}
 	}
 	r.bounds.tokenMemory.Store(leastTokenMemory(r))
 	r.bounds.disksAreFull.Store(disksAreFull(r))
-	askForChores(r, r.cfg.Machine.Chores, date)
+	askForChores(r, find, date)
 }
 
 // goOnWithChores has the leader end keys as fast as the cluster bears, while more are due than a round has taken.

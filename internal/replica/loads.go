@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/preload"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -63,6 +64,8 @@ func leasedReports(peers []*peer) (reports []*wire.Report) {
 
 // choreLine holds the leader's chores while their keys are loaded. Chores have no order among themselves.
 type choreLine struct {
+	lowerBound calendar.LowerBound // by which keys end while the time is in doubt
+
 	chores []*chore
 	bytes  int
 	room   choreRoom

@@ -178,6 +178,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A late write set scripts' time back](late-write-sets-time-back.md)
 - [`SCAN` failed on a healthy cluster while many keys fell due](mass-expiry-fails-a-scan.md)
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
+- [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
 - [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)

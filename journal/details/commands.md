@@ -24,7 +24,7 @@ The time is *in doubt* at a node in these cases, and `perch_time_in_doubt` in `/
 - The number of voters is even, and the two middle clocks disagree.
 - The node has just started or woken, gets no answer from a majority within a second, or has lagged behind a change of members for 2 s.
 
-That node answers `TRYAGAIN` to writes that set a deadline, or ask for a `TTL` in their transaction. If it is the leader, no key ends. Other commands go on, `TTL` and `TIME` by a guess.
+That node answers `TRYAGAIN` to writes that set a deadline, or ask for a `TTL` in their transaction. It also refuses commands and scans that meet a key which seems overdue. If it is the leader, a key ends once all of a majority's clocks have passed its deadline. Other commands go on, `TTL` and `TIME` by a guess.
 
 ## Transactions
 

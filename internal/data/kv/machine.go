@@ -277,7 +277,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
 	m.squeeze.review(&m.Retention)
 	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
-	chores = append(m.expiryChores(now), m.orphans.chores(m)...)
+	chores = append(m.ExpiryChores(now), m.orphans.chores(m)...)
 	if now.Wall != 0 {
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}

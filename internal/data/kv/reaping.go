@@ -8,8 +8,8 @@ import (
 // This file keeps expiry abreast of writes. The leader ends keys faster while it is behind
 // and the cluster can bear that. If keys are late all the same, an expiry.Brake slows the writers.
 
-// expiryChores begins a round. Without the time it ends no key, and leaves the brake as it is.
-func (m *Machine) expiryChores(now wire.Time) [][]byte {
+// ExpiryChores implements machine.Machine. It begins a round. Without the time it ends no key, and leaves the brake as it is.
+func (m *Machine) ExpiryChores(now wire.Time) [][]byte {
 	m.brake.Earn(now.Mono)
 	if now.Wall == 0 {
 		return nil

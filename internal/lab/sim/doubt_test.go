@@ -31,3 +31,36 @@ func TestWokenNodesFindNoKeyThatEndedMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem(t *testing.T) {
+	for name, wrong := range map[string]time.Duration{"slow": -5 * time.Second, "fast": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+				leader, others := w.cast()
+				leader.Send("SET ban cheating PX 20000").Wait()
+				others[1].Crash()
+				leader.SetWallError(wrong)
+				w.Run(19 * time.Second)
+				others[0].mustSeeBan(true)
+				w.Run(2*time.Second + max(-wrong, 0))
+				others[0].mustSeeBan(false)
+			})
+		})
+	}
+}
+
+func TestClocksThatGoWrongInTurnBesideADeadVoterEndNoBan(t *testing.T) {
+	scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.cast()
+		leader.Send("SET ban cheating PX 600000").Wait()
+		others[1].Crash()
+		others[0].SetWallError(time.Hour)
+		w.Run(15 * time.Second)
+		others[0].SetWallError(0)
+		leader.SetWallError(2 * time.Hour)
+		w.Run(5 * time.Second)
+		leader.SetWallError(0)
+		w.Run(15 * time.Second)
+		others[0].mustSeeBan(true)
+	})
+}

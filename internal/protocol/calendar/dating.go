@@ -12,7 +12,7 @@ type Dating struct {
 	SureUntil time.Duration // on the monotonic clock; zero if it was in doubt when set
 }
 
-// InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
+// InDoubt reports whether the calendar is only a guess. No key is then given a deadline, and only a LowerBound ends any.
 func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
 
 // Due returns the time by which keys end. The wall time is zero while it is in doubt.

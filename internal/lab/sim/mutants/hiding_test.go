@@ -21,6 +21,12 @@ func init() {
 		{"overdue/reads_share_an_ending", "server.TestReadsOfAnOverdueKeyShareOneEnding", unitTest, []patch{
 			{"server.endings.join", `return !isBegun`, `return true`},
 		}},
+		{"overdue/keys_end_by_the_slowest_clock", "sim.TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem", wrongAnswer, []patch{
+			{"replica.Replica.doChores", `passed.Wall != 0`, `passed.Wall < 0`},
+		}},
+		{"overdue/a_bound_must_last", "sim.TestClocksThatGoWrongInTurnBesideADeadVoterEndNoBan", wrongAnswer, []patch{
+			{"calendar.LowerBound.Note", `b.newer = min(b.newer, fresh.Earliest)`, `b.older, b.newer = fresh.Earliest, fresh.Earliest`},
+		}},
 		{"overdue/no_date_sets_the_clock_back", "kv.TestALateWriteDoesNotSetTheClockBack", unitTest, []patch{
 			{"kv.logClock.raise", `c.isSteady.Load()`, `false`},
 		}},
