@@ -108,6 +108,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	overtaken := r.slots
 	r.startFrom(c)
 	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)
+	breakSuspensions(r)
 	for _, s := range overtaken {
 		r.permit.lift(s)
 		if s.own != nil {

@@ -122,7 +122,7 @@ func newProcess(n *Node) *process {
 	p.lender = lending.New(p.gate, p.incarnation)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
 	p.reader, p.onTimer = p.machine.NewReader(p.store, p.clock), p.flushIfDue
-	p.reader.EndKeysBy(func() wire.Time { return p.replica.Dating().Overdue(p.clock()) })
+	p.reader.EndKeysBy(func() wire.Time { return p.replica.Dating().Suspect(p.clock()) })
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()
