@@ -190,7 +190,7 @@ func TestANodeThatIsCutOffClosesItsSubscribers(t *testing.T) {
 	}
 	awaitSubscribers(3)
 	check(t, cluster.Cut(cluster.Config().Nodes[2].Name))
-	tracker.until("invalidate\r\n_")
+	tracker.until("invalidate\r\n*1\r\n$6\r\nban:42")
 	if r, err := readReply(subscribers[2].in); !errors.Is(err, io.EOF) {
 		t.Fatalf("the subscriber got %q and %v", r, err)
 	}
