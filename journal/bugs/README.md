@@ -350,6 +350,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An import stored a cut line, and reported success, when its file shrank](import-stores-a-cut-line-when-its-file-shrinks.md)
 - [An import stored headers as keys, and merged two keys into one](import-stores-headers-and-merges-keys.md)
 - [An import succeeded with elements missing from the middle of a list](import-tears-a-list-of-steady-length.md)
+- [An import from a cut-off replica reported success](import-trusts-a-cut-off-replica.md)
 - [An import from a machine with a slow clock dropped keys](import-with-a-slow-clock-drops-keys.md)
 - [One late segment blocked restores from every later full backup](late-segment-blocks-every-restore.md)
 - [Many takeovers during an outage of the backups left a gap](leader-changes-in-an-outage-leave-a-gap.md)

@@ -76,8 +76,8 @@ func leftOut(first, last info, isCluster bool, database int) (omissions []Omissi
 	if isCluster || last["cluster_enabled"] == "1" {
 		add("the keys of this Redis Cluster's other masters: give each in turn")
 	}
-	if first["master_link_status"] == "down" || last["master_link_status"] == "down" {
-		add("whatever this replica lacks, since its link to its master was down: give the master's address")
+	if first["master_link_status"] != "" || last["master_link_status"] != "" { // A link is "up" for a minute after a cut.
+		add("whatever this replica lacks, since a replica cannot show that it is current: give the master's address")
 	}
 	if first["# Keyspace"] == "" || last["# Keyspace"] == "" {
 		add("any other databases or shards, evicted keys and lifetimes of fields, since it could not check for them: allow the source's user to run INFO")

@@ -18,6 +18,7 @@ func TestWhatIsLeftOutIsNamed(t *testing.T) {
 		"db2:keys=5,expires=0,subexpiry=1\r\n":                      "single fields",
 		"db2:keys=5,expires=0,keys_with_volatile_items=10\r\n":      "single fields",
 		"master_link_status:down\r\n":                               "replica",
+		"master_link_status:up\r\n":                                 "replica",
 		"evicted_keys:3\r\n":                                        "",
 		"evicted_keys:10\r\n":                                       "7 keys that the source evicted",
 	} {
