@@ -349,6 +349,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An import skipped keys, and reported success, when its source restarted](import-skips-keys-when-source-restarts.md)
 - [An import stored a cut line, and reported success, when its file shrank](import-stores-a-cut-line-when-its-file-shrinks.md)
 - [An import stored headers as keys, and merged two keys into one](import-stores-headers-and-merges-keys.md)
+- [An import took a lost reply for success](import-takes-a-lost-reply-for-success.md)
 - [An import succeeded with elements missing from the middle of a list](import-tears-a-list-of-steady-length.md)
 - [An import from a cut-off replica reported success](import-trusts-a-cut-off-replica.md)
 - [An import from a machine with a slow clock dropped keys](import-with-a-slow-clock-drops-keys.md)

@@ -73,8 +73,6 @@ func (r *Run) exec(ctx context.Context, steps ...[]string) ([]client.Reply, erro
 		case strings.HasPrefix(string(refusal), "ERR the command's values grew") && try < tries:
 		case strings.HasPrefix(string(refusal), "ERR unknown command"):
 			return nil, errOldCluster
-		case refusal.Code() == "REPLYLOST": // It has run. The reply to a few steps is always kept.
-			return nil, nil
 		default:
 			return reply.Elems, explainFenced(err)
 		}
