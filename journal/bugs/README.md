@@ -20,7 +20,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
-- [An edge closes a connection whose write has been in doubt for 18 s](long-outage-closes-an-edge-connection.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
@@ -229,6 +228,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [The edge did not track a key that had been refused before](edge-never-tracks-a-key-it-was-refused.md)
 - [At an edge, commands behind a blocked one ran after their client had gone](edge-pipeline-behind-a-blocked-command-outlives-its-client.md)
 - [A pipeline of far reads outlasted 3 s, and its write repeated](edge-pipeline-of-far-reads-repeats-a-write.md)
+- [After a recovery, an edge connection's earlier write overwrote its later one](edge-reorders-writes-across-a-recovery.md)
 - [A clean restart of the edge applied part of a pipeline twice](edge-restart-repeats-a-pipeline.md)
 - [Through an edge, blocked pops were served out of turn](edge-serves-blocked-pops-out-of-turn.md)
 - [A clean stop of an edge applied part of a stalled pipeline twice](edge-stop-repeats-a-stalled-pipeline.md)
@@ -255,6 +255,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With the documented settings, a transaction made ioredis return another key's value](ioredis-multi-shifts-replies.md)
 - [A late packet from a sentinel made go-redis apply writes twice](late-news-repeats-go-redis-writes.md)
 - [A refusal made a stock client resend a pipeline of which a late part had run](late-packet-repeats-pipeline.md)
+- [An edge closes a connection whose write has been in doubt for 18 s](long-outage-closes-an-edge-connection.md)
 - [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
 - [When a lost majority returned, sentinels sent clients from node to node with no handover](lost-majority-shuffles-masters.md)
 - [A master that could hear but not send was replaced while it had writes in flight](mute-master-loses-its-writers.md)

@@ -114,7 +114,7 @@ A refused write takes the rest of its pipeline with it, because some clients sen
 
 **An edge** keeps that order when it moves a connection to another node. It sends the unanswered writes again in the same order, under the same numbers and ticks (R27).
 A read between two writes gets a number too, so the log keeps its reply. Any other read is sent again only if no write behind it may have run. Its connections to nodes are **strict**: such a connection takes no write behind one that was refused or answered `UNKNOWN`,
-and each of its `ONCE` writes that reaches the log uses up its token. `internal/protocol/relay` has the rest.
+and each of its `ONCE` writes that reaches the log uses up its token. A write in doubt that cannot be sent again, as after a recovery, is settled by `FORFEIT` under its token. `internal/protocol/relay` has the rest.
 
 ## Masters
 

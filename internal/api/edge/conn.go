@@ -11,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -154,6 +155,14 @@ func (c *conn) await(ready func() bool) {
 		c.changed.Wait()
 	}
 	c.noteOldInput()
+}
+
+// awaitIdle reports false if the command's time is nearly up, and a write is overdue. That lasts as long as an outage.
+func (c *conn) awaitIdle() bool {
+	r := c.lane.relay
+	isTooLate := func() bool { return time.Until(r.Deadline(c.arrivedAt)) < relay.LookInterval && r.IsOverdue() }
+	c.await(func() bool { return c.unstarted == 0 && (r.Idle() || isTooLate()) })
+	return r.Idle()
 }
 
 // noteOldInput follows each wait of the receiver for the nodes.

@@ -99,11 +99,14 @@ func (c *conn) exec(w *words) {
 		w.once = m.once
 	}
 	if c.mustConfirmWatch() {
-		c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
-		if !c.Alive() {
+		switch isIdle := c.awaitIdle(); {
+		case !c.Alive():
 			return
+		case isIdle:
+			m.watching = c.lane.relay.IsWatching()
+		default:
+			c.lane.relay.AddFailedWatch(true)
 		}
-		m.watching = c.lane.relay.IsWatching()
 	}
 	isRepeat := len(w.once) > 0 && m.noteToken(string(kv.AppendToken(nil, w.once)))
 	if isRepeat {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -49,6 +50,14 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 		dst = appendWords(dst, w.once)
 	}
 	return appendWords(dst, w.args), number
+}
+
+// Forfeit implements relay.Token. The edge has spelled the write itself, so it is well formed.
+func (r *request) Forfeit() []byte {
+	wire := r.relayed.Wire
+	args, _, _ := new(resp.Parser).Parse(wire, nil, len(wire))
+	command, _ := kv.CutPrefixes(args, false)
+	return resp.AppendCommand(nil, append(args[:len(args)-len(command)], []byte(kv.Forfeit.Name))...)
 }
 
 func (u *upstream) nextNumber() once.Number { return u.sender.NextFor(u.LogChanges()) }

@@ -58,8 +58,8 @@ func (c *conn) checkOwnStep(w *words) error {
 func (c *conn) execWithOwnSteps(r *request, steps []ownStep) {
 	r.isHeld = true
 	c.addInOrder(r)
-	c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
-	if !c.Alive() {
+	if !c.awaitIdle() || !c.Alive() {
+		c.ending = true // Nobody knows whether the steps have changed the connection.
 		return
 	}
 	c.lane.relay.Reconnect()

@@ -169,7 +169,7 @@ func (r *request) awaitElements() (called bool, err error) {
 }
 
 func (r *request) attemptAgain() {
-	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, IsPop: true}
+	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, Token: r, IsPop: true}
 	r.wasInDoubt = false
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
 	if r.lane != nil {

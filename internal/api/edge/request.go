@@ -83,6 +83,9 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.isScan = command.Slow && w.is("SCAN")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
 	command.Caller = r
+	if r.writes {
+		command.Token = r
+	}
 	command.Arrived = c.arrivedAt
 	if command.Kind == relay.Read && command.Taggable && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)

@@ -26,6 +26,8 @@ const (
 	emptyPassword = "\x00"
 )
 
+var errWriteInDoubt = errors.New("TRYAGAIN the login cannot change while an earlier write may yet take effect")
+
 var replyOK = resp.AppendStatus(nil, "OK")
 
 // A session is who is at the other end of a connection. No node can keep that, since a
@@ -82,7 +84,9 @@ func (c *conn) become(hello resp.Hello) error {
 		c.hello = hello
 		return nil
 	}
-	c.awaitAnswers()
+	if err := c.awaitAnswers(); err != nil {
+		return err
+	}
 	u, err := c.acquire(wanted)
 	if err != nil {
 		return c.failToLogIn(err)
@@ -118,13 +122,17 @@ func (c *conn) upstreamForTagged() *upstream {
 }
 
 // awaitAnswers returns once no command needs the present upstream.
-func (c *conn) awaitAnswers() {
+func (c *conn) awaitAnswers() error {
 	if c.tagged > 0 { // Any of them may block.
 		c.await(func() bool { return c.tagged == 0 })
 		c.renewInput()
 	}
-	c.await(func() bool { return c.unstarted == 0 && c.lane.relay.Idle() })
+	if !c.awaitIdle() {
+		c.ending = true // The commands behind this one must not run under the present login.
+		return errWriteInDoubt
+	}
 	c.arrivedAt = c.lane.relay.Deadline(c.arrivedAt).Add(-relay.Timeout)
+	return nil
 }
 
 // failToLogIn returns the reply for the client. If no node could be reached, the connection
@@ -190,7 +198,9 @@ func (c *conn) reset(args [][]byte) ([]byte, error) {
 	if len(args) != 1 {
 		return nil, kv.WrongArity("RESET")
 	}
-	c.awaitAnswers()
+	if err := c.awaitAnswers(); err != nil {
+		return nil, err
+	}
 	c.lane.release()
 	c.lane = newLane(c)
 	c.multi.end()

@@ -136,6 +136,9 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command == &kv.SetEvents {
 		return c.permitEverywhere(access.Administer, "config|set")
 	}
+	if command == &kv.Forfeit && (c.user.MaySome(access.Read) || c.user.MayWriteSome()) {
+		return nil // It concerns only the user's own tokens.
+	}
 	right := access.Write
 	switch command.Kind {
 	case kv.Read, kv.Watch, kv.Await:

@@ -96,6 +96,10 @@ func (r *request) resolve() error {
 	if r.command = kv.Lookup(args[0]); r.command != nil {
 		return r.command.Check(args)
 	}
+	if r.once && resp.Is(args[0], kv.Forfeit.Name) {
+		r.command = &kv.Forfeit
+		return r.command.Check(args)
+	}
 	if kv.IsConfigSet(args) {
 		return r.resolveConfigSet()
 	}

@@ -319,6 +319,9 @@ func Resolve(args [][]byte) (*Command, error) {
 	if command == nil && IsConfigSet(args) {
 		command = &SetEvents
 	}
+	if command == nil && resp.Is(args[0], forfeitName) {
+		command = &Forfeit
+	}
 	if command == nil {
 		return nil, UnknownCommand(args)
 	}

@@ -54,7 +54,10 @@ func (l lane) recordKey() []byte {
 
 // UsesFence reports whether the command must be claimed by its user even without a token.
 func (c *Command) UsesFence() bool {
-	return c.Keys == noKeys || c.Keys == fencedPairs || c.IsExecFenced()
+	if c.Keys == noKeys {
+		return c.Name != forfeitName
+	}
+	return c.Keys == fencedPairs || c.IsExecFenced()
 }
 
 func loadFences(state machine.Scanner) fences {

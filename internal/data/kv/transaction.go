@@ -27,7 +27,10 @@ var (
 
 // Queueable reports whether a command can be a step of a transaction.
 func (c *Command) Queueable() bool {
-	return (c.Kind == Read || c.Kind == Write) && c.Keys != everything && !c.UsesFence() && c != &SetEvents
+	if c == &SetEvents || c == &Forfeit {
+		return false
+	}
+	return (c.Kind == Read || c.Kind == Write) && c.Keys != everything && !c.UsesFence()
 }
 
 // A Transaction collects steps. The zero value has none.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -32,14 +33,23 @@ type edgeConnection struct {
 	nodes    []*Node       // that new lines go to
 	patience time.Duration // with a silent node
 	overload float64       // see Connection
+
+	forbidding float64  // the chance that the node of a new line forbids all writes
+	blocked    *Request // the last blocking read, or nil
 }
 
 // An edgeLine delays what the edge sends while it is stalled. Its node gets all that later, even if the edge has left.
 type edgeLine struct {
 	*Connection
+	server    edgeServer
 	unsent    []*Request
-	unreplied []*Request
+	unreplied []edgeCopy
 	stalled   bool
+}
+
+type edgeCopy struct {
+	*Request
+	ownReply string // the edgeServer's, if the request only keeps its place
 }
 
 func (w *World) connectToEdge(sender *once.Sender) *edgeConnection {
@@ -61,10 +71,33 @@ func (c edgeCall) Done(reply []byte, _ bool) {
 	if strings.Contains(string(reply), "the read's node was lost") {
 		c.edge.world.probes["read trapped at an edge"]++
 	}
+	if strings.HasPrefix(string(reply), "-NOPERM") { // The record knows no users.
+		reply = []byte("-TRYAGAIN\r\n")
+	}
 	c.answer(reply, nil)
 }
 
+// An edgeToken is a relay.Token.
+type edgeToken struct {
+	world *World
+	wire  []byte
+}
+
+func (t edgeToken) Forfeit() []byte {
+	t.world.probes["write forfeited by an edge"]++
+	return underPrefix(t.wire, "FORFEIT")
+}
+
+func underPrefix(wire []byte, command string) []byte {
+	return []byte(strings.Join(append(strings.Fields(string(wire))[:once.PrefixWords], command), " "))
+}
+
 func (e *edgeConnection) send(args ...string) *Request {
+	return e.sendAs(func(*relay.Command) {}, args...)
+}
+
+// sendAs lets the caller change what the relay gets.
+func (e *edgeConnection) sendAs(change func(*relay.Command), args ...string) *Request {
 	w := e.world
 	r := &Request{node: w.nodes[0], Op: history.Op{Node: "an edge", Args: args, Call: int64(w.now), Client: e.id, After: e.last}}
 	r.Outcome = history.Unknown
@@ -82,14 +115,33 @@ func (e *edgeConnection) send(args ...string) *Request {
 	} else {
 		e.number(c)
 		r.Args = recordedArgs(c.Number, args)
+		c.Token = edgeToken{w, c.Wire}
+	}
+	change(c)
+	switch {
+	case c.Blocks:
+		e.blocked = r
+	case !c.IsPop:
+		defer e.expectInTime(strings.Join(args, " "), &r.Answered)
 	}
 	e.relay.Add(c)
-	e.After(stockTimeout, func() {
-		if !r.Answered {
-			w.Failf("too slow: an edge has not answered %q in %v, so a stock client would send it again", args, stockTimeout)
-		}
-	})
 	return r
+}
+
+// expectInTime is for a new command. Its time starts at the end of any blocking read before it.
+func (e *edgeConnection) expectInTime(command string, isAnswered *bool) {
+	w, ahead := e.world, e.blocked
+	var look func()
+	look = func() {
+		switch {
+		case *isAnswered:
+		case ahead != nil && (!ahead.Answered || w.now < time.Duration(ahead.Return)+stockTimeout):
+			e.After(10*time.Millisecond, look)
+		default:
+			w.Failf("too slow: an edge has not answered %q in %v, so a stock client would send it again", command, stockTimeout)
+		}
+	}
+	e.After(stockTimeout, look)
 }
 
 func (e *edgeConnection) number(c *relay.Command) {
@@ -145,11 +197,12 @@ func (e *edgeConnection) After(d time.Duration, do func()) {
 
 // watchLine does what the Go client's probes do.
 func (e *edgeConnection) watchLine() {
-	since, _ := e.relay.WaitingSince()
+	since, isPatient := e.relay.WaitingSince()
 	switch {
 	case e.line == nil:
 	case !e.line.Alive():
 		e.relay.Lost()
+	case isPatient:
 	case !since.IsZero() && e.Now().Sub(since) > e.patience:
 		e.relay.Suspect(true)
 	}
@@ -205,6 +258,7 @@ func (e *edgeConnection) Open(_, _ string) string {
 	}
 	l := &edgeLine{Connection: n.Connect()}
 	l.Overload = e.overload
+	l.server.forbids = e.forbidding > 0 && e.world.chance(e.forbidding)
 	l.queue.MakeStrict()
 	e.line = l
 	e.After(time.Millisecond, func() {
@@ -217,14 +271,23 @@ func (e *edgeConnection) Open(_, _ string) string {
 
 func (e *edgeConnection) Write(wire []byte) {
 	l := e.line
-	sent := copyOf(wire, l.node).Then(func(*Request) {
+	if until, command, blocks := cutBlock(string(wire)); blocks {
+		e.After(max(until-e.world.now, 0), func() { e.writeTo(l, command) })
+	} else {
+		e.writeTo(l, string(wire))
+	}
+}
+
+func (e *edgeConnection) writeTo(l *edgeLine, wire string) {
+	command, ownReply := l.server.take(wire)
+	sent := copyOf([]byte(cmp.Or(command, "*PING")), l.node).Then(func(*Request) {
 		for e.line == l && len(l.unreplied) > 0 && l.unreplied[0].Answered {
 			first := l.unreplied[0]
 			l.unreplied = l.unreplied[1:]
-			e.relay.Reply(replyTo(first))
+			e.relay.Reply([]byte(cmp.Or(first.ownReply, string(replyTo(first.Request)))))
 		}
 	})
-	l.unreplied = append(l.unreplied, sent)
+	l.unreplied = append(l.unreplied, edgeCopy{sent, ownReply})
 	l.unsent = append(l.unsent, sent)
 	e.world.After(0, l.flush)
 }

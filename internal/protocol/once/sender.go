@@ -12,6 +12,10 @@ const PrefixWords = 8
 // BelowFloor begins the reply to a write whose number is below its session's floor.
 const BelowFloor = "UNKNOWN too old for its session"
 
+// Forfeited begins the reply to "ONCE token … FORFEIT" if no write had used that token. Every later copy gets it too.
+// It is short enough to be left whole if there is no room to keep the rest.
+const Forfeited = "ERR forfeited"
+
 // A Sender numbers a client's writes. It is the client's side of rule R27.
 //
 // A token must be kept for its whole lifetime, since nodes cannot tell when its client has

@@ -57,6 +57,9 @@ type Command struct {
 	// Number is that of a write in the host's own session (R27). The Relay releases it.
 	Number once.Number
 
+	// Token is set for a write: see forfeit.go.
+	Token Token
+
 	// Cached is set for a read that the host's cache may answer: see cached.go. It must be Taggable.
 	Cached CachedRead
 
@@ -84,6 +87,7 @@ type Command struct {
 	hasBlocked    bool // it has Stages, and has been sent
 	isHurried     bool // by EndBlockedReads
 	isFetching    bool
+	isForfeit     bool
 	isForbidden   bool // by a node, while it was in doubt
 	inDoubt       bool // a copy of this write may take effect, or has
 	done          bool // Done has been called

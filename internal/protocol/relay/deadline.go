@@ -19,25 +19,21 @@ import (
 // before the connection's later writes, or never. So it stays in the queue, and is sent again
 // until a node answers it.
 //
-// If no node does, the queue would grow for ever, so in the end the client's connection is
-// closed. Stock clients then send their unanswered writes again, and those would get new
-// tokens. So no new write is sent while one is overdue.
+// No new write is sent meanwhile. So an outage of any length leaves few writes to keep. And if the connection
+// has to be closed (see forfeit.go), no write that its client then sends again can have run.
 
 const (
 	// Timeout is how long a command is tried. go-redis 8 sends a write again after 3 s, and that copy gets another token.
 	Timeout = 2750 * time.Millisecond
 
-	// The client's connection is ended if a write is overdue for this long. It must be well over Timeout.
-	maxOverdue = 15 * time.Second
-
-	// If a node forbids that write, the others most likely do too. This is time for the client to get its replies.
+	// The client's connection is ended if an overdue write cannot even be forfeited. This is time for it to get its replies.
 	maxForbidden = 100 * time.Millisecond
 
 	// Commands that are further apart are those of many callers, which pile up on a shared connection in any stall.
 	together = 50 * time.Millisecond
 
-	// A relay that owes replies looks at them at least this often.
-	lookInterval = 250 * time.Millisecond
+	// LookInterval is how often a relay that owes replies looks at them, at least.
+	LookInterval = 250 * time.Millisecond
 )
 
 // A pipeline is long if so many commands arrive together, or so many bytes pass while one waits.
@@ -145,7 +141,7 @@ func (r *Relay) watch() {
 	if r.Idle() || !r.lookAt.IsZero() {
 		return
 	}
-	at := r.host.Now().Add(lookInterval)
+	at := r.host.Now().Add(LookInterval)
 	for i, c := range r.queue {
 		if c.done || r.isLeftToHost(i) {
 			continue
@@ -171,7 +167,7 @@ func (r *Relay) lookBy(at time.Time) {
 
 // excuseOwnPause keeps a blocked read from failing because the host did not run, and so sent no probes.
 func (r *Relay) excuseOwnPause(lateness time.Duration) {
-	if lateness > lookInterval && r.isBlocked() {
+	if lateness > LookInterval && r.isBlocked() {
 		r.renew()
 	}
 }
@@ -188,6 +184,7 @@ func (r *Relay) look() {
 	r.spareFloor()
 	r.watchLine()
 	r.expire()
+	r.shed()
 	if r.isHopeless() {
 		r.host.HangUp()
 	}
@@ -230,19 +227,15 @@ func (r *Relay) expire() {
 	}
 }
 
-// isHopeless reports whether a write has been overdue for too long, and the client would resend none that may run.
+// isHopeless reports whether no node will settle an overdue write, and the client would resend none that may run.
 func (r *Relay) isHopeless() bool {
 	hopeless := false
 	for i, c := range r.queue {
 		if !c.done && (!hopeless || r.mayTakeEffect(i)) {
 			return false
 		}
-		limit := maxOverdue
-		if c.isForbidden {
-			limit = maxForbidden
-		}
-		if c.done && c.inDoubt && r.host.Now().Sub(c.givenUpAt) > limit {
-			hopeless = true
+		if isOverdue := c.done && c.inDoubt; isOverdue && c.isForbidden {
+			hopeless = hopeless || r.host.Now().Sub(c.givenUpAt) > maxForbidden
 		}
 	}
 	return hopeless

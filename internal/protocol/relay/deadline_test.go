@@ -178,6 +178,7 @@ func TestAForbiddenReadBetweenWritesIsNotInDoubt(t *testing.T) {
 // No node will ever settle it, so the connection is of no more use.
 func TestAForbiddenWriteInDoubtEndsItsConnectionSoon(t *testing.T) {
 	w := pipelining(t)
+	w.lacksForfeit = true
 	w.stall()
 	write := w.send(Write, "FORBIDDEN")
 	w.relay.Lost()
@@ -194,7 +195,7 @@ func TestASlowClientHoldsNoFloorDown(t *testing.T) {
 	w.replyDelay = time.Minute
 	sender := once.NewSender(once.RandomName)
 	w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Number: sender.Next()})
-	w.run(lookInterval)
+	w.run(LookInterval)
 	if next := sender.Next(); next.Floor != next.Seq {
 		t.Errorf("write %d has the floor %d", next.Seq, next.Floor)
 	}

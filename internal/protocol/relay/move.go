@@ -59,7 +59,8 @@ func (r *Relay) Lost() {
 }
 
 // LogChanged says that the cluster has been restored or recovered. The writes in doubt may be among those
-// that it has lost, as may earlier ones that they depend on. So none of them is sent to the new log.
+// that it has lost, as may earlier ones that they depend on. So none of them is sent to the new log,
+// and they are forfeited, since a node that was left behind may still pass on its copies.
 func (r *Relay) LogChanged() {
 	if r.line.state == open {
 		r.move(true)
@@ -67,14 +68,14 @@ func (r *Relay) LogChanged() {
 	for _, c := range r.queue {
 		switch {
 		case c.inDoubt:
-			c.inDoubt = false
+			c.givenUpAt = r.host.Now()
 			c.finish(replyOtherLog, false)
-			c.disarm()
 		case c.hasBlocked: // Its position is the old log's.
 			c.finish(replyReadOtherLog, false)
 			c.disarm()
 		}
 	}
+	r.forfeitOverdue()
 }
 
 // Suspect says that the line's node has no lease, or that the host has lost it.

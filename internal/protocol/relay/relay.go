@@ -9,6 +9,8 @@
 //	cached.go       reads that a cache answers
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
+//	forfeit.go      settling a write that cannot be sent again
+//	shed.go         bounding what an outage leaves in the queue
 //	stall.go        noticing a line that passes nothing
 //	stop.go         writes that wait, and reads that must not, while the host stops
 //	gone.go         writes whose client went while they waited
@@ -150,6 +152,18 @@ func New(host Host) *Relay { return &Relay{host: host} }
 
 // Idle reports whether no command is unanswered, or in doubt.
 func (r *Relay) Idle() bool { return len(r.queue) == 0 }
+
+// IsOverdue reports whether every command has its reply, although some write may yet take effect.
+func (r *Relay) IsOverdue() bool {
+	isOverdue := false
+	for i, c := range r.queue {
+		if !c.done {
+			return false
+		}
+		isOverdue = isOverdue || r.mayTakeEffect(i)
+	}
+	return isOverdue
+}
 
 // Add takes the client's next command.
 func (r *Relay) Add(c *Command) {
@@ -294,10 +308,13 @@ func (r *Relay) mustWait(c *Command) bool {
 		return false
 	case onLine[len(onLine)-1].Kind == Watch:
 		return true // see transaction.go
+	case onLine[len(onLine)-1].isForfeit: // The node may not know that command, and go on.
+		return !c.isForfeit
 	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
 		return true
 	case r.awaitsItsPlace(c):
 		return true
+	case c.isQuickRead() && r.line.writes > 0: // It will be kept, and so counts as a write.
 	case !c.Kind.Writes() || c.inDoubt:
 		return false
 	case r.line.writes == 0:

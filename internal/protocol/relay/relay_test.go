@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 const ms = time.Millisecond
@@ -36,6 +38,8 @@ type world struct {
 	slowClient   bool
 	excusedUntil time.Time // no command's time starts before this
 
+	refusal       string // of every write
+	lacksForfeit  bool
 	keepsNoReads  bool
 	noRoomForStep bool // the next node that gets a step of a transaction refuses it
 
@@ -73,6 +77,8 @@ func (s *sent) Done(reply []byte, refused bool) {
 	}
 	s.reply = string(reply)
 }
+
+func (s *sent) Forfeit() []byte { return []byte("FORFEIT " + s.name) }
 
 // A fakeLine is the node's end of a line.
 type fakeLine struct {
@@ -209,6 +215,14 @@ func (w *world) serve(l *fakeLine, wire string) string {
 		l.watchedAt = -1
 	case wire == string(wireDiscard):
 		l.endTransaction()
+	case name == "FORFEIT" && w.lacksForfeit:
+		return "-ERR unknown command 'FORFEIT'"
+	case name == "FORFEIT":
+		return w.write(l, wire, nil, false)
+	case name == "SET" && w.refusal != "" && !(inMulti && isLasting([]byte(w.refusal))):
+		l.spoiled = inMulti
+		l.refusing = true
+		return w.refusal
 	case strings.Contains(wire, "FORBIDDEN"):
 		l.refusing = true
 		return "-NOPERM User"
@@ -255,8 +269,11 @@ func (w *world) write(l *fakeLine, token string, numbers []int, mayRun bool) str
 	if l.refusing = l.refusing || w.chance(0.05); l.refusing {
 		return "-TRYAGAIN"
 	}
+	token, forfeits := strings.CutPrefix(token, "FORFEIT ")
 	switch {
 	case w.replies[token] != "":
+	case forfeits:
+		w.replies[token] = "-" + once.Forfeited
 	case strings.HasPrefix(token, "KEPT"):
 		w.replies[token] = fmt.Sprint(":", w.log[len(w.log)-1])
 	case mayRun:
@@ -277,6 +294,9 @@ func (w *world) send(kind Kind, name string) *sent {
 	s.name = fmt.Sprint(name, " ", s.number)
 	w.commands = append(w.commands, s)
 	s.Command = Command{Kind: kind, Wire: []byte(s.name), Caller: s, Taggable: kind == Read || kind == Write}
+	if kind.Writes() {
+		s.Token = s
+	}
 	w.relay.Add(&s.Command)
 	w.expectInTime(s)
 	return s
@@ -461,17 +481,6 @@ func TestAnExecStaysInDoubtIfItsStepsAreRefusedOnTheNewLine(t *testing.T) {
 	later.writes = []int{later.number}
 	w.run(time.Minute)
 	w.judge()
-}
-
-func TestALongOutageEndsTheConnectionWithNoWriteInFlight(t *testing.T) {
-	w := newWorld(t, 1)
-	w.outage = true
-	for began := w.now; !w.hungUp; w.run(100 * ms) {
-		if w.now.Sub(began) > Timeout+maxOverdue+time.Second {
-			t.Fatal("the connection is still open")
-		}
-		w.send(Write, "SET")
-	}
 }
 
 func TestABlockingReadOutlivesOneNodeAfterAnother(t *testing.T) {

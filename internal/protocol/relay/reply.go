@@ -1,6 +1,9 @@
 package relay
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Reply takes the line's next reply.
 func (r *Relay) Reply(reply []byte) {
@@ -12,8 +15,12 @@ func (r *Relay) Reply(reply []byte) {
 	case isError(reply, "TRYAGAIN", "LOADING"): // even of a step that is replayed
 		r.trouble.lastRefusal = bytes.Clone(reply)
 		r.move(false)
+		if isLasting(reply) {
+			r.forfeitOverdue()
+		}
 	case r.forbidsWriteInDoubt(reply):
 		r.move(false)
+		r.forfeitForbidden(reply)
 	case r.line.replayed > 0:
 		r.line.replayed--
 	case r.deservesAnotherTry(reply):
@@ -30,16 +37,21 @@ func (r *Relay) Reply(reply []byte) {
 // another node was sent before. That node may have another file of users, and may yet run it.
 // A kept read has no effect to be in doubt about.
 func (r *Relay) forbidsWriteInDoubt(reply []byte) bool {
-	if !isError(reply, "NOPERM User", "NOAUTH") {
+	if !isError(reply, "") || r.firstBeyondSteps() < 0 {
 		return false
 	}
-	for _, c := range r.queue {
-		if c.Kind != Step {
-			c.isForbidden = c.inDoubt && !c.isKept
-			return c.isForbidden
-		}
+	c := r.queue[r.firstBeyondSteps()]
+	lacksForfeit := c.isForfeit && isError(reply, "ERR unknown command '")
+	if !lacksForfeit && !isError(reply, "NOPERM User", "NOAUTH") {
+		return false
 	}
-	return false
+	c.isForbidden = c.inDoubt && !c.isKept
+	return c.isForbidden
+}
+
+// firstBeyondSteps returns the index of the first command that is not a step, or -1.
+func (r *Relay) firstBeyondSteps() int {
+	return slices.IndexFunc(r.queue, func(c *Command) bool { return c.Kind != Step })
 }
 
 // sendNextStage reports whether the first command goes on after a reply.

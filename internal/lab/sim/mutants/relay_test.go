@@ -19,7 +19,7 @@ func init() {
 		{"relay/nothing_is_sent_behind_a_watch", test, unitTest, []patch{
 			{"relay.Relay.mustWait", `onLine[len(onLine)-1].Kind == Watch`, `false`},
 		}},
-		{"relay/no_write_follows_an_overdue_one", "relay.TestALongOutageEndsTheConnectionWithNoWriteInFlight", unitTest, []patch{
+		{"relay/no_write_follows_an_overdue_one", "relay.TestNoNewWriteIsSentInALongOutage", unitTest, []patch{
 			{"relay.Relay.mustWait", `r.hasOverdueWrite()`, `false`},
 		}},
 		{"relay/a_watch_that_timed_out_has_failed", test, unitTest, []patch{
@@ -35,7 +35,7 @@ func init() {
 			{"relay.Relay.forbidsWriteInDoubt", `return c.isForbidden`, `return false`},
 		}},
 		{"relay/a_forbidden_step_leaves_its_exec_in_doubt", test, unitTest, []patch{
-			{"relay.Relay.forbidsWriteInDoubt", `c.Kind != Step`, `true`},
+			{"relay.Relay.firstBeyondSteps", `c.Kind != Step`, `true`},
 		}},
 		{"relay/nothing_passes_a_lone_command", test, unitTest, []patch{
 			{"relay.Relay.Add", `r.pipelinedAt = now`, ``},
