@@ -49,6 +49,13 @@ func (cn *conn) sideConns() []*conn {
 	return nil
 }
 
+// isDialling reports whether attempts wait for a connection's first handshake. It cannot probe its node itself.
+func (cn *conn) isDialling() bool {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	return cn.isFirstDial
+}
+
 // suits is for a connection at another's side.
 func (cn *conn) suits(k *call) bool {
 	if !cn.isForWaits {

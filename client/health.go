@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -91,8 +92,9 @@ func (cn *conn) probe(now time.Time) {
 		cn.pingedAt = time.Time{}
 		cn.silent.Store(false)
 	case cn.pingedAt.IsZero():
+		othersWait := cn.linesWaiting.Load() > 0 || slices.ContainsFunc(cn.sideConns(), (*conn).isDialling)
 		cn.mu.Lock()
-		if cn.pending.count > 0 || cn.linesWaiting.Load() > 0 {
+		if cn.pending.count > 0 || othersWait {
 			cn.queue(ping, nil)
 			cn.pingedAt = now
 		}

@@ -217,6 +217,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A node that came back from a cut named new masters for healthy regions](cut-off-sentinel-moves-a-healthy-master.md)
 - [A sentinel that is cut off keeps its clients at a master that then fails](cut-off-sentinel-names-a-dead-master.md)
 - [An edge kept to one stray node, and refused its own cluster for ever](edge-bonds-to-one-stray-node-for-ever.md)
+- [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
 - [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)
 - [An edge's connection hung behind an XREAD that the edge had failed](edge-hangs-behind-an-xread-it-has-failed.md)
@@ -246,6 +247,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [The Go client waited for a frozen region until its time-out](go-client-runs-out-of-hedges.md)
 - [A Go client's writes delayed its reads](go-client-writes-delay-its-reads.md)
 - [The Go client's XREAD from $ skipped entries when its node froze](go-client-xread-dollar-skips-entries.md)
+- [The Go client's first large write to a node waited 2.5 s if that node had frozen](go-clients-first-large-write-waits-at-a-frozen-node.md)
 - [With the documented settings, a failed WATCH of go-redis failed the transaction of the connection's next borrower](go-redis-keeps-a-failed-watch.md)
 - [With the documented settings, go-redis never left the sentinel of a frozen node](go-redis-stays-with-a-frozen-sentinel.md)
 - [A clean stop or a handover made ioredis and node-redis run a transaction without its watch](handover-drops-a-watch.md)

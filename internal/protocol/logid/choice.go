@@ -42,8 +42,9 @@ type Choice struct {
 	changes  uint64
 	left     []uint64 // the ids of earlier clusters
 
-	claims  map[string]Claim // by address; zero for a node that cannot be reached
-	firstAt time.Time        // of the first claim
+	claims  map[string]Claim  // by address; zero for a node that cannot be reached
+	lastOf  map[string]uint64 // by address, the cluster that its node was of when it last answered
+	firstAt time.Time         // of the first claim
 
 	contestedAt time.Time // when a restored cluster last asked to be followed
 	servedAt    time.Time // when the current log was last proven, or that contest began
@@ -61,6 +62,7 @@ func (c *Choice) Lost(address string) { c.note(address, Claim{}) }
 func (c *Choice) note(address string, claim Claim) {
 	if c.claims == nil {
 		c.claims = map[string]Claim{}
+		c.lastOf = map[string]uint64{}
 	}
 	c.claims[address] = claim
 }
@@ -68,6 +70,7 @@ func (c *Choice) note(address string, claim Claim) {
 // Judge returns why one of so many listed nodes must not be used, or nil. The caller asks a refused node again and again.
 func (c *Choice) Judge(address string, claim Claim, listed int, now time.Time) error {
 	c.note(address, claim)
+	c.lastOf[address] = claim.Cluster
 	if claim.Cluster == 0 {
 		return errEmpty
 	}
@@ -120,6 +123,8 @@ func (c *Choice) mayFollow(claim Claim, now time.Time) bool {
 		return claim.Era >= c.current.Era || !c.isProven
 	case claim.Name != c.current.Name, !claim.isRestored(), slices.Contains(c.left, claim.Cluster):
 		return false
+	case c.addressesOf(claim.Cluster) < c.addressesOf(c.current.Cluster): // It may be a drill, and the client cut off.
+		return false
 	}
 	if !c.IsContested(now) {
 		c.servedAt = now
@@ -132,6 +137,16 @@ func (c *Choice) mayFollow(claim Claim, now time.Time) bool {
 		}
 	}
 	return now.Sub(c.servedAt) >= wait
+}
+
+// addressesOf counts those at which a cluster was the last to answer.
+func (c *Choice) addressesOf(cluster uint64) (count int) {
+	for _, last := range c.lastOf {
+		if last == cluster {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseFirst takes the log with the most support.

@@ -3,6 +3,7 @@
 //
 //   - A later era of its cluster, once a node holds a lease in it.
 //   - A cluster of the same name that was restored from a backup of that name, once no listed node serves the old one.
+//     It must have at least as many of the listed addresses as the old one was last seen at.
 //   - A cluster that more listed nodes serve, if the chosen one has never had a majority of the list.
 //
 // It has no goroutines, sockets or clock.

@@ -11,5 +11,8 @@ func init() {
 		{"relay/a_long_pipeline_arrives_together", "relay.TestABacklogOfSingleCommandsIsNoLongPipeline", unitTest, []patch{
 			{"relay.Relay.noteAdded", ` && c.Arrived.Sub(first.Arrived) <= together`, ``},
 		}},
+		{"edge/a_restored_minority_is_not_followed", "logid.TestARestoredCopyDoesNotDisplaceMoreNodes", unitTest, []patch{
+			{"logid.Choice.mayFollow", `c.addressesOf(c.current.Cluster)`, `0`},
+		}},
 	}...)
 }
