@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -117,6 +118,18 @@ func (l *Line) prepare(g greeting) error {
 		return err
 	}
 	return l.checkLog(g, reply)
+}
+
+// Readable asks, on what Dial has returned, which prefixes its user may read there. An earlier release gives a ServerError.
+func (l *Line) Readable(socket net.Conn) ([]string, error) {
+	if l.conn.client.opts.Password == "" { // The nodes have no users.
+		return []string{""}, nil
+	}
+	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
+		return nil, err
+	}
+	reply, err := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}.ask(newCommand("CLIENT", "READABLE"))
+	return namesIn(reply), cmp.Or(socket.SetDeadline(time.Time{}), err)
 }
 
 // Await says since when the caller has been waiting for the node. The zero time says that it

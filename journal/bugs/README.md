@@ -216,6 +216,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A clean stop made go-redis apply a write twice](clean-stop-repeats-pipeline.md)
 - [A node that came back from a cut named new masters for healthy regions](cut-off-sentinel-moves-a-healthy-master.md)
 - [A sentinel that is cut off keeps its clients at a master that then fails](cut-off-sentinel-names-a-dead-master.md)
+- [While a new right was reloaded, broadcast tracking at an edge lost invalidations](edge-bcast-misses-a-newly-granted-key.md)
 - [An edge kept to one stray node, and refused its own cluster for ever](edge-bonds-to-one-stray-node-for-ever.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
@@ -234,6 +235,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Through an edge, blocked pops were served out of turn](edge-serves-blocked-pops-out-of-turn.md)
 - [A clean stop of an edge applied part of a stalled pipeline twice](edge-stop-repeats-a-stalled-pipeline.md)
 - [After a restore, an edge's subscriber stayed connected and heard nothing](edge-subscriber-is-deaf-after-a-restore.md)
+- [An edge's subscriber stayed connected when its user lost a right, and missed events](edge-subscriber-outlives-its-right.md)
 - [The edge's wait for a node added to its 2.75 s, and a write repeated](edge-wait-for-a-node-repeats-a-write.md)
 - [The edge kept no deadline on a line that had stalled](edge-waits-for-ever-on-a-stalled-line.md)
 - [A blocked XREAD from $ skipped entries when it changed node](edge-xread-dollar-skips-entries.md)

@@ -62,6 +62,7 @@ type feed struct {
 	// These belong to the feed's goroutine.
 	logChanges uint64 // the count for the log that the position belongs to
 	position   uint64
+	readable   []string // the prefixes that its user could read at the last line
 	unmarked   []notify.Push
 	held       int // the bytes of those
 	unacked    int // the requests with which the present line began

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/sys/access"
 )
 
 const (
@@ -27,9 +28,10 @@ const (
 )
 
 var (
-	errNoNode   = errors.New("no node is up")
-	errOtherLog = errors.New("the cluster was restored or recovered")
-	errAstray   = errors.New("a node of the edge's own region is well again")
+	errNoNode    = errors.New("no node is up")
+	errOtherLog  = errors.New("the cluster was restored or recovered")
+	errLostRight = errors.New("its user has lost a right to read")
+	errAstray    = errors.New("a node of the edge's own region is well again")
 )
 
 // followOne takes frames from one node until that fails, and returns its address.
@@ -55,6 +57,13 @@ func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
 	if err := f.followLog(ln.LogChanges()); err != nil {
 		return ln.Addr(), err
 	}
+	prefixes, err := ln.Readable(socket)
+	if err == nil {
+		err = f.followRights(prefixes)
+	}
+	if err != nil && !isFromNode(err) {
+		return ln.Addr(), err
+	}
 	out := newOutbox(&f.conn.edge.memory, socket, leave)
 	out.add(f.opening())
 	out.flushAside()
@@ -69,6 +78,18 @@ func (f *feed) followLog(changes uint64) error {
 		return errOtherLog
 	}
 	f.logChanges = changes
+	return nil
+}
+
+// followRights ends a listener whose user may read less at a new line than at the last, as a node does at a reload.
+func (f *feed) followRights(readable []string) error {
+	now := access.User{Read: readable}
+	if !now.HasRightsOf(&access.User{Read: f.readable}) {
+		f.sink.Push(notify.CutFor(errLostRight.Error()))
+		f.end()
+		return errLostRight
+	}
+	f.readable = readable
 	return nil
 }
 

@@ -51,6 +51,7 @@ func init() {
 			{"ID", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, c.id) }},
 			{"GETNAME", 2, clientGetName},
 			{"SETNAME", 3, clientSetName},
+			{"READABLE", 2, clientReadable},
 			{"REMOVED", 2, clientRemoved},
 			{"STRICT", 2, clientStrict},
 			{"EDGE", 7, clientEdge},

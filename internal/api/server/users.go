@@ -29,9 +29,10 @@ func (c *conn) followUser() (isLoggedIn bool) {
 // only ends the connections that would otherwise stay, or wait, by a right that they have lost.
 func (s *Server) UsersChanged(changes []access.Change) {
 	s.recountPlaces()
-	lostReads := map[string]bool{}
+	lostReads, gainedReads := map[string]bool{}, map[string]bool{}
 	for _, change := range changes {
 		lostReads[change.Name] = change.LostReads
+		gainedReads[change.Name] = change.GainedReads
 		if change.LostReads {
 			s.options.Lender.Revoke(change.Name)
 		}
@@ -43,6 +44,9 @@ func (s *Server) UsersChanged(changes []access.Change) {
 		}
 		switch revoked := pass.User() == nil; {
 		case !revoked && !lostReads[pass.Name()]:
+			if gainedReads[pass.Name()] && c.badge.listens.Load() {
+				go c.leaveIfFeed()
+			}
 		case c.badge.listens.Load(): // Its client would keep values whose changes it no longer hears of.
 			c.sever()
 		case revoked:

@@ -61,10 +61,10 @@ func (u *User) hashes() []string {
 	return []string{u.PasswordHash, u.SecondPasswordHash}
 }
 
-// readsAllOf reports whether the user may read every key that another may.
-func (u *User) readsAllOf(other *User) bool {
-	return u.mayAll(Read, slices.Concat(other.Read, other.Write, other.Admin))
-}
+func (u *User) readsAllOf(other *User) bool { return u.mayAll(Read, other.Readable()) }
+
+// Readable returns the prefixes of all keys that the user may read.
+func (u *User) Readable() []string { return slices.Concat(u.Read, u.Write, u.Admin) }
 
 // HasRightsOf reports whether the user may do with each key all that another may.
 func (u *User) HasRightsOf(other *User) bool {

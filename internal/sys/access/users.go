@@ -68,8 +68,9 @@ func NewUsers(users []User) *Users {
 
 // A Change says that a user was added, altered or removed.
 type Change struct {
-	Name      string
-	LostReads bool // there is a key that it could read, and now cannot
+	Name        string
+	LostReads   bool // there is a key that it could read, and now cannot
+	GainedReads bool // or the reverse
 }
 
 // Replace puts other users in force, which have passed Check. Calls must not overlap.
@@ -86,7 +87,11 @@ func (all *Users) Replace(users []User) (changes []Change) {
 			continue
 		}
 		after[u.Name] = old.become(&u)
-		changes = append(changes, Change{Name: u.Name, LostReads: known && !u.readsAllOf(old.user)})
+		changes = append(changes, Change{
+			Name:        u.Name,
+			LostReads:   known && !u.readsAllOf(old.user),
+			GainedReads: known && !old.user.readsAllOf(&u),
+		})
 	}
 	for name, old := range before {
 		if _, stays := after[name]; !stays {

@@ -14,5 +14,8 @@ func init() {
 		{"edge/a_restored_minority_is_not_followed", "logid.TestARestoredCopyDoesNotDisplaceMoreNodes", unitTest, []patch{
 			{"logid.Choice.mayFollow", `c.addressesOf(c.current.Cluster)`, `0`},
 		}},
+		{"edge/a_listener_ends_with_its_right", "edge.TestAListenerEndsOnceItsUserMayReadLess", unitTest, []patch{
+			{"edge.feed.followRights", `f.readable = readable`, ``},
+		}},
 	}...)
 }
