@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,14 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 	return changes, err
 }
 
+// noteAddresses takes those of the node's cluster, with commas between them.
+func (cn *conn) noteAddresses(known string) {
+	b := cn.client.opts.Bond
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.choice.NoteAddresses(cn.addr, strings.Split(known, ","), cn.client.opts.Addrs)
+}
+
 func (b *Bond) noteVerdict(addr string, err error) {
 	if err == nil || err == logid.ErrUndecided {
 		delete(b.refusals, addr)
@@ -132,6 +141,7 @@ func (cn *conn) awaitAdmission(ctx context.Context, g greeting, refused func(err
 		if err != nil {
 			return nil, err
 		}
+		cn.noteAddresses(node.addresses)
 		if _, err = cn.judge(node.claim); err == nil {
 			cn.claim.Store(node.claim)
 			return node, nil

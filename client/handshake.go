@@ -21,6 +21,7 @@ type nodeInfo struct {
 	roundTrip time.Duration
 	condition condition    // at the handshake
 	tick      string       // likewise
+	addresses string       // likewise
 	claim     *logid.Claim // likewise
 }
 
@@ -95,6 +96,7 @@ func (g greeting) describe() (*nodeInfo, error) {
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
 	node.claim = claimIn(fields)
+	node.addresses = fields["perch_addresses"]
 	node.nameHash = xxh3.HashString(fields["perch_node"])
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")

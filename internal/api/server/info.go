@@ -119,6 +119,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_region", o.Region},
 		{"perch_cluster", o.Cluster},
 		{"perch_cluster_id", fmt.Sprintf("%016x", status.Cluster)},
+		{"perch_addresses", strings.Join(o.Addresses, ",")},
 		{"perch_era", fmt.Sprintf("%x", uint64(status.Lead.Ballot.Era))},
 		{"perch_leader", status.Leader},
 		{"perch_backup", backup},

@@ -107,6 +107,9 @@ type Options struct {
 	Node, Region string
 	Log          *slog.Logger
 
+	// Addresses are the client addresses in the cluster file. A client tells a stray node by them.
+	Addresses []string
+
 	// Yield, if set, is called before each bounded piece of a connection's work, and
 	// reports whether it held that back for the sake of other work.
 	Yield func(now wire.Time) (waited bool)

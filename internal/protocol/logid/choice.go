@@ -25,6 +25,7 @@ var ErrUndecided = errors.New("too few nodes have said which cluster they are of
 
 var (
 	errEmpty = errors.New("it has no log yet: it is rejoining its cluster, or that needs perch init")
+	errStray = errors.New("its cluster file lacks most of the listed addresses, so it may be of another cluster: correct the list")
 	errTie   = errors.New("the listed nodes are of different clusters, in equal numbers: list those of one")
 )
 
@@ -44,6 +45,7 @@ type Choice struct {
 
 	claims  map[string]Claim  // by address; zero for a node that cannot be reached
 	lastOf  map[string]uint64 // by address, the cluster that its node was of when it last answered
+	strays  map[string]bool   // by address: see NoteAddresses
 	firstAt time.Time         // of the first claim
 
 	contestedAt time.Time // when a restored cluster last asked to be followed
@@ -58,6 +60,25 @@ func (c *Choice) IsContested(now time.Time) bool { return now.Sub(c.contestedAt)
 
 // Lost says that a node cannot be reached.
 func (c *Choice) Lost(address string) { c.note(address, Claim{}) }
+
+// NoteAddresses takes those of a node's cluster file, before its claim. A node that answers among dead ones seems
+// stray if its file lacks most of the list. That says nothing unless the list spells the node's own as the file does.
+func (c *Choice) NoteAddresses(address string, known, listed []string) {
+	shared := 0
+	for _, other := range listed {
+		if slices.Contains(known, other) {
+			shared++
+		}
+	}
+	if c.strays == nil {
+		c.strays = map[string]bool{}
+	}
+	c.strays[address] = slices.Contains(known, address) && 2*shared < len(listed)
+}
+
+func (c *Choice) seemsStray(address string, listed int) bool {
+	return c.strays[address] && 2*c.addressesOf(c.claims[address].Cluster) <= listed
+}
 
 func (c *Choice) note(address string, claim Claim) {
 	if c.claims == nil {
@@ -75,6 +96,9 @@ func (c *Choice) Judge(address string, claim Claim, listed int, now time.Time) e
 		return errEmpty
 	}
 	if c.current == (ID{}) {
+		if c.seemsStray(address, listed) {
+			return errStray
+		}
 		if err := c.chooseFirst(listed, now); err != nil {
 			return err
 		}
@@ -156,10 +180,10 @@ func (c *Choice) chooseFirst(listed int, now time.Time) error {
 	}
 	var best ID
 	most, isTie := []int{0, 0, 0}, false
-	for _, claim := range c.claims {
+	for address, claim := range c.claims {
 		support := c.supportOf(claim.Cluster, claim.Name)
 		switch order := slices.Compare(support, most); {
-		case claim.Cluster == 0, order < 0:
+		case claim.Cluster == 0, order < 0, c.seemsStray(address, listed):
 		case order > 0:
 			best, most, isTie = claim.ID, support, false
 		case claim.Cluster != best.Cluster:

@@ -31,6 +31,14 @@ func (c *Cluster) Node(name string) (Node, error) {
 	return Node{}, fmt.Errorf("cluster %s has no node %q: its nodes are %s", c.Name, name, strings.Join(names, ", "))
 }
 
+// ClientAddresses returns those of all nodes.
+func (c *Cluster) ClientAddresses() (addresses []string) {
+	for _, n := range c.Nodes {
+		addresses = append(addresses, n.Client)
+	}
+	return addresses
+}
+
 // Regions returns the nodes' regions in order of first appearance.
 func (c *Cluster) Regions() []string {
 	var regions []string

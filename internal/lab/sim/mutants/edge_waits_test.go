@@ -17,5 +17,8 @@ func init() {
 		{"edge/a_listener_ends_with_its_right", "edge.TestAListenerEndsOnceItsUserMayReadLess", unitTest, []patch{
 			{"edge.feed.followRights", `f.readable = readable`, ``},
 		}},
+		{"edge/a_lone_stray_node_is_not_used", "client.TestALoneNodeIsNotUsedIfItsClusterLacksMostListedAddresses", unitTest, []patch{
+			{"logid.Choice.seemsStray", `c.strays[address]`, `false`},
+		}},
 	}...)
 }
