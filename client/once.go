@@ -61,8 +61,8 @@ func (cn *conn) noteTick(text string) {
 	cn.tick = tick + 1
 	var highest uint64
 	for _, other := range c.conns {
-		heard := other == cn || other.up.Load() && other.isOfCurrentLog()
-		if heard && other.tick != other.disprovedTick {
+		heard := other == cn || other.up.Load()
+		if heard && other.isOfCurrentLog() && other.tick != other.disprovedTick {
 			highest = max(highest, other.tick)
 		}
 	}
