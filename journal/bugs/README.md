@@ -218,6 +218,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A sentinel that is cut off keeps its clients at a master that then fails](cut-off-sentinel-names-a-dead-master.md)
 - [While a new right was reloaded, broadcast tracking at an edge lost invalidations](edge-bcast-misses-a-newly-granted-key.md)
 - [An edge kept to one stray node, and refused its own cluster for ever](edge-bonds-to-one-stray-node-for-ever.md)
+- [A pipeline of many reads deadlocked at an edge, and its write applied twice](edge-deadlocks-on-a-pipeline-of-reads.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
 - [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)
@@ -236,6 +237,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A clean stop of an edge applied part of a stalled pipeline twice](edge-stop-repeats-a-stalled-pipeline.md)
 - [After a restore, an edge's subscriber stayed connected and heard nothing](edge-subscriber-is-deaf-after-a-restore.md)
 - [An edge's subscriber stayed connected when its user lost a right, and missed events](edge-subscriber-outlives-its-right.md)
+- [An edge took the tick of a node that a recovery had left behind](edge-takes-the-tick-of-a-node-left-behind.md)
 - [The edge's wait for a node added to its 2.75 s, and a write repeated](edge-wait-for-a-node-repeats-a-write.md)
 - [The edge kept no deadline on a line that had stalled](edge-waits-for-ever-on-a-stalled-line.md)
 - [A blocked XREAD from $ skipped entries when it changed node](edge-xread-dollar-skips-entries.md)

@@ -19,7 +19,7 @@ Transactions, scripts and reads went through edges, and each answer was checked.
 | A restore that stopped inside a late segment of a lost log gave that log's state. | It is refused. |
 | A damaged header was called a wrong key. Ctrl-C could be reported as "file already closed". | Both name the cause. |
 | Across emulated regions with 0.1% loss, a rolling upgrade fails some writes at the edge, with `UNKNOWN` or `TRYAGAIN`. Both runs did, the second on 2558a959. | Open. Both shared their cores, and the cause is not known. |
-| When the lost side's node returned after a recovery from old disks, edges answered writes with `UNKNOWN too old` for 2 s. They stated a tick that the log had not reached. | Open. |
+| When the lost side's node returned after a recovery from old disks, edges answered writes with `UNKNOWN too old` for 2 s. They stated a tick that the log had not reached. | [Fixed](../bugs/edge-takes-the-tick-of-a-node-left-behind.md). |
 | SIGHUP ends a restore, and leaves its unencrypted scratch folder. | Open. |
 | A disk of 1.5 GB at 37 MB a second refused 1 write of 7,000 with `OOM`, and none with `log_max_size` at 256 MiB. | Left: the disk is smaller than the guide allows, and the stream gives way last by design. |
 

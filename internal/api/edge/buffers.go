@@ -115,6 +115,7 @@ type outbox struct {
 	data, spare  []byte
 	inFlight     int // bytes that are being written
 	writingSince time.Time
+	isUrged      bool // see flushUnlessUrged
 }
 
 func newOutbox(memory *budget, socket io.Writer, fail func()) *outbox {
@@ -171,12 +172,33 @@ func (o *outbox) flushAtOnce() {
 	if n := poll.TryWrite(o.socket, o.data); n > 0 {
 		o.memory.add(-n)
 		o.data = slices.Delete(o.data, 0, n)
+		o.written.Broadcast()
 	}
 	if len(o.data) > 0 {
 		go o.flush()
 	} else if cap(o.data) > allowance {
 		o.data = nil
 	}
+}
+
+// flushUnlessUrged is flush, but it does not wait while the outbox is urged.
+func (o *outbox) flushUnlessUrged() {
+	o.flushAtOnce()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for !o.isUrged && o.inFlight+len(o.data) > allowance {
+		if o.inFlight == 0 {
+			go o.flush() // Another caller may have added them.
+		}
+		o.written.Wait()
+	}
+}
+
+func (o *outbox) urge(isUrged bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.isUrged = isUrged
+	o.written.Broadcast()
 }
 
 // flushHurried is for a guest. It writes once, and leaves to the socket what does not fit.

@@ -304,7 +304,10 @@ func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 		return
 	}
 	ln.isPaused.Store(true)
-	c.out.flush()
+	c.out.flushUnlessUrged()
+	if !c.mayRunAhead() {
+		c.out.flush()
+	}
 	ln.isPaused.Store(false)
 }
 

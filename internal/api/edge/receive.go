@@ -81,7 +81,9 @@ func (c *conn) arrived(bytes int) {
 // awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
+		c.out.urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
+		c.out.urge(false)
 		c.renewInput()
 	}
 }
