@@ -228,6 +228,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An edge goes on using a node whose authority it has dropped](edge-keeps-a-node-of-a-dropped-authority.md)
 - [The edge kept each connection's large buffer](edge-keeps-each-connections-large-buffer.md)
 - [The edge and the Go client used a node of another cluster](edge-mixes-nodes-of-two-clusters.md)
+- [Among busy nodes, an edge moved a pipeline again and again, until its writes failed](edge-never-stays-at-a-busy-node.md)
 - [The edge did not track a key that had been refused before](edge-never-tracks-a-key-it-was-refused.md)
 - [At an edge, commands behind a blocked one ran after their client had gone](edge-pipeline-behind-a-blocked-command-outlives-its-client.md)
 - [A pipeline of far reads outlasted 3 s, and its write repeated](edge-pipeline-of-far-reads-repeats-a-write.md)

@@ -14,4 +14,4 @@ Found by [a checked record](../runs/testing-the-fixes-to-c38c3840.md#the-record)
 
 **Cost.** A client that streams under 1,280 commands a second, and still more than the nodes take, gets errors once it is 2.75 s behind.
 
-**Left as it is.** About half of the 75 waited behind a `DBSIZE` on a connection without writes. A scan may rightly take long, and nothing there can apply twice.
+**Left as it is.** About half of the 75 waited behind a `DBSIZE` on a connection without writes. A scan may rightly take long, and nothing there can apply twice. After the fix, 21 of 70,439 replies were late, all behind one such `SCAN`.

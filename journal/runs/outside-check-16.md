@@ -57,6 +57,7 @@ Every fault that was planted in a judged record or run was noticed. New ones are
 
 **One broken build was not noticed.** Its nodes kept their caches when they lost a range from which they had lent keys. Neither form of 1603 showed a stale read.
 Probably such a node still hears of each write before its client does. So these runs are no evidence for that guard.
+A later test on real processes is: with the guard taken out, `compat.TestACacheLosesAKeyWithItsNodesRange` had a stale read in 4 runs of 4.
 
 ## The demonstrations of earlier bugs
 

@@ -101,7 +101,8 @@ func (r *Relay) Silent(othersAreWell bool) {
 // timeToWait returns how long the line stays with a node that is suspect.
 //
 // A node that is only overloaded is suspect too, and each move puts all the line's writes into the log
-// again. So a line with many waits a little, and twice as long after each move that has brought no answer.
+// again. So a line with many or large ones waits a little, and twice as long after each move that has brought no
+// answer. After a few such moves any line with a write does, or it might never stay for as long as that takes.
 func (r *Relay) timeToWait() time.Duration {
 	const fewWrites, perFew, longestFirst = 64, 16 * time.Millisecond, 200 * time.Millisecond
 	if r.movingLosesSomething() {
@@ -110,7 +111,12 @@ func (r *Relay) timeToWait() time.Duration {
 	if moves := r.trouble.unprobedMoves; moves > 0 && r.isBlocked() {
 		return min(perFew<<min(2*moves, 6), patience) // It must stay somewhere long enough for a probe.
 	}
-	first := min(time.Duration(r.line.writes/fewWrites)*perFew, longestFirst)
+	const fewBytes, fewFailures = 128 << 10, 2
+	weight := max(r.line.writes/fewWrites, r.line.writeBytes/fewBytes)
+	if r.line.writes > 0 && r.trouble.failures >= fewFailures {
+		weight = max(weight, 1)
+	}
+	first := min(time.Duration(weight)*perFew, longestFirst)
 	return min(first<<min(r.trouble.failures, 6), patience)
 }
 

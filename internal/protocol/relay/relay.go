@@ -91,6 +91,7 @@ type line struct {
 
 	// These count among the commands that are on it.
 	writes     int
+	writeBytes int
 	quickReads int
 }
 
@@ -102,6 +103,7 @@ func (l *line) count(c *Command, change int) {
 	l.sent += change
 	if c.Kind.Writes() {
 		l.writes += change
+		l.writeBytes += change * len(c.Wire)
 	}
 	if c.isQuickRead() {
 		l.quickReads += change
