@@ -109,7 +109,7 @@ The reverse goes wrong too: A has both and is frozen, B forbids the first and ru
 | A forbidden write goes through the log, to spend its token | A user who may only read could then fill the log. Not built. |
 | **On a strict connection, a forbidden write or step refuses all later writes, and the relay keeps a write in doubt when a later node forbids it** | Chosen. The next write costs a new line. |
 
-The price: if every node forbids a write, and its first node is lost just then, it stays in doubt until it is answered `UNKNOWN`, and the connection is then closed.
+The price: if every node forbids a write, and its first node is lost just then, it stays in doubt. From feature level 2 it is [forfeited](bugs/long-outage-closes-an-edge-connection.md), and below that the connection is closed.
 
 **A read with no write ahead of it could fail.** `GET a`, `SET b 1` to a node that froze trapped the read for 1 s, and then failed it. We had rejected "send no write until the reads before it are
 answered" as a whole. But a node starts no write behind such a read anyway. So the relay now holds a write back in that case alone, which costs it one local round trip.

@@ -5,7 +5,7 @@ func init() {
 		{"edge/a_stop_runs_the_last_write", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
 			{"edge.conn.judgeHeldWrites", `Unhold`, `RefuseHeld`},
 		}},
-		{"edge/a_stop_waits_for_a_whole_command", "edge.TestAStopWaitsLongerForTheRestOfACommand", unitTest, []patch{
+		{"edge/a_stop_waits_for_a_whole_command", "edge.TestAStopOutwaitsAStallInsideACommand", unitTest, []patch{
 			{"edge.conn.lookForLull", `_, sight.More = c.Input()`, ``},
 		}},
 	}...)
