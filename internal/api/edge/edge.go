@@ -93,6 +93,7 @@ type Edge struct {
 	courier   *notify.Courier
 	strangers *lobby.Lobby // the connections that have never logged in
 	keyRoom   atomic.Int64 // see feedKeys
+	unmarked  atomic.Int64 // the bytes that all feeds hold
 	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex

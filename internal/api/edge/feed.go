@@ -280,8 +280,7 @@ func (f *feed) followAny(avoid string) (address string, _ error) {
 
 // lose forgets a line, and reports whether it had taken over.
 func (f *feed) lose() (wasWorking bool) {
-	f.held = 0
-	f.unmarked = nil
+	f.dropUnmarked()
 	f.mu.Lock()
 	wasWorking = f.out != nil
 	f.out = nil
@@ -322,9 +321,7 @@ func (f *feed) opening() (requests []byte) {
 func (f *feed) take(p notify.Push, out *outbox) error {
 	switch p.Type {
 	case notify.Message:
-		f.unmarked = append(f.unmarked, p)
-		f.held += p.Memory()
-		if f.held > maxUnmarked {
+		if !f.hold(p) {
 			f.sink.Push(notify.CutFor(errTooManyMessages.Error()))
 			return errTooManyMessages
 		}
@@ -346,13 +343,30 @@ func (f *feed) take(p notify.Push, out *outbox) error {
 	return nil
 }
 
+// hold keeps a message until its mark. It fails if this feed holds too much, or if all do and this one is among the causes.
+func (f *feed) hold(p notify.Push) bool {
+	e := f.conn.edge
+	f.unmarked = append(f.unmarked, p)
+	f.held += p.Memory()
+	isCrowded := e.unmarked.Add(int64(p.Memory())) > max(e.memory.limit, maxUnmarked)
+	if isCrowded && len(f.unmarked) > 1 {
+		return f.held <= allowance
+	}
+	return f.held <= maxUnmarked
+}
+
+func (f *feed) dropUnmarked() {
+	f.conn.edge.unmarked.Add(-int64(f.held))
+	f.held = 0
+	f.unmarked = nil
+}
+
 func (f *feed) mark(position uint64) {
 	for _, p := range f.unmarked {
 		f.subscribed = true
 		f.sink.Push(p)
 	}
-	f.held = 0
-	f.unmarked = nil
+	f.dropUnmarked()
 	if position != 0 { // A listener that is paused has none.
 		f.position = position
 	}

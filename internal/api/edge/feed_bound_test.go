@@ -12,7 +12,7 @@ func (c pushCounts) Push(p notify.Push) { c[p.Type]++ }
 
 func TestAFeedBoundsTheMessagesOfOneCommand(t *testing.T) {
 	got := pushCounts{}
-	f := &feed{sink: got}
+	f := &feed{conn: &conn{edge: &Edge{}}, sink: got}
 	message := notify.Push{Body: notify.NewBody(nil, make([]byte, 1<<20))}
 	for range 100 {
 		if f.take(message, nil) != nil || f.take(notify.Push{Type: notify.Mark}, nil) != nil {
