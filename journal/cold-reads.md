@@ -100,6 +100,6 @@ Three nodes of 256 MiB had 2.5 million keys, 15,000 reads and 25,000 writes a se
 ## What is left
 
 - On an in-order connection that outruns the disk, the hits wait with the misses. To refuse the misses would also refuse every long pipeline.
-- Reads are refused once the loaders have finished no key for 2 s. So is [one that a builder makes](bugs/hung-disk-holds-gets-of-keys-in-memory.md). Scans and reads of the stream still wait for a hung disk.
+- Reads are refused once the loaders have finished no key for 2 s. So is [one that a builder makes](bugs/hung-disk-holds-gets-of-keys-in-memory.md).
 - A miss costs about what it did. Nearly half is in the kernel, and the rest is spread over a dozen lines of memory.
 - The simulator has no files, so the catalog's guards are judged by tests on a real Pebble.

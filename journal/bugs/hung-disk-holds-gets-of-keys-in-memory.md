@@ -11,11 +11,13 @@ A read of up to 16 keys that a write had held could even read the disk on the pr
 
 **Fix.** A builder has another goroutine read each key that is not in memory (`server/faraway.go`). After 100 ms it gives up its turn, and the connection waits alone. If the key comes, the read starts again with twice the patience.
 After 2 s it gets `TRYAGAIN`. While one key is late, no builder asks for another.
-A held read never uses the disk, and pages of the stream have turns of their own.
+A blocked pop gives up on a cold key in the same way. A held read never uses the disk, and pages of the stream have turns of their own.
 
-**Tests.** In `server`: `TestAHungDiskHoldsNoLargeReadOfMemory`, `TestALargeReadOutwaitsASlowDisk` and `TestAHeldReadKeepsTheLoopFromTheDisk`.
+Scans and reads of the stream walk Pebble's files, and may rightly take long between two keys. So the store says when one read has lasted 2 s (`store/hung.go`). They then get `NOLEASE`, or lose their connection if their reply has begun.
+
+**Tests.** `store.TestAReadThatNeverEndsShowsAHungDisk`, and in `server`: `TestScansAtAHungDiskAreGivenUp`, `TestABlockedPopGivesUpOnAHungDisk`, `TestAHungDiskHoldsNoLargeReadOfMemory`, `TestALargeReadOutwaitsASlowDisk` and `TestAHeldReadKeepsTheLoopFromTheDisk`.
 The tests of overload now watch `GetAtOnce` in place of `Get`, since builders call that.
 
 **Cost.** Each miss of a large read is handed to a goroutine, and copied once more. We did not time that. A held read with a cold key goes to another responder or through the log.
 
-**What is left.** `KEYS`, `SCAN`, `DBSIZE` and reads of the stream walk Pebble's files themselves, and still wait for a hung disk. They hold up only each other and their own connections.
+**What is left.** On an in-order connection, hits wait behind the misses before them. A write on cold data holds up later writes while it loads, since commands run in log order.

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 )
 
 const (
@@ -89,5 +93,27 @@ func (r *diskRead) hasEnded() bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// poppable is kv.Poppable, unless the disk hangs. The key then counts as missing.
+func (s *Server) poppable(key []byte) (kind blocking.Kind, size int, known bool) {
+	state := &patientState{s.options.State, faraway{server: s, patience: hungDiskTime}}
+	kind, size = kv.Poppable(state, key)
+	return kind, size, state.far.gaveUpOn == nil
+}
+
+type patientState struct {
+	machine.State
+	far faraway
+}
+
+func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	for {
+		value, found, known := s.far.GetFromMemory(dst, key, hash, limit)
+		if known || !s.far.gaveUpOn.endsWithin(hungDiskTime) {
+			return value, found
+		}
+		s.far.gaveUpOn = nil
 	}
 }

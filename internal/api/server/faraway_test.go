@@ -54,3 +54,10 @@ func TestAHeldReadKeepsTheLoopFromTheDisk(t *testing.T) {
 	n.carryOut(n.nextCall())
 	c.expect("[new $-1]")
 }
+
+func TestABlockedPopGivesUpOnAHungDisk(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial().send("BLPOP cold 0")
+	n.lateRead.Store(&diskRead{began: time.Now().Add(-hungDiskTime), done: make(chan struct{})})
+	c.expect("-TRYAGAIN ...")
+}

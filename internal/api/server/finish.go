@@ -100,15 +100,31 @@ func (c *conn) sendReply(p *pending) {
 }
 
 // sendPages reads the stream as fast as the client takes it. A reply that has begun cannot become an error.
-// So a page must wait for the disk, however long that takes, and has other turns than the replies from memory.
+// A page waits for the disk, so it has other turns than the replies from memory.
 func (c *conn) sendPages(p *pending) {
-	for more := true; more && !c.dead; {
+	for more, isFirst := true, true; more && !c.dead; isFirst = false {
 		if p.checkRightsToReply(); p.err != nil {
 			c.failWrite()
 			return
 		}
-		c.buildInTurn(c.server.paging, func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
+		c.buildInTurn(c.server.paging, func(*builder) { more = c.appendPage(p, isFirst) })
 	}
+}
+
+func (c *conn) appendPage(p *pending, isFirst bool) (more bool) {
+	isHung := false
+	state := c.slicedState()
+	state.onHang = func() { isHung = true }
+	page, more := p.query.Page(c.out, c.version, state)
+	switch {
+	case !isHung:
+		c.out = page
+	case isFirst:
+		c.fail(fmt.Errorf("%s %w", p.failureCode(), errDiskHangs))
+	default:
+		c.failWrite()
+	}
+	return more && !isHung
 }
 
 // appendReply takes a reply of the machine, which is in RESP3.

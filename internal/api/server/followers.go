@@ -33,7 +33,7 @@ func (s *Server) feedPrefixes(ctx context.Context) {
 		if o.Backend.WaitSaved(ctx, slot) != nil {
 			continue
 		}
-		kv.ScanChanges(slicedState{o.State, s, ""}, s.prefixes.Through()+1, func(position uint64, keys [][]byte, every bool) bool {
+		kv.ScanChanges(slicedState{State: o.State, server: s}, s.prefixes.Through()+1, func(position uint64, keys [][]byte, every bool) bool {
 			s.prefixes.Note(position, keys, every)
 			return ctx.Err() == nil
 		})
@@ -53,9 +53,15 @@ func (p *pending) followPrefix(topic *feed.Topic, slot wire.Slot) (reply []byte,
 	if failure := p.awaitSaved(slot); failure != nil {
 		return nil, failure
 	}
+	isHung := false
+	state := p.conn.slicedState()
+	state.onHang = func() { isHung = true }
 	failure = p.follow(func() <-chan struct{} {
 		through, changed := topic.Watch()
-		found, err := p.query.Sift(p.conn.slicedState(), through, topic.Skip)
+		found, err := p.query.Sift(state, through, topic.Skip)
+		if isHung {
+			return nil
+		}
 		if err != nil {
 			reply = p.failQuery(err)
 		}
@@ -64,6 +70,9 @@ func (p *pending) followPrefix(topic *feed.Topic, slot wire.Slot) (reply []byte,
 		}
 		return changed
 	})
+	if isHung {
+		return nil, errDiskHangs
+	}
 	return reply, failure
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/blocking"
-	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -228,7 +227,10 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 	expired, checks := time.After(round.Timeout), time.Tick(leaseCheck)
 	for currentAt := time.Now(); ; {
 		for _, key := range keys {
-			kind, size := kv.Poppable(o.State, key)
+			kind, size, known := c.server.poppable(key)
+			if !known {
+				return false, fmt.Errorf("%w: %w", machine.ErrTryAgain, errDiskHangs)
+			}
 			room.Note(key, kind, size)
 		}
 		select {
@@ -272,7 +274,7 @@ func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
 
 func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool {
-		kind, _ := kv.Poppable(p.conn.server.options.State, key)
+		kind, _, _ := p.conn.server.poppable(key)
 		return kind != blocking.Missing && kind != wanted
 	})
 }

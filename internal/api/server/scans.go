@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -86,11 +88,13 @@ func (p *pending) runScan() (reply []byte, failure error) {
 		}
 		defer turn.End()
 	}
+	state := p.conn.slicedState()
+	state.onHang = func() { cancel(errDiskHangs) }
 	if p.scan.Counts() && s.options.CountKeys != nil {
-		keys := p.conn.slicedState().countKeys(ctx)
+		keys := state.countKeys(ctx)
 		return resp.AppendInt(nil, keys), context.Cause(ctx)
 	}
-	reply = p.scan.Run(ctx, p.conn.slicedState(), &share.cursors)
+	reply = p.scan.Run(ctx, state, &share.cursors)
 	return reply, context.Cause(ctx)
 }
 
@@ -100,10 +104,13 @@ type slicedState struct {
 	machine.State
 	server *Server
 	user   string
+
+	// If onHang is set, a scan that meets a hung disk calls it and ends early. What it has found then means nothing.
+	onHang func()
 }
 
 func (c *conn) slicedState() slicedState {
-	return slicedState{c.server.options.State, c.server, c.share.name}
+	return slicedState{State: c.server.options.State, server: c.server, user: c.share.name}
 }
 
 func newScanSlices() *fair.Turns { return fair.NewTurns(max(runtime.GOMAXPROCS(0)/4, 1)) }
@@ -112,18 +119,29 @@ type visitor = func(key, value []byte) bool
 
 // Scan implements machine.State.
 func (s slicedState) Scan(space machine.Space, from, to []byte, visit visitor) {
-	s.slice(func(sliced visitor) { s.State.Scan(space, from, to, sliced) }, visit)
+	from, to = bytes.Clone(from), bytes.Clone(to) // The walk may outlast this call.
+	s.run(func(sliced visitor) { s.State.Scan(space, from, to, sliced) }, visit)
 }
 
 // ScanAround implements machine.Skipper.
 func (s slicedState) ScanAround(from []byte, gap machine.Gap, visit visitor) {
-	s.slice(func(sliced visitor) { machine.ScanAround(s.State, from, gap, sliced) }, visit)
+	from = bytes.Clone(from)
+	s.run(func(sliced visitor) { machine.ScanAround(s.State, from, gap, sliced) }, visit)
 }
 
-func (s slicedState) countKeys(ctx context.Context) (keys int64) {
+func (s slicedState) countKeys(ctx context.Context) int64 {
+	var keys atomic.Int64
 	isWanted := func(_, _ []byte) bool { return ctx.Err() == nil }
-	s.slice(func(sliced visitor) { keys = s.server.options.CountKeys(sliced) }, isWanted)
-	return keys
+	s.run(func(sliced visitor) { keys.Store(s.server.options.CountKeys(sliced)) }, isWanted)
+	return keys.Load()
+}
+
+func (s slicedState) run(walk func(visitor), visit visitor) {
+	if s.onHang == nil {
+		s.slice(walk, visit)
+	} else if !s.server.walkUnlessHung(func(guarded visitor) { s.slice(walk, guarded) }, visit) {
+		s.onHang()
+	}
 }
 
 // slice takes its first turn only at the first key. The state may have a lock that other scans

@@ -85,6 +85,9 @@ type Options struct {
 	// CountKeys, if set, counts the State's keys without walking them all. It shows visit those that it does walk, until that returns false.
 	CountKeys func(visit func(key, value []byte) bool) int64
 
+	// DiskIsHung, if set, reports whether a scan of the State may never end.
+	DiskIsHung func() bool
+
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool
 
@@ -212,6 +215,9 @@ func New(o Options) *Server {
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }
+	}
+	if o.DiskIsHung == nil {
+		o.DiskIsHung = func() bool { return false }
 	}
 	if o.Permit == nil {
 		o.Permit = func(time.Duration) sequence.Verdict { return sequence.Run }

@@ -79,8 +79,9 @@ func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 func (s *Store) summedFS() pagesum.FS { return pagesum.FS{FS: s.options.FS} }
 
 func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
+	disk := watchedFS{s.summedFS(), &s.reads}
 	o := &pebble.Options{
-		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{manifestFS{s.summedFS(), &s.manifests}}, s}, s}, s}}},
+		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{manifestFS{disk, &s.manifests}}, s}, s}, s}}},
 		Cache:                       s.cache,
 		ErrorIfNotExists:            mustExist,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -110,6 +110,7 @@ type Store struct {
 
 	estimates estimates
 	manifests liveManifests
+	reads     readWatch
 
 	unpinning sync.Mutex
 
@@ -157,6 +158,7 @@ func Open(dir string, options Options) (*Store, error) {
 	s.background.Go(s.sink)
 	s.background.Go(s.watchBuffers)
 	s.background.Go(s.watchSpace)
+	s.background.Go(s.watchReads)
 	s.background.Go(s.sweep)
 	s.background.Go(s.scrub)
 	return s, nil
