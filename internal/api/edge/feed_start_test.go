@@ -21,7 +21,7 @@ func TestAFeedResumesOnlyASubscriptionThatANodeHasTaken(t *testing.T) {
 		"acknowledged": {[]notify.Push{{Type: notify.Ack, Position: 9}}, resume},
 		"served":       {[]notify.Push{{Type: notify.Message, Body: notify.NewBody(nil, nil)}, {Type: notify.Mark, Position: 9}}, resume},
 	} {
-		f := &feed{sink: pushCounts{}, started: true, position: 7}
+		f := &feed{conn: &conn{edge: &Edge{}}, sink: pushCounts{}, started: true, position: 7}
 		f.interests.Add(notify.Channel, "bans")
 		for _, frame := range c.frames {
 			_ = f.take(frame, nil) // The line is lost either way.
