@@ -304,6 +304,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Every user of the machine could read the data, if the data folder existed with mode 0755](data-files-readable-by-others.md)
 - [A peer kept all access after its authority was dropped](dropped-authority-keeps-its-peer.md)
 - [One client of an edge changed the login that others share](edge-client-changes-shared-login.md)
+- [An edge did not bound the messages that all its feeds held](edge-holds-unmarked-messages-without-bound.md)
 - [One user's flood could outrun one very slow disk](flood-outruns-one-slow-disk.md)
 - [A flood of writes that store nothing crowded out a modest user](futile-writes-crowd-out-a-light-user.md)
 - [A restore that got SIGHUP left the data unencrypted](hung-up-restore-leaves-plain-data.md)

@@ -22,3 +22,16 @@ All nodes took writes 0.4 s after the other program's files were removed. After 
 `INFO keyspace` then said about 116,500. It is an estimate beyond memory, so it cannot count what [a full disk has left](../sorted-files.md#a-full-disk-and-1323-keys-of-12500).
 
 **Not tried.** This is one run. It had no edge, no `KEYS`, no reader of the stream and no scheduled backups.
+
+## Five nodes on one file system
+
+Five clients pipelined values of 8,000 bytes for 20 s, and recorded every reply. All nodes were then killed, given more room, and started.
+
+| shared tmpfs | nodes that exited | acknowledged | lost |
+|---|---|---|---|
+| 520 MiB | 2 | 2,539 | 0 |
+| 520 MiB | 0 | 2,200 | 0 |
+| 1,500 MiB | 0 | 13,800 | 0 |
+| 1,500 MiB, which another program filled | 5 | 7,701 | 0 |
+
+So nodes that share a very small disk can still fill it, since each counts the whole headroom as its own.
