@@ -22,7 +22,7 @@ func (h *heardPushes) Push(p notify.Push) {
 
 func TestAFeedPassesOnOnlyWholeCommands(t *testing.T) {
 	var heard heardPushes
-	f := &feed{sink: &heard, life: t.Context()}
+	f := &feed{conn: &conn{edge: &Edge{}}, sink: &heard, life: t.Context()}
 	f.keys.room = new(atomic.Int64) // With no room for names, a cached key takes a flush.
 	cached := [][]byte{[]byte("key")}
 	out := newOutbox(new(budget), io.Discard, nil)

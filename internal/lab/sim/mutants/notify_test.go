@@ -61,7 +61,7 @@ func init() {
 			{"notify.reads.isUntracked", `k.trackedAt != k.invalidations+r.flushes+1`, `k.trackedAt == 0`},
 		}},
 		{"R28/an_edge_drops_what_is_not_marked", "edge.TestAFeedPassesOnOnlyWholeCommands", unitTest, []patch{
-			{"edge.feed.lose", `f.unmarked = nil`, ``},
+			{"edge.feed.lose", `f.dropUnmarked()`, ``},
 		}},
 		{"R28/a_new_node_empties_caches", "edge.TestAFeedPassesOnOnlyWholeCommands", unitTest, []patch{
 			{"edge.feed.takeOver", `if f.started {`, `if false {`},
