@@ -78,6 +78,7 @@ func drawOptions(seed uint64) Options {
 		Geography:      pick(w, "", "", "", "kestrel", "wide", "far"),
 		MaxClockOffset: pick(w, 0, 0, ms, 50*ms),
 		BoundsDiffer:   seed%3 == 0,
+		Newest:         seed%7 >= 2, // as new clusters are
 		Buckets:        pick(w, 1, 4, 64),
 		Tuning: replica.Tuning{
 			Patience:    pick(w, 0, 0, 0, w.scale(10*ms, 500*ms)),

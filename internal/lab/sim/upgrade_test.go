@@ -272,6 +272,7 @@ func TestR29UpgradesAmidFaults(t *testing.T) {
 	t.Parallel()
 	playAll(t, 1, effort(2, 24, 100), func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
+		options.Newest = false
 		options.Trace = trace
 		return Play(options, func(w *World) {
 			w.roll(newBuild, w.nodes...)
