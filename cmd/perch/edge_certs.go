@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/hangup"
 )
 
 // edgeCertificates is the content of --ca, --cert and --key.
@@ -31,7 +32,7 @@ func (e *edgeFlags) loadCertificates() error {
 		own := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &current.Load().own, nil }
 		e.TLS = &tls.Config{GetCertificate: own, MinVersion: tls.VersionTLS12}
 	}
-	signals := hangUps()
+	signals := hangup.Signals()
 	go func() {
 		for range signals {
 			next, err := e.readCertificates()

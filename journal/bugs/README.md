@@ -81,6 +81,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`perch member add` succeeded before the disks had the new voter](add-returns-before-it-is-saved.md)
 - [A corrected address was never used, so `perch member add` waited for ever](corrected-address-hangs-member-add.md)
 - [A dead process's late messages hid the process that had replaced it](dead-process-hides-its-successor.md)
+- [A SIGHUP ended a node or an edge that had just started](early-sighup-ends-a-node.md)
 - [An empty node panicked when a cache renewed its sub-lease](empty-node-panics-on-cache-renewal.md)
 - [A voter that moves back to a former address is never reached](former-address-blocks-a-restart.md)
 - [An init or a restore that raced an emptied node's start formed a second cluster](init-races-an-emptied-node.md)
