@@ -87,6 +87,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An init or a restore that raced an emptied node's start formed a second cluster](init-races-an-emptied-node.md)
 - [An upgraded folder passed for an earlier release's for seconds after its node had joined](joined-but-history-unsaved.md)
 - [A large roster locked out a distant operator](large-roster-locks-out-a-distant-operator.md)
+- [`perch member add` waited without end for another voter that was gone](member-add-waits-for-a-dead-voter.md)
 - [`perch member` put a majority of the voters in one region, and nothing warned](member-puts-majority-in-one-region.md)
 - [The guide left a moved voter with a certificate for its old host](moved-voter-keeps-its-certificate.md)
 - [`perch member remove` gave up on a leader that had just begun](new-leader-cannot-be-removed.md)

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // catchUpPatience has no bound, since catching up takes as long as the data needs.
@@ -135,8 +137,10 @@ func (s *Survey) awaitSave(reason string) error {
 }
 
 // Promote makes a reader a voter. It waits until that has caught up, and then until the voters have saved the change.
+// It does not wait long for another voter, which may be gone for good.
 func (c *Client) Promote(ctx context.Context, name string) error {
 	promoted := false
+	var heldSince time.Time
 	return c.change(ctx, catchUpPatience, func(s *Survey) error {
 		unsaved := s.awaitSave(name + " votes, but the voters are not yet known to have saved that")
 		m, isMember := s.member(name)
@@ -154,6 +158,14 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 		}
 		err := c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
 		promoted = err == nil
+		switch {
+		case promoted || !strings.Contains(err.Error(), replica.ErrUninformed.Error()):
+			heldSince = time.Time{}
+		case heldSince.IsZero():
+			heldSince = c.link.Now()
+		case c.link.Now().Sub(heldSince) >= patience:
+			return fmt.Errorf("gave up after %v, and %s stays a reader: %s; then run this command again", patience, name, err.Error())
+		}
 		return cmp.Or(err, unsaved)
 	})
 }
