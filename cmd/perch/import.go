@@ -138,7 +138,7 @@ func runImport(cmd *cobra.Command, size int64, im *bulk.Import) error {
 	loaded, skipped, err := im.Run(cmd.Context())
 	bar.Finish()
 	if im.Restarted {
-		cmd.PrintErrln("another import, a restore or a recovery came after the saved place, so this one started from the beginning")
+		cmd.PrintErrln("an upgrade, another import, a restore or a recovery came after the saved place, so this one started from the beginning")
 	}
 	if err != nil && loaded+skipped > 0 && !errors.Is(err, bulk.ErrSuperseded) {
 		return fmt.Errorf("the import stopped after line %d, and can be run again: %w", loaded+skipped, err)

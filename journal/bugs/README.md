@@ -343,6 +343,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`perch backup folder` could not use a sound log beside a damaged state](backup-of-folders-cannot-use-a-log-beside-a-damaged-state.md)
 - [A backup of all folders took an old side's data](backup-of-folders-takes-the-old-side.md)
 - [A backup from folders did not say that it might lack acknowledged writes](backup-of-too-few-folders-is-silent.md)
+- [A crafted input passed for the one that an import had begun](crafted-import-passes-for-unchanged.md)
 - [A decimal comma made a size ten times larger](decimal-comma-makes-a-size-ten-times-larger.md)
 - [An empty file passed for the only full backup](emptied-backup-object-raises-no-alert.md)
 - [An import that failed destroyed the collection that Perch had](failed-import-destroys-what-perch-had.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -86,7 +87,7 @@ type Import struct {
 type place struct {
 	From, To point  // the stretch
 	Done     int    // of its lines
-	Hash     uint64 // of the input through the stretch, to tell another input from the same one
+	SHA256   []byte // of the input through the stretch, to tell another input from the same one
 	Key      []byte // of the last line done, to tell another cluster from the same one
 
 	sets int64 // that lead to it
@@ -130,7 +131,7 @@ func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 // begin returns the stretch to start in. It advances the fence last, so that a run that
 // is refused for its input leaves the place good.
 func (im *Import) begin(ctx context.Context) (*stretch, error) {
-	im.source.records = im.Layout.open(im.Input)
+	im.source = source{records: im.Layout.open(im.Input), hash: sha256.New()}
 	im.fence = fence{link: im.Link, lane: im.Lane}
 	var err error
 	if im.logID, err = im.Link.LogID(ctx); err != nil {
@@ -215,7 +216,7 @@ func (im *Import) send(ctx context.Context, st *stretch, done int) error {
 		if im.sets%im.Sizes.PlaceSpacing != 0 && i < len(st.pairs)-1 {
 			continue
 		}
-		im.noted = append(im.noted, place{From: st.from, To: st.to, Done: i + 1, Hash: st.hash, Key: bytes.Clone(key), sets: im.sets})
+		im.noted = append(im.noted, place{From: st.from, To: st.to, Done: i + 1, SHA256: st.hash, Key: bytes.Clone(key), sets: im.sets})
 		im.advance()
 		if im.Link.Now().Sub(im.savedAt) >= im.Sizes.SaveInterval {
 			if err := im.save(); err != nil {
@@ -234,7 +235,7 @@ func (im *Import) enter(ctx context.Context, st *stretch) error {
 		return err
 	}
 	im.advance()
-	im.done = place{From: st.from, To: st.to, Hash: st.hash, Key: im.done.Key}
+	im.done = place{From: st.from, To: st.to, SHA256: st.hash, Key: im.done.Key}
 	if err := im.save(); err != nil {
 		return err
 	}
@@ -300,7 +301,7 @@ func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
 	if saved.Lane != im.Lane {
 		return nil, fmt.Errorf("that import ran with --lane %d", saved.Lane)
 	}
-	if saved.Fence != im.fence.number || saved.LogID != im.logID {
+	if saved.Fence != im.fence.number || saved.LogID != im.logID || saved.SHA256 == nil { // Earlier releases saved none.
 		im.Restarted = true
 		return &stretch{}, nil
 	}
@@ -308,7 +309,7 @@ func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
 		return nil, err
 	}
 	st := im.source.read(im.Sizes.LargestStretch, saved.To.Lines)
-	if st.hash != saved.Hash {
+	if !bytes.Equal(st.hash, saved.SHA256) {
 		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", saved.To.Lines)
 	}
 	im.done = saved.place

@@ -3,11 +3,15 @@ package bulk
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
+
+// secret keeps the author of an input from choosing values with the same hash.
+var secret = maphash.MakeSeed()
+
+func hashOf(b []byte) uint64 { return maphash.Bytes(secret, b) }
 
 // repeats finds a key that has two different values.
 //
@@ -26,11 +30,11 @@ func newRepeats() *repeats {
 }
 
 func (r *repeats) add(rec *record) {
-	key := xxh3.Hash(rec.key)
+	key := hashOf(rec.key)
 	if key < r.from || key > r.to {
 		return
 	}
-	r.prints = append(r.prints, fingerprint{key, xxh3.Hash(rec.value)})
+	r.prints = append(r.prints, fingerprint{key, hashOf(rec.value)})
 	if len(r.prints) < r.limit {
 		return
 	}
@@ -81,7 +85,7 @@ func nameRepeat(input *records, hash uint64) error {
 	}
 	firsts := map[string]first{}
 	return input.each(func(rec *record) error {
-		if xxh3.Hash(rec.key) != hash {
+		if hashOf(rec.key) != hash {
 			return nil
 		}
 		f, seen := firsts[string(rec.key)]

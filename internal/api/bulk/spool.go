@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/zeebo/xxh3"
 )
 
 const blockSize = 64 << 10
@@ -87,7 +85,7 @@ func (s *Spool) readBlock(index int, room []byte) ([]byte, error) {
 		return nil, err
 	}
 	block := room[:size]
-	hash := xxh3.Hash(block)
+	hash := hashOf(block)
 	if index == len(s.hashes) {
 		s.hashes = append(s.hashes, hash)
 	}

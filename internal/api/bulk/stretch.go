@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"hash"
 	"io"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Stretches start small, so that an import starts at once, and double.
@@ -22,7 +21,7 @@ const (
 // that come in order. So the import sorts them once for all.
 type stretch struct {
 	from, to point
-	hash     uint64 // of the input up to its end
+	hash     []byte // of the input up to its end
 	err      error  // what ended the input here, if anything did
 
 	data  []byte // keys and values, end to end
@@ -82,7 +81,8 @@ func (st *stretch) sort() {
 type source struct {
 	records *records
 	last    record
-	hash    uint64 // of the keys and values so far
+	hash    hash.Hash // SHA-256 of the keys and values so far, since the input may be crafted
+	sizes   [8]byte   // next's buffer
 	at      point
 }
 
@@ -96,7 +96,7 @@ func (s *source) read(size int, lines int64) *stretch {
 			st.add(&s.last)
 		}
 	}
-	st.to, st.hash = s.at, s.hash
+	st.to, st.hash = s.at, s.hash.Sum(nil)
 	st.sort()
 	return st
 }
@@ -105,7 +105,11 @@ func (s *source) next() error {
 	if err := s.records.next(&s.last); err != nil {
 		return err
 	}
-	s.hash = xxh3.HashSeed(s.last.value, xxh3.HashSeed(s.last.key, s.hash))
+	binary.BigEndian.PutUint32(s.sizes[:4], uint32(len(s.last.key)))
+	binary.BigEndian.PutUint32(s.sizes[4:], uint32(len(s.last.value)))
+	s.hash.Write(s.sizes[:])
+	s.hash.Write(s.last.key)
+	s.hash.Write(s.last.value)
 	s.at = point{s.at.Lines + 1, s.records.lines.bytes}
 	return nil
 }
