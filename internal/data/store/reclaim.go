@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ type garbage struct {
 	written int64           // bytes of records since the last reclaiming
 	before  map[byte][]byte // for each kind of record, the end of the last range dropped
 	cleared bool            // all keys have been dropped
+
+	inherited sync.Once // looks for what an earlier process, or the sender of a snapshot, left behind
 }
 
 // note is for garbage that no other goroutine has yet.
@@ -89,10 +92,24 @@ func (s *Store) reclaimOnce() (err error) {
 			err = errors.Join(err, s.compact(state.db, lower, upper))
 		}
 	}
-	if state.garbage.takeCleared() {
+	isCleared := state.garbage.takeCleared()
+	state.garbage.inherited.Do(func() {
+		has, failure := state.hasClearedKeys()
+		isCleared, err = isCleared || has, errors.Join(err, failure)
+	})
+	if isCleared {
 		err = errors.Join(err, s.reclaimCleared(state))
 	}
 	return err
+}
+
+// hasClearedKeys reports whether a file still has a deletion of all keys. Pebble keeps that for as long as it hides any.
+func (d *stateDB) hasClearedKeys() (bool, error) {
+	lower, upper := bounds(machine.Data, nil, nil)
+	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	return slices.ContainsFunc(slices.Concat(levels...), func(file pebble.SSTableInfo) bool {
+		return file.Smallest.Kind() == pebble.InternalKeyKindRangeDelete && bytes.Equal(file.Smallest.UserKey, lower)
+	}), err
 }
 
 // reclaimCleared keeps cleared keys out of snapshots and backups. Pebble drops their files by itself,
