@@ -326,6 +326,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A removed node's key still got all data](removed-node-keeps-its-key.md)
 - [A removed user went on reading, by taking its replies slowly](removed-user-reads-on-by-reading-slowly.md)
 - [After a restart, keys that `FLUSHALL` had deleted stayed in the files and in backups](restart-keeps-flushed-keys-in-backups.md)
+- [A restored cluster forgot all but the latest removed names](restore-forgets-removed-names.md)
 - [A slow transaction holds up writes to another user's key that it reads](slow-transaction-holds-a-key-it-reads.md)
 - [Users who together could shut out another](small-admitted.md)
 - [A node with the least allowed `--memory` did not get back into service while a modest write load lasted](smallest-node-stays-behind.md)

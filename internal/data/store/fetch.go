@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -139,6 +141,7 @@ func (s *Store) stage(ctx context.Context, in io.Reader, from backup.Place, firs
 		err = unusable(st.receivePairs(ctx, r))
 	}
 	if err == nil {
+		st.keepRemovedNames(first)
 		err = unusable(st.finish(first))
 	}
 	st.lastUsed = time.Now()
@@ -234,6 +237,18 @@ func (s *Store) readShowing(ctx context.Context, r *backup.Reader, add func(chun
 		}
 	}
 	return ctx.Err()
+}
+
+// keepRemovedNames gives a restored cluster all the names that its backup had removed, and not only those which fit
+// in the header. Every founder must start alike, so this needs a level that no earlier release restores (R29).
+func (st *Staged) keepRemovedNames(first *wire.Checkpoint) {
+	source := st.state.saved.Load()
+	if first == nil || source == nil || first.Levels.Active < version.Revised {
+		return
+	}
+	first.Removed = slices.DeleteFunc(slices.Clone(source.Removed), func(name wire.NodeID) bool {
+		return slices.ContainsFunc(first.Members, func(founder wire.Member) bool { return founder.Node == name })
+	})
 }
 
 // finish makes the database this node's own, under the given checkpoint or else the one that it came with.
