@@ -319,6 +319,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One user could fill every disk, and no node could start again](one-user-fills-every-disk.md)
 - [One user left another too few connections](one-user-leaves-too-few-connections.md)
 - [A password's rotation closed edge subscribers that had the new password](password-rotation-closes-edge-subscribers.md)
+- [One user's patterns and stuck subscribers held up the others' messages](patterns-on-many-connections-hold-up-others.md)
 - [A user who administered one prefix could grow the roster without bound](prefix-admin-kills-cluster.md)
 - [A user who may only read stalled others' blocked pops](reader-stalls-blocked-pops.md)
 - [A login that was answered with an error still changed the user](refused-auth-logs-in.md)

@@ -17,6 +17,12 @@ const tooSlow = "it reads its messages too slowly"
 // When the memory is full, the clients get this long to take half of what is queued.
 const catchUpTime = 250 * time.Millisecond
 
+// A client that has taken nothing for stuckTime gets only stuckCatchUpTime, which is for a process that has just woken.
+const (
+	stuckTime        = time.Second
+	stuckCatchUpTime = 10 * time.Millisecond
+)
+
 // A Courier gets the pushes of all sessions of one process sent, and bounds their memory.
 //
 // One message may be for thousands of clients. To wake a goroutine for each would put them all ahead of
@@ -130,7 +136,10 @@ func (c *Courier) keepWithinLimit() {
 	if c.queued.Load() <= c.limit {
 		return
 	}
-	for range catchUpTime / time.Millisecond { // Counting naps gives a busy machine longer.
+	for naps := range catchUpTime / time.Millisecond { // Counting naps gives a busy machine longer.
+		if naps == stuckCatchUpTime/time.Millisecond {
+			c.shed(stuckTime)
+		}
 		if c.isHalfFree() {
 			return
 		}
@@ -139,19 +148,19 @@ func (c *Courier) keepWithinLimit() {
 		}
 		time.Sleep(time.Millisecond)
 	}
-	c.shed()
+	c.shed(0)
 }
 
 func (c *Courier) isHalfFree() bool { return c.queued.Load() <= c.limit/2 }
 
-// shed drops the clients that are furthest behind.
-func (c *Courier) shed() {
+// shed drops the clients that are furthest behind, of those that have taken nothing for so long.
+func (c *Courier) shed(idle time.Duration) {
 	c.directory.RLock()
 	sessions := slices.Collect(maps.Values(c.sessions))
 	c.directory.RUnlock()
 	backlogs := map[*Session]int{}
 	for _, s := range sessions {
-		backlogs[s] = s.backlog()
+		backlogs[s] = s.backlogIfIdle(idle)
 	}
 	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(backlogs[b], backlogs[a]) })
 	for _, s := range sessions {

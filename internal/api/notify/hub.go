@@ -39,6 +39,7 @@ type Hub struct {
 	overlaps overlaps
 
 	listeners     map[*Listener]struct{}
+	listenersOf   map[string]int // by user name, with no zero
 	trackers      int
 	interestBytes map[*access.User]int
 	interestLimit int
@@ -59,10 +60,11 @@ func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 		position:      log.Position(),
 		history:       history{limit: memory / 4, after: log.Position()},
 		listeners:     map[*Listener]struct{}{},
+		listenersOf:   map[string]int{},
 		interestBytes: map[*access.User]int{},
 		interestLimit: memory / 8,
 		namingLimit:   memory / 4,
-		overlaps:      overlaps{byUser: map[*access.User]int{}, excess: audience{}},
+		overlaps:      overlaps{byUser: map[*access.User]int{}, unsure: map[*access.User]int{}, excess: audience{}},
 	}
 	h.tracked.init(memory * 3 / 8)
 	log.Notices().Attach(memory/2, func() { wake(h) }) // Half of that is a reserve, for while the courier sheds clients.
@@ -84,7 +86,7 @@ func (h *Hub) catchUp() {
 		h.taken[i] = notice.Notice{}
 	}
 	h.position = max(h.position, through)
-	clear(h.overlaps.byUser)
+	h.overlaps.reset()
 }
 
 func (h *Hub) dispatch(n *notice.Notice) {
@@ -118,6 +120,9 @@ func (h *Hub) publish(index *topics, n *notice.Notice) {
 		h.overlaps.message++
 		index.route(message, func(l *Listener, push Push) {
 			h.overlaps.count(l)
+			if push.unsure {
+				h.countUnsure(l)
+			}
 			if n.Position <= l.after || !mayHear(l.user, message) {
 				return
 			}

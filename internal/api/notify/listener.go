@@ -46,7 +46,17 @@ func (h *Hub) Listen(sink Sink, user *access.User, writer uint64) *Listener {
 	defer h.lock()()
 	l := &Listener{hub: h, sink: sink, user: user, writer: writer}
 	h.listeners[l] = struct{}{}
+	h.countListener(user, 1)
 	return l
+}
+
+func (h *Hub) countListener(user *access.User, change int) {
+	if user == nil {
+		return
+	}
+	if h.listenersOf[user.Name] += change; h.listenersOf[user.Name] == 0 {
+		delete(h.listenersOf, user.Name)
+	}
 }
 
 // Interests implements Source.
@@ -147,6 +157,9 @@ func (l *Listener) Close() {
 		}
 	}
 	l.setTracks(false)
+	if _, isOpen := l.hub.listeners[l]; isOpen {
+		l.hub.countListener(l.user, -1)
+	}
 	delete(l.hub.listeners, l)
 }
 
@@ -211,7 +224,7 @@ func (l *Listener) Resume(after uint64) error {
 	for i := range missed {
 		h.publish(&own, &missed[i])
 	}
-	clear(h.overlaps.byUser)
+	h.overlaps.reset()
 	return nil
 }
 

@@ -20,9 +20,13 @@ const (
 //
 // So the hub counts these steps, anew each time that it catches up. While it keeps pace with the log, that is
 // a few messages. Once a user is over the limit, those of its listeners that add to the count are cut.
+//
+// The same patterns may be spread over thousands of connections. Those that are beyond matchBudget are then
+// pushed whether they match or not. So such pushes have a count of their own, while any other user listens.
 type overlaps struct {
 	message uint64 // numbers the one that is being routed
 	byUser  map[*access.User]int
+	unsure  map[*access.User]int
 	excess  audience // to be cut after that message
 }
 
@@ -39,6 +43,23 @@ func (o *overlaps) count(l *Listener) {
 	if o.byUser[l.user] > maxOverlaps {
 		o.excess[l] = struct{}{}
 	}
+}
+
+// countUnsure counts a push that its session has yet to match.
+func (h *Hub) countUnsure(l *Listener) {
+	o := &h.overlaps
+	if l.overlaps > freeOverlaps || len(h.listenersOf) < 2 {
+		return
+	}
+	o.unsure[l.user]++
+	if o.unsure[l.user] > maxOverlaps {
+		o.excess[l] = struct{}{}
+	}
+}
+
+func (o *overlaps) reset() {
+	clear(o.byUser)
+	clear(o.unsure)
 }
 
 // cutExcess takes listeners' patterns out of an index at once. Their interests stay, since their sessions read those.

@@ -48,7 +48,11 @@ func TestOverlappingPatternsDoNotHoldUpOthers(t *testing.T) {
 		heavy := listenTo(t, h, user, Pattern, format, 30000)
 		light := listenTo(t, h, nil, Pattern, "__key*[x%d]", freeOverlaps)
 		h.burst(channel, messages)
-		if heavy[Cut] != 1 || heavy[Message] > 2*maxOverlaps {
+		isBounded := heavy[Cut] == 1 && heavy[Message] <= 2*maxOverlaps
+		if user == stranger { // Its patterns are not even tried.
+			isBounded = *heavy == pushCounts{}
+		}
+		if !isBounded {
 			t.Errorf("%s: the heavy listener got %d messages and %d cuts", format, heavy[Message], heavy[Cut])
 		}
 		if light[Cut] != 0 || light[Message] != freeOverlaps*messages {
@@ -57,10 +61,8 @@ func TestOverlappingPatternsDoNotHoldUpOthers(t *testing.T) {
 		for l := range h.listeners {
 			l.Close()
 		}
-		for length, count := range h.topics.patterns.ofLength {
-			if count != 0 {
-				t.Errorf("%s: the index still counts %d prefixes of length %d", format, count, length)
-			}
+		if len(h.topics.patterns) != 0 {
+			t.Errorf("%s: the index still has patterns", format)
 		}
 	}
 }

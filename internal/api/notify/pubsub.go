@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -36,7 +38,7 @@ type Question struct {
 // AskAs has each node leave out the channels that a user may not name. If they counted toward the bound on
 // an answer, the error would tell of them, and one user's channels would keep the others from listing theirs.
 func (q *Question) AskAs(user *access.User) {
-	if user != nil && q.Kind != Pattern {
+	if user != nil {
 		q.Asker = &access.User{Read: user.Read, Write: user.Write, Admin: user.Admin}
 	}
 }
@@ -105,7 +107,7 @@ func CheckPubSub(user *access.User, args [][]byte) error {
 // Answer counts this node's subscribers.
 func (h *Hub) Answer(q *Question) (tally Tally) {
 	for name, count := range h.counts(q) {
-		if !mayName(q.Asker, []byte(name)) {
+		if !q.mayShow([]byte(name)) {
 			continue
 		}
 		if !q.Matches || kv.Matches(q.Pattern, []byte(name)) {
@@ -119,6 +121,17 @@ func (h *Hub) Answer(q *Question) (tally Tally) {
 	return tally
 }
 
+// mayShow reports whether the asker may learn of a name. A pattern over the events of all keys tells of nobody's.
+func (q *Question) mayShow(name []byte) bool {
+	if q.Kind != Pattern {
+		return mayName(q.Asker, name)
+	}
+	start := literalStart(string(name))
+	key, isKeyspace := strings.CutPrefix(start, notice.KeyspacePrefix)
+	namesKeys := isKeyspace && key != ""
+	return mayName(q.Asker, []byte(start)) || strings.HasPrefix(start, eventStart) && !namesKeys
+}
+
 // counts leaves the pattern to its caller, since matching may take long.
 func (h *Hub) counts(q *Question) map[string]int {
 	h.index.RLock()
@@ -128,7 +141,10 @@ func (h *Hub) counts(q *Question) map[string]int {
 		groups = []audiences{h.topics.shards}
 	}
 	if q.Kind == Pattern {
-		groups = slices.Collect(maps.Values(h.topics.patterns.byPrefix))
+		groups = nil
+		for _, patterns := range h.topics.patterns {
+			groups = slices.AppendSeq(groups, maps.Values(patterns.byPrefix))
+		}
 	}
 	counts := map[string]int{}
 	for _, group := range groups {

@@ -3,6 +3,7 @@ package notify
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -64,8 +65,9 @@ type Session struct {
 	client   Client // nil after Close, since the hub may point here for long
 	user     string
 	queue    []Push
-	next     int // the first in queue that is yet to be sent
-	queued   int // bytes
+	next     int       // the first in queue that is yet to be sent
+	queued   int       // bytes
+	idleFrom time.Time // of the first push that found others waiting, since the client last took one
 	summoned bool
 	ended    bool
 }
@@ -141,6 +143,9 @@ func (s *Session) enqueue(p Push) {
 			s.queue = append([]Push(nil), s.queue[s.next:]...)
 			s.next = 0
 		}
+		if s.queued > 0 && s.idleFrom.IsZero() {
+			s.idleFrom = time.Now()
+		}
 		s.queue = append(s.queue, p)
 		s.queued += p.Memory()
 		s.courier.charge(p.Body, 1)
@@ -191,6 +196,7 @@ func (s *Session) take() (_ Push, found bool) {
 		s.summoned = false
 		return Push{}, false
 	}
+	s.idleFrom = time.Time{}
 	return s.dequeue(), true
 }
 
@@ -212,6 +218,16 @@ func (s *Session) drain(bytes int) (more bool) {
 func (s *Session) backlog() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.queued
+}
+
+// backlogIfIdle is zero unless the client has taken nothing for so long.
+func (s *Session) backlogIfIdle(idle time.Duration) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if idle > 0 && (s.idleFrom.IsZero() || time.Since(s.idleFrom) < idle) {
+		return 0
+	}
 	return s.queued
 }
 

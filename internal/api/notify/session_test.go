@@ -112,7 +112,7 @@ func FuzzSession(f *testing.F) {
 			_, c.out = resp.CutReply(c.out)
 		}
 		h := c.hub
-		left := len(h.listeners) + h.trackers + h.interestBytes[nil] + len(h.topics.patterns.lengths) + len(h.topics.channels)
+		left := len(h.listeners) + h.trackers + h.interestBytes[nil] + len(h.topics.patterns) + len(h.topics.channels)
 		if left+h.TrackedKeys()+h.Subscriptions() != 0 || s.courier.queued.Load() != 0 {
 			t.Error("the session has left something behind")
 		}

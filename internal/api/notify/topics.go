@@ -5,9 +5,10 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/sys/access"
 )
 
-// matchBudget is how many bytes of patterns the hub reads for one message, in about 0.2 ms. One match may take a
+// matchBudget is how many bytes of a user's patterns the hub reads for one message, in about 0.2 ms. One match may take a
 // million. So the sessions do what is left, each on its own time, and a hostile pattern slows only its owner.
 const matchBudget = 64 << 10
 
@@ -39,8 +40,11 @@ func (a audiences) remove(name string, l *Listener) {
 
 // topics says which listeners want a channel or a key. The zero value is empty.
 type topics struct {
-	channels, shards   audiences
-	patterns, prefixes prefixIndex
+	channels, shards audiences
+	prefixes         prefixIndex
+
+	// patterns are kept by user, so that a message costs one step for a user who may not hear it.
+	patterns map[*access.User]*prefixIndex
 }
 
 func (t *topics) add(kind Kind, name string, l *Listener) {
@@ -50,7 +54,7 @@ func (t *topics) add(kind Kind, name string, l *Listener) {
 	case Shard:
 		t.shards = t.shards.with(name, l)
 	case Pattern:
-		t.patterns.add(literalStart(name), name, l)
+		t.addPattern(name, l)
 	default:
 		t.prefixes.add(name, name, l)
 	}
@@ -63,9 +67,30 @@ func (t *topics) remove(kind Kind, name string, l *Listener) {
 	case Shard:
 		t.shards.remove(name, l)
 	case Pattern:
-		t.patterns.remove(literalStart(name), name, l)
+		t.removePattern(name, l)
 	default:
 		t.prefixes.remove(name, name, l)
+	}
+}
+
+func (t *topics) addPattern(pattern string, l *Listener) {
+	if t.patterns == nil {
+		t.patterns = map[*access.User]*prefixIndex{}
+	}
+	if t.patterns[l.user] == nil {
+		t.patterns[l.user] = new(prefixIndex)
+	}
+	t.patterns[l.user].add(literalStart(pattern), pattern, l)
+}
+
+func (t *topics) removePattern(pattern string, l *Listener) {
+	index := t.patterns[l.user]
+	if index == nil { // cutExcess has been here.
+		return
+	}
+	index.remove(literalStart(pattern), pattern, l)
+	if len(index.lengths) == 0 {
+		delete(t.patterns, l.user)
 	}
 }
 
@@ -74,17 +99,25 @@ func literalStart(pattern string) string {
 	return string(prefix)
 }
 
-// match visits the audiences of a message, with the start of the push that each gets.
-func (t *topics) match(message notice.Message, visit func(audience, Push)) {
+// match visits the audiences of a message, with the start of the push that each gets. It tries the patterns of the users that it wants.
+func (t *topics) match(message notice.Message, wants func(*access.User, notice.Message) bool, visit func(audience, Push)) {
 	if message.Sharded {
 		visit(t.shards[string(message.Channel)], Push{Kind: Shard})
 		return
 	}
 	visit(t.channels[string(message.Channel)], Push{Kind: Channel})
+	for user, patterns := range t.patterns {
+		if wants(user, message) {
+			matchPatterns(patterns, message.Channel, visit)
+		}
+	}
+}
+
+func matchPatterns(patterns *prefixIndex, channel []byte, visit func(audience, Push)) {
 	budget := matchBudget
-	t.patterns.visit(message.Channel, func(pattern string, listeners audience) {
+	patterns.visit(channel, func(pattern string, listeners audience) {
 		budget -= patternOverhead
-		matches := kv.MatchesWithin([]byte(pattern), message.Channel, &budget)
+		matches := kv.MatchesWithin([]byte(pattern), channel, &budget)
 		if matches || budget < 0 {
 			visit(listeners, Push{Kind: Pattern, Pattern: pattern, unsure: budget < 0})
 		}
@@ -92,7 +125,7 @@ func (t *topics) match(message notice.Message, visit func(audience, Push)) {
 }
 
 func (t *topics) route(message notice.Message, visit func(*Listener, Push)) {
-	t.match(message, func(listeners audience, push Push) {
+	t.match(message, mayHear, func(listeners audience, push Push) {
 		for l := range listeners {
 			visit(l, push)
 		}
@@ -100,7 +133,8 @@ func (t *topics) route(message notice.Message, visit func(*Listener, Push)) {
 }
 
 func (t *topics) count(message notice.Message) (count int) {
-	t.match(message, func(listeners audience, push Push) {
+	anyone := func(*access.User, notice.Message) bool { return true }
+	t.match(message, anyone, func(listeners audience, push Push) {
 		if !push.unsure {
 			count += len(listeners)
 		}
