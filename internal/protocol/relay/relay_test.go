@@ -219,7 +219,7 @@ func (w *world) serve(l *fakeLine, wire string) string {
 		return "-ERR unknown command 'FORFEIT'"
 	case name == "FORFEIT":
 		return w.write(l, wire, nil, false)
-	case name == "SET" && w.refusal != "" && !(inMulti && isLasting([]byte(w.refusal))):
+	case name == "SET" && w.refusal != "" && (!inMulti || !isLasting([]byte(w.refusal))):
 		l.spoiled = inMulti
 		l.refusing = true
 		return w.refusal
