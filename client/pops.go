@@ -28,10 +28,13 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 	attempt.isStillWanted = func() bool { return ctx.Err() == nil }
 	waiter := &Waiter{client: c, pop: pop}
 	defer waiter.Close()
-	if waiter.GoesBehindOthers() {
+	if waiter.FindsLine(ctx) {
 		if _, err := waiter.Await(ctx, deadline); err != nil {
 			return Reply{}, err
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		return Reply{}, err
 	}
 	for {
 		// To abandon an attempt might lose its element.

@@ -66,6 +66,19 @@ func (w *Waiter) GoesBehindOthers() bool {
 	return w.isUntried
 }
 
+// FindsLine is GoesBehindOthers, but also asks a node for the waiters of other clients. If none answers soon, the pop goes ahead.
+func (w *Waiter) FindsLine(ctx context.Context) bool {
+	if w.GoesBehindOthers() || !w.pop.IsWellFormed {
+		return w.isUntried
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	question := blocking.Round{Timeout: time.Millisecond, Kind: w.pop.Kind}
+	reply, err := w.client.Run(ctx, awaitCommand(w.pop.Keys, question.String()))
+	w.isUntried = err == nil && reply.Int == blocking.LineAhead
+	return w.isUntried
+}
+
 // Await reports true when an attempt is worth making, and false at the deadline. The place is given up when ctx ends.
 func (w *Waiter) Await(ctx context.Context, deadline time.Time) (bool, error) {
 	c := w.client

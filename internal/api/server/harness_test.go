@@ -55,6 +55,7 @@ type node struct {
 	calls   chan call
 
 	savesNothing atomic.Bool
+	hasCluster   bool // An edge demands that.
 
 	mu   sync.Mutex
 	slot wire.Slot
@@ -206,6 +207,9 @@ func (n *node) WaitSaved(ctx context.Context, _ wire.Slot) error {
 
 func (n *node) Status() *replica.Status {
 	status := &replica.Status{Leader: "euw-1", Backups: []wire.NodeID{"usw-1", "sae-1"}}
+	if n.hasCluster {
+		status.Cluster, status.Ready = 1<<63, true
+	}
 	if !n.inDoubt.Load() {
 		status.SureUntil = math.MaxInt64
 	}

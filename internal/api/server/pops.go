@@ -183,6 +183,12 @@ func (p *pending) awaitKeys() (reply []byte, failure error) {
 	if err != nil {
 		return resp.AppendError(nil, err.Error()), nil
 	}
+	if round.IsQuestion() {
+		if p.conn.room().HasLine(blocking.Pop{Keys: keys, Kind: round.Kind}) {
+			return resp.AppendInt(nil, blocking.LineAhead), nil
+		}
+		return resp.AppendInt(nil, 0), nil
+	}
 	called, failure := p.awaitRound(keys, round)
 	if called {
 		return resp.AppendInt(nil, 1), nil

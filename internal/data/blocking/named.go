@@ -2,6 +2,7 @@ package blocking
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -27,7 +28,13 @@ type Round struct {
 	IsUntried bool // the pop is new and has made no attempt, so it is also called for a key of the wrong kind
 }
 
-// String spells a round that has a name.
+// LineAhead is the reply to a question if others wait for its keys. Otherwise that is 0, or 1 from an older node.
+const LineAhead = 2
+
+// IsQuestion reports whether a round only asks if a new pop would pass anybody.
+func (r Round) IsQuestion() bool { return r.Name == "" && r.Kind != Missing }
+
+// String spells a round that has a name, or a question.
 func (r Round) String() string {
 	return fmt.Sprintf("%s:%d:%t:%s", strconv.FormatFloat(r.Timeout.Seconds(), 'f', -1, 64), r.Kind, r.IsUntried, r.Name)
 }
@@ -95,7 +102,7 @@ func (r *Room) EndRound(w *Waiter, wasCalled bool) {
 func (r *Room) beginAbsence(w *Waiter) {
 	r.awayBytes += w.bytes
 	var timer *time.Timer
-	timer = time.AfterFunc(turnTime, func() {
+	timer = time.AfterFunc(cmp.Or(r.TurnTime, turnTime), func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if w.absence == timer {

@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ const turnTime = time.Second
 // waiter for each element, the longest waiting first. That waiter has a turn, which keeps the element for it. The turn ends when
 // it leaves, or asks for its next call, or after turnTime. If its attempt found nothing, it gets its old place back.
 type Room struct {
+	// TurnTime, if set before the first use, takes the place of turnTime. It frees tests from the wall clock.
+	TurnTime time.Duration
+
 	present atomic.Int64
 
 	mu     sync.Mutex
@@ -228,7 +232,7 @@ func (r *Room) giveTurn(w *Waiter, l *line) {
 	l.turns++
 	w.turn = l
 	call := w.called
-	w.turnTimer = time.AfterFunc(turnTime, func() {
+	w.turnTimer = time.AfterFunc(cmp.Or(r.TurnTime, turnTime), func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if w.called == call {

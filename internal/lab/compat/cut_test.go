@@ -12,7 +12,7 @@ import (
 // The end of a pipeline is lost for good, and its node then stops. The node sees a client that has had its reply, and is idle.
 func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	skipIfShort(t)
-		stopInsideAPipeline(t, "lost.mjs", "the pipeline failed")
+	stopInsideAPipeline(t, "lost.mjs", "the pipeline failed")
 }
 
 func TestNodeRedisResendsNoPipelineWhoseEndIsLateAtAStop(t *testing.T) {

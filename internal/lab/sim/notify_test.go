@@ -149,6 +149,7 @@ type cache struct {
 	listener      *notify.Listener
 	value         *Request // nil if it has none
 	invalidations int
+	trackedAt     uint64
 }
 
 func (c *cache) fill() {
@@ -156,6 +157,7 @@ func (c *cache) fill() {
 		return
 	}
 	before := c.invalidations
+	c.trackedAt = c.at.machine.Position()
 	_ = c.listener.Add(notify.Key, counterKey) // Keys are never refused.
 	pick(c.all.World, c.all.nodes...).Send("GET tally").Then(func(r *Request) {
 		if r.OK() && c.invalidations == before {
@@ -168,6 +170,15 @@ func (c *cache) Push(notify.Push) {
 	c.value = nil
 	c.invalidations++
 	c.all.After(time.Nanosecond, c.fill)
+}
+
+// tallyShown returns the tally that the cache's value stands for. A read that the audit excuses, for a clock that nobody could
+// notice, may lack increments from before the key was tracked. No invalidation is owed for those, but one is for any later.
+func (c *cache) tallyShown(log []history.Entry) int {
+	if _, backdated := c.all.clockRecord.excuse(c.value); backdated == nil {
+		return tallyIn(c.value)
+	}
+	return max(tallyIn(c.value), len(operandsOf("INCR", 1, log[:min(int(c.trackedAt), len(log))])))
 }
 
 func tallyIn(r *Request) int {
@@ -202,7 +213,7 @@ func (ls *listeners) judge() {
 		s.judge(operandsOf("PUBLISH", 2, log[min(int(s.start), len(log)):]))
 	}
 	for _, c := range ls.caches {
-		if ls.lasted(c.at) && c.value != nil && tallyIn(c.value) < len(operandsOf("INCR", 1, log)) {
+		if ls.lasted(c.at) && c.value != nil && c.tallyShown(log) < len(operandsOf("INCR", 1, log)) {
 			ls.Failf("wrong answer: %s never invalidated %v", c.at.node, c.value)
 		}
 	}

@@ -1,0 +1,44 @@
+package mutants
+
+// These guard the line of waiters, and what waits behind a pop or a subscription.
+func init() {
+	const inTurn = "sim.TestR31WaitersAreServedInTurn"
+	table = append(table, []mutant{
+		{"R31/a_newcomer_sees_the_line", inTurn, wrongAnswer, []patch{
+			{"blocking.Room.HasLine", `r.IsEmpty()`, `true`},
+		}},
+		{"R31/the_oldest_waiter_is_called", inTurn, wrongAnswer, []patch{
+			{"blocking.Room.serve", `l.queue.Front()`, `l.queue.Back()`},
+		}},
+		{"R31/an_empty_attempt_keeps_its_place", inTurn, wrongAnswer, []patch{
+			{"blocking.line.insert", `next.Value.(*Waiter).serial >= w.serial`, `false`},
+		}},
+		{"R31/one_element_calls_one_waiter", inTurn, failure{"a stampede", `s: (wrong answer|unbounded):`}, []patch{
+			{"blocking.Room.serve", `l.turns < l.size`, `0 < l.size`},
+		}},
+		{"R31/a_waiter_that_leaves_passes_its_turn_on", inTurn, noProgress, []patch{
+			{"blocking.Room.passTurn", `r.serve(l)`, ``},
+		}},
+		{"R31/a_change_calls_waiters", inTurn, noProgress, []patch{
+			{"kv.Machine.callWaiters", `m.waiters.IsEmpty()`, `true`},
+		}},
+		{"R31/a_queued_pop_judges_types_once", "server.TestAQueuedPopWaitsOnThroughAnotherType", unitTest, []patch{
+			{"server.pending.awaitElements", `isCurrent = nil`, `<-checks`},
+		}},
+		{"R31/a_queued_pop_judges_types_in_its_turn", "server.TestAQueuedPopSeesTheTypeOfASlowWriteBeforeIt", unitTest, []patch{
+			{"server.pending.awaitTurn", `pop.atFront != nil`, `false`},
+		}},
+		{"R16/a_voucher_keeps_a_token_young", "server.TestANewTokenBehindALongPopRuns", unitTest, []patch{
+			{"server.conn.claimOnce", `tick != 0`, `false`},
+		}},
+		{"R16/a_late_look-up_vouches_for_nothing", "server.TestARetryBehindALongPopDoesNotRunAgain", unitTest, []patch{
+			{"voucher.voucher.note", `rule.Admits(max(assumed, v.tick), now)`, `true`},
+		}},
+		{"R28/unsubscribing_outlasts_a_lag", "server.TestUnsubscribingWaitsForANodeThatLags", unitTest, []patch{
+			{"server.Server.awaitBarrier", `outOfTouch`, `barrierPatience`},
+		}},
+		{"R28/a_broadcast_is_invalidated_whole", "server.TestANodeThatIsCutOffInvalidatesAllKeysOfABroadcast", unitTest, []patch{
+			{"notify.Hub.invalidateAll", `len(l.interests[Prefix]) > 0`, `false`},
+		}},
+	}...)
+}
