@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -80,6 +81,9 @@ type conn struct {
 
 	blockedBy *request // an untagged pop that is not over
 
+	overflow overflow
+	vouchers voucher.Book[tokenScope]
+
 	parting parting
 	multi   multi
 	session
@@ -120,6 +124,9 @@ func (c *conn) run(ctx context.Context) {
 	c.mu.Lock()
 	c.ending = true
 	c.await(func() bool { return c.pending == 0 })
+	if c.overflow.hasHappened.Load() && c.Alive() {
+		c.out.add([]byte(c.parting.library.Overflow()))
+	}
 	c.mu.Unlock()
 	c.out.drain()
 	c.hangUp()
@@ -208,11 +215,18 @@ func (c *conn) unlockAndFlush() {
 	}
 	if !usesTags && c.mayRunAhead() {
 		c.out.flushAtOnce()
-	} else if isSlow(c.out.flush) {
+	} else if isSlow(c.awaitClient) {
 		c.mu.Lock()
 		c.renewInput() // The client has not been waiting for replies.
 		c.mu.Unlock()
 	}
+}
+
+func (c *conn) awaitClient() {
+	if c.out.size() > 0 {
+		defer c.watchForOverflow()()
+	}
+	c.out.flush()
 }
 
 func isSlow(flush func()) bool {

@@ -44,7 +44,7 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 		dst = number.AppendPrefix(dst, c.upstream.knownTick())
 	case writes && len(w.once) < datedPrefix:
 		dst = resp.AppendArray(dst, datedPrefix+len(w.args))
-		dst = c.appendAssumedTick(appendWords(dst, w.once))
+		dst = c.appendAssumedTick(appendWords(dst, w.once), w.once[1])
 	default:
 		dst = resp.AppendArray(dst, len(w.once)+len(w.args))
 		dst = appendWords(dst, w.once)
@@ -71,10 +71,15 @@ func (u *upstream) addNumber(wire []byte) ([]byte, once.Number) {
 	return append(number.AppendPrefix(dst, u.knownTick()), words...), number
 }
 
-func (c *conn) appendAssumedTick(dst []byte) []byte {
+// assumedTick returns the date of a token in the inbox.
+func (c *conn) assumedTick() once.Tick {
 	// The tick goes back if the cluster is restored from a backup, and a socket's does not.
 	arrival := min(poll.KnownBeforeRead(c.socket), c.upstream.knownTick())
-	tick := once.Standard.Assume(once.Standard.Understate(arrival))
+	return once.Standard.Assume(once.Standard.Understate(arrival))
+}
+
+func (c *conn) appendAssumedTick(dst, token []byte) []byte {
+	tick := max(c.assumedTick(), c.vouchers.Tick(c.tokenScope(), token))
 	var digits [20]byte
 	dst = resp.AppendBulk(dst, "TICK")
 	return resp.AppendBulk(dst, strconv.AppendUint(digits[:0], uint64(tick), 10))

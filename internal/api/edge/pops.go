@@ -75,13 +75,71 @@ func (r *request) continuePop(reply []byte) bool {
 
 // defersPop is for a request that is about to start. It sends a pop behind those that already wait for its keys.
 func (r *request) defersPop() bool {
-	if r.pop == nil || !r.pop.waiter.GoesBehindOthers() {
+	switch {
+	case r.pop == nil:
 		return false
+	case r.pop.waiter.GoesBehindOthers():
+		r.joinLine()
+	case r.relayed.IsHeld, r.conn.hasBlockedRead(): // Its relay decides whether it runs at all.
+		return false
+	default:
+		go r.askForLine()
 	}
+	return true
+}
+
+func (c *conn) hasBlockedRead() bool {
+	for r := range c.order.Started() {
+		if r.relayed.Blocks {
+			return true
+		}
+	}
+	return false
+}
+
+// askForLine runs without the lock. Clients may be waiting at the node, or by way of other edges and logins.
+func (r *request) askForLine() {
+	c := r.conn
+	hasLine, isAlive := r.pop.waiter.FindsLine(c.alive), false
+	c.visit(func() {
+		isAlive = true
+		switch {
+		case r.Vetoed():
+			r.relayed.Number.Release()
+			r.endPop()
+			r.Done(replyBehindRefusal, true)
+		case hasLine:
+			r.joinLine()
+		case r.lane != nil:
+			r.lane.add(&r.relayed)
+		default:
+			c.queue(r)
+		}
+	})
+	if !isAlive {
+		r.relayed.Number.Release()
+	}
+}
+
+func (r *request) joinLine() {
 	r.pop.isDeferred = true
 	r.relayed.Number.Release()
-	go r.awaitTurn(r.upstream.login.version.AppendNullArray(nil))
-	return true
+	nothing := r.upstream.login.version.AppendNullArray(nil)
+	go func() {
+		r.awaitEarlierCommands()
+		r.awaitTurn(nothing)
+	}()
+}
+
+// awaitEarlierCommands runs without the lock. One of them may give a key another type, which the pop's first round must see.
+func (r *request) awaitEarlierCommands() {
+	c := r.conn
+	for isFirst := r.header != nil; !isFirst; {
+		c.visit(func() { isFirst = c.pending-c.tagged == 1 })
+		if !isFirst && !clock.Sleep(c.alive, popCheck/100) {
+			return
+		}
+	}
 }
 
 // awaitTurn runs without the lock. It starts the next attempt, or ends the pop.

@@ -28,6 +28,7 @@ func (c *conn) receive() {
 	if c.lender != nil {
 		c.lender.HurryReads(true)
 		defer c.lender.HurryReads(false)
+		defer c.stopWatchingForOverflow()
 	}
 	for {
 		n, err := c.in.fill(c.socket)
@@ -81,6 +82,8 @@ func (c *conn) arrived(bytes int) {
 // awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
+		defer c.watchForOverflow()()
+		defer c.renewVouchers()()
 		c.out.urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
 		c.out.urge(false)
@@ -90,7 +93,9 @@ func (c *conn) awaitRoom() {
 
 func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }
 
-func (c *conn) isTaking() bool { return !c.ending && !c.isDropped.Load() && c.Alive() }
+func (c *conn) isTaking() bool {
+	return !c.ending && !c.isDropped.Load() && !c.overflow.hasHappened.Load() && c.Alive()
+}
 
 // takeNext reports whether the input had another command.
 func (c *conn) takeNext() bool {

@@ -19,7 +19,9 @@ func startWithEdge(t *testing.T) (_ *node, dialEdge func() *client) {
 	listener := listenPolled(t).(poll.Listener)
 	ctx, stop := context.WithCancel(context.Background())
 	served := make(chan error)
-	go func() { served <- edge.New(edge.Options{Nodes: []string{n.address}}).Serve(ctx, listener) }()
+	go func() {
+		served <- edge.New(edge.Options{Nodes: []string{n.address}, MaxBuffered: 16 << 20}).Serve(ctx, listener)
+	}()
 	t.Cleanup(func() {
 		stop()
 		check(t, <-served)

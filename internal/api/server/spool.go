@@ -1,7 +1,6 @@
 package server
 
 import (
-	"io"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -90,8 +89,7 @@ func (c *conn) spoolOnce(standoff *poll.Standoff) bool {
 	}
 	defer s.reading.Unlock()
 	if s.hasOverflowed.Load() {
-		n, _ := io.CopyN(io.Discard, c.socket, maxSpooled/64) // It ends when the socket is empty.
-		return n > 0
+		return poll.Discard(c.socket)
 	}
 	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == chunkSize {
 		hasRoom := s.size.Load() < maxSpooled && memory.hasRoom(int(memory.limit/2))
@@ -128,6 +126,7 @@ func (c *conn) readInput() (int, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	if s.hasOverflowed.Load() {
+		poll.DiscardRest(c.socket)
 		return 0, os.ErrDeadlineExceeded // as at a dismissal
 	}
 	if len(s.chunks) > 0 {

@@ -35,7 +35,17 @@ func TestAClientMaySendALargePipelineBeforeItReads(t *testing.T) {
 func TestGoRedisResendsNoPipelineThatIsTooLargeToSpool(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, Options{MaxBuffered: 8 << 20})
-	c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience, MaxRetries: 1})
+	n.sendTooLargeAPipeline(t, n.address)
+}
+
+func TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge(t *testing.T) {
+	t.Parallel()
+	n, dialEdge := startWithEdge(t)
+	n.sendTooLargeAPipeline(t, dialEdge().RemoteAddr().String())
+}
+
+func (n *node) sendTooLargeAPipeline(t *testing.T, address string) {
+	c := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: patience, MaxRetries: 1})
 	defer c.Close()
 	pipeline, text := c.Pipeline(), strings.Repeat("x", 8<<10)
 	pipeline.Incr(t.Context(), "coins")

@@ -5,9 +5,15 @@ import (
 	"testing"
 )
 
-// blockBeforeTokens returns the look-ups of those tokens, which the test must carry out.
 func (n *node) blockBeforeTokens(commands string) (_ *client, nextLookUp func() call) {
-	c := n.block("BRPOP q 0", 1)
+	c := n.dial().send("BRPOP q 0")
+	nextLookUp = n.interceptLookUps()
+	return c.send(commands), nextLookUp
+}
+
+// interceptLookUps waits until a pop has blocked. From then on the test must carry out the look-ups of tokens.
+func (n *node) interceptLookUps() (next func() call) {
+	n.awaitWaiters(1)
 	n.manual.Store(true)
 	lookUps := make(chan call, 100)
 	go func() {
@@ -24,7 +30,7 @@ func (n *node) blockBeforeTokens(commands string) (_ *client, nextLookUp func() 
 			}
 		}
 	}()
-	return c.send(commands), func() call {
+	return func() call {
 		n.eventually("a token is looked up", func() bool { return len(lookUps) > 0 })
 		return <-lookUps
 	}
@@ -66,4 +72,20 @@ func TestARetryBehindALongPopDoesNotRunAgain(t *testing.T) {
 			c.expect("-UNKNOWN too old...")
 		})
 	}
+}
+
+func TestANewTokenBehindALongPopAtAnEdgeRuns(t *testing.T) {
+	t.Parallel()
+	n, dialEdge := startWithEdge(t)
+	n.tick(1, 1<<30)
+	c := dialEdge().send("BRPOP q 0")
+	nextLookUp := n.interceptLookUps()
+	c.send("ONCE new INCR n")
+	lookUp := nextLookUp()
+	n.tick(20, 1<<30)
+	n.carryOut(lookUp)
+	n.tick(20, 1<<30)
+	nextLookUp() // The edge renews only a voucher that it has.
+	n.endPop(c)
+	c.expect(":1")
 }

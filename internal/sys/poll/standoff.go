@@ -1,6 +1,9 @@
 package poll
 
-import "time"
+import (
+	"io"
+	"time"
+)
 
 const (
 	// A peer with less than this in the socket is not waiting to send more.
@@ -9,6 +12,10 @@ const (
 	// A client that times out sends its writes again, after 3 s or more. One that has not written can only hang.
 	writersPatience = time.Second
 	readersPatience = 30 * time.Second
+
+	// The rest of a pipeline has come once the peer has been silent for restSilence. Nobody waits over restPatience for that.
+	restSilence  = 500 * time.Millisecond
+	restPatience = 10 * time.Second
 )
 
 // A Standoff notices when both ends of a connection wait to send, and neither reads.
@@ -29,4 +36,26 @@ func (s *Standoff) IsHopeless(socket Lender, hasWritten bool) bool {
 		return time.Since(s.since) >= writersPatience
 	}
 	return time.Since(s.since) >= readersPatience
+}
+
+// Discard drops some input, and reports whether there was any. The socket's reads must be hurried.
+func Discard(socket io.Reader) bool {
+	n, _ := io.CopyN(io.Discard, socket, 1<<20) // It ends when the socket is empty.
+	return n > 0
+}
+
+// DiscardRest is Discard until the peer has sent its whole pipeline. Only then does it read its error.
+func DiscardRest(socket io.Reader) {
+	began := time.Now()
+	for heardAt := began; time.Since(began) < restPatience; {
+		isSilent := time.Since(heardAt) >= restSilence
+		switch {
+		case Discard(socket):
+			heardAt = time.Now()
+		case isSilent:
+			return
+		default:
+			time.Sleep(time.Millisecond)
+		}
+	}
 }

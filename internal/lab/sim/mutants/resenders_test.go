@@ -18,6 +18,12 @@ func init() {
 		{"R22/a_hand-back_closes_unnamed_followers", "sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow", unitTest, []patch{
 			{"sentinel.unnamedClients.gather", `u.anywhere |= resp.Resender(c.Unnamed)`, `_ = c`},
 		}},
+		{"R22/a_node_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool", unitTest, []patch{
+			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow()`, ``},
+		}},
+		{"edge/an_edge_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
+			{"edge.conn.run", `c.overflow.hasHappened.Load()`, `false`},
+		}},
 		{"edge/a_stop_knows_a_resender_by_its_library", "edge.TestAStopStartsNoWriteOfAFirstPipeline", unitTest, []patch{
 			{"edge.conn.lookForLull", `p.library.Resender() != 0`, `false`},
 		}},

@@ -28,6 +28,12 @@ func init() {
 		{"R31/a_queued_pop_judges_types_in_its_turn", "server.TestAQueuedPopSeesTheTypeOfASlowWriteBeforeIt", unitTest, []patch{
 			{"server.pending.awaitTurn", `pop.atFront != nil`, `false`},
 		}},
+		{"R31/an_edge_asks_for_the_line", "server.TestNoNewPopTakesAnElementThatIsKeptForAnotherClient", unitTest, []patch{
+			{"blocking.Round.IsQuestion", `r.Name == ""`, `false`},
+		}},
+		{"R16/an_edge_states_its_voucher", "server.TestANewTokenBehindALongPopAtAnEdgeRuns", unitTest, []patch{
+			{"edge.conn.appendAssumedTick", `c.vouchers.Tick(c.tokenScope(), token)`, `0`},
+		}},
 		{"R16/a_voucher_keeps_a_token_young", "server.TestANewTokenBehindALongPopRuns", unitTest, []patch{
 			{"server.conn.claimOnce", `tick != 0`, `false`},
 		}},
