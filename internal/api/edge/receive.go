@@ -111,7 +111,9 @@ func (c *conn) takeNext() bool {
 	}
 	if len(args) > 0 || err != nil {
 		w := split(args, err)
+		c.order.Expect(w.tag == nil)
 		c.take(&w)
+		c.order.Expect(false)
 	}
 	return true
 }

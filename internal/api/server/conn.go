@@ -237,7 +237,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.blockedBy != nil && !c.awaitPop() {
 		return false
 	}
-	c.ending = c.ending || r.last
+	if r.last {
+		c.ending, c.hasQuit = true, true
+	}
 	if r.err == nil && r.command != nil {
 		r.err = c.server.options.Machine.CheckLevel(r.command)
 	}

@@ -52,3 +52,9 @@ func TestCommandsBehindABlockedOneEndWithTheirClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuitRefusesNothingBehindABlockedRead(t *testing.T) {
+	n := startNode(t, Options{})
+	n.dial().send("XREAD BLOCK 100 STREAMS perch:log $; INCR n; QUIT").expect("*-1", ":1", "+OK", "EOF")
+	n.dial().send("AWAITKEYS jobs 0.1; INCR n; QUIT").expect(":0", ":2", "+OK", "EOF")
+}

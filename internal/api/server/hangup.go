@@ -24,6 +24,8 @@ type presence struct {
 	alive context.Context
 	kill  context.CancelFunc
 
+	hasQuit bool // under mu: it has sent QUIT, and is owed the replies before that
+
 	stalledSince atomic.Pointer[time.Time] // nil unless the receiver waits for room
 }
 
@@ -52,7 +54,7 @@ func (c *conn) hasGone() bool { return c.drained.Err() != nil || poll.HasHungUp(
 // endIfGone takes an untagged command that has blocked, and is over. As in Redis, the commands
 // behind it do not run if their client has gone meanwhile. One might take an element for nobody.
 func (c *conn) endIfGone(p *pending) {
-	if c.hasGone() {
+	if isStillReading := c.hasQuit && !poll.HasHungUp(c.lender); c.hasGone() && !isStillReading {
 		c.stopTaking()
 		p.End(sequence.Failed) // for those that were taken already
 	}

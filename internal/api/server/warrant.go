@@ -11,7 +11,8 @@ import (
 // A command may wait long after authorize has allowed it. It may block, or stand behind a reply that its client
 // is slow to take. So a pending command is judged again whenever it is about to start, or to show what it has read.
 
-var errRightsLost = errors.New("NOPERM the user lost its permissions while the command was waiting")
+// An edge goes by its first two words, and turns it into UNKNOWN if another node may have run the write.
+var errRightsLost = errors.New("NOPERM User lost its permissions while the command was waiting")
 
 // A warrant is the login by which a command was allowed. It is zero if there was none.
 type warrant struct {

@@ -114,3 +114,10 @@ func TestARemovedUserThatDoesNotReadIsClosed(t *testing.T) {
 	n.reload(n.root)
 	n.eventually("it is closed", func() bool { return n.Stats().Connections == 0 })
 }
+
+// Package relay knows a denial by these words. Others would hide from a client that its write may have run at another node.
+func TestLostRightsAreWordedAsAnyDenial(t *testing.T) {
+	if !strings.HasPrefix(errRightsLost.Error(), "NOPERM User") {
+		t.Error(errRightsLost)
+	}
+}

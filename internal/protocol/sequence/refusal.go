@@ -142,6 +142,10 @@ func (q *Queue[C]) lookForPause() {
 	if !q.connection.Alive() {
 		return // Its commands will never leave, so the refusal would stand for ever.
 	}
+	if q.expects { // The pause is the host's own.
+		q.connection.After(pauseInterval, q.lookForPause)
+		return
+	}
 	r := &q.refusal
 	received, more := q.connection.Input()
 	paused := received == r.received
@@ -168,4 +172,9 @@ func (q *Queue[C]) hasLongSilence() bool {
 
 // WithholdsReply reports whether the queue's only command is waiting for the next, or for a
 // pause. The host must then take another, however short of memory it is.
-func (q *Queue[C]) WithholdsReply() bool { return q.refusal.standing && len(q.commands) == 1 }
+func (q *Queue[C]) WithholdsReply() bool {
+	return q.refusal.standing && len(q.commands) == 1 && !q.expects
+}
+
+// Expect says whether the host has a command in hand that may have to wait before it is added. No refusal ends meanwhile.
+func (q *Queue[C]) Expect(hasCommand bool) { q.expects = hasCommand }

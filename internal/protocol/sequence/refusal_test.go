@@ -90,3 +90,22 @@ func TestASilenceBeforeARefusalCountsAsItsPause(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalOutlastsAWaitOfItsHost(t *testing.T) {
+	c := &unread{}
+	q := New[*command](c, nil, nil)
+	refused, behind := &command{Place{Kind: Write}}, &command{Place{Kind: Write}}
+	q.Add(refused)
+	refused.End(Refused)
+	q.Finish(refused)
+	q.Expect(true)
+	if q.Advance(); !q.Idle() {
+		t.Error("a reply is withheld, and the host may be waiting for it")
+	}
+	for range 2 * maxIntervals {
+		c.timer()
+	}
+	if q.Add(behind); !behind.Vetoed() || !q.WithholdsReply() {
+		t.Error("the rest of the pipeline is not refused")
+	}
+}

@@ -170,6 +170,7 @@ type Queue[C Command] struct {
 	doomed   int  // how many of the next to start were waiting behind one that failed
 	overdue  bool // the next write to be added is refused: see RefuseUnread
 	strict   bool
+	expects  bool // see Expect
 
 	reads   reads
 	far     farReads
@@ -193,6 +194,7 @@ func (q *Queue[C]) Add(c C) {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
 	}
+	q.expects = false
 	q.added++
 	p.number = q.added
 	p.pipeline = q.refusal.current()

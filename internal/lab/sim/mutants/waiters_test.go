@@ -34,6 +34,12 @@ func init() {
 		{"R16/an_edge_states_its_voucher", "server.TestANewTokenBehindALongPopAtAnEdgeRuns", unitTest, []patch{
 			{"edge.conn.appendAssumedTick", `c.vouchers.Tick(c.tokenScope(), token)`, `0`},
 		}},
+		{"R31/a_client_that_quits_has_not_gone", "server.TestAQuitRefusesNothingBehindABlockedRead", unitTest, []patch{
+			{"server.conn.endIfGone", `c.hasQuit`, `false`},
+		}},
+		{"R20/a_refusal_outlasts_a_wait_of_its_host", "sequence.TestARefusalOutlastsAWaitOfItsHost", unitTest, []patch{
+			{"sequence.Queue.lookForPause", `q.expects`, `false`},
+		}},
 		{"R16/a_voucher_keeps_a_token_young", "server.TestANewTokenBehindALongPopRuns", unitTest, []patch{
 			{"server.conn.claimOnce", `tick != 0`, `false`},
 		}},
