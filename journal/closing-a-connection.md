@@ -24,6 +24,18 @@ The 2.1 s cannot be 3 s, since the write must still run and be answered before g
 In a move, writes go on running after 2.1 s of silence each, until the successor is about to be named. In a hand-back, connections with no name stay open, and their writes then wait until 0.9 s after every sentinel has told its clients.
 The two waits add up, to at most 3.5 s. A write that has waited over 2.5 s starts only after 3.1 s, so that none is in flight as a time-out of 3 s ends.
 
+## Clients that resend
+
+That rule alone covered less than 4277865 had. Three more rules serve the libraries that `resp.Library` knows. None changes what another client is sent.
+
+- **A farewell.** go-redis 9, node-redis 5 and redis-py 6, or later, get one when a node closes a connection that has written. They must have given their name by `CLIENT SETINFO`: guesses were what crashed other clients.
+  A move names the successor only once it is acknowledged. So it covers any stall in the network, but not a client that is itself paused until the news is there too.
+- **Lingering.** Any other connection that has sent no write since its last that ran stays until 5.2 s after that. The move does not wait. So in a move this is only for clients that are refused anyway.
+- **Followers without a name.** Each sentinel lists the libraries that subscribe to it with no `region=`. A hand-back closes the unnamed connections of those libraries, and spares all others. A client that is closed asks a sentinel again, however late it hears.
+
+We rejected 5.2 s for all, which would make a stop cost writers as much as a crash. We also tried to tell a plain go-redis by its `CLIENT MAINT_NOTIFICATIONS`, which it never sends in Sentinel mode. But it stops sending that after the first refusal.
+No redis-py 6 was run, and its farewell is that of 4277865.
+
 ## Options
 
 Three real nodes, 80 ms apart, on four cores of a busy machine. Nine real clients with their default retries and no names each made 20 writes a second, half of them in pipelines.
@@ -52,12 +64,10 @@ In one more stop and hand-back with 3 s, no write applied twice, ioredis and nod
 
 **The cost** is [an open bug](bugs/one-rule-for-closing-costs-some-clients.md). A connection that many callers share is never silent, so it gets 3 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
 redis-py failed 34 at a stop and 3 at a hand-back, against none, because it does not wait for a sentinel's answer, or retry a closed connection. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
-A write that has waited has 0.8 s left to run. With three times the world's round trips, 16 of 16 such writes got `UNKNOWN` at a stop. The wait also counts against a client's time-out if the stopping node then freezes.
-A stall of over 3 s, or of over 2.1 s behind a write that waits, is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
 
 ## What no server can avoid
 
 A client that stalls between two commands has sent the same bytes as one that is idle. A node that stops must leave the idle one at some time. Only a reply that the client did not ask for could warn it, and that crashes other clients.
 
-One thing still goes by the library, and closes nothing: go-redis gets [a tab after `TRYAGAIN`](bugs/late-packet-repeats-pipeline.md). A wrong guess changes one space.
+One more thing goes by the library: go-redis gets [a tab after `TRYAGAIN`](bugs/late-packet-repeats-pipeline.md). A wrong guess changes one space.
 Without the tab, `server.TestGoRedisResendsNoPipelineHoweverLateItsPackets` fails, as its mutant shows. A tab for all would break programs that cut an error at its first space.

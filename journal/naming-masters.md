@@ -76,6 +76,6 @@ In the simulator, `TestR22NoCutsRepeatAWrite` passed 1,500 seeds and the scenari
 ## What no server can avoid
 
 - **A crash, or a freeze that outlasts the client's time-out or 5 s.** The write in flight has no answer, and its second copy looks like a new write. Only a token escapes that.
-- **News that is over 0.9 s late, in a hand-back, for a connection with no name.** Until it hangs up, it sends the same bytes as a plain client's. Closing it fails a plain client that never retries, and holding it for ever does too.
+- **News that is over 0.9 s late, in a hand-back, for a connection with no name.** Until it hangs up, it sends the same bytes as a plain client's. Closing it fails a plain client that never retries, and holding it for ever does too. [go-redis and node-redis are closed](closing-a-connection.md#clients-that-resend) if a sentinel has such a client.
   So its writes must run at some time, and a Sentinel client may hear just after that. The name `region=NAME` removes the assumption. The command needs every sentinel to be serving, so that none misses the news.
 - **An answer that is over 1 s late.** go-redis believes what it heard last, and hangs up on the new master. No server sees when a client reads.

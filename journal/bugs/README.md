@@ -7,15 +7,12 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
-- [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
-- [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [The first takeover floods its links](first-takeover-floods-its-links.md)
 - [Tests failed by chance](flaky-tests.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
-- [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [Some answers come late](late-answers.md)
@@ -30,7 +27,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
@@ -38,7 +34,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
-- [`UNSUBSCRIBE` can miss an earlier message at a node that lags by over 1 s](unsubscribe-at-a-lagging-node-misses-a-message.md)
 
 ## Recovery, old disks and forks
 
@@ -216,6 +211,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Clients and Sentinel
 
 - [A clean stop made go-redis apply a write twice](clean-stop-repeats-pipeline.md)
+- [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [A node that came back from a cut named new masters for healthy regions](cut-off-sentinel-moves-a-healthy-master.md)
 - [A sentinel that is cut off keeps its clients at a master that then fails](cut-off-sentinel-names-a-dead-master.md)
 - [While a new right was reloaded, broadcast tracking at an edge lost invalidations](edge-bcast-misses-a-newly-granted-key.md)
@@ -237,6 +233,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [After a recovery, an edge connection's earlier write overwrote its later one](edge-reorders-writes-across-a-recovery.md)
 - [A clean restart of the edge applied part of a pipeline twice](edge-restart-repeats-a-pipeline.md)
 - [Through an edge, blocked pops were served out of turn](edge-serves-blocked-pops-out-of-turn.md)
+- [A clean stop of an edge applies part of a connection's first pipeline twice](edge-stop-repeats-a-stalled-first-pipeline.md)
 - [A clean stop of an edge applied part of a stalled pipeline twice](edge-stop-repeats-a-stalled-pipeline.md)
 - [After a restore, an edge's subscriber stayed connected and heard nothing](edge-subscriber-is-deaf-after-a-restore.md)
 - [An edge's subscriber stayed connected when its user lost a right, and missed events](edge-subscriber-outlives-its-right.md)
@@ -262,11 +259,13 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A sentinel that had been cut off corrected its guess with no handover](healed-sentinel-corrects-its-guess.md)
 - [Idle blocked pops stalled the other clients of an edge](idle-pops-stall-every-client-of-an-edge.md)
 - [With the documented settings, a transaction made ioredis return another key's value](ioredis-multi-shifts-replies.md)
+- [A large pipeline deadlocked, and its writes repeated](large-pipeline-deadlocks-and-repeats-its-writes.md)
 - [A late packet from a sentinel made go-redis apply writes twice](late-news-repeats-go-redis-writes.md)
 - [A refusal made a stock client resend a pipeline of which a late part had run](late-packet-repeats-pipeline.md)
 - [An edge closes a connection whose write has been in doubt for 18 s](long-outage-closes-an-edge-connection.md)
 - [A blocking pop can lose its element in an outage that outlasts its time-out by 9 s](long-outage-loses-a-popped-element.md)
 - [When a lost majority returned, sentinels sent clients from node to node with no handover](lost-majority-shuffles-masters.md)
+- [An edge could pass on `NOPERM` for a write that had run](lost-rights-hide-a-write-in-doubt.md)
 - [A master that could hear but not send was replaced while it had writes in flight](mute-master-loses-its-writers.md)
 - [A node that had just got its lease could name a log of zeros](new-node-names-a-log-of-zeros.md)
 - [NOAUTH on a retry hid that a write may have run](noauth-hides-a-write-in-doubt.md)
@@ -276,6 +275,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One node's crash lost elements that were popped through the edge](one-crash-loses-large-popped-elements.md)
 - [Commands behind a blocked pop ran after their client had gone](pipeline-behind-a-pop-outlives-its-client.md)
 - [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
+- [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
+- [A `QUIT` made a node refuse the commands behind a blocked read](quit-refuses-writes-behind-a-blocked-read.md)
 - [With the documented settings, a short freeze or a clean stop failed transactions of reads](read-transactions-fail-in-a-freeze.md)
 - [With the documented settings, redis-py ran a watched transaction twice when its master froze](redis-py-repeats-watched-exec.md)
 - [A rejected write made an edge connection's next watched EXEC reply null](rejected-write-spoils-a-later-watch-at-an-edge.md)
@@ -294,8 +295,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A stop and a freeze of 3 s applied a write twice](stop-and-pause-repeat-writes.md)
 - [A clean stop applied part of a stalled pipeline twice](stop-repeats-a-stalled-pipeline.md)
 - [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
+- [At an edge, a write ran behind a refusal in its pipeline](tracked-read-lets-a-write-pass-a-refusal.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)
+- [`UNSUBSCRIBE` can miss an earlier message at a node that lags by over 1 s](unsubscribe-at-a-lagging-node-misses-a-message.md)
 - [UNSUBSCRIBE dropped messages that were acknowledged before it](unsubscribe-drops-acknowledged-messages.md)
 - [A wide tracked read hung at an edge, which dialled the nodes without end](wide-tracked-read-spins-an-edge-for-ever.md)
 

@@ -12,6 +12,6 @@ Found by a test of the commands by someone who did not write that code.
 
 **The test.** `server.TestAPopWaitsOnThroughAnotherType`.
 
-**What is left.** A pop that is called for a list still gets `WRONGTYPE` if one of its keys has another type by the time of its attempt. So does [one that found others waiting](queued-pop-gets-wrongtype.md), if the key changes in its first 0.5 s.
+**What is left.** A pop that is called for a list still gets `WRONGTYPE` if one of its keys has another type by the time of its attempt.
 
 **The cost.** None.

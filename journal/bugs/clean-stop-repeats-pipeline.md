@@ -3,7 +3,7 @@
 Status: fixed.
 
 **How it was closed.** The farewell is gone, and every client now gets [the same lull](../closing-a-connection.md), which outlasts a stall of 3 s, or 2.1 s in a pipeline that begins meanwhile. Both tests that were expected to fail pass, for each way of parting, as `server.TestNoPartingCutsAStalledPipeline` and `TestNoPartingCutsAPipelineThatBeginsInItAndStalls`.
-A longer stall between two commands looks exactly like an idle client, and is an assumption. The farewell had covered some longer stalls of three libraries, and that is [lost](one-rule-for-closing-costs-some-clients.md).
+A longer stall between two commands looks exactly like an idle client, and is an assumption. A farewell covers longer stalls of three libraries [again](one-rule-for-closing-costs-some-clients.md).
 The rest of this page describes the code of 4277865, and the patches before it.
 
 Noted by the developers, and shown by the review that listed the bugs of 580e070.

@@ -10,7 +10,7 @@ Found by a test of the edge by someone who did not write that code.
 
 **The fix.** A waiter has a random name, by which the node keeps its place between rounds and attempts (`blocking/named.go`). The name rides in the time-out of `AWAITKEYS`, because a new row of the command table would change what scripts see. A node of c38c3840 rejects that, and is asked in the plain form.
 
-**The test.** `compat.TestAnEdgeServesItsWaitersInTurn` and `blocking.TestANamedWaiterKeepsItsPlaceUntilItStaysAway`.
+**The test.** `server.TestAnEdgeServesItsWaitersInTurn` and `blocking.TestANamedWaiterKeepsItsPlaceUntilItStaysAway`.
 
 **What is left.** A waiter loses its place if it moves to another node, or is not heard from for a second.
 

@@ -1,6 +1,6 @@
 # A clean stop of an edge applies part of a connection's first pipeline twice
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 This is what is left of [a bug](edge-stop-repeats-a-stalled-pipeline.md) that a test of the edge found, by someone who did not write it.
 
@@ -8,6 +8,9 @@ This is what is left of [a bug](edge-stop-repeats-a-stalled-pipeline.md) that a 
 
 **Cause.** The write looks like the lone write of a pool, which runs after that silence.
 
-**What to try.** A node also refuses any client that says it is go-redis, in words that make it try elsewhere. The edge has no such words yet, so every pool of go-redis would see errors at every stop.
+**Fix.** The edge and the node now share `resp.Library`, which knows the libraries that resend. A stop starts no write of theirs. go-redis gets the refusal in the wording that it retries, as at a node.
+A connection that has been silent since its last write gets 5.2 s. Other clients keep [the limits of a node](one-rule-for-closing-costs-some-clients.md).
 
-**Test.** `edge.TestAStopStartsNoWriteOfAFirstPipeline` is expected to fail.
+**Test.** `edge.TestAStopStartsNoWriteOfAFirstPipeline` failed before, and has a mutant.
+
+**Cost.** Those clients get `TRYAGAIN` where one write used to run after 2.1 s. A stop can take 5.2 s in place of 3.

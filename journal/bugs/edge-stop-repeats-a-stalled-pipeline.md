@@ -1,6 +1,6 @@
 # A clean stop of an edge applied part of a stalled pipeline twice
 
-Status: fixed. What is left is [a connection's first pipeline](edge-stop-repeats-a-stalled-first-pipeline.md).
+Status: fixed. A later fix covers [a connection's first pipeline](edge-stop-repeats-a-stalled-first-pipeline.md).
 
 Found by a test of the edge by someone who did not write it.
 

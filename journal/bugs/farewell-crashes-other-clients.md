@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**How it was closed.** There is no farewell any more: see [closing a connection](../closing-a-connection.md). `server.TestNoClientGetsAReplyThatItDidNotAskFor` tries each of these openings under each way of parting.
+**How it was closed.** Only a library that gives its name, and is known to bear it, gets a farewell: see [closing a connection](../closing-a-connection.md). `server.TestNoClientGetsAReplyThatItDidNotAskFor` tries each of these openings under each way of parting.
 The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by the developers, while they mended or reread related code.

@@ -4,6 +4,7 @@ Status: fixed.
 
 **How it was closed.** A hand-back [closes no connection that lacks a name](../closing-a-connection.md), and refuses none that sends one command at a time. If such a connection has written, it [waits for `perch master home`](../naming-masters.md).
 `server.TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries` and `TestAHandoverFailsNoWriteOfAPlainGoRedisWithAnIdlePool` now pass, and write throughout the hand-back.
+The exception is a library that also has [Sentinel clients without names](../closing-a-connection.md#clients-that-resend), whose writes could otherwise apply twice.
 The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by the developers, with `TestAbuse`.

@@ -1,6 +1,6 @@
 # A large pipeline deadlocked, and its writes repeated
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a test of the edge and the Go client by someone who did not write them.
 
@@ -8,8 +8,15 @@ Found by a test of the edge and the Go client by someone who did not write them.
 
 **Cause.** Most libraries read nothing until they have sent a whole pipeline. The edge and the node stopped reading once the socket took no more replies.
 
-**Fix.** The edge reads on while up to 64 MiB of replies wait, and under half of `--buffers` is in use. A node whose write has waited for 50 ms spools up to 64 MiB of input, while half of its user's buffers are free: see `server/spool.go`. Spooled commands keep the tick from before the first of them (R16). A larger pipeline still deadlocks.
+**Fix.** The edge reads on while up to 64 MiB of replies wait, and under half of `--buffers` is in use. A node whose write has waited for 50 ms spools up to 64 MiB of input, while half of its user's buffers are free: see `server/spool.go`. Spooled commands keep the tick from before the first of them (R16).
+
+Past those bounds, `poll.Standoff` notices that neither end reads. After 1 s, or 30 s if the connection has never written, the node or edge discards the rest of the input.
+It answers what it has taken, sends an error that no library retries, and closes the connection. So a larger pipeline fails, and none of it repeats.
+At first the node stopped discarding when its own write ended. The client then got its error only after 5 s, so it now discards until 0.5 s of silence.
 
 **Test.** `edge.TestAClientMaySendALargePipelineBeforeItReads` fails without the fix, and so does the test of that name in `server`.
+`server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool` and `TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge` have the error, with the real go-redis and mutants.
+`compat.TestANodeTakesALargePipelineBeforeItsClientReads` demanded every reply of 100 MiB, which no bounded buffer can promise. It now demands the error, without a hang.
 
 **Cost.** A client that does not read may hold 64 MiB of the edge's buffers, until memory is short, or of a node's. Each write of a node that may wait sets a timer.
+A client that streams more than those bounds, and stops reading for 1 s, now gets that error where it was only slowed.

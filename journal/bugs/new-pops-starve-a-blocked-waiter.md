@@ -10,8 +10,8 @@ Found by a test of the commands by someone who did not write that code.
 
 **The fix.** A pop that finds others waiting joins them first. It makes an attempt when it is called or its time is up, at once if it is malformed, and within 0.5 s if a key has another type. A waiter that finds nothing keeps its place.
 
-**The test.** `server.TestANewPopGoesBehindThoseThatWait`, `TestAPopBehindOthersGetsWhatNeedsNoTurn` and `compat.TestAnEdgeServesItsWaitersInTurn`.
+**The test.** `server.TestANewPopGoesBehindThoseThatWait`, `TestAPopBehindOthersGetsWhatNeedsNoTurn` and `server.TestAnEdgeServesItsWaitersInTurn`.
 
-**What is left.** An edge or a Go client looks only for waiters of its own login, so its new pop [can pass one that waits by another way](new-pop-passes-waiters-elsewhere.md). So can the attempt at a time-out. Without that attempt, a null might contradict a read. If a write before it in its pipeline takes over 0.5 s to give a key another type, the pop gets its `WRONGTYPE` only at its attempt.
+**What is left.** A new pop [can pass one that waits at another node](new-pop-passes-waiters-elsewhere.md). The attempt at a time-out can pass any. Without that attempt, a null might contradict a read.
 
 **The cost.** Such a pop replies null one write's time after its time-out.

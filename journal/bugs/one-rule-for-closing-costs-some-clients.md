@@ -6,7 +6,7 @@ Found by the developers and by a tester, who compared real clients against 42778
 
 **How it shows.** Each row is a stop or a hand-back, with [the rule that recognises no library](../closing-a-connection.md).
 
-| who meets it | now | at 4277865 |
+| who meets it | as found | at 4277865 |
 |---|---|---|
 | go-redis or node-redis with resending on, whose pipeline stalls between two commands for over 3 s, or for over 2.1 s if it began in the move | The first part applies twice. | An error, if the client read the farewell before the news. |
 | a connection that many callers share: ioredis, node-redis, rueidis | `TRYAGAIN` for 3 s, with no effect | Its writes waited. |
@@ -15,15 +15,24 @@ Found by the developers and by a tester, who compared real clients against 42778
 | a client with a time-out of 5 s, whose node freezes for 3 s while it stops | The 2.1 s of waiting add up with the freeze, and it resends: 6 writes applied twice. | The wait was 0.4 s. |
 | the clients of a healthy master that is removed | No write for 4.8 s. It is now [as at a stop](#removing-a-master). | 1.2 to 1.9 s. |
 
-**What is mended.** A connection that is to be closed [starts no write](stop-repeats-a-stalled-pipeline.md) if it is named `region=…`, is go-redis 9, or has pipelined a write. For those, the fourth and fifth rows are gone, and so is the first for a pipeline that begins in the move.
+**Cause.** A client that stalls between two commands looks idle, and only a reply that it did not ask for could warn it. That reply [crashed other clients](farewell-crashes-other-clients.md), so no client got it.
 
-**Cause.** A client that stalls between two commands looks idle, and only a reply that it did not ask for could warn it. That reply [crashed other clients](farewell-crashes-other-clients.md).
-Without it, a node must refuse a write or let it wait for long. A removed node is shut out of the log at once, so it cannot name its successor.
+**What is mended.** Every row but the second and third, for the libraries that 4277865 covered. [The design](../closing-a-connection.md#clients-that-resend) has the rules.
 
-**What to do.** Use `perch edge`, or the settings of docs/clients.md, which resend no write. Repeat writes that get `TRYAGAIN`.
+| case | test in `server`, unless it says otherwise |
+|---|---|
+| A pipeline begins in the move, and stalls for up to a minute. | `TestNoWriteStartsInAPartingIfItsClientMayResend` |
+| It began before, and stalls for 5 s. | `TestNoStopCutsAPipelineThatStallsForLong`, `TestNoClosingCutsAPipelineOfAResenderThatStallsForFiveSeconds` |
+| Its end never comes. | `TestGoRedisResendsNoPipelineThatAStopCuts` and `compat.TestNodeRedisResendsNoPipelineThatAStopCuts`, with the real clients |
+| A client without a name stalls in a hand-back, or follows 6.5 s late. | `sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow` |
+| A pool's write takes 0.9 s. It now has 1.8 s. | `TestAStopAnswersAPoolWhoseWritesAreSlow` |
+| A blocked read behind a write is answered within 2 s again. | `TestAHandoverAnswersABlockedReadBehindAWrite` |
 
-**Tests.** `server.TestNoStopCutsAPipelineThatStallsForLong`, `TestAHandoverRefusesNothingOnASharedConnection` and `TestAStopAnswersAPoolWhoseWritesAreSlow` are expected to fail. They show the first, second and fourth rows.
-`compat.TestNodeRedisResendsNoPipelineThatAStopCuts`, which passed at 4277865, shows the first with the real node-redis. It loses the pipeline's end between two commands, so the node has nothing to go by. We built no remedy.
+**Cost.** A node's process can take 5.2 s to close a silent connection, in place of 3. The next master does not wait for that.
+Clients that write in lower case, and redis-py 6, get `TRYAGAIN` at a stop. `perch master home` can close plain clients of a library that also has Sentinel clients without names.
+
+**What is left.** A shared connection gets 3 s of `TRYAGAIN`, and `TestAHandoverRefusesNothingOnASharedConnection` is expected to fail. Use `perch edge`, or repeat those writes.
+redis-py 4 without retries still fails the writes that are dropped with its connection.
 
 ## Removing a master
 
@@ -44,15 +53,9 @@ Four nodes 80 ms apart and five real clients shared two cores of a busy machine.
 We did not look into go-redis's three. At first only the writers were moved, and 214 reads still failed. The readers of a node that is no master still get no notice of its removal.
 The tests are `admin.TestARemovalWaitsForAMastersClientsToLeave` and `sentinel.TestAMasterThatWasAskedToLeaveIsWillingAgainLater`.
 
-## Why the other rows stay
+## Why the rest stays
 
-We looked again for a rule that treats all clients alike, and found arguments against one. They were not run.
-
-- **A stalled pipeline.** One client has had its reply and is idle. Another has stalled between two commands. They have sent the same bytes, so a node must send them the same and close both.
-  Only a reply could stop the second from resending, and the first did not ask for it. A longer wait only moves the bound.
-- **2.1 s, and not 3.** A pool's write must be answered before a time-out of 3 s. What follows the answer may be its next write or a pipeline's end. To run or refuse each would keep the pool for ever, or fail it.
 - **A shared connection.** Some write is the first that does not run. It may be in one pipeline with the one before, so it must be answered, and only a refusal is true. The same holds for each write within the bound on stalls.
-- **Slow writes.** The write could start earlier, by as long as the connection's last one took, while the connection stays open for the full 2.1 s. But it is then in flight as a time-out of 2 s ends.
-  That trades an honest `UNKNOWN` for a write that applies twice, so we did not build it.
-
-4277865 escaped these for three libraries by recognising them. So they are the price of not doing that, and not a limit of every system. That is why this page stays open.
+  ioredis and rueidis resend no answered write, so theirs could wait instead. But the move lasts for longer than a write may wait, so most would be refused all the same.
+- **A stalled pipeline of an unknown library.** One client has had its reply and is idle. Another has stalled between two commands. They have sent the same bytes, so a node must send them the same and close both. A longer wait only moves the bound.
+- **2.1 s, and not 3.** A pool's write must be answered before a time-out of 3 s. What follows the answer may be its next write or a pipeline's end. To run or refuse each would keep the pool for ever, or fail it.

@@ -1,6 +1,6 @@
 # A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s
 
-Status: open. It is what [an earlier fix](blocked-pop-wakes-for-another-type.md) left.
+Status: fixed. It was what [an earlier fix](blocked-pop-wakes-for-another-type.md) left.
 
 Found by the author of that fix, from its design.
 
@@ -8,6 +8,9 @@ Found by the author of that fix, from its design.
 
 **Cause.** A pop that joins a line has made no attempt, so it has no place in the log. For 0.5 s it takes a key of another type for the work of a write that came before it.
 
-**What to try.** Check the types once, through the log, with an attempt that takes nothing. That costs each such pop a write.
+**Fix.** The pop looks at the types once. It does so when the commands before it have been answered, and the gate would answer a read of its keys. Failing that it waits for a barrier.
+That also gives a pop its `WRONGTYPE` behind a slow write of its own pipeline.
 
-**Test.** `server.TestAQueuedPopWaitsOnThroughAnotherType` is expected to fail.
+**Test.** `server.TestAQueuedPopWaitsOnThroughAnotherType` failed before. It and `TestAQueuedPopSeesTheTypeOfASlowWriteBeforeIt` have mutants.
+
+**Cost.** If a write to one of its keys is in flight, such a pop adds a barrier to the log. Its turn does not wait for that.

@@ -12,6 +12,6 @@ Found by a test of client libraries by someone who did not write that code.
 
 **The test.** `edge.TestAFeedWithoutANodeInvalidatesKeysByName`.
 
-**What is left.** The null push still comes beyond those bounds, under `BCAST`, and from [a node that is cut off](cut-off-node-hangs-rueidisaside.md) or takes a snapshot. The library can deadlock then, as it can at a flush in Redis.
+**What is left.** The null push still comes beyond those bounds, and under `BCAST`. The library can deadlock then, as it can at a flush in Redis. [Nodes](cut-off-node-hangs-rueidisaside.md) now name keys too.
 
 **The cost.** 128 bytes and the name for each cached key, up to 8 MiB for a client and 64 MiB for an edge.

@@ -16,6 +16,6 @@ go-redis gets that refusal in the wording that it retries. It does so only if th
 
 **The cost.** A pool of such clients that does not retry gets up to two `TRYAGAIN`s on each connection at a stop, where one write used to wait and succeed. Its writes pause for the whole move, at least 3 s in place of 2.2.
 
-**What is left** stays [open](one-rule-for-closing-costs-some-clients.md): a pipeline whose first write ran before the stop and that stalls for over 3 s; a connection without a name in a hand-back; and another library's first pipeline on a connection without a name.
+**Since.** [Later fixes](one-rule-for-closing-costs-some-clients.md) cover a pipeline whose first write ran before the stop, connections without a name in a hand-back, and more libraries.
 
 **Not chosen.** To refuse for all clients would fail a plain pool behind a balancer at every stop. A longer silence only moves the bound, and passes a time-out of 3 s.

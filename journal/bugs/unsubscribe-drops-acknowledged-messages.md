@@ -12,6 +12,6 @@ Found by a test of the clients by someone who did not write that code.
 
 **The test.** `server.TestUnsubscribingWaitsForEarlierMessages`.
 
-**What is left.** If no barrier passes within 1 s, the subscription ends all the same, and [may miss such a message](unsubscribe-at-a-lagging-node-misses-a-message.md). To close the connection would cost its other subscriptions more.
+**Since.** [A later fix](unsubscribe-at-a-lagging-node-misses-a-message.md) covers a barrier that does not pass within 1 s.
 
 **The cost.** Unsubscribing takes a write's time, and the connection's other messages wait meanwhile.

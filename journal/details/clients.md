@@ -165,7 +165,7 @@ Sentinels hold their answers back meanwhile. Only then does the master name its 
 Once any client has asked a sentinel, a node that has not reached a majority for 1 s holds writes without `TAGGED` or `ONCE`, and after 2.5 s refuses them. So none is in flight when its clients are sent elsewhere.
 
 **Coming home.** A stand-in hands a region back 2 s after the region's own node serves again, and closes the connections that are named for that region.
-A connection with no name may be a *plain* client's, one that does not use Sentinel. A hand-back leaves it open, and delays its writes. So if one has written at the stand-in, the region waits for [`perch master home`](operations.md#send-sentinel-clients-home).
+A connection with no name may be a *plain* client's, one that does not use Sentinel. A hand-back leaves it open, and delays its writes, unless its library also follows the sentinels without a name. So if one has written at the stand-in, the region waits for [`perch master home`](operations.md#send-sentinel-clients-home).
 Reads come home in any case.
 
 Some clients ask a sentinel only when they connect. So a node also closes a connection that has been in the wrong place for 2 s, at the end of a pipeline. A watch that is left open keeps its connection there.
@@ -191,12 +191,12 @@ redis-py resends after `LOADING`, so an untagged write gets `TRYAGAIN` in its pl
 
 **A node closes a connection only at a lull,** at any clean stop or move, with or without Sentinel. A write that arrives within 3 s of the last may be the end of that pipeline, so it must be answered. It waits, unstarted:
 
-- If the connection is to be closed, and is named `region=…`, is go-redis 9's or has pipelined a write, it gets `TRYAGAIN` within 2.1 s. go-redis may retry that one, which is safe.
-- Otherwise, if nothing follows it for 2.1 s, its pipeline is whole. It runs, and is answered. If it then takes over 0.8 s, the answer is `UNKNOWN`.
+- If the connection is to be closed, and is named `region=…`, is of a library that resends or has pipelined a write, it gets `TRYAGAIN` within 2.1 s. go-redis may retry that one, which is safe.
+- Otherwise, if nothing follows it for 2.1 s, its pipeline is whole. It runs, and is answered. If it then takes over 1.8 s, the answer is `UNKNOWN`.
 - If more keeps coming, the connection's writes get `TRYAGAIN` until 3 s after the last that ran.
 
-The node closes the connection once the client's machine has acknowledged those replies, or after 5 s. Writes that arrive meanwhile have no effect. It sends no reply that was not asked for.
+The node closes the connection once the client's machine has acknowledged those replies, or after 5 s. Writes that arrive meanwhile have no effect. Three libraries then get [a farewell](../closing-a-connection.md#clients-that-resend), and other silent connections up to 5.2 s.
 
 An open transaction may run to its `EXEC`, for up to 3 s from its last `WATCH` or `MULTI`, and 6 s in all. A `WATCH` that comes after the node has waited 3 s is refused, and a watched `EXEC` that comes too late gets null.
 
-A client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s under the second rule above: see the [known issues](../../docs/known-issues.md).
+Without a farewell, a client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s under the second rule above: see the [known issues](../../docs/known-issues.md).

@@ -176,7 +176,7 @@ They combine in this order: `TAGGED 7 ONCE a1b2 INCRBY coins:42 100`.
 |---|---|
 | `CLIENT STRICT` | For programs that resend writes on another connection: see [One connection](../../docs/protocol.md#one-connection). |
 | `SUBLEASE`, `LEND` | A cache's commands (R25). `internal/protocol/sublease/text.go` has their forms. |
-| `AWAITKEYS key… timeout` | Replies 1 when a list or sorted set seems to have an element, and otherwise 0. Edges and the Go client send `timeout:kind:untried:name` between a blocking pop's attempts, which holds a place in line and needs the right to write. |
+| `AWAITKEYS key… timeout` | Replies 1 when a list or sorted set seems to have an element, and otherwise 0. Edges and the Go client send `timeout:kind:untried:name` between a blocking pop's attempts, which holds a place in line and needs the right to write. With an empty name it replies 2 at once if others wait. |
 | `CLIENT EDGE` | An edge's figures, for the status page. |
 
 ## Order on a connection

@@ -31,9 +31,9 @@ The promises also assume these six things. In each, two histories look the same 
    | case | why no server can cover it |
    |---|---|
    | With its write in flight, its node crashes, or freezes for longer than 5 s or the client's own time-out, or its link to the node fails. In a stop, the write may have used 2.1 s of that time-out already. | The second copy has the same bytes as a new write. |
-   | While its node stops or hands over, it stalls between two commands of a pipeline for over 3 s, or 2.1 s if the pipeline began meanwhile. | It has sent the same bytes as an idle client, which a stopping node must leave at some time. Only a reply that it did not ask for could warn it, and that crashes other clients. That the limit is so short is [an open bug](../bugs/one-rule-for-closing-costs-some-clients.md). |
+   | While its node stops or hands over, it stalls between two commands of a pipeline for over 3 s, or 2.1 s if the pipeline began meanwhile. [Known libraries](../closing-a-connection.md#clients-that-resend) have longer. | It has sent the same bytes as an idle client, which a stopping node must leave at some time. Only a reply that it did not ask for could warn it, and that crashes other clients. That the limit is so short is [an open bug](../bugs/one-rule-for-closing-costs-some-clients.md). |
    | A sentinel's answer takes over 1 s to reach it. | go-redis believes what it heard last, and no server sees when a client reads. |
-   | Its connections lack the name `region=NAME`, and it takes over 0.9 s to act on the news of a hand-back. | Until then it looks like a plain client, whose connection must stay open and whose writes must run at some time. |
+   | Its connections lack the name `region=NAME`, it is neither go-redis nor node-redis, and it takes over 0.9 s to act on the news of a hand-back. | Until then it looks like a plain client, whose connection must stay open and whose writes must run at some time. |
 
 6. **A clock that breaks its bound by under half a round trip may go unseen.** Good clocks on a lopsided link give the same exchanges. [Hot keys](clocks.md#what-cannot-be-noticed) has the effects.
 
