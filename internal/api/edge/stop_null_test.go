@@ -40,14 +40,16 @@ func TestAStopGivesNoNullToAPopThatHasNotLooked(t *testing.T) {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			h := start(t, Options{})
-			var firstWaits, secondWaits atomic.Bool
+			var firstHasTried, firstWaits, secondWaits atomic.Bool
 			h.hook(func(args []string, run func() string) string {
 				switch {
 				case slices.Contains(args, "EXISTS"):
 					return count
 				case args[0] == "AWAITKEYS" && slices.Contains(args, "more"):
 					secondWaits.Store(true)
-				case args[0] == "AWAITKEYS":
+				case slices.Contains(args, "BLPOP"):
+					firstHasTried.Store(true)
+				case args[0] == "AWAITKEYS" && firstHasTried.Load():
 					firstWaits.Store(true)
 				}
 				return agreeToAll(args, run)
