@@ -17,7 +17,7 @@ import (
 // A node that must not be used is asked this often whether its log has changed.
 const refusedAskInterval = 200 * time.Millisecond
 
-var errLogChanged = errors.New("perch: the cluster was restored or recovered while the write was on its way")
+var errLogChanged = errors.New("perch: the cluster was restored or recovered while the command was on its way")
 
 // A Bond ties clients to one cluster, so that they use no other that turns up at a listed address. It follows a forced
 // recovery, and a restore once no listed node serves the old cluster. The zero value is ready, and takes the

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
 )
 
@@ -173,6 +174,17 @@ func (k *call) startOver() verdict {
 	}
 	k.renumber()
 	return refused
+}
+
+func (k *call) mayGoToPresentLog() bool {
+	if k.mutates {
+		return k.followLog()
+	}
+	if !k.waits || k.client.LogChanges() == k.logChanges {
+		return true
+	}
+	name, _ := cutWord(k.cmd.body)
+	return !resp.Is(name, "XREAD") // Its position is the old log's.
 }
 
 // followLog reports whether a write may go to the client's present log. It may not if an earlier log may have it.

@@ -252,6 +252,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A Go client's writes delayed its reads](go-client-writes-delay-its-reads.md)
 - [The Go client's XREAD from $ skipped entries when its node froze](go-client-xread-dollar-skips-entries.md)
 - [The Go client's first large write to a node waited 2.5 s if that node had frozen](go-clients-first-large-write-waits-at-a-frozen-node.md)
+- [After a restore, the Go client's blocking `XREAD` missed the new entries](go-clients-xread-is-deaf-after-a-restore.md)
 - [With the documented settings, a failed WATCH of go-redis failed the transaction of the connection's next borrower](go-redis-keeps-a-failed-watch.md)
 - [With the documented settings, go-redis never left the sentinel of a frozen node](go-redis-stays-with-a-frozen-sentinel.md)
 - [A clean stop or a handover made ioredis and node-redis run a transaction without its watch](handover-drops-a-watch.md)
