@@ -64,12 +64,12 @@ func (n *node) applyAndSum(command []byte) (reply []byte, checksum uint32) {
 	op := n.loopParser.parseSingle(command)
 	result, changes := op.Apply(n.slot, true, nil)
 	sum := crc32.NewIEEE()
-	fmt.Fprintln(sum, result.Reply, chargedWork(op.staged), op.Footprint().Writes, n.StreamHash())
+	fmt.Fprintf(sum, "%v %d %t %d\n", result.Reply, chargedWork(op.staged), op.Footprint().Writes, n.StreamHash())
 	records := map[[2]string]string{}
 	for _, c := range changes {
 		value := fmt.Sprintf("%v %x", c.Value == nil, c.Value)
 		if c.Space == machine.Data {
-			fmt.Fprintln(sum, c.Key, value)
+			fmt.Fprintf(sum, "%v %s\n", c.Key, value)
 		} else {
 			records[[2]string{string(c.Key), string(c.End)}] = value
 		}

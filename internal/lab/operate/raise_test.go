@@ -124,7 +124,7 @@ func TestNoNodeForksAsTheLevelIsRaisedUnderEveryChangedCommand(t *testing.T) {
 	mustContain(t, entry, "hash") // It covers every result so far.
 	for i := range c.processes {
 		mustContain(t, askNode(i, "XRANGE", "perch:log", end, end), entry)
-		if log := c.log(i); strings.Contains(log, "differ") {
+		if strings.Contains(c.log(i), "forked") {
 			t.Errorf("n%d has met another result", i)
 		}
 	}
