@@ -50,7 +50,7 @@ func TestANodeInDoubtShowsNoKeyThatSeemsOverdue(t *testing.T) {
 	c.send("SET a 1 PX 100; SET b 2 PX 5000").expect("+OK", "+OK")
 	n.wall.Add(int64(time.Second))
 	n.inDoubt.Store(true)
-	c.send("GET b").expect("2")
+	c.send("GET b; KEYS *").expect("2", "-NOLEASE...")
 	if !n.has("a") {
 		t.Error("a guess has ended the key")
 	}

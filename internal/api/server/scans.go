@@ -47,7 +47,12 @@ func newScanTurns(divisor int) scanTurns {
 // scanKeys starts again if the scan has met overdue keys, once the log has ended them.
 func (p *pending) scanKeys() (reply []byte, failure error) {
 	o := &p.conn.server.options
-	p.scan.EndKeysBy(o.Machine, o.overdue())
+	now := o.overdue()
+	if now.Wall == 0 { // A guess can end no key.
+		p.scan.EndKeysBy(o.Machine, o.suspect())
+		return p.scanOnce()
+	}
+	p.scan.EndKeysBy(o.Machine, now)
 	for range maxScanAttempts {
 		reply, failure = p.scanOnce()
 		ending := p.scan.TakeEnding(p.owner)
