@@ -348,6 +348,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`perch backup folder` found that a log had lost synced writes, and said nothing](backup-folder-hides-cut-log.md)
 - [A backup lacked writes that were acknowledged before it began](backup-misses-acknowledged-writes.md)
 - [`perch backup folder` could not use a sound log beside a damaged state](backup-of-folders-cannot-use-a-log-beside-a-damaged-state.md)
+- [`perch backup folder` left out its warning of missing voters](backup-of-folders-miscounts-whole-voters.md)
 - [A backup of all folders took an old side's data](backup-of-folders-takes-the-old-side.md)
 - [A backup from folders did not say that it might lack acknowledged writes](backup-of-too-few-folders-is-silent.md)
 - [A crafted input passed for the one that an import had begun](crafted-import-passes-for-unchanged.md)

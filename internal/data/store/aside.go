@@ -100,6 +100,9 @@ func (s *Store) KeepCopy(reason error) error {
 	return nil
 }
 
+// IsSetAside reports whether a folder has the name of data that was set aside.
+func IsSetAside(path string) bool { return asideNumber(vfs.Default.PathBase(path)) > 0 }
+
 // asideNumber returns which set-aside folder a name is, from 1, or zero if it is none.
 func asideNumber(name string) int {
 	if name == quarantineName {
