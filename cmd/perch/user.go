@@ -1,8 +1,6 @@
 package main
 
 import (
-	"cmp"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"slices"
@@ -51,11 +49,7 @@ the user's password_hash.`,
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		user.Name = args[0]
-		password := rand.Text()
-		if *own {
-			password, err = readPassword(cmd.InOrStdin())
-		}
-		if err := cmp.Or(err, config.CheckName("name", user.Name)); err != nil {
+		if err := config.CheckName("name", user.Name); err != nil {
 			return err
 		}
 		for _, prefix := range slices.Concat(user.Read, user.Write, user.Admin) {
@@ -63,7 +57,13 @@ the user's password_hash.`,
 				return fmt.Errorf("the cluster file cannot hold the prefix %q, which is not UTF-8", prefix)
 			}
 		}
-		if user.PasswordHash, err = access.HashPassword(password); err != nil {
+		var password string
+		if *own {
+			user.PasswordHash, err = hashOwnPassword(cmd.InOrStdin())
+		} else {
+			password, user.PasswordHash, err = access.DrawPassword()
+		}
+		if err != nil {
 			return err
 		}
 		if !*own {
@@ -78,7 +78,10 @@ the user's password_hash.`,
 	return cmd
 }
 
-func readPassword(in io.Reader) (string, error) {
+func hashOwnPassword(in io.Reader) (string, error) {
 	text, err := io.ReadAll(io.LimitReader(in, 4<<10))
-	return strings.TrimRight(string(text), "\r\n"), err
+	if err != nil {
+		return "", err
+	}
+	return access.HashPassword(strings.TrimRight(string(text), "\r\n"))
 }

@@ -313,6 +313,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An edge did not bound the messages that all its feeds held](edge-holds-unmarked-messages-without-bound.md)
 - [One user's flood could outrun one very slow disk](flood-outruns-one-slow-disk.md)
 - [A flood of writes that store nothing crowded out a modest user](futile-writes-crowd-out-a-light-user.md)
+- [Wrong passwords from a user's own address held up its first login](guesses-hold-up-a-first-login.md)
 - [A restore that got SIGHUP left the data unencrypted](hung-up-restore-leaves-plain-data.md)
 - [Hanging up behind pipelined WATCHes flooded the log](hung-up-watches-flood-the-log.md)
 - [A user who hangs up behind pipelines of writes floods a node](hung-up-writes-flood-a-node.md)

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,9 +21,9 @@ func TestGuessesDoNotDelayAFirstLoginFromElsewhere(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var refused atomic.Int64
-	for range guesses {
+	for i := range guesses {
 		guessers.Go(func() {
-			users.LogIn(ctx, "10.0.0.2:1234", "game", "a guess")
+			users.LogIn(ctx, "10.0.0.2:1234", "game", fmt.Sprint("guess ", i))
 			refused.Add(1)
 		})
 	}

@@ -20,6 +20,8 @@ const (
 	hashScheme = "pbkdf2-sha256"
 	iterations = 100_000
 
+	quickIterations = 1
+
 	// refusalTime is how long a failed login takes, whatever was wrong with it.
 	refusalTime = 250 * time.Millisecond
 )
@@ -31,6 +33,19 @@ func HashPassword(password string) (string, error) {
 	if len(password) < MinPassword {
 		return "", fmt.Errorf("a password needs at least %d characters", MinPassword)
 	}
+	return hashWith(iterations, password)
+}
+
+// DrawPassword returns a random password, and its password_hash.
+//
+// Nobody can try 2^128 passwords, however quick each try is. So this hash is quick, and guesses hold up no login.
+func DrawPassword() (password, hash string, err error) {
+	password = rand.Text()
+	hash, err = hashWith(quickIterations, password)
+	return password, hash, err
+}
+
+func hashWith(iterations int, password string) (string, error) {
 	h := passwordHash{iterations: iterations, salt: rand.Text()}
 	key, err := h.derive(password)
 	return fmt.Sprintf("%s$%d$%s$%s", hashScheme, h.iterations, h.salt, encoding.EncodeToString(key)), err
@@ -56,6 +71,11 @@ func parseHash(text string) (h passwordHash, ok bool) {
 
 func (h passwordHash) derive(password string) ([]byte, error) {
 	return pbkdf2.Key(sha256.New, password, []byte(h.salt), h.iterations, sha256.Size)
+}
+
+func isQuick(hash string) bool {
+	h, _ := parseHash(hash)
+	return h.iterations == quickIterations
 }
 
 func matches(hash, password string) bool {

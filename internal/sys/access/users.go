@@ -17,12 +17,12 @@ import (
 
 // Users checks passwords, for any number of goroutines.
 //
-// The hash in the file is slow on purpose, and a node has leases to keep and reads
+// The hash of a chosen password is slow on purpose, and a node has leases to keep and reads
 // to answer. So it derives a hash's key only until the right password has been
 // seen once, and from then on compares a fast digest. It derives one key at a
 // time, and takes turns among pairs of user and calling address. So guesses cost one
 // core at most, and delay only the first login of the user that they are aimed at, and
-// only from the address that they come from.
+// only from the address that they come from. A drawn password needs no turn: see DrawPassword.
 type Users struct {
 	byName   atomic.Pointer[map[string]account] // replaced, and never changed
 	deriving *fair.Turns
@@ -40,6 +40,9 @@ type Pass struct {
 	digest  atomic.Pointer[[sha256.Size]byte] // of the right password, once seen
 	user    *User                             // as it was at first
 	revoked atomic.Bool
+
+	// refused has the digests of some wrong passwords, by their first byte. Clients with an old password take one turn.
+	refused [256]atomic.Pointer[[sha256.Size]byte]
 }
 
 // User returns the user as it is now, or nil if it no longer has this password.
@@ -161,14 +164,14 @@ func (all *Users) find(ctx context.Context, remoteAddress, name, password string
 		}
 	}
 	for _, pass := range passes {
-		if pass.digest.Load() == nil {
+		if isQuick(pass.hash) {
+			pass.try(password)
+		} else if !pass.hasVerdict(password) {
 			turn, err := all.deriving.Take(ctx, lobby.Source(remoteAddress)+" "+name)
 			if err != nil {
 				return nil
 			}
-			if pass.digest.Load() == nil && matches(pass.hash, password) {
-				pass.digest.Store(new(pass.digestOf(password)))
-			}
+			pass.try(password)
 			turn.End()
 		}
 		if pass.remembers(password) {
@@ -176,6 +179,25 @@ func (all *Users) find(ctx context.Context, remoteAddress, name, password string
 		}
 	}
 	return nil
+}
+
+// hasVerdict reports whether the digests show a password to be right or wrong.
+func (p *Pass) hasVerdict(password string) bool {
+	digest := p.digestOf(password)
+	refused := p.refused[digest[0]].Load()
+	return p.digest.Load() != nil || refused != nil && *refused == digest
+}
+
+// try derives a password's key if it must, and remembers the verdict.
+func (p *Pass) try(password string) {
+	digest := p.digestOf(password)
+	switch {
+	case p.hasVerdict(password):
+	case matches(p.hash, password):
+		p.digest.Store(&digest)
+	default:
+		p.refused[digest[0]].Store(&digest)
+	}
 }
 
 func (p *Pass) digestOf(password string) [sha256.Size]byte {
