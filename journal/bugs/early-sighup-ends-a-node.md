@@ -12,4 +12,6 @@ Found by a test of the operator's tools by someone who did not write them.
 
 **Test.** `TestAHangUpBeforeMainReloadsAServerAndEndsAnyOtherCommand`, in `cmd/perch`.
 
+**A first version** lost every reload, because opening the log ignored SIGHUP and so cancelled the early handler. That line is gone. `operate.TestPasswordsAndCertificatesChangeUnderLoad` fails with it.
+
 **Cost.** None.

@@ -25,6 +25,7 @@ const (
 )
 
 // A Log is a logger whose callers never wait for its output.
+// It leaves SIGHUP to package hangup, whose handler it would cancel.
 //
 // A write to standard error can block for ever: on a pipe whose reader has stalled, a terminal
 // that was stopped with Ctrl-S, or a hung disk. So lines go into a queue, and one goroutine
@@ -57,7 +58,6 @@ func Open(out io.Writer, format string, level slog.Level) (*Log, error) {
 	}
 	signal.Ignore(
 		syscall.SIGPIPE, // the pipe's reader has gone
-		syscall.SIGHUP,  // the terminal has gone
 		syscall.SIGTTOU, // the terminal takes no output from a job in the background
 	)
 	slog.SetDefault(l.Logger)
