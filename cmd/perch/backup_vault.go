@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,10 @@ func newBackupKeyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "key FILE",
 		Short: "Make a private key for scheduled backups, and print its public key",
-		Args:  cobra.ExactArgs(1),
+		Long: `Make a private key for scheduled backups, and print its public key.
+Append the cluster's ca.crt to the file. A restore then takes only what a node has signed.`,
+		Example: "  perch backup key backup.key && cat certs/ca.crt >> backup.key",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := age.GenerateHybridIdentity()
 			if err != nil {
@@ -128,14 +130,12 @@ func (e *extraction) request(cmd *cobra.Command, location string) (r rebuild.Req
 	if e.keyPath == "" {
 		return r, errors.New("scheduled backups are encrypted: name the private key's file with --key")
 	}
-	text, err := os.ReadFile(e.keyPath)
-	if err != nil {
+	var verifier vault.Verifier
+	if r.Keys, verifier, err = readKeyFile(e.keyPath); err != nil {
 		return r, err
 	}
-	if r.Keys, err = age.ParseIdentities(bytes.NewReader(text)); err != nil {
-		return r, fmt.Errorf("%s is no private key: it must be plain text with no byte order mark, and each line a comment or AGE-SECRET-KEY-…", e.keyPath)
-	}
 	r.Vault, err = openVault(location)
+	r.Vault.Verifier = verifier
 	return r, err
 }
 

@@ -27,17 +27,21 @@ import (
 )
 
 // A Vault is a bucket of backups.
-type Vault struct{ bucket.Bucket }
+type Vault struct {
+	bucket.Bucket
+	Signer   Signer   // of what is written; nil in a cluster without certificates
+	Verifier Verifier // of what is read; nil takes any object
+}
 
 // Open is as bucket.Open.
 func Open(location string) (Vault, error) {
 	b, err := bucket.Open(location)
-	return Vault{b}, err
+	return Vault{Bucket: b}, err
 }
 
 // Write encrypts and stores an object of about the given size, and then its receipt. It fills in the size and the checksum.
 func (v Vault) Write(ctx context.Context, o Object, content io.Reader, size int64, keys []age.Recipient) error {
-	encrypted, err := age.EncryptReader(content, keys...)
+	encrypted, err := age.EncryptReader(content, v.signing(o, keys)...)
 	if err != nil {
 		return err
 	}
@@ -57,7 +61,11 @@ func (v Vault) Read(ctx context.Context, o Object, keys []age.Identity, use func
 		return fmt.Errorf("cannot read %s: %w", o.Name(), err)
 	}
 	defer func() { _ = encrypted.Close() }() // It was only read.
-	content, err := age.Decrypt(encrypted, keys...)
+	content, err := age.Decrypt(encrypted, v.verifying(o, keys)...)
+	if errors.Is(err, ErrNotSigned) {
+		return fmt.Errorf("%s is refused, since %w; if an earlier authority signed it, append that ca.crt to the key file too; "+
+			"if an earlier release wrote it and you trust the location, use a copy of the key file without certificates", o.Name(), err)
+	}
 	if _, isWrong := errors.AsType[*age.NoIdentityMatchError](err); isWrong {
 		return fmt.Errorf("wrong key: %s was encrypted for another, or its start is damaged", o.Name())
 	}

@@ -28,6 +28,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
+- [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)

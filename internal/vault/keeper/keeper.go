@@ -132,6 +132,9 @@ func New(node Node, schedule config.Backup, dir string, log *slog.Logger) (*Keep
 	return k, nil
 }
 
+// SignWith has each object signed. Call it before Run.
+func (k *Keeper) SignWith(signer vault.Signer) { k.vault.Signer = signer }
+
 // Run returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	ticker := time.NewTicker(k.schedule.LogEvery)

@@ -73,6 +73,9 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 	if c, err = r.chooseCatalog(ctx); err != nil {
 		return err
 	}
+	if r.Vault.Verifier == nil {
+		r.Note("The key file has no ca.crt, so nothing checks who wrote these backups.")
+	}
 	r.readmitSuspects(ctx, &c)
 	for _, full := range slices.Backward(c.Fulls) {
 		if !r.Limit.Allows(full.Position, full.Time) {
