@@ -164,6 +164,7 @@ After [the design](../docs/design.md), in this order:
 | page | what it decided or found |
 |---|---|
 | [Security](security.md) | TLS, and one check of rights where a request arrives. |
+| [The limits of security](security-limits.md) | Three are serious, and it says why the rest are not. |
 | [Strangers and greedy users](strangers.md) | A lobby before login, and a share for each user after it. |
 | [Reloading](live-changes.md) | SIGHUP changes users and certificates. |
 | [Backups](backup.md) | A backup is the saved state, and is restored through running, empty nodes. |

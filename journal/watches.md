@@ -64,4 +64,4 @@ This is the list at 6d7cf1c.
 | hashes, sets, deadlines, the planner's samples, the roster, `SCAN` | none: whole keys, or their first bytes, in order | Nothing. |
 | the `hash` field of `perch:log` | 128-bit XXH3 | It shows accidental divergence, and proves nothing against someone who chooses the commands. No decision rests on it. |
 | checksums on disk, in backups and between nodes | XXH3, CRC-32C | They find accidental damage, which a client cannot choose. |
-| `perch import` | a secret seed for keys in flight; XXH3 of the input in the place file | Two commands wait for each other. Whoever writes the input could make a changed one pass for the same on a resume. |
+| `perch import` | a secret seed for keys in flight; SHA-256 of the input in the place file | Two commands wait for each other. |

@@ -23,6 +23,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
+- [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)

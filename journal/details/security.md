@@ -17,7 +17,7 @@ So the key can neither stop a cluster nor hold up a restart. It was never good a
 
 - A node knows only what its log has told it. One that is behind, or on an old disk, is open to the key until it has caught up.
 - A folder of 4277865 or earlier hears the removed names in its file until its node has rejoined after the upgrade. Such releases remembered 1,024 removed names at most, 9c4e987 only 64, and earlier ones none.
-- A backup keeps only the latest removed names, as many as fit in 3 KiB.
+- Below feature level 2, a restore keeps only the latest removed names, as many as fit in 3 KiB.
 
 If any of that matters, replace the authority.
 
@@ -27,8 +27,8 @@ If any of that matters, replace the authority.
 perch user game --write ent: --write match: --read ban: >> cluster.toml
 ```
 
-That draws a password, shows it once, and appends a table that holds its salted hash (PBKDF2-SHA256). A password of your own
-(`--password-stdin`) needs 16 characters, and should be random: each guess only has to wait 250 ms on its own connection. To change or remove a user, edit the file and
+That draws a password, shows it once, and appends a table that holds its salted hash (PBKDF2-SHA256, with one round for its 128 random bits). A password of your own
+(`--password-stdin`) gets 100,000 rounds, needs 16 characters, and should be random: each guess only has to wait 250 ms on its own connection. To change or remove a user, edit the file and
 send SIGHUP.
 
 Clients log in with `AUTH user password` or `HELLO 3 AUTH user password`; `AUTH password` means the user `default`. Until then they get
@@ -46,7 +46,7 @@ Each right includes those above it, so nobody may write what they may not read. 
 `EVAL` and `EVALSHA` need the right to write every key in `KEYS`, and their `_RO` forms the right to read them. An undeclared key is checked when the script touches it. `SCRIPT FLUSH` needs the right to write all keys.
 Any user with a right over some key may load scripts, and see any script by its SHA, so keep secrets in `ARGV`. Users who share the prefix `bull:` or `asynq:` can tell when the others write there.
 
-Prefixes cover channels too: `read` allows subscribing, and `write` publishing. A pattern's literal start must be covered, unless it begins with `__key`. Keyspace events, `BCAST` and `PUBSUB CHANNELS` show only what the user may read, but `PUBSUB NUMPAT` counts all users' patterns.
+Prefixes cover channels too: `read` allows subscribing, and `write` publishing. A pattern's literal start must be covered, unless it begins with `__key`. Keyspace events, `BCAST`, `PUBSUB CHANNELS` and `NUMPAT` show only what the user may read.
 `CONFIG SET` needs `admin` over `""`. To log in as another user while subscribed or tracking, send `RESET` first, or the connection is closed.
 
 `monitor = true` allows diagnosis without commands' arguments, the status page, `perch status`, `perch master show` and `/metrics`. These show the bounds of the roster's ranges, which may be parts of keys.
@@ -59,11 +59,10 @@ reply nor suppress another's write.
 ## Hashes that stand for keys
 
 Most of Perch hashes a key with XXH3 and no seed, because nodes must agree on the result. Anyone can make a key in their own prefix that has the same hash as another
-user's key, or thousands of keys with one hash. That changes no answer and holds no read, since marks, the table, watches and tokens use secret seeds. Three effects are left:
+user's key, or thousands of keys with one hash. That changes no answer and holds no read, since marks, the table, watches and tokens use secret seeds. Two effects are left:
 
 - A plain `SET` of the other key may first read its old header from the disk, and a command on it may wait longer for admission.
 - The `hash` field of `perch:log` shows accidental divergence, and proves nothing against someone who chooses the commands.
-- Whoever writes the input of `perch import` could make a changed one pass for the same on a resume.
 
 [The journal](../watches.md#every-hash-that-a-client-can-choose) lists every such hash.
 
@@ -85,7 +84,7 @@ The [replica and sentinel ports](../../docs/clients.md#sentinel-mode) count as t
 
 The admin port keeps a connection open only after a report such as `/metrics` or `/status`, which waits its turn. It closes after any other request.
 
-A user's first login after a node starts is slow, because the node derives the password's hash. Guesses take turns with it by address and user name,
+If a user's hash has many rounds, its first login after a node starts is slow. Guesses take turns with it by address and user name,
 and use one core at most. Later logins do not wait for guesses.
 
 ## Web pages
@@ -119,10 +118,10 @@ Each user also has its own `SCAN` cursors, its own queue for tagged reads from t
 
 - Every node is trusted until it is [removed](#a-removed-nodes-key). Whoever has the key of any other name can read and change everything.
 - An [edge](clients.md#the-edge) sees its applications' passwords, and trusts a login for as long as any node keeps its connection.
-- The queues for notifications are not shared out by user. Subscribers that never read can delay others' messages by 250 ms each time that they fill them.
+- The queues for notifications are not shared out by user. Subscribers that stop reading in a burst can delay others' messages by 250 ms each time that they fill them.
 - Data folders and backups are not encrypted. Only their owner may read them: at each start a node gives `data/`, and any data that it has set aside, the mode 0700.
 - The shares protect against any one user. Several who are greedy together leave another only its kept part of the connections, of their memory, and of the memory for tokens. No user has a share of the disk: one who fills it makes everyone's writes [get `OOM`](operations.md#when-disks-fill-up) until keys are deleted. Reads go on.
 - A lobby tells callers apart only by address and progress. A flood of TLS hellos from a caller's own address, as behind a load balancer, can evict that caller if it refills the
-  lobby within the caller's round trip, and [that is an open bug](../bugs/hellos-evict-a-caller.md). So can a flood from more addresses than the lobby has places. Guesses from a user's own address can hold up its first login.
+  lobby within the caller's round trip, and [that is an open bug](../bugs/hellos-evict-a-caller.md). So can a flood from more addresses than the lobby has places. Guesses from a user's own address can hold up its first login, if its hash is slow.
   A flood that fills the network or the kernel's queue of new connections is beyond Perch. So still keep the ports behind a firewall.
 - Passwords never enter the log, the stream, a backup or a node's own log. Whatever a client *writes* or publishes does enter the stream.
