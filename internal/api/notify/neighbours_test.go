@@ -63,6 +63,20 @@ func TestAMessageTriesNoPatternOfAUserWhoMayNotHearIt(t *testing.T) {
 	}
 }
 
+func TestAnEventsChannelShowsOnlyTheUsersKeys(t *testing.T) {
+	h := newRoomyHub()
+	got := listenTo(t, h, greedy, Channel, "__keyevent@%d__:set", 1)
+	n := notice.Notice{Position: 1}
+	for _, key := range []string{"modest:x", "greedy:x"} {
+		n.Messages = n.Messages.With("__keyevent@0__:set", notice.Message{Payload: []byte(key)})
+	}
+	h.log.Notices().Add(n)
+	h.Dispatch()
+	if got[Message] != 1 {
+		t.Errorf("it got %d events", got[Message])
+	}
+}
+
 func TestNumpatCountsNoPatternOverAnotherUsersChannels(t *testing.T) {
 	h := newRoomyHub()
 	listenTo(t, h, modest, Pattern, "modest:%d*", 20000)

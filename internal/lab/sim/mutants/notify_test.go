@@ -68,6 +68,10 @@ func init() {
 		}},
 		{"R28/events_keep_to_the_rights", rights, unitTest, []patch{
 			{"notify.Hub.publish", ` || !mayHear(l.user, message)`, ``},
+			{"notify.topics.match", `wants(user, message)`, `wants(user, message) || true`},
+		}},
+		{"R28/events_keep_to_the_rights_on_a_channel", "notify.TestAnEventsChannelShowsOnlyTheUsersKeys", unitTest, []patch{
+			{"notify.Hub.publish", ` || !mayHear(l.user, message)`, ``},
 		}},
 		{"R28/broadcasts_keep_to_the_rights", rights, unitTest, []patch{
 			{"notify.Hub.invalidate", ` && mayRead(l.user, key)`, ``},
