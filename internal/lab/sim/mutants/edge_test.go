@@ -4,10 +4,10 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R16/the_edge_dates_a_token_by_its_arrival", "edge.TestATokenWithoutATickIsDatedByItsArrival", unitTest, []patch{
-			{"edge.conn.appendAssumedTick", `min(poll.`, `max(poll.`},
+			{"edge.conn.assumedTick", `min(poll.`, `max(poll.`},
 		}},
 		{"R16/the_edge_backdates_a_token", "edge.TestEveryWriteGoesUnderOnceWithATick", unitTest, []patch{
-			{"edge.conn.appendAssumedTick", `once.Standard.Assume(`, `(`},
+			{"edge.conn.assumedTick", `once.Standard.Assume(`, `(`},
 		}},
 		{"edge/a_stop_waits_for_a_pause", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
 			{"edge.conn.noteWrite", `p.lull.Start(p.taken, c.age())`, ``},
