@@ -125,7 +125,13 @@ func TestACachedReadSeesTheWriteThatAMessageOrAnInvalidationTellsOf(t *testing.T
 			heard = next(listener)
 		}
 		namesKey := strings.Contains(heard.String(), key)
-		if got := get(); heard.elements[0].text != news || namesKey && got.text != "new" {
+		got := get()
+		// A node that is cut off names its tracked keys too. The write's own invalidation must then be yet to come.
+		for news == "invalidate" && namesKey && got.text != "new" {
+			heard = next(listener)
+			got = get()
+		}
+		if heard.elements[0].text != news || namesKey && got.text != "new" {
 			t.Errorf("after %q, the read got %q", heard, got)
 		}
 		next(writer)
