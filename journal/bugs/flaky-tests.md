@@ -139,3 +139,7 @@ A blocked read got new time only from its first move, or from a probe that was a
 `TestLibrariesThatNeedScripts` failed likewise, and `TestGoClient` beside them, among many takeovers. That last failure is not traced. `.ci/install` now compiles those libraries before any test starts.
 
 In that run `TestNoCommandCausesAPanicOrAMalformedReply` refused [the `0` of a settled token](reused-token-shifts-later-replies.md), which `blackbox` relies on. It now accepts that one reply. That change has had no second reader.
+
+## An operator who gave up
+Seed 53 of `TestSeedsWithSessions` made no progress. A removed reader stopped just as `perch recover` sealed it, which cost the command 7 s of time-outs. The simulated operator interrupted it after 10 s, and never ran it again, as every status advised.
+In the final audit, the operator now lets that one command run. The audit's limit of 30 s is unchanged.

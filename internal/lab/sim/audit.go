@@ -87,7 +87,7 @@ func (w *World) recoverIfShortOfDisks() (recovered bool) {
 	isSealed := slices.ContainsFunc(whole, func(n *Node) bool { return n.disk.vote.Sealed })
 	if len(joined) < majority && (isShort || isSealed) {
 		w.probes["recovered by the operator"]++
-		pick(w, whole...).Recover().Must()
+		pick(w, whole...).recoverFor(recoverWithin).Must() // Nobody would repeat a command that was interrupted.
 		return true
 	}
 	return false

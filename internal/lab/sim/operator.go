@@ -73,7 +73,9 @@ func (n *Node) MoveLeader(to *Node) *Order {
 
 // Recover starts perch recover on a machine that reaches only n, and the nodes that n hears. The
 // operator ends it once n serves, or after 10 s. The order is answered at once: a script judges the outcome itself.
-func (n *Node) Recover() *Order {
+func (n *Node) Recover() *Order { return n.recoverFor(10 * time.Second) }
+
+func (n *Node) recoverFor(patience time.Duration) *Order {
 	w := n.world
 	voters := n.knownVoters()
 	rest := where(w.nodes, func(other *Node) bool { return w.byName[other.Name] == other && !slices.Contains(voters, other) })
@@ -86,7 +88,7 @@ func (n *Node) Recover() *Order {
 		}
 		return to != n && !n.hears(to), 0
 	}
-	w.After(10*time.Second, command.Interrupt)
+	w.After(patience, command.Interrupt)
 	return &Order{world: w, what: "recover"}
 }
 
