@@ -81,7 +81,7 @@ $ redis-cli -p 6401 EVAL "if redis.call('DECR', KEYS[1]) >= 0 then return 1 end 
 - **A script cannot call** the commands on [all keys](../../docs/commands.md#all-keys), those of the log, fences, `WATCH`, or any command of the connection but `PING`, `ECHO`, `TIME` and `SELECT 0`.
 - **The cache of scripts is the cluster's.** It outlasts restarts, `FLUSHALL` and a restore. It holds 16 MiB, counting 2 KiB more for each script, and then drops the least used scripts of the user who has most.
   So be ready for `NOSCRIPT` even after `SCRIPT LOAD`. `NOSCRIPT` uses up a `ONCE` token, so send the `EVAL` under a new one.
-  `SCRIPT FLUSH` holds all reads for a round trip. It empties the cache even if it is a repeat under `ONCE`, or its transaction's watch has failed.
+  `SCRIPT FLUSH` holds all reads for a round trip.
 - **In `perch:log`,** a script's entry has the field `effects`. A consumer replays that, at the entry's `time`, in place of `command`. `SCRIPT`, `NOSCRIPT` and undone scripts make no entry.
 - When the disks are full, a script that may write gets `OOM`, even if it only deletes.
 
