@@ -20,3 +20,6 @@ At first the node stopped discarding when its own write ended. The client then g
 
 **Cost.** A client that does not read may hold 64 MiB of the edge's buffers, until memory is short, or of a node's. Each write of a node that may wait sets a timer.
 A client that streams more than those bounds, and stops reading for 1 s, now gets that error where it was only slowed.
+
+**A slow edge.** On three busy cores an edge took over 4 s to reach its bound, and go-redis timed out first. So an edge also gives that error once go-redis has been sending for 3.5 s without reading,
+even if it has a longer time-out (`TestGoRedisResendsNoPipelineThatAnEdgeIsSlowToTake`). A client still resends a pipeline whose replies take longer than its own time-out, as it would with Redis.

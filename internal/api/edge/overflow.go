@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -12,6 +13,9 @@ import (
 const (
 	standoffInterval = 100 * time.Millisecond
 	discardInterval  = 5 * time.Millisecond
+
+	// By default, go-redis 9 starts a pipeline again if it cannot send all of it in 5 s.
+	beforeResend = 3500 * time.Millisecond
 )
 
 // overflow ends a pipeline whose replies do not fit in the edge, if its client reads none until it has sent all of it.
@@ -22,6 +26,7 @@ type overflow struct {
 	// These belong to the receiver.
 	isWatched  bool
 	hasWritten bool // without a token
+	standoff   poll.Standoff
 }
 
 // watchForOverflow is for the receiver, before a wait in which it does not read. It must call the result before it reads again.
@@ -31,12 +36,14 @@ func (c *conn) watchForOverflow() (stop func()) {
 		return func() {}
 	}
 	o.isWatched = true
+	if c.out.isWritingFor(standoffInterval) && c.mustOverflow() { // The client's silence counts through many short waits.
+		o.hasHappened.Store(true)
+	}
 	waiting, endWait := context.WithCancel(context.Background())
 	ended := make(chan struct{})
 	timer := time.AfterFunc(standoffInterval, func() {
 		defer close(ended)
-		var standoff poll.Standoff
-		for !o.hasHappened.Load() && !standoff.IsHopeless(c.lender, o.hasWritten) {
+		for !o.hasHappened.Load() && !c.mustOverflow() {
 			if !clock.Sleep(waiting, standoffInterval) {
 				return
 			}
@@ -55,6 +62,16 @@ func (c *conn) watchForOverflow() (stop func()) {
 		}
 		o.isWatched = false
 	}
+}
+
+// mustOverflow spares a client that only waits for the nodes, unless it is about to resend.
+func (c *conn) mustOverflow() bool {
+	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten) {
+		return false
+	}
+	hasLongReadNothing := c.overflow.standoff.Lasted() > beforeResend || c.out.isWritingFor(beforeResend)
+	isAboutToResend := hasLongReadNothing && c.parting.library.Resender() == resp.GoRedis
+	return isAboutToResend || !c.mayRunAhead()
 }
 
 // stopWatchingForOverflow is the receiver's last act.

@@ -44,11 +44,22 @@ func TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge(t *testing.T) {
 	n.sendTooLargeAPipeline(t, dialEdge().RemoteAddr().String())
 }
 
-func (n *node) sendTooLargeAPipeline(t *testing.T, address string) {
+// The pop stands for nodes that are slow.
+func TestGoRedisResendsNoPipelineThatAnEdgeIsSlowToTake(t *testing.T) {
+	t.Parallel()
+	n, dialEdge := startWithEdge(t)
+	large := []any{"ECHO", strings.Repeat("x", 900<<10)}
+	n.sendTooLargeAPipeline(t, dialEdge().RemoteAddr().String(), large, []any{"BLPOP", "jobs", 0})
+}
+
+func (n *node) sendTooLargeAPipeline(t *testing.T, address string, commands ...[]any) {
 	c := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: patience, MaxRetries: 1})
 	defer c.Close()
 	pipeline, text := c.Pipeline(), strings.Repeat("x", 8<<10)
 	pipeline.Incr(t.Context(), "coins")
+	for _, command := range commands {
+		pipeline.Do(t.Context(), command...)
+	}
 	for range 8000 {
 		pipeline.Echo(t.Context(), text)
 	}
@@ -56,4 +67,21 @@ func (n *node) sendTooLargeAPipeline(t *testing.T, address string) {
 		t.Errorf("the pipeline got %v", err)
 	}
 	n.dial().send("GET coins").expect("1")
+}
+
+// The client is as stuck as in a standoff, but only until the node answers.
+func TestAnEdgeGivesUpNoPipelineThatWaitsForItsNode(t *testing.T) {
+	t.Parallel()
+	n, dialEdge := startWithEdge(t)
+	c, text := dialEdge(), strings.Repeat("x", 64<<10)
+	check(t, c.SetReadBuffer(64<<10))
+	c.send("SET large " + text).expect("+OK")
+	c.send(strings.Repeat("GET large; ", 16) + "BLPOP jobs 0; ECHO " + text)
+	n.awaitWaiters(1)
+	time.Sleep(1500 * time.Millisecond)
+	n.dial().send("RPUSH jobs a").expect(":1")
+	for range 16 {
+		c.expect(text)
+	}
+	c.expect("[jobs a]", text)
 }

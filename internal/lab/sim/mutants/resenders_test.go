@@ -24,6 +24,9 @@ func init() {
 		{"edge/an_edge_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
 			{"edge.conn.run", `c.overflow.hasHappened.Load()`, `false`},
 		}},
+		{"edge/a_wait_for_a_node_is_no_standoff", "server.TestAnEdgeGivesUpNoPipelineThatWaitsForItsNode", unitTest, []patch{
+			{"edge.conn.mustOverflow", `!c.mayRunAhead()`, `true`},
+		}},
 		{"edge/a_stop_knows_a_resender_by_its_library", "edge.TestAStopStartsNoWriteOfAFirstPipeline", unitTest, []patch{
 			{"edge.conn.lookForLull", `p.library.Resender() != 0`, `false`},
 		}},
