@@ -12,7 +12,7 @@ Found by a test of the edge and the Go client by someone who did not write them.
 
 Past those bounds, `poll.Standoff` notices that neither end reads. After 1 s, or 30 s if the connection has never written, the node or edge discards the rest of the input.
 It answers what it has taken, sends an error that no library retries, and closes the connection. So a larger pipeline fails, and none of it repeats.
-At first the node stopped discarding when its own write ended. The client then got its error only after 5 s, so it now discards until 0.5 s of silence.
+It discards until the client hangs up. At first it stopped when its own write ended, and then after 0.5 s of silence. Both now and then left a client that was still sending to time out and resend.
 
 **Test.** `edge.TestAClientMaySendALargePipelineBeforeItReads` fails without the fix, and so does the test of that name in `server`.
 `server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool` and `TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge` have the error, with the real go-redis and mutants.
@@ -23,3 +23,4 @@ A client that streams more than those bounds, and stops reading for 1 s, now get
 
 **A slow edge.** On three busy cores an edge took over 4 s to reach its bound, and go-redis timed out first. So an edge also gives that error once go-redis has been sending for 3.5 s without reading,
 even if it has a longer time-out (`TestGoRedisResendsNoPipelineThatAnEdgeIsSlowToTake`). A client still resends a pipeline whose replies take longer than its own time-out, as it would with Redis.
+An edge that is short of memory used to disconnect such a client after 1 s, which also made it resend. It now gives it the error, and up to 5 s more to read that.

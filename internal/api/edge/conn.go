@@ -119,7 +119,8 @@ func (c *conn) run(ctx context.Context) {
 		c.eviction.Stop()
 	}
 
-	impatience := time.AfterFunc(drainTimeout, c.kill)
+	hangUp, patience := c.endInput()
+	impatience := time.AfterFunc(patience, c.kill)
 	defer impatience.Stop()
 	c.mu.Lock()
 	c.ending = true
@@ -129,7 +130,7 @@ func (c *conn) run(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	c.out.drain()
-	c.hangUp()
+	hangUp()
 	c.release()
 }
 
@@ -206,6 +207,9 @@ func (c *conn) unlockAndFlush() {
 	usesTags := c.tagging != nil // Such a client reads while it sends, and its replies cannot be left at the nodes.
 	d := c.leave()
 	d.flushUpstreams()
+	if len(d.lines) > 0 && c.out.size() > allowance { // A node may stop reading a line that has stopped for the client.
+		defer c.watchForOverflow()()
+	}
 	for _, line := range d.lines {
 		if isSlow(line.flush) {
 			c.mu.Lock()
@@ -223,9 +227,7 @@ func (c *conn) unlockAndFlush() {
 }
 
 func (c *conn) awaitClient() {
-	if c.out.size() > 0 {
-		defer c.watchForOverflow()()
-	}
+	defer c.watchForOverflow()()
 	c.out.flush()
 }
 

@@ -208,7 +208,7 @@ func (e *Edge) evictSlowReaders(ctx context.Context) {
 		}
 		e.mu.Lock()
 		for c := range e.conns {
-			if c.out.isStuck(slowReader) {
+			if c.out.isStuck(slowReader) && !c.getsLastChance() {
 				e.options.Log.Warn("memory is short: disconnecting a client that does not read its replies", "client", c.socket.RemoteAddr())
 				c.kill()
 			}

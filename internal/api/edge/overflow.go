@@ -21,12 +21,15 @@ const (
 // overflow ends a pipeline whose replies do not fit in the edge, if its client reads none until it has sent all of it.
 // Both would otherwise wait until the client timed out, and sent its writes again. So the rest is discarded, and gets an error.
 type overflow struct {
-	hasHappened atomic.Bool
+	hasHappened    atomic.Bool
+	isGuestWaiting atomic.Bool // the receiver is sending what a guest has left, and so cannot read on
+	wouldResend    atomic.Bool // it has written, and its library resends pipelines
 
 	// These belong to the receiver.
-	isWatched  bool
-	hasWritten bool // without a token
-	standoff   poll.Standoff
+	isWatched    bool
+	hasWritten   bool // without a token
+	endGuestWait func()
+	standoff     poll.Standoff
 }
 
 // watchForOverflow is for the receiver, before a wait in which it does not read. It must call the result before it reads again.
@@ -66,18 +69,51 @@ func (c *conn) watchForOverflow() (stop func()) {
 
 // mustOverflow spares a client that only waits for the nodes, unless it is about to resend.
 func (c *conn) mustOverflow() bool {
-	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten) {
+	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten, c.overflow.wouldResend.Load()) {
 		return false
 	}
 	hasLongReadNothing := c.overflow.standoff.Lasted() > beforeResend || c.out.isWritingFor(beforeResend)
 	isAboutToResend := hasLongReadNothing && c.parting.library.Resender() == resp.GoRedis
-	return isAboutToResend || !c.mayRunAhead()
+	return isAboutToResend || c.overflow.isGuestWaiting.Load() || !c.mayRunAhead()
 }
 
-// stopWatchingForOverflow is the receiver's last act.
-func (c *conn) stopWatchingForOverflow() {
-	c.overflow.isWatched = true // From now on a read could block.
-	if c.overflow.hasHappened.Load() {
-		poll.DiscardRest(c.socket)
+// BeginWait implements poll.Waiting.
+func (g guest) BeginWait() {
+	g.overflow.isGuestWaiting.Store(true)
+	g.overflow.endGuestWait = g.watchForOverflow()
+}
+
+// EndWait implements poll.Waiting.
+func (g guest) EndWait() {
+	g.overflow.endGuestWait()
+	g.overflow.isGuestWaiting.Store(false)
+}
+
+func (c *conn) noteResendableWrite() {
+	c.overflow.hasWritten = true
+	if c.parting.library.Resender() != 0 && !c.overflow.wouldResend.Load() {
+		c.overflow.wouldResend.Store(true)
 	}
+}
+
+// getsLastChance is for a slow reader that is about to be disconnected. That would make some resend, so they first get time for an error.
+func (c *conn) getsLastChance() bool {
+	if !c.overflow.wouldResend.Load() {
+		return false
+	}
+	c.overflow.hasHappened.Store(true)
+	return !c.out.isStuck(slowReader + drainTimeout)
+}
+
+// endInput follows the receiver's loop. It returns the way to close the connection, and the time for its last replies.
+func (c *conn) endInput() (hangUp func(), patience time.Duration) {
+	c.overflow.isWatched = true // From now on a read could block.
+	if !c.overflow.hasHappened.Load() {
+		return c.hangUp, drainTimeout
+	}
+	closeSocket := poll.DiscardRest(c.socket)
+	return func() {
+		closeSocket()
+		c.kill()
+	}, maxParting
 }

@@ -28,7 +28,6 @@ func (c *conn) receive() {
 	if c.lender != nil {
 		c.lender.HurryReads(true)
 		defer c.lender.HurryReads(false)
-		defer c.stopWatchingForOverflow()
 	}
 	for {
 		n, err := c.in.fill(c.socket)

@@ -64,7 +64,9 @@ func (c *conn) notePipelining(r *request) {
 
 // noteWrite is for the newest command, before it reaches the relay. One with the application's own token may be repeated.
 func (c *conn) noteWrite(r *request) {
-	c.overflow.hasWritten = c.overflow.hasWritten || !r.hasToken
+	if !r.hasToken {
+		c.noteResendableWrite()
+	}
 	switch p := &c.parting; {
 	case r.hasToken:
 	case p.isStopping:

@@ -134,6 +134,10 @@ func (c *conn) run() {
 	if c.greet() {
 		c.receive()
 	}
+	closeSocket := func() { hangUp(c.socket) }
+	if c.spool.hasOverflowed.Load() {
+		closeSocket = poll.DiscardRest(c.socket)
+	}
 	c.stopEviction()
 	drain()
 
@@ -156,7 +160,7 @@ func (c *conn) run() {
 	c.input.release()
 	c.input.releaseWide()
 	c.bidFarewell(farewell)
-	hangUp(c.socket)
+	closeSocket()
 }
 
 func (c *conn) abandon() {

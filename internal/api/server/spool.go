@@ -93,7 +93,7 @@ func (c *conn) spoolOnce(standoff *poll.Standoff) bool {
 	}
 	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1]) == chunkSize {
 		hasRoom := s.size.Load() < maxSpooled && memory.hasRoom(int(memory.limit/2))
-		if !hasRoom && standoff.IsHopeless(c.lender, c.wrote.Load()) {
+		if !hasRoom && standoff.IsHopeless(c.lender, c.wrote.Load(), c.resender.Load() != 0) {
 			s.hasOverflowed.Store(true)
 			c.emptySpool()
 			return true
@@ -126,7 +126,6 @@ func (c *conn) readInput() (int, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	if s.hasOverflowed.Load() {
-		poll.DiscardRest(c.socket)
 		return 0, os.ErrDeadlineExceeded // as at a dismissal
 	}
 	if len(s.chunks) > 0 {

@@ -1,20 +1,22 @@
 package poll
 
 import (
+	"errors"
 	"io"
+	"net"
+	"os"
 	"time"
 )
 
 const (
-	// A peer with less than this in the socket is not waiting to send more.
+	// A peer with less than this in the socket is seldom waiting to send more.
 	minStuckInput = 32 << 10
 
 	// A client that times out sends its writes again, after 3 s or more. One that has not written can only hang.
 	writersPatience = time.Second
 	readersPatience = 30 * time.Second
 
-	// The rest of a pipeline has come once the peer has been silent for restSilence. Nobody waits over restPatience for that.
-	restSilence  = 500 * time.Millisecond
+	// A peer has this long to send the rest of its pipeline, read its error and hang up.
 	restPatience = 10 * time.Second
 )
 
@@ -26,9 +28,11 @@ type Standoff struct {
 }
 
 // IsHopeless is called now and then while a server has no room to read on. It reports whether the server should give up the rest of the pipeline.
-func (s *Standoff) IsHopeless(socket Lender, hasWritten bool) bool {
+func (s *Standoff) IsHopeless(socket Lender, hasWritten, isResender bool) bool {
+	unread := socket.Unread()
+	isSending := unread >= minStuckInput || unread > 0 && isResender
 	unacknowledged := socket.Unacknowledged()
-	if unacknowledged == 0 || unacknowledged != s.unacknowledged || socket.Unread() < minStuckInput {
+	if unacknowledged == 0 || unacknowledged != s.unacknowledged || !isSending {
 		s.unacknowledged, s.since = unacknowledged, time.Now()
 		return false
 	}
@@ -47,18 +51,27 @@ func Discard(socket io.Reader) bool {
 	return n > 0
 }
 
-// DiscardRest is Discard until the peer has sent its whole pipeline. Only then does it read its error.
-func DiscardRest(socket io.Reader) {
-	began := time.Now()
-	for heardAt := began; time.Since(began) < restPatience; {
-		isSilent := time.Since(heardAt) >= restSilence
-		switch {
-		case Discard(socket):
-			heardAt = time.Now()
-		case isSilent:
-			return
-		default:
-			time.Sleep(time.Millisecond)
+// DiscardRest drops all further input, since the peer reads its error only once it has sent its whole pipeline.
+// The socket's reads must not be hurried. The result follows the last write, and closes the socket once the peer has.
+func DiscardRest(socket net.Conn) (hangUp func()) {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for socket.SetReadDeadline(time.Time{}) == nil { // A deadline may be meant for the former reader.
+			if _, err := io.Copy(io.Discard, socket); !errors.Is(err, os.ErrDeadlineExceeded) {
+				return
+			}
 		}
+	}()
+	return func() {
+		if half, ok := socket.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite() // If it is broken, reading fails too.
+		}
+		select {
+		case <-ended:
+		case <-time.After(restPatience):
+		}
+		_ = socket.Close()
+		<-ended
 	}
 }
