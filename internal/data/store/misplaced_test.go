@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -203,4 +204,14 @@ func TestDamageToAWriteAheadLogDoesNotOutlastTheScrubsRest(t *testing.T) {
 
 	options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 	start(t, options).expectSaved(d.data)
+}
+
+func TestDamageIsNotPassedOnFromAFileOfAnEarlierRelease(t *testing.T) {
+	w := startTwins(t)
+	must(t, os.Remove(strings.TrimSuffix(w.newer, tableSuffix)+".sums"))
+	content, err := os.ReadFile(w.newer)
+	must(t, err)
+	content[len(content)/2] ^= 1
+	must(t, os.WriteFile(w.newer, content, 0o600))
+	expectDamage(t, w.failures, func() { _ = w.WriteBackup(w.ctx, io.Discard, backup.Place{}, noHead) })
 }

@@ -12,7 +12,7 @@ func init() {
 			{"store.Store.makeImage", `state.gatherer.flush,`, `state.db.Flush, state.gatherer.flush,`},
 			{"store.Store.makeImage", "state.db.Flush,\n", "\n"},
 		}},
-		{"image/sender_verifies_blocks", "store.TestDamageIsNotPassedOn", unitTest, []patch{
+		{"image/sender_verifies_blocks", "store.TestDamageIsNotPassedOnFromAFileOfAnEarlierRelease", unitTest, []patch{
 			{"store.Store.verifyAhead", `file.path`, `file.path[:0]`},
 		}},
 		{"image/receiver_verifies_blocks", badFiles, unitTest, []patch{
