@@ -5,6 +5,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // moveDueJobs makes the calls that Bull makes for each delayed job that is due. Bull takes up to 1,000 at once.
@@ -27,15 +29,25 @@ for _, id in ipairs(due) do
 end
 return redis.call('LLEN', KEYS[2])`) + " 3 bull:q:delayed bull:q:wait bull:q:priority"
 
-func TestAScriptMovesAThousandDelayedJobs(t *testing.T) {
-	for _, job := range []struct{ size, priority int }{{2, 0}, {20_000, 0}, {5000, 3}} {
-		n := newRevisedNode(t)
-		for id := 1_000_000; id < 1_001_000; id++ {
-			n.do(fmt.Sprintf("HSET bull:q:%d data %s priority %d delay 5000", id, strings.Repeat("x", job.size), job.priority))
-			n.do(fmt.Sprintf("ZADD bull:q:delayed %d %d", id, id))
-		}
-		expectStart(t, n.underestimated(moveDueJobs), ":1000")
+func moveAThousandJobs(t *testing.T, size, priority int) {
+	n := newRevisedNode(t)
+	for id := 1_000_000; id < 1_001_000; id++ {
+		n.do(fmt.Sprintf("HSET bull:q:%d data %s priority %d delay 5000", id, strings.Repeat("x", size), priority))
+		n.do(fmt.Sprintf("ZADD bull:q:delayed %d %d", id, id))
 	}
+	expectStart(t, n.underestimated(moveDueJobs), ":1000")
+}
+
+func TestAScriptMovesAThousandDelayedJobs(t *testing.T) {
+	moveAThousandJobs(t, 2, 0)
+	moveAThousandJobs(t, 20_000, 0)
+	moveAThousandJobs(t, 5000, 3)
+}
+
+func TestAScriptMovesAThousandLargeJobs(t *testing.T) {
+	knownbug.Shows(t, "bull-cannot-move-many-large-jobs", "the script is too much work", func(t *testing.T) {
+		moveAThousandJobs(t, 30_000, 0)
+	})
 }
 
 func TestAScriptOnManyJobsIsStillBounded(t *testing.T) {
