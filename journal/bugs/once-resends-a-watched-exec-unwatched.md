@@ -10,4 +10,17 @@ Found by the review that listed the bugs of c38c3840, on real processes.
 
 **Test.** `server.TestAWatchedExecThatIsSentAgainElsewhereNeverRunsUnwatched` resends on another connection, and is expected to fail.
 
-**What is left.** No server can mend this with these commands, since the first copy never left its node. The token would have to come with `WATCH`. [The manual](../../docs/commands.md#sending-a-watched-transaction-again) gives a safe way to resend.
+**Attempts that failed.** The first two were built, and run on three real nodes. A client watches a key, its node crashes or its connection ends, and the key changes. Then a transaction on that key comes to another node, with `ONCE` and no `WATCH`.
+
+| attempt | result |
+|---|---|
+| Reply null to an unwatched `ONCE token EXEC` whose token is new. | It stops the copy, and every ordinary `ONCE token EXEC` too. A new word for "this has no watch" would bring those back only for programs that are rewritten. |
+| Stop an unwatched `EXEC` that names a changed key of a watch which the log still holds. | After a crash it stops the copy. It also stopped ordinary transactions with new tokens, 3 and 6 s later, and would until the watch expires, after over 2 minutes. If only the connection ended, the watch is released, and the copy runs. |
+| Send the token with `WATCH`. | Not built. It helps only programs that are changed to do so, and those can already settle the token. To demand it would refuse every watched `ONCE token EXEC` that the manual allows. |
+
+**Why no server can mend it for today's programs.** Take two runs in which a client's `WATCH` succeeds, its transaction is lost before any surviving node has it, and the key changes.
+In one, the client resends `MULTI`, the steps and `ONCE t EXEC` elsewhere. In the other it gives up, and another client sends an ordinary transaction with the same steps, under a new token `t`.
+The cluster has never seen `t` in either run, and all else that it has seen is the same. The manual promises that the second runs, so the first runs too.
+To refuse it only once does not help: after `TRYAGAIN` or `UNKNOWN` both clients send the same again, and after any other reply the ordinary client's write has failed.
+
+[The manual](../../docs/commands.md#sending-a-watched-transaction-again) says that such a copy is unwatched, and gives a safe way to resend.
