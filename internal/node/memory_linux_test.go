@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -66,9 +67,30 @@ func TestACrashLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several hundred megabytes")
 	}
-	knownbug.MayShow(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
-		shrinkAfterWrites(t, func(c *cluster, name string) { c.kill(name) })
+	knownbug.Shows(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
+		shrinkAfterWrites(t, func(c *cluster, name string) {
+			c.fillWriteBuffer(name)
+			c.kill(name)
+		})
 	})
+}
+
+// fillWriteBuffer writes until one write buffer of the log is nearly full, which the size of its file shows.
+func (c *cluster) fillWriteBuffer(name string) {
+	for range 128 {
+		files, err := filepath.Glob(filepath.Join(c.path(name), "data", "log", "*.log"))
+		c.check(err)
+		if len(files) == 0 {
+			c.Fatal("the log has no write-ahead files")
+		}
+		for _, file := range files {
+			if info, err := os.Stat(file); err == nil && info.Size() > 56<<20 {
+				return
+			}
+		}
+		c.expect(name, "OK", "SET", 0, strings.Repeat("v", 1<<20))
+	}
+	c.Skip("this disk is too small for write buffers of the full size")
 }
 
 func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) {

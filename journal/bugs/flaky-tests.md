@@ -91,7 +91,8 @@ A change that moves the simulator's draws can still fail that test in another wa
 
 The stock clients' tests excuse refused reads only if their own process has stood still. We tried also excusing them when another node answered a `PING` 50 ms late.
 A second reader pointed out that this excuses a stall that Perch itself causes, so it was taken out, and `TestAStarvedNodeFailsNoTestOfStockClients` is still expected to fail.
-So was an excuse for a write that applied twice after a client's own process had stalled. [The CI](../ci.md) gives these tests cores of their own.
+It keeps a second node stopped until a read has failed, and takes no stall of its own process for an excuse, so it fails every time.
+Also taken out was an excuse for a write that applied twice after a client's own process had stalled. [The CI](../ci.md) gives these tests cores of their own.
 
 ## Eight copies at once
 `TestAnOldDiskThatWentOnAloneStopsForGood` failed CI at 18a8f9c: it ran a command before a node that it had started was listening. The harness now waits for every node that it starts.

@@ -22,9 +22,9 @@ Leave half of a node's cores idle, as [operations.md](../../docs/operations.md) 
 [Gaps between costly commands](../log-order.md) have since been added. Five runs with them lost no lease, against two of eight before. That is too few to call it fixed.
 
 **The tests.** `sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes` and `sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick` run on simulated time, and fail under the mutants `work/*wide*`.
-The simulator has no scheduler and no collector, so it cannot show what stays open. `abuse.TestWritesOfManyKeysTakeNoLease` may. It would starve other tests, so it runs only on request:
+The simulator has no scheduler and no collector, so it cannot show what stays open. `abuse.TestWritesOfManyKeysTakeNoLease` does, and is expected to fail. It confines the nodes and both users to one core, and floods up to 20 new clusters until one loses a lease. It would starve other tests, so it runs only on request:
 
-    taskset -c 0-2 go test ./internal/lab/abuse -v -abuse 10s -run TestWritesOfManyKeysTakeNoLease
+    go test ./internal/lab/abuse -v -abuse 10s -run TestWritesOfManyKeysTakeNoLease
 
 **The cost.** On those three cores the offender got about 100 writes through, where it had about 130. A user's first such write in about 40 s cannot overlap with its second.
 If a node pauses while its lease is longer, writes wait up to 300 ms more for it.

@@ -22,7 +22,7 @@ In the simulator, every other node now has room for only a few tokens.
 A clean stop has up to two write buffers more to write. A node that cannot read its scratch file, or finds it damaged, exits.
 
 **Still open.** If the node crashed, or stopped on a nearly full disk, the next start still reads its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB.
-`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. Stop a node cleanly before you lower its memory.
+`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. It kills the node only once one buffer of the log holds 56 MiB. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. Stop a node cleanly before you lower its memory.
 We tried two ways round that, and kept neither.
 - Giving memory back to the system after each of the two databases has opened. The start still took 162 to 178 MiB in three runs.
 - Write buffers of at most 16 MiB, in place of 64. The start then took 91 to 110 MiB, and `BenchmarkStore` with 5 million keys was no slower, in two runs of each on a busy machine.

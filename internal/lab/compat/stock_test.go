@@ -46,6 +46,7 @@ type stage struct {
 	job     job
 	drivers []*driver
 	down    string // a node that cannot be asked anything
+	spared  bool   // it takes its own process never to stand still
 }
 
 // newStage gives the clients their own region's sentinels first, as the page says.
@@ -146,7 +147,7 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		names := <-found
 		stall := longestStall()
 		s.Logf("the test stood still for up to %v, and these nodes left their lists: %v", stall, names)
-		if stall < starved {
+		if stall < starved || s.spared {
 			return nil
 		}
 		return names
@@ -390,30 +391,33 @@ func TestStockClientsWithOneNodeInTheirRegion(t *testing.T) {
 	s.finish()
 }
 
-// starvingFaults stops the other nodes in turn too, as a busy machine may.
+// starvingFaults also stops another node, as a busy machine may, until a read has failed.
 type starvingFaults struct {
 	faults
-	starved []string
+	stage   *stage
+	starved string
 }
 
 func (f starvingFaults) Terminate(node string) error {
-	err := f.faults.Terminate(node)
-	for _, other := range f.starved {
-		err = errors.Join(err, f.Pause(other))
-		time.Sleep(3 * time.Second)
-		err = errors.Join(err, f.Resume(other))
-		time.Sleep(2 * time.Second)
+	from := time.Now()
+	err := errors.Join(f.faults.Terminate(node), f.Pause(f.starved))
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if _, failed := f.stage.drivers[0].since(from, "read"); len(failed) > 0 {
+			break
+		}
 	}
-	return err
+	return errors.Join(err, f.Resume(f.starved))
 }
 
 // The stock clients' tests take it for Perch's fault if the machine starves a node and spares their own process.
 func TestAStarvedNodeFailsNoTestOfStockClients(t *testing.T) {
 	skipIfShort(t)
-	knownbug.MayShow(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
+	knownbug.Shows(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
 		cluster, _ := startCluster(t, 80, "use", "usw", "euw")
 		standIns := []string{"usw-1", "euw-1"}
-		s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
+		s := newStage(t, cluster, cluster.Config(), lightJob())
+		s.faults = starvingFaults{cluster, s, standIns[0]}
+		s.spared = true
 		s.drivers = startDrivers(t, s.job, "go-redis")
 		s.awaitClientsAt("use-1")
 		s.stopAndReturn(standIns...)

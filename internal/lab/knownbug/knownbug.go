@@ -32,33 +32,9 @@ const variable = "PERCH_KNOWN_BUGS"
 // So it fails once the bug is gone, and also if body starts to fail for another reason.
 func Shows(t *testing.T, bug, symptom string, body func(*testing.T)) {
 	t.Helper()
-	if play(t, bug, symptom, body) == passed {
-		t.Errorf("the bug %s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", bug)
-	}
-}
-
-// MayShow is like Shows, for a bug that shows only by chance. It also passes if body does.
-func MayShow(t *testing.T, bug, symptom string, body func(*testing.T)) {
-	t.Helper()
-	if play(t, bug, symptom, body) == passed {
-		t.Logf("the open bug %s did not show this time", bug)
-	}
-}
-
-type outcome int
-
-const (
-	passed outcome = iota
-	showed
-	ranInPlace
-)
-
-// play runs t again in a child process, in which it calls body.
-func play(t *testing.T, bug, symptom string, body func(*testing.T)) outcome {
-	t.Helper()
 	if os.Getenv(variable) == "fail" {
 		body(t)
-		return ranInPlace
+		return
 	}
 	child := exec.Command(os.Args[0], arguments(t)...)
 	child.Env = append(os.Environ(), variable+"=fail")
@@ -70,14 +46,13 @@ func play(t *testing.T, bug, symptom string, body func(*testing.T)) outcome {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of the open bug %s was skipped:\n%s", bug, output)
 	case err == nil:
-		return passed
+		t.Fatalf("the bug %s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", bug)
 	case !errors.As(err, &exit):
 		t.Fatalf("cannot run the test of %s: %v", bug, err)
 	case !regexp.MustCompile(symptom).Match(output):
 		t.Fatalf("the test of %s failed, but not with %q:\n%s", bug, symptom, output)
 	}
 	t.Logf("the open bug %s shows, as expected:\n%s", bug, output)
-	return showed
 }
 
 // arguments are the flags with which this test binary runs t alone.

@@ -3,7 +3,6 @@ package knownbug
 import (
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 )
 
@@ -14,25 +13,19 @@ var bodies = map[string]func(*testing.T){
 	"passes":          func(*testing.T) {},
 }
 
-// TestMarked is the subject of TestVerdicts, which chooses its mark and its body.
+// TestMarked is the subject of TestVerdicts, which chooses its body.
 func TestMarked(t *testing.T) {
-	mark, body, ok := strings.Cut(os.Getenv("MARKED"), ":")
-	if !ok {
-		return
+	if body := bodies[os.Getenv("MARKED")]; body != nil {
+		Shows(t, "example", "stale read", body)
 	}
-	marks := map[string]func(*testing.T, string, string, func(*testing.T)){"Shows": Shows, "MayShow": MayShow}
-	marks[mark](t, "example", "stale read", bodies[body])
 }
 
 func TestVerdicts(t *testing.T) {
 	for marked, want := range map[string]bool{
-		"Shows:fails":             true,
-		"Shows:crashes":           true,
-		"Shows:fails otherwise":   false,
-		"Shows:passes":            false,
-		"MayShow:fails":           true,
-		"MayShow:fails otherwise": false,
-		"MayShow:passes":          true,
+		"fails":           true,
+		"crashes":         true,
+		"fails otherwise": false,
+		"passes":          false,
 	} {
 		child := exec.Command(os.Args[0], "-test.run=^TestMarked$")
 		child.Env = append(os.Environ(), "MARKED="+marked, variable+"=")

@@ -55,7 +55,7 @@ func TestGoodClocksAreNeverBlamedOnLopsidedLinks(t *testing.T) {
 // Every way to c is slower than the way back, so every route puts its clock about 13 ms ahead.
 func TestGoodClocksAreTrustedWhereAllLinksLeanAlike(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, "lopsided-links-pass-for-bad-clocks", "too slow: ", func(t *testing.T) {
+	knownbug.Shows(t, "lopsided-links-pass-for-bad-clocks", "too slow: ", func(t *testing.T) {
 		playHot(t, Options{Geography: "random-85", MaxClockOffset: ms}, 1, func(c *trial) Figures {
 			return c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
 		})
