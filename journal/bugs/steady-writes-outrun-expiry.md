@@ -45,4 +45,6 @@ In the last row the cores were full, so the faster pace was mostly off and the b
 is on its way before the brake comes on. A costly command of the same user may wait in line behind the slowed writes. The search runs on the leader's loop, in steps of at most 1 MiB. Very many keys that fall due together [are still late](late-answers.md).
 
 **Tests.** `sim.TestExpiryKeepsUpWithSteadyWrites` and `TestWritersThatOutrunExpiryAreSlowed`, with a mutant each for the pace, the brake and the way past it for a lock.
+They run at the newest level. At its time and the clock bound, a lock must be absent at every node, and a rival must get it. A lock that nobody asks for must be removed within 1 s,
+or 2 s where the leader's window is fixed so that the brake comes on. In five seeds that took up to 0.45 s and 1.6 s.
 `sim.TestManyKeysThatFallDueTogetherEndWithinASecond` was expected to fail, and now passes. The guard for leases has no test but the runs above.

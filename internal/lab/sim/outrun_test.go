@@ -12,25 +12,28 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// An expiryRace has a cache write keys that last a second, while locks of a second are taken.
+// An expiryRace has a cache write keys that last a second, while locks of a second are taken. A lock that
+// somebody asks for must be free at its time, however far behind expiry is. The others show how far that is.
 type expiryRace struct {
 	*attack
-	writers []*Node
+	writers     []*Node
+	connections uint64 // that locks have used
 
 	keys   int
-	locks  map[string]time.Duration // when each that is still held is due
-	lateBy []time.Duration          // of those that have ended, in order
+	locks  map[string]time.Duration // when each is due that nobody asks for, and that is still stored
+	lateBy []time.Duration          // of those that the leader has removed, in order
 }
 
 func playExpiryRace(t *testing.T, writers int, tuning replica.Tuning, script func(*expiryRace)) {
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Tuning: tuning, Trace: trace}, func(w *World) {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Newest: true, Tuning: tuning, Trace: trace}, func(w *World) {
 			w.cast()
 			race := &expiryRace{attack: &attack{World: w, answers: map[string]int{}}, writers: w.Nodes()[:writers], locks: map[string]time.Duration{}}
 			before := w.Counters()
 			script(race)
-			t.Logf("%d keys were offered, with the answers %v; locks were late by %v", race.keys, race.answers, race.lateBy)
+			race.await()
+			t.Logf("%d keys were offered, with the answers %v; idle locks were removed late by %v", race.keys, race.answers, race.lateBy)
 			if lapses := w.Counters().LeaseLapses - before.LeaseLapses; lapses > 0 {
 				w.Failf("too slow: %d leases lapsed", lapses)
 			}
@@ -52,22 +55,48 @@ func (r *expiryRace) run(bytesPerSecond int, length time.Duration) {
 			r.send(n, 1, transaction(steps...)...)
 		}
 		if i%int(time.Second/step) == 0 {
-			r.lock(fmt.Sprint("lock:", r.keys))
+			r.takeLocks()
 		}
 		r.Run(step)
 		r.noteEndedLocks()
 	}
 }
 
-// lock is by the same user and at the same node as the flood, which must not keep it waiting.
-func (r *expiryRace) lock(key string) {
+func (r *expiryRace) takeLocks() {
+	const clockBound = 50 * ms
+	idle, read, wanted := fmt.Sprint("idle:", r.keys), fmt.Sprint("read:", r.keys), fmt.Sprint("wanted:", r.keys)
+	due := r.Now() + time.Second
+	r.lock(r.writers[0], idle, func() { r.locks[idle] = due })
+	r.lock(r.writers[0], read, func() {})
+	r.lock(r.writers[0], wanted, func() {})
+
+	r.open += 1 + len(r.Nodes())
+	r.After(time.Second+clockBound, func() {
+		r.lock(pick(r.World, r.Nodes()...), wanted, func() { r.open-- })
+		for _, n := range r.Nodes() {
+			n.send("EXISTS", read).Then(func(request *Request) {
+				r.open--
+				if request.Reply != ":0\r\n" {
+					r.Failf("wrong answer: a lock has outlasted its time: %v", request)
+				}
+			})
+		}
+	})
+}
+
+// lock is by the same user as the flood, which must not keep it waiting.
+func (r *expiryRace) lock(n *Node, key string, taken func()) {
 	asked := r.Now()
-	r.writers[0].SendAs(offender, 2, []string{"SET", key, "me", "PX", "1000"}, func(_ []byte, err error) {
+	r.connections++
+	n.SendAs(offender, 1+r.connections, []string{"SET", key, "me", "NX", "PX", "1000"}, func(reply []byte, err error) {
 		if err != nil {
 			r.Failf("no progress: a lock was refused: %v", err)
 		}
+		if string(reply) != "+OK\r\n" {
+			r.Failf("wrong answer: %s has outlasted its time: %q", key, reply)
+		}
 		r.atMost("taking a lock", r.Now()-asked, 450*ms)
-		r.locks[key] = asked + time.Second
+		taken()
 	})
 }
 
@@ -87,7 +116,7 @@ func (r *expiryRace) drain() {
 	}
 }
 
-// worst counts the locks that are still held too.
+// worst counts the locks that are still stored too.
 func (r *expiryRace) worst() time.Duration {
 	worst := slices.Max(append(r.lateBy, 0))
 	for _, due := range r.locks {
@@ -100,7 +129,7 @@ func (r *expiryRace) worst() time.Duration {
 func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
 	playExpiryRace(t, 1, replica.Tuning{}, func(r *expiryRace) {
 		r.run(6<<20, 8*time.Second)
-		r.atMost("a lock's overrun", r.worst(), time.Second)
+		r.atMost("the delay in removing an idle lock", r.worst(), time.Second)
 		if r.await(); r.answers["TRYAGAIN"] > 0 {
 			r.Failf("no progress: writes were refused: %v", r.answers)
 		}
@@ -114,7 +143,7 @@ func TestExpiryKeepsUpWithWritersThatOutrunItsLeastWindow(t *testing.T) {
 	playExpiryRace(t, 3, replica.Tuning{}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
 		r.drain()
-		r.atMost("a lock's overrun", r.worst(), 2400*ms)
+		r.atMost("the delay in removing an idle lock", r.worst(), time.Second)
 		if r.await(); r.answers["TRYAGAIN"] > 0 {
 			r.Failf("no progress: writes were refused: %v", r.answers)
 		}
@@ -129,7 +158,7 @@ func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
 	playExpiryRace(t, 3, replica.Tuning{FixedChoreWindow: true}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
 		r.drain()
-		r.atMost("a lock's overrun", r.worst(), 2400*ms)
+		r.atMost("the delay in removing an idle lock", r.worst(), 2*time.Second) // Writers are slowed only once that is over a second.
 		r.expect("TRYAGAIN")
 		clear(r.answers)
 		r.run(1<<20, time.Second)

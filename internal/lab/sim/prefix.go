@@ -90,6 +90,11 @@ func pastOf(log []history.Entry, matters func(history.Entry) bool) (*past, error
 		} else if !matters(e) {
 			continue
 		}
+		if e.Args[0] == "EXPIRED" { // The writes that gave the other keys their deadlines may not have been replayed.
+			e.Args = append([]string{"EXPIRED"}, where(changed, func(key string) bool {
+				return matters(history.Entry{Args: []string{"EXPIRED", key}})
+			})...)
+		}
 		consumer.Position = e.Position - 1
 		if err := consumer.Apply(e); err != nil {
 			return nil, err
