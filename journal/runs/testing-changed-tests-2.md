@@ -66,6 +66,13 @@ The bad sector is now there from the start, for whoever opens the file without o
 | the Go client's pop | Its time-out is 10 s in place of 4, and the pop still outlasts that by 0.5 s. | Not run under pauses. By reading, it bears one of 9 s. |
 | asynq | None. It shows that the default time-outs work. | |
 
+**Limits that are strict again.**
+
+- The scenarios of expiry [demand that a lock is free at its time](../bugs/steady-writes-outrun-expiry.md).
+- No command of an attack may keep any node's applier for over 1.5 s, with its waits for the disk. One that misses 2,000 keys takes 1.2 s, so the 50 ms of a loop's turn cannot be demanded of it.
+- If the leader moves in a trial of `TestR25CachesDelayNoWrite`, the comparison is made again, with its usual 3 ms.
+- Each key of a cached `MGET` has only its own parent's excuse for a wrong clock.
+
 **Guards.** `R14/former_disk_raises_no_alarm` has a scenario again, `TestR14RecoverTrustsADiskWhoseCheckpointTrailsAPeers`. It takes the voter's checkpoint further back than its peer's.
 Two more scenarios passed without their guards, and were dropped:
 

@@ -34,6 +34,10 @@ func (c *trial) lendEveryKey() {
 		c.NewChild(n)
 	}
 	tick()
+	c.awaitCaches()
+}
+
+func (c *trial) awaitCaches() {
 	c.Run(4 * time.Second)
 	c.mark()
 	for _, child := range c.children {
@@ -78,29 +82,46 @@ func TestR25CachesDelayNoWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runTrials(t, options, func(c *trial) Figures {
 				c.lendEveryKey()
-				withheld, tags := c.withheld(), c.leader.takenBack()
-				c.children[c.aResponder().index].Pause()
-				cached := c.measureWrites(2 * time.Second)
-				if tags = c.leader.takenBack() - tags; tags < 590 {
-					c.Failf("only %d of 600 writes were to lent keys", tags)
+				cached := c.compareWritesWithAndWithoutCaches()
+				if c.leaderChanges() > 0 {
+					c.children = nil
+					for _, n := range c.nodes {
+						c.NewChild(n)
+					}
+					c.awaitCaches()
+					cached = c.compareWritesWithAndWithoutCaches()
 				}
-				if waited := c.withheld() - withheld; waited > 0 {
-					c.Failf("too slow: %d receipts waited", waited)
+				if c.leaderChanges() > 0 {
+					c.Failf("too slow: the leader has moved again")
 				}
-				c.children[c.leader.index].mustHit(100)
-
-				c.stopChildren() // Stop times go on for a while.
-				c.Run(100 * ms)
-				limit := c.measureWrites(time.Second).WriteP99 + 3*ms
-				if c.leaderChanges() > 0 { // Skewed clocks have moved it to a better place, so the two cannot be compared.
-					limit = c.Floor(c.nodes) + 35*ms
-				}
-				c.atMost("write p99 with caches", cached.WriteP99, limit)
 				c.load.Stop()
 				return cached
 			})
 		})
 	}
+}
+
+// compareWritesWithAndWithoutCaches stops the caches. Its limit is loose if the leader moves meanwhile, so it must then be repeated.
+func (c *trial) compareWritesWithAndWithoutCaches() Figures {
+	withheld, tags := c.withheld(), c.leader.takenBack()
+	c.children[c.aResponder().index].Pause()
+	cached := c.measureWrites(2 * time.Second)
+	if tags = c.leader.takenBack() - tags; tags < 590 {
+		c.Failf("only %d of 600 writes were to lent keys", tags)
+	}
+	if waited := c.withheld() - withheld; waited > 0 {
+		c.Failf("too slow: %d receipts waited", waited)
+	}
+	c.children[c.leader.index].mustHit(100)
+
+	c.stopChildren() // Stop times go on for a while.
+	c.Run(100 * ms)
+	limit := c.measureWrites(time.Second).WriteP99 + 3*ms
+	if c.leaderChanges() > 0 { // Skewed clocks have moved it to a better place, so the two cannot be compared.
+		limit = c.Floor(c.nodes) + 35*ms
+	}
+	c.atMost("write p99 with caches", cached.WriteP99, limit)
+	return cached
 }
 
 // This is promise 5, with the limits of TestLeaderStops.

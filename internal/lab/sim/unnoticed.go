@@ -371,7 +371,12 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 		}
 		return part
 	}
-	for _, part := range splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return}) {
+	for i, part := range splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return}) {
+		if len(r.parents) > 1 { // Each key of a cached MGET has only the excuse of its own parent.
+			hit := *r
+			hit.node, hit.parents = r.parents[i], nil
+			excess = min(c.excess(&hit), stampLife)
+		}
 		if part.Args[0] != "EXISTS" || len(part.Args) == 2 {
 			alone = append(alone, backdated(part))
 			continue

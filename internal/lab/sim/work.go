@@ -90,7 +90,12 @@ type watchedOp struct {
 func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
 	if p := o.node.process; p != nil {
 		p.applier.isInCommand = true
-		defer func() { p.applier.isInCommand = false }()
+		w := p.world
+		began := w.now + p.applier.owed
+		defer func() {
+			p.applier.isInCommand = false
+			w.longestCommand = max(w.longestCommand, w.now+p.applier.owed-began)
+		}()
 	}
 	result, changes := o.Op.Apply(slot, wantReply, changes)
 	o.node.spend(result.Work)

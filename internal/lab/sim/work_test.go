@@ -46,6 +46,7 @@ func playAttack(t *testing.T, seed uint64, prepare, commit func(*attack)) {
 			w.Run(warmUp)
 			start, before := w.Now(), w.Counters()
 			clear(a.answers)
+			w.longestCommand = 0
 			commit(a)
 			a.await()
 			w.Run(time.Second)
@@ -53,7 +54,7 @@ func playAttack(t *testing.T, seed uint64, prepare, commit func(*attack)) {
 			load.Stop()
 
 			figures := load.Measure(start, end, w.Nodes()...)
-			t.Logf("longest turn of a loop: %v; victim: %v; offender: %v", w.longestWork, figures, a.answers)
+			t.Logf("longest turn of a loop: %v; longest command: %v; victim: %v; offender: %v", w.longestWork, w.longestCommand, figures, a.answers)
 			w.atMost("the longest turn of a loop", w.longestWork, 50*ms)
 			if lapses := w.Counters().LeaseLapses - before.LeaseLapses; lapses > 0 {
 				w.Failf("too slow: %d leases lapsed", lapses)
@@ -62,6 +63,7 @@ func playAttack(t *testing.T, seed uint64, prepare, commit func(*attack)) {
 				w.Failf("no progress: the other user had %v", figures)
 			}
 			w.atMost("the other user's slowest write", figures.WriteMax, 1500*ms)
+			w.atMost("the longest command at any node, with its waits for the disk", w.longestCommand, 1500*ms)
 		})
 	})
 }

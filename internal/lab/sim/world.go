@@ -134,6 +134,7 @@ type World struct {
 	operators operators
 
 	longestWork    time.Duration // that any flush, or any step of an applier, has spent on commands
+	longestCommand time.Duration // that one has kept an applier, with its waits for the disk
 	unrecorded     bool          // some writes are not among the requests
 	earlierRelease bool          // copies of disks are as that left them, and the script may add a removed name again
 	forked         bool          // the script has forced a fork
