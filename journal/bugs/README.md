@@ -407,6 +407,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Tests and checkers
 
+- [The README's tests took 16 GB of memory](readme-tests-take-16-gb-of-memory.md)
 - [The simulator excused more stale reads than the documents admit](simulator-excuses-clocks.md)
 - [`perch verify` could pass a voter whose log lacked the last entries](verify-passes-a-short-log.md)
 - [Tests had been eased after they failed](weakened-tests.md)

@@ -139,7 +139,7 @@ A blocked read got new time only from its first move, or from a probe that was a
 `TestLibrariesThatNeedNotifications/rueidis_and_valkey-go` was again killed at 120 s in the `readme` lane, at 0fd26006. This time the log shows that what was killed was `go build`, with a cold cache, on four full cores. That is probably the earlier failure's cause too.
 `TestLibrariesThatNeedScripts` failed likewise, and `TestGoClient` beside them, among many takeovers. That last failure is not traced. `.ci/install` now compiles those libraries before any test starts.
 
-In that run `TestNoCommandCausesAPanicOrAMalformedReply` refused [the `0` of a settled token](reused-token-shifts-later-replies.md), which `blackbox` relies on. It now accepts that one reply. That change has had no second reader.
+In that run `TestNoCommandCausesAPanicOrAMalformedReply` refused [the `0` of a settled token](reused-token-shifts-later-replies.md), which `blackbox` relies on. It now accepts that one reply and, on a second reader's advice, only under a token that may have been used.
 
 ## An operator who gave up
 Seed 53 of `TestSeedsWithSessions` made no progress. A removed reader stopped just as `perch recover` sealed it, which cost the command 7 s of time-outs. The simulated operator interrupted it after 10 s, and never ran it again, as every status advised.

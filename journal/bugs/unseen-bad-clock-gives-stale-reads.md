@@ -11,8 +11,10 @@ Found by a test of c38c3840 by someone who did not write it.
 **Fix.** A write's origin keeps the reply until the stop time has passed on the slowest clock that it has measured (`replica/lingering.go`). The write is released and runs as before, so no read waits.
 The status names a clock that seems over 2 ms outside its bound to most voters, once witnesses have been allowed for. With right clocks, that named one node on 1 of 60 random geographies.
 
-**Not built.** A wait for the whole margin would also cover a clock that a lopsided link hides. It adds 15 ms to every stamped write on `kestrel`, whatever the clocks.
+**What a lopsided link still hides.** On 40 simulated random geographies, with a bound of 1 ms and one clock 10 ms out, 3 runs had a read that missed an acknowledged write. Without the fix, 7 had.
+The mean of all witnesses' routes gave 6. The slowest route gave 2, and missed two more targets of speed. A wait for the whole margin was not built. It adds 15 ms to every stamped write on `kestrel`, whatever the clocks.
 
 **Test.** `sim.TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite`, its twin for R17, and the mutants `R9/reply_*`. On real processes, 0 of 1,386 reads were stale.
 
 **Cost.** Nothing where clocks seem within their bound. Elsewhere a stamped write's reply waits for the seeming excess and 2 ms, and at most 4 ms and a tenth of the longest round trip. Lopsided links cost that too.
+On `random-9`, write p99 is now 87 ms over the floor, where the target is 80. `TestATightBoundServesRandomGeographies` allows 90 there.

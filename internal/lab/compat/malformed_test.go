@@ -47,10 +47,17 @@ func (g *generator) oddCommand() []string {
 	return command
 }
 
-// underToken gives some commands one of a round's few tokens.
+const unusedToken = "unused-"
+
+var unusedTokens atomic.Int64
+
+// underToken gives some commands one of a round's few tokens, and some a token of their own.
 func (g *generator) underToken(round int, command []string) []string {
-	if g.IntN(2) == 0 {
+	switch g.IntN(6) {
+	case 0, 1:
 		return command
+	case 2:
+		return append([]string{"ONCE", fmt.Sprint(unusedToken, unusedTokens.Add(1))}, command...)
 	}
 	return append([]string{"ONCE", fmt.Sprint(round/2, "-", g.IntN(3))}, command...)
 }
@@ -99,7 +106,7 @@ func judgeForm(commands [][]string, replies []reply, kinds string) error {
 			queued = 0
 		case r.head == "+QUEUED":
 			queued++
-		case command[0] == "ONCE" && r.head == ":0": // An EXEC gets this if its token is settled.
+		case command[0] == "ONCE" && r.head == ":0" && !strings.HasPrefix(command[1], unusedToken): // An EXEC gets this if its token is settled.
 		case command[len(command)-1] == "EXEC" && !r.failed() && !slices.Contains([]string{"_", "*-1", fmt.Sprint("*", queued)}, r.head):
 			return errors.New("an EXEC lacks one reply for each step")
 		}

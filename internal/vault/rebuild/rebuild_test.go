@@ -100,6 +100,7 @@ func TestScheduledBackupsWithoutReceiptsRestoreWhole(t *testing.T) {
 	}
 	v.expect(kv.Limit{Position: new(uint64(3))}, "before.perch")
 	v.expectChoice()
+	v.expect(kv.Limit{Time: v.catalog.Segments[len(v.catalog.Segments)-1].Time}, "end.perch")
 }
 
 func TestTheDateOfAFullBackupWithNoReceiptIsNotTrusted(t *testing.T) {
