@@ -64,7 +64,8 @@ func TestAHandBackSparesALibraryWhoseFollowersAllHaveNames(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.RequestHome()
 		time.Sleep(time.Second)
-		if !s.writes(plain) || !s.writes(plain) || s.masterOf("use") != "use-1" {
+		during, after := s.writes(plain), s.writes(plain)
+		if !during || !after || s.masterOf("use") != "use-1" {
 			t.Errorf("the master is %s, or the connection was closed", s.masterOf("use"))
 		}
 	})
