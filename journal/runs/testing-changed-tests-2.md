@@ -69,6 +69,7 @@ The bad sector is now there from the start, for whoever opens the file without o
 **Limits that are strict again.**
 
 - The scenarios of expiry [demand that a lock is free at its time](../bugs/steady-writes-outrun-expiry.md).
+  They now take 16 locks a second, some at other nodes, and `expiry/lets_a_lock_pass` fails one of them in each of six seeds.
 - No command of an attack may keep any node's applier for over 1.5 s, with its waits for the disk. One that misses 2,000 keys takes 1.2 s, so the 50 ms of a loop's turn cannot be demanded of it.
 - If the leader moves in a trial of `TestR25CachesDelayNoWrite`, the comparison is made again, with its usual 3 ms.
 - Each key of a cached `MGET` has only its own parent's excuse for a wrong clock.
@@ -79,4 +80,4 @@ Two more scenarios passed without their guards, and were dropped:
 - `expiry/lets_a_lock_pass`, with 20 locks a second in place of one. None took over 450 ms either way.
 - `work/pause_between_commands`, with a costly transaction from each of 16 users at once. The longest turn was 31 ms either way.
 
-We did not try `R20/check_of_one_key_too` or `R14/stage_overwrites_nothing`.
+`R20/check_of_one_key_too` survives its old test, `server.TestReadsOfOnePacketTakeEffectInOrder`, so it stays with that of the gate. We did not try `R14/stage_overwrites_nothing`.

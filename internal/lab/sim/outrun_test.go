@@ -54,7 +54,7 @@ func (r *expiryRace) run(bytesPerSecond int, length time.Duration) {
 			}
 			r.send(n, 1, transaction(steps...)...)
 		}
-		if i%int(time.Second/step) == 0 {
+		if i%int(250*ms/step) == 0 {
 			r.takeLocks()
 		}
 		r.Run(step)

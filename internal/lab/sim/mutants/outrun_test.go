@@ -10,7 +10,7 @@ func init() {
 		{"expiry/slows_writers", "sim.TestWritersThatOutrunExpiryAreSlowed", lateOrUnchecked, []patch{
 			{"expiry.Brake.Review", `late > promise`, `late > promise && false`},
 		}},
-		{"expiry/lets_a_lock_pass", "expiry.TestSomeWritesGoOnThoughNoKeyEnds", unitTest, []patch{
+		{"expiry/lets_a_lock_pass", "sim.TestWritersThatOutrunExpiryAreSlowed", stall, []patch{
 			{"expiry.Brake.Holds", `!isLone`, `true`},
 		}},
 	}...)
