@@ -25,8 +25,23 @@ So does a side whose forgetful process has itself seen that side's first change,
 ## Costs
 
 - A healthy cluster stops if it meets an old side that an operator has given a majority of new voters, unless a forgetful process has run there since before the first change.
-- Earlier releases ignore a stop of both sides. Their nodes stop only on what they find themselves.
+- Earlier releases ignore a stop of both sides. Their nodes stop only on what they find themselves, and their word stops no side that may be the true one.
 - A node that gets a new folder forgets the choice. A node of the other side that still runs can then stop it, until the command is run again. So the command says to stop those.
+
+## Seeds
+
+`TestAgedSideSeeds` passed 12,000 new seeds from 10000001, before the guard for earlier releases was added. The aim was 20,000, for which there was no time. In 632, the old side's lineage no longer reached the fork.
+
+| outcome | seeds |
+|---|---|
+| Only the old side stopped. | 8,979 |
+| The true side stopped for an operator, and the old side had a majority of new voters | 3,021 |
+| ... which had restarted since its first change | 252 |
+| ... and a forgetful voter had its true disk back | 929 |
+| ... and the forgetful voters were removed | 917 |
+| ... and the forgetful voters were emptied | 923 |
+
+In 423 of the 3,021 the old side had removed the true voters, and went on alone. In none did both sides serve.
 
 ## What stays
 

@@ -91,7 +91,13 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 		isKnown := r.byName[m.From.Node] != nil || r.shutsOut(m.From.Node) // A relay can make up any number of names.
 		contests := serves && isKnown && r.ownLog().HasParted(m.Log)
 		if (len(shown) > 0 || contests) && r.signer.MayShow(m.From.Node, r.awake) {
-			r.answer(m, &wire.Proof{Signatures: shown, Serves: serves, Voters: roster.VotersOf(r.chosen.view.Members)})
+			voters := roster.VotersOf(r.chosen.view.Members)
+			if len(shown) > 0 {
+				r.answer(m, &wire.Proof{Signatures: shown, Serves: serves, Voters: voters})
+			}
+			if contests {
+				r.answer(m, &wire.Proof{Serves: true, Voters: voters})
+			}
 		}
 	case *wire.Proof:
 		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt, r.shutsOut))
@@ -117,9 +123,14 @@ func (r *Replica) takesWordOf(m *wire.Message) bool {
 func (r *Replica) contest(m *wire.Message, proof *wire.Proof) {
 	own := r.ownLog()
 	bothServe := proof.Serves && r.permit.held && own.HasParted(m.Log)
-	if bothServe && r.takesWordOf(m) && r.contested.Note(r.awake) {
-		r.stopServing(own.Against(fork.Side{Log: m.Log, Voters: proof.Voters}))
+	if !bothServe || !r.takesWordOf(m) || !r.contested.Note(r.awake) {
+		return
 	}
+	stop := own.Against(fork.Side{Log: m.Log, Voters: proof.Voters})
+	if stop != nil && stop.Undecided != nil && len(proof.Signatures) > 0 {
+		return // The sender may be of an earlier release, and would then go on alone.
+	}
+	r.stopServing(stop)
 }
 
 // stopServing does nothing if there is no Stop, or the node has stopped already.

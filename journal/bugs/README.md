@@ -25,10 +25,13 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
+- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
+- [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
+- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
@@ -45,6 +48,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`perch recover` cannot warn of a replaced voter whose folder is an earlier release's](earlier-folder-hides-a-replacement.md)
 - [Recoveries that failed could fork the log, or lose a later write](failed-recoveries-fork-the-log.md)
 - [A recovery on an old disk could lose a write even if it failed](failed-recovery-on-an-old-disk.md)
+- [Beside an old side on an earlier release, only the true cluster stopped](fork-with-an-earlier-release-stops-only-the-true-cluster.md)
 - [A node whose log had forked was taken back, and answered from it for good](forked-node-serves-for-ever.md)
 - [A recovery of former voters made the running majority set its data aside](former-voters-replace-a-running-majority.md)
 - [A recovery that never started lost a write that a returned voter had](killed-recovery-on-an-old-disk-loses-a-write.md)
@@ -55,7 +59,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Logs could not be compared after 64 changes of leader, or across an upgrade](logs-cannot-be-compared.md)
 - [`perch recover` did not warn of a replaced voter whose `data/PROCESSES` was missing](missing-processes-file-hides-a-replacement.md)
 - [A node that got another result from the same log went on answering](no-node-notices-a-fork.md)
-- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [Old disks that have gone on alone are not always the side that stops](old-disks-go-on-alone.md)
 - [An old disk that has gone on alone was not always stopped when it met the cluster](old-side-is-not-always-stopped.md)
 - [An old disk from a smaller cluster forked it](one-voter-disk-forks-cluster.md)
@@ -63,7 +66,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A forced recovery may not bring service back on narrow links](recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md)
 - [A forced recovery was slow if a link needed seconds for one voter's tail](recovery-on-a-narrow-link.md)
 - [A forced recovery can end a dispute in favour of the altered data](recovery-settles-a-dispute.md)
-- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A voter that alone has seen its removal chosen could strand a recovery](removed-voter-strands-a-recovery.md)
 - [A replaced voter that still ran could fork the log in a recovery](replaced-voter-still-consents.md)
 - [A recovery on good disks lost writes that were acknowledged after an earlier recovery](second-recovery-loses-new-writes.md)

@@ -1,6 +1,6 @@
 # An old disk with an old cluster file serves alone
 
-Status: fixed. (Nothing was changed. It is an assumption, which no system can avoid.)
+Status: open. It is an assumption, for the reason below.
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
@@ -12,4 +12,4 @@ The disk, the file and the messages are the same in both. X may last any time, s
 To refuse in both, every start of a sole voter would need an operator, or a witness that cannot be rolled back with the machine. To wait for its readers does not help, since the later voters may have been added after the copy.
 The same holds for any number of voters, if all of one day come back on that day's disks and files.
 
-**Test.** `sim.TestAnOldDiskWithAnOldFileServesUntilItMeetsTheCluster` shows it, and that it ends at contact. It replaces a test that demanded a refusal, and was expected to fail.
+**Test.** `sim.TestAnOldDiskWithAnOldFileServesUntilItMeetsTheCluster` shows it, and that it ends at contact. `sim.TestR21AnOldDiskWithAnOldFileRefusesClients` demands a refusal, and is expected to fail.

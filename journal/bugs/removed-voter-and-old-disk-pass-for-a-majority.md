@@ -1,6 +1,6 @@
 # An old disk and a removed voter pass for a majority
 
-Status: fixed. (Nothing was changed. It is an assumption, which no system can avoid.)
+Status: open. It is an assumption, for the reason below.
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
@@ -13,4 +13,4 @@ The command, b and c see the same disks, files and messages in both. Two good di
 Only a record of the members outside these nodes would differ. Today's cluster file is one. To make a removal wait for the removed voter would forbid replacing a dead one.
 The nodes never go on by themselves here, and the command states the risk before it asks.
 
-**Test.** `sim.TestARemovedVoterAndAnOldDiskServeUntilTheyMeetTheCluster` shows it, and that it ends at contact. It replaces a test that demanded a refusal, and was expected to fail.
+**Test.** `sim.TestARemovedVoterAndAnOldDiskServeUntilTheyMeetTheCluster` shows it, and that it ends at contact. `sim.TestR14AnOldDiskAndARemovedVoterAreNoMajority` demands a refusal, and is expected to fail.

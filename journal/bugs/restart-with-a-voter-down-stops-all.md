@@ -2,7 +2,7 @@
 
 Status: fixed. (It is an assumption now, and the behaviour is the same.)
 
-Nothing was changed: it is closed because **no system can avoid it**. The silent voter may hold a write's last copy, and the others cannot tell, so the wait is now an assumption and not a bug.
+Nothing was changed: it is closed because **after a crash no system can avoid it**. For a clean stop, one design failed and another was not built, for its cost. The silent voter may hold a write's last copy, and the others cannot tell, so the wait is now an assumption and not a bug.
 `TestCleanRestartBesideADeadVoterWaitsAndSaysWhy` has taken the place of the test that was expected to fail. It demands that both nodes refuse, name the voter that they wait for, and point to `perch recover`, which then loses nothing.
 
 Found by the review that listed the bugs of 580e070.

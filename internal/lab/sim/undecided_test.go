@@ -182,3 +182,30 @@ func TestR21ARemovedKeyMakesUpNoFork(t *testing.T) {
 		leader.set("k", "v")
 	})
 }
+
+// The old side's release ignores a stop of both sides. To stop would leave only its data in service.
+func TestR21TheClusterDoesNotStopAloneBesideAnEarlierRelease(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		first, disk, promoted := outgrowAValue(w)
+		file := w.File()
+		old := growFromOldDisk(first, disk, promoted)[1:]
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			proof, ok := m.Body.(*wire.Proof)
+			return ok && len(proof.Signatures) == 0, 0 // That release neither sends nor heeds these.
+		})
+		first.Crash()
+		first.Links().Mend()
+		links := split([]*Node{first}, old)
+		first.File = file
+		first.Empty()
+		w.awaitServing(first)
+		links.Mend()
+		w.Run(8 * time.Second)
+		first.set("k", "newer")
+		for _, n := range old {
+			n.Crash()
+			n.halted = true
+		}
+		w.ledger.newest = promoted[0].disk.checkpoint()
+	})
+}

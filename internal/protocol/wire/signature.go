@@ -39,7 +39,8 @@ type Signature struct {
 	MAC MAC `json:"mac"`
 }
 
-// Proof shows a node its own signatures, which its log may lack. A node that serves sends one to any peer of another log, even with none.
+// Proof shows a node its own signatures, which its log may lack.
+// A node that serves also sends one with none to any peer of another log. Releases that ignore Stop.Undecided never do.
 type Proof struct {
 	Signatures []Signature
 

@@ -28,6 +28,9 @@ func init() {
 		{"R21/removed_name_spreads_no_fork", "sim.TestR21ARemovedKeyMakesUpNoFork", fork, []patch{
 			{"replica.Replica.checkSignatures", `r.takesWordOf(m)`, `true`},
 		}},
+		{"R21/no_side_stops_alone_for_an_earlier_release", "sim.TestR21TheClusterDoesNotStopAloneBesideAnEarlierRelease", fork, []patch{
+			{"replica.Replica.contest", `len(proof.Signatures) > 0`, `false`},
+		}},
 		{"R21/choice_is_saved", putBack, noProgress, []patch{
 			{"replica.New", `r.kept = boot.Findings.Kept`, ``},
 		}},
