@@ -12,9 +12,6 @@ type Boot struct {
 	// log, so that a History that is lost does not pass for one that was never kept.
 	SavedHistory bool
 
-	// HasSetAside is whether the disk also has data that this node has stopped using, as after damage.
-	HasSetAside bool
-
 	Secret     wire.Secret
 	NodeSecret []byte // depends only on the node's private key, and is nil if it has none
 	Findings   wire.Findings

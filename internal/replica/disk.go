@@ -37,8 +37,7 @@ type disk struct {
 	whole bool      // see wire.Vote.Whole
 	vote  wire.Vote // as of the last save issued
 
-	wholeSaved  bool // a restart would find the disk whole
-	hasSetAside bool // see machine.Boot
+	wholeSaved bool // a restart would find the disk whole
 
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot

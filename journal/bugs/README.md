@@ -8,6 +8,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
+- [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [The first takeover floods its links](first-takeover-floods-its-links.md)
@@ -109,7 +110,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [One start of a voter hid that its log had lost synced writes](a-start-hides-a-cut-log.md)
 - [A node that found damage while it was stopping forgot the SIGTERM, and went on running](damage-cancels-sigterm.md)
-- [Three voters with one damaged disk did not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [Damage to a crashed node's newest writes passed for a torn write](damaged-log-passes-for-torn.md)
 - [Expiry used up the headroom, and every voter exited](expiry-fills-every-disk.md)
 - [Two megabytes of writes overran the headroom, and every voter exited](first-writes-overrun-the-headroom.md)

@@ -1,19 +1,17 @@
-# Three voters with one damaged disk did not restart by themselves
+# Three voters with one damaged disk do not restart by themselves
 
-Status: fixed.
+Status: open. A fix was undone.
 
 Found by a check of power cuts on real processes, by someone who did not write the rule.
 
-**How it showed.** All three voters lost power, and one came back with a damaged disk. It set its data aside, and the cluster waited for `perch recover`. The manual said that a restart outvotes such a disk.
+**How it shows.** All three voters lose power, and one comes back with a damaged disk. It sets its data aside, and the cluster waits for `perch recover`. Nothing is lost. The manual used to say that a restart outvotes such a disk.
 
-**Cause.** A restart needed one whole disk more than a majority, which is all of three. The promises do not need that margin: a restart hears every voter at one instant, and only a minority of disks may be bad.
+**Cause.** A restart needs one whole disk more than a majority, which is all of three.
 
-**Fix.** A node that has data set aside, and whose disk is not yet whole again, says so in its reports. Beside such a voter, a majority of whole disks is enough (`paxos.DisksNeeded`). Every voter must still be heard.
+**The attempt.** In 7089e072, a majority of whole disks was enough beside a voter that had set its data aside.
+A test of that change by someone who did not write it, `damaged-disk-lets-a-removed-voter-restart-an-old-log`, forked the log in five runs of five. A removed voter, a damaged disk and an old disk with its old file restarted unasked, and served stale reads. In one variant only one of today's three voters was bad.
+The extra disk is also what keeps a removed voter from completing an old quorum. A fork is worse than a wait, so the change was undone.
 
-**Tests.** `sim.TestR14ThreeVotersRestartBesideADamagedDisk`, in which the write is left on one disk, and `node.TestThreeVotersRestartThoughOneDiskIsDamaged`.
-`sim.TestR14TwoDamagedDisksOfThreeWait` and `paxos.TestRollNeedsAMajorityOfDisksHoweverManyAreSetAside` hold the other side. There are two mutants.
+**What is left to try.** The damaged node could vouch for the voters that it last saved, and for how far its log went, if that much can be read. That does not help if it was itself removed while down.
 
-**Cost.** If one disk of three is damaged and a second is an old copy, a write that only those two had is now lost without a question. That is beyond the promises, and the data that was set aside is kept.
-Earlier releases pass over the new flag, so a cluster that is half upgraded may still wait.
-
-**Not changed.** A voter that is simply empty still holds up a restart of three, and the manual now says so. Its disk may only be unmounted, and to wait can then save a write (`sim.TestR14EmptyAndOldDiskOfThreeWait`).
+**Test.** `sim.TestR14ThreeVotersRestartBesideADamagedDisk` is expected to fail.

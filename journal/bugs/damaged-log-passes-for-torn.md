@@ -27,7 +27,7 @@ and all three voters set good data aside after a clean stop. That version also s
 A third tester found that a mark which crosses the end of a block was missed. That is mended too (`TestDamageIsFoundWhereverTheLastBatchBegins`).
 
 **Cost.** Each batch is 18 bytes longer. Earlier releases pass over the mark, so the format's number stays. A start writes one more small file, and reads the log's newest write-ahead file twice; we did not time that.
-A voter with such damage now starts empty, where it used to pass for one with an old disk. So if all of three voters have crashed, the restart waited for `perch recover`, until [a later fix](damaged-disk-holds-up-a-restart.md).
+A voter with such damage now starts empty, where it used to pass for one with an old disk. So if all of three voters have crashed, the restart [waits for `perch recover`](damaged-disk-holds-up-a-restart.md).
 
 **What cannot be noticed.** Damage that reaches the beginning of the last batch, or lies within it, leaves what a crash in that write could have left. [A count outside the log](sole-voter-drops-a-damaged-last-write.md) now shows that.
 What an earlier release wrote has no marks. There the search goes only by the chunks that can be followed from the start of a later block.

@@ -122,7 +122,7 @@ A [disk that is filling](operations.md#when-disks-fill-up) keeps less of that lo
 
 An old disk passes every checksum, so a voter that starts is vouched for by a majority that kept running. When there is no
 such majority, **the cluster restarts only when every voter is up**, and one more than a majority has its data: 3 of 3, 4 of 5, 5 of 7 (R14).
-The others may be empty. A majority will do [beside a voter that has set its data aside](../bugs/damaged-disk-holds-up-a-restart.md). Until then it serves nothing, and `perch status` and `/readyz` name the voters that it is waiting for.
+The others may be empty. Until then it serves nothing, and `perch status` and `/readyz` name the voters that it is waiting for.
 
 - This outvotes **any minority** of old, empty or damaged disks, however late any message is. [Nothing less could](#what-no-system-can-avoid).
 - If a **majority of disks is rolled back together**, as by restoring snapshots of the machines, a write survives if any voter's disk still has it.

@@ -212,7 +212,7 @@ acceptor, which never restarts and so never forgets. A node's restart is a chang
 
 - **R13.** A starting node has its incarnation chosen in the log by the others, and catches up past that slot. Until then it does
   not vote, grant or count in R5. Votes and grants of a superseded incarnation do not count, and a ballot names its owner's.
-- **R14.** When too few voters are running for that, every voter must be up at one instant, and one more than a majority must have whole disks, or a majority if a voter has set its data aside. That outvotes any
+- **R14.** When too few voters are running for that, every voter must be up at one instant, and one more than a majority must have whole disks. That outvotes any
   minority of old ones: see [Restarting from disks](#restarting-from-disks). A disk that began empty is not whole. `perch recover` lets a bare majority go on,
   in a new **era** of the log: see [Forced recovery](#forced-recovery).
 - **R15.** Voters change one at a time. A change is released like a write to all keys, and the next waits for that. A lease

@@ -199,7 +199,6 @@ func openIdle(dir string, options Options) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.lookForAside(nil)
-	s.boot.HasSetAside = len(s.SetAside()) > 0
 	return s, nil
 }
 

@@ -31,8 +31,6 @@ type Disk struct {
 	secret    wire.Secret
 	findings  wire.Findings
 
-	hasSetAside bool
-
 	copiedAt time.Duration // if it came from CopyDisk
 }
 
@@ -71,7 +69,7 @@ func (d *Disk) wasAlone(n *Node) bool {
 
 func (d *Disk) boot() machine.Boot {
 	beyond := d.entries[d.checkpointSlot()-d.trimmed:]
-	return machine.Boot{Secret: d.secret, Findings: d.findings, Vote: d.vote, History: d.history, SavedHistory: d.noted, HasSetAside: d.hasSetAside, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
+	return machine.Boot{Secret: d.secret, Findings: d.findings, Vote: d.vote, History: d.history, SavedHistory: d.noted, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
 }
 
 // Entries implements [machine.Archive].

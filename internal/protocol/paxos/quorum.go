@@ -35,13 +35,7 @@ func Decided(view *roster.View, votes []Vote) wire.Slot {
 //
 // One more than a majority shares two voters with every majority, so what was
 // chosen is found even if one of those disks is an old copy as well (R14).
-//
-// That is more than the promises need, and is for a voter that is empty only because its disk
-// is not mounted. One that has set its data aside has nothing to bring back, so a majority must do.
-func DisksNeeded(view *roster.View, setAside int) int {
-	if setAside > 0 {
-		return view.Majority()
-	}
+func DisksNeeded(view *roster.View) int {
 	return min(view.Majority()+1, len(view.Voters))
 }
 

@@ -50,8 +50,6 @@ type rollEntry struct {
 	wire.Peer
 	disk     Disk
 	answered time.Duration // when the latest request that it answered was sent
-
-	hasSetAside bool
 }
 
 // Enrol notes an incarnation that has promised, or has said that it is empty. A node's first
@@ -81,14 +79,6 @@ func (r *Roll) Answered(from wire.Peer, empty bool, sent time.Duration) {
 	r.entries[from.Node] = entry
 }
 
-// NoteSetAside notes that an enrolled incarnation lacks its data because it has set that aside.
-func (r *Roll) NoteSetAside(p wire.Peer) {
-	if entry := r.entries[p.Node]; entry.Peer == p {
-		entry.hasSetAside = true
-		r.entries[p.Node] = entry
-	}
-}
-
 // Excludes reports whether another incarnation of the node has its place.
 func (r *Roll) Excludes(p wire.Peer) bool {
 	entry, known := r.entries[p.Node]
@@ -98,7 +88,7 @@ func (r *Roll) Excludes(p wire.Peer) bool {
 // Complete reports whether all of the view's voters were there at one instant, and enough of
 // them had whole disks.
 func (r *Roll) Complete(view *roster.View) bool {
-	whole, setAside := 0, 0
+	whole := 0
 	for _, voter := range view.Voters {
 		entry, known := r.entries[voter.Node]
 		if !known || entry.answered <= r.changedAt {
@@ -106,11 +96,9 @@ func (r *Roll) Complete(view *roster.View) bool {
 		}
 		if entry.disk == Whole {
 			whole++
-		} else if entry.hasSetAside {
-			setAside++
 		}
 	}
-	return whole >= DisksNeeded(view, setAside)
+	return whole >= DisksNeeded(view)
 }
 
 // Decided is like the function Decided, for the incarnations on the roll.

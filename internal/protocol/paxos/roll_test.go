@@ -66,21 +66,3 @@ func TestRollWaitsForADiskThatIsCatchingUp(t *testing.T) {
 		t.Errorf("decided %d, want 3", got)
 	}
 }
-
-func TestRollNeedsAMajorityOfDisksHoweverManyAreSetAside(t *testing.T) {
-	for whole := range 4 {
-		var roll Roll
-		for n := range 3 {
-			if n < whole {
-				roll.Enrol(reborn(n), Whole, 1)
-			} else {
-				roll.Enrol(reborn(n), Empty, 1)
-				roll.NoteSetAside(reborn(n))
-			}
-			roll.Answered(reborn(n), n >= whole, 2)
-		}
-		if got := roll.Complete(viewOf(3)); got != (whole >= 2) {
-			t.Errorf("with %d whole disks of three, complete is %v", whole, got)
-		}
-	}
-}

@@ -223,7 +223,6 @@ const (
 	WantsNotices                    // it leads, and asks the origins to announce their writes (R30)
 	HasBackups                      // it makes scheduled backups, and has not found their location empty
 	DiskLow                         // its disk has room for deletions, but not for expiry
-	SetAside                        // it has set its data aside, and its disk is not yet whole again (R14)
 )
 
 // Has reports whether all of the flags in want are set.

@@ -1,6 +1,6 @@
 package mutants
 
-// These guards find damage that passes Pebble's own checksums, or that Pebble would not read in time, and let a cluster restart after it.
+// These guards find damage that passes Pebble's own checksums, or that Pebble would not read in time.
 func init() {
 	table = append(table, []mutant{
 		{"disk/pebble_reads_checked_pages", "store.TestNoReaderTakesABlockOfAnotherFile", unitTest, []patch{
@@ -11,12 +11,6 @@ func init() {
 		}},
 		{"disk/scrub_reads_the_manifests", "store.TestARunningNodeFindsADamagedManifest", unitTest, []patch{
 			{"store.Store.scrubOnce", `s.must(s.manifests.verify(s.options.FS))`, ``},
-		}},
-		{"R14/restart_beside_a_damaged_disk", "sim.TestR14ThreeVotersRestartBesideADamagedDisk", noProgress, []patch{
-			{"paxos.DisksNeeded", `setAside > 0`, `false`},
-		}},
-		{"R14/damaged_disks_make_no_majority", "paxos.TestRollNeedsAMajorityOfDisksHoweverManyAreSetAside", unitTest, []patch{
-			{"paxos.DisksNeeded", `return view.Majority()`, `return view.Majority() + 1 - setAside`},
 		}},
 	}...)
 }
