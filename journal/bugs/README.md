@@ -125,6 +125,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A sole voter dropped a damaged last write without a word](sole-voter-drops-a-damaged-last-write.md)
 - [A sole voter served although it knew that its log had lost writes](sole-voter-serves-a-cut-log.md)
 - [A block that could not be read put a node in a crash loop that only an operator ended](unreadable-block-loops-for-ever.md)
+- [An unreadable file of checksums stopped a sole voter](unreadable-checksum-file-stops-a-sole-voter.md)
 - [After an upgrade, a transaction that the first release refused took effect](upgrade-replays-mset-differently.md)
 - [After a crash, a user's old value could be replayed as a write to any key](value-is-replayed-as-a-batch.md)
 

@@ -3,7 +3,6 @@ package pagesum
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,13 +108,13 @@ func (f *File) sheet(number int64) (sheet, error) {
 // readSums opens the companion each time, so that a sorted file takes only one descriptor.
 func (f *File) readSums(p []byte, offset int64) (int, error) {
 	sums, err := f.disk.Open(companionOf(f.path))
-	if errors.Is(err, fs.ErrNotExist) {
+	if IsLost(err) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
 	n, err := sums.ReadAt(p, offset)
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || IsLost(err) {
 		err = nil
 	}
 	return n, errors.Join(err, sums.Close())

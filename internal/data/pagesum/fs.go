@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,6 +22,11 @@ func companionOf(path string) string { return strings.TrimSuffix(path, sortedSuf
 
 // IsCompanion reports whether a file has the checksums of a sorted one.
 func IsCompanion(path string) bool { return strings.HasSuffix(path, companionSuffix) }
+
+// IsLost reports whether an error in reading a companion means that it says nothing. Others, such as a lack of descriptors, may pass.
+func IsLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
 
 // An FS gives each sorted file a companion, which it links and removes with that file. Pebble renames no sorted file.
 type FS struct{ vfs.FS }
@@ -93,13 +99,13 @@ func (f FS) Link(old, path string) error {
 		return err
 	}
 	sums, err := f.FS.Open(companionOf(old))
-	if errors.Is(err, fs.ErrNotExist) {
+	if IsLost(err) {
 		return f.removeCompanion(path)
 	} else if err != nil {
 		return err
 	}
 	all, err := io.ReadAll(sums)
-	if err := errors.Join(err, sums.Close()); err != nil {
+	if err := errors.Join(err, sums.Close()); err != nil && !IsLost(err) {
 		return err
 	}
 	var sheets []byte

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -162,7 +163,9 @@ func copyDatabase(from, to string) error {
 		case filepath.Ext(original) == ".sst":
 			err = cmp.Or(err, os.Symlink(original, copied))
 		default:
-			err = cmp.Or(err, vfs.Copy(vfs.Default, original, copied))
+			if failure := vfs.Copy(vfs.Default, original, copied); !pagesum.IsCompanion(original) || !pagesum.IsLost(failure) {
+				err = cmp.Or(err, failure)
+			}
 		}
 	}
 	return err
