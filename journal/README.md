@@ -26,6 +26,7 @@ After [the design](../docs/design.md), in this order:
 | [Bugs](bugs/README.md) | One page for each: how it showed, its cause, its fix and its test. |
 | [Promises](promises.md) | One checkable sentence for everything that Perch promises. |
 | [Suspected faults](suspected.md) | What we tried to show, and could not. |
+| [Verdicts](verdicts.md) | What became of each known fault and lead of c38c3840. |
 | [Work that did not land](unlanded-work.md) | What one failing test cost, and what was brought over. |
 | Details behind the manual | [benchmarks](details/benchmarks.md), [clients](details/clients.md), [clocks](details/clocks.md), [commands](details/commands.md), [guarantees](details/guarantees.md), [imports](details/imports.md), [operations](details/operations.md), [protocol](details/protocol.md), [roster](details/roster.md), [security](details/security.md) |
 
