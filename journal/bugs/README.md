@@ -364,6 +364,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An import that failed destroyed the collection that Perch had](failed-import-destroys-what-perch-had.md)
 - [`FENCE` replied while the writes that it had let through were yet to take effect](fence-outruns-its-writes.md)
 - [Heavy writes stopped the backup of the log](heavy-writes-stop-the-backup-of-the-log.md)
+- [An import dropped a collection whose deadline was the last possible](import-drops-a-collection-with-the-last-deadline.md)
 - [An import made its source evict keys](import-evicts-keys-from-its-source.md)
 - [An import reported success with wrong keys, because a restore gave its fence number out again](import-fence-reused-after-restore.md)
 - [The guide to `perch import` promised two things after a restore](import-guide-contradicts-itself.md)

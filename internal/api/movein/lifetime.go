@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"math"
 	"strconv"
 	"time"
 )
@@ -42,7 +43,7 @@ type dating struct {
 // deadline is for PXAT or PEXPIREAT. The date must have been asked for after the lifetime was read, so that a pause
 // which this machine's clock misses can only lengthen it. It adds the millisecond that each server may have rounded away.
 func (l *lifetime) deadline(d dating) string {
-	return strconv.FormatInt(d.millis+max(l.atMost(d.asked), 0)+1, 10)
+	return strconv.FormatInt(d.millis+min(max(l.atMost(d.asked), 0), math.MaxInt64-d.millis-1)+1, 10)
 }
 
 // mayEqual takes nil for a key that never ends.
