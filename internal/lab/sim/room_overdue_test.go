@@ -30,13 +30,24 @@ func readBriefKeysOnFullDisks(w *World) (leader *Node, refused int) {
 }
 
 func TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions(t *testing.T) {
-	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
-		leader, _ := readBriefKeysOnFullDisks(w)
-		if ended := briefKeys - briefKeysLeft(leader); ended > 600 {
-			w.Failf("unbounded: reads ended %d kB of keys on disks with no room for that", ended)
-		}
-		setRoom(machine.Ample, w.Nodes()...)
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, readsMustLeaveTheLastRoom)
+}
+
+func TestReadsOfOverdueKeysNeedRoomAtLevelOne(t *testing.T) {
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms}, func(w *World) {
+		w.cast()
+		w.rollAndRaise()
+		w.mustBeAtLevel(1)
+		readsMustLeaveTheLastRoom(w)
 	})
+}
+
+func readsMustLeaveTheLastRoom(w *World) {
+	leader, _ := readBriefKeysOnFullDisks(w)
+	if ended := briefKeys - briefKeysLeft(leader); ended > 600 {
+		w.Failf("unbounded: reads ended %d kB of keys on disks with no room for that", ended)
+	}
+	setRoom(machine.Ample, w.Nodes()...)
 }
 
 func TestFullDisksAnswerReadsOfOverdueKeys(t *testing.T) {

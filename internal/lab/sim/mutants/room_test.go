@@ -18,6 +18,9 @@ func init() {
 		{"room/reads_end_no_keys_without_room", "sim.TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions", unbounded, []patch{
 			{"kv.quote.FitTo", `q.op.meter == formEndingRead`, `false`},
 		}},
+		{"room/reads_need_room_at_level_1", "sim.TestReadsOfOverdueKeysNeedRoomAtLevelOne", unbounded, []patch{
+			{"kv.quote.NeedsRoom", `q.op.meter == formEndingRead`, `false`},
+		}},
 		{"room/logged_reads_are_paced", "sim.TestReadsThroughTheLogArePacedOnFullDisks", unbounded, []patch{
 			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},
 		}},
