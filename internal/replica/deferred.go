@@ -46,12 +46,18 @@ func takeBackDeferred(r *Replica, p *proposal, applied *apply.Slot) {
 		case done == nil:
 			breakSuspension(r, l)
 		case s != nil && s.isBroken:
-			done(nil, errBehindLost)
+			refuseReturned(r, l, done)
 		default:
 			t := &ticket{quote: quote, connection: d.Connection, done: done, deadline: p.callers[d.Command].deadline}
 			putBack(r, l, t)
 		}
 	}
+}
+
+// refuseReturned also refuses the commands that have joined the line since it broke, for they are behind this one.
+func refuseReturned(r *Replica, l *line, done machine.Done) {
+	done(nil, errBehindLost)
+	breakSuspension(r, l)
 }
 
 func putBack(r *Replica, l *line, t *ticket) {

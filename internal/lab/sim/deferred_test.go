@@ -209,3 +209,28 @@ func TestAConnectionGoesOnAfterASnapshotHasHiddenItsSuspension(t *testing.T) {
 		}
 	})
 }
+
+// The first write's time runs out. The third comes after the node has learnt that it was deferred, and before the second is back.
+func TestNothingPassesADeferredWriteThatIsRefused(t *testing.T) {
+	scenario(t, withoutChores, func(w *World) {
+		leader, others := w.castWithExactClocks()
+		leader.set("cold", "1")
+		leader.set("colder", "1")
+		w.Run(time.Second)
+		others[0].Evict()
+		others[0].ReadTime = 3100 * ms
+		others[0].NoLoaders = true
+		leader.Send("INCR cold") // Its applier stands still for each of these keys.
+		c := others[0].sendPipelineToDefer(leader)
+		w.Run(1100 * ms)
+		others[0].ReadTime = 500 * ms
+		leader.Send("INCR colder")
+		w.Run(100 * ms)
+		second := c.Send("SET second 1")[0]
+		w.Run(2200 * ms)
+		third := c.Send("SET third 1")[0]
+		if second.Wait().OK() || third.Wait().OK() {
+			w.Failf("wrong answer: the first write will never run, and yet %v, and %v", second, third)
+		}
+	})
+}

@@ -18,6 +18,9 @@ func init() {
 		{"deferred/nothing_passes_a_lost_write", "sim.TestNothingPassesADeferredWriteWhoseTimeIsUp", wrongAnswer, []patch{
 			{"replica.takeBackDeferred", `breakSuspension(r, l)`, ``},
 		}},
+		{"deferred/nothing_passes_a_refused_write", "sim.TestNothingPassesADeferredWriteThatIsRefused", wrongAnswer, []patch{
+			{"replica.refuseReturned", `breakSuspension(r, l)`, ``},
+		}},
 		{"deferred/nothing_passes_an_unseen_write", "sim.TestAConnectionGoesOnAfterASnapshotHasHiddenItsSuspension", wrongAnswer, []patch{
 			{"replica.lineForDeferred", `d.Follows`, `false`},
 		}},
