@@ -32,6 +32,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
+- [A queued write sees a key after TIME has passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
@@ -168,6 +169,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Tracking missed keys that a script read without declaring them](tracking-misses-a-scripts-undeclared-keys.md)
 - [Three refusals did not say what had happened](unclear-refusals.md)
 - [A read of very many keys got a final error, but only on some ways](wide-read-gets-a-final-error.md)
+- [A write took effect behind a deferred write that was refused](write-passes-a-refused-deferred-write.md)
 
 ## Clocks and expiry
 
@@ -182,6 +184,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
 - [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
+- [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)

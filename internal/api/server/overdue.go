@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -12,7 +13,7 @@ import (
 //
 //   - Reads of a hot key would each take a slot meanwhile. So they all wait for one ending, and then start again.
 //   - Among many keys with lifetimes, a queue's next such read would come before the last was answered. So a queued
-//     read has its keys ended from its arrival on, and goes by the time of that.
+//     read has its keys ended from its arrival on, and goes by the time of that, unless its connection is told a later one.
 
 const (
 	// A user's reads end at most maxEndings keys at a time in this way. The leader's chore is quicker for more.
@@ -71,11 +72,46 @@ func (c *conn) endOverdueKeys(p *pending) {
 // answerPending is answer, but has a read go by the time of its arrival.
 func (c *conn) answerPending(p *pending) bool {
 	if p.arrivalTime != 0 {
-		p.arrivalTime = max(p.arrivalTime, c.writtenAt)
+		p.arrivalTime = max(p.arrivalTime, c.writtenAt, c.told.since(p))
 	}
 	c.readsAsOf = p.arrivalTime
 	defer func() { c.readsAsOf = 0 }()
 	return c.answer(&p.request)
+}
+
+// A toldTime is the last moment at which a queued command may have told its client the time.
+type toldTime struct {
+	mono time.Duration
+	time int64 // from TimeAt
+}
+
+// since returns the time that was told while a command waited, or zero.
+func (t toldTime) since(p *pending) int64 {
+	if p.arrived > t.mono {
+		return 0
+	}
+	return t.time
+}
+
+// noteToldTime follows the reply to a queued command. A script that writes is told the state's time, which writtenAt covers.
+func (c *conn) noteToldTime(p *pending) {
+	isTime := p.local != nil && p.local.name == "TIME"
+	isScript := p.is(kv.Read) && p.command.RunsScript(p.args)
+	if isTime || isScript || p.locals != nil {
+		o := &c.server.options
+		c.told = toldTime{o.Backend.Now().Mono, o.Machine.TimeAt(o.overdue())}
+	}
+}
+
+// redateRead keeps a responder or the log from judging a read by an earlier time than its connection was told.
+func (c *conn) redateRead(p *pending) {
+	if !p.is(kv.Read) || p.once || c.told.since(p) == 0 {
+		return
+	}
+	c.order.ForgetTime()
+	counted := p.size
+	c.encode(p, &request{all: p.args, args: p.args})
+	p.size = counted
 }
 
 // join reports whether the caller must begin the ending.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -58,4 +59,39 @@ func TestANodeInDoubtShowsNoKeyThatSeemsOverdue(t *testing.T) {
 	c.send("GET a")
 	n.nextCall().done(nil, machine.ErrDeadlineInDoubt)
 	c.expect("-NOLEASE...")
+}
+
+// queueBehindTheTime sends a command behind one that tells the time. The key k falls due while both wait.
+func queueBehindTheTime(t *testing.T, teller, command string) *client {
+	n := startNode(t, Options{}).raiseToMended()
+	n.wall.Store(int64(time.Second))
+	c := n.dial()
+	c.send("SET k v PX 100").expect("+OK")
+	c.send(teller).expect("[...")
+	n.manual.Store(true)
+	c.send("SET other 1; " + teller + "; " + command + "; TAGGED t GET absent").expect("[t $-1]")
+	write := n.nextCall()
+	n.wall.Add(int64(200 * time.Millisecond))
+	n.carryOut(write)
+	c.expect("+OK", "[1 200000]")
+	last := n.nextCall()
+	if last.read {
+		last.command = n.machine.PrepareRead(last.command, true) // It then ends what is overdue by its date.
+	}
+	n.carryOut(last)
+	return c
+}
+
+func TestAQueuedReadGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
+	for _, teller := range []string{"TIME", "EVAL_RO return(redis.call('TIME')) 0"} {
+		queueBehindTheTime(t, teller, "GET k").expect("$-1")
+		queueBehindTheTime(t, teller, "PTTL k").expect(":-2")
+		queueBehindTheTime(t, teller, "EVAL_RO return(redis.call('GET',KEYS[1])) 1 k").expect("$-1")
+	}
+}
+
+func TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
+	knownbug.Shows(t, "queued-write-sees-a-key-past-its-deadline", `got "v", want "\$-1"`, func(t *testing.T) {
+		queueBehindTheTime(t, "TIME", "GETDEL k").expect("$-1")
+	})
 }

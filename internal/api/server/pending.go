@@ -63,6 +63,7 @@ type backlog struct {
 	writtenAt int64
 
 	readsAsOf int64 // see answerPending
+	told      toldTime
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -267,6 +268,7 @@ func (c *conn) discard(p *pending) {
 		c.writtenAt = c.server.options.Machine.TimeAt(wire.Time{})
 	}
 	if !p.tagged {
+		c.noteToldTime(p)
 		c.lull.Answer()
 		c.advancePops()
 	}
@@ -287,6 +289,7 @@ func (c *conn) launch(p *pending) {
 	o := &c.server.options
 	p.checkRights()
 	c.demandWatch(&p.request)
+	c.redateRead(p)
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)
