@@ -20,6 +20,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
+- [Lopsided links delay the replies to writes](lopsided-links-delay-replies.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)

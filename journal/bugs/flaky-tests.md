@@ -144,3 +144,9 @@ In that run `TestNoCommandCausesAPanicOrAMalformedReply` refused [the `0` of a s
 ## An operator who gave up
 Seed 53 of `TestSeedsWithSessions` made no progress. A removed reader stopped just as `perch recover` sealed it, which cost the command 7 s of time-outs. The simulated operator interrupted it after 10 s, and never ran it again, as every status advised.
 In the final audit, the operator now lets that one command run. The audit's limit of 30 s is unchanged.
+A second reader accepted that, and noted that it loses an accidental bound of 10 s on the command.
+
+## Caches that miss in one trial of fifty
+**This is not mended.** `TestR25TheLeaderStopsWhileEveryKeyIsLent/paused/kestrel` demands 99% of hits. At c49dba51, 13 of 600 trials had 32 to 71%, though none of CI's twenty. No answer is wrong.
+In the trial that we read, stop times came only 15 ms after receipt at one node, before any fault, and it stopped lending.
+Making replies wait for slow clocks moved trial 14 among the failures. Shortening that wait for clocks at the very bound moved it out again, which is luck. Any change of timing may bring one back.

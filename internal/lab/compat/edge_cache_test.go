@@ -128,6 +128,7 @@ func TestACachedReadSeesTheWriteThatAMessageOrAnInvalidationTellsOf(t *testing.T
 		got := get()
 		// A node that is cut off names its tracked keys too. The write's own invalidation must then be yet to come.
 		for news == "invalidate" && namesKey && got.text != "new" {
+			t.Logf("after %q, the read got %q", heard, got)
 			heard = next(listener)
 			got = get()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -91,20 +92,34 @@ func TestGoodClocksAreTrustedOnVeryLopsidedLinks(t *testing.T) {
 // The way by the leader is so long a detour on the first few that only notices (R30) can keep both limits.
 func TestATightBoundServesRandomGeographies(t *testing.T) {
 	t.Parallel()
-	numbers := []uint64{4, 77, 52, 34, 2, 6, 8, 9, 10}
-	missedBy := map[uint64]time.Duration{9: 10 * ms} // Replies wait for clocks that its lopsided links make seem slow.
+	numbers := []uint64{4, 77, 52, 34, 2, 6, 8, 10}
 	for _, number := range numbers[:effort(1, 4, len(numbers))] {
 		geography := geo.Random(number).Name
 		t.Run(geography, func(t *testing.T) {
 			t.Parallel()
-			playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
-				f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
-				c.atMost("read p99", f.ReadP99, 3*ms)
-				c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+80*ms+missedBy[number])
-				return f
-			})
+			playTightBound(t, geography, 80*ms)
 		})
 	}
+}
+
+// Replies wait for clocks that its lopsided links make seem slow.
+func TestATightBoundServesAVeryLopsidedGeography(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "lopsided-links-delay-replies", "too slow: write p99", func(t *testing.T) { playTightBound(t, "random-9", 80*ms) })
+}
+
+func TestAVeryLopsidedGeographyMissesItsTargetByLittle(t *testing.T) {
+	t.Parallel()
+	playTightBound(t, "random-9", 90*ms)
+}
+
+func playTightBound(t *testing.T, geography string, overFloor time.Duration) {
+	playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
+		f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
+		c.atMost("read p99", f.ReadP99, 3*ms)
+		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+overFloor)
+		return f
+	})
 }
 
 func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {

@@ -19,10 +19,8 @@ func Tolerance(roundTrip time.Duration) time.Duration {
 
 // AtWorst takes how far another clock seems ahead. If that puts it behind the bound, it also allows for jitter in the measurement.
 func AtWorst(ahead, bound time.Duration) time.Duration {
-	if ahead < -bound {
-		return ahead - measurementNoise
-	}
-	return ahead
+	excess := max(-bound-ahead, 0)
+	return ahead - min(excess, measurementNoise) // A right clock at the very bound costs writes no more than its jitter.
 }
 
 // Slowest returns the earliest time that this node, or a voter that may rely on its clock, now seems to compare with
