@@ -226,6 +226,22 @@ func (o *outbox) drain() {
 	}
 }
 
+// seal drops all later output. A notification would otherwise fail on the half-closed socket, and close it early.
+func (o *outbox) seal() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight > 0 {
+		o.written.Wait()
+	}
+	o.socket = io.Discard
+}
+
+func (o *outbox) isSealed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.socket == io.Discard
+}
+
 // write lets go of the lock meanwhile.
 func (o *outbox) write() {
 	batch := o.data

@@ -3,7 +3,6 @@ package edge
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -22,7 +22,7 @@ const (
 	// drainTimeout is longer than any command but a blocking one waits for its reply.
 	drainTimeout = 5 * time.Second
 
-	// lingerTime is how long a closing connection's input is discarded.
+	// lingerTime is how long it may take to turn a client away.
 	lingerTime = 100 * time.Millisecond
 
 	// The goroutine that has a command or a reply also sends it, while fewer reads than this are with the nodes.
@@ -120,8 +120,7 @@ func (c *conn) run(ctx context.Context) {
 	}
 
 	hangUp, patience := c.endInput()
-	impatience := time.AfterFunc(patience, c.kill)
-	defer impatience.Stop()
+	go c.killWhenOverdue(patience)
 	c.mu.Lock()
 	c.ending = true
 	c.await(func() bool { return c.pending == 0 })
@@ -130,6 +129,7 @@ func (c *conn) run(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	c.out.drain()
+	c.out.seal()
 	hangUp()
 	c.release()
 }
@@ -310,16 +310,27 @@ func (d departure) sendToNodesAside() {
 	}
 }
 
-// hangUp ends the connection. To close it with input unread would reset it, and could take
-// the last replies with it.
+// hangUp ends the connection, once a client that has written has had time to read its replies.
 func (c *conn) hangUp() {
 	defer c.kill()
-	half, ok := c.socket.(interface{ CloseWrite() error })
-	if !ok || half.CloseWrite() != nil {
+	if !c.overflow.hasWritten.Load() {
+		poll.HangUp(c.socket)
 		return
 	}
-	if c.socket.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
-		_, _ = io.Copy(io.Discard, c.socket)
+	poll.Linger(c.socket, c.parting.library.AlwaysReads())
+}
+
+// killWhenOverdue bounds the wait for the last replies. For a client that has written, only time in which it takes none counts.
+func (c *conn) killWhenOverdue(patience time.Duration) {
+	began, delivery := time.Now(), poll.NewDelivery(c.socket)
+	for clock.Sleep(c.alive, standoffInterval) {
+		isOverdue := time.Since(began) >= patience
+		if c.overflow.hasWritten.Load() {
+			isOverdue = delivery.IsOverdue(patience) && !c.out.isSealed() // The hang-up has its own bound.
+		}
+		if isOverdue {
+			c.kill()
+		}
 	}
 }
 

@@ -23,11 +23,11 @@ const (
 type overflow struct {
 	hasHappened    atomic.Bool
 	isGuestWaiting atomic.Bool // the receiver is sending what a guest has left, and so cannot read on
+	hasWritten     atomic.Bool // without a token
 	wouldResend    atomic.Bool // it has written, and its library resends pipelines
 
 	// These belong to the receiver.
 	isWatched    bool
-	hasWritten   bool // without a token
 	endGuestWait func()
 	standoff     poll.Standoff
 }
@@ -69,7 +69,7 @@ func (c *conn) watchForOverflow() (stop func()) {
 
 // mustOverflow spares a client that only waits for the nodes, unless it is about to resend.
 func (c *conn) mustOverflow() bool {
-	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten, c.overflow.wouldResend.Load()) {
+	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten.Load(), c.overflow.wouldResend.Load()) {
 		return false
 	}
 	hasLongReadNothing := c.overflow.standoff.Lasted() > beforeResend || c.out.isWritingFor(beforeResend)
@@ -90,7 +90,7 @@ func (g guest) EndWait() {
 }
 
 func (c *conn) noteResendableWrite() {
-	c.overflow.hasWritten = true
+	c.overflow.hasWritten.Store(true)
 	if c.parting.library.Resender() != 0 && !c.overflow.wouldResend.Load() {
 		c.overflow.wouldResend.Store(true)
 	}

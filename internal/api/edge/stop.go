@@ -91,7 +91,7 @@ func (c *conn) stopBetweenPipelines() {
 // stopReading has the receiver send the replies that are owed, and close the connection.
 func (c *conn) stopReading() {
 	_ = c.socket.SetReadDeadline(time.Now())
-	time.AfterFunc(drainTimeout, c.kill)
+	go c.killWhenOverdue(drainTimeout)
 }
 
 // lookForLull reports whether the connection takes no more commands. All that it has taken will be answered.

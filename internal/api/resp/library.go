@@ -26,6 +26,8 @@ type Library struct {
 	named   Resender // zero for any other name
 	major   int64
 
+	alwaysReads bool
+
 	greetsInLowerCase, writesInLowerCase bool
 }
 
@@ -40,6 +42,7 @@ func (l *Library) NoteInfo(attribute, value []byte) {
 	case Is(attribute, "LIB-NAME"):
 		name, _, _ := bytes.Cut(value, []byte("("))
 		l.hasName, l.named = true, resenders[string(name)]
+		l.alwaysReads = l.named == NodeRedis || string(name) == "ioredis"
 	case Is(attribute, "LIB-VER"):
 		major, _, _ := bytes.Cut(value, []byte("."))
 		l.major, _ = ParseInt(major)
@@ -50,6 +53,9 @@ func (l *Library) NoteInfo(attribute, value []byte) {
 func (l *Library) NoteSpelling(name []byte) {
 	l.writesInLowerCase = l.writesInLowerCase || name[0] != Upper(name[0])
 }
+
+// AlwaysReads reports whether the client is known to read an idle connection too, and so to close one that the server has ended.
+func (l *Library) AlwaysReads() bool { return l.alwaysReads }
 
 // Resender returns zero unless the client is likely to be one.
 func (l *Library) Resender() Resender {

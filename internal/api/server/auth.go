@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
@@ -65,7 +66,7 @@ func (c *conn) greet() bool {
 	err := secured.HandshakeContext(ctx)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = plain.Conn.Write([]byte("-ERR this port takes only TLS\r\n"))
-		hangUp(plain.Conn)
+		poll.HangUp(plain.Conn)
 	}
 	return err == nil
 }

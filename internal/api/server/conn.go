@@ -134,7 +134,7 @@ func (c *conn) run() {
 	if c.greet() {
 		c.receive()
 	}
-	closeSocket := func() { hangUp(c.socket) }
+	closeSocket := c.hangUp
 	if c.spool.hasOverflowed.Load() {
 		closeSocket = poll.DiscardRest(c.socket)
 	}

@@ -12,6 +12,10 @@ import (
 
 // startWithEdge returns a node at which no stall of the test costs a waiter its place or its turn, and a way to dial its edge.
 func startWithEdge(t *testing.T) (_ *node, dialEdge func() *client) {
+	return startWithEdgeOf(t, 16<<20)
+}
+
+func startWithEdgeOf(t *testing.T, buffers int64) (_ *node, dialEdge func() *client) {
 	n := newNode(t, Options{})
 	n.hasCluster = true
 	n.machine.Waiters().TurnTime = time.Hour
@@ -20,7 +24,7 @@ func startWithEdge(t *testing.T) (_ *node, dialEdge func() *client) {
 	ctx, stop := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
-		served <- edge.New(edge.Options{Nodes: []string{n.address}, MaxBuffered: 16 << 20}).Serve(ctx, listener)
+		served <- edge.New(edge.Options{Nodes: []string{n.address}, MaxBuffered: buffers}).Serve(ctx, listener)
 	}()
 	t.Cleanup(func() {
 		stop()

@@ -3,8 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"io"
-	"net"
 	"os"
 	"sync"
 	"time"
@@ -18,7 +16,7 @@ const (
 	// stallTime is how long a client may fall silent inside a large command.
 	stallTime = 30 * time.Second
 
-	// lingerTime is how long a closing connection's input is discarded.
+	// lingerTime is how long it may take to turn a client away.
 	lingerTime = 100 * time.Millisecond
 
 	// A guest takes writes that queue only from a batch of at most maxQuickWrites requests.
@@ -215,11 +213,11 @@ func (g guest) isQuickInQueue(r *request) bool {
 	return !g.order.WithholdsReply() && !g.mustWait()
 }
 
-// hangUp closes a socket. With input unread that would reset the connection, and
-// could take the last replies with it.
-func hangUp(socket net.Conn) {
-	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
-		_, _ = io.Copy(io.Discard, socket)
+// hangUp closes the socket, once a client that has written has had time to read its replies.
+func (c *conn) hangUp() {
+	if !c.wrote.Load() {
+		poll.HangUp(c.socket)
+		return
 	}
-	_ = socket.Close()
+	poll.Linger(c.socket, c.library.AlwaysReads())
 }

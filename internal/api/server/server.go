@@ -29,6 +29,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/fair"
 	"github.com/perchdb/perch/internal/sys/lobby"
+	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -324,7 +325,7 @@ func (s *Server) turnAway(socket net.Conn) {
 		defer s.turnedAway.Add(-1)
 		_ = socket.SetDeadline(time.Now().Add(lingerTime))
 		_, _ = socket.Write(resp.AppendError(nil, errTooManyClients.Error()))
-		hangUp(socket)
+		poll.HangUp(socket)
 	})
 }
 

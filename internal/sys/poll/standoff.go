@@ -1,10 +1,7 @@
 package poll
 
 import (
-	"errors"
 	"io"
-	"net"
-	"os"
 	"time"
 )
 
@@ -15,9 +12,6 @@ const (
 	// A client that times out sends its writes again, after 3 s or more. One that has not written can only hang.
 	writersPatience = time.Second
 	readersPatience = 30 * time.Second
-
-	// A peer has this long to send the rest of its pipeline, read its error and hang up.
-	restPatience = 10 * time.Second
 )
 
 // A Standoff notices when both ends of a connection wait to send, and neither reads.
@@ -49,29 +43,4 @@ func (s *Standoff) Lasted() time.Duration { return time.Since(s.since) }
 func Discard(socket io.Reader) bool {
 	n, _ := io.CopyN(io.Discard, socket, 1<<20) // It ends when the socket is empty.
 	return n > 0
-}
-
-// DiscardRest drops all further input, since the peer reads its error only once it has sent its whole pipeline.
-// The socket's reads must not be hurried. The result follows the last write, and closes the socket once the peer has.
-func DiscardRest(socket net.Conn) (hangUp func()) {
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		for socket.SetReadDeadline(time.Time{}) == nil { // A deadline may be meant for the former reader.
-			if _, err := io.Copy(io.Discard, socket); !errors.Is(err, os.ErrDeadlineExceeded) {
-				return
-			}
-		}
-	}()
-	return func() {
-		if half, ok := socket.(interface{ CloseWrite() error }); ok {
-			_ = half.CloseWrite() // If it is broken, reading fails too.
-		}
-		select {
-		case <-ended:
-		case <-time.After(restPatience):
-		}
-		_ = socket.Close()
-		<-ended
-	}
 }
