@@ -227,6 +227,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [While a new right was reloaded, broadcast tracking at an edge lost invalidations](edge-bcast-misses-a-newly-granted-key.md)
 - [An edge kept to one stray node, and refused its own cluster for ever](edge-bonds-to-one-stray-node-for-ever.md)
 - [A pipeline of many reads deadlocked at an edge, and its write applied twice](edge-deadlocks-on-a-pipeline-of-reads.md)
+- [An edge cut a pipeline far below its limit, if that waited for 1 s](edge-cuts-a-small-pipeline-that-waits.md)
+- [An edge's hang-up destroyed unread replies, and ioredis repeated their writes](edge-overflow-makes-ioredis-repeat-writes.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
 - [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)
