@@ -32,6 +32,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [A review of reads, clocks and Sentinel](reads-review.md)
 - [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
 - [What the testers tried](testers.md)
+- [Testing c49dba51, and the fixes that followed](testing-c49dba51.md)
 - [Testing the fixes to c38c3840](testing-the-fixes-to-c38c3840.md)
 - [Three tests of c38c3840](testing-c38c3840.md)
 - [Testing with applications' libraries](testing-applications.md)

@@ -1,0 +1,44 @@
+# Testing c49dba51, and the fixes that followed
+
+All of this but the costs ran on a machine whose load was mostly 40 to 100 on 32 cores. So it judges answers, and not times. Each find has its page among [the bugs](../bugs/README.md).
+
+## Tests by people who wrote none of the code
+
+| part | commit | finds | the worst |
+|---|---|---|---|
+| The core, with a checked record | c49dba51 | 6 | A recovery lost popped elements. Expiring keys stalled a connection's reads for seconds. |
+| Clients and connectors | c49dba51 | 9 | With no fault, a long pipeline at an edge repeated a write. |
+| The operator's tools | c49dba51 | 7 | A slow import put TTLs on later writes. |
+| The fixes to forks, recovery and storage | 521462f6 | 3 | A restart beside a damaged disk forked the log. That fix was undone. |
+| The fixes to commands and the node's server | 7ac60134 | 2 | A write passed a deferred one that was refused. |
+| The fixes to the edge, security and imports | 20aca01f | 4 | An edge that ended a large pipeline made ioredis repeat writes. |
+
+Nobody has tried to break the fixes of those last nine. Nor were these tried: replies that wait for a slow clock, reads of expired keys on disks that are really full, Bull's larger limit, stops with real libraries, and signed backups at level 2.
+
+Leads:
+
+- Far reads that go through the log together have one try, so they may show an overdue key at a lagging node.
+- A deferred pop may take an element for a client that has gone.
+- A collection with huge members from level 0 may be too much work to change. `pcall(cjson.decode)` of deep input ends its script.
+- The Go client's `XREAD $` through an edge may start from a lagging node's position.
+- A session keeps an `OOM` reply, which the Go client then asks for until its time-out.
+- `mustConfirmWatch` and `execWithOwnSteps` wait behind an overdue write with no deadline. A login there closes the connection in mid-pipeline.
+- A new edge does not know c49dba51's words for a right that was lost, so a write in doubt may get a definite refusal. `request.Forfeit` ignores a parse error.
+- `vetting.said` may bar a name that a restored cluster uses again.
+- Receipts and heartbeats of backups are not signed.
+- `node.latestState` compares no hash after its redo. `KeepCopy` may not fit on a nearly full disk. The scrub passes over a missing file.
+- After a rollback, a node that an undecided fork has stopped advises an empty folder.
+- A recovery or a power cut during `perch upgrade` was not tried.
+
+## Second readings of changed tests
+
+Most changes were as strict or stricter. These are weaker:
+
+- Five mutants of forks and recovery now remove two guards at once. Three more scenarios withhold proofs from the old side.
+- `TestUnsavedChangesOutliveEviction` waits for the catalog while it fills.
+- The simulator's judge of tracking caches excuses a wrong clock that cannot be noticed, as its audit does.
+- Two tests of backups without receipts expect a choice of positions, where they restored to a time.
+
+## The record
+
+The recorder's judge no longer excuses an edge that gives up, and it knows imports' spare keys and scans of several steps. c38c3840 fails at least 13 of its checks, and it notices all 27 planted faults.
