@@ -26,7 +26,8 @@ type Bond struct {
 	// OnRefusal, if set, is told when a node is first refused, and why. It must not block.
 	OnRefusal func(addr string, reason error)
 
-	changes atomic.Uint64 // the choice's
+	changes      atomic.Uint64 // the choice's
+	clusterSince atomic.Uint64 // that count when the cluster last changed
 
 	mu       sync.Mutex
 	choice   logid.Choice
@@ -37,6 +38,11 @@ type Bond struct {
 // LogChanges counts the restores and recoveries that the client has followed. A position
 // in the log, or a write in doubt, means nothing once the count has changed.
 func (c *Client) LogChanges() uint64 { return c.opts.Bond.changes.Load() }
+
+// HasSameClusterAs reports whether only recoveries have changed the log since LogChanges gave a count.
+func (c *Client) HasSameClusterAs(logChanges uint64) bool {
+	return c.opts.Bond.clusterSince.Load() <= logChanges
+}
 
 // claimIn returns nil for a node of a release that does not name its log.
 func claimIn(info map[string]string) *logid.Claim {
@@ -60,8 +66,12 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 		b.choice.Lost(cn.addr) // It has no say.
 		return b.changes.Load(), nil
 	}
+	before, _ := b.choice.Current()
 	err := b.choice.Judge(cn.addr, *claim, len(cn.client.opts.Addrs), time.Now())
 	current, changes := b.choice.Current()
+	if current.Cluster != before.Cluster {
+		b.clusterSince.Store(changes)
+	}
 	b.changes.Store(changes)
 	if current.Cluster != 0 && b.chosen != nil {
 		close(b.chosen)

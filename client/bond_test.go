@@ -44,3 +44,11 @@ func TestAWriteInDoubtIsNotSentToAnotherLog(t *testing.T) {
 	expect(t, int64(2))(c.IncrBy(t.Context(), "n", 1))
 	expect(t, 2)(len(cluster.Floors()), nil) // Each log has had its own session.
 }
+
+func TestAPopInDoubtFollowsARecovery(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	cluster.Log.Store(&prod)
+	cluster.RecoverAfter("BLPOP")
+	reply, err := connect(t, cluster, Options{}).Do(t.Context(), "BLPOP", "jobs", "0")
+	expect(t, "1")(string(reply.Bytes), err)
+}

@@ -188,6 +188,7 @@ func (k *call) mayGoToPresentLog() bool {
 }
 
 // followLog reports whether a write may go to the client's present log. It may not if an earlier log may have it.
+// But an attempt of a pop follows a recovery under its token, since its reply may be the only copy of an element.
 func (k *call) followLog() bool {
 	changes := k.client.LogChanges()
 	if changes == k.logChanges {
@@ -195,8 +196,12 @@ func (k *call) followLog() bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.finished || k.inDoubt || k.attempts > 1 {
+	if k.finished {
 		return false
+	}
+	if k.inDoubt || k.attempts > 1 {
+		isPop := k.isStillWanted != nil
+		return isPop && k.client.HasSameClusterAs(k.logChanges)
 	}
 	k.logChanges = changes
 	if k.prefixSize > 0 {

@@ -73,8 +73,8 @@ func (l *lane) add(c *relay.Command) {
 
 func (l *lane) followLog(changes uint64) {
 	if changes != l.logChanges {
+		l.relay.LogChanged(l.conn.upstream.HasSameClusterAs(l.logChanges))
 		l.logChanges = changes
-		l.relay.LogChanged()
 	}
 }
 
@@ -153,7 +153,12 @@ func (l *lane) Now() time.Time {
 func (l *lane) After(d time.Duration, do func()) { time.AfterFunc(d, func() { l.visit(do) }) }
 
 // HangUp implements relay.Host.
-func (l *lane) HangUp() { l.conn.kill() }
+func (l *lane) HangUp() {
+	if c := l.conn; !c.parting.isStopping {
+		c.parting.isStopping = true
+		go c.stopBetweenPipelines()
+	}
+}
 
 // Misplaced implements relay.Host.
 func (l *lane) Misplaced() bool { return l.line != nil && l.line.Misplaced() }

@@ -58,6 +58,7 @@ func (c *conn) notePop(r *request, w *words) {
 		deadline: time.Now().Add(pop.Timeout),
 	}
 	r.relayed.IsPop = true
+	r.logChanges = r.upstream.LogChanges()
 	if w.tag == nil {
 		c.blockedBy = r
 	}
@@ -229,6 +230,7 @@ func (r *request) awaitElements() (called bool, err error) {
 func (r *request) attemptAgain() {
 	r.relayed = relay.Command{Kind: relay.Write, Taggable: true, Caller: r, Token: r, IsPop: true}
 	r.wasInDoubt = false
+	r.logChanges = r.upstream.LogChanges()
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
 	if r.lane != nil {
 		r.lane.add(&r.relayed)

@@ -59,6 +59,7 @@ type request struct {
 	pop        *blockedPop // nil unless it may take several attempts
 	hasWaited  bool        // it is a pop that has waited for elements
 	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
+	logChanges uint64      // the count for the log that its attempt of a pop was sent to
 
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
@@ -163,7 +164,13 @@ func (r *request) Handle(reply client.Reply, err error) {
 func (r *request) isPopInDoubt(err error) bool {
 	r.wasInDoubt = r.wasInDoubt || errors.Is(err, client.ErrUnknown)
 	timedOut := errors.Is(err, context.DeadlineExceeded)
-	return r.wasInDoubt && timedOut && r.relayed.IsPop
+	if !r.wasInDoubt || !r.relayed.IsPop {
+		return false
+	}
+	before := r.logChanges
+	r.logChanges = r.upstream.LogChanges()
+	hasLostLog := r.logChanges != before && errors.Is(err, client.ErrUnknown)
+	return (timedOut || hasLostLog) && r.upstream.HasSameClusterAs(before)
 }
 
 // releaseNumber is for a tagged command, which no relay has.

@@ -396,3 +396,18 @@ func (c *Cluster) RecoverAt(word string) {
 		})
 	}
 }
+
+// RecoverAfter begins a new era once the first command of a name has run. That command's reply is lost.
+func (c *Cluster) RecoverAfter(name string) {
+	old := c.Log.Load()
+	next := &logid.ID{Name: old.Name, Cluster: old.Cluster, Era: old.Era + 1}
+	for _, n := range c.Nodes {
+		n.SetHook(func(args []string, run func() string) string {
+			reply := run()
+			if args[0] == name && c.Log.CompareAndSwap(old, next) {
+				return HangUp
+			}
+			return reply
+		})
+	}
+}

@@ -26,7 +26,7 @@ const (
 	// Timeout is how long a command is tried. go-redis 8 sends a write again after 3 s, and that copy gets another token.
 	Timeout = 2750 * time.Millisecond
 
-	// The client's connection is ended if an overdue write cannot even be forfeited. This is time for it to get its replies.
+	// The client's connection is ended if an overdue write cannot even be forfeited. This is time to try other nodes.
 	maxForbidden = 100 * time.Millisecond
 
 	// Commands that are further apart are those of many callers, which pile up on a shared connection in any stall.
@@ -124,10 +124,15 @@ func (r *Relay) mayTakeEffect(index int) bool {
 
 func (r *Relay) deadlineOf(index int) time.Time {
 	c := r.queue[index]
-	if c.IsPop && r.mayTakeEffect(index) && !c.isForbidden {
+	if c.IsPop && r.mayTakeEffect(index) && !r.isBarred(index) {
 		return r.host.Now().Add(Timeout) // It never comes.
 	}
 	return r.Deadline(c.Arrived)
+}
+
+// isBarred reports whether a write cannot be sent again, since the nodes forbid it, or one before it that is in doubt.
+func (r *Relay) isBarred(index int) bool {
+	return slices.ContainsFunc(r.queue[:index+1], func(c *Command) bool { return c.inDoubt && c.isForbidden })
 }
 
 // isLeftToHost reports whether the host will end a command soon after its deadline. It can say more of why.
@@ -186,6 +191,7 @@ func (r *Relay) look() {
 	r.expire()
 	r.shed()
 	if r.isHopeless() {
+		r.giveUpAll()
 		r.host.HangUp()
 	}
 	r.dispatch()
@@ -239,6 +245,15 @@ func (r *Relay) isHopeless() bool {
 		}
 	}
 	return hopeless
+}
+
+// giveUpAll leaves no part of a pipeline without a reply, for which some clients would send all of it again.
+func (r *Relay) giveUpAll() {
+	for i, c := range r.queue {
+		if !c.done {
+			r.giveUp(i)
+		}
+	}
 }
 
 // giveUp replies to a command that no node has answered.

@@ -34,6 +34,8 @@ func (f forfeiture) Done(reply []byte, _ bool) {
 	}
 }
 
+func (c *Command) isAwaitedInDoubt() bool { return c.inDoubt && !c.done }
+
 func (c *Command) canBeForfeited() bool { return c.inDoubt && c.Token != nil }
 
 // forfeit disarms a write that is not on the line, and returns the command that must follow it in the queue.
@@ -59,14 +61,11 @@ func (r *Relay) forfeitForbidden(refusal []byte) {
 
 // forfeitOverdue is for a relay without a line. The last write goes first, so that none runs without those before it.
 func (r *Relay) forfeitOverdue() {
-	isAwaited := func(c *Command) bool { return c.inDoubt && !c.done }
-	if slices.ContainsFunc(r.queue, isAwaited) {
-		return
-	}
 	var forfeits []*Command
 	end := 0
 	for i, c := range slices.Backward(r.queue) {
 		switch {
+		case c.isAwaitedInDoubt():
 		case c.canBeForfeited():
 			forfeits = append(forfeits, c.forfeit(nil))
 			end = max(end, i+1)

@@ -61,12 +61,16 @@ func (r *Relay) Lost() {
 // LogChanged says that the cluster has been restored or recovered. The writes in doubt may be among those
 // that it has lost, as may earlier ones that they depend on. So none of them is sent to the new log,
 // and they are forfeited, since a node that was left behind may still pass on its copies.
-func (r *Relay) LogChanged() {
+//
+// After a mere recovery, an attempt of a pop is sent again under its token. If the new log has it, that
+// brings the only copy of its element. If not, the element is still there.
+func (r *Relay) LogChanged(isSameCluster bool) {
 	if r.line.state == open {
 		r.move(true)
 	}
 	for _, c := range r.queue {
 		switch {
+		case c.IsPop && isSameCluster:
 		case c.inDoubt:
 			c.givenUpAt = r.host.Now()
 			c.finish(replyOtherLog, false)

@@ -84,7 +84,7 @@ func TestAForbiddenWriteInDoubtIsForfeited(t *testing.T) {
 
 func TestAWriteInDoubtDoesNotPassLaterOnesInANewLog(t *testing.T) {
 	w, write, exec := frozenWithWrites(t)
-	w.relay.LogChanged()
+	w.relay.LogChanged(true)
 	w.expect(write, "-UNKNOWN")
 	w.expect(exec, "-UNKNOWN")
 	w.expectToGoOn()
@@ -93,7 +93,7 @@ func TestAWriteInDoubtDoesNotPassLaterOnesInANewLog(t *testing.T) {
 func TestANewLogEndsAConnectionWhoseWritesCannotBeForfeited(t *testing.T) {
 	w, _, _ := frozenWithWrites(t)
 	w.lacksForfeit = true
-	w.relay.LogChanged()
+	w.relay.LogChanged(true)
 	next := w.set()
 	if w.run(time.Second); !w.hungUp || w.copied[next.name] {
 		t.Errorf("it has hung up: %t, and has sent a later write: %t", w.hungUp, w.copied[next.name])

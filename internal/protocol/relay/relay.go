@@ -59,7 +59,7 @@ type Host interface {
 	Misplaced() bool
 	Astray() bool
 
-	// HangUp ends the client's connection. No write that is unanswered by then has been sent.
+	// HangUp ends the client's connection, once that has got its replies. Until then it may be called again.
 	HangUp()
 }
 

@@ -15,7 +15,7 @@ func (r *Relay) Reply(reply []byte) {
 	case isError(reply, "TRYAGAIN", "LOADING"): // even of a step that is replayed
 		r.trouble.lastRefusal = bytes.Clone(reply)
 		r.move(false)
-		if isLasting(reply) {
+		if isLasting(reply) && !slices.ContainsFunc(r.queue, (*Command).isAwaitedInDoubt) {
 			r.forfeitOverdue()
 		}
 	case r.forbidsWriteInDoubt(reply):

@@ -38,7 +38,7 @@ func init() {
 			{"client.call.followLog", `k.inDoubt || `, ``},
 		}},
 		{"logid/a_line_in_doubt_stays", "edge.TestAWriteInDoubtIsNotSentToAnotherLog", unitTest, []patch{
-			{"edge.lane.followLog", `l.relay.LogChanged()`, ``},
+			{"edge.lane.followLog", `l.relay.LogChanged(l.conn.upstream.HasSameClusterAs(l.logChanges))`, ``},
 		}},
 		{"logid/a_subscriber_ends", "edge.TestASubscriberEndsWithItsLog", unitTest, []patch{
 			{"edge.feed.followLog", `changes != f.logChanges`, `false`},
