@@ -3,10 +3,10 @@
 A review of c38c3840 made two lists. One has 105 numbered *rows*: ways to fail that the manual, the journal or the tests admitted. The other has 90 *leads*: suspicions from reading or from one run, numbered here in their order.
 Each gets a verdict below, and one with several clauses gets several. Bugs that were on neither list are among [the bugs](bugs/README.md).
 
-- **Fixed** (112 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
+- **Fixed** (114 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
 - **Tried, did not show** (15): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
 - **Impossible** (19): the link has the argument. It has had a second reader only where that is said.
-- **Open** (60): it has shown, or follows from the design.
+- **Open** (58): it has shown, or follows from the design.
 - **Open, not tried** (72): we found no record that anybody has tried to show or mend it since the review.
 
 | | what goes wrong | verdict |
@@ -255,8 +255,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 31 | On a busy collection, a watched `EXEC` gets a needless null, and a read between writes `NOLEASE`. | **Open, not tried**. |
 | lead 32 | A command behind a script or `LMOVE` fails because its values grew. | [Fixed](bugs/pipelined-script-fails-on-an-idle-cluster.md): `kv.TestACommandMayPassAWrongEstimate`. That covers any wrong estimate. |
 | lead 33 | A transaction that outgrew its estimate is resent without its watch. | Tried, did not show. 40 trials, at c38c3840. |
-| lead 34 | The recipe for following a prefix repeats an `INCR` that its scan saw. | **Open**. It showed in one run: the scan had the effect, and the `INCR` then came as an entry. |
-| lead 35 | An empty `BLPOP k 0` is in the log, and would block a consumer that replays it. | **Open**. One run had that entry, with a null `result`. It was not replayed. |
+| lead 34 | The recipe for following a prefix repeats an `INCR` that its scan saw. | Fixed in [the manual](../docs/commands.md#following-a-prefix), with no test. It showed in one run. The recipe now reads each entry's keys again, and replays nothing. |
+| lead 35 | An empty `BLPOP k 0` is in the log, and would block a consumer that replays it. | Fixed in [the manual](../docs/commands.md#the-log-as-a-stream), with no test. The entry stays, with a null `result`, and a consumer is told to skip it. |
 | lead 36 | After a refused `ONCE token MULTI`, the steps run singly. | [Fixed](bugs/refused-multi-runs-its-steps-unwatched.md): `compat.TestARefusalLeavesNothingForTheConnectionsNextCaller`. |
 | lead 37 | A pointer to other leads. | See leads 40, 45, 48 and 50 to 54. |
 | | **Leads: commands** | |
