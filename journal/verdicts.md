@@ -323,7 +323,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 87 | A restore ends short without the last segments and the heartbeat. | As row 8. |
 | lead 88 | A node without the mount trims log that the location lacks. | As lead 83. |
 | lead 89 | Pruning deletes segments that a long restore needs. | **Open, not tried**. It fails with an error. |
-| lead 90 | `math.random` clamps its bounds to 2³¹. | **Open**. It showed: `math.random(1e12, 1e12+5)` gave 2147483648. |
+| lead 90 | `math.random` clamps its bounds to 2³¹. | **[Open](bugs/math-random-clamps-its-bounds.md)**. It showed: `math.random(1e12, 1e12+5)` gave 2147483648. |
 
 ## Two arguments that were checked
 

@@ -24,6 +24,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
+- [`math.random` clamps its bounds to 2³¹](math-random-clamps-its-bounds.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
