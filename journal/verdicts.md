@@ -105,7 +105,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open, not tried**. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | **Open, not tried**. |
-| row 44 | A node exits on a full disk, and nodes that share one fill it. | **[Open](runs/ten-minutes-on-full-disks.md#five-nodes-on-one-file-system)**. Two of five exited in a bulk load. Nothing was lost. |
+| row 44 | A node exits on a full disk, and nodes that share one fill it. | **[Open](bugs/nodes-on-one-disk-share-one-headroom.md)**. Two of five exited in a bulk load. Nothing was lost. |
 | row 45 | A rollback during `perch upgrade` stops all nodes. A filter of system calls kills one. | **Open, not tried**. Limits. |
 | | No build had ever raised the level. | Fixed in 3b53c622: `operate.TestNoNodeForksAsTheLevelIsRaisedUnderEveryChangedCommand`. |
 | row 46 | The tests of `kv` once failed with no output. | Tried, did not show. One run. The cause is unknown. |

@@ -28,6 +28,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
+- [Nodes that share a file system each count its headroom as their own](nodes-on-one-disk-share-one-headroom.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)

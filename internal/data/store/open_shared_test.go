@@ -1,0 +1,47 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+const sharedDiskSize, sharedDiskFree = 520 << 20, 200 << 20
+
+type sharedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: sharedDiskSize, AvailBytes: d.free.Load()}, nil
+}
+
+func TestStoresThatShareADiskLeaveRoomForAllTheirBuffers(t *testing.T) {
+	knownbug.Shows(t, "nodes-on-one-disk-share-one-headroom", "stores that take writes may need", func(t *testing.T) {
+		disk := &sharedDisk{FS: vfs.NewMem()}
+		disk.free.Store(sharedDiskSize)
+		options := testOptions(disk)
+		options.Memory = 1 << 30
+		var stores []*driver
+		for i := range 5 {
+			options.Node = fmt.Sprint("use-", i)
+			stores = append(stores, startIn(t, fmt.Sprint(testDir, i), options))
+		}
+		disk.free.Store(sharedDiskFree)
+		var buffers int64
+		for _, d := range stores {
+			if d.measureSpace(); d.Room() == machine.Ample {
+				buffers += 2 * queuedMemtables * d.options.memtableSize()
+			}
+		}
+		if buffers > sharedDiskFree {
+			t.Errorf("stores that take writes may need %d MiB for their buffers, and %d are free", buffers>>20, sharedDiskFree>>20)
+		}
+	})
+}
