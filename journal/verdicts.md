@@ -3,10 +3,10 @@
 A review of c38c3840 made two lists. One has 105 numbered *rows*: ways to fail that the manual, the journal or the tests admitted. The other has 90 *leads*: suspicions from reading or from one run, numbered here in their order.
 Each gets a verdict below, and one with several clauses gets several. Bugs that were on neither list are among [the bugs](bugs/README.md).
 
-- **Fixed** (114 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
+- **Fixed** (115 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
 - **Tried, did not show** (15): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
 - **Impossible** (19): the link has the argument. It has had a second reader only where that is said.
-- **Open** (58): it has shown, or follows from the design.
+- **Open** (57): it has shown, or follows from the design.
 - **Open, not tried** (72): we found no record that anybody has tried to show or mend it since the review.
 
 | | what goes wrong | verdict |
@@ -34,7 +34,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A late segment of a lost log blocks restores. | [Fixed](bugs/late-segment-blocks-every-restore.md): `keeper.TestALateObjectOfALostLogIsSetApart`. |
 | row 10 | A blocking pop at an edge gets `UNKNOWN`, and its element is gone. | [Fixed](bugs/long-outage-loses-a-popped-element.md): `relay.TestAPopLosesNothingInAnOutageThatOutlastsIt`. |
 | | The same with `REPLYLOST`. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestAWriteWhoseReplyCannotBeKeptTakesNothing`. |
-| | The same across `perch recover` on good disks. | **Open**. One run lost 40 of 3,000 elements. |
+| | The same across `perch recover` on good disks. | [Fixed](bugs/lossless-recovery-loses-popped-elements.md), from level 2. That page names its tests. |
 | | The same for a plain pop that is sent straight to a node. | **Open**. It still showed under faults. |
 | row 11 | A backup from folders counts an emptied voter without a word. | [Fixed](bugs/backup-of-too-few-folders-is-silent.md): `node.TestABackupFromFoldersSaysIfItMayLackAcknowledgedWrites`. |
 | | `--skip-log` and `--salvage` can lack acknowledged writes. | [Impossible](bugs/backup-of-too-few-folders-is-silent.md). They are on no disk that those can read. |

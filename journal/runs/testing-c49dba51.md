@@ -42,3 +42,26 @@ Most changes were as strict or stricter. These are weaker:
 ## The record
 
 The recorder's judge no longer excuses an edge that gives up, and it knows imports' spare keys and scans of several steps. c38c3840 fails at least 13 of its checks, and it notices all 27 planted faults.
+
+| run | 2d23167e | 98cf6882 |
+|---|---|---|
+| All kinds of request, with faults, imports and backups | **Failed**: one late pop. | Passed. |
+| All kinds, with power cuts and full disks | **Failed**: one late pop. | Passed. |
+| All kinds, with TLS and recoveries | **Failed**: [6 of 360 popped elements were lost](../bugs/lossless-recovery-loses-popped-elements.md). | Passed. |
+| A rolling upgrade from c38c3840 under faults, to level 2 | **Failed**: one late pop, and edges closed two connections. We did not trace those. | **Failed**: one late pop. |
+
+A *late pop* had no reply from its edge when the client gave up, after 12 s or more. The last one was in doubt while no majority ran, and [such a pop now waits for its outcome](../bugs/long-outage-loses-a-popped-element.md). We did not trace the other three, and left the judge as it is.
+No run had a lost acknowledged write, a repeated one, a stale read or a fork. Up to 0.22% of edges' replies took over 3 s. The runs with changes of members, with bad clocks and beyond memory were not repeated.
+
+## What the fixes cost
+
+The method is [the earlier one](testing-the-fixes-to-c38c3840.md#what-the-fixes-cost). No request failed, and no answer was wrong. The host withheld processors in the second and third turns of c38c3840, and in the first of e875a349.
+
+| | c38c3840 | e875a349 |
+|---|---|---|
+| Read p99 in ms, `--client in-order` | 0.71, 1.20, 0.69 | 0.98, 0.62, 0.70 |
+| The same, `--client edge` | 1.26, 1.96, 1.87 | 1.46, 1.16, 1.33 |
+| The worse write p99 of the two | 298, 301, 303 | 300, 298, 298 |
+| CPU seconds of both | 275, 289, 272 | 287, 248, 280 |
+
+The two together took 1.6 s longer. Reads from disk and a sole voter's writes now do more work, which this does not measure.
