@@ -30,6 +30,10 @@ Leads:
 - After a rollback, a node that an undecided fork has stopped advises an empty folder.
 - A recovery or a power cut during `perch upgrade` was not tried.
 
+## The demonstrations
+
+At 98cf6882, 91 of the 92 scripts for crashes, the edge, backups, imports, answers, security and old disks were quiet, in one run each. [The stop before a scan](../bugs/stop-and-cut-repeat-a-write-before-a-scan.md) reaches no verdict, and its adapted copy was quiet earlier.
+
 ## Second readings of changed tests
 
 Most changes were as strict or stricter. These are weaker:

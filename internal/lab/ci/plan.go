@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/perchdb/perch/internal/lab/harness"
@@ -44,7 +45,11 @@ func plan(modules []string) ([]*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs := []*job{{lane: "readme", name: readme, cores: usualCores, command: []string{"sh", "-c", readme}}}
+	jobs := []*job{{
+		lane: "readme", name: readme, command: []string{"sh", "-c", readme},
+		// It runs several packages' clusters at once, so it leaves half of its cores to them.
+		cores: clusterCores, env: []string{"GOMAXPROCS=" + strconv.Itoa(usualCores)},
+	}}
 	for _, p := range packages {
 		switch p.path() {
 		case simulatorPackage:

@@ -17,10 +17,13 @@ func Tolerance(roundTrip time.Duration) time.Duration {
 	return s.margin() + s.maxLean() + measurementNoise
 }
 
-// AtWorst takes how far another clock seems ahead. If that puts it behind the bound, it also allows for jitter in the measurement.
+// AtWorst takes how far another clock seems ahead. Jitter alone often puts a right clock just behind the bound,
+// which must cost writes nothing. For one that is further behind, it allows for jitter the other way.
 func AtWorst(ahead, bound time.Duration) time.Duration {
-	excess := max(-bound-ahead, 0)
-	return ahead - min(excess, measurementNoise) // A right clock at the very bound costs writes no more than its jitter.
+	if ahead >= -bound-measurementNoise/2 {
+		return max(ahead, -bound)
+	}
+	return ahead - measurementNoise
 }
 
 // Slowest returns the earliest time that this node, or a voter that may rely on its clock, now seems to compare with

@@ -11,7 +11,7 @@ func init() {
 			{"replica.Replica.slowestClock", `!p.member.Voter &&`, `false &&`},
 		}},
 		{"R9/reply_allows_for_jitter", test + "slow_voter", wrongAnswer, []patch{
-			{"clocktrust.AtWorst", `min(excess, measurementNoise)`, `0*excess`},
+			{"clocktrust.AtWorst", `ahead - measurementNoise`, `ahead`},
 		}},
 	}...)
 }
