@@ -30,6 +30,13 @@ Leads:
 - After a rollback, a node that an undecided fork has stopped advises an empty folder.
 - A recovery or a power cut during `perch upgrade` was not tried.
 
+## What the fixes leave, with no test
+
+These follow from the designs. None has a test that is expected to fail yet.
+
+- A popped element is lost [if its client or edge leaves during an outage](../bugs/long-outage-loses-a-popped-element.md), or [behind another write in doubt below level 2](../bugs/edge-below-level-2-hangs-or-drops-replies.md).
+- [A very slow reader loses the last replies](../bugs/edge-overflow-makes-ioredis-repeat-writes.md) of a connection that is closed.
+
 ## The demonstrations
 
 At 98cf6882, 91 of the 92 scripts for crashes, the edge, backups, imports, answers, security and old disks were quiet, in one run each. [The stop before a scan](../bugs/stop-and-cut-repeat-a-write-before-a-scan.md) reaches no verdict, and its adapted copy was quiet earlier.
