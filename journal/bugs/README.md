@@ -27,6 +27,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [`math.random` clamps its bounds to 2³¹](math-random-clamps-its-bounds.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
+- [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
 - [Nodes that share a file system each count its headroom as their own](nodes-on-one-disk-share-one-headroom.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
@@ -292,7 +293,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With the documented settings, node-redis waited without end for a frozen node that it had just dialled](node-redis-waits-for-a-frozen-node.md)
 - [One node's crash lost elements that were popped through the edge](one-crash-loses-large-popped-elements.md)
 - [Commands behind a blocked pop ran after their client had gone](pipeline-behind-a-pop-outlives-its-client.md)
+- [A pipeline of blocking pops lost its elements, with no fault](pipelined-blocking-pops-lose-elements.md)
 - [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
+- [A pop behind a refused write hung its connection to an edge](pop-behind-a-refusal-hangs-its-connection.md)
+- [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [A `QUIT` made a node refuse the commands behind a blocked read](quit-refuses-writes-behind-a-blocked-read.md)
 - [With the documented settings, a short freeze or a clean stop failed transactions of reads](read-transactions-fail-in-a-freeze.md)

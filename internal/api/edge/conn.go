@@ -80,6 +80,7 @@ type conn struct {
 	listening *listening // usually nil
 
 	blockedBy *request // an untagged pop that is not over
+	pipeline  pipeline
 
 	overflow overflow
 	vouchers voucher.Book[tokenScope]

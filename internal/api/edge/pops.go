@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"time"
 
@@ -36,6 +37,10 @@ type blockedPop struct {
 	waiter     *client.Waiter
 	deadline   time.Time
 	isDeferred bool // it has made no attempt, since others were waiting
+
+	// waiting is set at its first wait. It ends soon after the deadline, even if the node that was asked has frozen.
+	waiting context.Context
+	endWait context.CancelFunc
 }
 
 func cloneWords(args [][]byte) (clones [][]byte) {
@@ -74,7 +79,7 @@ func (r *request) continuePop(reply []byte) bool {
 	return true
 }
 
-// defersPop is for a request that is about to start. It sends a pop behind those that already wait for its keys.
+// defersPop is for a request that is about to start, and sees to it if it is a pop. That goes behind those that already wait for its keys.
 func (r *request) defersPop() bool {
 	switch {
 	case r.pop == nil:
@@ -82,7 +87,7 @@ func (r *request) defersPop() bool {
 	case r.pop.waiter.GoesBehindOthers():
 		r.joinLine()
 	case r.relayed.IsHeld, r.conn.hasBlockedRead(): // Its relay decides whether it runs at all.
-		return false
+		r.attempt()
 	default:
 		go r.askForLine()
 	}
@@ -111,10 +116,8 @@ func (r *request) askForLine() {
 			r.Done(replyBehindRefusal, true)
 		case hasLine:
 			r.joinLine()
-		case r.lane != nil:
-			r.lane.add(&r.relayed)
 		default:
-			c.queue(r)
+			r.attempt()
 		}
 	})
 	if !isAlive {
@@ -136,7 +139,7 @@ func (r *request) joinLine() {
 func (r *request) awaitEarlierCommands() {
 	c := r.conn
 	for isFirst := r.header != nil; !isFirst; {
-		c.visit(func() { isFirst = c.pending-c.tagged == 1 })
+		c.visit(func() { isFirst = c.order.IsFirst(r) })
 		if !isFirst && !clock.Sleep(c.alive, popCheck/100) {
 			return
 		}
@@ -148,9 +151,10 @@ func (r *request) awaitTurn(nothing []byte) {
 	called, err := r.awaitElements()
 	r.conn.visit(func() {
 		r.hasWaited = true
+		r.conn.pipeline.wokeAt = time.Now()
 		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
 		switch {
-		case r.pop.isDeferred && r.Vetoed():
+		case r.isRefusedUntried():
 			r.endPop()
 			r.Done(replyBehindRefusal, true)
 		case (called || owesAttempt) && r.conn.isPresent():
@@ -169,6 +173,8 @@ func (r *request) awaitTurn(nothing []byte) {
 	})
 }
 
+func (r *request) isRefusedUntried() bool { return r.pop.isDeferred && r.Vetoed() }
+
 // endUntried runs without the lock. It is for a pop that has made no attempt, and must make none.
 func (r *request) endUntried(keys [][]byte, nothing []byte) {
 	exists := client.Spelled(resp.AppendCommand(nil, slices.Concat([][]byte{[]byte("EXISTS")}, keys)...), true)
@@ -184,6 +190,9 @@ func (r *request) endUntried(keys [][]byte, nothing []byte) {
 
 func (r *request) endPop() {
 	r.pop.waiter.Close()
+	if r.pop.endWait != nil {
+		r.pop.endWait()
+	}
 	r.pop = nil
 }
 
@@ -207,14 +216,17 @@ func (c *conn) isPresent() bool {
 // awaitElements runs without the lock.
 func (r *request) awaitElements() (called bool, err error) {
 	c := r.conn
+	if r.pop.waiting == nil {
+		r.pop.waiting, r.pop.endWait = context.WithDeadline(c.alive, r.pop.deadline.Add(relay.LookInterval))
+	}
 	for heardAt := time.Now(); time.Since(heardAt) < popPatience; {
 		present := false
-		c.visit(func() { present = c.isPresent() })
+		c.visit(func() { present = c.isPresent() && !r.isRefusedUntried() })
 		left := time.Until(r.pop.deadline)
 		if !present || left <= 0 {
 			return false, nil
 		}
-		called, err = r.pop.waiter.Await(c.alive, time.Now().Add(min(left, popCheck)))
+		called, err = r.pop.waiter.Await(r.pop.waiting, time.Now().Add(min(left, popCheck)))
 		switch {
 		case called:
 			return true, nil
@@ -232,6 +244,11 @@ func (r *request) attemptAgain() {
 	r.wasInDoubt = false
 	r.logChanges = r.upstream.LogChanges()
 	r.relayed.Wire, r.relayed.Number = r.conn.spell(nil, &r.pop.words, true)
+	r.attempt()
+}
+
+func (r *request) attempt() {
+	r.limitAttempt()
 	if r.lane != nil {
 		r.lane.add(&r.relayed)
 	} else {

@@ -65,6 +65,9 @@ func (c *conn) arrived(bytes int) {
 	}
 	c.now = time.Now()
 	c.inputAt = c.now
+	if len(c.in.unused()) == bytes {
+		c.noteFreshInput()
+	}
 	start, end := poll.LastRead(c.socket)
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.
@@ -78,15 +81,19 @@ func (c *conn) arrived(bytes int) {
 	c.lastReadEnd = end
 }
 
-// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox.
+// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox, but see chargeForPop.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
+		began, isBehindPop := time.Now(), c.blockedBy != nil
 		c.out.urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
 		c.out.urge(false)
 		c.renewInput()
+		if isBehindPop {
+			c.chargeForPop(began)
+		}
 	}
 }
 

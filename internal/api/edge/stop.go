@@ -66,6 +66,7 @@ func (c *conn) notePipelining(r *request) {
 func (c *conn) noteWrite(r *request) {
 	if !r.hasToken {
 		c.noteResendableWrite()
+		c.pipeline.writes++
 	}
 	switch p := &c.parting; {
 	case r.hasToken:

@@ -57,6 +57,9 @@ func (l *Library) NoteSpelling(name []byte) {
 // AlwaysReads reports whether the client is known to read an idle connection too, and so to close one that the server has ended.
 func (l *Library) AlwaysReads() bool { return l.alwaysReads }
 
+// MayTimeOut reports whether the client is likely to give a whole pipeline a few seconds, whatever its commands' own time-outs, and then to resend it.
+func (l *Library) MayTimeOut() bool { return l.Resender() != 0 && !l.alwaysReads }
+
 // Resender returns zero unless the client is likely to be one.
 func (l *Library) Resender() Resender {
 	switch {

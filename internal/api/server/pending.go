@@ -182,6 +182,7 @@ func (c *conn) keep(r *request) *pending {
 	}
 	switch {
 	case p.is(kv.Write):
+		p.arrived -= c.order.Delay()
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking

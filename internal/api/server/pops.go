@@ -28,7 +28,8 @@ var errMayNotPop = errors.New("NOPERM only a user who may write these keys may w
 type blockedPop struct {
 	blocking.Pop
 	deadline time.Time
-	writer   uint64 // of its request
+	wokeAt   time.Time // when it last stopped waiting for elements
+	writer   uint64    // of its request
 
 	waiter *blocking.Waiter // nil until it first waits
 
@@ -60,6 +61,7 @@ func (c *conn) awaitPop() (mayTake bool) {
 		return false
 	}
 	c.flush()
+	began, pop := time.Now(), c.blockedBy.pop
 	for renewedAt := time.Now(); c.blockedBy != nil && !c.dead && !c.order.WithholdsReply(); {
 		if c.blockedBy.pop != nil && time.Since(renewedAt) >= voucher.Interval {
 			renewedAt = time.Now()
@@ -68,6 +70,9 @@ func (c *conn) awaitPop() (mayTake bool) {
 		alarm := time.AfterFunc(voucher.Interval, c.roomy.Broadcast)
 		c.roomy.Wait()
 		alarm.Stop()
+	}
+	if pop != nil && c.library.MayTimeOut() {
+		c.order.AddDelay(min(time.Since(began), time.Since(pop.wokeAt)))
 	}
 	c.begin()
 	c.heedDismissal()
@@ -89,6 +94,7 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	pop := p.pop
 	hasWaited := pop.isWaiting
 	if hasWaited {
+		pop.wokeAt = time.Now()
 		p.arrived = c.now().Mono
 		p.taken = c.age()
 	}

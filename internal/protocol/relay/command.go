@@ -80,6 +80,9 @@ type Command struct {
 	// IsPop is set for an attempt of a blocking pop: see deadline.go.
 	IsPop bool
 
+	// KeepsDeadline is for a pop whose client would otherwise time out, and repeat another write.
+	KeepsDeadline bool
+
 	serial        uint64 // counts the client's commands
 	trafficBefore int    // the pipeline's, when it came
 	givenUpAt     time.Time
@@ -107,6 +110,9 @@ func (c *Command) finish(reply []byte, refused bool) {
 
 // isSettled reports whether nobody needs a node's reply to the command.
 func (c *Command) isSettled() bool { return c.done && !c.inDoubt }
+
+// awaitsOutcome reports whether the command has no deadline while it is in doubt.
+func (c *Command) awaitsOutcome() bool { return c.IsPop && !c.KeepsDeadline }
 
 // isQuickRead reports whether the command is a read that a node answers in a moment.
 func (c *Command) isQuickRead() bool { return c.Kind.reads() && !c.Slow }

@@ -5,6 +5,7 @@
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
 //	far.go       reads that are forwarded together
 //	refusal.go   why a refused write takes the rest of its pipeline with it
+//	delay.go     writes that blocking pops have held up for too long
 //	strict.go    connections on which a refusal never ends
 //	lull.go      when a connection may be held or closed without cutting a pipeline in two
 //
@@ -171,6 +172,7 @@ type Queue[C Command] struct {
 	overdue  bool // the next write to be added is refused: see RefuseUnread
 	strict   bool
 	expects  bool // see Expect
+	delay    time.Duration
 
 	reads   reads
 	far     farReads
@@ -186,11 +188,14 @@ func New[C Command](connection Connection, g *gate.Gate, clock func() wire.Time)
 // tries to answer it, and adds it only if that fails.
 func (q *Queue[C]) Idle() bool { return len(q.commands) == 0 }
 
+// IsFirst reports whether every command before one has been answered.
+func (q *Queue[C]) IsFirst(c C) bool { return !q.Idle() && q.commands[0].place() == c.place() }
+
 // Add takes the next command of the connection.
 func (q *Queue[C]) Add(c C) {
 	p := c.place()
 	tried := q.Idle() && !p.Unready
-	if q.overdue && p.Kind == Write {
+	if isLate := q.overdue || q.delay >= maxDelay; isLate && p.Kind == Write {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
 	}

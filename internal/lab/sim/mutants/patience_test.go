@@ -1,0 +1,24 @@
+package mutants
+
+// These are the guards that keep blocking pops from making a stock client time out.
+func init() {
+	const atEdge = "edge.TestWritesThatPopsHaveHeldUpAreRefusedOnlyIfTheirClientTimesOut"
+	const atNode = "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut"
+	table = append(table, []mutant{
+		{"edge/pops_use_up_a_pipelines_time", atEdge, unitTest, []patch{
+			{"edge.conn.awaitRoom", `c.blockedBy != nil`, `false`},
+		}},
+		{"server/pops_use_up_a_pipelines_time", atNode, unitTest, []patch{
+			{"server.conn.awaitPop", `c.library.MayTimeOut()`, `false`},
+		}},
+		{"edge/a_pop_behind_a_write_keeps_its_deadline", "edge.TestAPopInDoubtDoesNotLetItsClientRepeatAnotherWrite", unitTest, []patch{
+			{"relay.Command.awaitsOutcome", ` && !c.KeepsDeadline`, ``},
+		}},
+		{"edge/a_round_ends_with_its_pop", "edge.TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut", unitTest, []patch{
+			{"edge.request.awaitElements", `Await(r.pop.waiting,`, `Await(c.alive,`},
+		}},
+		{"edge/a_pop_in_line_is_refused", "edge.TestAPopInLineIsRefusedWithTheWriteBeforeIt", unitTest, []patch{
+			{"edge.request.awaitEarlierCommands", `c.order.IsFirst(r)`, `c.pending-c.tagged == 1`},
+		}},
+	}...)
+}
