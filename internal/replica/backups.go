@@ -24,22 +24,50 @@ func (r *Replica) measureSkew() {
 	if r.cfg.Backups == nil || r.dating.InDoubt(r.now) {
 		return
 	}
-	skew := r.dating.SkewOf(r.now, 0, 0)
+	play := r.calendarPlay()
+	skew := r.dating.SkewWithin(play, r.now, 0, 0)
 	for _, p := range r.peers {
 		skew = skew.Union(p.link.Lateness(r.now))
 		if p.member.Node != "" && p.heard != 0 {
 			skew = skew.Union(calendar.LatenessAfter(r.awake - p.heard))
 		}
-		if p.silent {
-			continue
-		}
-		if roundTrip, offset, ok := p.link.Best(); ok && p.member.Voter {
-			skew = skew.Union(r.dating.SkewOf(r.now, offset, roundTrip))
-		} else if link, ok := p.linkTo(r.self.Node); ok {
-			skew = skew.Union(r.dating.SkewOf(r.now, -link.Offset, link.RoundTrip))
+		if offset, roundTrip, ok := r.clockOf(p); ok {
+			skew = skew.Union(r.dating.SkewWithin(play, r.now, offset, roundTrip))
 		}
 	}
 	r.cfg.Backups.NoteSkew(r.dating.Calendar.Correct(r.now).Wall, skew)
+}
+
+// calendarPlay returns how far the voters' time may be from this node's calendar. That is their median only
+// if all are read, and are odd in number. Otherwise any voter's clock that is near it may be the right one.
+func (r *Replica) calendarPlay() calendar.Skew {
+	play, voters, areAllRead := r.dating.SkewOf(r.now, 0, 0), 1, true // Only voters keep backups.
+	for _, p := range r.peers {
+		if !p.member.Voter || p == r.self {
+			continue
+		}
+		voters++
+		areAllRead = areAllRead && p.link.IsRead(r.now)
+		if offset, roundTrip, ok := r.clockOf(p); ok {
+			play = play.Union(r.dating.SkewOf(r.now, offset, roundTrip))
+		}
+	}
+	if areAllRead && voters%2 == 1 {
+		return calendar.Skew{}
+	}
+	return play
+}
+
+// clockOf returns how far a peer's clock seems ahead of this node's, and the length of the exchange that showed it.
+func (r *Replica) clockOf(p *peer) (offset, roundTrip time.Duration, ok bool) {
+	if p.silent {
+		return 0, 0, false
+	}
+	if roundTrip, offset, ok = p.link.Best(); ok && p.member.Voter {
+		return offset, roundTrip, true
+	}
+	link, ok := p.linkTo(r.self.Node)
+	return -link.Offset, link.RoundTrip, ok
 }
 
 // barrierTimeout outlasts any backlog that admission lets clients build up.

@@ -86,3 +86,43 @@ func TestAStoppedVoterAddsNoSkew(t *testing.T) {
 		}
 	})
 }
+
+// Of two clocks that differ, either may be the one that agrees with those of the voters that are down.
+func TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown(t *testing.T) {
+	const milli, down = time.Millisecond, time.Duration(-1)
+	for name, c := range map[string]struct {
+		own    time.Duration // ahead of the truth
+		others []time.Duration
+		want   calendar.Skew // at least
+		isSure bool          // there is none on a side where none is wanted
+	}{
+		"fast":              {200 * milli, []time.Duration{0, down}, calendar.Skew{Ahead: 200 * milli}, false},
+		"slow":              {-200 * milli, []time.Duration{0, down}, calendar.Skew{Behind: 200 * milli}, false},
+		"two of five wrong": {200 * milli, []time.Duration{100 * milli, 0, down, down}, calendar.Skew{Ahead: 200 * milli}, false},
+		"two voters":        {200 * milli, []time.Duration{0}, calendar.Skew{Ahead: 200 * milli}, false},
+		"none down":         {200 * milli, []time.Duration{0, 0}, calendar.Skew{Ahead: 200 * milli}, true},
+		"none wrong":        {0, []time.Duration{0, down}, calendar.Skew{}, true},
+	} {
+		truth := trueTimeAfter(0)
+		now := wire.Time{Mono: truth.Mono, Wall: truth.Wall + c.own}
+		var noted notedSkew
+		r := &Replica{now: now, awake: now.Mono}
+		r.cfg.Backups = &noted
+		var links []*calendar.Link
+		for _, offset := range c.others {
+			p := &peer{silent: offset == down, member: wire.Member{Node: "p", Voter: true}}
+			if !p.silent {
+				p.link.Observe(now, 0, truth.Wall+offset)
+			}
+			r.peers = append(r.peers, p)
+			links = append(links, &p.link)
+		}
+		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
+		r.dating.SureUntil = now.Mono + time.Second
+		r.measureSkew()
+		isNeedless := noted.Behind != 0 || c.want.Ahead == 0 && noted.Ahead != 0
+		if noted.Union(c.want) != noted.Skew || c.isSure && isNeedless {
+			t.Errorf("%s: the skew is %+v, and dates are off by %+v", name, noted.Skew, c.want)
+		}
+	}
+}

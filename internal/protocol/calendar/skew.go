@@ -23,17 +23,30 @@ func (s Skew) Union(other Skew) Skew {
 
 // SkewOf returns that of a node whose clock seemed ahead of this node's by an offset, in an exchange of the given length.
 func (t TimeOfDay) SkewOf(now wire.Time, offset, roundTrip time.Duration) Skew {
+	return t.SkewWithin(Skew{}, now, offset, roundTrip)
+}
+
+// SkewWithin is SkewOf if the voters' time may itself be ahead of the Calendar, or behind it, by some play.
+func (t TimeOfDay) SkewWithin(play Skew, now wire.Time, offset, roundTrip time.Duration) (skew Skew) {
 	ahead := now.Wall + offset - (now.Mono + time.Duration(t.Calendar))
 	doubt := roundTrip + time.Millisecond
-	switch {
-	case ahead.Abs() <= doubt:
+	least, most := ahead-play.Ahead, ahead+play.Behind
+	if max(least, -most) > calendarSlack+doubt { // It goes by the calendar.
 		return Skew{}
-	case ahead.Abs() > calendarSlack+doubt: // It goes by the calendar.
-		return Skew{}
-	case ahead > 0:
-		return Skew{Ahead: ahead + doubt}
 	}
-	return Skew{Behind: doubt - ahead}
+	if most > doubt {
+		skew.Ahead = most + doubt
+	}
+	if least < -doubt {
+		skew.Behind = doubt - least
+	}
+	return skew
+}
+
+// IsRead reports whether the peer's clock counts towards a calendar.
+func (l *Link) IsRead(now wire.Time) bool {
+	_, ok := l.reading(now, 0, 0)
+	return ok
 }
 
 // readingGap is by how much the ages of the quickest readings at the two ends of a link can differ.
