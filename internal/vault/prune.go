@@ -40,14 +40,18 @@ func (c Catalog) KeptFrom(r Retention) (_ wire.Slot, ok bool) {
 	return slices.Min(kept), true
 }
 
-// Prune removes what a timeline need not keep.
+// Prune removes what a timeline need not keep, unless a restore has a Hold on it.
 func (v Vault) Prune(ctx context.Context, timeline Timeline, r Retention) error {
 	c, err := v.Catalog(ctx, timeline)
 	if err != nil {
 		return err
 	}
+	held, lapsed, err := v.heldFrom(ctx, timeline)
+	if err != nil {
+		return err
+	}
 	from, _ := c.KeptFrom(r)
-	return v.Delete(ctx, c.namesBefore(from))
+	return v.Delete(ctx, append(c.namesBefore(min(from, held)), lapsed...))
 }
 
 // namesBefore is in such an order that a pruning which is interrupted leaves nothing that misleads:

@@ -1,7 +1,7 @@
 // Package rebuild makes an ordinary backup file from a vault, as of any position or time.
 //
-// It loads a full backup into a scratch store, and runs the kept log on that as a node would. It only
-// reads the vault, and involves no cluster. So whatever is wrong shows before anything has changed.
+// It loads a full backup into a scratch store, and runs the kept log on that as a node would. It changes no
+// backup, and involves no cluster. So whatever is wrong shows before anything has changed.
 package rebuild
 
 import (
@@ -95,6 +95,11 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 var errFullIsLate = errors.New("the full backup may have writes from after the limit")
 
 func (r Request) writeFrom(ctx context.Context, file io.Writer, c vault.Catalog, beat vault.Heartbeat, full vault.Object) (err error) {
+	if release, err := r.Vault.Hold(ctx, full); err == nil {
+		defer release()
+	} else if ctx.Err() == nil {
+		r.Note("A running cluster may prune the oldest backups meanwhile, since this command cannot write there: %v.", err)
+	}
 	disk, err := scratch.NewFS()
 	if err != nil {
 		return err
