@@ -38,6 +38,7 @@ const (
 	identityName   = "IDENTITY"
 	damageName     = "DAMAGED"
 	unreadableName = "UNREADABLE"
+	scrubbedName   = "SCRUBBED"
 	displacedName  = "DISPLACED"
 	historyName    = "PROCESSES"
 	votersName     = "VOTERS"
@@ -56,6 +57,7 @@ const (
 //	data/IDENTITY   format, cluster and node, then a line with their checksum
 //	data/DAMAGED    if damage was found while running: what it was
 //	data/UNREADABLE a line for each run that failed to read a file, since the last whole scrub
+//	data/SCRUBBED   the file after which the scrub goes on
 //	data/VOTERS     their names, then a line with their checksum
 //	data/PROCESSES  a machine.History, then a line with its checksum
 //	data/SECRET     a wire.Secret in hex, then a line with its checksum

@@ -27,6 +27,9 @@ const (
 
 	// scrubRest is the pause between two passes.
 	scrubRest = time.Hour
+
+	// scrubStride is how many bytes are checked before the place is saved.
+	scrubStride = scrubRate
 )
 
 // scrub checks every block on the disk against its checksum, from the start and
@@ -49,7 +52,8 @@ func (s *Store) scrubOnce() {
 	s.must(s.manifests.verify(s.options.FS))
 	files, err := s.tableFiles()
 	s.must(err)
-	for _, path := range files {
+	var unsaved int64
+	for _, path := range s.inScrubOrder(files) {
 		err := s.verifyFile(s.ctx, path, scrubRate)
 		if err == nil {
 			err = s.supplySums(path)
@@ -61,9 +65,31 @@ func (s *Store) scrubOnce() {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.must(fmt.Errorf("scrub %s: %w", path, err))
 		}
+		if info, err := s.options.FS.Stat(path); err == nil {
+			unsaved += info.Size()
+		}
+		if unsaved >= scrubStride {
+			unsaved = 0
+			_ = s.folder.write(scrubbedName, []byte(s.scrubPlace(path))) // A failure costs only some reading after a restart.
+		}
 	}
 	s.forgetUnreadable()
 	s.scrubs.Add(1)
+}
+
+// inScrubOrder begins after the last file that is known to have been checked, so that a node which restarts
+// often still comes to them all. It goes from new files to old ones, or new ones could keep it from the rest.
+func (s *Store) inScrubOrder(files []string) []string {
+	slices.SortFunc(files, func(a, b string) int { return strings.Compare(s.scrubPlace(b), s.scrubPlace(a)) })
+	last, _ := s.folder.read(scrubbedName) // Any place will do.
+	next := max(slices.IndexFunc(files, func(path string) bool { return s.scrubPlace(path) < string(last) }), 0)
+	return slices.Concat(files[next:], files[:next])
+}
+
+// scrubPlace sorts by database, and then by the file's number.
+func (s *Store) scrubPlace(path string) string {
+	disk := s.options.FS
+	return fmt.Sprintf("%s %024s", disk.PathBase(disk.PathDir(path)), disk.PathBase(path))
 }
 
 // retireWALs moves all that the write-ahead logs hold from memory to sorted files, where the
