@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,7 +10,8 @@ import (
 
 // failFastFS reports a failed write or sync before Pebble hears of it. Pebble meets one in
 // a write-ahead log with a panic, at times under a lock that makes it impossible to
-// recover, and an operator should get a sentence and not a stack.
+// recover, and an operator should get a sentence and not a stack. It also panics if the last steps
+// of its Open fail, by when a compaction may be running. Those close, rename and list files.
 type failFastFS struct {
 	vfs.FS
 	store *Store
@@ -48,6 +51,16 @@ func (f failFastFS) OpenDir(name string) (vfs.File, error) {
 	return failFastFile{dir, f}, nil
 }
 
+func (f failFastFS) List(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	if errors.Is(err, fs.ErrNotExist) { // as in OpenDir
+		return nil, err
+	}
+	return names, f.check(err)
+}
+
+func (f failFastFS) Rename(old, name string) error { return f.check(f.FS.Rename(old, name)) }
+
 func (f failFastFS) Unwrap() vfs.FS { return f.FS }
 
 type failFastFile struct {
@@ -60,6 +73,7 @@ func (f failFastFile) Write(p []byte) (int, error) {
 	return n, f.fs.check(err)
 }
 
+func (f failFastFile) Close() error    { return f.fs.check(f.File.Close()) }
 func (f failFastFile) Sync() error     { return f.fs.check(f.File.Sync()) }
 func (f failFastFile) SyncData() error { return f.fs.check(f.File.SyncData()) }
 

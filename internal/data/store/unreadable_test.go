@@ -118,3 +118,25 @@ func TestDataSetAsideForReadErrorsIsWholeOnceTheyEnd(t *testing.T) {
 	}
 	must(t, copied.Close())
 }
+
+// Pebble would panic if one of these failed at the end of its Open, while a compaction runs.
+func TestAFailureToListOrRenameStopsTheNodeBeforePebbleHearsOfIt(t *testing.T) {
+	const bad = "/bad"
+	options := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == bad {
+			return &fs.PathError{Op: "readdirent", Path: bad, Err: syscall.EIO}
+		}
+		return nil
+	})))
+	failures := trap(&options)
+	disk := start(t, options).state().options.FS
+	if _, err := disk.List("/missing"); !errors.Is(err, fs.ErrNotExist) || len(failures) != 0 {
+		t.Errorf("a missing folder gave %v, and stopped the node %d times", err, len(failures))
+	}
+	if _, err := disk.List(bad); len(failures) != 1 {
+		t.Errorf("the node went on after a listing failed: %v", err)
+	}
+	if err := disk.Rename(bad, bad); len(failures) != 2 {
+		t.Errorf("the node went on after a renaming failed: %v", err)
+	}
+}
