@@ -68,19 +68,36 @@ func loadStream(state machine.Scanner) stream {
 		s.size, s.hash.sum = e.end, e.hash.sum
 		return false
 	})
-	step := count/marksPerStream + 1
-	for position := s.first + step; position <= s.last; position += step {
-		scanEntries(state, position, func(e *savedEntry) bool {
-			var b body
-			b.parse(e.body)
-			s.marks = append(s.marks, mark{position, e.offset})
-			if b.time != 0 {
-				s.ages = append(s.ages, age{position, time.Duration(b.time) * time.Millisecond})
-			}
-			return false
-		})
-	}
+	first := mark{position: s.first}
+	scanEntries(state, s.first, func(e *savedEntry) bool {
+		first.offset = e.offset
+		return false
+	})
+	step := mark{count/marksPerStream + 1, (s.size-first.offset)/(marksPerStream/2) + 1}
+	s.loadMarks(state, first, mark{s.last + 1, s.size}, step)
 	return s
+}
+
+// loadMarks adds marks between two places until they are at most a step apart, both in entries and in bytes.
+func (s *stream) loadMarks(state machine.Scanner, from, to, step mark) {
+	entries := to.position - from.position
+	if entries <= 1 || entries <= step.position && to.offset-from.offset <= step.offset {
+		return
+	}
+	middle := mark{position: from.position + entries/2}
+	var millis int64
+	scanEntries(state, middle.position, func(e *savedEntry) bool {
+		var b body
+		b.parse(e.body)
+		middle.offset, millis = e.offset, b.time
+		return false
+	})
+	s.loadMarks(state, from, middle, step)
+	s.marks = append(s.marks, middle)
+	if millis != 0 {
+		s.ages = append(s.ages, age{middle.position, time.Duration(millis) * time.Millisecond})
+	}
+	s.loadMarks(state, middle, to, step)
 }
 
 // loadOldest returns the first position that is not trimmed.

@@ -183,3 +183,19 @@ func TestChoresInTheMiddleOfABatchTrimNothingEarly(t *testing.T) {
 		t.Errorf("the stream is short, and the chores are %q", chores)
 	}
 }
+
+func TestAStreamWhoseLastEntriesAreLargeIsCutFinelyAfterARestart(t *testing.T) {
+	const large, size = 50, 32 << 10
+	n := newNode(t)
+	for range 100 * marksPerStream {
+		n.inOneSlot("SET a 1")
+	}
+	for range large {
+		n.inOneSlot("SET a " + strings.Repeat("x", size))
+	}
+	n.restart()
+	limit := n.stream.size / 2
+	if kept := n.stream.last + 1 - n.stream.excess(limit); kept > limit/size+3 {
+		t.Errorf("it would keep %d entries, and %d reach its limit", kept, limit/size+1)
+	}
+}
