@@ -24,13 +24,16 @@ const (
 )
 
 // ordinary is what threads have without a boost. It is nil if the operator has chosen a
-// scheduling policy for the process, and then boosts do nothing.
+// scheduling policy for the process, or a filter of system calls forbids a change, and then boosts do nothing.
 var ordinary = findOrdinary()
 
 // refused counts the lowest nice values that the kernel has refused.
 var refused atomic.Int32
 
 func findOrdinary() *unix.SchedAttr {
+	if !survivesCalls() {
+		return nil
+	}
 	given, err := unix.SchedGetAttr(0, 0)
 	if err != nil || given.Policy != unix.SCHED_NORMAL {
 		return nil
