@@ -125,8 +125,10 @@ func (s *snapshots) download(ctx context.Context, peers *transport.Transport, fr
 	return s.store.FetchSnapshot(ctx, counted{conn, &s.fetched})
 }
 
-// progress is a replica.Config's Fetched.
-func (s *snapshots) progress() (wire.NodeID, int64) { return s.source, s.fetched.Load() }
+// progress is a replica.Config's Fetched. It counts data as it is on the disk, or a source would seem slow if that compresses well.
+func (s *snapshots) progress() (wire.NodeID, int64) {
+	return s.source, s.fetched.Load() + s.store.SparedBytes()
+}
 
 type counted struct {
 	net.Conn

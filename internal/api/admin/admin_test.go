@@ -26,6 +26,8 @@ func TestFoundingID(t *testing.T) {
 	for want, nodes := range map[string][]NodeStatus{
 		fmt.Sprint(id, " <nil>"): {empty, begun, begun},
 		"already exists":         {down, empty, used},
+		"needs no repeat":        {used},
+		"has its log":            {{ClusterID: charter{}.id(0), Started: true}},
 		"must be running":        {empty, empty, down},
 		"divided":                {begun, {ClusterID: ours.id(2 << 32)}, empty},
 		"another cluster file":   {empty, {ClusterID: charter{}.id(0)}},
@@ -34,6 +36,23 @@ func TestFoundingID(t *testing.T) {
 		if got := fmt.Sprint(id, " ", err); !strings.Contains(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+func TestNoCommandAdvisesInitWhileANodeIsSilent(t *testing.T) {
+	err := summarize("c", []NodeStatus{{Name: "old", Error: "down"}, {Name: "new"}}).Formed()
+	if !isPending(err) || strings.Contains(err.Error(), "init") || !strings.Contains(err.Error(), "old (down)") {
+		t.Errorf("beside a silent node: %v", err)
+	}
+	if err := summarize("c", []NodeStatus{{Name: "new"}}).Formed(); isPending(err) || !strings.Contains(err.Error(), "perch init") {
+		t.Errorf("with all nodes empty: %v", err)
+	}
+}
+
+func TestTheStatusSaysThatASnapshotDoesNotFit(t *testing.T) {
+	v := View{Replica: &replica.Status{Waiting: "it is fetching a snapshot"}, NoRoom: "it needs 2 GiB"}
+	if got := v.waiting(); !strings.Contains(got, v.NoRoom) {
+		t.Errorf("it says %q", got)
 	}
 }
 

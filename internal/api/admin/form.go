@@ -61,6 +61,10 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 // the only copy of an earlier cluster's writes.
 func (s *Survey) foundingID(want charter) (uint64, error) {
 	for _, n := range s.Nodes {
+		if n.Started && want.isNamedBy(n.ClusterID) {
+			return 0, fmt.Errorf("cluster %s already exists: an earlier run of this same command formed it, and needs no repeat. "+
+				"This run changed nothing, so any later writes are still there. An empty node rejoins by itself: see perch status", s.Cluster)
+		}
 		if n.Started {
 			return 0, fmt.Errorf("cluster %s already exists: %s has its log. An empty node rejoins by itself, and a new one needs perch member add", s.Cluster, n.Name)
 		}
@@ -85,15 +89,20 @@ func (s *Survey) foundingID(want charter) (uint64, error) {
 	return id, nil
 }
 
-func (s *Survey) allAnswered() error {
+// silent lists the nodes that did not answer, each with the reason.
+func (s *Survey) silent() string {
 	var missing []string
 	for _, n := range s.Nodes {
 		if n.Error != "" {
 			missing = append(missing, fmt.Sprintf("%s (%s)", n.Name, n.Error))
 		}
 	}
-	if len(missing) > 0 {
-		return pending("every node must be running (perch serve), and these are not: %s", strings.Join(missing, ", "))
+	return strings.Join(missing, ", ")
+}
+
+func (s *Survey) allAnswered() error {
+	if silent := s.silent(); silent != "" {
+		return pending("every node must be running (perch serve), and these are not: %s", silent)
 	}
 	return nil
 }

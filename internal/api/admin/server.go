@@ -90,6 +90,7 @@ type View struct {
 	Traffic         map[wire.NodeID]transport.Traffic
 	SetAside        []store.SetAside
 	Receiving       *store.Progress // of a snapshot or a backup, or nil
+	NoRoom          string          // why the last of those did not fit
 	StrayVoters     []string        // see NodeStatus
 	LevelInUse      wire.Level      // by its state machine
 	Files           Files

@@ -174,6 +174,8 @@ func (v View) waiting() string {
 	switch {
 	case !v.Replica.Ready && v.Receiving != nil:
 		return fmt.Sprintf("it is receiving its data, and has %s", v.Receiving)
+	case !v.Replica.Ready && v.NoRoom != "":
+		return v.Replica.Waiting + "; its disk has no room for the data: " + v.NoRoom
 	case !v.Replica.Ready:
 		return v.Replica.Waiting
 	case !v.Leased:

@@ -151,7 +151,13 @@ func (s *Survey) Formed() error {
 	if s.foremost != nil {
 		return nil
 	}
-	return cmp.Or(s.Unreachable(), fmt.Errorf("every node of %s that answers is empty: form the cluster with perch init", s.Cluster))
+	if err := s.Unreachable(); err != nil {
+		return err
+	}
+	if silent := s.silent(); silent != "" {
+		return pending("every node of %s that answers is empty, but these may have its data, so start them: %s", s.Cluster, silent)
+	}
+	return fmt.Errorf("every node of %s that answers is empty: form the cluster with perch init", s.Cluster)
 }
 
 // trouble says why a node is not ready, or is empty.

@@ -39,26 +39,39 @@ func newArrival(s *Store, name string) *arrival {
 
 // prepare makes the folder, unless an image of that size would fill the disk and so stop the node.
 func (a *arrival) prepare(size int64) error {
-	if err := a.store.checkRoomFor(size, a.bytes); err != nil {
-		return err
+	refusal := a.store.checkRoomFor(size, a.bytes)
+	a.store.staging.refusal.Store(refusal)
+	if refusal != nil {
+		return *refusal
 	}
 	return a.store.options.FS.MkdirAll(a.dir, 0o700)
 }
 
 // A tooLargeError refuses an image of some size.
-type tooLargeError struct{ size, needed, free int64 }
+type tooLargeError struct {
+	size, needed, free int64
+	at                 time.Time
+}
 
 func (e tooLargeError) Error() string {
 	const advice = "give the disk more room or, if the other nodes are healthy, start this one with an empty data folder"
 	return fmt.Sprintf("it needs %s, and %s is free: %s", humanize.IBytes(uint64(e.needed)), humanize.IBytes(uint64(e.free)), advice)
 }
 
-func (s *Store) checkRoomFor(size, arrived int64) error {
+func (s *Store) checkRoomFor(size, arrived int64) *tooLargeError {
 	needed := size - arrived + s.space.headroom.Load()/compactionShare
 	if free, total := s.diskUsage(); total > 0 && free < needed {
-		return tooLargeError{size, needed, free}
+		return &tooLargeError{size, needed, free, time.Now()}
 	}
 	return nil
+}
+
+// Refusal says why the last snapshot or backup did not fit, or is empty if it did. Any goroutine may call it.
+func (s *Store) Refusal() string {
+	if refusal := s.staging.refusal.Load(); refusal != nil && time.Since(refusal.at) < 2*resumeWindow { // A node in need has asked again by then.
+		return refusal.Error()
+	}
+	return ""
 }
 
 // StillRefuses reports whether it is too soon for another FetchSnapshot, given the error of the last and its age.

@@ -37,6 +37,8 @@ type staging struct {
 	generation uint64     // the last one used
 	current    *Staged
 	progress   atomic.Pointer[Progress] // nil between transfers
+	spared     atomic.Int64
+	refusal    atomic.Pointer[tooLargeError] // of the last image that was offered
 }
 
 // Progress says how many bytes of a snapshot or a backup have arrived.
@@ -48,6 +50,10 @@ func (p Progress) String() string {
 
 // Receiving returns nil unless a snapshot or a backup is arriving. Any goroutine may call it.
 func (s *Store) Receiving() *Progress { return s.staging.progress.Load() }
+
+// SparedBytes returns how much more has arrived, in all transfers, than was sent: the gain of their compression.
+// Any goroutine may call it.
+func (s *Store) SparedBytes() int64 { return s.staging.spared.Load() }
 
 // A Staged is a snapshot on disk beside the state, as a database of the next
 // generation. It arrives as the files of that database. Nothing refers to it until
@@ -226,12 +232,14 @@ func (s *Store) readShowing(ctx context.Context, r *backup.Reader, add func(chun
 			s.options.Log.Info("receiving data", "from", r.Header.Node, "progress", progress.String())
 			logged = time.Now()
 		}
+		offset := r.Place().Offset
 		chunk, err := r.Next()
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
+		s.staging.spared.Add(max(int64(len(chunk))-(r.Place().Offset-offset), 0))
 		if done, err = add(chunk); err != nil {
 			return err
 		}

@@ -298,3 +298,14 @@ func TestAStartDoesNotWaitForLitterToBeRemoved(t *testing.T) {
 	eventually(t, "the litter to go", func() bool { return len(f.files(t, "", "-")) == 1 })
 	d.expectSaved(data)
 }
+
+func TestARefusalIsReportedUntilASnapshotFits(t *testing.T) {
+	to, from, disk, _ := refusing(t)
+	if to.Refusal() == "" {
+		t.Error("nothing says why it waits")
+	}
+	disk.foreign.Store(0)
+	if to.catchUp(from); to.Refusal() != "" {
+		t.Errorf("it still says %q", to.Refusal())
+	}
+}
