@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -20,6 +21,13 @@ const minStretch = 256
 
 // maxStretches also bounds the changed keys that are noted. With more of those, most stretches would be stale.
 func (o Options) maxStretches() int { return int(min(o.Memory>>12, 1<<20)) }
+
+// countMemory bounds the keyCosts of the stretches, and those of the changed keys. So there are fewer if keys are long.
+func (o Options) countMemory() int { return o.maxStretches() * leastKeyCost }
+
+const leastKeyCost = 64
+
+func keyCost(length int) int { return max(length, leastKeyCost) }
 
 // A keyCount counts the saved keys exactly, and walks only where they have changed since it last did.
 //
@@ -54,13 +62,22 @@ type changedKeys struct {
 	mu    sync.Mutex
 	after wire.Slot
 	slots map[string]wire.Slot // of each key's last change; nil while none are noted
+	cost  int                  // of those keys
+}
+
+func (c *changedKeys) reset() { c.slots, c.cost = map[string]wire.Slot{}, 0 }
+
+func (c *changedKeys) put(key string, slot wire.Slot) {
+	before := len(c.slots)
+	c.slots[key] = slot
+	c.cost += (len(c.slots) - before) * keyCost(len(key))
 }
 
 func (c *changedKeys) begin() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.slots == nil {
-		c.slots = map[string]wire.Slot{}
+		c.reset()
 	}
 }
 
@@ -72,14 +89,14 @@ func (c *changedKeys) note(save *machine.Save, limit int) {
 		if m.Space != machine.Data {
 			continue
 		}
-		if m.Ranged || len(c.slots) >= limit {
+		if m.Ranged || c.cost >= limit {
 			c.slots = nil
 		}
 		if c.slots == nil {
 			c.after = save.Checkpoint.Slot
 			return
 		}
-		c.slots[string(m.Key)] = save.Checkpoint.Slot
+		c.put(string(m.Key), save.Checkpoint.Slot)
 	}
 }
 
@@ -88,7 +105,7 @@ func (c *changedKeys) note(save *machine.Save, limit int) {
 func (c *changedKeys) take(from, to wire.Slot) (keys []string, isKnown bool) {
 	c.mu.Lock()
 	taken, isKnown := c.slots, c.after <= from
-	c.slots = map[string]wire.Slot{}
+	c.reset()
 	c.mu.Unlock()
 
 	keys = slices.Collect(maps.Keys(taken))
@@ -98,7 +115,7 @@ func (c *changedKeys) take(from, to wire.Slot) (keys []string, isKnown bool) {
 	defer c.mu.Unlock()
 	if c.slots != nil {
 		for key, slot := range taken {
-			c.slots[key] = max(c.slots[key], slot)
+			c.put(key, max(c.slots[key], slot))
 		}
 	}
 	return keys, isKnown
@@ -163,6 +180,7 @@ type recount struct {
 	visit   func(key, value []byte) bool
 
 	stretches []stretch
+	cost      int // of their starts
 	width     int64
 	isStopped bool
 }
@@ -215,9 +233,10 @@ func (r *recount) walk(start string, end []byte) error {
 }
 
 func (r *recount) add(s stretch) *stretch {
-	if len(r.stretches) >= r.options.maxStretches() {
+	if r.cost >= r.options.countMemory() {
 		r.widen()
 	}
+	r.cost += keyCost(len(s.start))
 	r.stretches = append(r.stretches, s)
 	return &r.stretches[len(r.stretches)-1]
 }
@@ -225,6 +244,7 @@ func (r *recount) add(s stretch) *stretch {
 // widen joins the stretches in pairs.
 func (r *recount) widen() {
 	joined := r.stretches[:0]
+	r.cost = 0
 	for pair := range slices.Chunk(r.stretches, 2) {
 		both := stretch{start: pair[0].start}
 		for _, s := range pair {
@@ -232,9 +252,10 @@ func (r *recount) widen() {
 			both.isStale = both.isStale || s.isStale
 		}
 		joined = append(joined, both)
+		r.cost += keyCost(len(both.start))
 	}
 	r.stretches = joined
-	r.width *= 2
+	r.width = min(2*r.width, math.MaxInt32)
 }
 
 // endOfPrefix turns a prefix of the state's keys into the first key after all that have it.

@@ -107,3 +107,29 @@ func TestStretchesWidenToFitTheirMemory(t *testing.T) {
 		t.Errorf("counted %d keys in %d stretches", counted, len(c.stretches))
 	}
 }
+
+func TestCountsKeepLittleMemoryHoweverLongTheKeys(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.fill(1, 1)
+	d.expectCount()
+	const keys, length = 1000, 4 << 10
+	for i := range keys {
+		d.put(keyOf(i)+strings.Repeat("k", length), []byte("v"))
+		d.save()
+	}
+	noted := 0
+	for key := range d.state().keyCount.changes.slots {
+		noted += len(key)
+	}
+	r, starts := recount{options: d.options, width: minStretch}, 0
+	for range keys {
+		r.add(stretch{start: strings.Repeat("k", length)})
+	}
+	for _, s := range r.stretches {
+		starts += len(s.start)
+	}
+	if limit := int(d.options.Memory / 32); noted > limit || starts > limit {
+		t.Errorf("changed keys take %d bytes, and stretches %d; want at most %d each", noted, starts, limit)
+	}
+	d.expectCount()
+}

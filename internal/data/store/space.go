@@ -24,6 +24,9 @@ import (
 //	a quarter of it    deletions are refused too, and the log is cut short
 //	an eighth of it    compactions give up, and leave the rest to the log and the write buffers
 //
+// Nodes that share a file system all see the same free space, and all write at once. So they keep
+// more of it, slow down sooner, and each flush their buffers within a part of it.
+//
 // Another program may fill the disk all the same. A start needs room too, so the file RESERVE
 // holds some, and a start that needs it removes the file.
 const (
@@ -52,6 +55,7 @@ type space struct {
 	used           atomic.Int64  // by the state
 	logged         atomic.Int64  // by the log
 	tight          atomic.Bool
+	bufferRoom     atomic.Int64 // the most that a write buffer should hold
 	logRoom        atomic.Int64 // the most that the log may keep, or zero while there is plenty free
 	streamRoom     atomic.Int64
 }
@@ -94,6 +98,13 @@ func (s *Store) diskUsage() (free, total int64) {
 	return int64(usage.AvailBytes), int64(usage.TotalBytes)
 }
 
+func (s *Store) sharers() int64 {
+	if s.options.Sharers == nil {
+		return 1
+	}
+	return int64(s.options.Sharers())
+}
+
 // measureSpace returns the size of the disk, or zero.
 func (s *Store) measureSpace() (total int64) {
 	free, total := s.diskUsage()
@@ -103,6 +114,10 @@ func (s *Store) measureSpace() (total int64) {
 	// A large disk that other programs have nearly filled counts as a small one, of the size that they leave.
 	available := free + s.space.used.Load() + s.space.logged.Load()
 	headroom := min(wanted, max(available/3, minHeadroom), total/3)
+	sharers, buffers := s.sharers(), 2*queuedMemtables*s.options.memtableSize()
+	if sharers > 1 {
+		headroom = max(headroom, min(sharers*min(buffers, minHeadroom/2), total/2))
+	}
 	was, room := s.Room(), machine.Ample
 	switch {
 	case free < headroom/exhaustedShare:
@@ -114,13 +129,13 @@ func (s *Store) measureSpace() (total int64) {
 	case was != machine.Ample && free < headroom+headroom/16: // so that it does not flap
 		room = machine.Scarce
 	}
-	s.space.tight.Store(total > 0 && free < min(wanted, maxOvershoot))
+	s.space.tight.Store(total > 0 && free/sharers < min(wanted, maxOvershoot))
+	s.space.bufferRoom.Store(min(headroom, max(headroom, free/3)/sharers) / (2 * compactionShare))
 	var logRoom int64
 	if free < 2*headroom {
 		logRoom = available / logShare
 	}
 	s.space.logRoom.Store(logRoom)
-	buffers := 2 * queuedMemtables * s.options.memtableSize()
 	others := min(wanted, total/3) + s.options.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
 	s.space.streamRoom.Store(max(total-others, 0))
 	s.space.free.Store(free)
@@ -138,7 +153,7 @@ func (s *Store) watchSpace() {
 		total := s.measureSpace()
 		s.must(s.limitBuffers())
 		size := s.options.reserveSize(total)
-		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+2*size {
+		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+(1+s.sharers())*size {
 			reserved = true
 			if err := s.folder.makeReserve(size); err != nil {
 				s.options.Log.Warn("could not reserve room for a start on a full disk", "error", err)
@@ -150,7 +165,7 @@ func (s *Store) watchSpace() {
 // limitBuffers flushes write buffers early once other programs have taken the space that they were sized for.
 // A flush takes a buffer's size again, which must fit in what compactions leave.
 func (s *Store) limitBuffers() error {
-	limit := s.space.headroom.Load() / (2 * compactionShare)
+	limit := s.space.bufferRoom.Load()
 	if limit == 0 || limit >= s.options.memtableSize() {
 		return nil
 	}

@@ -41,6 +41,9 @@ type Options struct {
 	// behind. The default is 1 GiB.
 	LogRetention int64
 
+	// Sharers, if set, returns how many nodes now use the folder's file system, this one included.
+	Sharers func() int
+
 	// KeepsLog says that KeepLogAfter will be called. Until then, it applies to the whole log.
 	KeepsLog bool
 
@@ -388,7 +391,7 @@ func (s *Store) saveState(saves []*machine.Save) error {
 	saves = slices.DeleteFunc(slices.Clone(saves), func(save *machine.Save) bool { return save.Checkpoint == nil })
 	state := s.view.Load().state
 	for _, save := range saves {
-		state.keyCount.changes.note(save, s.options.maxStretches())
+		state.keyCount.changes.note(save, s.options.countMemory())
 	}
 	if err := state.gatherer.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)

@@ -1,0 +1,35 @@
+package mutants
+
+// These guards keep a node within its disk and its memory, and a restore from losing what it needs.
+func init() {
+	const votersDown = "replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown"
+	table = append(table, []mutant{
+		{"upkeep/sharers_keep_more_headroom", "store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers", unitTest, []patch{
+			{"store.Store.measureSpace", `sharers > 1`, `false`},
+		}},
+		{"upkeep/sharers_flush_sooner", "store.TestTheFlushesOfAllSharersFitInWhatCompactionsLeave", unitTest, []patch{
+			{"store.Store.measureSpace", `max(headroom, free/3)/sharers`, `headroom`},
+		}},
+		{"upkeep/the_scrub_goes_on", "store.TestShortRunsScrubEveryFileInTurn", unitTest, []patch{
+			{"store.Store.scrubOnce", `s.inScrubOrder(files)`, `files`},
+		}},
+		{"upkeep/counts_pay_for_long_keys", "store.TestCountsKeepLittleMemoryHoweverLongTheKeys", unitTest, []patch{
+			{"store.keyCost", `max(length, leastKeyCost)`, `leastKeyCost`},
+		}},
+		{"upkeep/a_failed_listing_stops_the_node", "store.TestAFailureToListOrRenameStopsTheNodeBeforePebbleHearsOfIt", unitTest, []patch{
+			{"store.failFastFS.List", `f.check(err)`, `err`},
+		}},
+		{"upkeep/pruning_heeds_holds", "rebuild.TestPruningSparesWhatARestoreIsReading", unitTest, []patch{
+			{"vault.Vault.heldFrom", `h.timeline == timeline`, `false`},
+		}},
+		{"upkeep/holds_lapse", "rebuild.TestTheHoldOfAKilledRestoreLapses", unitTest, []patch{
+			{"vault.Vault.heldFrom", `> holdLife`, `> 100*holdLife`},
+		}},
+		{"upkeep/an_unread_voter_may_be_right", votersDown, unitTest, []patch{
+			{"replica.Replica.calendarPlay", `p.link.IsRead(r.now)`, `true`},
+		}},
+		{"upkeep/two_voters_have_no_median", votersDown, unitTest, []patch{
+			{"replica.Replica.calendarPlay", `voters%2 == 1`, `voters > 0`},
+		}},
+	}...)
+}
