@@ -26,7 +26,9 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same for the end of a manifest. | [Fixed](bugs/scrub-skips-the-manifest.md): `store.TestARunningNodeFindsADamagedManifest`. That test has a running node. Damage while it is stopped was not aimed at. |
 | row 6 | A failed or interrupted import destroys a collection. | [Fixed](bugs/failed-import-destroys-what-perch-had.md): `compat.TestAnImportThatFailsLeavesEachKeyWhole`. |
 | row 7 | A restore to a time omits an earlier write. | [Fixed](bugs/restore-to-a-time-drops-earlier-writes.md): `kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed`. |
-| | The same, with a skew under a round trip, or a reader that hears no voter. | **[Open, not tried](bugs/restore-to-a-time-drops-writes-after-a-pause.md)**. |
+| | The same, with a voter down and a wrong clock at the keeper. | [Fixed](bugs/restore-to-a-time-trusts-the-keepers-clock.md): `replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown`. |
+| | The same, with a reader that hears no voter. | Tried, did not show. It stopped taking writes within 0.8 s, while its dates were still exact. All 24 restores to such times were right. |
+| | The same, with a skew under a round trip. | **Open, not tried**. A limit, which the manual states. |
 | row 8 | A damaged or lost backup object raises no alert. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup`. |
 | | A restore ends short once the last segments are lost. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestARestoreNoticesThatTheLastSegmentAndTheHeartbeatAreLost`. |
 | | Later damage to an object over 8 MiB, and segments that are lost with their receipts. | **[Open](scheduled-backups.md#open)**. |
@@ -42,7 +44,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 13 | A snapshot replaces differing data after 64 changes of leader. | [Fixed](bugs/snapshot-replaces-data-that-cannot-be-compared.md): `sim.TestR21ASnapshotSetsAsideWhatItCannotBeComparedWith`. |
 | row 14 | After a full disk, one run counted 1,323 keys of 12,500. | [Tried, did not show](runs/ten-minutes-on-full-disks.md). None of 7,701 writes was lost. [A wrong estimate](bugs/info-keyspace-misses-most-keys.md) may explain the count. |
 | row 15 | `init` or `restore` makes a second cluster of an emptied member that is cut off. | [Impossible](founding.md#what-we-got-wrong-and-what-is-left). |
-| | The same if a far peer's redial outlasts the new node's 1.5 s of listening. | **Open, not tried**. By arithmetic it can. |
+| | The same if a far peer's redial outlasts the new node's 1.5 s of listening. | Tried, did not show. With TLS, `init` was refused in all six tries at a round trip of 300 ms, and all three at 500 ms. Proxies gave the distance, with no loss. |
 | row 16 | 4277865's unfinished recovery hides writes; 5f1066c may replay a crafted value; b12bfda drops a newer folder's writes. | **Open, not tried**. All three are faults of those programs. |
 | row 17 | A `log` and a `state` from two lives of a node pass for whole. | Tried, did not show. Four mixes were each set aside as damaged. |
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
@@ -105,21 +107,24 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open, not tried**. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | **Open, not tried**. |
-| row 44 | A node exits on a full disk, and nodes that share one fill it. | **[Open](bugs/nodes-on-one-disk-share-one-headroom.md)**. Two of five exited in a bulk load. Nothing was lost. |
-| row 45 | A rollback during `perch upgrade` stops all nodes. A filter of system calls kills one. | **Open, not tried**. Limits. |
+| row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |
+| | The same by separate bind mounts, or if another program fills the disk. | **Open**. A limit. Nothing is lost. |
+| row 45 | A rollback during `perch upgrade` stops all nodes. | **Open**. It showed in four of five runs with c49dba51, which refuses a log that it cannot run. The new build then started with the data each time. |
+| | A filter of system calls kills a node. | [Fixed](bugs/filter-of-system-calls-kills-a-node.md): `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`. |
 | | No build had ever raised the level. | Fixed in 3b53c622: `operate.TestNoNodeForksAsTheLevelIsRaisedUnderEveryChangedCommand`. |
 | row 46 | The tests of `kv` once failed with no output. | Tried, did not show. One run. The cause is unknown. |
 | | **Known: hangs and stalls** | |
 | row 47 | A restart of the majority after a crash waits for every voter. | [Impossible](bugs/restart-with-a-voter-down-stops-all.md). A second reader agrees. |
 | | So does a clean restart. | **[Open](bugs/restart-with-a-voter-down-stops-all.md)**. One design failed. Another was not built, since it adds 24 s to other restarts. |
 | row 48 | An interrupted recovery leaves the cluster sealed. | **Open**. A limit: the seal must outlast the command. |
-| | One slow founder holds up a recovery. | **Open, not tried**. |
-| | A sealed node that is cut off gives wrong advice. | **Open, not tried**. By reading it was mended before. |
+| | One slow founder holds up a recovery. | Tried, did not show, with a founder that was paused as the sealing began. The command went on without it, and ended in 11 s. One that answers but copies slowly must still be stopped by hand, as the command says. |
+| | A sealed node that is cut off gives wrong advice. | Tried, did not show. It says that it hears no majority, and to run the command again. It rejoined once the cut had healed. |
 | row 49 | In a dispute, all nodes refuse clients, and an emptied one can copy nobody. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | `perch recover` then reports failure after 30 s, although it worked. | **Open, not tried**. By reading it was mended before. |
 | row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **Open**. It showed again, with 21 nodes on four cores. |
 | row 51 | Nodes lose leases, and the lead moves, with CPU to spare. | **Open, not tried**. |
-| row 52 | A snapshot starts over if data compresses well or an end restarts, and waits quietly for room. | **Open, not tried**. |
+| row 52 | A snapshot starts over if data compresses well, and waits quietly for room. | [Fixed](bugs/snapshot-is-misjudged.md): `node.TestASnapshotsProgressIsCountedBeforeCompression`, `admin.TestTheStatusSaysThatASnapshotDoesNotFit`. |
+| | It starts over if an end restarts. | **Open, not tried**. A start removes both the image and what has arrived. |
 | row 53 | Large reads wait for as long as a disk hangs. | [Fixed](bugs/hung-disk-holds-gets-of-keys-in-memory.md): `server.TestAHungDiskHoldsNoLargeReadOfMemory`. |
 | | Hits wait behind misses in order, and writes behind a cold script. | **[Open](cold-reads.md#what-is-left)**. |
 | row 54 | Requests had no reply for 40 s at an edge on starved nodes. | **Open, not tried**. |
@@ -238,15 +243,15 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Leads: storage** | |
 | lead 18 | `EVAL_RO` and logged reads are saved on exhausted disks. | [Fixed](bugs/kept-reads-fill-every-disk.md): `kv.TestWhateverIsSavedNeedsRoom`, `sim.TestReadsThroughTheLogArePacedOnFullDisks`. |
 | lead 19 | Freeing a large collection ignores the disks' room. | [Tried, did not show](runs/ten-minutes-on-full-disks.md). It still asks for none, but ended no node. |
-| lead 20 | After `DBSIZE`, long changed keys may pass `--memory`. | **Open, not tried**. |
-| lead 21 | An I/O error at a start ends in a panic, not a message. | **Open, not tried**. |
-| lead 22 | The scrub begins again at each start, so it may never reach the last files. | **Open, not tried**. |
-| lead 23 | After a start, the stream may pass `log_max_size`. | **Open, not tried**. |
+| lead 20 | After `DBSIZE`, long changed keys may pass `--memory`. | [Fixed](bugs/counts-keep-long-keys.md): `store.TestCountsKeepLittleMemoryHoweverLongTheKeys`. |
+| lead 21 | An I/O error at a start ends in a panic, not a message. | [Fixed](bugs/failed-listing-panics-at-a-start.md): `store.TestAFailureToListOrRenameStopsTheNodeBeforePebbleHearsOfIt`. |
+| lead 22 | The scrub begins again at each start, so it may never reach the last files. | [Fixed](bugs/scrub-starts-over.md): `store.TestShortRunsScrubEveryFileInTurn`. |
+| lead 23 | After a start, the stream may pass `log_max_size`. | [Fixed](bugs/stream-passes-its-limit-after-a-start.md): `kv.TestAStreamWhoseLastEntriesAreLargeIsCutFinelyAfterARestart`. |
 | lead 24 | Two voters with one damaged disk cannot restart. | **Open, not tried**. |
 | | **Leads: power loss and damage** | |
 | lead 25 | One sorted file in another's place gives wrong values. | [Fixed](bugs/misplaced-block-gives-wrong-values.md): `store.TestACatalogReadsNoBlockOfAnotherFile`. |
 | lead 26 | The scrub skips the manifest. | [Fixed](bugs/scrub-skips-the-manifest.md): `store.TestARunningNodeFindsADamagedManifest`. |
-| lead 27 | After a power cut, a repeated `member add` advises `perch init`. | **Open, not tried**. |
+| lead 27 | After a power cut, a repeated `member add` advises `perch init`. | [Fixed](bugs/empty-node-brings-advice-to-init.md): `admin.TestNoCommandAdvisesInitWhileANodeIsSilent`. |
 | lead 28 | Three voters with one damaged disk do not restart. | **[Open](bugs/damaged-disk-holds-up-a-restart.md)**. A fix forked the log, and was undone. |
 | lead 29 | Never run: power cuts with readers, scripts, TTLs, tokens and distance. | [Tried, did not show](runs/testing-the-fixes-to-c38c3840.md#the-record). |
 | | Power cuts with TLS or scheduled backups. Damage to a snapshot's state, or to `FINDINGS`. | **Open, not tried**. |
@@ -303,7 +308,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Leads: the operator's tools** | |
 | lead 70 | `member add` waits for ever after a recovery of five voters. | [Fixed](bugs/member-add-waits-for-a-dead-voter.md): `admin.TestAnAddWaitsLongForItsNodeButNotForAnAbsentVoter`. |
 | lead 71 | A repeated removal never succeeds. | [Fixed](bugs/repeated-removal-never-succeeds.md): `sim.TestARemovalIsOnDiskWhenARepeatFindsNoMember`. |
-| | Nor does a repeated `init` or `restore`. | **[Open](bugs/repeated-removal-never-succeeds.md)**. That is on purpose. |
+| | Nor does a repeated `init` or `restore`. | **[Open](bugs/repeated-removal-never-succeeds.md)**, on purpose. It now says that an earlier run has finished. |
 | lead 72 | Correcting a peer's address in the files does not help. | [Fixed](bugs/corrected-address-hangs-member-add.md): `transport.TestAnAddressThatNeverAnsweredIsCorrectedByTheFile`. |
 | lead 73 | Scheduled full backups may miss acknowledged writes. | [Fixed](bugs/backup-misses-acknowledged-writes.md): `sim.TestABackupsBarrierCoversEveryAcknowledgedWrite`. |
 | lead 74 | A removed user's download of a backup goes on. | [Fixed](bugs/removed-admin-finishes-a-backup.md): `admin.TestAReloadEndsTheRequestsThatItForbids`. |
@@ -322,7 +327,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 86 | The scheduled full backup fails under heavy writes. | As lead 80. |
 | lead 87 | A restore ends short without the last segments and the heartbeat. | As row 8. |
 | lead 88 | A node without the mount trims log that the location lacks. | As lead 83. |
-| lead 89 | Pruning deletes segments that a long restore needs. | **Open, not tried**. It fails with an error. |
+| lead 89 | Pruning deletes segments that a long restore needs. | [Fixed](bugs/pruning-deletes-what-a-restore-needs.md): `rebuild.TestPruningSparesWhatARestoreIsReading`. That is for a restore that may write to the location. |
 | lead 90 | `math.random` clamps its bounds to 2³¹. | **[Open](bugs/math-random-clamps-its-bounds.md)**. It showed: `math.random(1e12, 1e12+5)` gave 2147483648. |
 
 ## Two arguments that were checked

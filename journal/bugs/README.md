@@ -29,7 +29,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
-- [Nodes that share a file system each count its headroom as their own](nodes-on-one-disk-share-one-headroom.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
@@ -105,6 +104,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore could take an emptied member, if the new file gave it another name](renamed-node-ignores-callers.md)
 - [A repeated `perch member add` never ended, and gave a false reason](repeated-member-add-waits-for-ever.md)
 - [An interrupted `perch member remove` never succeeded when repeated](repeated-removal-never-succeeds.md)
+- [Commands advised `perch init` while the nodes with data were down](empty-node-brings-advice-to-init.md)
 - [A voter that was replaced under its name, but still ran, let another node read stale data](replaced-voter-still-grants.md)
 - [A restart or a recovery stalled if one link carried reports but not the log](restart-stalls-on-one-bad-link.md)
 - [With one voter of three down, a restart of another stops the cluster](restart-with-a-voter-down-stops-all.md)
@@ -126,6 +126,13 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Going back to an older release dropped writes without a word](older-release-opens-newer-folder.md)
 - [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
 - [The scrub skipped the manifests and the write-ahead logs](scrub-skips-the-manifest.md)
+- [Nodes that shared a file system each counted its headroom as their own](nodes-on-one-disk-share-one-headroom.md)
+- [A node that restarted often never scrubbed its last files](scrub-starts-over.md)
+- [An I/O error late in a start ended in a panic](failed-listing-panics-at-a-start.md)
+- [After `DBSIZE`, long keys took memory that nothing bounded by size](counts-keep-long-keys.md)
+- [After a start, the stream could stay far above `log_max_size`](stream-passes-its-limit-after-a-start.md)
+- [A filter of system calls killed every command](filter-of-system-calls-kills-a-node.md)
+- [A snapshot's progress was undercounted, and only the log said that it did not fit](snapshot-is-misjudged.md)
 - [An SMOVE made a node fork at the upgrade from 4277865](smove-forks-nodes-at-the-upgrade.md)
 - [Keys that are deleted during a snapshot may not give their room back](snapshot-keeps-deleted-data.md)
 - [A sole voter dropped a damaged last write without a word](sole-voter-drops-a-damaged-last-write.md)
@@ -413,6 +420,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore to a time dropped acknowledged writes just after a node's pause](restore-to-a-time-drops-writes-after-a-pause.md)
 - [A restore to a time kept a later FLUSHALL that had no date](restore-to-a-time-keeps-an-undated-flushall.md)
 - [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
+- [With a voter down, a restore to a time trusted the keeper's wrong clock](restore-to-a-time-trusts-the-keepers-clock.md)
+- [Pruning deleted what a long restore was about to read](pruning-deletes-what-a-restore-needs.md)
 - [A restore to a time took an unmeasured skew for none](restore-to-a-time-trusts-dates-after-a-keepers-restart.md)
 - [`perch backup --salvage` could copy the side that a forced recovery had left out](salvage-ignores-eras.md)
 - [`perch backup folder --skip-log` dropped the good logs with the damaged one](skip-log-drops-good-logs.md)

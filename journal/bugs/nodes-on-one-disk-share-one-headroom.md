@@ -1,13 +1,24 @@
-# Nodes that share a file system each count its headroom as their own
+# Nodes that shared a file system each counted its headroom as their own
 
-Status: open.
+Status: fixed.
 
 Found by [a run on full disks](../runs/ten-minutes-on-full-disks.md#five-nodes-on-one-file-system), on real processes.
 
-**How it showed.** Five nodes on one tmpfs of 520 MiB took a bulk load. Two exited in one of two runs. No acknowledged write was lost. On 1,500 MiB none exited, unless another program filled it.
+**How it showed.** Nodes on one tmpfs took a bulk load of values of 8,000 bytes.
 
-**Cause.** `Store.measureSpace` in `data/store/space.go` compares the file system's free space with what its own node needs. It knows of no other node, so all count on the same bytes.
+| nodes, `--memory`, disk | least free before, in MiB | exits before | least free now | exits now |
+|---|---|---|---|---|
+| 5, 1 GiB, 520 MiB | 16, 42, 15 | none; two in that first run | 31, 39 | none |
+| 5, 4 GiB, 1,000 MiB | 2 | none | 90 | none |
+| 7, 4 GiB, 1,000 MiB | 0, 0 | 7, 6 | 37, 188 | none |
 
-**Test.** `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers` is expected to fail. Five stores take writes with 200 MiB free, although their write buffers may need 320. It checks that sum, and fills no disk.
+**Cause.** `Store.measureSpace` knew of no other node, so all counted on the same bytes for their flushes.
 
-**What is left.** No fix has been tried. Nodes would have to learn that they share a file system.
+**Fix.** Each node holds a read lock on one byte of the folder at which the file system is mounted, and counts the others' locks (`sys/sharers`). That needs no right to write, and no cleaning up after a crash.
+With others there, a node keeps up to 64 MiB of headroom for each, within half of the disk. It paces writes by its part of the free space, flushes its buffers within its part of the headroom, and makes no reserve that would leave no room for theirs.
+
+**Tests.** `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers` and `TestTheFlushesOfAllSharersFitInWhatCompactionsLeave`, each with a mutant; `sharers.TestSeatsCountEachOtherWhileTheyAreHeld`. The first was expected to fail, and now tells its stores their number.
+
+**Cost.** Such nodes refuse writes sooner: after 2,500 in place of 3,022 in the second row. They pace writes once less than 512 MiB is free for each, so `perch dev` is slower on a nearly full disk.
+
+**What is left.** Nodes do not see each other through separate bind mounts, across machines, or off Linux. No more than 16 count. Any local user can take such locks, and so raise the headroom to 1 GiB. A node still exits if another program fills its disk.

@@ -90,7 +90,7 @@ A write that a forced recovery or a restore has lost has lost its token too, so 
 | A checksum fails, at the start or later. | It [sets its data aside](operations.md#data-that-is-set-aside), starts again by itself and takes a snapshot from a peer. The only voter of a cluster keeps its data and stops. |
 | A manifest or write-ahead log loses an end that was synced. | If writes are now missing from the middle of its history, that is damage, as above. If only the last are, it is an old disk. A node notices that if its log is older than its state, or than the count of batches in `data/SYNCED`. It then serves none of that log to peers, and if it is the only voter, it keeps its data and stops. `TestAFileThatLostItsSyncedEndGivesNoWrongAnswer` cuts and zeroes each such file. |
 | Damage looks just like a write that a crash cut short. That is so in [the last batch of a write-ahead log](../bugs/damaged-log-passes-for-torn.md), and [rarely in a manifest](../bugs/key-makes-a-torn-manifest-damage.md). | It takes that for a lost end, as in the row above. Other voters make up for it. A sole voter syncs its count of batches too, so it always notices. |
-| A block goes bad and nobody reads it. | A scrub reads every block at 8 MiB/s, at each start and then an hour after each pass. `perch_disk_scrubs_total` counts the passes. Each pass also [checks the manifests, and retires the write-ahead logs](../bugs/scrub-skips-the-manifest.md). |
+| A block goes bad and nobody reads it. | A scrub reads every block at 8 MiB/s, at each start and then an hour after each pass. It goes on where the last run stopped. `perch_disk_scrubs_total` counts the passes. Each pass also [checks the manifests, and retires the write-ahead logs](../bugs/scrub-skips-the-manifest.md). |
 | A read fails, as on a bad sector. | It says so and exits with status 1. If three runs fail on the same file, with no whole scrub in between, that is damage, as above. |
 | The disk is nearly full. | It says so. Unless a majority of voters has room, all nodes [refuse writes that add data](operations.md#when-disks-fill-up), and go on with reads, deletions and expiry. |
 | A write or an `fsync` fails, or the disk fills up all the same. | It says so and exits with status 1, without acknowledging what it could not save. Its data stays. |
