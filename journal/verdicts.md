@@ -27,6 +27,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 6 | A failed or interrupted import destroys a collection. | [Fixed](bugs/failed-import-destroys-what-perch-had.md): `compat.TestAnImportThatFailsLeavesEachKeyWhole`. |
 | row 7 | A restore to a time omits an earlier write. | [Fixed](bugs/restore-to-a-time-drops-earlier-writes.md): `kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed`. |
 | | The same, with a voter down and a wrong clock at the keeper. | [Fixed](bugs/restore-to-a-time-trusts-the-keepers-clock.md): `replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown`. |
+| | It keeps a later write, which a slow clock dated before all nodes restarted. | [Fixed](bugs/restore-to-a-time-forgets-a-slow-clock.md): `kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed`. |
 | | The same, with a reader that hears no voter. | Tried, did not show. It stopped taking writes within 0.8 s, while its dates were still exact. All 24 restores to such times were right. |
 | | The same, with a skew under a round trip. | **Open, not tried**. A limit, which the manual states. |
 | row 8 | A damaged or lost backup object raises no alert. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup`. |

@@ -22,7 +22,9 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/lab/tool"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/vault"
 )
 
 // startS3 runs SeaweedFS on loopback, and returns a location in it. For its first 15 s, it holds back most writes.
@@ -181,7 +183,10 @@ func restoreToAnyPoint(c *cluster, to string) {
 	c.awaitBackups()
 	dates := c.dates(leader, total)
 	isInDoubt := slices.Contains(dates, 0) || slices.Max(dates) > atOnce.UnixMilli()
-	c.eventually("the dates of all writes have passed", func() bool { return time.Now().UnixMilli() > slices.Max(dates) })
+	isInDoubt = isInDoubt || c.wereClocksUnmeasured(to, atOnce)
+	c.eventually("the dates of all writes have passed, even if a slow clock gave them", func() bool {
+		return time.Since(time.UnixMilli(slices.Max(dates))) > calendar.Unmeasured().Behind
+	})
 	later := time.Now()
 	c.awaitBackups()
 	c.expect(leader, "OK", "FLUSHALL")
@@ -217,6 +222,17 @@ func restoreToAnyPoint(c *cluster, to string) {
 		next.expect("new", fmt.Sprint(point.want+1), "INCR", "n")
 		next.kill("new")
 	}
+}
+
+// wereClocksUnmeasured reports whether a segment that ends after a time lacks the skew, as when its node was starved.
+func (c *cluster) wereClocksUnmeasured(location string, after time.Time) bool {
+	v, err := vault.Open(location)
+	c.check(err)
+	catalogs, err := v.Catalogs(c.Context())
+	c.check(err)
+	return slices.ContainsFunc(catalogs[0].Segments, func(o vault.Object) bool {
+		return !o.Receipt.IsSkewKnown && (o.Receipt.SentBy.IsZero() || o.Receipt.SentBy.After(after))
+	})
 }
 
 func TestBadScheduledBackupsRestoreNothing(t *testing.T) {

@@ -187,6 +187,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A key was read after its TTL had run out](expired-key-is-read.md)
+- [While a voter was being replaced, keys ended by the fastest clock](removing-a-voter-ends-keys-by-the-fastest-clock.md)
 - [Expiring keys stalled a connection's reads](expiring-keys-stall-a-connections-reads.md)
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
 - [Full disks refused reads and scans that met an overdue key](full-disks-refuse-reads-of-expired-keys.md)
@@ -421,6 +422,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore to a time kept a later FLUSHALL that had no date](restore-to-a-time-keeps-an-undated-flushall.md)
 - [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
 - [With a voter down, a restore to a time trusted the keeper's wrong clock](restore-to-a-time-trusts-the-keepers-clock.md)
+- [After restarts, a restore to a time forgot a slow clock](restore-to-a-time-forgets-a-slow-clock.md)
 - [Pruning deleted what a long restore was about to read](pruning-deletes-what-a-restore-needs.md)
 - [A restore to a time took an unmeasured skew for none](restore-to-a-time-trusts-dates-after-a-keepers-restart.md)
 - [`perch backup --salvage` could copy the side that a forced recovery had left out](salvage-ignores-eras.md)

@@ -41,7 +41,7 @@ func (c *Cut) Enter(span Span) {
 		return
 	}
 	if !span.IsSkewKnown {
-		span.Skew.Ahead = max(span.Skew.Ahead, calendar.MaxLateness())
+		span.Skew = span.Skew.Union(calendar.Unmeasured())
 	}
 	c.span = span
 	if !span.AcknowledgedFrom.Before(c.time) {

@@ -64,6 +64,7 @@ func TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed(t *testing.T) {
 		"no write is near":               {[]any{skewed(40, 40), dates{50, 150}}, 1, 1},
 		"unmeasured, in one batch":       {[]any{dates{90}, Span{}, dates{135, 99, 141}}, 1, 4},
 		"unmeasured, in the next span":   {[]any{dates{90}, Span{}, dates{135}, Span{}, dates{136, 99, 2101}}, 1, 4},
+		"unmeasured, and perhaps slow":   {[]any{dates{90}, Span{}, dates{10}}, 1, 2},
 		"unmeasured, and late":           {[]any{dates{90}, Span{}, dates{600}}, 1, 2},
 	} {
 		c.check(t, name)
@@ -82,6 +83,22 @@ func TestAWriteThatMayBeDatedEarlyNeverPassesATimeLimitUnnoticed(t *testing.T) {
 		n.applyLimited(l, Owner(0).Meter(encoded))
 		if from, to := l.Choices(l.Position()); from != sure || to != 1 {
 			t.Errorf("%s: got positions %d to %d", command, from, to)
+		}
+	}
+}
+
+func TestASlowClockMayHaveDatedTheLastWriteOfAnUndatedBackup(t *testing.T) {
+	for limit, sure := range map[int64]uint64{1200: 0, 1300: 1} {
+		n := newNode(t)
+		command, err := Encode(words("INCR n"), 0, wire.Time{Wall: time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.applyLimited(NewLimited(n.Machine, Limit{}), Owner(0).Meter(command))
+		l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(limit)})
+		mayBeEarly := l.CheckStart(n.state)
+		if from, to := l.Choices(l.Position()); !mayBeEarly || from != sure || to != 1 {
+			t.Errorf("at %d ms: got positions %d to %d", limit, from, to)
 		}
 	}
 }

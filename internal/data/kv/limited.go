@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -76,7 +77,7 @@ func (l *Limited) Skim(command []byte) {
 }
 
 // CheckStart is for a saved state of which nothing says that it is from before the limit's time. It goes by the
-// dates of the last writes, and reports false if one is later. One that has no date puts the cut in doubt.
+// dates of the last writes, and reports false if one is later. One with no date, or a close one, puts the cut in doubt.
 func (l *Limited) CheckStart(state machine.Scanner) (mayBeEarly bool) {
 	const lastWrites = 10_000 // Dates need not rise, so one is too few.
 	s := &l.stream
@@ -91,6 +92,8 @@ func (l *Limited) CheckStart(state machine.Scanner) (mayBeEarly bool) {
 			l.doubt(e.position - 1)
 		case late > 0:
 			mayBeEarly = false
+		case late > -calendar.Unmeasured().Behind:
+			l.doubt(e.position - 1)
 		case late < -longestDelay:
 			l.isInDoubt = false
 		}

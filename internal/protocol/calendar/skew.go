@@ -16,6 +16,9 @@ type Skew struct{ Ahead, Behind time.Duration }
 // MaxLateness is the most that NotTooEarly adds to the right time.
 func MaxLateness() time.Duration { return slowestReading/2 + maxSlew(readingLife) - dateSlack }
 
+// Unmeasured returns the skew to allow for where nobody has measured it.
+func Unmeasured() Skew { return Skew{Ahead: MaxLateness(), Behind: calendarSlack} }
+
 // Union returns a skew that covers both.
 func (s Skew) Union(other Skew) Skew {
 	return Skew{max(s.Ahead, other.Ahead), max(s.Behind, other.Behind)}
