@@ -217,7 +217,7 @@ func (c *call) eval(command *Command) error {
 	}
 	host := c.host
 	*host = scriptHost{call: c, declared: c.keys, groups: c.keys[len(keys):], readOnly: command.Kind == Read || shebang.NoWrites}
-	request := script.Request{Keys: keys, Args: args, Seed: c.seed(), Host: host, Mended: c.isMended()}
+	request := script.Request{Keys: keys, Args: args, Seed: c.seed(), Host: host, Mended: c.isMended(), Revised: c.isRevised()}
 	name := c.args[1]
 	before := c.spent()
 	err = c.stage(func(*call) error { return host.run(compiled, request) })

@@ -35,6 +35,7 @@ type machine struct {
 	random  uint64
 
 	mended       bool
+	revised      bool
 	drawsAsRedis bool // see draw
 
 	frame
@@ -76,6 +77,7 @@ func newMachine(request Request) *machine {
 	m.memory = MaxMemory
 	m.random = request.Seed
 	m.mended = request.Mended
+	m.revised = request.Revised
 	m.json = defaultJSON
 	m.host = request.Host
 	m.version = resp.V2

@@ -58,6 +58,9 @@ type Request struct {
 	// and memory do. Otherwise they raise Lua's own errors, as they do in older logs.
 	// It also gives Lua's order of evaluation (see latest), and the rules in clib.go.
 	Mended bool
+
+	// Revised lets math.random take bounds beyond 32 bits, which older logs clamp.
+	Revised bool
 }
 
 // A Host runs the commands of a script.
