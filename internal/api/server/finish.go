@@ -72,9 +72,13 @@ func (c *conn) sendReply(p *pending) {
 	p.checkRightsToReply()
 	c.count(p)
 	c.beginReply(&p.request)
+	c.tellsTime = p.timeToTell()
+	defer func() { c.tellsTime = 0 }()
 	switch {
 	case p.err != nil:
 		c.fail(p.err)
+	case p.isTime():
+		tellTime(c, nil)
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):
 		c.fail(errReadTimedOut)
 	case p.isRefusedWatchedExec():

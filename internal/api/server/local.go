@@ -6,7 +6,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
@@ -120,11 +119,6 @@ func reset(c *conn, _ [][]byte) {
 	c.version = resp.V2
 	c.setName("")
 	c.out = resp.AppendStatus(c.out, "RESET")
-}
-
-func tellTime(c *conn, _ [][]byte) {
-	now := c.server.options.date(c.now()).Wall
-	c.out = resp.AppendCommand(c.out, fmt.Sprint(int64(now/time.Second)), fmt.Sprint((now % time.Second).Microseconds()))
 }
 
 func selectDB(c *conn, args [][]byte) {

@@ -56,7 +56,7 @@ func (c *conn) renewVouchers(pop *blockedPop) {
 		backlog.Tokens = voucher.AppendToken(backlog.Tokens, r.all)
 	}
 	c.vouchers.Renew(o.Machine.Once, c.owner, backlog, func(words [][]byte, done func([]byte)) {
-		command, err := kv.AppendEncoded(nil, words, 0, o.date(o.Backend.Now()))
+		command, err := kv.AppendEncoded(nil, words, 0, wire.Time{}) // The log would take any date as vouched for.
 		if err != nil {
 			done(nil)
 			return

@@ -20,6 +20,8 @@ func (r *request) kind() sequence.Kind {
 		return sequence.Barrier
 	case r.isInert():
 		return sequence.Known
+	case r.isTime():
+		return sequence.Read
 	case r.err != nil, r.command == nil:
 		return sequence.Local
 	case r.is(kv.Read):
@@ -31,7 +33,7 @@ func (r *request) kind() sequence.Kind {
 }
 
 // inertCommands are the local commands on which no later write depends, and that show none.
-var inertCommands = []string{"PING", "ECHO", "SELECT", "AUTH", "TIME", "LASTTICK", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND"}
+var inertCommands = []string{"PING", "ECHO", "SELECT", "AUTH", "LASTTICK", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND"}
 
 // isInert reports whether the writes behind a request may start before it is answered. Otherwise
 // each such request would cost them a round trip.

@@ -46,7 +46,7 @@ func (c *conn) endOverdueKeys(p *pending) {
 	if date.Wall == 0 || now == 0 {
 		return
 	}
-	if !p.command.RunsScript(p.args) { // That could compare TIME with a deadline.
+	if !p.command.RunsScript(p.args) && p.locals == nil { // Those could compare TIME with a deadline.
 		p.arrivalTime = now
 	}
 	var overdue keyList
@@ -95,9 +95,8 @@ func (t toldTime) since(p *pending) int64 {
 
 // noteToldTime follows the reply to a queued command. A script that writes is told the state's time, which writtenAt covers.
 func (c *conn) noteToldTime(p *pending) {
-	isTime := p.local != nil && p.local.name == "TIME"
 	isScript := p.is(kv.Read) && p.command.RunsScript(p.args)
-	if isTime || isScript || p.locals != nil {
+	if p.isTime() || isScript || p.locals != nil {
 		o := &c.server.options
 		c.told = toldTime{o.Backend.Now().Mono, o.Machine.TimeAt(o.overdue())}
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -88,10 +87,4 @@ func TestAQueuedReadGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
 		queueBehindTheTime(t, teller, "PTTL k").expect(":-2")
 		queueBehindTheTime(t, teller, "EVAL_RO return(redis.call('GET',KEYS[1])) 1 k").expect("$-1")
 	}
-}
-
-func TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
-	knownbug.Shows(t, "queued-write-sees-a-key-past-its-deadline", `got "v", want "\$-1"`, func(t *testing.T) {
-		queueBehindTheTime(t, "TIME", "GETDEL k").expect("$-1")
-	})
 }

@@ -64,6 +64,8 @@ type backlog struct {
 
 	readsAsOf int64 // see answerPending
 	told      toldTime
+
+	tellsTime, lastTold time.Duration // see tellTime
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -76,6 +78,7 @@ type pending struct {
 	warrant warrant
 	size    int
 	arrived time.Duration
+	date    dated
 	encoded []byte      // for the backend
 	metered []byte      // ends with that; nil once the backend has had it
 	query   *kv.Query   // for a StreamRead
@@ -223,7 +226,8 @@ func (c *conn) encode(p *pending, r *request) {
 	if p.isOnceTransaction() {
 		p.steps = kv.CountSteps(r.args)
 	}
-	p.encoded, p.err = kv.AppendEncoded(c.outbox.scratch(), r.all, tie, date)
+	p.encoded, p.date.place, p.err = kv.AppendDated(c.outbox.scratch(), r.all, tie, date)
+	p.date.note(date, dating, now)
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded, r.all[1], p.isFinal())
 	}
@@ -307,6 +311,8 @@ func (c *conn) launch(p *pending) {
 		c.launchBarrierRead(p, p.askPubSub)
 	case p.is(kv.Await):
 		c.launchBarrierRead(p, p.awaitKeys)
+	case p.isTime():
+		c.askLogForTime(p)
 	case p.Between():
 		c.submit(p, p.encoded)
 	case p.is(kv.Read) && p.verdict == gate.Held:
@@ -337,7 +343,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, nil)
 		return
 	}
-	command = p.meter(command)
+	command = c.redate(p, p.meter(command))
 	waited := c.now().Mono - p.arrived
 	if waited > limit-timeToRun {
 		p.done(nil, errWaitedTooLong)

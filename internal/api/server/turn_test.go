@@ -22,7 +22,7 @@ func TestANameGuardsTheRestOfItsPipeline(t *testing.T) {
 
 func TestWritesDoNotWaitForACommandThatChangesNothing(t *testing.T) {
 	for between, reply := range map[string]string{
-		"PING": "+PONG", "SELECT 0": "+OK", "ECHO x": "x", "CLIENT SETINFO LIB-VER 1": "+OK", "TIME": "[...", "NONSENSE": "-ERR unknown...",
+		"PING": "+PONG", "SELECT 0": "+OK", "ECHO x": "x", "CLIENT SETINFO LIB-VER 1": "+OK", "NONSENSE": "-ERR unknown...",
 	} {
 		n := startNode(t, Options{})
 		n.manual.Store(true)

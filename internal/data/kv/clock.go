@@ -139,6 +139,7 @@ func (c *call) toldTime() int64 {
 	}
 	if c.localTime == 0 {
 		c.localTime = c.scripts.clock.raise(c.now())
+		c.cramped = c.cramped || c.firstDeadline != 0 && c.needsTheLogsWord(c.firstDeadline)
 	}
 	return c.localTime
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -75,23 +76,39 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 
 // AppendEncoded is Encode into a buffer.
 func AppendEncoded(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
+	dst, _, err := AppendDated(dst, args, conn, now)
+	return dst, err
+}
+
+// A DatePlace says where a command has its date, whatever is later put before it. It is zero if there is none.
+type DatePlace int
+
+// Redate returns a copy of the command with another date.
+func (p DatePlace) Redate(command []byte, date time.Duration) []byte {
+	at := len(command) - int(p)
+	_, size := binary.Uvarint(command[at:])
+	return slices.Concat(command[:at], binary.AppendUvarint(nil, uint64(date.Milliseconds())), command[at+size:])
+}
+
+// AppendDated is AppendEncoded for a command that may have to be dated again.
+func AppendDated(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte, DatePlace, error) {
 	all := args
 	token, args, err := CutOnce(all)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	prefix := all[:len(all)-len(args)]
 	command, err := Resolve(args)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case command.run == nil:
-		return append(dst, formBarrier), nil
+		return append(dst, formBarrier), 0, nil
 	case command.IsKeptRead(prefix):
 	case command.Kind != Write:
 		token = nil
 	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
-		return nil, errTooManyKeys
+		return nil, 0, errTooManyKeys
 	}
 	if token != nil {
 		token = AppendToken(make([]byte, 0, MaxTokenSize), prefix)
@@ -109,7 +126,8 @@ func AppendEncoded(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byt
 	} else {
 		dst = append(dst, formClient)
 	}
-	return appendBody(dst, token, now.Wall.Milliseconds(), command.Name, args[1:]), nil
+	whole := appendBody(dst, token, now.Wall.Milliseconds(), command.Name, args[1:])
+	return whole, DatePlace(len(whole) - len(dst)), nil
 }
 
 func appendBody(dst, token []byte, time int64, name string, operands [][]byte) []byte {

@@ -311,7 +311,7 @@ func (h *scriptHost) setTime(command *Command, words [][]byte) error {
 	c := h.call
 	if c.op == nil {
 		if c.scriptTime == 0 && command.usesTime(words, estimates{}) != 0 {
-			c.scriptTime = c.now()
+			c.scriptTime = c.toldTime()
 		}
 		return nil
 	}

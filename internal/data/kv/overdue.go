@@ -287,6 +287,8 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 	switch {
 	case c.paging.isRehearsal, !c.isMended(), c.isLogged() && c.op.meter != formWaryRead:
 		return false
+	case deadline <= c.localTime: // A script has been told so.
+		return true
 	case c.op != nil:
 		date = c.op.earlyDate()
 	case c.arrivalTime != 0:

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// startWithDueKey returns a node whose time is 1 s, and whose key k ends at 1.1 s.
+func startWithDueKey(t *testing.T) (*node, *client) {
+	n := startNode(t, Options{}).raiseToMended()
+	n.wall.Store(int64(time.Second))
+	c := n.dial()
+	c.send("SET k v PX 100").expect("+OK")
+	n.manual.Store(true)
+	return n, c
+}
+
+func TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
+	for isOvertaken, replies := range map[bool][]string{false: {"+OK", "[1 0]", "v"}, true: {"+OK", "[1 200000]", "$-1"}} {
+		n, c := startWithDueKey(t)
+		c.send("SET other 1; TIME; GETDEL k").sync()
+		calls := []call{n.nextCall(), n.nextCall(), n.nextCall()} // The second write has not waited for the first.
+		n.wall.Add(int64(200 * time.Millisecond))
+		if isOvertaken {
+			n.dial().send("SET later 1")
+			n.carryOut(n.nextCall())
+		}
+		for _, call := range calls {
+			n.carryOut(call)
+		}
+		c.expect(replies...)
+	}
+}
+
+func TestTimeIsToldEvenIfTheLogFails(t *testing.T) {
+	n, c := startWithDueKey(t)
+	c.send("SET a 1; TIME; SET b 1").sync()
+	for range 3 {
+		n.nextCall().done(nil, machine.ErrUnknown)
+	}
+	c.expect("-UNKNOWN...", "[1 0]", "-UNKNOWN...")
+}
+
+func TestATransactionShowsNoKeyPastItsOwnTime(t *testing.T) {
+	n, c := startWithDueKey(t)
+	c.send("MULTI; TIME; GETDEL k; EXEC")
+	exec := n.nextCall()
+	n.wall.Add(int64(200 * time.Millisecond))
+	n.carryOut(exec)
+	c.expect("+OK", "+QUEUED", "+QUEUED", "[[1 0] v]")
+}
+
+func TestAWriteThatHasWaitedForItsTurnIsDatedAgain(t *testing.T) {
+	n, c := startWithDueKey(t)
+	c.send("WATCH w; TIME; GETDEL k; SET lock 1 PX 300; PTTL lock").sync()
+	watch := n.nextCall()
+	n.manual.Store(false)
+	n.wall.Add(int64(20 * time.Second)) // This date takes a byte more.
+	n.carryOut(watch)
+	c.expect("+OK", "[21 0]", "$-1", "+OK", ":300")
+}
+
+func TestATokensLookUpDoesNotMoveTheLogsClock(t *testing.T) {
+	t.Parallel()
+	n, tick := startDated(t)
+	n.raiseToMended()
+	tick(100)
+	n.wall.Store(int64(time.Second))
+	n.dial().send("SET ban 1 EX 60").expect("+OK")
+	n.inDoubt.Store(true)
+	n.wall.Add(int64(time.Hour))
+	_, nextLookUp := n.blockBeforeTokens("ONCE new INCR n")
+	n.carryOut(nextLookUp())
+	if now := n.machine.TimeAt(wire.Time{}); now != 1000 {
+		t.Errorf("a node that doubts its clock has moved the log's to %d ms", now)
+	}
+}

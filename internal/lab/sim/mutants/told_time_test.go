@@ -1,0 +1,26 @@
+package mutants
+
+// These are the guards that keep TIME in step with the commands around it.
+func init() {
+	const script = "kv.TestALocalScriptShowsNoKeyPastItsOwnTime"
+	table = append(table, []mutant{
+		{"told/time_between_writes_is_the_logs", "server.TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold", unitTest, []patch{
+			{"server.pending.timeToTell", `!p.isTime()`, `true`},
+		}},
+		{"told/a_transaction_tells_its_date", "server.TestATransactionShowsNoKeyPastItsOwnTime", unitTest, []patch{
+			{"server.conn.redate", ` || p.locals != nil`, ``},
+		}},
+		{"told/a_write_is_dated_at_its_turn", "server.TestAWriteThatHasWaitedForItsTurnIsDatedAgain", unitTest, []patch{
+			{"server.conn.redate", `now == p.date.at`, `true`},
+		}},
+		{"told/a_scripts_time_ends_keys", script, unitTest, []patch{
+			{"kv.call.needsTheLogsWord", `deadline <= c.localTime`, `false`},
+		}},
+		{"told/a_scripts_time_ends_keys_already_met", script, unitTest, []patch{
+			{"kv.call.toldTime", `c.firstDeadline != 0`, `false`},
+		}},
+		{"told/a_look_up_has_no_date", "server.TestATokensLookUpDoesNotMoveTheLogsClock", unitTest, []patch{
+			{"server.conn.renewVouchers", `wire.Time{}`, `o.date(o.Backend.Now())`},
+		}},
+	}...)
+}
