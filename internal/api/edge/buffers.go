@@ -20,6 +20,8 @@ type budget struct {
 	limit int64
 	used  atomic.Int64
 	short atomic.Bool // somebody has found no room
+
+	overdrafts atomic.Int32 // inboxes that may grow whatever the limit
 }
 
 // add counts bytes that are taken whatever the limit, or given back.
@@ -51,6 +53,7 @@ type inbox struct {
 	memory     *budget
 	buffer     []byte
 	start, end int
+	overdraws  bool
 }
 
 func newInbox(memory *budget) *inbox { return &inbox{memory: memory, buffer: make([]byte, allowance)} }
@@ -60,6 +63,27 @@ func (in *inbox) unused() []byte { return in.buffer[in.start:in.end] }
 func (in *inbox) isFull() bool { return in.end-in.start == len(in.buffer) }
 
 func (in *inbox) isGrown() bool { return len(in.buffer) > allowance }
+
+// overdraw grows the inbox beyond the edge's limit, if it gets a turn. Parts of replies could otherwise
+// fill the memory, and all wait for each other.
+func (in *inbox) overdraw(most int) bool {
+	if count := in.memory.overdrafts.Load(); !in.overdraws && count < maxOverdrafts {
+		in.overdraws = in.memory.overdrafts.CompareAndSwap(count, count+1)
+	}
+	if in.overdraws {
+		size := min(2*len(in.buffer), most)
+		in.memory.add(size - len(in.buffer))
+		in.moveTo(make([]byte, size))
+	}
+	return in.overdraws
+}
+
+func (in *inbox) endOverdraft() {
+	if in.overdraws {
+		in.overdraws = false
+		in.memory.overdrafts.Add(-1)
+	}
+}
 
 // fill reads more. The inbox must not be full.
 func (in *inbox) fill(from io.Reader) (int, error) {

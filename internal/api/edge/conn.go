@@ -125,8 +125,8 @@ func (c *conn) run(ctx context.Context) {
 	c.mu.Lock()
 	c.ending = true
 	c.await(func() bool { return c.pending == 0 })
-	if c.overflow.hasHappened.Load() && c.Alive() {
-		c.out.add([]byte(c.parting.library.Overflow()))
+	if words := c.lastWords(); words != "" && c.Alive() {
+		c.out.add([]byte(words))
 	}
 	c.mu.Unlock()
 	c.out.drain()

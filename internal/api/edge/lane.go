@@ -25,6 +25,9 @@ const (
 	// A large reply waits this long for memory, which is time for slow readers to be evicted.
 	memoryWait = 2 * slowReader
 
+	// So many lines at a time may exceed the edge's memory, each for the reply to one write.
+	maxOverdrafts = 4
+
 	// A write to the client that takes this long is waiting for it to read.
 	slowWrite = 20 * time.Millisecond
 )
@@ -49,7 +52,8 @@ type line struct {
 	close context.CancelFunc
 	out   *outbox // nil until it is open
 
-	isPaused atomic.Bool // its goroutine waits for the client to take replies
+	isPaused  atomic.Bool // its goroutine waits for the client to take replies
+	isCramped atomic.Bool // or for memory, with the reply to a write
 }
 
 // The tag is random, so that no application can make a reply that passes for a probe's.
@@ -220,6 +224,9 @@ func (l *lane) Probe() { l.Write(probe) }
 
 // ClientIsSlow implements relay.Host.
 func (l *lane) ClientIsSlow() bool {
+	if l.line != nil && l.line.isCramped.Load() {
+		return true
+	}
 	return l.line != nil && l.line.isPaused.Load() && l.conn.out.isWritingFor(slowWrite)
 }
 
@@ -253,8 +260,9 @@ func (l *lane) run(ctx context.Context, ln *line) {
 func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 	in := newInbox(&l.conn.edge.memory)
 	defer in.release()
+	defer in.endOverdraft()
 	var scanner resp.Scanner
-	for {
+	for !in.isFull() {
 		n, err := in.fill(socket)
 		if err != nil || !l.pass(ln, in, n, &scanner) {
 			return
@@ -262,7 +270,7 @@ func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 		if !in.isFull() {
 			continue
 		}
-		if failure := makeRoom(ctx, in); failure != "" {
+		if failure := l.makeRoom(ctx, ln, in); failure != "" {
 			l.visitFor(ln, func() { l.relay.ReplyDropped(failure) })
 			return
 		}
@@ -285,6 +293,7 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 			l.relay.Reply(reply)
 		}
 		in.start += length
+		in.endOverdraft()
 	}
 	if part := min(arrived, len(in.unused())); part > 0 && l.line == ln {
 		l.relay.Receiving(part)
@@ -326,5 +335,20 @@ func makeRoom(ctx context.Context, in *inbox) (failure string) {
 			return "the edge has no memory to keep the reply"
 		}
 	}
+	return ""
+}
+
+// makeRoom never gives up on the reply to a write, which may be the only copy of what that took.
+func (l *lane) makeRoom(ctx context.Context, ln *line, in *inbox) (failure string) {
+	isOfWrite := false
+	l.visitFor(ln, func() { isOfWrite = l.relay.AwaitsReplyToWrite() })
+	if !isOfWrite || len(in.buffer) == maxReply {
+		return makeRoom(ctx, in)
+	}
+	for ctx.Err() == nil && !in.grow(maxReply) && !in.overdraw(maxReply) {
+		ln.isCramped.Store(true)
+		clock.Sleep(ctx, evictionPeriod/10)
+	}
+	ln.isCramped.Store(false)
 	return ""
 }

@@ -16,6 +16,9 @@ const (
 	// transactionPatience is how long a stop waits for an EXEC.
 	transactionPatience = sequence.OpenFor
 
+	// sendingPatience is how long it refuses the writes of a pipeline that keeps arriving. A shared connection looks the same.
+	sendingPatience = 9500 * time.Millisecond
+
 	// maxParting is how long it waits for a pipeline that the edge has no room to read.
 	maxParting = 20 * time.Second
 )
@@ -89,6 +92,17 @@ func (c *conn) stopBetweenPipelines() {
 	c.stopReading()
 }
 
+// lastWords returns what follows the connection's last reply, to keep a client whose pipeline is cut from resending it.
+func (c *conn) lastWords() string {
+	switch {
+	case c.overflow.hasHappened.Load():
+		return c.parting.library.Overflow()
+	case c.parting.lull.IsSending() && c.parting.library.MayReadLast():
+		return c.parting.library.Farewell()
+	}
+	return ""
+}
+
 // stopReading has the receiver send the replies that are owed, and close the connection.
 func (c *conn) stopReading() {
 	_ = c.socket.SetReadDeadline(time.Now())
@@ -101,6 +115,9 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 	p.isStopping = true
 	sight := sequence.Sight{Now: c.age(), MayLinger: true}
 	_, sight.More = c.Input()
+	if p.library.MayReadLast() {
+		sight.SendingTime = sendingPatience
+	}
 	if len(p.held) > 0 {
 		sight.Waiting = true
 		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)

@@ -57,6 +57,9 @@ func (l *Library) NoteSpelling(name []byte) {
 // AlwaysReads reports whether the client is known to read an idle connection too, and so to close one that the server has ended.
 func (l *Library) AlwaysReads() bool { return l.alwaysReads }
 
+// MayReadLast reports whether the client may read nothing until it has sent a whole pipeline, and resend all of one that is cut.
+func (l *Library) MayReadLast() bool { return !l.hasName || l.named == GoRedis || l.named == RedisPy }
+
 // MayTimeOut reports whether the client is likely to give a whole pipeline a few seconds, whatever its commands' own time-outs, and then to resend it.
 func (l *Library) MayTimeOut() bool { return l.Resender() != 0 && !l.alwaysReads }
 
@@ -110,7 +113,7 @@ func (l *Library) Farewell() string {
 // They stand for the replies to those commands. A library that would read on after an error, and then resend, also gets cutShort.
 func (l *Library) Overflow() string {
 	const refusal = "-ERR this command and those behind it had no effect: the pipeline is too large, so read its replies sooner\r\n"
-	if !l.hasName || l.named == GoRedis || l.named == RedisPy {
+	if l.MayReadLast() {
 		return refusal + cutShort
 	}
 	return refusal

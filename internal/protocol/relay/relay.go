@@ -51,7 +51,8 @@ type Host interface {
 	// Probe sends something on the line that a node answers out of turn. Relay.ProbeAnswered follows, in place of Relay.Reply.
 	Probe()
 
-	// ClientIsSlow reports whether the line is left unread, because the client does not take its replies.
+	// ClientIsSlow reports whether the line is left unread, because the client does not take its replies,
+	// or other clients have the memory that the reply to a write needs.
 	ClientIsSlow() bool
 
 	// Misplaced reports whether a new line would go to a better node, and Astray whether

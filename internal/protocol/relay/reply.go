@@ -78,6 +78,15 @@ func (r *Relay) deservesAnotherTry(reply []byte) bool {
 	return isError(reply, "UNKNOWN")
 }
 
+// AwaitsReplyToWrite reports whether the line's next reply is to a write whose client still waits for it.
+func (r *Relay) AwaitsReplyToWrite() bool {
+	if r.line.replayed > 0 || r.line.sent == 0 {
+		return false
+	}
+	c := r.queue[0]
+	return c.Kind.Writes() && !c.isKept && !c.done
+}
+
 // ReplyDropped says that the line's next reply cannot be passed on, and so the line is of no more use.
 func (r *Relay) ReplyDropped(reason string) {
 	if r.line.replayed == 0 && r.line.sent > 0 {

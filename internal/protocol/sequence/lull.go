@@ -23,6 +23,9 @@ const (
 	// The packets of one long pipeline hardly ever do that.
 	wholeLooks = 3
 
+	// A client that pauses for this long has stopped sending its pipeline.
+	sendingPause = time.Second
+
 	// A pipeline that is still arriving this long after its last write that ran is given up.
 	maxOpen = 6500 * time.Millisecond
 )
@@ -65,6 +68,7 @@ type Lull struct {
 
 	mayBeStalled bool // no write has waited since lastWrite
 	lingering    bool
+	isSending    bool
 
 	lastWrite, lastInput time.Duration
 	lastStart            time.Duration // like lastWrite, but also of a write that was cleared
@@ -116,6 +120,9 @@ type Sight struct {
 
 	// MayLinger says that the connection is to end, but need not do so before MaxStall.
 	MayLinger bool
+
+	// SendingTime takes the place of OpenFor while the client IsSending. It is zero where that would delay others.
+	SendingTime time.Duration
 }
 
 // Look brings the verdicts up to date.
@@ -132,6 +139,8 @@ func (l *Lull) Look(s Sight) {
 		l.mayBeStalled = false
 		l.open = l.open || l.lingering
 	}
+	sendsOn := s.Waiting && s.Now-silentFor-s.WaitingSince > MaxWait-Silence
+	l.isSending = (l.isSending || sendsOn) && silentFor < sendingPause
 	switch {
 	case s.InTransaction:
 		l.open = true
@@ -143,6 +152,7 @@ func (l *Lull) Look(s Sight) {
 	case !l.open:
 	case s.Waiting:
 		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
+	case l.isSending && s.Now-l.lastWrite < s.SendingTime:
 	case s.Now-l.lastWrite >= maxOpen:
 		l.close()
 	case s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence):
@@ -190,6 +200,9 @@ func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.la
 
 // IsOpen reports whether more of a pipeline that has written may arrive.
 func (l *Lull) IsOpen() bool { return l.open }
+
+// IsSending reports whether the client has gone on sending behind a write that waited, and has not paused since.
+func (l *Lull) IsSending() bool { return l.isSending }
 
 // IsQuiet reports whether the connection may end now. Its client would resend no write that has started.
 func (l *Lull) IsQuiet() bool { return !l.open && l.answered >= l.owed }

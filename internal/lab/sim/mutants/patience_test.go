@@ -20,5 +20,14 @@ func init() {
 		{"edge/a_pop_in_line_is_refused", "edge.TestAPopInLineIsRefusedWithTheWriteBeforeIt", unitTest, []patch{
 			{"edge.request.awaitEarlierCommands", `c.order.IsFirst(r)`, `c.pending-c.tagged == 1`},
 		}},
+		{"edge/a_writes_reply_waits_for_memory", "edge.TestRepliesToWritesAreNotDroppedForWantOfMemory", unitTest, []patch{
+			{"edge.lane.makeRoom", `!isOfWrite`, `!isOfWrite || true`},
+		}},
+		{"edge/a_stop_waits_for_a_sender", "edge.TestAStopDoesNotCutAPipelineThatIsStillArriving", unitTest, []patch{
+			{"sequence.Lull.Look", `s.Now-l.lastWrite < s.SendingTime`, `false`},
+		}},
+		{"edge/a_sender_gets_a_farewell", "edge.TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt", unitTest, []patch{
+			{"edge.conn.lastWords", `c.parting.lull.IsSending()`, `false`},
+		}},
 	}...)
 }

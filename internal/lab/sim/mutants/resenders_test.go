@@ -22,7 +22,7 @@ func init() {
 			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow()`, ``},
 		}},
 		{"edge/an_edge_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
-			{"edge.conn.run", `c.overflow.hasHappened.Load()`, `false`},
+			{"edge.conn.lastWords", `c.overflow.hasHappened.Load()`, `false`},
 		}},
 		{"edge/a_wait_for_a_node_is_no_standoff", "server.TestAnEdgeGivesUpNoPipelineThatWaitsForItsNode", unitTest, []patch{
 			{"edge.conn.mustOverflow", `!c.mayRunAhead()`, `true`},
