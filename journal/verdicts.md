@@ -299,7 +299,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 62 | Never run: a pause of three minutes, and no clock bound. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAConnectionOutlastsALongOutage`. That hang-up was all that they showed. |
 | | A tiny cache, and local clients in five regions. | **Open, not tried**. |
 | | **Leads: around the known list** | |
-| lead 63 | A pipeline that takes over 2 s to read repeats when an edge stops. | **[Open](bugs/stopping-edge-cuts-a-long-pipeline.md)**. In single runs of 200,000 `INCR`s, a client that sent for 3 s got every reply. Those that sent for 4.5 and 8 s were cut off after 2,000 had applied, so a client that resends would repeat those. No stock library was run. |
+| lead 63 | A pipeline that takes over 2 s to read repeats when an edge stops. | [Fixed](bugs/stopping-edge-cuts-a-long-pipeline.md) up to 9.5 s: `edge.TestAStopDoesNotCutAPipelineThatIsStillArriving`. |
+| | The same beyond that, for a library that Perch does not know. | **[Open](bugs/stopping-edge-cuts-a-long-pipeline.md)**. |
 | lead 64 | A stop's wait and slow reads together pass the client's time-out. | [Fixed](bugs/stop-and-pause-repeat-writes.md): `server.TestNoWriteStartsInAPartingIfItsClientMayResend`. That is for clients that are known to resend. |
 | lead 65 | `REPLYLOST` loses the results of `LPOP`, `GETDEL`, `SPOP` and scripts. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestAWriteWhoseReplyCannotBeKeptTakesNothing`. |
 | lead 66 | `LOGID` reads an old status. | As row 37. |
@@ -329,7 +330,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 87 | A restore ends short without the last segments and the heartbeat. | As row 8. |
 | lead 88 | A node without the mount trims log that the location lacks. | As lead 83. |
 | lead 89 | Pruning deletes segments that a long restore needs. | [Fixed](bugs/pruning-deletes-what-a-restore-needs.md): `rebuild.TestPruningSparesWhatARestoreIsReading`. That is for a restore that may write to the location. |
-| lead 90 | `math.random` clamps its bounds to 2³¹. | **[Open](bugs/math-random-clamps-its-bounds.md)**. It showed: `math.random(1e12, 1e12+5)` gave 2147483648. |
+| lead 90 | `math.random` clamps its bounds to 2³¹. | [Fixed](bugs/math-random-clamps-its-bounds.md), from level 2: `script.TestARandomNumberIsWithinItsBoundsOrRefused`. |
 
 ## Two arguments that were checked
 

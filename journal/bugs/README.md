@@ -24,7 +24,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
-- [`math.random` clamps its bounds to 2³¹](math-random-clamps-its-bounds.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
@@ -35,7 +34,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [A queued write sees a key after TIME has passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
@@ -158,6 +156,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A write that stated tick n took effect after `LASTTICK` had said n + 30](lasttick-outruns-its-writes.md)
 - [Writes became visible in another order than the log's](log-order-release.md)
 - [Four scripts silently got other answers than in Redis](lua-differs-from-valkey-unlisted.md)
+- [`math.random` clamped its bounds to 2³¹](math-random-clamps-its-bounds.md)
 - [New pops starved a blocked waiter](new-pops-starve-a-blocked-waiter.md)
 - [A node kept each connection's last write in memory](node-keeps-each-connections-last-write.md)
 - [A used ONCE token did not stop a FENCE](once-fence.md)
@@ -198,6 +197,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
+- [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
+- [A read-only script saw a key past its own TIME](read-only-script-sees-a-key-past-its-own-time.md)
+- [A token's look-up ended keys an hour early](token-look-up-ends-keys-an-hour-early.md)
+- [A TTL behind a blocked XREAD was cut short](ttl-behind-a-blocked-xread-is-cut-short.md)
 - [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
@@ -243,6 +246,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An edge's hang-up destroyed unread replies, and ioredis repeated their writes](edge-overflow-makes-ioredis-repeat-writes.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
+- [An edge that was short of memory dropped large popped elements](edge-drops-large-popped-elements.md)
 - [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)
 - [An edge's connection hung behind an XREAD that the edge had failed](edge-hangs-behind-an-xread-it-has-failed.md)
 - [The edge held a refusal past 3 s, so a write applied twice](edge-holds-refusal-past-3s-timeout.md)

@@ -14,4 +14,4 @@ Found by a test on real processes, by someone who did not write the design for [
 
 **Cost.** Behind such a command, each read of a key that fell due while it waited takes a write's time. That was not measured under load.
 
-**What is left.** [Writes, and reads that start with them](queued-write-sees-a-key-past-its-deadline.md), keep the date of their arrival.
+[Writes, and reads that start with them](queued-write-sees-a-key-past-its-deadline.md), were mended later.

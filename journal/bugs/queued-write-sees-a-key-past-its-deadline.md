@@ -1,6 +1,6 @@
-# A queued write sees a key after TIME has passed its deadline
+# A queued write saw a key after TIME had passed its deadline
 
-Status: open.
+Status: fixed.
 
 Found by looking for the mistake behind [the same bug of reads](queued-read-shows-a-key-past-its-deadline.md) elsewhere.
 
@@ -8,6 +8,9 @@ Found by looking for the mistake behind [the same bug of reads](queued-read-show
 
 **Cause.** A write is dated on arrival, and starts before a `TIME` ahead of it is answered. So does a read between two writes, or one that goes through the log together with other far reads. A read under `ONCE` keeps its date in the log too.
 
-**Test.** `server.TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold` is expected to fail.
+**Fix.** See `server/dates.go`. A `TIME` between writes takes its place in the log, like a read, and tells the log's clock there. A command that starts after `TIME` was answered [is dated again](ttl-behind-a-blocked-xread-is-cut-short.md). In a transaction that writes, `TIME` tells when that left for the log.
+To hold the write until `TIME` is answered would have cost it a round trip.
 
-**What is left.** No fix has been tried. To hold the write until `TIME` is answered would cost it a round trip. `TIME` could tell the time of its own arrival, but that would be seconds old behind a blocking read.
+**Tests.** `server.TestAQueuedWriteGoesByTheTimeThatItsConnectionWasTold` and `TestATransactionShowsNoKeyPastItsOwnTime` each have a mutant. The simulator does not run the server.
+
+**Cost.** Such a `TIME` is a small script in the log. A transaction's `TIME` can be earlier than the log's clock by its way to the leader.

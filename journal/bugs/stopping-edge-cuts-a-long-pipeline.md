@@ -1,6 +1,6 @@
 # A stopping edge cuts a pipeline that is still being sent
 
-Status: open.
+Status: partly fixed.
 
 Suspected by the review of c38c3840, and shown on real processes while [its leads](../verdicts.md) were checked.
 
@@ -8,6 +8,11 @@ Suspected by the review of c38c3840, and shown on real processes while [its lead
 
 **Cause.** `sequence.Lull` takes a pipeline for ended 3 s after its last write started, if three looks in a row find the input between two commands. Bursts of whole commands look like that. Any other pipeline is given up after 6.5 s.
 
-**Test.** `edge.TestAStopDoesNotCutAPipelineThatIsStillArriving` is expected to fail. A write arrives every 100 ms on the connection's clock, and the connection ends after 3 s.
+**Fix.** A client that sends on behind a write that waits is still inside its pipeline, until it pauses for 1 s. An edge refuses its writes for up to 9.5 s, and so answers all of it. After that, go-redis and redis-py 6 get the farewell that nodes send, and do not resend. Libraries that give another name read as they send, and keep the 3 s.
 
-**What is left.** No fix has been tried. The protocol does not mark a pipeline's end, and `edge.TestASteadyWriterDoesNotHoldUpAStop` wants such a connection closed within 10 s, so a longer wait only moves the limit. Nodes use [the same rule](one-rule-for-closing-costs-some-clients.md), and were not tried.
+**Tests.** `edge.TestAStopDoesNotCutAPipelineThatIsStillArriving` and `TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt` each have a mutant.
+
+**Cost.** A shared connection of a library that gives no name gets `TRYAGAIN` for 9.5 s, in place of 3.
+
+**What is left.** Any other client that sends for over 9.5 s is cut, and `TestAStopDoesNotCutAPipelineThatArrivesForOverTenSeconds` is expected to fail. Its bytes are those of a shared connection, which never ends, so a longer wait only moves the limit.
+A pipeline whose rest has only reads looks like a pool's connection, and is cut after 5.2 s. Nodes keep [their rule](one-rule-for-closing-costs-some-clients.md).
