@@ -445,3 +445,4 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [The simulator excused more stale reads than the documents admit](simulator-excuses-clocks.md)
 - [`perch verify` could pass a voter whose log lacked the last entries](verify-passes-a-short-log.md)
 - [Tests had been eased after they failed](weakened-tests.md)
+- [Discarded input counted as a read, in a data race](discarded-input-redates-commands.md)

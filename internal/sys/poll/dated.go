@@ -181,8 +181,11 @@ type meter struct {
 	first once.Tick // known before the connection arrived
 
 	// The reader changes these in one step with its system call.
-	taken uint64 // bytes read
-	start uint64 // the offset at which the latest read began
+	taken      uint64 // bytes read
+	start, end uint64 // the offsets of the latest read
+
+	// Input that is discarded counts as no read. So another goroutine may discard it while the commands in hand are dated.
+	isGivenUp bool
 
 	// A guest reads until the socket is empty before it handles anything. So all the
 	// reads of its turn count as one.
@@ -196,11 +199,14 @@ func (m *meter) count(read int) {
 	if read <= 0 {
 		return
 	}
-	if !m.joined {
-		m.start = m.taken
-	}
-	m.joined = m.inTurn
 	m.taken += uint64(read)
+	if m.isGivenUp {
+		return
+	}
+	if !m.joined {
+		m.start = m.end
+	}
+	m.joined, m.end = m.inTurn, m.taken
 }
 
 func (m *meter) setTurn(on bool) {

@@ -166,3 +166,30 @@ func TestReadsOfOneTurnCountAsOne(t *testing.T) {
 		t.Errorf("the next read began at %d, want 20", m.start)
 	}
 }
+
+// A command in hand is dated by the latest read, also while another goroutine drops the input behind it.
+func TestDiscardedInputIsNoRead(t *testing.T) {
+	for name, discard := range map[string]func(net.Conn){
+		"some":     func(conn net.Conn) { Discard(conn) },
+		"the rest": func(conn net.Conn) { DiscardRest(conn) },
+	} {
+		p := listenDated(t)
+		client, conn := p.dial("x"), p.accept()
+		p.expectByte(conn, 0)
+		p.advance(5, conn)
+		p.send(client, conn)
+		LenderOf(conn).HurryReads(name == "some")
+		discard(conn)
+		p.await("the byte is dropped", func() bool {
+			if name == "some" { // The poller may not have seen it yet.
+				discard(conn)
+			}
+			return LenderOf(conn).Unread() == 0
+		})
+		_, err := conn.(metered).arrived() // It waits for the read in progress.
+		p.must(err)
+		if start, end := LastRead(conn); start != 0 || end != 1 || KnownBeforeRead(conn) != 0 {
+			t.Errorf("after discarding %s, the latest read is %d to %d, of tick %d", name, start, end, KnownBeforeRead(conn))
+		}
+	}
+}

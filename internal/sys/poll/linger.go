@@ -67,6 +67,7 @@ func Linger(socket net.Conn, willNotice bool) { startDiscarding(socket).close(wi
 // DiscardRest drops all further input, since the peer reads its error only once it has sent its whole pipeline.
 // The socket's reads must not be hurried. The result follows the last write, and is like Linger.
 func DiscardRest(socket net.Conn) (hangUp func()) {
+	giveUpInput(socket)
 	d := startDiscarding(socket)
 	return func() { d.close(true) }
 }

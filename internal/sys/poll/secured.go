@@ -32,7 +32,14 @@ func Redate(conn net.Conn, known once.Tick) {
 // LastRead returns the offsets at which a connection's latest read began and ended. It is for the goroutine that reads.
 func LastRead(conn net.Conn) (start, end uint64) {
 	if c, ok := beneath(conn).(metered); ok {
-		return c.input().start, c.input().taken
+		return c.input().start, c.input().end
 	}
 	return 0, 0
+}
+
+// giveUpInput comes before any of a connection's input is discarded.
+func giveUpInput(conn net.Conn) {
+	if c, ok := beneath(conn).(metered); ok {
+		c.input().isGivenUp = true
+	}
 }

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"io"
+	"net"
 	"time"
 )
 
@@ -40,7 +41,8 @@ func (s *Standoff) IsHopeless(socket Lender, hasWritten, isResender bool) bool {
 func (s *Standoff) Lasted() time.Duration { return time.Since(s.since) }
 
 // Discard drops some input, and reports whether there was any. The socket's reads must be hurried.
-func Discard(socket io.Reader) bool {
+func Discard(socket net.Conn) bool {
+	giveUpInput(socket)
 	n, _ := io.CopyN(io.Discard, socket, 1<<20) // It ends when the socket is empty.
 	return n > 0
 }
