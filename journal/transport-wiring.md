@@ -94,6 +94,6 @@ The first pause of that run stalled writes for 1.4 s and cost eight lapses. Test
 With no repeats of reports during a backlog as well, the stalls were 0.4 to 0.5 s. But behind a short queue a lost report then cost a round trip, and three tests failed, so that was not kept.
 
 ## Open
-- UDP whose rate is limited looks like a narrow link, though TCP might be wide. It is left only if a chunk is lost four times while no answer comes.
+- UDP whose rate is limited by a shaper with a queue looks like a narrow link, though TCP might be wide. Unlike [a policed path](bugs/lossy-udp-is-never-left-for-tcp.md), it is left only if a chunk is lost four times while no answer comes.
 - A link that the log nearly fills has less room than with TCP, for parity and repeated reports. A waking follower can still cost a takeover there.
 - Nothing here ran between real machines.

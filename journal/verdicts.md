@@ -143,7 +143,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 64 | Two cut links slow a takeover. | **[Open](bugs/detour-through-the-paused-leader.md)**. |
 | row 65 | Single takeovers of 1.35 and 1.007 s. | **Open, not tried**. |
 | row 66 | Silence behind a burst unseats a healthy leader. Going round a narrow link is slow. | **Open, not tried**. |
-| | UDP that is limited is not left for TCP. | **[Open](bugs/lossy-udp-is-never-left-for-tcp.md)**. |
+| | UDP that is limited is not left for TCP. | [Fixed](bugs/lossy-udp-is-never-left-for-tcp.md): `transport.TestPoorUDPIsLeftForTCPUntilItIsMended`. |
 | row 67 | Sentinel clients take 2 to 6 s to resume writes, and up to 20 s to move reads. | **Open, not tried**. A sooner move would repeat writes. |
 | row 68 | At a stop, a write of over 0.8 s gets `UNKNOWN`. | [Fixed](bugs/one-rule-for-closing-costs-some-clients.md): `server.TestAStopAnswersAPoolWhoseWritesAreSlow`. It now has 1.8 s. |
 | | Shared connections get `TRYAGAIN`, redis-py's writes fail, and readers get no notice of a removal. | **[Open](bugs/one-rule-for-closing-costs-some-clients.md)**. |
@@ -227,7 +227,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 4 | Notices alone may let loss throttle a link between followers. | **Open, not tried**. |
 | lead 5 | Waiting large writes make a node refuse small forwarded reads. | **Open, not tried**. |
 | lead 6 | A connection's forwarded reads go one at a time. | [Fixed](bugs/edge-pipeline-of-far-reads-repeats-a-write.md): `sim.TestAPipelineOfFarReadsTravelsTogether`. |
-| lead 7 | A snapshot crawls on a lossy link. | **[Open](bugs/snapshot-crawls-on-a-lossy-link.md)**. It showed. |
+| lead 7 | A snapshot crawls on a lossy link. | [Fixed](bugs/snapshot-crawls-on-a-lossy-link.md): `datagram.TestASnapshotUsesAWideLinkThatLosesPackets`. |
 | lead 8 | Never run: a time daemon, a sole voter with readers, TLS, and old tokens. | [Tried, did not show](runs/testing-c38c3840.md). The daemon was a mock. |
 | | Never run: 20 nodes. | **Open**. Both tries were starved of CPU. |
 | | **Leads: stalls** | |

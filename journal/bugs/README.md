@@ -6,12 +6,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
-- [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
-- [The first takeover floods its links](first-takeover-floods-its-links.md)
 - [Tests failed by chance](flaky-tests.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
@@ -22,7 +20,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links delay the replies to writes](lopsided-links-delay-replies.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
-- [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
@@ -39,7 +36,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
-- [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
@@ -215,11 +211,14 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A bare majority that went round a link changed ballots for ever](bare-majority-changes-ballots-for-ever.md)
 - [Both ends of a dead link kept detours that led nowhere](blind-detours.md)
 - [One stalled log and a clean restart stopped the cluster](blocked-log-freezes-the-node.md)
+- [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
 - [A node that crashed with a full log pipe never exited](crashed-node-hangs-on-a-full-log-pipe.md)
 - [A deaf voter that went round a link kept a leader that had no majority](deaf-voter-on-a-detour-keeps-the-leader.md)
 - [When all delays tripled at once, a needless takeover could time writes out](delay-step-costs-a-takeover.md)
+- [The first takeover floods its links](first-takeover-floods-its-links.md)
 - [A survey that came late undid the ranking of backups](late-survey-splits-takeover.md)
 - [A leader whose log reached too few voters was never replaced](leader-without-a-majority-is-kept.md)
+- [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [One node whose messages came seconds late made every write fail](one-late-node-stops-all-writes.md)
 - [A reader that changed its feed in a takeover held up writes for a round trip](reader-turns-to-a-far-feed.md)
 - [Readers kept a deaf leader as their feed, and their writes all failed](readers-keep-a-deaf-leader.md)
@@ -227,6 +226,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Receiving again a write that named one key many times took quadratic time](repeated-key-stalls-a-takeover.md)
 - [A healthy voter's writes failed for as long as its way to a sick leader was bad](sick-leader-shuts-out-a-voter.md)
 - [One slow disk stopped every region's writes](slow-disk-stalls-every-write.md)
+- [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A takeover took 2 s when the first backup was down](takeover-is-cold-when-backup-is-down.md)
 - [Two sick voters passed the lead back and forth](two-sick-voters-pass-the-lead-for-ever.md)
 - [Two sick voters of five could still stop all writes](two-sick-voters-still-stall-writes.md)

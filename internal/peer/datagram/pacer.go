@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// FirstRate is what a link is assumed to carry until it is seen to be full. There is no slow
+	// FirstRate is what a link is assumed to carry until it is sounded, or seen to be full. There is no slow
 	// start, because the links that a new leader needs are quiet until the moment it needs them.
 	FirstRate = 20 << 20 // bytes a second
 	minRate   = 64 << 10
@@ -14,6 +14,9 @@ const (
 	// A link is also assumed to carry this many times what it is told to expect. That pays for
 	// parity, and sends half a second of backlog in a third of a second.
 	catchUpGain = 3
+
+	// It is never paced at less than this many times that for its width alone, or a backlog would never end.
+	leastGain = 1.25
 
 	// spareStep is what spare lanes may add to the rest before they have found the link's capacity.
 	spareStep = 512 << 10
@@ -96,6 +99,12 @@ type pacer struct {
 	excusedUntil time.Duration // losses that are reported with earlier packets do not count
 	idleAt       time.Duration // when it last had under minPacedBytes
 
+	expected  float64 // bytes a second: see Path.Expect
+	width     float64 // the same, by the last sounding; zero if the link is wide, or nothing is known
+	soundedAt time.Duration
+
+	recentLost, recentPackets float64 // in the last few samples
+
 	sample    sample
 	lastDelay time.Duration
 	delivered [3]float64 // bytes a second, in the last samples
@@ -125,6 +134,9 @@ type limit struct {
 	backedOffAt time.Duration
 	drainUntil  time.Duration // nothing is sent before then, so that the queue empties
 
+	isPoliced bool // it last backed off for loss, and no queue came with that
+
+	ambient ambient
 	rivals  rivals
 	claim   claim
 	growth  time.Duration // of the delay
@@ -152,9 +164,48 @@ func (p *pacer) inherit(earlier limit, now time.Duration) {
 }
 
 func (p *pacer) expect(rate float64) {
+	p.expected = rate
 	if p.firm.capacity == 0 {
-		p.firm.rate = max(p.firm.rate, catchUpGain*rate)
+		p.firm.rate = max(p.firm.rate, p.restingRate())
 	}
+}
+
+// restingRate is the firm limit of a link that has not lately been full.
+func (p *pacer) restingRate() float64 {
+	switch {
+	case p.width == 0:
+		return max(FirstRate, catchUpGain*p.expected)
+	case p.isTooNarrow(): // If that is true, no rate will do.
+		return catchUpGain * p.expected
+	}
+	return max(backOff*p.width, leastGain*p.expected)
+}
+
+func (p *pacer) isTooNarrow() bool { return p.width > 0 && p.width < p.expected }
+
+// takeWidth is told what a sounding has shown, and when its last train left. A capacity from before then is forgotten if the
+// link is clearly wider. It was that of a fault, or of a crowd that this sender is no longer part of.
+func (p *pacer) takeWidth(width, least float64, sent, now time.Duration) {
+	p.width = width
+	p.soundedAt = now
+	l := &p.firm
+	if sent > l.backedOffAt && least > peakGain*l.capacity {
+		if p.isTooNarrow() && l.capacity > 0 {
+			l.capacity = least
+			l.rate = max(l.rate, backOff*least)
+		} else {
+			l.forget()
+		}
+		l.rivals.crowdedUntil = 0
+	}
+	if l.capacity == 0 && (width > 0 || l.rate < p.restingRate()) {
+		l.rate = p.restingRate()
+	}
+}
+
+func (l *limit) forget() {
+	l.capacity = 0
+	l.ambient.settle()
 }
 
 // reclaim goes back to the most that the link has delivered.
@@ -294,22 +345,33 @@ func (p *pacer) endSample(r *report, roundTrip time.Duration, packetsInFlight ui
 	rate := bytes / elapsed.Seconds()
 	p.delivered = [...]float64{p.delivered[1], p.delivered[2], rate}
 	p.usage += (rate - p.usage) * min(elapsed.Seconds(), 1)
+	lost, packets := float64(r.lost-start.lost), float64(r.packets-start.packets)
+	p.recentLost = p.recentLost*3/4 + lost
+	p.recentPackets = p.recentPackets*3/4 + lost + packets
+	if now > p.soundedAt+capacityMemory {
+		p.width = 0
+	}
 
 	m := measurement{
-		now:       now,
-		sent:      start.sent,
-		elapsed:   min(elapsed, 2*sampleTime),
-		lost:      float64(r.lost - start.lost),
-		packets:   float64(r.packets - start.packets),
-		growth:    p.sample.delay - p.lastDelay - time.Duration(drift*float64(elapsed)),
-		delivered: max(p.deliveryRate(), p.usage/2),    // A host that stalled makes a few samples far too low.
-		sustained: min(p.delivered[1], p.delivered[2]), // And it makes one far too high.
-		inFlight:  float64(packetsInFlight) * bytes / float64(r.packets-start.packets),
-		roundTrip: -p.shortest.value(),
-		lastTrip:  roundTrip,
-		isIdle:    start.sent <= p.idleAt,
+		now:        now,
+		sent:       start.sent,
+		elapsed:    min(elapsed, 2*sampleTime),
+		length:     elapsed,
+		lost:       lost,
+		packets:    packets,
+		bytes:      bytes,
+		recentLoss: p.recentLost / p.recentPackets,
+		median:     p.deliveryRate(),
+		growth:     p.sample.delay - p.lastDelay - time.Duration(drift*float64(elapsed)),
+		delivered:  max(p.deliveryRate(), p.usage/2),    // A host that stalled makes a few samples far too low.
+		sustained:  min(p.delivered[1], p.delivered[2]), // And it makes one far too high.
+		inFlight:   float64(packetsInFlight) * bytes / packets,
+		roundTrip:  -p.shortest.value(),
+		width:      p.width,
+		lastTrip:   roundTrip,
+		isIdle:     start.sent <= p.idleAt,
 	}
-	p.firm.adjust(&m, FirstRate)
+	p.firm.adjust(&m, p.restingRate())
 	p.spare.adjust(&m, p.usage+spareStep)
 	p.lastDelay = p.sample.delay
 	p.sample = sample{*r, Never}
@@ -328,18 +390,23 @@ func (p *pacer) deliveryRate() float64 {
 
 // A measurement is what one sample says of the link.
 type measurement struct {
-	now       time.Duration
-	sent      time.Duration // when its first packet left
-	elapsed   time.Duration
-	growth    time.Duration // of the delay, since the sample before
-	packets   float64       // that arrived
-	lost      float64
-	delivered float64       // bytes a second
-	sustained float64       // the same, in each of two samples
-	inFlight  float64       // bytes
-	roundTrip time.Duration // without any queue
-	isIdle    bool          // the limits had next to nothing to hold back
-	lastTrip  time.Duration // the round trip of its last packet
+	now        time.Duration
+	sent       time.Duration // when its first packet left
+	length     time.Duration
+	elapsed    time.Duration // the same, but for a silence
+	growth     time.Duration // of the delay, since the sample before
+	packets    float64       // that arrived
+	bytes      float64
+	lost       float64
+	recentLoss float64       // the share, in the last few samples
+	delivered  float64       // bytes a second
+	median     float64       // the same, by the last few samples alone
+	sustained  float64       // the same, in each of two samples
+	width      float64       // see pacer
+	inFlight   float64       // bytes
+	roundTrip  time.Duration // without any queue
+	isIdle     bool          // the limits had next to nothing to hold back
+	lastTrip   time.Duration // the round trip of its last packet
 }
 
 // isFlooded reports whether the queue is longer than TCP would keep it.
@@ -365,16 +432,21 @@ func (l *limit) adjust(m *measurement, resting float64) {
 		}
 		return
 	}
+	l.ambient.observe(l, m)
 	l.growth = max(l.growth+min(m.growth, l.queue/3), 0)
 	fillsQueue := m.inFlight >= minQueuedBytes
 	isBusy := fillsQueue || m.delivered >= minLossyRate*(1-l.loss)
 	overflows := l.sharesWithTCP && l.rivals.observe(m, !held && l.capacity == 0)
 	switch {
 	case m.isIdle && l.capacity == 0 && l.rate <= resting:
+		l.ambient.noteIdle(l)
 	case l.growth >= l.queue && fillsQueue:
+		l.ambient.settle()
 		l.answerQueue(m)
-	case l.loss > l.temper.loss && isBusy:
+	case l.loss > l.temper.loss+l.ambient.loss && isBusy:
+		l.ambient.question(l, m)
 		l.backOff(m, backOff)
+		l.isPoliced = l.rivals.swell < laterSwell
 		l.rivals.noteHeavyLoss()
 	case overflows && held:
 		l.backOff(m, overflowBackOff)
@@ -385,7 +457,7 @@ func (l *limit) adjust(m *measurement, resting float64) {
 		l.rate -= (l.rate - resting) * m.elapsed.Seconds() / capacityMemory.Seconds()
 	}
 	if m.now > l.backedOffAt+capacityMemory {
-		l.capacity = 0
+		l.forget()
 	}
 	if l.capacity == 0 {
 		l.rate = max(l.rate, resting)
@@ -412,6 +484,7 @@ func (l *limit) backOff(m *measurement, share float64) {
 	l.growth = 0
 	l.loss = 0
 	l.heldFor = 0
+	l.isPoliced = false
 	if l.sharesWithTCP {
 		l.claim.review(m, l.rivals.best)
 	}
@@ -434,6 +507,9 @@ func (l *limit) grow(m *measurement) {
 	isNearBest := l.rate > backOff*l.rivals.best && l.rate < peakGain*l.rivals.best
 	if l.capacity > 0 && (l.heldFor-m.elapsed < l.creepTime || isNearBest) {
 		share = l.creep
+	}
+	if l.capacity == 0 && l.rate >= backOff*m.width && backOff*l.rate < m.width {
+		share = firmTemper.creep
 	}
 	l.rate *= 1 + share*m.elapsed.Seconds()
 }

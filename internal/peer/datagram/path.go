@@ -138,6 +138,10 @@ func (p *Path) InDoubt(now time.Duration) bool {
 	return p.Works() && (p.out.isSilent(now) || p.out.isStuck())
 }
 
+// IsPoor reports whether the path loses more than parity repairs, or is held to a rate by something that
+// has no queue. Either may be aimed at UDP alone. Only the caller can find out whether another way is better.
+func (p *Path) IsPoor() bool { return p.out != nil && p.out.quality.isPoor(p.out.watch.heardAt) }
+
 // OverdueAt returns when a path that works gives the first sign of trouble, if nothing arrives
 // before then. That is about a round trip after the trouble began, and long before InDoubt is sure.
 func (p *Path) OverdueAt() time.Duration {
@@ -156,7 +160,7 @@ func (p *Path) Abandon(now time.Duration) {
 }
 
 // Expect says that the path may at any moment have to carry so many bytes a second, and a backlog
-// of them. It will then start at a rate for that, unless the link has lately been full.
+// of them. While it carries far less, it then sounds the link, so as to start at the right rate.
 func (p *Path) Expect(rate float64) {
 	if p.out != nil {
 		p.out.pacer.expect(rate)

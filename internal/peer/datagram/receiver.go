@@ -62,6 +62,9 @@ func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_
 		r.full++
 	}
 	r.hasNews = true
+	if len(p.rest) > 0 && p.rest[0] == paddingFrame { // see sounder
+		r.ackDue = min(r.ackDue, arrived+trainAckDelay)
+	}
 	hasReport := r.takeFrames(&p, len(datagram), arrived)
 	if !hasReport || p.failed || number != r.arrivals.newest.number {
 		return nil, true

@@ -24,6 +24,8 @@ type sender struct {
 	watch     watch
 	sizer     sizer
 	pacer     pacer
+	sounder   sounder
+	quality   quality
 	repairs   repairer
 	inherited limit // see pacer.inherit
 	streams   []outStream
@@ -147,6 +149,11 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 		s.repairs.reviewBlock(s.isBacklog, &out)
 		s.repairs.sendLate(&s.pacer, &out)
 		s.sendChunks(Spare, now, &out)
+		if s.sounder.isDue(&s.pacer, now) && !s.isSilent(now) {
+			out.close()
+			s.sounder.send(&s.pacer, out)
+			wantsProbe = true // Its end may be lost.
+		}
 	}
 	if wantsProbe {
 		out.add([]byte{probeFrame})
@@ -270,6 +277,9 @@ func (s *sender) takePiece(lane, size int, now time.Duration) piece {
 	}
 	c.sends++
 	stream.gauge.bytes += float64(len(c.data))
+	if stream.Priority != Urgent {
+		s.sounder.carried += float64(len(c.data))
+	}
 	p := piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
 	if c.isState && c.sends == 1 {
 		p.blank = stream.Blank
@@ -308,6 +318,7 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		s.pacer = newPacer(now) // It may have taken a blockage for congestion.
 		s.pacer.inherit(s.inherited, now)
 		s.inherited = limit{}
+		s.sounder = sounder{delay: r.arrived - r.sent}
 	}
 
 	roundTrip := max(now-r.sent-r.held, 0)
@@ -316,6 +327,8 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 	}
 	s.roundTrip += (roundTrip - s.roundTrip) / 8
 	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
+	s.sounder.observe(r, &s.pacer, now)
+	s.quality.observe(r, s.health.works && s.isBacklog && s.pacer.firm.capacity > 0 && s.pacer.firm.isPoliced, now)
 	if s.sizer.observe(r, s.pacer.steadyLoss, s.lostAt(), now) {
 		s.leaveBlackHole(now)
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync/atomic"
+	"time"
 )
 
 // A connection with fewer bytes on their way takes no room from datagrams.
@@ -15,11 +16,21 @@ type backlog struct {
 	connection atomic.Pointer[congestion] // that was last written to
 	isFresh    atomic.Bool                // it has been, since hasEnded last looked
 	hadOne     bool                       // it had a backlog then
+
+	lostAt atomic.Pointer[time.Time] // when it last sent a packet again
 }
 
 func (b *backlog) noteWrite(c *congestion) {
 	b.connection.Store(c)
 	b.isFresh.Store(true)
+	if known := b.lostAt.Load(); known == nil || c.lostAt.After(*known) {
+		b.lostAt.Store(new(c.lostAt))
+	}
+}
+
+func (b *backlog) hasLostWithin(span time.Duration) bool {
+	at := b.lostAt.Load()
+	return at != nil && time.Since(*at) < span
 }
 
 // hasEnded reports whether there was a backlog at the last call, and is none now.

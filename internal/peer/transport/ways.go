@@ -39,15 +39,19 @@ const (
 // even that, so the control lane is copied to TCP all the time: see thin.
 //
 // Only then does it ask a question over TCP. If that is answered while UDP stays silent, UDP is
-// blocked, and is left until several probes have got through.
+// blocked, and is left until several probes have got through. So is UDP that is far worse than TCP: see poor.go.
 type chooser struct {
 	isConnected bool          // the control lane's connection is up, and its peer takes datagrams
 	isCut       bool          // it is down, and no attempt to make it again has had an answer
 	isBlocked   bool          // UDP has been found not to work, and has not been used since
 	overdueAt   time.Duration // when the way last became byBoth, or the connection was made
 
-	asked      uint32        // the number of the last question
+	asked      uint32 // the number of the last question
+	askedAt    time.Duration
 	answeredAt time.Duration // that one; Never if it has not been
+
+	vouchedUntil   time.Duration // any question has been answered
+	doubtsTCPUntil time.Duration // an answer was late
 
 	// These wait for the control lane's writer.
 	offer    *offer
@@ -123,6 +127,7 @@ func (p *path) stopSending() {
 
 func (p *path) ask() {
 	p.asked++
+	p.askedAt = p.pump.now()
 	p.answeredAt = datagram.Never
 	p.question = &question{Number: p.asked, Session: p.out.id}
 	control := p.peer.links[wire.ControlLane]
@@ -149,10 +154,10 @@ func (p *path) takeAnswer(answer question) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.out == nil, answer.Number != p.asked:
+	case p.out == nil:
 	case answer.IsKnown:
-		p.answeredAt = p.pump.now()
-	default:
+		p.noteAnswer(answer.Number, p.pump.now())
+	case answer.Number == p.asked:
 		p.startSending()
 	}
 }
@@ -162,6 +167,7 @@ func (p *path) chooseWay() {
 	if p.out == nil {
 		return
 	}
+	p.leavePoorUDP(now)
 	p.setWay(p.bestWay(now))
 	switch p.way() {
 	case byTCP:
@@ -224,10 +230,14 @@ func (p *path) resolveDoubt(now time.Duration) {
 	case !p.isConnected:
 		p.stopSending()
 	case now-blockedAfter > p.answeredAt:
-		p.state.Abandon(now)
-		p.setWay(byTCP)
-		p.noteBlocked()
+		p.leaveUDP(now)
 	}
+}
+
+func (p *path) leaveUDP(now time.Duration) {
+	p.state.Abandon(now)
+	p.setWay(byTCP)
+	p.noteBlocked()
 }
 
 func (p *path) noteBlocked() {
