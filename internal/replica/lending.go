@@ -25,6 +25,7 @@ func takeBackLoans(r *Replica, slot wire.Slot, keys [][]byte, stamp gate.Stamp) 
 type loanAdviser struct {
 	ballot     wire.Ballot
 	briefUntil time.Duration
+	lends      bool // as of the last survey
 }
 
 func (a *loanAdviser) terms(r *Replica) lending.Terms {

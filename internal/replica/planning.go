@@ -75,6 +75,7 @@ func (r *Replica) plan() {
 		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
 		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(), CanAnnounce: suitsNotices(r) && allKeepTime(r),
 		Silent: func(node wire.NodeID) bool { return r.byName[node].silent },
+		Lends:  func(node wire.NodeID) bool { return r.byName[node].is(wire.Lends) },
 	})
 	for _, c := range p.advice.Changes {
 		r.cfg.Log.Info("changing the roster", "from", c.Start, "to", c.End, "responders", c.Responders)

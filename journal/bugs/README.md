@@ -232,6 +232,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Two sick voters of five could still stop all writes](two-sick-voters-still-stall-writes.md)
 - [A voter that needs two relays to reach the leader takes no writes](voter-two-relays-from-the-leader.md)
 - [A leader that woke got its lease back while far behind](woken-leader-stalls-writes-again.md)
+- [Notices ended caching at a node whose clock was ahead](notices-end-caching.md)
+- [A grant that no lease needed held reads](spare-grant-holds-reads.md)
 
 ## Clients and Sentinel
 

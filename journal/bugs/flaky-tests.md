@@ -147,11 +147,8 @@ In the final audit, the operator now lets that one command run. The audit's limi
 A second reader accepted that, and noted that it loses an accidental bound of 10 s on the command.
 
 ## Caches that miss in one trial of fifty
-**This is not mended.** `TestR25TheLeaderStopsWhileEveryKeyIsLent/paused/kestrel` demands 99% of hits. At c49dba51, 13 of 600 trials had 32 to 71%, though none of CI's twenty. No answer is wrong.
-In the trial that we read, stop times came only 15 ms after receipt at one node, before any fault, and it stopped lending.
-`TestStopTimesAllowForADetourAtOnce` is alike. Read p99 was 7 to 25 ms in 7 of 30 trials, against a limit of 3, though not in CI's two. Probably a responder that returns is left out of the next stop times.
-
-Making replies wait for slow clocks moved one of CI's trials of each test among the failures, since mere jitter caused such waits. It no longer does, and both pass. That is luck, and any change of timing may bring one back.
+`TestR25TheLeaderStopsWhileEveryKeyIsLent/paused/kestrel` failed 13 of 600 trials, and `TestStopTimesAllowForADetourAtOnce` 7 of 30, though none of CI's.
+Both were Perch's faults: [notices ended caching](notices-end-caching.md), and [a spare grant held reads](spare-grant-holds-reads.md).
 
 ## The README's tests starve their own clusters
 `TestGoClient` failed again in the `readme` lane, at 98cf6882, and passed in the other two. For two minutes, a few commands of each 256 went to another region, among 46 ballots. The lane's four cores were 93% busy.

@@ -138,6 +138,25 @@ func TestR25TheLeaderStopsWhileEveryKeyIsLent(t *testing.T) {
 	})
 }
 
+// With one clock far ahead, notices (R30) would spare reads some waiting. But stop times would reach that node too late for its caches.
+func TestR25NoticesLeaveCachesTheirRoom(t *testing.T) {
+	t.Parallel()
+	playHot(t, Options{Geography: "kestrel"}, 2, func(c *trial) Figures {
+		for name, ahead := range map[wire.NodeID]time.Duration{"use-1": 0, "usw-1": 0, "apn-1": 0, "sae-1": 20 * ms, "euw-1": 50 * ms} {
+			c.Node(name).SetWallError(ahead - 25*ms)
+		}
+		c.lendEveryKey()
+		c.Run(10 * time.Second)
+		c.awaitCaches()
+		f := c.measureWrites(time.Second)
+		for _, child := range c.children {
+			child.mustHit(99)
+		}
+		c.load.Stop()
+		return f
+	})
+}
+
 func TestR25NothingIsLentWhereWritesWouldWait(t *testing.T) {
 	for reason, options := range map[string]Options{
 		"max_clock_offset": {Geography: "kestrel", NoClockBound: true},

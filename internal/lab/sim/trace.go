@@ -98,6 +98,7 @@ func describeLead(l wire.Lead) string {
 
 var flagNames = map[wire.Flags]string{
 	wire.WantsNotices: "wants-notices",
+	wire.Lends:        "lends",
 	wire.HasJoined:    "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
 	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
 	wire.ApplierLags: "applierlags",

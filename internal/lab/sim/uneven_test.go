@@ -147,12 +147,33 @@ func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
 // Measurements alone would show the detour only after 1.4 s.
 func TestStopTimesAllowForADetourAtOnce(t *testing.T) {
 	t.Parallel()
-	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
+	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 8, func(c *trial) Figures {
 		load := c.startBusyKey()
 		c.Run(3 * time.Second)
 		Between(c.leader, c.Node("apn-1")).Cut(Drop)
 		f := load.measureAfter(650*ms, c.Others(c.Node("apn-1"))...)
 		c.atMost("read p99", f.ReadP99, 3*ms)
+		return f
+	})
+}
+
+// A voter that has not renewed a holder for a moment gives its next grant a new floor (R2).
+func TestAGrantThatNoLeaseNeedsHoldsNoRead(t *testing.T) {
+	t.Parallel()
+	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
+		load := c.startBusyKey()
+		c.Run(3 * time.Second)
+		far := c.Node("sae-1")
+		renew := c.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return to == far && sentBy(is[*wire.Renew], c.leader)(m), 0
+		})
+		c.Run(time.Second)
+		c.mark()
+		renew()
+		f := load.measureAfter(0, c.leader)
+		if share := load.slowReads(c.leader, c.start, 3*ms); share > 0 {
+			c.Failf("too slow: %.1f%% of the leader's reads took over 3 ms", 100*share)
+		}
 		return f
 	})
 }

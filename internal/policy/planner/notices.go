@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/policy/schedule"
+	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -59,6 +60,24 @@ func (pl *plan) adviseNotices(c Cluster, handicap time.Duration) {
 	lacksVoter := slices.ContainsFunc(c.View.Voters, func(v wire.Peer) bool { return c.Silent(v.Node) })
 	pl.sparesReads = !lacksVoter && pl.noticesSpareReads(handicap)
 	pl.notices = pl.noticesPay(nil)
+}
+
+// noticesSuitCaches reports whether every node that lends keys would have a notice for a whole term before its stop time.
+// Any other would soon stop lending, which costs its caches far more than notices gain.
+func (pl *plan) noticesSuitCaches(c Cluster) bool {
+	m := pl.model
+	return c.Lends == nil || !slices.ContainsFunc(c.View.Members, func(member wire.Member) bool {
+		if c.Silent(member.Node) || !c.Lends(member.Node) {
+			return false
+		}
+		// An origin sees to it only that this node's receipt reaches the last region by the time of the release.
+		lender := pl.index(member.Region)
+		var onward time.Duration
+		for region, way := range m.oneWay[lender] {
+			onward = max(onward, way+m.ahead[region]-m.ahead[lender])
+		}
+		return onward-m.conditions.Bound < lending.FullTerm
+	})
 }
 
 // noticesSpareReads reports whether some range's reads wait because its writes cannot afford a later stop time, and

@@ -107,6 +107,9 @@ type Cluster struct {
 	Met func(i int) bool
 
 	CanAnnounce bool // the leader would follow advice for notices
+
+	// Lends reports whether caches borrow keys from a node (R25). It may be nil.
+	Lends func(wire.NodeID) bool
 }
 
 // Observe takes a member's samples.
@@ -132,10 +135,11 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 		return Advice{}
 	}
 	p.tenures.forget(now)
-	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0, canAnnounce: c.CanAnnounce}
+	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
 	pl.readRoster()
 	pl.model = pl.modelUnder(c, names)
+	pl.canAnnounce = c.CanAnnounce && pl.noticesSuitCaches(c)
 	pl.adviseStamps()
 	leaders := pl.rateLeaders(c, names)
 	pl.adviseNotices(c, leaders.Handicap)

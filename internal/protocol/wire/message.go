@@ -223,6 +223,7 @@ const (
 	WantsNotices                    // it leads, and asks the origins to announce their writes (R30)
 	HasBackups                      // it makes scheduled backups, and has not found their location empty
 	DiskLow                         // its disk has room for deletions, but not for expiry
+	Lends                           // caches borrow keys from it (R25)
 )
 
 // Has reports whether all of the flags in want are set.

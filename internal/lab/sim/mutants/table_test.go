@@ -192,7 +192,10 @@ var table = []mutant{
 		{"replica.Replica.receive", ` && e.Slot > r.permit.floor`, ``},
 	}},
 	{"R9/floor_passes_a_write", "sim.TestR9StampsBelowTheFloorAreSpent/write_first", wrongAnswer, []patch{
-		{"replica.Replica.onGrant", `r.cfg.Gate.Expose(s.mark)`, ``},
+		{"replica.Replica.raiseFloor", `r.cfg.Gate.Expose(s.mark)`, ``},
+	}},
+	{"R9/grant_waits_for_its_floor", "replica.TestAGrantCountsOnlyOnceTheStampsBelowItsFloorAreSpent", unitTest, []patch{
+		{"replica.Replica.leaseEnd", `max(p.floor, r.settled.slot)`, `p.offered`},
 	}},
 	{"R9/released_without_this_node", "sim.TestR9StampIsSpentForANewResponder", wrongAnswer, []patch{
 		{"replica.Replica.apply", `r.cfg.Gate.Expose(s.mark)`, ``},
