@@ -233,11 +233,11 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Leads: stalls** | |
 | lead 9 | Mending a one-way cut stalls all writes for 1 s. | **Open, not tried**. |
 | lead 10 | A woken leader stays behind for 15 s on a throttled link. | **Open, not tried**. |
-| lead 11 | A standby with 12% loss stalls writes again after a takeover. | **[Open](bugs/narrow-standby-stalls-a-takeover.md)**. |
+| lead 11 | A standby with 12% loss stalls writes again after a takeover. | **Open**. A standby [now tests its links](bugs/narrow-standby-stalls-a-takeover.md), but that was not run with loss. |
 | | So does one with reordered packets. | **Open, not tried**. |
 | lead 12 | A standby behind a black hole for large packets cost 1.13 s. | **Open, not tried**. |
-| lead 13 | A lost parcel holds its write for 2.5 s. | **[Open](bugs/brief-pause-holds-a-large-write-for-2s.md)**. |
-| lead 14 | A burst keeps a deaf leader. | **[Open](bugs/large-write-keeps-a-deaf-leader.md)**. |
+| lead 13 | A lost parcel holds its write for 2.5 s. | [Fixed](bugs/brief-pause-holds-a-large-write-for-2s.md): `sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost`. |
+| lead 14 | A burst keeps a deaf leader. | [Fixed](bugs/large-write-keeps-a-deaf-leader.md): `sim.TestALeaderThatTurnsDeafBehindABurstIsReplaced`. |
 | lead 15 | A link remembers 65 kB/s after a deaf leader. | **Open, not tried**. |
 | lead 16 | Dead neighbours may fill the one UDP socket. | **Open, not tried**. |
 | lead 17 | Never run: rows 50, 51, 58, 62 and 66, and stalls with large datagrams, readers, notices or TLS. | **Open, not tried**. Row 50 showed. |

@@ -121,7 +121,8 @@ type ticket struct {
 
 	isUnloaded bool // its loads have yet to begin
 	loads      loadWait
-	parcel     *wire.Digest // nil unless it was sent ahead
+	parcel     *wire.Digest  // nil unless it was sent ahead
+	parcelAt   time.Duration // when, on the awake clock
 
 	excess   int // as last estimated
 	reserved int

@@ -73,6 +73,7 @@ func (r *Replica) reviewWays() {
 		if r.cfg.Link != nil && (p.member.Voter || p.Node == r.reports.feed) {
 			p.route.Read(r.cfg.Link(p.Node))
 		}
+		r.watchParcels(p)
 		if !router.MoveLog(r.awake, &p.route, func() route.Backlog { return r.backlogTo(p) }) {
 			continue
 		}
@@ -101,13 +102,14 @@ func (r *Replica) tendLinks() {
 	if leader == nil {
 		return
 	}
-	standbys := router.Standbys(route.Roles{
+	roles := route.Roles{
 		Leader:    &leader.route,
 		Backups:   r.adviser.Backups(),
 		LogRate:   r.pressure.received.bytes,
 		WriteRate: float64(r.origin.bytes) / r.writeTime().Seconds(),
-	})
-	r.out.Standby = slices.DeleteFunc(standbys, func(s route.Standby) bool { return r.byName[s.To].feed.active })
+	}
+	router.Audition(r.awake, roles, r.current() && r.adviser.IsSettled(r.awake) && !r.adviser.Misses() && r.mayBlameLinks())
+	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool { return r.byName[s.To].feed.active })
 }
 
 // watchFlows looks for a degraded link.

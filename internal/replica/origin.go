@@ -97,7 +97,7 @@ func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine
 	}
 	t := r.intake.newTicket()
 	*t = ticket{quote: quote, size: wire.CommandSize(quote.Size()), done: done, deadline: r.now.Mono + writeTimeout - waited}
-	t.parcel = r.sendAhead(quote.Bytes())
+	t.parcel, t.parcelAt = r.sendAhead(quote.Bytes()), r.awake
 	r.take(t)
 }
 

@@ -59,6 +59,8 @@ func (r *Replica) sendAhead(command []byte) *wire.Digest {
 	for _, p := range r.peers {
 		if takesParcels(p) {
 			r.send(p, m)
+		} else {
+			p.parcels.lostAt = r.awake
 		}
 	}
 	return &digest
@@ -66,6 +68,21 @@ func (r *Replica) sendAhead(command []byte) *wire.Digest {
 
 // takesParcels reports whether writes wait for a voter. One that is barred must not hold up the large ones either.
 func takesParcels(p *peer) bool { return p.member.Voter && !p.silent && p.standing.Admitted() }
+
+// parcelWay is how parcels go to one peer. None is sent twice, so no write may wait for one that is lost.
+type parcelWay struct {
+	way    route.Detour
+	lostAt time.Duration // those made by then may never arrive, on the awake clock
+}
+
+// watchParcels notices whatever may have cost a peer its parcels, or this node the word that it has them.
+func (r *Replica) watchParcels(p *peer) {
+	way := p.route.Way(wire.ControlLane)
+	isCut := way.IsDirect() && !p.report().Hears(r.self.Node)
+	if !takesParcels(p) || way != p.parcels.way || isCut {
+		p.parcels = parcelWay{way: way, lostAt: r.awake}
+	}
+}
 
 // wentAhead reports whether the voters have a large command's parcel, so that it is no load on the log's lane.
 func wentAhead(r *Replica, command []byte) bool {
@@ -91,6 +108,8 @@ func (t *ticket) awaitsParcel(r *Replica) bool {
 	if t.parcel == nil || r.now.Mono >= t.deadline-writeTimeout+parcelPatience {
 		return false
 	}
-	lacks := func(p *peer) bool { return takesParcels(p) && !r.parcels.Holds(r.awake, p.Incarnation, *t.parcel) }
+	lacks := func(p *peer) bool {
+		return takesParcels(p) && p.parcels.lostAt < t.parcelAt && !r.parcels.Holds(r.awake, p.Incarnation, *t.parcel)
+	}
 	return slices.ContainsFunc(r.peers, lacks)
 }

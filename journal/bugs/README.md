@@ -6,7 +6,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
-- [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
@@ -14,14 +13,12 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
-- [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links delay the replies to writes](lopsided-links-delay-replies.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
-- [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
@@ -212,13 +209,16 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Both ends of a dead link kept detours that led nowhere](blind-detours.md)
 - [One stalled log and a clean restart stopped the cluster](blocked-log-freezes-the-node.md)
 - [Brief packet loss between followers throttles the next leader](brief-loss-throttles-the-next-leader.md)
+- [A brief pause of the leader holds a large write for 2 s](brief-pause-holds-a-large-write-for-2s.md)
 - [A node that crashed with a full log pipe never exited](crashed-node-hangs-on-a-full-log-pipe.md)
 - [A deaf voter that went round a link kept a leader that had no majority](deaf-voter-on-a-detour-keeps-the-leader.md)
 - [When all delays tripled at once, a needless takeover could time writes out](delay-step-costs-a-takeover.md)
 - [The first takeover floods its links](first-takeover-floods-its-links.md)
+- [One write of 50 kB keeps a deaf leader for over 2 s](large-write-keeps-a-deaf-leader.md)
 - [A survey that came late undid the ranking of backups](late-survey-splits-takeover.md)
 - [A leader whose log reached too few voters was never replaced](leader-without-a-majority-is-kept.md)
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
+- [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [One node whose messages came seconds late made every write fail](one-late-node-stops-all-writes.md)
 - [A reader that changed its feed in a takeover held up writes for a round trip](reader-turns-to-a-far-feed.md)
 - [Readers kept a deaf leader as their feed, and their writes all failed](readers-keep-a-deaf-leader.md)

@@ -1,6 +1,6 @@
 # One write of 50 kB keeps a deaf leader for over 2 s
 
-Status: open.
+Status: fixed.
 
 Found by the review that listed the bugs of c38c3840, on real processes.
 
@@ -8,6 +8,10 @@ Found by the review that listed the bugs of c38c3840, on real processes.
 
 **Cause.** `Surges.Flags` in `peer/route` reports `LargeWrite` until the leader sees that slot chosen, which a deaf leader never does. `largeWriteDelay` then excuses it for at least 1.5 s. That allowance is for TCP's slow start, but is granted over datagrams too.
 
-**Test.** `sim.TestALeaderThatTurnsDeafBehindALargeWriteIsReplaced` is expected to fail, with a stall of 2.6 s. It passes with a write of 100 bytes.
+**Fix.** A leader's reports say whom it hears. If that is no majority, and no voter that could relay one, its probes get no allowance for any queue (`leaderIsDeaf`).
+That covers large writes, bursts, full links and a heavy log alike. A voter that was itself cut off a moment ago does not apply the rule, since the report may be from a cut of all links.
+On real processes the same cuts now stop writes for 0.43 to 0.63 s.
 
-**What is left.** No fix has been tried. A voter that already has the write need excuse nothing. The `Burst` flag ends in the same way, and excuses up to 10 s.
+**Test.** `sim.TestALeaderThatTurnsDeafBehindALargeWriteIsReplaced` stalled for 2.6 s before, and `TestALeaderThatTurnsDeafBehindABurstIsReplaced` for 1.4 s.
+
+**Cost.** Under a heavy log, a leader that is deaf for only a few tenths of a second is now replaced, as it is under a light one.

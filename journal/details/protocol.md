@@ -155,7 +155,7 @@ or once a write that waited unstarted through 2.1 s of silence has been answered
 
 ## Takeover
 
-There is no election timeout. The leader ranks the other voters as its **backups**, by distance. Those that hold no lease come later, and in a ballot's first 2 s, those that have lately had to be replaced
+There is no election timeout. The leader ranks the other voters as its **backups**, by distance. Those whose links have failed a test with padding come later, then those that hold no lease, and in a ballot's first 2 s, those that have lately had to be replaced
 come last. The leader is replaced like this:
 
 1. Each voter keeps sending the leader **probes**, which queue behind that voter's writes and come back once those are ordered.
@@ -174,7 +174,7 @@ come last. The leader is replaced like this:
 Patience doubles with each ballot that fails to last, so too short a patience costs some extra ballots and cannot stop progress.
 A leader that has made progress and then falls silent gets only the first patience, so leaders that pause in turn are each replaced as quickly as the first.
 
-Probes may be later where a new leader would do no better: while the log is heavy, the leader's link is full, a write of over 42 KiB is unchosen, or no majority is heard.
+Probes may be later where a new leader would do no better: while the log is heavy, the leader's link is full, a write of over 42 KiB is unchosen, or no majority is heard. None of that holds for a leader that hears no majority.
 Only over TCP does a full link also excuse silence, for 0.3 s. [The journal](../thresholds.md) lists these thresholds, and those of R11.
 
 A leader that is stopping, or that is badly placed and has no large backlog, **hands over** within its ballot: it names a successor for all slots

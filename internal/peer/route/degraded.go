@@ -137,6 +137,10 @@ func (r *Router) OnProbe(now time.Duration, from *Node, m *wire.Sounding, load L
 		r.Send(from.Name, Detour{}, &wire.Sounding{Sent: m.Sent, Ballast: m.Ballast, Returned: true})
 		return
 	}
+	if len(m.Ballast) == 0 {
+		r.onAudition(now, from, m)
+		return
+	}
 	if len(m.Ballast) <= maxComparisonBytes {
 		r.onComparison(now, from, m, load)
 		return

@@ -13,6 +13,7 @@
 //	surges.go     what a leader says of the load that it has put on its links
 //	compare.go    whether another leader's link would be wider
 //	standby.go    which quiet TCP connections a failure would need
+//	audition.go   whether this voter's links could carry the log, if it led
 //
 // A mistake here costs time, never a right answer. The package has no goroutines, sockets or
 // clocks, so real nodes and the simulator run the same code.
@@ -147,6 +148,8 @@ type Router struct {
 
 	leader wire.NodeID // as of the last Review
 	gauge  gauge
+
+	audition audition
 }
 
 // peer returns nil for any name but a peer's.

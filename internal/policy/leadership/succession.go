@@ -80,22 +80,25 @@ func (s *succession) Rank(v *View, leader wire.NodeID) (voters []wire.NodeID) {
 
 // RankBackups lists the voters that should replace this leader if it fails. Those without a
 // lease come last: they are behind, unwell or on probation. That goes by their own last
-// reports, so a leader that has gone deaf keeps its ranking.
+// reports, so a leader that has gone deaf keeps its ranking. Just before them come those whose links could not carry the log.
 //
 // A voter can hold a lease and yet be unable to lead. So until this ballot has settled, those that have
 // lately had to be replaced come after all the rest, or two of them could pass the lead back and forth
 // for ever. Later on that would only send the lead to a worse place, so it takes three failures.
 func (a *Adviser) RankBackups(v *View) []wire.NodeID {
-	var leased, others []wire.NodeID
+	var leased, narrow, others []wire.NodeID
 	a.byDistance = a.Rank(v, v.Self.Node)
 	for _, node := range a.byDistance {
-		if v.voter(node).is(wire.Leased) {
-			leased = append(leased, node)
-		} else {
+		switch n := v.voter(node); {
+		case !n.is(wire.Leased):
 			others = append(others, node)
+		case n.is(wire.Narrow):
+			narrow = append(narrow, node)
+		default:
+			leased = append(leased, node)
 		}
 	}
-	backups := append(leased, others...)
+	backups := slices.Concat(leased, narrow, others)
 	settled := a.hasty == 0 && a.IsSettled(v.Now)
 	freeAt := func(node wire.NodeID) time.Duration {
 		b := a.backOffs[node]

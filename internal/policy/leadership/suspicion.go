@@ -39,6 +39,9 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	a.noteTail(v)
 	late := v.Now - a.waitingSince(v) - a.ProbeInterval - v.Leader.RoundTrip
 	path := measure(late)
+	if a.leaderIsDeaf(v) {
+		path.Queue = 0
+	}
 	path.Stall += 2 * v.GeneralDelay()
 	overdue := late - path.Stall - path.Queue - a.rollCallTime(v)
 
@@ -103,6 +106,19 @@ func (a *Adviser) leaderIsGone(v *View, silence time.Duration) bool {
 		return false
 	}
 	return v.Leader.Peer != v.Lead.Leader || v.Now > max(v.Leader.Heard, a.cutAt)+silence
+}
+
+// leaderIsDeaf reports whether the leader says that no majority reaches it, by any way. Its probes are then
+// in no queue. It sees nothing chosen either, so it would never take back its word of a surge.
+func (a *Adviser) leaderIsDeaf(v *View) bool {
+	leader := v.voter(v.Leader.Node)
+	if leader == nil || v.isSelf(leader) || v.isRestart() {
+		return false
+	}
+	if v.Now < v.DeafAt+v.Farthest+a.Silence {
+		return false // Its report may be from a cut that this voter shared.
+	}
+	return !v.hearsMajorityDirectly(leader) && !v.hearsRelay(leader)
 }
 
 // leaderIsSlow accounts for a stretch of time, and reports whether the probes are too late, or late too often.

@@ -111,16 +111,17 @@ func (v *View) majorityRoundTrip() time.Duration {
 // HearsMajority reports whether a node is a voter that is in touch with a majority of voters.
 func (v *View) HearsMajority(name wire.NodeID) bool {
 	n := v.voter(name)
-	if n == nil {
-		return false
-	}
+	return n != nil && (v.hearsMajorityDirectly(n) || v.isSelf(n) || n.is(wire.Leased))
+}
+
+func (v *View) hearsMajorityDirectly(n *Node) bool {
 	heard := 0
 	for i := range v.Voters {
 		if n.Report.Hears(v.Voters[i].Node) {
 			heard++
 		}
 	}
-	return heard >= v.majority() || v.isSelf(n) || n.is(wire.Leased)
+	return heard >= v.majority()
 }
 
 // hearsRelay reports whether a voter hears another that hears a majority, and so can reach one by a detour (R11).

@@ -224,6 +224,7 @@ const (
 	HasBackups                      // it makes scheduled backups, and has not found their location empty
 	DiskLow                         // its disk has room for deletions, but not for expiry
 	Lends                           // caches borrow keys from it (R25)
+	Narrow                          // a link from it could not carry the log, so others should lead first
 )
 
 // Has reports whether all of the flags in want are set.

@@ -459,10 +459,10 @@ var table = []mutant{
 	{"mended/voters_name_one_backup", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
 		{"leadership.Adviser.Wanted", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
 		{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`}, // a second guard
-		{"leadership.Adviser.RankBackups", `v.voter(node).is(wire.Leased)`, `true`},
+		{"leadership.Adviser.RankBackups", `n.is(wire.Leased)`, `true`},
 	}},
 	{"mended/backup_without_a_lease", "sim.TestBestPlacedBackupWithoutALeaseIsPassedOver", timing, []patch{
-		{"leadership.Adviser.RankBackups", `v.voter(node).is(wire.Leased)`, `true`},
+		{"leadership.Adviser.RankBackups", `n.is(wire.Leased)`, `true`},
 	}},
 	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
 		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},

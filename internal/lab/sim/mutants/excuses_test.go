@@ -1,0 +1,19 @@
+package mutants
+
+// The guards that keep allowances for slow links within promise 5.
+func init() {
+	table = append(table, []mutant{
+		{"excuses/none_for_a_deaf_leader", "sim.TestALeaderThatTurnsDeafBehindALargeWriteIsReplaced", timing, []patch{
+			{"leadership.Adviser.Watch", `a.leaderIsDeaf(v)`, `false`},
+		}},
+		{"excuses/narrow_backups_come_later", "sim.TestLeaderPausesBesideAStandbyThatCannotCarryTheLog", timing, []patch{
+			{"leadership.Adviser.RankBackups", `n.is(wire.Narrow)`, `false`},
+		}},
+		{"excuses/narrow_voter_is_no_better_place", "sim.TestTheLeadIsNotHandedToAVoterThatCannotCarryTheLog", timing, []patch{
+			{"replica.Replica.hasProvedItself", `p.is(wire.Narrow)`, `false`},
+		}},
+		{"excuses/lost_parcel_is_not_awaited", "sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost/in_a_cut", timing, []patch{
+			{"replica.ticket.awaitsParcel", `p.parcels.lostAt < t.parcelAt`, `true`},
+		}},
+	}...)
+}
