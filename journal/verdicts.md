@@ -88,7 +88,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A token is lost with the write that a restore or recovery lost. | **Open, not tried**. A limit. |
 | | A watched `EXEC` that is resent elsewhere under `ONCE` runs unwatched. | **[Open](bugs/once-resends-a-watched-exec-unwatched.md)**. Two attempts failed. See [below](#two-arguments-that-were-checked). |
 | row 33 | Commands behind a waiting `SUBSCRIBE` do not see it. | [Fixed](bugs/subscribe-behind-a-write-comes-late.md): `server.TestCommandsBehindASubscriptionThatWaitsSeeIt`. |
-| | `SMOVE` raises its events in another order than Valkey. | **Open, not tried**. By reading it is right now. |
+| | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
 | row 34 | An import stores headers, and merges keys of broken UTF-16. | [Fixed](bugs/import-stores-headers-and-merges-keys.md): `bulk.TestAFirstRowThatCouldBeAHeaderIsRefused`, `bulk.TestBrokenUTF16IsRefusedWithItsLine`. |
 | | It takes swapped columns, or a header that looks like data. | [Impossible](bugs/import-misreads-files.md). |
 | | A second `--from` leaves a key that the source has deleted. | **Open, not tried**. A limit. |
@@ -149,13 +149,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | Shared connections get `TRYAGAIN`, redis-py's writes fail, and readers get no notice of a removal. | **[Open](bugs/one-rule-for-closing-costs-some-clients.md)**. |
 | row 69 | A rolling upgrade with loss fails writes at an edge. | [Tried, did not show](bugs/edge-never-stays-at-a-busy-node.md). Those runs had no distance. A likely cause is fixed. |
 | row 70 | Edges take the tick of a node that a recovery left behind. | [Fixed](bugs/edge-takes-the-tick-of-a-node-left-behind.md): `client.TestANodeThatARecoveryLeftBehindGivesNoTick`. |
-| | A `ONCE` behind an edge's first `AUTH` is too old. | **Open, not tried**. |
+| | A `ONCE` behind an edge's first `AUTH` is too old. | **Open**. It showed in a cluster that was 170 s old, and the write had no effect. Before a login the edge knows no tick, so it cannot tell how old the write is. |
 | row 71 | Very long pipelines are answered late, and mass expiry is late. | **[Open](bugs/late-answers.md)**. |
 | | Commands see those overdue keys. | [Fixed](bugs/expired-key-is-read.md): `sim.TestNoReadSeesAKeyAfterItsTime`. |
 | row 72 | Lopsided links put the blame on good clocks. | **[Open](bugs/lopsided-links-pass-for-bad-clocks.md)**. |
 | | A clock stays blamed until a restart. | **Open, not tried**. |
 | row 73 | A forbidden write stays in doubt for 18.5 s at an edge. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAForbiddenWriteInDoubtIsForfeited`. |
-| | Scans fail with their node if a write is behind them. Quiet reads took 597 ms in a cut. | **Open, not tried**. |
+| | Scans fail with their node if a write is behind them. Quiet reads took 597 ms in a cut. | **Open**. In three pauses, 6 of 2,174 scans and reads of the log between writes got `NOLEASE`. Another node might show them the later write, and to hold that would cost it a round trip. The quiet reads were not tried. |
 | row 74 | A pipelined script fails for a wrong estimate. | [Fixed](bugs/pipelined-script-fails-on-an-idle-cluster.md): `sim.TestAWrongEstimateOnlyDelaysAPipeline`. |
 | row 75 | A start takes over 10 s. A flood of 2,000 connections takes over 20 s to clear. | **Open, not tried**. |
 | | **Known: security** | |
@@ -187,13 +187,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 88 | Regional writes are slow from 20 nodes on, or if the region ends the key. | **Open, not tried**. |
 | row 89 | Notices make some reads slower. | **Open, not tried**. |
 | row 90 | rueidislock waits for ever after a refusal. | [Fixed](bugs/flaky-tests.md#a-refused-lock-waited-for-ever): `edge.TestATrackedCommandThatFailsHasItsKeysInvalidated`. |
-| | Its default of 20 ms, BullMQ, RQ, Bull's own prefixes, and `CLIENT LIST` at an edge. | **Open, not tried**. |
+| | Its default of 20 ms, BullMQ, RQ, Bull's own prefixes, and `CLIENT LIST` at an edge. | **Open**. `CLIENT LIST` and an undeclared key under another prefix are refused, with errors that say so. They would be new features. The libraries were not run. |
 | row 91 | Caches lose all keys, a replaced collection keeps its space, and old timelines stay. | **Open, not tried**. |
 | row 92 | A stream that fills a small or shared disk brings `OOM`. | **Open, not tried**. |
 | row 93 | A `WATCH` that Redis would refuse too spoils the next caller's `EXEC`. | [Fixed](bugs/failed-watch-spoils-another-callers-exec.md): `compat.TestARefusalLeavesNothingForTheConnectionsNextCaller`. |
 | | So does one that gets `NOLEASE`, or meets a limit. | [Impossible](bugs/failed-watch-spoils-another-callers-exec.md). A node cannot tell the callers apart. |
 | | A watched read of 60,000 keys gets `NOLEASE`. | [Fixed](bugs/large-watched-read-always-gets-nolease.md): `server.TestALargeWatchedReadIsAnswered`. |
-| row 94 | Large hashes and sets are not in byte order. | **Open, not tried**. |
+| row 94 | Large hashes and sets are not in byte order. | **Open**. It showed with 20,000 members. Redis promises no order either, and it was left. |
 | row 95 | systemd, the image, the chart, Amazon's S3, NFS, arm64, a real network and a shared location were never run. | **Open, not tried**. |
 | | **Known: weakened tests** | |
 | row 96 | No real run holds the guard for caches when a node loses a range. | Fixed in 0931cfcd: `compat.TestACacheLosesAKeyWithItsNodesRange`. It failed 4 of 4 without the guard. |
@@ -258,7 +258,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | Power cuts with TLS or scheduled backups. Damage to a snapshot's state, or to `FINDINGS`. | **Open, not tried**. |
 | | **Leads: a node's server** | |
 | lead 30 | A pipeline of large pops at an edge loses elements. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestASessionKeepsWhatItHasTakenUntilItsFloorPasses`, `compat.TestNoPopOfALongPipelineLosesItsElement`. |
-| lead 31 | On a busy collection, a watched `EXEC` gets a needless null, and a read between writes `NOLEASE`. | **Open, not tried**. |
+| lead 31 | On a busy collection, a watched `EXEC` gets a needless null, and a read between writes `NOLEASE`. | Tried, did not show at level 2. 60 watched `EXEC`s and 60 reads between writes all succeeded, at a node and an edge 150 ms from the others, while their range grew and shrank by 2,000 members. |
 | lead 32 | A command behind a script or `LMOVE` fails because its values grew. | [Fixed](bugs/pipelined-script-fails-on-an-idle-cluster.md): `kv.TestACommandMayPassAWrongEstimate`. That covers any wrong estimate. |
 | lead 33 | A transaction that outgrew its estimate is resent without its watch. | Tried, did not show. 40 trials, at c38c3840. |
 | lead 34 | The recipe for following a prefix repeats an `INCR` that its scan saw. | Fixed in [the manual](../docs/commands.md#following-a-prefix), with no test. It showed in one run. The recipe now reads each entry's keys again, and replays nothing. |
@@ -274,7 +274,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 43 | The README's tests take gigabytes. | [Mended](bugs/readme-tests-take-16-gb-of-memory.md), with no test. The simulator's peak fell from 16 GiB to 3. |
 | | **Leads: bounds and rights** | |
 | lead 44 | Large scripts in turn each write their source again. | [Fixed](bugs/evalsha-in-multi-exhausts-every-nodes-memory.md): `kv.TestUsingScriptsInTurnKeepsLittleMemory`. |
-| lead 45 | Two stuck subscribers close all others. | **Open, not tried**. [The case of one](bugs/stuck-subscriber-closes-all-subscribers.md) is fixed. |
+| lead 45 | Two stuck subscribers close all others. | Tried, did not show. With 2 and with 8, on channels of 40 MB/s in all, a node of 512 MiB closed only those. [The case of one](bugs/stuck-subscriber-closes-all-subscribers.md) is fixed. |
 | lead 46 | A user who loses a prefix reads on. | [Fixed](bugs/removed-user-reads-on-by-reading-slowly.md): `server.TestNothingThatWaitsOutlivesItsRight`. |
 | lead 47 | A reused token shifts replies at an edge. | [Fixed](bugs/reused-token-shifts-later-replies.md): `server.TestATransactionNeverGetsTheWrongNumberOfReplies`. The test is at a node, whose error the edge passes on. |
 | lead 48 | Idle connections pin the replies of held or forwarded reads. | [Fixed](bugs/node-keeps-each-connections-last-write.md): `server.TestAnIdleConnectionKeepsNothingOfItsCommands`. |
@@ -283,18 +283,18 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 50 | The Go client's `XREAD` from `$` skips entries. | [Fixed](bugs/go-client-xread-dollar-skips-entries.md): `client.TestABlockingReadThatMovesKeepsItsStart`. |
 | lead 51 | A write behind a blocked `XREAD` gets `UNKNOWN` at a healthy edge. | Tried, did not show. Three tries, with a block of 4 s. |
 | lead 52 | Each rejected command between writes costs a round trip at a node. | [Fixed](bugs/ping-between-writes-fails-a-pipeline.md): `server.TestWritesDoNotWaitForACommandThatChangesNothing`. |
-| | The same at an edge. | **Open, not tried**. |
+| | The same at an edge. | **Open**. 200 writes took 2.8 s with a forbidden one behind each, and 0.02 s with `PING`. The edge must open a new line each time, since a node with other rights might run the forbidden write later, out of order. |
 | lead 53 | A pop's `Handler` gets no raw reply. | [Fixed](bugs/go-client-drops-own-token-on-blocking-pop.md): `client.TestAPopsHandlerGetsTheRawReply`. |
 | lead 54 | `QUIT`, `RESET` or `MULTI` under `ONCE` reaches a shared connection. | [Fixed](bugs/edge-client-changes-shared-login.md): `compat.TestNoClientOfAnEdgeChangesAnothersConnection`. |
 | | **Leads: caches and sessions** | |
-| lead 55 | Clients that keep vanishing fill the memory for replies, and writes get `OOM`. | **[Open, not tried](bugs/stalled-edge-client-stops-all-writes.md)**. |
+| lead 55 | Clients that keep vanishing fill the memory for replies, and writes get `OOM`. | [Fixed](bugs/vanishing-clients-fill-the-memory-for-replies.md): `edge.TestAClientThatVanishesAbandonsNoSession`. |
 | lead 56 | An edge's list of numbers grows while a stalled client holds the floor. | [Fixed](bugs/stalled-edge-client-stops-all-writes.md): `edge.TestAClientThatDoesNotReadHoldsNoFloorDown`. |
 | lead 57 | A held floor makes a repeated pop lose its element. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestAWriteWhoseReplyCannotBeKeptTakesNothing`. |
-| lead 58 | Each set of a user's prefixes leaves an account that every write walks. | **Open, not tried**. |
+| lead 58 | Each set of a user's prefixes leaves an account that every write walks. | **Open**, by reading. Only an operator's change of rights adds one, and it costs a write two comparisons once it is idle. It was not run. |
 | | **Leads: from a checked record** | |
 | lead 59 | A shared connection at an edge had no reply for 12 s after faults. | [Fixed](bugs/edge-waits-for-ever-on-a-stalled-line.md): `relay.TestNoConnectionStaysWedged`. That is the suspected cause. The run was not traced. |
 | lead 60 | A pipeline's forwarded reads run one after another at a node. | As lead 6. |
-| | So do its `SCAN`, `DBSIZE` and `XLEN`. | **Open, not tried**. |
+| | So do its `SCAN`, `DBSIZE` and `XLEN`. | **Open**. Ten took 1.6 s, at a node and at an edge 150 ms from the others. Each needs a barrier of its own, or a later one could show less than an earlier one. |
 | lead 61 | The guard for caches has no real evidence. | As row 96. |
 | lead 62 | Never run: a pause of three minutes, and no clock bound. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAConnectionOutlastsALongOutage`. That hang-up was all that they showed. |
 | | A tiny cache, and local clients in five regions. | **Open, not tried**. |

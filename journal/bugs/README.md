@@ -6,6 +6,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
+- [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
@@ -324,6 +325,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [In a stall, an edge took a shared connection's backlog for a long pipeline](shared-connection-passes-for-a-long-pipeline.md)
 - [With the documented settings, one slow read stopped every read of ioredis](slow-read-stops-ioredis.md)
 - [One stalled client of an edge stopped the writes of all edges](stalled-edge-client-stops-all-writes.md)
+- [Clients that kept vanishing from an edge made others' writes get `OOM`](vanishing-clients-fill-the-memory-for-replies.md)
 - [A steady writer kept an edge from stopping](steady-writer-keeps-an-edge-from-stopping.md)
 - [After lapsed leases, three stock clients failed reads or stayed in another region](stock-readers-after-lapses.md)
 - [With the documented settings, a short freeze failed reads in go-redis and node-redis](stock-reads-fail-in-a-freeze.md)

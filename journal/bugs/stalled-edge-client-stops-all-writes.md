@@ -12,4 +12,4 @@ Found by a test of the edge and the Go client by someone who did not write them.
 
 **Test.** `edge.TestAClientThatDoesNotReadHoldsNoFloorDown` fails without the fix, with much memory and with little.
 
-**Cost.** A stalled client may hold 64 MiB of the edge's buffers. Nodes still keep the last replies of an abandoned session for 160 s. So clients that keep vanishing with writes in flight can use up their user's memory for tokens.
+**Cost.** A stalled client may hold 64 MiB of the edge's buffers. Nodes still keep the last replies of an abandoned session for 160 s. [Clients that keep vanishing](vanishing-clients-fill-the-memory-for-replies.md) were mended later.

@@ -68,6 +68,7 @@ type conn struct {
 	lastNumber once.Number // that one of its writes got
 
 	ending   bool // no more commands are taken
+	isGone   bool // no more replies can be sent
 	received int  // bytes, ever
 	hasInput bool // some are yet to become a command
 
@@ -103,7 +104,7 @@ func newConn(e *Edge, socket net.Conn, stay *lobby.Guest, id int64) *conn {
 	c.parting.openedAt = time.Now()
 	c.hello.Version = resp.V2
 	c.alive, c.kill = context.WithCancel(stay.Context())
-	c.out = newOutbox(&e.memory, socket, c.kill)
+	c.out = newOutbox(&e.memory, socket, sync.OnceFunc(func() { go c.killOnceSettled() }))
 	c.order = sequence.New[*request](c, nil, nil)
 	c.order.Silence = func() time.Duration { return time.Since(c.inputAt) }
 	c.lane = newLane(c)
@@ -331,6 +332,23 @@ func (c *conn) killWhenOverdue(patience time.Duration) {
 		}
 		if isOverdue {
 			c.kill()
+		}
+	}
+}
+
+// killOnceSettled is for a client that has gone. A relay that ends with writes in flight abandons its login's session,
+// whose last replies nodes then keep for minutes. Clients that kept vanishing would so fill the memory for replies.
+func (c *conn) killOnceSettled() {
+	defer c.kill()
+	for began := time.Now(); time.Since(began) < relay.Timeout; {
+		hasWrites := false
+		c.visit(func() {
+			c.ending, c.isGone = true, true
+			c.lane.relay.RefuseUnsent()
+			hasWrites = c.lane.relay.HasWrites()
+		})
+		if !hasWrites || !clock.Sleep(c.alive, sequence.LookInterval) {
+			return
 		}
 	}
 }

@@ -2,8 +2,10 @@ package edge
 
 import (
 	"net"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -38,5 +40,32 @@ func TestAClientThatDoesNotReadHoldsNoFloorDown(t *testing.T) {
 				return number.Floor == number.Seq
 			})
 		})
+	}
+}
+
+// Nodes keep the last replies of an abandoned session for minutes.
+func TestAClientThatVanishesAbandonsNoSession(t *testing.T) {
+	h := start(t, Options{})
+	gate, wasSent := make(chan struct{}), new(atomic.Bool)
+	h.hook(func(args []string, run func() string) string {
+		if slices.Contains(args, "SET") {
+			wasSent.Store(true)
+			<-gate
+		}
+		return agreeToAll(args, run)
+	})
+	h.dial().say("SET a 1")
+	h.eventually("a node has the write", wasSent.Load)
+	var c *conn
+	var session string
+	h.count(func(only *conn) bool { c, session = only, only.lastNumber.Session(); return true })
+	u, err := h.upstreams.acquire(anonymous)
+	check(t, err)
+	c.out.fail()
+	h.eventually("the edge has noticed", func() bool { return h.count((*conn).isTaking) == 0 })
+	close(gate)
+	h.eventually("the connection has ended", func() bool { return h.count(func(*conn) bool { return true }) == 0 })
+	if u.nextNumber().Session() != session {
+		t.Error("the login has a new session")
 	}
 }

@@ -110,7 +110,7 @@ func (r *request) askForLine() {
 	c.visit(func() {
 		isAlive = true
 		switch {
-		case r.Vetoed():
+		case r.Vetoed(), c.isGone:
 			r.relayed.Number.Release()
 			r.endPop()
 			r.Done(replyBehindRefusal, true)

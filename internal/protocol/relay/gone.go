@@ -19,3 +19,14 @@ func (r *Relay) refuseOrphans() {
 		r.refuseWrites(r.queue[first:], replyGone)
 	}
 }
+
+// RefuseUnsent is for a host whose client can take no more replies. The writes that a node may have go on.
+func (r *Relay) RefuseUnsent() {
+	for i, c := range r.queue {
+		if c.Kind.Writes() && !r.mayTakeEffect(i) {
+			r.refuseWrites(r.queue[i:], replyGone)
+			break
+		}
+	}
+	r.dispatch()
+}

@@ -1,6 +1,6 @@
 package mutants
 
-// These are the guards that keep blocking pops from making a stock client time out.
+// These are the guards for clients that time out, send slowly or vanish.
 func init() {
 	const atEdge = "edge.TestWritesThatPopsHaveHeldUpAreRefusedOnlyIfTheirClientTimesOut"
 	const atNode = "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut"
@@ -28,6 +28,12 @@ func init() {
 		}},
 		{"edge/a_sender_gets_a_farewell", "edge.TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt", unitTest, []patch{
 			{"edge.conn.lastWords", `c.parting.lull.IsSending()`, `false`},
+		}},
+		{"edge/a_vanished_clients_writes_are_awaited", "edge.TestAClientThatVanishesAbandonsNoSession", unitTest, []patch{
+			{"edge.conn.killOnceSettled", `c.lane.relay.HasWrites()`, `func() bool { c.kill(); return false }()`},
+		}},
+		{"relay/a_vanished_client_starts_no_write", "relay.TestOnlyTheWritesThatANodeMayHaveOutliveTheirClient", unitTest, []patch{
+			{"relay.Relay.RefuseUnsent", `!r.mayTakeEffect(i)`, `false`},
 		}},
 	}...)
 }
