@@ -47,9 +47,11 @@ writes that only the other side took stay in its folders.`,
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
 		c.Unattended = *yes
 		if *keep != "" {
-			return announce(cmd, c.Keep(cmd.Context(), *keep, confirm), "That side goes on, and takes writes.")
+			err := c.Keep(cmd.Context(), *keep, confirm)
+			return announce(cmd, err, "That side goes on, %s", c.Outcome())
 		}
-		return announce(cmd, c.Recover(cmd.Context(), confirm), "The cluster has recovered, and takes writes.")
+		err := c.Recover(cmd.Context(), confirm)
+		return announce(cmd, err, "The cluster has recovered, %s", c.Outcome())
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -53,6 +54,17 @@ func TestTheStatusSaysThatASnapshotDoesNotFit(t *testing.T) {
 	v := View{Replica: &replica.Status{Waiting: "it is fetching a snapshot"}, NoRoom: "it needs 2 GiB"}
 	if got := v.waiting(); !strings.Contains(got, v.NoRoom) {
 		t.Errorf("it says %q", got)
+	}
+}
+
+func TestARecoveryInADisputeDoesNotClaimToTakeWrites(t *testing.T) {
+	for _, isDisputed := range []bool{false, true} {
+		members := []Member{{Name: "a", Voter: true}}
+		s := summarize("c", []NodeStatus{{Name: "a", ClusterID: 1, Members: members, Leader: "a", Joined: true, Ready: !isDisputed, Disputed: isDisputed}})
+		r := recovering{Client: &Client{notes: io.Discard}}
+		if err := r.step(t.Context(), s); err != nil || strings.Contains(r.Outcome(), "takes writes") == isDisputed {
+			t.Errorf("disputed %v: it ends with %v, %s", isDisputed, err, r.Outcome())
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type Client struct {
 	notes   io.Writer
 	link    Link
 	vetting vetting
+
+	leftDispute bool // see Outcome
 }
 
 // NewClient returns a client that writes its progress and warnings to notes.

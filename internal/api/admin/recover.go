@@ -55,6 +55,14 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	}
 }
 
+// Outcome ends a sentence about a recovery that has succeeded.
+func (c *Client) Outcome() string {
+	if c.leftDispute {
+		return "but may take no writes until you settle the dispute: see perch status."
+	}
+	return "and takes writes."
+}
+
 // recovering is one run of the command.
 type recovering struct {
 	*Client
@@ -132,7 +140,8 @@ func (r *recovering) step(ctx context.Context, s *Survey) error {
 	if s.Leader != "" {
 		r.hadLeader = true
 		if leader := s.node(s.Leader); leader.Disputed { // It would never be ready.
-			r.note("The voters run again, but %s serves no client: %s.", leader.Name, leader.Waiting)
+			r.note("The voters run again, but %s serves no client while its data differs from another voter's.", leader.Name)
+			r.leftDispute = true
 			return nil
 		}
 		return s.awaitService()
