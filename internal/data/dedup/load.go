@@ -53,7 +53,7 @@ func (s *Store) replay(slot wire.Slot, record []byte) {
 		case itemToken:
 			s.tokens.push(&r.Token, r.reply, slot, s.tick)
 		case itemNumber:
-			s.sessions.replay(&r.Write, r.reply, r.charges, r.kept, s.tick, &s.quotas)
+			s.sessions.replay(&r.Write, s.loaded(slot, &r), r.kept, &s.quotas)
 		}
 	}
 }

@@ -41,7 +41,7 @@ type sessions struct {
 // A session keeps its replies in log order, which is nearly that of their numbers:
 //
 //	+-----------+---------+--------------------+-----------------+-------+
-//	| number:64 | tick:32 | reply is long?:8   | reply's size:32 | reply |
+//	| number:64 | tick:32 | is long? a stub?:8 | reply's size:32 | reply |
 //	+-----------+---------+--------------------+-----------------+-------+
 //
 // They leave from the front. One below the floor may so have to wait for a higher one before it.
@@ -64,8 +64,11 @@ type numbered struct {
 	number uint64
 	tick   once.Tick
 	isLong bool
+	isStub bool
 	reply  []byte
 }
+
+const longFlag, stubFlag = 1, 2
 
 func (s *session) at(p position) numbered {
 	b := s.replies[p-s.head:]
@@ -73,7 +76,8 @@ func (s *session) at(p position) numbered {
 	return numbered{
 		number: binary.LittleEndian.Uint64(b),
 		tick:   once.Tick(binary.LittleEndian.Uint32(b[8:])),
-		isLong: b[12] != 0,
+		isLong: b[12]&longFlag != 0,
+		isStub: b[12]&stubFlag != 0,
 		reply:  b[numberHeaderSize:][:size:size],
 	}
 }
@@ -84,9 +88,9 @@ func (s *session) at(p position) numbered {
 // So a long reply goes on paying for a quarter of its size, which bounds those too.
 func (n *numbered) refund() Charges {
 	if n.isLong {
-		return Charges{Short: numberCost(0), Long: numberCost(len(n.reply)) - int64(len(n.reply)/4)}
+		return Charges{Short: numberCost(0), Long: numberCost(n.size()) - int64(n.size()/4)}
 	}
-	return Charges{Short: numberCost(len(n.reply))}
+	return Charges{Short: numberCost(n.size())}
 }
 
 func numberHash(number uint64) uint64 { return maphash.Comparable(indexSeed, number) }
@@ -115,24 +119,24 @@ func (all *sessions) expire(s *session) {
 	s.floor = 0
 }
 
-func (all *sessions) find(w *Write) (reply []byte, status Status) {
+func (all *sessions) find(w *Write) (numbered, Status) {
 	s := all.lookUp(w)
 	if s == nil {
-		return nil, Unknown
+		return numbered{}, Unknown
 	}
 	if w.Number < s.floor {
-		return nil, BelowFloor
+		return numbered{}, BelowFloor
 	}
 	if w.Number > s.highest { // as most are
-		return nil, Unknown
+		return numbered{}, Unknown
 	}
 	s.indexAll(&all.scratch)
 	for p := range s.index.candidates(numberHash(w.Number), s.head) {
 		if kept := s.at(p); kept.number == w.Number {
-			return kept.reply, Known
+			return kept, Known
 		}
 	}
-	return nil, Unknown
+	return numbered{}, Unknown
 }
 
 // netCost adds the cost of a new session to that of its write, or takes off what the write's floor frees.
@@ -155,7 +159,7 @@ func (all *sessions) netCost(w *Write, cost int64) int64 {
 
 // add takes a write that has run, and raises its session's floor.
 func (all *sessions) add(w *Write, reply []byte, paid Charges, now once.Tick, q *quotas) *session {
-	s := all.keep(w, reply, paid, now, q)
+	s := all.keep(w, numbered{number: w.Number, tick: now, isLong: paid.Long > 0, reply: reply}, q)
 	for first := s.at(s.head); first.number < s.floor; first = s.at(s.head) {
 		q.refund(w.Owner, first.refund(), first.tick)
 		all.dropFirst(s, &first)
@@ -177,8 +181,8 @@ func (s *session) fetchEnds() {
 
 // replay is add for a saved write, after which so many replies were kept. The floor would not tell
 // that, since a reply that held others back may have been forgotten by now.
-func (all *sessions) replay(w *Write, reply []byte, paid Charges, kept int, now once.Tick, q *quotas) {
-	s := all.keep(w, reply, paid, now, q)
+func (all *sessions) replay(w *Write, n numbered, kept int, q *quotas) {
+	s := all.keep(w, n, q)
 	for s.count > kept {
 		first := s.at(s.head)
 		q.refund(w.Owner, first.refund(), first.tick)
@@ -186,8 +190,8 @@ func (all *sessions) replay(w *Write, reply []byte, paid Charges, kept int, now 
 	}
 }
 
-func (all *sessions) keep(w *Write, reply []byte, paid Charges, now once.Tick, q *quotas) *session {
-	s := all.lookUp(w)
+func (all *sessions) keep(w *Write, n numbered, q *quotas) *session {
+	s, now := all.lookUp(w), n.tick
 	if s == nil {
 		s = &session{name: string(all.name)}
 		all.byName[s.name] = s
@@ -203,8 +207,8 @@ func (all *sessions) keep(w *Write, reply []byte, paid Charges, now once.Tick, q
 	}
 	s.tick = now
 	s.floor = max(s.floor, w.Floor)
-	s.push(numbered{w.Number, now, paid.Long > 0, reply})
-	all.size += numberCost(len(reply))
+	s.push(n)
+	all.size += numberCost(len(n.reply))
 	return s
 }
 
@@ -233,7 +237,10 @@ func (s *session) push(n numbered) {
 	binary.LittleEndian.PutUint64(header[:], n.number)
 	binary.LittleEndian.PutUint32(header[8:], uint32(n.tick))
 	if n.isLong {
-		header[12] = 1
+		header[12] = longFlag
+	}
+	if n.isStub {
+		header[12] |= stubFlag
 	}
 	binary.LittleEndian.PutUint32(header[13:], uint32(len(n.reply)))
 	s.replies = append(append(s.replies, header[:]...), n.reply...)

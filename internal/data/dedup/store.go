@@ -5,7 +5,7 @@
 //	sessions.go  writes that are known by a session and a number
 //	quota.go     each user's share of the memory
 //	record.go    how all of that is saved, and load.go how it comes back
-//	overflow.go  tokens that do not fit in this node's memory
+//	overflow.go  tokens that do not fit in this node's memory, and stubs.go the same for sessions' replies
 //	queue.go, index.go   flat memory for tokens and sessions
 package dedup
 
@@ -112,7 +112,11 @@ func (s *Store) Find(w *Write) (reply []byte, status Status) {
 	if w.Session != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return s.sessions.find(w)
+		kept, status := s.sessions.find(w)
+		if kept.isStub {
+			return s.follow(kept.reply, w), status
+		}
+		return kept.reply, status
 	}
 	if reply, found := s.tokens.find(&w.Token); found {
 		return reply, Known

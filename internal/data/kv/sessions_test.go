@@ -109,3 +109,50 @@ func TestARisingFloorDoesNotLetLongRepliesFillTheDisk(t *testing.T) {
 		t.Errorf("%d bytes are saved", saved)
 	}
 }
+
+func TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk(t *testing.T) {
+	const writes, size, memory = 200, 10 << 10, 128 << 10
+	large, small := newNode(t), newNode(t)
+	both := func(line string) {
+		t.Helper()
+		for owner := range Owner(2) {
+			if got, want := small.as(owner+1, line), large.as(owner+1, line); got != want {
+				t.Fatalf("%.50s: got %.30q, want %.30q", line, got, want)
+			}
+		}
+		if got, want := small.retries.Charged(), large.retries.Charged(); got != want {
+			t.Fatalf("%.50s: %d bytes are charged, and %d at the other node", line, got, want)
+		}
+	}
+	sendAll := func() {
+		for i := range writes {
+			both(fmt.Sprintf("ONCE s%d TICK 1 SEQ %d FLOOR 0 GETSET k %d%s", i%2, i/2, i, strings.Repeat("v", size)))
+		}
+	}
+	inOneSlot := []string{"ONCE a TICK 1 SEQ 1 FLOOR 0 GETSET k a", "ONCE b TICK 1 SEQ 1 FLOOR 0 GETSET k b", "ONCE b TICK 1 SEQ 2 FLOOR 0 GETSET k c"}
+	for i := range inOneSlot {
+		inOneSlot[i] += strings.Repeat("v", size)
+	}
+	large.tick(1)
+	small.tick(1)
+	sendAll()
+	large.inOneSlot(inOneSlot...)
+	small.inOneSlot(inOneSlot...)
+	small.tokenRoom = TokenRoom{Memory: memory}
+	small.restart()
+	if used := small.TokenBytes(); used > memory {
+		t.Errorf("the replies take %d bytes", used)
+	}
+	for _, line := range inOneSlot {
+		if got, want := small.as(0, line), large.as(0, line); got != want || len(want) < size {
+			t.Errorf("%.50s: got %.30q, want %.30q", line, got, want)
+		}
+	}
+	both("ONCE s0 TICK 1 SEQ 900 FLOOR 50 INCR n")
+	sendAll()
+	for range small.Once.Lifetime + 2 {
+		both("ONCE s1 TICK 1 SEQ 99 FLOOR 0 GETSET k v")
+		large.tick(1)
+		small.tick(1)
+	}
+}

@@ -48,7 +48,7 @@ func init() {
 			{"dedup.sessions.lookUp", `uint64(w.Owner)`, `0`},
 		}},
 		{"R27/long_replies_pay_for_the_disk", "kv.TestARisingFloorDoesNotLetLongRepliesFillTheDisk", unitTest, []patch{
-			{"dedup.numbered.refund", ` - int64(len(n.reply)/4)`, ``},
+			{"dedup.numbered.refund", ` - int64(n.size()/4)`, ``},
 		}},
 		{"tokens/whole_fingerprints_are_compared", "dedup.TestTokensWithOneHashAreToldApart", unitTest, []patch{
 			{"dedup.tokens.find", `kept == *token`, `kept != (Fingerprint{})`},

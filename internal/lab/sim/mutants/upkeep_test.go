@@ -37,5 +37,11 @@ func init() {
 		{"upkeep/an_unmeasured_clock_may_be_slow", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
 			{"calendar.Unmeasured", `Behind: calendarSlack`, `Behind: 0`},
 		}},
+		{"upkeep/a_stub_is_refunded_as_its_reply", "kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk", unitTest, []patch{
+			{"dedup.numbered.size", `n.isStub`, `false`},
+		}},
+		{"upkeep/a_stub_leads_to_its_own_session", "kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk", unitTest, []patch{
+			{"dedup.Store.follow", `string(r.Session) == session`, `session != ""`},
+		}},
 	}...)
 }
