@@ -50,7 +50,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 17 | A `log` and a `state` from two lives of a node pass for whole. | Tried, did not show. Four mixes were each set aside as damaged. |
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
 | | So does `member remove`. | [Fixed](bugs/remove-returns-before-it-is-saved.md): `sim.TestARemovalIsOnDiskWhenItsCommandReturns`. |
-| | Sectors are reordered within one write. | **Open, not tried**. |
+| | Sectors are reordered within one write. | Tried, did not show. Power cuts zeroed random unsynced pages of 4 KiB, and kept later ones: 12 times at a sole voter, and 6 at three. All 2,373 acknowledged writes stayed, and no start found damage. |
 | row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **Open, not tried**. A limit. |
 | | Full disks cut the stream below `log_max_size`. | **Open, not tried**. A limit. |
 | | **Known: wrong answers and repeated writes** | |
@@ -107,7 +107,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 42 | A node passes `--memory` after a crash and a restart with less. | **[Open](bugs/restart-loads-every-token.md)**. No fix was tried. |
 | | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open, not tried**. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
-| | A restart with less memory loads every kept reply of sessions. | **Open, not tried**. |
+| | A restart with less memory loads every kept reply of sessions. | [Fixed](bugs/restart-loads-every-reply-of-sessions.md): `kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk`. |
 | row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |
 | | The same by separate bind mounts, or if another program fills the disk. | **Open**. A limit. Nothing is lost. |
 | row 45 | A rollback during `perch upgrade` stops all nodes. | **Open**. It showed in four of five runs with c49dba51, which refuses a log that it cannot run. The new build then started with the data each time. |
@@ -121,7 +121,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | One slow founder holds up a recovery. | Tried, did not show, with a founder that was paused as the sealing began. The command went on without it, and ended in 11 s. One that answers but copies slowly must still be stopped by hand, as the command says. |
 | | A sealed node that is cut off gives wrong advice. | Tried, did not show. It says that it hears no majority, and to run the command again. It rejoined once the cut had healed. |
 | row 49 | In a dispute, all nodes refuse clients, and an emptied one can copy nobody. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
-| | `perch recover` then reports failure after 30 s, although it worked. | **Open, not tried**. By reading it was mended before. |
+| | `perch recover` then reports failure after 30 s, although it worked. | Tried, did not show. It ended in 0.3 s, but claimed that the cluster takes writes. That is [fixed](bugs/recovery-in-a-dispute-claims-to-take-writes.md): `admin.TestARecoveryInADisputeDoesNotClaimToTakeWrites`. |
 | row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **Open**. It showed again, with 21 nodes on four cores. |
 | row 51 | Nodes lose leases, and the lead moves, with CPU to spare. | **Open, not tried**. |
 | row 52 | A snapshot starts over if data compresses well, and waits quietly for room. | [Fixed](bugs/snapshot-is-misjudged.md): `node.TestASnapshotsProgressIsCountedBeforeCompression`, `admin.TestTheStatusSaysThatASnapshotDoesNotFit`. |

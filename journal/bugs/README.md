@@ -64,6 +64,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A forced recovery may not bring service back on narrow links](recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md)
 - [A forced recovery was slow if a link needed seconds for one voter's tail](recovery-on-a-narrow-link.md)
 - [A forced recovery can end a dispute in favour of the altered data](recovery-settles-a-dispute.md)
+- [A recovery in a dispute said that the cluster takes writes](recovery-in-a-dispute-claims-to-take-writes.md)
 - [A voter that alone has seen its removal chosen could strand a recovery](removed-voter-strands-a-recovery.md)
 - [A replaced voter that still ran could fork the log in a recovery](replaced-voter-still-consents.md)
 - [A recovery on good disks lost writes that were acknowledged after an earlier recovery](second-recovery-loses-new-writes.md)
@@ -122,6 +123,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A node that restarted often never scrubbed its last files](scrub-starts-over.md)
 - [An I/O error late in a start ended in a panic](failed-listing-panics-at-a-start.md)
 - [After `DBSIZE`, long keys took memory that nothing bounded by size](counts-keep-long-keys.md)
+- [A node that restarted with less memory loaded every kept reply of sessions](restart-loads-every-reply-of-sessions.md)
 - [After a start, the stream could stay far above `log_max_size`](stream-passes-its-limit-after-a-start.md)
 - [A filter of system calls killed every command](filter-of-system-calls-kills-a-node.md)
 - [A snapshot's progress was undercounted, and only the log said that it did not fit](snapshot-is-misjudged.md)
