@@ -4,7 +4,7 @@ Status: fixed.
 
 Suspected in a review of c38c3840, and then shown on real processes.
 
-**How it showed.** A session held its floor under 130 replies of 1 MiB, at `--memory 12GiB`. Restarted with 128 MiB, the node took 177. It now takes 78.
+**How it showed.** A session held its floor under 70 kept replies of 1 MiB, at `--memory 12GiB`. Restarted with 128 MiB, the node took 177. It now takes 78.
 
 **Cause.** [Tokens could stay on the disk](restart-loads-every-token.md), but the replies of sessions could not.
 
