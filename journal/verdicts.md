@@ -17,7 +17,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same, if the attempt took over an unacknowledged entry for that slot. | **[Open](bugs/killed-recovery-on-an-old-disk-loses-a-write.md)**. A fix needs a new format of the log. |
 | row 2 | A removed voter and an old disk pass for a majority in `perch recover`. | [Impossible](bugs/removed-voter-and-old-disk-pass-for-a-majority.md). A second reader agrees. |
 | | So does a replaced voter's folder, if no node in reach knows better. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
-| | So does one that was replaced under 4277865, and has no `PROCESSES`. | **Open, not tried**. |
+| | So does one that was replaced under 4277865, and has no `PROCESSES`. | Tried, did not show. A voter was replaced under 4277865, and its old folder put back, with and without `PROCESSES`. `perch recover --yes` refused both. A folder of a still earlier release was not tried. |
 | row 3 | Old disks with an old cluster file take writes while cut off. | [Impossible](bugs/old-disk-with-an-old-file-serves-alone.md). A second reader agrees, if a sole voter must start unattended. |
 | row 4 | After two rollbacks of one folder, only the true side stops. | [Fixed](bugs/second-rollback-stops-the-true-cluster.md): `sim.TestR21AVotersTrueDiskDoesNotLeaveOnlyTheOldSideServing`. |
 | | Only the true side stops if the old side runs an earlier release. | [Fixed](bugs/fork-with-an-earlier-release-stops-only-the-true-cluster.md): `sim.TestR21TheClusterDoesNotStopAloneBesideAnEarlierRelease`. |
@@ -51,7 +51,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
 | | So does `member remove`. | [Fixed](bugs/remove-returns-before-it-is-saved.md): `sim.TestARemovalIsOnDiskWhenItsCommandReturns`. |
 | | Sectors are reordered within one write. | Tried, did not show. Power cuts zeroed random unsynced pages of 4 KiB, and kept later ones: 12 times at a sole voter, and 6 at three. All 2,373 acknowledged writes stayed, and no start found damage. |
-| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **Open, not tried**. A limit. |
+| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **Open**. A limit: a clock 240 ms slow ended one key of three 88 ms early. No fix was tried. |
+| | One wrong clock of two ends them early without bound. | [Fixed](bugs/removing-a-voter-ends-keys-by-the-fastest-clock.md): `calendar.TestHalfOfTheVotersEndNoKeyEarly`. |
 | | Full disks cut the stream below `log_max_size`. | **Open, not tried**. A limit. |
 | | **Known: wrong answers and repeated writes** | |
 | row 19 | A copy from before the upgrade serves in view of the cluster. | [Fixed](bugs/copy-from-before-the-upgrade-serves-in-view-of-the-cluster.md): `sim.TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret`. |
@@ -91,7 +92,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
 | row 34 | An import stores headers, and merges keys of broken UTF-16. | [Fixed](bugs/import-stores-headers-and-merges-keys.md): `bulk.TestAFirstRowThatCouldBeAHeaderIsRefused`, `bulk.TestBrokenUTF16IsRefusedWithItsLine`. |
 | | It takes swapped columns, or a header that looks like data. | [Impossible](bugs/import-misreads-files.md). |
-| | A second `--from` leaves a key that the source has deleted. | **Open, not tried**. A limit. |
+| | A second `--from` leaves a key that the source has deleted. | **Open**. It showed. A limit: nothing marks a key as imported, so to delete it might lose a client's write. |
 | row 35 | A stopped or repeated `SCRIPT FLUSH` takes effect. | [Fixed](bugs/script-flush-runs-when-it-should-not.md): `kv.TestACommandThatIsStoppedNeitherLoadsNorFlushesScripts`. |
 | row 36 | Unread differences from Valkey may be wrong answers. | [Tried, did not show](runs/testing-applications.md). Each kind in 810,000 replies was read. The small differences stay. |
 | | Scripts differ from Valkey's in ways that no page lists. | [Fixed](bugs/lua-differs-from-valkey-unlisted.md): `script.TestTheMendedLanguageIsValkeys`. |
@@ -104,8 +105,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Known: crashes** | |
 | row 40 | An empty node panics when a cache reaches it. | [Fixed](bugs/empty-node-panics-on-cache-renewal.md): `sim.TestAnEmptyNodeRejoinsWhileACacheRenewsAtIt`. |
 | row 41 | A panic in a command would end every node. | [Tried, did not show](bugs/reused-token-crashes-a-majority.md). 1.5 million random commands caused none, once a panic in shaping replies was fixed. Nothing contains one, since to go on could fork the data. |
-| row 42 | A node passes `--memory` after a crash and a restart with less. | **[Open](bugs/restart-loads-every-token.md)**. No fix was tried. |
-| | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open, not tried**. |
+| row 42 | A node passes `--memory` after a crash and a restart with less. | **[Open](bugs/restart-loads-every-token.md)**. Two fixes were tried, and neither was kept. |
+| | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open**. A node of 128 MiB reached 163 under writes beyond its memory. About 47 of those are pages of the executable. No fix was tried. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | [Fixed](bugs/restart-loads-every-reply-of-sessions.md): `kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk`. |
 | row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |
