@@ -182,10 +182,14 @@ func (r *Replica) sendWrites() {
 
 // addressee returns the leader, if any, or the backup that the voters are about to move to. A
 // reader with no voter near would hear of the new ballot a whole trip after it could
-// foresee it. A wrong guess costs a resend.
+// foresee it, and so would a voter with several dead links. A wrong guess costs a resend.
 func (r *Replica) addressee() *peer {
 	if !r.isVoter() {
 		if backup, _ := r.wantedLeader(wire.HasJoined); backup != nil {
+			return backup
+		}
+	} else if r.adviser.Misses() {
+		if backup := r.byName[r.adviser.Foreseen(r.electorate())]; backup != nil {
 			return backup
 		}
 	}

@@ -279,19 +279,48 @@ func TestFarLeaderPausesWhileTwoOtherLinksAreCut(t *testing.T) {
 	})
 }
 
-// The backup is then 600 ms from everyone, and keeps its lease.
-func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
-	knownbug.Shows(t, "slow-backup-takes-over", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "far"}, func(w *World) {
-			c := newTrial(w, 0)
-			backup := c.backup(0)
-			backup.Links().Slow(150 * ms) // each way
-			c.Run(2 * time.Second)
-			c.mark()
-			c.leader.Pause()
-			c.mustResume(c.leader, backup)
-		})
+// One voter has all its links. Writes then make six trips of 150 ms, where any other leader would need seven.
+func TestTheVoterWithAllItsLinksTakesOver(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
+		cutOff, whole := c.backup(0), c.backup(3)
+		Between(cutOff, c.backup(1)).Cut(Drop)
+		Between(cutOff, c.backup(2)).Cut(Drop)
+		c.Run(3 * time.Second)
+		c.mark()
+		c.leader.Pause()
+		if next := c.awaitNewLeader(c.leader); next != whole {
+			c.Failf("too slow: %s took over, and not %s", next, whole)
+		}
+		c.mustResume(c.leader, cutOff)
+		// That voter can still miss promise 5 by a few milliseconds.
+		f := c.finish([]*Node{cutOff})
+		c.atMost("resume behind the cuts", f.Resume, 7*150*ms)
+		return f
 	})
+}
+
+// The backup is then 600 ms from everyone.
+func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
+	scenario(t, Options{Geography: "far"}, func(w *World) { pauseLeaderBesideAFarVoter(w, 0, 150*ms, 2*time.Second) })
+}
+
+func TestLeaderPausesBesideAVoterThatHasLongBeenFar(t *testing.T) {
+	t.Parallel()
+	for geography, eachWay := range map[string]time.Duration{"far": 100 * ms, "wide": 200 * ms} {
+		t.Run(geography, func(t *testing.T) {
+			scenario(t, Options{Geography: geography}, func(w *World) { pauseLeaderBesideAFarVoter(w, 1, eachWay, 8*time.Second) })
+		})
+	}
+}
+
+func pauseLeaderBesideAFarVoter(w *World, place int, eachWay, lasting time.Duration) {
+	c := newTrial(w, 0)
+	far := c.backup(place)
+	far.Links().Slow(eachWay)
+	c.Run(lasting)
+	c.mark()
+	c.leader.Pause()
+	c.mustResume(c.leader, far)
 }
 
 // Over datagrams these values would get no parcel. The largest takes these connections six round trips.

@@ -3,6 +3,7 @@
 //	suspicion.go    whether the leader has stopped, is slow, or serves no majority
 //	patience.go     how long to wait for it
 //	succession.go   whose turn is next
+//	budget.go       how far away a holder may be, if a takeover is to fit in a second
 //	tails.go        how long a restart may wait for a long tail on a narrow link
 //
 // No right answer rests on any of this. Paxos is safe whoever begins a ballot, and whenever they do.

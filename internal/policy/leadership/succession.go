@@ -98,6 +98,7 @@ func (a *Adviser) RankBackups(v *View) []wire.NodeID {
 			leased = append(leased, node)
 		}
 	}
+	slices.SortStableFunc(leased, func(a, b wire.NodeID) int { return v.deadLinks(a) - v.deadLinks(b) })
 	backups := slices.Concat(leased, narrow, others)
 	settled := a.hasty == 0 && a.IsSettled(v.Now)
 	freeAt := func(node wire.NodeID) time.Duration {
@@ -137,6 +138,21 @@ func (a *Adviser) Wanted(v *View, fit wire.Flags) (_ wire.NodeID, rounds uint64)
 	if wanting < v.majority() && !a.backupHasStopped(v) {
 		return "", 0
 	}
+	return a.nextInTurn(v, fit)
+}
+
+// Foreseen returns the backup that the others are likely to name, if this voter has lost the leader and
+// would hear their word only by a detour. Otherwise it returns no node.
+func (a *Adviser) Foreseen(v *View) wire.NodeID {
+	self := v.voter(v.Self.Node)
+	if !a.isLost || self == nil || v.hearsMajorityDirectly(self) || !v.hearsJoinedMajority() {
+		return ""
+	}
+	node, _ := a.nextInTurn(v, wire.HasJoined)
+	return node
+}
+
+func (a *Adviser) nextInTurn(v *View, fit wire.Flags) (_ wire.NodeID, rounds uint64) {
 	// Voters that name different backups cost the takeover another trip, so each follows the
 	// leader's ranking, and passes over only a backup that cannot lead at all. If they still
 	// differ, the one that has passed over more has the higher ballot.
