@@ -24,5 +24,8 @@ func init() {
 		{"excuses/voter_on_detours_foresees", "sim.TestTheVoterWithAllItsLinksTakesOver", timing, []patch{
 			{"leadership.Adviser.Foreseen", `!a.isLost`, `true`},
 		}},
+		{"excuses/famine_ends_probations", "sim.TestAllNodesServeSoonAfterTheyWereAllStarved/60ms", timing, []patch{
+			{"replica.Replica.watchStrain", `r.pardonHolders()`, ``},
+		}},
 	}...)
 }

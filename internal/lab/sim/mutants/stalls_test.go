@@ -5,9 +5,11 @@ func init() {
 	table = append(table, []mutant{
 		{"stalls/lateness_is_no_distance", "sim.TestALateNodeIsNotOwedInAnIdleCluster", stall, []patch{
 			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
+			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`}, // a second guard
 		}},
 		{"stalls/late_node_under_load", "sim.TestALateNodeStopsNoWrites/reader", stall, []patch{
 			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
+			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},                       // a second guard
 			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`}, // a second guard
 		}},
 		{"stalls/replaced_voters_come_last", "sim.TestTwoSickVotersDoNotKeepTheLead/their_log_is_lost", stall, []patch{
