@@ -65,7 +65,8 @@ type intake struct {
 	accounts *admission.Accounts
 	lines    []*line // none is empty, unless it is suspended
 
-	count, bytes int // of the commands in all lines
+	count, bytes     int // of the commands in all lines
+	reads, readBytes int // of the reads among them
 
 	// These are on the monotonic clock: see pace.
 	pacedUntil      time.Duration
@@ -566,6 +567,9 @@ func (in *intake) push(l *line, t *ticket) {
 	l.add(t)
 	in.count++
 	in.bytes += t.size
+	if t.read {
+		in.reads, in.readBytes = in.reads+1, in.readBytes+t.size
+	}
 }
 
 func (l *line) add(t *ticket) {
@@ -584,4 +588,7 @@ func (in *intake) leave(l *line, t *ticket) {
 	t.isUnloaded = false
 	in.count--
 	in.bytes -= t.size
+	if t.read {
+		in.reads, in.readBytes = in.reads-1, in.readBytes-t.size
+	}
 }

@@ -77,8 +77,8 @@ func (r *Replica) reserveFor(user admission.User) int {
 func (r *Replica) readsAreFull(times int) bool {
 	s, flight := &r.reads, times*r.cfg.Tuning.FlightBytes
 	return (len(s.open)+len(s.logged))*s.replySize > 2*flight ||
-		len(s.open)+r.intake.count >= times*mostForwarded ||
-		r.intake.bytes >= flight
+		len(s.open)+r.intake.reads >= times*mostForwarded ||
+		r.intake.readBytes >= flight
 }
 
 // forward sends a read that has been admitted to a responder, or through the log.

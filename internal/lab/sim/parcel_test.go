@@ -169,3 +169,19 @@ func TestSeedsWithParcels(t *testing.T) {
 		return chaos(options, trace, messages)
 	}, "writes left out their parcel", "a promise left out a tail", "the log left out a tail")
 }
+
+func TestWaitingWritesLeaveRoomForForwardedReads(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 512 << 10}), func(w *World) {
+		leader, others := w.cast()
+		leader.Pin("far:", string(leader.Name)).Must()
+		leader.set("far:k", "v")
+		w.Run(time.Second)
+		withhold(leader, is[*wire.Parcel])
+		large := others[0].send("SET", "large", megabyte)
+		w.Run(10 * ms)
+		if read := others[0].Send("GET far:k").Wait(); !read.OK() {
+			w.Failf("no progress: the read was refused")
+		}
+		large.Wait()
+	})
+}
