@@ -39,3 +39,17 @@ In the simulator every node freezes for 20 ms at a time, and one is offered 16 M
 - Leases in an overload are up to 130 ms shorter on `kestrel`, and 230 shorter on `far`, so they lapse sooner there.
 - These causes explain 300 ms of the 2.2 s. The rest is probably the queue: a write beyond what the cluster carries may wait 1 s for room, and starved cores then have the backlog to order.
   The simulator's messages cost no processor time, so it cannot show that. The outside check's run has not been repeated.
+
+## A trace on real processes
+Five voters on `kestrel` and their emulated network had two cores of a busy machine. They were offered 60,000 writes a second, and carried 17,000. We paused four leaders, and read the nodes' logs. Times are in seconds from the pause.
+
+| the first voter suspects | the standby leads | the first and last voter's new writes resume |
+|---|---|---|
+| 0.59 | 0.81 | 1.21; 1.64 |
+| 0.57 | 0.87 | 1.85; 2.84 |
+| 0.51 | 0.76 | 1.13; 1.30 |
+| 0.50 | 0.72 | 1.29; 2.07 |
+
+Each took one ballot. Voters waited out 430 to 510 ms of silence, so the whole excuse of 300 ms applied. The remaining 0.4 to 2 s came after the new leader had begun, when new writes wait behind those of the stall.
+Before the last pause, the median reply already took 0.7 s. Without the excuse, three of the four would still have been well over a second, so we left it.
+Only a shorter queue for room would keep the promise here, and that would refuse writes in bursts that are now carried.

@@ -123,7 +123,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A sealed node that is cut off gives wrong advice. | Tried, did not show. It says that it hears no majority, and to run the command again. It rejoined once the cut had healed. |
 | row 49 | In a dispute, all nodes refuse clients, and an emptied one can copy nobody. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | `perch recover` then reports failure after 30 s, although it worked. | Tried, did not show. It ended in 0.3 s, but claimed that the cluster takes writes. That is [fixed](bugs/recovery-in-a-dispute-claims-to-take-writes.md): `admin.TestARecoveryInADisputeDoesNotClaimToTakeWrites`. |
-| row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **Open**. It showed again, with 21 nodes on four cores. |
+| row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **Open** while they are starved. They [serve within 3 s of its end](bugs/probation-outlasts-a-shared-starvation.md). |
 | row 51 | Nodes lose leases, and the lead moves, with CPU to spare. | **Open, not tried**. |
 | row 52 | A snapshot starts over if data compresses well, and waits quietly for room. | [Fixed](bugs/snapshot-is-misjudged.md): `node.TestASnapshotsProgressIsCountedBeforeCompression`, `admin.TestTheStatusSaysThatASnapshotDoesNotFit`. |
 | | It starts over if an end restarts. | **Open, not tried**. A start removes both the image and what has arrived. |
@@ -135,12 +135,12 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A repeated `member add` waits for ever. | [Fixed](bugs/repeated-member-add-waits-for-ever.md): `admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved`. |
 | row 56 | A restart stalls on bad or narrow links, and needs DNS. | **Open, not tried**. |
 | row 57 | Five stalls of 7 to 90 s from before 4277865, each seen once. | **Open, not tried**. |
-| row 58 | A takeover on full cores takes up to 3.5 s. | **[Open, not tried](takeovers-in-an-overload.md)**. |
+| row 58 | A takeover on full cores takes up to 3.5 s. | **[Open](takeovers-in-an-overload.md#a-trace-on-real-processes)**. It was traced. |
 | row 59 | The next leader stops too. | **[Open](bugs/takeover-with-a-second-sick-voter.md)**. |
 | row 60 | A takeover is slow with loss and no UDP. | **[Open](bugs/packet-loss-breaks-promise-5.md)**. |
 | row 61 | It is slow behind large values with no UDP. | **[Open](bugs/large-value-breaks-promise-5.md)**. |
 | row 62 | On nearly full links, a pause costs a takeover, and that is slow. | **[Open](bugs/one-pause-stops-writes-for-minutes.md)**. |
-| row 63 | A very far node slows a takeover. | **[Open](bugs/slow-backup-takes-over.md)**. |
+| row 63 | A very far node slows a takeover. | [Fixed](bugs/slow-backup-takes-over.md): `sim.TestLeaderPausesBesideAVeryFarBackup`. |
 | row 64 | Two cut links slow a takeover. | **[Open](bugs/detour-through-the-paused-leader.md)**. |
 | row 65 | Single takeovers of 1.35 and 1.007 s. | **Open, not tried**. |
 | row 66 | Silence behind a burst unseats a healthy leader. Going round a narrow link is slow. | **Open, not tried**. |
@@ -226,7 +226,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 2 | A takeover took 1.56 s after mild loss under large values. | **Open, not tried**. It may be [this open bug](bugs/brief-loss-throttles-the-next-leader.md). |
 | lead 3 | Beside a throttled link, two healthy voters pass the lead back and forth. | **Open, not tried**. |
 | lead 4 | Notices alone may let loss throttle a link between followers. | **Open, not tried**. |
-| lead 5 | Waiting large writes make a node refuse small forwarded reads. | **Open, not tried**. |
+| lead 5 | Waiting large writes make a node refuse small forwarded reads. | [Fixed](bugs/waiting-writes-refuse-forwarded-reads.md): `sim.TestWaitingWritesLeaveRoomForForwardedReads`. |
 | lead 6 | A connection's forwarded reads go one at a time. | [Fixed](bugs/edge-pipeline-of-far-reads-repeats-a-write.md): `sim.TestAPipelineOfFarReadsTravelsTogether`. |
 | lead 7 | A snapshot crawls on a lossy link. | [Fixed](bugs/snapshot-crawls-on-a-lossy-link.md): `datagram.TestASnapshotUsesAWideLinkThatLosesPackets`. |
 | lead 8 | Never run: a time daemon, a sole voter with readers, TLS, and old tokens. | [Tried, did not show](runs/testing-c38c3840.md). The daemon was a mock. |

@@ -33,7 +33,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
-- [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
@@ -223,17 +222,20 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [UDP that loses half its packets is not left for TCP](lossy-udp-is-never-left-for-tcp.md)
 - [A standby with narrow links stalls a takeover](narrow-standby-stalls-a-takeover.md)
 - [One node whose messages came seconds late made every write fail](one-late-node-stops-all-writes.md)
+- [Probations outlasted a starvation that all nodes had shared](probation-outlasts-a-shared-starvation.md)
 - [A reader that changed its feed in a takeover held up writes for a round trip](reader-turns-to-a-far-feed.md)
 - [Readers kept a deaf leader as their feed, and their writes all failed](readers-keep-a-deaf-leader.md)
 - [With a cut link and a second bad one, a leader that serves no majority is kept for too long](relay-keeps-a-leader-without-a-majority.md)
 - [Receiving again a write that named one key many times took quadratic time](repeated-key-stalls-a-takeover.md)
 - [A healthy voter's writes failed for as long as its way to a sick leader was bad](sick-leader-shuts-out-a-voter.md)
+- [A backup that has just turned slow still takes over](slow-backup-takes-over.md)
 - [One slow disk stopped every region's writes](slow-disk-stalls-every-write.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A takeover took 2 s when the first backup was down](takeover-is-cold-when-backup-is-down.md)
 - [Two sick voters passed the lead back and forth](two-sick-voters-pass-the-lead-for-ever.md)
 - [Two sick voters of five could still stop all writes](two-sick-voters-still-stall-writes.md)
 - [A voter that needs two relays to reach the leader takes no writes](voter-two-relays-from-the-leader.md)
+- [Waiting writes made a node refuse forwarded reads](waiting-writes-refuse-forwarded-reads.md)
 - [A leader that woke got its lease back while far behind](woken-leader-stalls-writes-again.md)
 - [Notices ended caching at a node whose clock was ahead](notices-end-caching.md)
 - [A grant that no lease needed held reads](spare-grant-holds-reads.md)

@@ -59,12 +59,19 @@ Attempt 1 is now in `peer/route`, at the cost given above. Voters also [say at o
 
 `TestLeaderPausesWhileOtherLinksAreCut` in `internal/lab/sim` passes, and has a mutant for each change.
 
+## Two cuts at one voter
+One follower then has all its links, and the leader now ranks it first (`deadLinks`). The voter behind the cuts hears of the takeover a trip after the others.
+So once it has lost the leader, it sends its writes to the first backup unasked (`Foreseen`), as a reader does. That binds it to nothing, and a wrong guess costs a resend.
+Seven trips become six. In 24 simulated trials on `far`, the other three voters resumed within 975 ms, and that voter after 981 to 1,002. `TestTheVoterWithAllItsLinksTakesOver` failed before.
+
 ## What is still open
-With two links cut on `far`, every choice of leader leaves some write with two detours. On its way to the leader, to a responder and back, it makes five trips of 150 ms.
-The leader's last message takes one trip before that, and the voters' word to each other another. Seven trips are 1,050 ms, with no patience at all.
-Only a voter that replaced the leader on its own word would save one, and then any single cut link would cost a takeover.
+**That voter has no time to spare.** The paused leader's last renewal takes 150 ms to arrive, and its grant lasts 480, to which the grantor adds 50 (R1).
+The voter must hear from a majority that it has ended (R5), and one of those reports takes a detour of 300 ms. That is 980 ms.
 
-`TestFarLeaderPausesWhileTwoOtherLinksAreCut` shows it, and is expected to fail.
-Real processes of c38c3840 agree. With voters 300 ms apart and two of one follower's links cut, that follower resumed after 1.13 to 1.16 s in six pauses. With no cut it took 0.86 s.
+**Two cuts that share no voter** leave no follower with all its links. The new leader's own writes then resume after 1,117 to 1,128 ms, and the other three voters' within 976.
+The leader's last message, the voters' word to each other and their promises take three trips. The write must then reach the holder behind the new leader's dead link, and its receipt come back, which takes four.
+Seven trips are 1,050 ms, with no patience at all. To save one, a voter would have to replace the leader on its own word, so that any cut link cost a takeover, or a node on a detour would have to hold no lease.
 
-A test of c38c3840 on real processes knows this as `two-cut-links-slow-a-takeover`.
+`TestFarLeaderPausesWhileTwoOtherLinksAreCut` shows that, and is expected to fail.
+
+A test of c38c3840 on real processes knows the first case as `two-cut-links-slow-a-takeover`. It showed 1.13 to 1.16 s.

@@ -1,6 +1,6 @@
 # A backup that has just turned slow still takes over
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a tester who wrote none of the code, in a check from outside.
 
@@ -52,14 +52,18 @@ We paused the leader at 12 times from 0 to 2 s after the change, with two trials
 | 150 ms | 0; 990 | 0; 878 | 15; 1,130 | 2; 1,063 | 14; 1,202 | 14; 1,131 |
 | 250 ms | 4; 1,094 | 4; 1,052 | 4; 1,287 | 4; 1,172 | 3; 1,393 | 2; 1,329 |
 
-## What is still open
-A voter that is steadily far counts as distant and not as sick, up to 500 ms beyond a majority's round trip. It keeps its lease, so every write waits for it, whoever leads.
+## A voter that is steadily far
+Such a voter counted as distant and not as sick, up to 500 ms beyond a majority's round trip. It kept its lease, so every write waited for it, whoever led.
 On `far` with 150 ms more, a write then takes 150 + 300 + 300 ms. The leader's last message and the voters' word to each other take 300 more. That is 1,050 ms with no patience at all.
-To end its lease at the takeover would take longer than to wait for it. Only refusing such a node local reads at all times would keep the promise.
+On real processes of c38c3840, the near voters resumed after 1.13 to 1.18 s. That test knows it as `far-voter-slows-every-takeover`.
 
-`TestLeaderPausesBesideAVeryFarBackup` shows it, and is expected to fail.
-The far voter need not be the backup. On real processes of c38c3840, with one voter 600 ms from four that were 300 ms apart, the near ones resumed after 1.13 to 1.18 s in six pauses.
+To end its lease at the takeover would take longer than to wait for it. So a holder now gets no lease while its round trip, and one and a half of a majority's, come to over 890 ms (`SlowsTakeovers`).
+That majority leaves out the leader, so a voter that a takeover would need anyway keeps its lease. So does any node within 440 ms, and the rule is off where a majority is itself over 350 ms away.
+
+We slowed the backup by six amounts from 50 to 250 ms each way, and paused the leader at five times from 0.5 to 12 s later. The worst of those 30 simulated trials took 948 ms on `kestrel`, 973 on `wide` and 962 on `far`.
+`TestLeaderPausesBesideAVeryFarBackup` and `TestLeaderPausesBesideAVoterThatHasLongBeenFar` failed before.
+
+**The cost.** Such a node forwards its reads and is not ready, as one 500 ms beyond a majority already was. The limit falls from 800 to 440 ms where a majority is 300 ms away, and from 700 to 590 where it is 200.
 
 **Tried, and taken out.** Passing over every backup whose answers are overdue, barred or not, still left 1,017 ms on `wide`. It also let one voter's lost answers take the turn from a healthy backup.
-
-A test of c38c3840 on real processes knows this as `far-voter-slows-every-takeover`.
+A majority that included the leader left 1,072 ms on `wide`. One that left out both the new leader and the paused one readmitted the far voter in the midst of the takeover, at 1,023 ms on `far`.

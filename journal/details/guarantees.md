@@ -50,7 +50,7 @@ The promises also assume these six things. In each, two histories look the same 
 Promise 5 holds for each of many leaders that pause in turn.
 The [known issues](../../docs/known-issues.md) list the cases in which it is missed, most of them where UDP is blocked or with a second fault.
 A node takes [4 to 14 s or more](../thresholds.md#detours-r11) to go round a link that is too narrow for the log. Other nodes' writes stall once, for up to about 1.3 s.
-A node holds no lease if its round trips to the voters are 500 ms longer than theirs to a majority. Its reads then go to another node.
+A node holds no lease if its round trips to the voters are 500 ms longer than theirs to a majority, or are over 440 ms and [would make a takeover last over 1 s](../bugs/slow-backup-takes-over.md#a-voter-that-is-steadily-far). Its reads then go to another node.
 
 Promises 3 and 4 cover the reads that reach Perch, and not those that a stock client answers from [its own cache](commands.md#notifications).
 
