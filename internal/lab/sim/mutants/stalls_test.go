@@ -129,10 +129,10 @@ func init() {
 			{"leadership.Adviser.Watch", `if v.hearsJoinedMajority() {`, `if !v.hearsJoinedMajority() { a.waitUntil = 0 } else {`},
 		}},
 		{"stalls/late_voter_gets_no_turn", "sim.TestAVoterThatIsSecondsLateGetsNoTurn", timing, []patch{
-			{"leadership.Adviser.Wanted", `a.answersLate(v, n)`, `false`},
+			{"leadership.Adviser.nextInTurn", `a.answersLate(v, n)`, `false`},
 		}},
 		{"stalls/slow_backup_is_passed", "sim.TestLeaderPausesJustAfterItsBackupTurnedSlow", timing, []patch{
-			{"leadership.Adviser.Wanted", `hasTurnedSlow(v, n)`, `false`},
+			{"leadership.Adviser.nextInTurn", `hasTurnedSlow(v, n)`, `false`},
 		}},
 		{"stalls/prompt_backup_keeps_its_turn", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
 			{"leadership.hasTurnedSlow", `n.AnswerDelay > v.GeneralDelay()+BasePatience`, `!v.isSelf(n)`},

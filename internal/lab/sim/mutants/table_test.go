@@ -457,7 +457,7 @@ var table = []mutant{
 		{"leadership.Adviser.silentFor", `a.leaderHasWorked(v)`, `true`},
 	}},
 	{"mended/voters_name_one_backup", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
-		{"leadership.Adviser.Wanted", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
+		{"leadership.Adviser.nextInTurn", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
 		{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`}, // a second guard
 		{"leadership.Adviser.RankBackups", `n.is(wire.Leased)`, `true`},
 	}},
