@@ -46,11 +46,15 @@ var (
 // and every write waits for every lane. A lane with no backlog has no queue to drain. So it starts
 // BBR afresh before that is due, which leaves its window as it is.
 type congestion struct {
-	read func() sendState
-	use  func(names []string) bool
+	read  func() sendState
+	use   func(names []string) bool
+	limit func(rate float64) // zero lifts it
 
-	standsBy bool // the lane is being kept ready for a takeover
-	narrow   bool // an opening has found its link narrow
+	throttle throttle
+
+	standsBy    bool    // the lane is being kept ready for a takeover
+	standbyRate float64 // for so many bytes a second
+	narrow      bool    // an opening has found its link narrow
 
 	far       bool
 	paced     bool      // the lane has BBR
@@ -68,10 +72,15 @@ type sendState struct {
 	window, windowUsed int    // bytes, counting each packet as a full one
 	inFlight, unsent   int    // bytes
 	resent             uint32 // packets, ever
+	delivered          uint64 // bytes, ever
 	repairing          bool   // packets are lost, or seem so
 
 	roundTrip, leastRoundTrip time.Duration
 }
+
+func (s sendState) written() uint64 { return s.delivered + uint64(s.inFlight+s.unsent) }
+
+func (s sendState) isQueued() bool { return s.repairing || s.roundTrip > s.leastRoundTrip+fullQueue }
 
 // A controller is a syscall.RawConn or a poll.Lender.
 type controller interface{ Control(func(fd uintptr)) error }
@@ -87,6 +96,7 @@ func newCongestion(raw controller) *congestion {
 			_ = raw.Control(func(fd uintptr) { ok = setCongestionControl(int(fd), names) })
 			return ok
 		},
+		limit: func(rate float64) { _ = raw.Control(func(fd uintptr) { setMaxRate(int(fd), rate) }) },
 	}
 }
 
@@ -98,6 +108,10 @@ func (c *congestion) review(now time.Time) {
 	c.sampledAt = now
 	state := c.read()
 	c.watchLosses(now, state)
+	before := c.throttle.rate
+	if c.throttle.review(now, state, c.standbyRate); c.throttle.rate != before {
+		c.limit(c.throttle.rate)
+	}
 	c.far = state.leastRoundTrip >= farRoundTrip
 	farAndWide := c.far && !c.narrow
 	switch {

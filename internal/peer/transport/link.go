@@ -51,6 +51,7 @@ type link struct {
 	backlog backlog
 
 	// narrowUntil outlasts a connection, since the next one starts with a backlog. Only the writer uses it.
+	reopenWait  time.Duration // after the last opening that wrongly found the link narrow
 	narrowUntil time.Time
 
 	// receiver is held by the connection that is read for this lane. While Deliver
@@ -282,6 +283,10 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 
 func (l *link) review(c *congestion, now time.Time) {
 	c.standsBy = l.standby.lasts(now)
+	c.standbyRate = 0
+	if c.standsBy {
+		c.standbyRate = float64(l.standby.rate.Load())
+	}
 	c.narrow = now.Before(l.narrowUntil)
 	c.review(now)
 	if c.far && c.lostAt.Equal(now) {
@@ -304,10 +309,17 @@ func (l *link) open(buf []byte, o *opening, next *time.Timer, c *congestion) []b
 	}
 	now := time.Now()
 	l.review(c, now)
+	if !c.narrow {
+		o.survey = nil
+	}
+	if o.survey != nil {
+		return l.measure(buf, o, next, c)
+	}
 	if !c.paced || c.narrow {
 		next.Reset(reopenAfter)
 		return buf
 	}
+	c.throttle.width = 0
 	padding, result := o.step(now, c.read())
 	switch result {
 	case goesOn:
@@ -318,9 +330,14 @@ func (l *link) open(buf []byte, o *opening, next *time.Timer, c *congestion) []b
 		next.Reset(retryAfter)
 	case tooNarrow:
 		l.narrowUntil = now.Add(retryAfter)
-		next.Reset(retryAfter)
+		o.survey, o.hasTurn = &survey{}, true
+		next.Reset(congestionSample) // BBR would pace its trains, and has gone by then.
 	}
-	for range padding / len(fillerFrame) {
+	return appendFillers(buf, padding)
+}
+
+func appendFillers(buf []byte, bytes int) []byte {
+	for range bytes / len(fillerFrame) {
 		buf = append(buf, fillerFrame...)
 	}
 	return buf

@@ -53,6 +53,8 @@ type opening struct {
 	flight           int  // bytes
 	sent             int  // bytes of fillers, in this round trip
 	queued           bool // packets have queued in this round trip
+
+	survey *survey // that is under way, after the opening has ended
 }
 
 type openingResult int

@@ -13,4 +13,5 @@ func setAckTimeout(fd int, d time.Duration) error {
 // This system has one congestion control, which goes by loss.
 
 func setCongestionControl(int, []string) bool { return false }
+func setMaxRate(int, float64)                 {}
 func readSendState(int) sendState             { return sendState{} }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,14 @@ func setCongestionControl(fd int, names []string) bool {
 	return false
 }
 
+func setMaxRate(fd int, rate float64) {
+	limit := -1 // none
+	if rate > 0 && rate < math.MaxInt32 {
+		limit = int(rate)
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit)
+}
+
 func readSendState(fd int) sendState {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -32,6 +41,7 @@ func readSendState(fd int) sendState {
 		inFlight:   max(unacknowledged-int(info.Notsent_bytes), 0),
 		windowUsed: int(info.Unacked) * int(info.Snd_mss),
 		unsent:     int(info.Notsent_bytes),
+		delivered:  info.Bytes_acked,
 		resent:     info.Total_retrans,
 		repairing:  info.Ca_state != 0,
 		roundTrip:  roundTrip,

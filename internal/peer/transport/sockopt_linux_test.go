@@ -86,3 +86,17 @@ func TestASnapshotIsSentWithBBR(t *testing.T) {
 		t.Fatal("no accepted connection has BBR")
 	}
 }
+
+func TestAThrottleReachesTheKernelAndIsLifted(t *testing.T) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(fd)
+	for _, want := range []int{500e3, -1} {
+		setMaxRate(fd, float64(max(want, 0)))
+		if got, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE); got != want {
+			t.Errorf("the limit is %d, not %d: %v", got, want, err)
+		}
+	}
+}
