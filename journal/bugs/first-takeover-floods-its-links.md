@@ -20,3 +20,4 @@ The format of packets is the same. A node of an earlier release reports less oft
 A queue of 10 ms or less can still overflow with a burst of parity, which costs a round trip.
 
 **What failed.** A `FirstRate` of 21 Mbit/s only moved the flood to narrower links. A rate that grew from the measured width as fast as from a guess overflowed the queue before the first report came.
+A sounding that met a light log found the link ample, and was trusted after the log had grown (`TestALinkThatWasAmpleIsSoundedAgainOnceTheLogGrows`).

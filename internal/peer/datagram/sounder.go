@@ -51,6 +51,7 @@ type sounder struct {
 	sounding
 
 	nextAt, recheckAt time.Duration
+	expected          float64 // when the last train left. A link that was ample then may not be for a larger log.
 }
 
 // A sounding is a few trains, each sent when the last has arrived.
@@ -86,7 +87,7 @@ func (s *sounder) isDue(p *pacer, now time.Duration) bool {
 		return false
 	}
 	isDoubted := p.isTooNarrow() || (l.capacity > 0 && (l.backedOffAt > p.soundedAt || l.capacity < catchUpGain*p.expected))
-	return s.spent > 0 || now >= s.nextAt || (isDoubted && now >= s.recheckAt)
+	return s.spent > 0 || now >= s.nextAt || p.expected > 2*s.expected || (isDoubted && now >= s.recheckAt)
 }
 
 // send takes a packer with no open packet. The train costs the lanes no tokens.
@@ -101,6 +102,7 @@ func (s *sounder) send(p *pacer, out packer) {
 	s.length = min(max(s.length, shortestTrain), longest)
 	s.train = train{packets: s.length, isLongest: s.length == longest, first: out.sealer.number, sent: out.now, before: s.train.before}
 	s.spent += s.length
+	s.expected = p.expected
 	out.isRush = true
 	out.spend = func(int) {}
 	for range s.length {

@@ -188,3 +188,17 @@ func TestALinkTooNarrowForWhatIsExpectedIsNotFloodedAndIsUsedOnceItWidens(t *tes
 		})
 	}
 }
+
+func TestALinkThatWasAmpleIsSoundedAgainOnceTheLogGrows(t *testing.T) {
+	scenario(t, "", func(w *world) {
+		const rate = 1e6
+		w.a.rate, w.a.queue = 3*rate, 30*ms
+		w.a.Expect(rate / 30)
+		w.run(2 * time.Second)
+		w.a.Expect(rate)
+		w.run(3 * time.Second)
+		w.a.takeOver(rate)
+		w.measure(2 * time.Second)
+		w.atMost("the slowest message", w.a.flows[log].quantile(1), 350*ms)
+	})
+}
