@@ -139,7 +139,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 59 | The next leader stops too. | **[Open](bugs/takeover-with-a-second-sick-voter.md)**. |
 | row 60 | A takeover is slow with loss and no UDP. | **[Open](bugs/packet-loss-breaks-promise-5.md)**. |
 | row 61 | It is slow behind large values with no UDP. | **[Open](bugs/large-value-breaks-promise-5.md)**. |
-| row 62 | On nearly full links, a pause costs a takeover, and that is slow. | **[Open](bugs/one-pause-stops-writes-for-minutes.md)**. |
+| row 62 | On nearly full links, a pause costs a takeover, and that is slow. | **[Open](bugs/one-pause-stops-writes-for-minutes.md)**. The slowest case, [a flood over TCP](bugs/takeover-without-udp-stalls-on-busy-links.md), is mended. |
 | row 63 | A very far node slows a takeover. | [Fixed](bugs/slow-backup-takes-over.md): `sim.TestLeaderPausesBesideAVeryFarBackup`. |
 | row 64 | Two cut links slow a takeover. | **[Open](bugs/detour-through-the-paused-leader.md)**. |
 | row 65 | Single takeovers of 1.35 and 1.007 s. | **Open, not tried**. |
@@ -222,10 +222,10 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 104 | Two changed runs and four adapted demonstrations had no second reader. | **Open**. The runs' scripts were not found, and the copies were not read. |
 | row 105 | Tests of stock clients fail when starved. Abuse, and promise 5 on real processes, are judged only under flags. | **[Open](bugs/flaky-tests.md)**. |
 | | **Leads: the protocol** | |
-| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **Open, not tried**. |
-| lead 2 | A takeover took 1.56 s after mild loss under large values. | **Open, not tried**. It may be [this open bug](bugs/brief-loss-throttles-the-next-leader.md). |
+| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **Open**. They failed for 4.4 s in one run. A link to the leader is not sounded. |
+| lead 2 | A takeover took 1.56 s after mild loss under large values. | Tried, did not show since [a fix](bugs/brief-loss-throttles-the-next-leader.md): 0.53 s in one run, with values of 10 kB. |
 | lead 3 | Beside a throttled link, two healthy voters pass the lead back and forth. | **Open, not tried**. |
-| lead 4 | Notices alone may let loss throttle a link between followers. | **Open, not tried**. |
+| lead 4 | Notices alone may let loss throttle a link between followers. | [Fixed](bugs/brief-loss-throttles-the-next-leader.md): `datagram.TestAFaultThatHasEndedDoesNotThrottleANewLeader`. That holds for any traffic. Notices themselves were not run. |
 | lead 5 | Waiting large writes make a node refuse small forwarded reads. | [Fixed](bugs/waiting-writes-refuse-forwarded-reads.md): `sim.TestWaitingWritesLeaveRoomForForwardedReads`. |
 | lead 6 | A connection's forwarded reads go one at a time. | [Fixed](bugs/edge-pipeline-of-far-reads-repeats-a-write.md): `sim.TestAPipelineOfFarReadsTravelsTogether`. |
 | lead 7 | A snapshot crawls on a lossy link. | [Fixed](bugs/snapshot-crawls-on-a-lossy-link.md): `datagram.TestASnapshotUsesAWideLinkThatLosesPackets`. |
@@ -233,13 +233,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | Never run: 20 nodes. | **Open**. Both tries were starved of CPU. |
 | | **Leads: stalls** | |
 | lead 9 | Mending a one-way cut stalls all writes for 1 s. | **Open, not tried**. |
-| lead 10 | A woken leader stays behind for 15 s on a throttled link. | **Open, not tried**. |
-| lead 11 | A standby with 12% loss stalls writes again after a takeover. | **Open**. A standby [now tests its links](bugs/narrow-standby-stalls-a-takeover.md), but that was not run with loss. |
-| | So does one with reordered packets. | **Open, not tried**. |
+| lead 10 | A woken leader stays behind for 15 s on a throttled link. | Tried, did not show since [a fix](bugs/brief-loss-throttles-the-next-leader.md): three pauses, 6 s apart, took up to 0.61 s. |
+| lead 11 | A standby with 12% loss stalls writes again after a takeover. | Tried, did not show since [a fix](bugs/snapshot-crawls-on-a-lossy-link.md): two pauses took up to 0.59 s, with no later stall. |
+| | So does one with reordered packets. | Tried, did not show: two pauses took up to 0.64 s, with no later stall. |
 | lead 12 | A standby behind a black hole for large packets cost 1.13 s. | **Open, not tried**. |
 | lead 13 | A lost parcel holds its write for 2.5 s. | [Fixed](bugs/brief-pause-holds-a-large-write-for-2s.md): `sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost`. |
 | lead 14 | A burst keeps a deaf leader. | [Fixed](bugs/large-write-keeps-a-deaf-leader.md): `sim.TestALeaderThatTurnsDeafBehindABurstIsReplaced`. |
-| lead 15 | A link remembers 65 kB/s after a deaf leader. | **Open, not tried**. |
+| lead 15 | A link remembers 65 kB/s after a deaf leader. | **Open, not tried**. A link that stands by now [forgets a false capacity](bugs/brief-loss-throttles-the-next-leader.md). |
 | lead 16 | Dead neighbours may fill the one UDP socket. | **Open, not tried**. |
 | lead 17 | Never run: rows 50, 51, 58, 62 and 66, and stalls with large datagrams, readers, notices or TLS. | **Open, not tried**. Row 50 showed. |
 | | **Leads: storage** | |

@@ -232,6 +232,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One slow disk stopped every region's writes](slow-disk-stalls-every-write.md)
 - [A snapshot crawls on a lossy link, and starts over](snapshot-crawls-on-a-lossy-link.md)
 - [A takeover took 2 s when the first backup was down](takeover-is-cold-when-backup-is-down.md)
+- [Without UDP, a takeover on busy links stalled two regions for seconds](takeover-without-udp-stalls-on-busy-links.md)
 - [Two sick voters passed the lead back and forth](two-sick-voters-pass-the-lead-for-ever.md)
 - [Two sick voters of five could still stop all writes](two-sick-voters-still-stall-writes.md)
 - [A voter that needs two relays to reach the leader takes no writes](voter-two-relays-from-the-leader.md)

@@ -44,8 +44,7 @@ Values beyond 4 MiB from one node in 8 s go whole, and so do later ones of under
 
 - on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
 - if the kernel has no BBR, or does not allow it;
-- until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
-  and delays of over 20 ms from any cause make it seem so.
+- until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is [measured](takeover-without-udp-stalls-on-busy-links.md) once it is quiet, and opened again if the link is wide.
 
 `TestLeaderPausesBehindFiveLargeValuesOverTCP` has five of 1 MB and small windows, and is expected to fail.
 

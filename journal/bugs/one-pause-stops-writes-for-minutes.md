@@ -166,9 +166,7 @@ A link now stays busy for a second (`TestAVoterThatCatchesUpKeepsALinkThatPauses
   [Three more causes have been mended since](../narrow-links-after-a-fault.md). Of 13 later pauses, two cost a takeover, and none a write. The simulator shows none of this, since its narrow links lose nothing.
 - Where UDP is blocked, a takeover on such links is slow, since voters must first take the leader's silence for lost packets. On real processes it stalled writes for 1 to 6 s.
   `TestLeaderPausesBehindABurstOverTCP` showed 1.8 s. It now shows 1.15, and is still expected to fail.
-  On real processes of c38c3840, with a log of 3.2 Mbit/s on links of 5, the slowest voter resumed after 2.6 to 5.3 s in five pauses of six. That time was not traced.
+  Without a burst, the seconds came from [a flood that is now mended](takeover-without-udp-stalls-on-busy-links.md), unless the link has not been measured.
   Over datagrams the same case takes 0.86 s. Over TCP one lost packet can silence a leader for 190 ms longer than it may be silent there, and the backlog grows meanwhile.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. That was over TCP.
   Over datagrams it [now takes about 1 s](../narrow-links-after-a-fault.md#results).
-
-A test of c38c3840 on real processes knows this as `takeover-without-udp-stalls-on-busy-links`.

@@ -41,6 +41,7 @@ On `kestrel` it has 450, and a loss costs 90 to 335. At 5,000 writes a second a 
 
 - **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
   A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.
+  With 500 writes of 1,200 bytes a second, five later pauses took 0.78 to 0.88 s.
 - **With voters 300 ms apart,** a takeover has little time to spare, and one lost packet uses it up. At 0.3% loss, about half of the simulated takeovers take 1 to 1.6 s. 5f1066c does the same.
 - **Without BBR** in the kernel, or on a link of under 3 MB a second, a lane's window is as it was. That was not measured again.
 - At 2% on `far`, a healthy leader was still replaced once in 30 simulated seconds.
