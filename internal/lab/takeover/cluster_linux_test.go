@@ -1,6 +1,7 @@
 package takeover
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,6 +34,8 @@ type node struct {
 	logPath string
 	process *os.Process
 	client  *redis.Client
+	command []string
+	kill    func() // returns when the process has gone
 }
 
 func check(t *testing.T, err error) {
@@ -94,25 +97,36 @@ func clusterFile(g *geo.Geography, seenBy int) *config.Cluster {
 }
 
 func (n *node) start(t *testing.T, cmd *exec.Cmd) {
-	p, err := harness.Start(cmd, n.logPath)
-	check(t, err)
-	n.process = p.Process
+	n.command = cmd.Args
+	n.launch(t)
 	n.client = redis.NewClient(&redis.Options{Addr: n.address, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ReadTimeout: 10 * time.Second})
-	exited := make(chan struct{})
-	go func() {
-		defer close(exited)
-		if err := p.Wait(); t.Context().Err() == nil {
-			t.Errorf("%s exited by itself (%v):\n%s", n.name, err, n.log())
-		}
-	}()
 	t.Cleanup(func() {
 		_ = n.client.Close()
-		p.Kill()
-		<-exited
+		n.kill()
 		if *showLogs {
 			t.Logf("%s:\n%s", n.name, n.log())
 		}
 	})
+}
+
+// launch starts the node's process, for the first time or after kill.
+func (n *node) launch(t *testing.T) {
+	p, err := harness.Start(exec.Command(n.command[0], n.command[1:]...), n.logPath)
+	check(t, err)
+	n.process = p.Process
+	wanted, dismiss := context.WithCancel(t.Context())
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		if err := p.Wait(); wanted.Err() == nil {
+			t.Errorf("%s exited by itself (%v):\n%s", n.name, err, n.log())
+		}
+	}()
+	n.kill = func() {
+		dismiss()
+		p.Kill()
+		<-exited
+	}
 }
 
 func (n *node) log() string {

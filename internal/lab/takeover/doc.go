@@ -11,6 +11,7 @@
 //	go test ./internal/lab/takeover -v -idle
 //	go test ./internal/lab/takeover -v -idle -run TestLeaderPauses -pauses 8 -writes 1000 -loss 0.01
 //	go test ./internal/lab/takeover -v -idle -run TestLeaderPauses -large 500000 -megabits 100
+//	go test ./internal/lab/takeover -v -idle -run TestPausesAfterOtherFaults -rounds 100 -writes 25000 -timeout 1h
 //
 // Behind a large value, or amid losses, that limit is kept only if the kernel has BBR.
 package takeover

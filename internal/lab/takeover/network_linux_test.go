@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -122,6 +123,12 @@ type packet struct {
 	bytes []byte
 }
 
+// A filter says whether to drop a packet on its way from one node to another.
+type filter func(from, to int, isUDP bool) bool
+
+// networkFault is the filter in force, if any.
+var networkFault atomic.Pointer[filter]
+
 // startRouter carries packets between one node in each region, until the process ends.
 func startRouter(t *testing.T, g *geo.Geography) {
 	tun, err := openDevice()
@@ -155,6 +162,9 @@ func route(tun *os.File, links map[[2]byte]*link) {
 		way := [2]byte(destination[2:])
 		if port := int(binary.BigEndian.Uint16(buf[22:])); port != peerPort+int(way[1]) {
 			slices.Reverse(way[:]) // it goes back to the node that dialled
+		}
+		if drops := networkFault.Load(); drops != nil && (*drops)(int(way[0]), int(way[1]), buf[9] == unix.IPPROTO_UDP) {
+			continue
 		}
 		if l := links[way]; l != nil && rand.Float64() >= *loss {
 			l.carry(slices.Concat(buf[:12], destination, source, buf[20:n]))

@@ -129,7 +129,8 @@ func logLatency(t *testing.T, writers []*writer, last time.Duration) {
 }
 
 // pauseLeader keeps the leader paused until every other node has had a new write acknowledged.
-func pauseLeader(t *testing.T, nodes []*node, writers []*writer) {
+// It returns how long the last of them took.
+func pauseLeader(t *testing.T, nodes []*node, writers []*writer) time.Duration {
 	leader := nodes[findLeader(t, nodes)]
 	others := slices.DeleteFunc(slices.Clone(writers), func(w *writer) bool { return w.node == leader })
 	last := others[len(others)-1].node
@@ -159,6 +160,7 @@ func pauseLeader(t *testing.T, nodes []*node, writers []*writer) {
 		t.Errorf("too slow: promise 5 allows 1 s")
 	}
 	check(t, leader.process.Signal(syscall.SIGCONT))
+	return worst
 }
 
 func setLarge(t *testing.T, n *node) {
