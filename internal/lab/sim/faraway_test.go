@@ -82,6 +82,23 @@ func TestR21AnOldSideBeyondComparisonStops(t *testing.T) {
 	})
 }
 
+// The old side shuts the cluster out, and takes its word for nothing. Only its archive shows that it lacks what it has signed.
+func TestR21AnOldSideBeyondComparisonStopsOnItsSignatureAlone(t *testing.T) {
+	playSeeds(t, 1, even(1, 2, replica.Tuning{KeepEntries: 4}), func(w *World) {
+		first, disk, promoted := outgrowACopy(w)
+		links := first.goOnAlone(disk)
+		first.disown(promoted)
+		outrunComparison(first, promoted[0], first.restart)
+		first.TrimLog()
+		links.Mend()
+		w.Run(5 * time.Second)
+		mustStopForGood(first)
+		if !all(promoted, func(n *Node) bool { return n.readsValue("new") }) {
+			w.Failf("wrong answer: the cluster has lost its data")
+		}
+	})
+}
+
 // The copy is from before the upgrade. It takes both of the other voters for removed, so only a secret can convince it.
 func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {

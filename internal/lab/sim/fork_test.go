@@ -464,9 +464,39 @@ func TestR21Upgrade(t *testing.T) {
 	}
 }
 
+// A meeting mends the links of an old side. The cluster's voters must go on.
+type meeting func(old, voters []*Node)
+
+// meetEitherWay plays a scenario as it would happen, so that the old side stops. It then plays it with no signature to do that.
+func meetEitherWay(t *testing.T, options Options, script func(*World, meeting)) {
+	for name, proofs := range map[string]bool{"proofs": true, "no_proofs": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, options, func(w *World) {
+				script(w, func(old, voters []*Node) {
+					for _, n := range old {
+						if n.forked = proofs; !proofs {
+							withhold(n, is[*wire.Proof])
+						}
+						n.Links().Mend()
+					}
+					if proofs { // It may stop before a voter has heard it.
+						w.Run(tickTime)
+						mustBeStopped(old...)
+					} else {
+						mustOnlyWarn(w, voters...)
+					}
+					if !all(voters, func(n *Node) bool { return n.Serving() && n.readsValue("new") }) {
+						w.Failf("wrong answer: a voter has given way to the old side%s", w.excuses())
+					}
+				})
+			})
+		})
+	}
+}
+
 // The old disk's side has changed its members more often, which does not make it the cluster.
 func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
-	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+	meetEitherWay(t, even(1, 3, replica.Tuning{}), func(w *World, meet meeting) {
 		w.earlierRelease = true
 		first, others := w.cast()
 		disk := first.CopyDisk()
@@ -485,10 +515,9 @@ func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
 			w.Run(time.Second)
 			first.RemoveMember(unheard).Must()
 		}
-		withhold(first, is[*wire.Proof]) // which would stop it
-		first.Links().Mend()
-		mustOnlyWarn(w, others[0], others[1])
+		meet([]*Node{first}, others[:2])
 		others[0].set("k", "newer")
+		w.emptyStopped()
 		first.restartOn(&Disk{})
 	})
 }
@@ -693,7 +722,7 @@ func TestR21NodeThatDiffersAwaitsEveryRunningVoter(t *testing.T) {
 
 // An old disk goes on alone, gives two empty readers its log, and changes its members more often than the cluster has.
 func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
-	scenario(t, even(1, 5, replica.Tuning{}), func(w *World) {
+	meetEitherWay(t, even(1, 5, replica.Tuning{}), func(w *World, meet meeting) {
 		w.earlierRelease = true
 		first, others := w.cast()
 		disk := first.CopyDisk()
@@ -718,12 +747,9 @@ func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
 			w.Run(time.Second)
 			first.RemoveMember(unheard).Must()
 		}
-		for _, n := range side {
-			withhold(n, is[*wire.Proof]) // which would stop it
-			n.Links().Mend()
-		}
-		mustOnlyWarn(w, voters...)
+		meet(side, voters)
 		voters[0].set("k", "newer")
+		w.emptyStopped()
 		for _, n := range side {
 			n.Crash()
 		}

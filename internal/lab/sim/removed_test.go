@@ -262,9 +262,14 @@ func returnBesideAnOldDisk(w *World) (first *Node, disk *Disk, returned []*Node)
 
 // One disk of three is old, and so is its cluster file. Only the calls of the other two show that.
 func TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall(t *testing.T) {
+	withAndWithoutProofs(t, waitWhileReturnedNamesCall)
+}
+
+func waitWhileReturnedNamesCall(t *testing.T, prepare func(old *Node)) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		first, disk, returned := returnBesideAnOldDisk(w)
+		prepare(first)
 		first.restartOn(disk)
 		w.Run(3 * time.Second)
 		first.mustRefuse("k")

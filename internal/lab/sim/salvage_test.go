@@ -128,15 +128,16 @@ func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 		w.earlierRelease = true
 		forgetful, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
-		withhold(forgetful, is[*wire.Proof]) // which would stop it
-		withhold(replaced, is[*wire.Proof])
+		w.expectFork(forgetful, replaced)
 		links.Mend()
 		w.Run(10 * time.Second)
+		w.emptyStopped()
 		replaced.Crash()
 		_, _, err := replica.Merge([]machine.Boot{overruled.boot(), running[0].disk.boot(), running[1].disk.boot()})
 		if sides, ok := errors.AsType[*replica.SidesError](err); !ok || slices.Contains(sides.Latest, 0) {
 			w.Failf("wrong answer: the folders of an overruled recovery and of the cluster gave %#v", err)
 		}
+		w.mustKeepWhatWasAcknowledged(running)
 		forgetful.restartOn(&Disk{})
 	})
 }

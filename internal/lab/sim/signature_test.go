@@ -425,6 +425,22 @@ func TestR21AMajorityThatWasRolledBackOutvotesALaterVoter(t *testing.T) {
 	})
 }
 
+// A name that was never a member is not shut out, since a node may have yet to hear that it was added.
+func TestR21AStrangerStopsNobody(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		leader.enlist()
+		c := leader.disk.checkpoint()
+		run := c.Lineage[len(c.Lineage)-1]
+		others[0].Link(leader).send(&wire.Message{
+			Cluster: c.Cluster, From: wire.Peer{Node: "stranger", Incarnation: 1}, Via: others[0].Name, To: leader.Name,
+			Body: &wire.Stop{Slot: run.First, Digest: run.Digest},
+		})
+		w.Run(time.Second)
+		leader.set("k", "v")
+	})
+}
+
 // The thief has a removed voter's key and folder. So it knows true signatures, and the log's digests.
 func TestR21RemovedKeysStopNobody(t *testing.T) {
 	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {

@@ -174,8 +174,12 @@ var recoveryMutants = []mutant{
 	{"R14/founder_waits_for_old_leases", "sim.TestR14FounderWaitsForItsPredecessorsLeases", timing, []patch{
 		{"replica.recoveryHost.Resume", `h.life.join = join`, ``},
 	}},
-	{"R14/start_is_remembered", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", forkOrLoss, []patch{
-		{"recovery.Seal.Obey", `s.beginStart()`, `s.start()`}, // a second guard
+	{"R14/start_is_remembered", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
+		{"recovery.Seal.Record", `s.chosen = s.log.Chosen()`, ``},
+	}},
+	// Each of these two guards has a mutant of its own. Together they show what is at stake.
+	{"R14/some_founder_remembers_the_start", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", forkOrLoss, []patch{
+		{"recovery.Seal.Obey", `s.beginStart()`, `s.start()`},
 		{"recovery.Seal.Record", `s.chosen = s.log.Chosen()`, ``},
 	}},
 	{"R14/era_is_remembered", "sim.TestR14EraIsRememberedThroughAPowerCut", wrongAnswer, []patch{

@@ -30,8 +30,7 @@ func init() {
 		{"removed/may_have_returned_before_the_upgrade", "sim.TestR15AnOldDiskHearsANameThatWasAddedAgain", noProgress, []patch{
 			{"removal.Door.Update", `d.inFile(node)`, `false`},
 		}},
-		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
-			{"replica.New", `r.signer.SignForCopies(boot.NodeSecret)`, ``}, // a second guard
+		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall/no_proofs", fork, []patch{
 			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
 		}},
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{

@@ -24,9 +24,11 @@ func init() {
 		{"R21/true_signature_stops_nobody", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
 			{"signature.isMissing", `own.Lacks(signed)`, `true`},
 		}},
-		{"R21/only_members_spread_a_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
+		{"R21/only_members_spread_a_stop", "sim.TestR21AStrangerStopsNobody", fork, []patch{
 			{"replica.Replica.checkSignatures", `isMember ||`, `isMember || true ||`},
-			{"replica.Replica.takesWordOf", `!r.shutsOut(m.From.Node)`, `true`}, // a second guard
+		}},
+		{"R21/removed_sender_spreads_no_stop", "sim.TestR21ARemovedKeyMakesUpNoFork", fork, []patch{
+			{"replica.Replica.takesWordOf", `!r.shutsOut(m.From.Node)`, `true`},
 		}},
 		{"R21/removed_relay_spreads_no_stop", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
 			{"replica.Replica.takesWordOf", `!r.shutsOut(m.Via)`, `true`},
@@ -79,7 +81,7 @@ func init() {
 		{"R21/side_without_changes_stops", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
 			{"fork.Rival.Supersedes", `!isRenewed`, `!isRenewed || true`},
 		}},
-		{"R21/side_with_changes_goes_on", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
+		{"R21/side_with_changes_goes_on", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority/no_proofs", fork, []patch{
 			{"fork.Rival.Supersedes", `own.MembersAt == 0`, `true`},
 		}},
 		{"R21/only_a_running_side_supersedes", "sim.TestR21AStaleReaderStopsNoClusterThatWasRolledBack", fork, []patch{
@@ -103,7 +105,7 @@ func init() {
 		{"removed/list_is_bounded", "removal.TestNoNameIsForgottenAndTheListIsBounded", unitTest, []patch{
 			{"removal.List.CheckNew", `bytes >= maxBytes`, `bytes >= maxBytes/2`},
 		}},
-		{"R21/majority_of_own_voters", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
+		{"R21/majority_of_own_voters", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority/no_proofs", fork, []patch{
 			{"replica.Replica.isForked", `own.View.Majority()`, `1`},
 		}},
 		{"R21/recovery_outvotes_whom_it_leaves_out", "sim.TestR21ARecoveryDoesNotSideWithADiskThatKnowsItIsOld", wrongAnswer, []patch{
@@ -123,12 +125,10 @@ func init() {
 		{"R21/empty_node_is_no_rival", "sim.TestR21AReaderThatIsBehindBeyondComparisonCopiesTheCluster", crash, []patch{
 			{"lineage.IsBeyondComparison", `through > 0`, `true`},
 		}},
-		{"R21/archive_shows_a_lack", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
-			{"replica.Replica.checkSignatures", `r.contest(m, b)`, ``}, // a second guard
+		{"R21/archive_shows_a_lack", "sim.TestR21AnOldSideBeyondComparisonStopsOnItsSignatureAlone", wrongAnswer, []patch{
 			{"lineage.Milestones.Lack", `earlier.Since != 0`, `false`},
 		}},
-		{"R21/archive_is_saved", "sim.TestR21AnOldSideBeyondComparisonStops", wrongAnswer, []patch{
-			{"replica.Replica.checkSignatures", `r.contest(m, b)`, ``}, // a second guard
+		{"R21/archive_is_saved", "sim.TestR21AnOldSideBeyondComparisonStopsOnItsSignatureAlone", wrongAnswer, []patch{
 			{"replica.newLedger", `l.archive = c.Archive`, ``},
 		}},
 		{"R21/archived_signature_stops_nobody", "sim.TestR21AnArchivedSignatureStopsNobody", fork, []patch{
