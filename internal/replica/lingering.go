@@ -100,6 +100,20 @@ func (r *Replica) slowestClock() time.Duration {
 	return slowest
 }
 
+// longestLingering predicts from the surveys how long any node keeps a reply after the slot's release.
+func (r *Replica) longestLingering() (longest time.Duration) {
+	bound := r.cfg.MaxClockOffset
+	if bound == 0 || r.cfg.TimeDaemon != nil {
+		return 0
+	}
+	for _, node := range heardMembers(r) {
+		for _, link := range r.byName[node].survey.Links {
+			longest = max(longest, -clocktrust.AtWorst(link.Offset, bound)-bound)
+		}
+	}
+	return min(longest, clocktrust.Tolerance(r.farthest()))
+}
+
 // readerAhead returns how far a reader's wall clock seems to be ahead of this node's. Readers measure only voters,
 // so two of them are compared by way of the voter that shows the other to be slowest.
 func (r *Replica) readerAhead(reader *peer) (ahead time.Duration) {

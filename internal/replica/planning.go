@@ -74,8 +74,9 @@ func (r *Replica) plan() {
 	p.advice = p.planner.Plan(r.awake, planner.Cluster{
 		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
 		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(), CanAnnounce: suitsNotices(r) && allKeepTime(r),
-		Silent: func(node wire.NodeID) bool { return r.byName[node].silent },
-		Lends:  func(node wire.NodeID) bool { return r.byName[node].is(wire.Lends) },
+		Silent:    func(node wire.NodeID) bool { return r.byName[node].silent },
+		Lingering: r.longestLingering(),
+		Lends:     func(node wire.NodeID) bool { return r.byName[node].is(wire.Lends) },
 	})
 	for _, c := range p.advice.Changes {
 		r.cfg.Log.Info("changing the roster", "from", c.Start, "to", c.End, "responders", c.Responders)

@@ -17,7 +17,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
-- [Lopsided links delay the replies to writes](lopsided-links-delay-replies.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
@@ -238,6 +237,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A voter that needs two relays to reach the leader takes no writes](voter-two-relays-from-the-leader.md)
 - [Waiting writes made a node refuse forwarded reads](waiting-writes-refuse-forwarded-reads.md)
 - [A leader that woke got its lease back while far behind](woken-leader-stalls-writes-again.md)
+- [Lopsided links delay the replies to writes](lopsided-links-delay-replies.md)
 - [Notices ended caching at a node whose clock was ahead](notices-end-caching.md)
 - [A grant that no lease needed held reads](spare-grant-holds-reads.md)
 

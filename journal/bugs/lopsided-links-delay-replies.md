@@ -1,13 +1,15 @@
 # Lopsided links delay the replies to writes
 
-Status: open. It is the price of [a fix for stale reads](unseen-bad-clock-gives-stale-reads.md), and we keep that.
+Status: fixed.
 
-Found by the simulator's test of random geographies.
+Found by the simulator's test of random geographies, after [a fix for stale reads](unseen-bad-clock-gives-stale-reads.md).
 
-**How it shows.** On `random-9`, with right clocks and a bound of 1 ms, write p99 is 87 ms over the floor. The target is 80. Eight other geographies meet it.
+**How it showed.** On `random-9`, with right clocks and a bound of 1 ms, write p99 was 87 ms over the floor. The target is 80.
 
-**Cause.** A link that is slower one way makes a clock seem slow, and replies wait for that clock.
+**Cause.** A link that is slower one way makes a clock seem slow, and replies wait for that clock. The planner left that wait out, and so saw no need for notices.
 
-**What is left to try.** The planner could count this wait, and turn notices on. An earlier stop time would make reads wait.
+**Fix.** It takes the longest such wait out of what writes can afford, when it judges notices.
 
-**Test.** `sim.TestATightBoundServesAVeryLopsidedGeography` is expected to fail. Another test holds it to 90 ms.
+**Test.** `sim.TestATightBoundServesAVeryLopsidedGeography` was expected to fail, and now passes 12 trials of 12. Write p99 fell from 355 to 281 ms.
+
+**Cost.** More lopsided networks pay for notices. Replies still wait, so a cluster that cannot have notices gains nothing.

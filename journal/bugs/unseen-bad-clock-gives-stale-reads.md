@@ -16,4 +16,4 @@ The mean of all witnesses' routes gave 6. The slowest route gave 2, and missed t
 
 **Test.** `sim.TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite`, its twin for R17, and the mutants `R9/reply_*`. On real processes, 0 of 1,386 reads were stale.
 
-**Cost.** Nothing where clocks seem within 1 ms of their bound. An excess that small is taken for jitter, and is not covered. Elsewhere a stamped write's reply waits for the seeming excess and 2 ms, and at most 4 ms and a tenth of the longest round trip. Lopsided links cost that too. So [one geography misses its target](lopsided-links-delay-replies.md).
+**Cost.** Nothing where clocks seem within 1 ms of their bound. An excess that small is taken for jitter, and is not covered. Elsewhere a stamped write's reply waits for the seeming excess and 2 ms, and at most 4 ms and a tenth of the longest round trip. Lopsided links cost that too. So [the planner counts that wait](lopsided-links-delay-replies.md).

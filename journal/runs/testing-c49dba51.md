@@ -43,7 +43,7 @@ At 98cf6882, 91 of the 92 scripts for crashes, the edge, backups, imports, answe
 
 ## Second readings of changed tests
 
-Most changes were as strict or stricter. These are weaker:
+Most changes were as strict or stricter. These were weaker, and have been [read again](testing-eased-tests-of-c49dba51.md):
 
 - Five mutants of forks and recovery now remove two guards at once. Three more scenarios withhold proofs from the old side.
 - `TestUnsavedChangesOutliveEviction` waits for the catalog while it fills.

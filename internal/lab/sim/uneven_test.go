@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -97,7 +96,7 @@ func TestATightBoundServesRandomGeographies(t *testing.T) {
 		geography := geo.Random(number).Name
 		t.Run(geography, func(t *testing.T) {
 			t.Parallel()
-			playTightBound(t, geography, 80*ms)
+			playTightBound(t, geography)
 		})
 	}
 }
@@ -105,19 +104,14 @@ func TestATightBoundServesRandomGeographies(t *testing.T) {
 // Replies wait for clocks that its lopsided links make seem slow.
 func TestATightBoundServesAVeryLopsidedGeography(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "lopsided-links-delay-replies", "too slow: write p99", func(t *testing.T) { playTightBound(t, "random-9", 80*ms) })
+	playTightBound(t, "random-9")
 }
 
-func TestAVeryLopsidedGeographyMissesItsTargetByLittle(t *testing.T) {
-	t.Parallel()
-	playTightBound(t, "random-9", 90*ms)
-}
-
-func playTightBound(t *testing.T, geography string, overFloor time.Duration) {
+func playTightBound(t *testing.T, geography string) {
 	playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
 		f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
 		c.atMost("read p99", f.ReadP99, 3*ms)
-		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+overFloor)
+		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+80*ms)
 		return f
 	})
 }

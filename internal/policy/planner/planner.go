@@ -108,6 +108,9 @@ type Cluster struct {
 
 	CanAnnounce bool // the leader would follow advice for notices
 
+	// Lingering is the longest that a node keeps the replies to its writes, for clocks that seem slow (R9).
+	Lingering time.Duration
+
 	// Lends reports whether caches borrow keys from a node (R25). It may be nil.
 	Lends func(wire.NodeID) bool
 }

@@ -90,6 +90,8 @@ func (v *oldVault) expectChoice() {
 	if err := v.WriteBackup(v.Context(), io.Discard); err == nil || !strings.HasSuffix(err.Error(), "--position from 3 to 4") {
 		v.Errorf("got %v", err)
 	}
+	// Half a second earlier, that write is beyond doubt.
+	v.expect(kv.Limit{Time: v.beforeTheFlush().Time.Add(-500 * time.Millisecond)}, "before.perch")
 }
 
 func TestScheduledBackupsWithoutReceiptsRestoreWhole(t *testing.T) {
