@@ -21,3 +21,8 @@
 
 - `TestWritersThatOutrunExpiryAreSlowed` stays out of `-short`. With that flag it passed, but took 7.3 GiB and 200 s of CPU. CI runs it unchanged.
 - The `readme` lane has eight cores. Its command, its parallelism and every limit are the same. But CI no longer shows that the command passes on four cores, and the failure of `TestGoClient` there is not traced.
+
+## A lead
+
+We put 24 MB of unsaved values into a store with 16 MiB of memory, saved them, wrote them again, and waited for the catalog. In four of ten runs the table was still over 16 MiB after a minute of rewriting 100 keys.
+We did not trace that, and no test shows it.

@@ -115,6 +115,20 @@ func TestUnsavedChangesOutliveEviction(t *testing.T) {
 	if stats := d.Stats(); stats.Complete || stats.TableBytes > minMemory {
 		t.Fatalf("with more data than memory: %+v", stats)
 	}
+	d.expectUnsavedChanges(keys)
+}
+
+// The writes wait for nothing, so there may be no catalog yet.
+func TestUnsavedChangesOutliveEvictionInABurst(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.fill(3000, 8<<10)
+	if stats := d.Stats(); stats.Complete {
+		t.Fatalf("with more data than memory: %+v", stats)
+	}
+	d.expectUnsavedChanges(3000)
+}
+
+func (d *driver) expectUnsavedChanges(keys int) {
 	for i := range 200 {
 		d.put(keyOf(i), []byte("first"))
 	}
@@ -124,7 +138,7 @@ func TestUnsavedChangesOutliveEviction(t *testing.T) {
 		d.put(keyOf(i), nil)
 		d.put(keyOf(100+i), []byte("second"))
 	}
-	must(t, d.Save([]*machine.Save{&first}))
+	must(d.t, d.Save([]*machine.Save{&first}))
 	for range 3 {
 		d.expectReads(keys + 10)
 	}

@@ -17,14 +17,17 @@ func TestANodeTakesALargePipelineBeforeItsClientReads(t *testing.T) {
 	socket, err := net.Dial("tcp", nodes[0])
 	check(t, err)
 	defer socket.Close()
-	check(t, socket.SetDeadline(time.Now().Add(20*time.Second)))
+	defer time.AfterFunc(20*time.Second, func() { socket.Close() }).Stop()
+	const patience = 5 * time.Second // for each write, and for all the replies
 	_, err = socket.Write(resp.AppendCommand(nil, "INCR", "coins"))
 	check(t, err)
 	echo := resp.AppendCommand(nil, "ECHO", strings.Repeat("v", 20<<10))
 	for range 10000 { // well over what a node spools
+		check(t, socket.SetDeadline(time.Now().Add(patience)))
 		_, err = socket.Write(echo)
 		check(t, err)
 	}
+	check(t, socket.SetDeadline(time.Now().Add(patience)))
 	replies, err := io.ReadAll(socket)
 	check(t, err)
 	if !bytes.HasPrefix(replies, []byte(":1\r\n")) || !bytes.Contains(replies, []byte("\r\n-ERR this command and those behind it had no effect")) {
