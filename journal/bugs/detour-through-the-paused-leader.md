@@ -60,7 +60,7 @@ Attempt 1 is now in `peer/route`, at the cost given above. Voters also [say at o
 `TestLeaderPausesWhileOtherLinksAreCut` in `internal/lab/sim` passes, and has a mutant for each change.
 
 ## Two cuts at one voter
-One follower then has all its links, and the leader now ranks it first (`deadLinks`). The voter behind the cuts hears of the takeover a trip after the others.
+One follower then has all its links, and the leader ranks it first, since detours lengthen the others' round trips. To count dead links too gained nothing, and was taken out. The voter behind the cuts hears of the takeover a trip after the others.
 So once it has lost the leader, it sends its writes to the first backup unasked (`Foreseen`), as a reader does. That binds it to nothing, and a wrong guess costs a resend.
 Seven trips become six. In 24 simulated trials on `far`, the other three voters resumed within 975 ms, and that voter after 981 to 1,002. `TestTheVoterWithAllItsLinksTakesOver` failed before.
 

@@ -98,7 +98,6 @@ func (a *Adviser) RankBackups(v *View) []wire.NodeID {
 			leased = append(leased, node)
 		}
 	}
-	slices.SortStableFunc(leased, func(a, b wire.NodeID) int { return v.deadLinks(a) - v.deadLinks(b) })
 	backups := slices.Concat(leased, narrow, others)
 	settled := a.hasty == 0 && a.IsSettled(v.Now)
 	freeAt := func(node wire.NodeID) time.Duration {

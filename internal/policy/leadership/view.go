@@ -128,19 +128,3 @@ func (v *View) hearsMajorityDirectly(n *Node) bool {
 func (v *View) hearsRelay(n *Node) bool {
 	return v.count(func(via *Node) bool { return via != n && n.Report.Hears(via.Node) && v.HearsMajority(via.Node) }) > 0
 }
-
-// deadLinks returns how many of this leader's other leased voters would need a detour to or from one of them.
-func (v *View) deadLinks(name wire.NodeID) (count int) {
-	n := v.voter(name)
-	for i := range v.Voters {
-		other := &v.Voters[i]
-		hasStopped := other.Silent && !n.Silent // If both are silent, this node may be deaf.
-		if other == n || v.isSelf(other) || hasStopped || !other.is(wire.Leased) {
-			continue
-		}
-		if !n.Report.Hears(other.Node) || !other.Report.Hears(name) {
-			count++
-		}
-	}
-	return count
-}

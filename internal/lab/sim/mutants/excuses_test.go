@@ -18,9 +18,6 @@ func init() {
 		{"excuses/far_holder_has_no_lease", "sim.TestLeaderPausesBesideAVeryFarBackup", timing, []patch{
 			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},
 		}},
-		{"excuses/dead_links_cost_a_place", "sim.TestTheVoterWithAllItsLinksTakesOver", timing, []patch{
-			{"leadership.Adviser.RankBackups", `v.deadLinks(a) - v.deadLinks(b)`, `0`},
-		}},
 		{"excuses/voter_on_detours_foresees", "sim.TestTheVoterWithAllItsLinksTakesOver", timing, []patch{
 			{"leadership.Adviser.Foreseen", `!a.isLost`, `true`},
 		}},
