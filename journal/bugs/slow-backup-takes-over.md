@@ -63,7 +63,8 @@ That majority leaves out the leader, so a voter that a takeover would need anywa
 We slowed the backup by six amounts from 50 to 250 ms each way, and paused the leader at five times from 0.5 to 12 s later. The worst of those 30 simulated trials took 948 ms on `kestrel`, 973 on `wide` and 962 on `far`.
 `TestLeaderPausesBesideAVeryFarBackup` and `TestLeaderPausesBesideAVoterThatHasLongBeenFar` failed before.
 
-**The cost.** Such a node forwards its reads and is not ready, as one 500 ms beyond a majority already was. The limit falls from 800 to 440 ms where a majority is 300 ms away, and from 700 to 590 where it is 200.
+**The cost.** Such a node forwards its reads, as one 500 ms beyond a majority already did. It counts as ready. At first it did not, so `perch dev` never finished starting (`TestAVoterThatIsTooFarForALeaseIsReady`).
+The limit falls from 800 to 440 ms where a majority is 300 ms away, and from 700 to 590 where it is 200.
 
 **Tried, and taken out.** Passing over every backup whose answers are overdue, barred or not, still left 1,017 ms on `wide`. It also let one voter's lost answers take the turn from a healthy backup.
 A majority that included the leader left 1,072 ms on `wide`. One that left out both the new leader and the paused one readmitted the far voter in the midst of the takeover, at 1,023 ms on `far`.

@@ -178,7 +178,7 @@ func (v View) waiting() string {
 		return v.Replica.Waiting + "; its disk has no room for the data: " + v.NoRoom
 	case !v.Replica.Ready:
 		return v.Replica.Waiting
-	case !v.Leased:
+	case !v.Leased && !v.Replica.TooFar:
 		return "it holds no lease"
 	}
 	return ""

@@ -313,6 +313,16 @@ func TestLeaderPausesBesideAVoterThatHasLongBeenFar(t *testing.T) {
 	}
 }
 
+func TestAVoterThatIsTooFarForALeaseIsReady(t *testing.T) {
+	scenario(t, Options{Geography: "far"}, func(w *World) {
+		_, others := w.cast()
+		far := others[0]
+		far.Links().Slow(150 * ms)
+		w.Run(5 * time.Second)
+		w.Await("it is ready without a lease", 5*time.Second, func() bool { return far.Status().Ready && !far.Leased() })
+	})
+}
+
 func pauseLeaderBesideAFarVoter(w *World, place int, eachWay, lasting time.Duration) {
 	c := newTrial(w, 0)
 	far := c.backup(place)

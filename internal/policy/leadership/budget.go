@@ -20,3 +20,9 @@ const (
 func SlowsTakeovers(holderRoundTrip, majorityRoundTrip time.Duration) bool {
 	return majorityRoundTrip <= farthestMajority && holderRoundTrip > max(tripBudget-3*majorityRoundTrip/2, farthestRegion)
 }
+
+// MayOnlySlowTakeovers reports whether SlowsTakeovers can cost a node its lease, given its own round trip
+// to a majority. One that would take all the time by itself is a fault, and not distance.
+func MayOnlySlowTakeovers(roundTrip time.Duration) bool {
+	return roundTrip > farthestRegion && roundTrip <= tripBudget
+}
