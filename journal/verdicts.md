@@ -142,7 +142,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 62 | On nearly full links, a pause costs a takeover, and that is slow. | **[Open](bugs/one-pause-stops-writes-for-minutes.md)**. The slowest case, [a flood over TCP](bugs/takeover-without-udp-stalls-on-busy-links.md), is mended. |
 | row 63 | A very far node slows a takeover. | [Fixed](bugs/slow-backup-takes-over.md): `sim.TestLeaderPausesBesideAVeryFarBackup`. |
 | row 64 | Two cut links slow a takeover. | **[Open](bugs/detour-through-the-paused-leader.md)**. |
-| row 65 | Single takeovers of 1.35 and 1.007 s. | **Open, not tried**. |
+| row 65 | Single takeovers of 1.35 and 1.007 s. | **Open**. Eight pauses in turn, with large values and one release, took at most 0.63 s. The cut was not tried. |
 | row 66 | Silence behind a burst unseats a healthy leader. Going round a narrow link is slow. | **Open, not tried**. |
 | | UDP that is limited is not left for TCP. | [Fixed](bugs/lossy-udp-is-never-left-for-tcp.md): `transport.TestPoorUDPIsLeftForTCPUntilItIsMended`. |
 | row 67 | Sentinel clients take 2 to 6 s to resume writes, and up to 20 s to move reads. | **Open, not tried**. A sooner move would repeat writes. |
@@ -232,11 +232,11 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 8 | Never run: a time daemon, a sole voter with readers, TLS, and old tokens. | [Tried, did not show](runs/testing-c38c3840.md). The daemon was a mock. |
 | | Never run: 20 nodes. | **Open**. Both tries were starved of CPU. |
 | | **Leads: stalls** | |
-| lead 9 | Mending a one-way cut stalls all writes for 1 s. | **Open, not tried**. |
+| lead 9 | Mending a one-way cut stalls all writes for 1 s. | **Open**. It did not show in three cuts. |
 | lead 10 | A woken leader stays behind for 15 s on a throttled link. | Tried, did not show since [a fix](bugs/brief-loss-throttles-the-next-leader.md): three pauses, 6 s apart, took up to 0.61 s. |
 | lead 11 | A standby with 12% loss stalls writes again after a takeover. | Tried, did not show since [a fix](bugs/snapshot-crawls-on-a-lossy-link.md): two pauses took up to 0.59 s, with no later stall. |
 | | So does one with reordered packets. | Tried, did not show: two pauses took up to 0.64 s, with no later stall. |
-| lead 12 | A standby behind a black hole for large packets cost 1.13 s. | **Open, not tried**. |
+| lead 12 | A standby behind a black hole for large packets cost 1.13 s. | **Open**. Three pauses took at most 0.72 s. |
 | lead 13 | A lost parcel holds its write for 2.5 s. | [Fixed](bugs/brief-pause-holds-a-large-write-for-2s.md): `sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost`. |
 | lead 14 | A burst keeps a deaf leader. | [Fixed](bugs/large-write-keeps-a-deaf-leader.md): `sim.TestALeaderThatTurnsDeafBehindABurstIsReplaced`. |
 | lead 15 | A link remembers 65 kB/s after a deaf leader. | **Open, not tried**. A link that stands by now [forgets a false capacity](bugs/brief-loss-throttles-the-next-leader.md). |

@@ -74,4 +74,4 @@ Seven trips are 1,050 ms, with no patience at all. To save one, a voter would ha
 
 `TestFarLeaderPausesWhileTwoOtherLinksAreCut` shows that, and is expected to fail.
 
-A test of c38c3840 on real processes knows the first case as `two-cut-links-slow-a-takeover`. It showed 1.13 to 1.16 s.
+A test of c38c3840 on real processes knows the first case as `two-cut-links-slow-a-takeover`. It showed 1.13 to 1.16 s, and now shows 0.98 to 1.01.

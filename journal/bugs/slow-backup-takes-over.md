@@ -61,7 +61,8 @@ To end its lease at the takeover would take longer than to wait for it. So a hol
 That majority leaves out the leader, so a voter that a takeover would need anyway keeps its lease. So does any node within 440 ms, and the rule is off where a majority is itself over 350 ms away.
 
 We slowed the backup by six amounts from 50 to 250 ms each way, and paused the leader at five times from 0.5 to 12 s later. The worst of those 30 simulated trials took 948 ms on `kestrel`, 973 on `wide` and 962 on `far`.
-`TestLeaderPausesBesideAVeryFarBackup` and `TestLeaderPausesBesideAVoterThatHasLongBeenFar` failed before.
+`TestLeaderPausesBesideAVeryFarBackup` and `TestLeaderPausesBesideAVoterThatHasLongBeenFar` failed before. Real processes now resume after 0.83 to 0.86 s.
+In two starts of four, the far voter still led after about 15 s, so that test made no pause. That was not traced.
 
 **The cost.** Such a node forwards its reads, as one 500 ms beyond a majority already did. It counts as ready. At first it did not, so `perch dev` never finished starting (`TestAVoterThatIsTooFarForALeaseIsReady`).
 The limit falls from 800 to 440 ms where a majority is 300 ms away, and from 700 to 590 where it is 200.
