@@ -8,7 +8,8 @@ Suspected in a review of c38c3840, and then shown on real processes.
 
 **Cause.** The optional boost of priority made those calls without knowing whether it may.
 
-**Fix.** A process under any filter first has a copy of itself try them. If that dies, there is no boost.
+**Fix.** Under any filter, `perch` first has a copy of itself try them. If that dies, there is no boost.
+A first fix did so in applications of the Go client too, and a later test saw those start twice, or hang. They now make the calls untried, so such a filter still kills them.
 
 **Tests.** `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`.
 

@@ -8,10 +8,8 @@ Found by a test of the core on real processes, by someone who did not write it.
 
 **Cause.** While the clocks disagree, keys end by a time that more than a minority has passed. Two voters have a minority of none, so the faster clock was enough.
 
-**Fix.** While they disagree, more than half must have passed it.
+**Fix.** The time and its bounds rest on more than half of all voters. A first fix did that only while the clocks disagreed. A second test then lost keys with four voters and a pause, and had a restore go by one clock of two.
 
-**Test.** `calendar.TestHalfOfTheVotersEndNoKeyEarly`, with a mutant.
+**Test.** `calendar.TestHalfOfTheVotersEndNoKeyEarly`, with a mutant, and `TestHalfOfTheVotersSettleNoTime`.
 
-**Cost.** If one of two voters has a slow clock, keys end late until a third is added.
-
-**What is left.** Of four voters, two that are wrong in the same way still outvote a third while the fourth is down.
+**Cost.** If one of two voters has a slow clock, keys end late until a third is added. With one of four down and another wrong, the time is in doubt.

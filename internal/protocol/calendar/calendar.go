@@ -66,7 +66,7 @@ func NewCalendar(now wire.Time, links []*Link, voter bool, since time.Duration) 
 			add(theirs)
 		}
 	}
-	n, minority := len(read), (voters-1)/2
+	n, minority := len(read), voters/2 // An even number may be split in halves, of which one is wrong.
 	if 2*n <= voters {
 		return TimeOfDay{}, false
 	}
@@ -76,9 +76,6 @@ func NewCalendar(now wire.Time, links []*Link, voter bool, since time.Duration) 
 	c := min(max(own, read[(n-1)/2]), read[n/2])
 	// Any minority+1 clocks include a right one, so the truth lies between these two.
 	sure = c.near(read[minority]) && c.near(read[n-1-minority])
-	if !sure {
-		minority = voters / 2 // An even number may be split in halves, of which one is wrong.
-	}
 	return TimeOfDay{Calendar: c, Earliest: earliest[n-1-minority], Latest: latest[minority]}, sure
 }
 

@@ -28,3 +28,23 @@ func TestHalfOfTheVotersEndNoKeyEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfOfTheVotersSettleNoTime(t *testing.T) {
+	const truth = 1000 * time.Hour
+	// read is at a voter whose clock is off. One other is right, and any more are one like it and one that is down.
+	read := func(off time.Duration, voters int) (TimeOfDay, bool) {
+		now := wire.Time{Mono: time.Minute, Wall: truth + time.Minute + off}
+		links := []*Link{{}, {}, {}}
+		links[0].Observe(now, 0, now.Wall-off)
+		links[1].Observe(now, 0, now.Wall)
+		return NewCalendar(now, links[:voters-1], true, 0)
+	}
+	if _, sure := read(time.Hour, 4); sure {
+		t.Error("two clocks of four make it sure")
+	}
+	for _, off := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond} {
+		if day, _ := read(off, 2); day.Earliest > Calendar(truth) || day.Latest < Calendar(truth) {
+			t.Errorf("with one clock of two off by %v, the bounds %+v miss the truth", off, day)
+		}
+	}
+}

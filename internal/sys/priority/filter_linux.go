@@ -3,6 +3,7 @@ package priority
 import (
 	"bytes"
 	"os"
+	"runtime/debug"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +19,18 @@ func tryCallsAndExit() {
 	syscall.Exit(0)
 }
 
+// mayProbe is false for an application that has this package by way of the Go client, and must not be started twice.
+func mayProbe(program string) bool {
+	const module = "github.com/perchdb/perch/"
+	return program == module+"cmd/perch" || program == module+"internal/sys/priority.test"
+}
+
 // survivesCalls reports whether those calls are safe to make. A filter of system calls may kill
 // for them, as systemd's ~@resources does, and the only way to find out is to let it kill another process.
 func survivesCalls() bool {
+	if build, ok := debug.ReadBuildInfo(); !ok || !mayProbe(build.Path) {
+		return true
+	}
 	if len(os.Args) == 1 && os.Args[0] == probeName {
 		tryCallsAndExit()
 	}

@@ -54,3 +54,9 @@ func TestAFilterOfSystemCallsCostsAtMostTheBoost(t *testing.T) {
 		})
 	}
 }
+
+func TestAnApplicationOfTheGoClientIsNotStartedTwice(t *testing.T) {
+	if mayProbe("example.com/game") || !mayProbe("github.com/perchdb/perch/cmd/perch") {
+		t.Error("only the perch command may run a copy of itself")
+	}
+}

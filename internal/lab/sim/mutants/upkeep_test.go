@@ -32,7 +32,7 @@ func init() {
 			{"replica.Replica.calendarPlay", `voters%2 == 1`, `voters > 0`},
 		}},
 		{"upkeep/half_of_the_voters_end_no_key", "calendar.TestHalfOfTheVotersEndNoKeyEarly", unitTest, []patch{
-			{"calendar.NewCalendar", `minority = voters / 2`, `minority = (voters - 1) / 2`},
+			{"calendar.NewCalendar", `voters/2`, `(voters-1)/2`},
 		}},
 		{"upkeep/an_unmeasured_clock_may_be_slow", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
 			{"calendar.Unmeasured", `Behind: calendarSlack`, `Behind: 0`},
