@@ -12,8 +12,8 @@ import (
 // An attempt of a pop gets at least this long.
 const minAttemptTime = 750 * time.Millisecond
 
-// A pipeline that is still awaited near the first of these may have the second.
-var pipelineTimes = [...]time.Duration{relay.Timeout, relay.Timeout + 2*time.Second}
+// A reply leaves so long before its client's time-out.
+const timeToReply = 250 * time.Millisecond
 
 // A pipeline is the commands that have come since the client was last owed nothing.
 type pipeline struct {
@@ -33,7 +33,7 @@ func (c *conn) noteFreshInput() {
 // chargeForPop follows renewInput, if the receiver has waited behind a pop.
 func (c *conn) chargeForPop(since time.Time) {
 	if c.parting.library.MayTimeOut() {
-		c.order.AddDelay(min(time.Since(since), time.Since(c.pipeline.wokeAt)))
+		c.order.AddDelay(time.Since(since), time.Since(c.pipeline.wokeAt))
 		c.arrivedAt = c.arrivedAt.Add(-c.order.Delay())
 	}
 }
@@ -45,8 +45,8 @@ func (r *request) limitAttempt() {
 	if r.header != nil || c.pipeline.writes < 2 || !c.parting.library.MayTimeOut() {
 		return
 	}
-	for _, limit := range pipelineTimes {
-		if deadline := c.pipeline.beganAt.Add(limit); time.Until(deadline) >= minAttemptTime {
+	for _, limit := range c.parting.library.TimeOuts() { // One that is still awaited near the first may have the next.
+		if deadline := c.pipeline.beganAt.Add(limit - timeToReply); time.Until(deadline) >= minAttemptTime {
 			r.relayed.KeepsDeadline = true
 			r.relayed.Arrived = deadline.Add(-relay.Timeout)
 			return

@@ -93,3 +93,16 @@ func TestAPopInLineIsRefusedWithTheWriteBeforeIt(t *testing.T) {
 	h.eventually("the first pop waits", isAwaited.Load)
 	h.dial().say("SET a 1; BLPOP jobs 0; CLIENT ID").expect("-TRYAGAIN", "-TRYAGAIN", ":")
 }
+
+func TestAPopInDoubtHasNearlyAllOfItsClientsTime(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	h.withholdPops()
+	a := h.dialAs("go-redis")
+	a.say("CLIENT SETINFO LIB-VER 9.22.0").expect("+OK")
+	began := time.Now()
+	a.say("SET a 1; BLPOP jobs 0").expect("+OK", "-UNKNOWN")
+	if took := time.Since(began); took < 4500*time.Millisecond {
+		t.Errorf("it was given up after %v, and its client waits for 5 s", took)
+	}
+}

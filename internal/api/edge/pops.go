@@ -66,6 +66,7 @@ func (c *conn) notePop(r *request, w *words) {
 	r.logChanges = r.upstream.LogChanges()
 	if w.tag == nil {
 		c.blockedBy = r
+		c.order.ExpectPop(c.parting.library.TimeOuts())
 	}
 }
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"strings"
+	"time"
 )
 
 // A Resender is a client library that sends a whole pipeline again if its connection ends before the last reply.
@@ -25,6 +26,7 @@ type Library struct {
 	hasName bool
 	named   Resender // zero for any other name
 	major   int64
+	minor   int64
 
 	alwaysReads bool
 
@@ -44,8 +46,10 @@ func (l *Library) NoteInfo(attribute, value []byte) {
 		l.hasName, l.named = true, resenders[string(name)]
 		l.alwaysReads = l.named == NodeRedis || string(name) == "ioredis"
 	case Is(attribute, "LIB-VER"):
-		major, _, _ := bytes.Cut(value, []byte("."))
+		major, rest, _ := bytes.Cut(value, []byte("."))
+		minor, _, _ := bytes.Cut(rest, []byte("."))
 		l.major, _ = ParseInt(major)
+		l.minor, _ = ParseInt(minor)
 	}
 }
 
@@ -62,6 +66,18 @@ func (l *Library) MayReadLast() bool { return !l.hasName || l.named == GoRedis |
 
 // MayTimeOut reports whether the client is likely to give a whole pipeline a few seconds, whatever its commands' own time-outs, and then to resend it.
 func (l *Library) MayTimeOut() bool { return l.Resender() != 0 && !l.alwaysReads }
+
+var timeOuts = []time.Duration{3 * time.Second, 5 * time.Second}
+
+// TimeOuts returns the times that a client which MayTimeOut is likely to give a pipeline, shortest first.
+// The first was the default of go-redis before 9.22.
+func (l *Library) TimeOuts() []time.Duration {
+	isNewGoRedis := l.named == GoRedis && (l.major > 9 || l.major == 9 && l.minor >= 22)
+	if isNewGoRedis || l.named == RedisPy {
+		return timeOuts[1:]
+	}
+	return timeOuts
+}
 
 // Resender returns zero unless the client is likely to be one.
 func (l *Library) Resender() Resender {

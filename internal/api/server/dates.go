@@ -15,7 +15,7 @@ import (
 //
 //   - A command is dated on arrival, and again when it leaves for the log, if it has waited.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
-//   - In a transaction that writes, TIME tells when that left for the log.
+//   - In a transaction that waits for the log or for other nodes, TIME tells when that was started.
 
 // dated is what a pending command knows of its date.
 type dated struct {

@@ -78,3 +78,25 @@ func TestATokensLookUpDoesNotMoveTheLogsClock(t *testing.T) {
 		t.Errorf("a node that doubts its clock has moved the log's to %d ms", now)
 	}
 }
+
+// carryOutRead has a read end what is overdue by its date.
+func (n *node) carryOutRead(read call) {
+	read.command = n.machine.PrepareRead(read.command, true)
+	n.carryOut(read)
+}
+
+func TestAReadUnderOnceGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
+	queueBehindTheTime(t, "TIME", "ONCE token GET k").expect("$-1")
+}
+
+func TestATransactionOfReadsShowsNoKeyPastItsOwnTime(t *testing.T) {
+	n, c := startWithDueKey(t)
+	c.send("SET later v PX 300; MULTI; TIME; GET k; GET later; EXEC").sync()
+	write := n.nextCall()
+	n.wall.Add(int64(200 * time.Millisecond))
+	n.carryOut(write)
+	read := n.nextCall()
+	n.wall.Add(int64(200 * time.Millisecond))
+	n.carryOutRead(read)
+	c.expect("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[[1 200000] $-1 v]")
+}

@@ -102,15 +102,20 @@ func (c *conn) noteToldTime(p *pending) {
 	}
 }
 
-// redateRead keeps a responder or the log from judging a read by an earlier time than its connection was told.
+// redateRead keeps a responder or the log from judging a read by an earlier time than its connection was told,
+// or than its own TIME will tell. Of a read between writes, redate sees to the latter.
 func (c *conn) redateRead(p *pending) {
-	if !p.is(kv.Read) || p.once || c.told.since(p) == 0 {
+	mayTellTime := p.locals != nil && !p.Between()
+	if !p.is(kv.Read) || !mayTellTime && c.told.since(p) == 0 {
 		return
 	}
 	c.order.ForgetTime()
 	counted := p.size
 	c.encode(p, &request{all: p.args, args: p.args})
 	p.size = counted
+	if mayTellTime {
+		p.date.toTell = c.server.options.date(p.date.at).Wall
+	}
 }
 
 // join reports whether the caller must begin the ending.

@@ -51,6 +51,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.pop = &blockedPop{Pop: pop, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
+		c.order.ExpectPop(c.library.TimeOuts())
 	}
 }
 
@@ -72,7 +73,7 @@ func (c *conn) awaitPop() (mayTake bool) {
 		alarm.Stop()
 	}
 	if pop != nil && c.library.MayTimeOut() {
-		c.order.AddDelay(min(time.Since(began), time.Since(pop.wokeAt)))
+		c.order.AddDelay(time.Since(began), time.Since(pop.wokeAt))
 	}
 	c.begin()
 	c.heedDismissal()

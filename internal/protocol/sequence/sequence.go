@@ -172,7 +172,7 @@ type Queue[C Command] struct {
 	overdue  bool // the next write to be added is refused: see RefuseUnread
 	strict   bool
 	expects  bool // see Expect
-	delay    time.Duration
+	delay    delay
 
 	reads   reads
 	far     farReads
@@ -195,7 +195,7 @@ func (q *Queue[C]) IsFirst(c C) bool { return !q.Idle() && q.commands[0].place()
 func (q *Queue[C]) Add(c C) {
 	p := c.place()
 	tried := q.Idle() && !p.Unready
-	if isLate := q.overdue || q.delay >= maxDelay; isLate && p.Kind == Write {
+	if isLate := q.overdue || q.delay.refusesWrites(); isLate && p.Kind == Write {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
 	}

@@ -14,6 +14,12 @@ func init() {
 		{"edge/a_pop_behind_a_write_keeps_its_deadline", "edge.TestAPopInDoubtDoesNotLetItsClientRepeatAnotherWrite", unitTest, []patch{
 			{"relay.Command.awaitsOutcome", ` && !c.KeepsDeadline`, ``},
 		}},
+		{"patience/a_pop_has_its_clients_time", "edge.TestAPopInDoubtHasNearlyAllOfItsClientsTime", unitTest, []patch{
+			{"edge.request.limitAttempt", `c.parting.library.TimeOuts()`, `[]time.Duration{3 * time.Second}`},
+		}},
+		{"patience/no_pop_starts_near_a_time_out", "sequence.TestPopsBehindAWaitEndBeforeTheirClientsTimeOut", unitTest, []patch{
+			{"sequence.delay.refusesWrites", ` || d.isNearTimeOut`, ``},
+		}},
 		{"edge/a_round_ends_with_its_pop", "edge.TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut", unitTest, []patch{
 			{"edge.request.awaitElements", `Await(r.pop.waiting,`, `Await(c.alive,`},
 		}},

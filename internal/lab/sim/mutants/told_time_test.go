@@ -10,6 +10,12 @@ func init() {
 		{"told/a_transaction_tells_its_date", "server.TestATransactionShowsNoKeyPastItsOwnTime", unitTest, []patch{
 			{"server.conn.redate", ` || p.locals != nil`, ``},
 		}},
+		{"told/a_transaction_of_reads_tells_its_date", "server.TestATransactionOfReadsShowsNoKeyPastItsOwnTime", unitTest, []patch{
+			{"server.conn.redateRead", `p.locals != nil`, `false`},
+		}},
+		{"told/a_read_under_once_is_dated_again", "server.TestAReadUnderOnceGoesByTheTimeThatItsConnectionWasTold", unitTest, []patch{
+			{"server.conn.redateRead", `!p.is(kv.Read)`, `!p.is(kv.Read) || p.once`},
+		}},
 		{"told/a_write_is_dated_at_its_turn", "server.TestAWriteThatHasWaitedForItsTurnIsDatedAgain", unitTest, []patch{
 			{"server.conn.redate", `now == p.date.at`, `true`},
 		}},
