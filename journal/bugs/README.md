@@ -21,6 +21,9 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
+- [A pop that starts late outlasts its client's time-out](late-pop-outlasts-its-pipeline.md)
+- [A queued read shows a key beside a value from after its deadline](queued-read-mixes-two-times.md)
+- [A watched key is shown after its deadline has stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
@@ -193,6 +196,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [A read-only script saw a key past its own TIME](read-only-script-sees-a-key-past-its-own-time.md)
+- [A transaction of reads showed a key past its own TIME](read-transaction-shows-a-key-past-its-own-time.md)
 - [A token's look-up ended keys an hour early](token-look-up-ends-keys-an-hour-early.md)
 - [A TTL behind a blocked XREAD was cut short](ttl-behind-a-blocked-xread-is-cut-short.md)
 - [A script saw a key expire before its time](script-sees-key-expire-before-its-time.md)
@@ -317,6 +321,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
 - [A pop behind a refused write hung its connection to an edge](pop-behind-a-refusal-hangs-its-connection.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
+- [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
+- [Pops behind one that had waited outlasted go-redis](pops-behind-a-wait-outlast-go-redis.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [A `QUIT` made a node refuse the commands behind a blocked read](quit-refuses-writes-behind-a-blocked-read.md)
 - [With the documented settings, a short freeze or a clean stop failed transactions of reads](read-transactions-fail-in-a-freeze.md)
