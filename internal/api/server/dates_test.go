@@ -100,3 +100,14 @@ func TestATransactionOfReadsShowsNoKeyPastItsOwnTime(t *testing.T) {
 	n.carryOutRead(read)
 	c.expect("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[[1 200000] $-1 v]")
 }
+
+func TestWritesDoNotWaitForATimeThatHasNoDate(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.inDoubt.Store(true)
+	c.send("INCR n; TIME; INCR n").sync()
+	first, second := n.nextCall(), n.nextCall()
+	n.noCall()
+	n.carryOut(first)
+	n.carryOut(second)
+	c.expect(":1", "[1 0]", ":2")
+}
