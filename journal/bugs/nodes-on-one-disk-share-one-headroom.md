@@ -15,7 +15,8 @@ Found by [a run on full disks](../runs/ten-minutes-on-full-disks.md#five-nodes-o
 **Cause.** `Store.measureSpace` knew of no other node, so all counted on the same bytes for their flushes.
 
 **Fix.** Each node holds a read lock on one byte of the folder at which the file system is mounted, and counts the others' locks (`sys/sharers`). That needs no right to write, and no cleaning up after a crash.
-With others there, a node keeps up to 64 MiB of headroom for each, within half of the disk. It paces writes by its part of the free space, flushes its buffers within its part of the headroom, and makes no reserve that would leave no room for theirs.
+With others there, a node keeps up to 64 MiB of headroom for each, within half of the disk. It paces writes by its part of the free space, flushes its buffers within its part of the headroom, and shrinks its reserve to leave room for theirs (`store.TestAStoreThatSharesItsDiskMakesItsReserve`).
+At first it made none then, as in the table, and so could not start on a full disk. Whole reserves had writes refused at once.
 
 **Tests.** `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers` and `TestTheFlushesOfAllSharersFitInWhatCompactionsLeave`, each with a mutant; `sharers.TestSeatsCountEachOtherWhileTheyAreHeld`. The first was expected to fail, and now tells its stores their number.
 

@@ -55,3 +55,15 @@ func TestTheFlushesOfAllSharersFitInWhatCompactionsLeave(t *testing.T) {
 		t.Errorf("flushes may take %d bytes, and compactions leave %d", need, left)
 	}
 }
+
+func TestAStoreThatSharesItsDiskMakesItsReserve(t *testing.T) {
+	disk := &sharedDisk{FS: vfs.NewMem()}
+	disk.free.Store(sharedDiskFree)
+	options := testOptions(disk)
+	options.Sharers = func() int { return 5 }
+	start(t, options)
+	eventually(t, "the reserve", func() bool {
+		_, err := disk.Stat(disk.PathJoin(testDir, reserveName))
+		return err == nil
+	})
+}

@@ -152,14 +152,24 @@ func (s *Store) watchSpace() {
 	for clock.Sleep(s.ctx, spaceInterval) {
 		total := s.measureSpace()
 		s.must(s.limitBuffers())
-		size := s.options.reserveSize(total)
-		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+(1+s.sharers())*size {
+		if size := s.affordableReserve(total); !reserved && size > 0 {
 			reserved = true
 			if err := s.folder.makeReserve(size); err != nil {
 				s.options.Log.Warn("could not reserve room for a start on a full disk", "error", err)
 			}
 		}
 	}
+}
+
+// affordableReserve is zero if a reserve would bring writes near to being refused. Nodes that
+// share a disk make theirs at the same time, so each takes a part of what is spare, down to a quarter of its size.
+func (s *Store) affordableReserve(total int64) int64 {
+	size, sharers := s.options.reserveSize(total), s.sharers()
+	part := (s.space.free.Load() - s.space.headroom.Load()) / (1 + sharers)
+	if part <= size/min(sharers, 4) {
+		return 0
+	}
+	return min(size, part)
 }
 
 // limitBuffers flushes write buffers early once other programs have taken the space that they were sized for.
