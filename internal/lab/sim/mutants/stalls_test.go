@@ -154,6 +154,7 @@ func init() {
 		}},
 		{"stalls/backlog_moves_no_leader", "sim.TestABurstOnNarrowLinksMovesNoLeader", timing, []patch{
 			{"replica.Replica.place", `r.hasBacklog()`, `false`},
+			{"replica.Replica.hasProvedItself", `p.is(wire.Narrow)`, `false`}, // a second guard
 		}},
 		{"stalls/shared_deafness_is_excused", "sim.TestReportsOfDeafnessAfterACutCostNoTakeover", timing, []patch{
 			{"leadership.Adviser.isServed", `v.Now < v.DeafAt+calmSpell`, `false`},
