@@ -226,6 +226,13 @@ func restoreToAnyPoint(c *cluster, to string) {
 
 // wereClocksUnmeasured reports whether a segment that ends after a time lacks the skew, as when its node was starved.
 func (c *cluster) wereClocksUnmeasured(location string, after time.Time) bool {
+	for _, setting := range c.env { // A parallel test cannot use c.Setenv.
+		if name, value, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
+			old := os.Getenv(name)
+			c.Cleanup(func() { _ = os.Setenv(name, old) })
+			c.check(os.Setenv(name, value))
+		}
+	}
 	v, err := vault.Open(location)
 	c.check(err)
 	catalogs, err := v.Catalogs(c.Context())
