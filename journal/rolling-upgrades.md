@@ -4,7 +4,7 @@
 Each change of format so far needed the whole cluster stopped. Peers refused any other version, and opening a data folder raised its format, so there was no way back either.
 
 ## The design
-A build has a range of *feature levels*; this release has 0 and 1. The cluster's level is state in the log. `protocol/version` describes the four steps: offer, raise, the check at the raise's slot, and the level on every write, message and checkpoint.
+A build has a range of *feature levels*; this release has 0 to 2, all of which are frozen. The cluster's level is state in the log. `protocol/version` describes the four steps: offer, raise, the check at the raise's slot, and the level on every write, message and checkpoint.
 
 ## Options
 | question | chosen | the other choices |
@@ -28,6 +28,7 @@ A node that goes back while `perch upgrade` is in flight stops, and says to run 
 - Nine scenarios in the simulator, and 13 mutants.
 - 100 chaotic seeds in which nodes change builds at random: the level was raised in 46, and an old build stopped in 24. None failed.
 - `TestAnUpgradeRollsUnderLoad` builds this source again with one more command. Under checked load it rolls forward, goes back after a `kill -9`, rolls forward and raises the level. No request fails. The old build then refuses its folder, the cluster and a backup.
+- `kv.TestReleasedLevelsKeepTheirResults` replays about 6,000 entries for each level, and compares them with what the release that froze it recorded. Those of level 2 include deferrals, dated watches, reads on full disks and `FORFEIT`.
 - At level 0 the new fields are zero, and take no bytes on the wire or the disk.
 
 ## Not built

@@ -141,9 +141,9 @@ func chargedWork(parsed staged) int {
 // A logWriter makes up a log as clients and a leader would, and runs it in order.
 type logWriter struct {
 	*node
-	random *rand.Rand
-	steps  []string // to draw from
-	log    []loggedResult
+	random         *rand.Rand
+	steps, scripts []string // to draw from
+	log            []loggedResult
 
 	twin     string
 	millis   int64
@@ -153,7 +153,7 @@ type logWriter struct {
 }
 
 func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
-	w := &logWriter{node: newNode(t), random: random, steps: randomSteps, millis: 1_000_000}
+	w := &logWriter{node: newNode(t), random: random, steps: randomSteps, scripts: randomScripts, millis: 1_000_000}
 	w.twin = twinOfBan42(t)
 	w.Once = briefTokens
 	collectNotices(w.Machine)
@@ -215,6 +215,9 @@ func (w *logWriter) watch(owner Owner, conn int) {
 	list := w.watching[conn]
 	args := w.draw("WATCH K K", "WATCH K K", "WATCH K G")
 	command, _ := Encode(args, uint64(conn+1), w.now())
+	if w.isRevised() && !w.chance(4) {
+		command = w.DateWatch(command, 0)
+	}
 	list.Expect()
 	list.Confirm(args[1:], w.append(w.meter(owner, list.Watch(owner, command))))
 }
@@ -295,9 +298,9 @@ func (w *logWriter) draw(lines ...string) [][]byte {
 		case "G":
 			args[i] = fmt.Append(nil, "bull:", w.random.IntN(3))
 		case "S":
-			args[i] = []byte(randomScripts[w.random.IntN(len(randomScripts))])
+			args[i] = []byte(w.scripts[w.random.IntN(len(w.scripts))])
 		case "H":
-			args[i] = []byte(shaOf(randomScripts[w.random.IntN(len(randomScripts))]))
+			args[i] = []byte(shaOf(w.scripts[w.random.IntN(len(w.scripts))]))
 		case "N":
 			args[i] = fmt.Append(nil, w.random.IntN(3))
 		default:

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,7 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-var freeze = flag.Bool("freeze", false, "record the newest feature level's results in testdata, before another level is added")
+var freeze = flag.Bool("freeze", false, "record the newest feature level's results in testdata, once it is released")
 
 // A frozenEntry is a command, and a checksum of all that came of it in the release that froze its level.
 type frozenEntry struct {
@@ -28,19 +29,25 @@ type frozenEntry struct {
 
 func frozenPath(level wire.Level) string { return fmt.Sprintf("testdata/level-%d.gob.gz", level) }
 
-// c38c3840 recorded the logs of level 0, and c49dba51 those of level 1. If this test
-// fails, nodes of this build would fork from theirs. Put the change under the newest level.
+// lastReleased is the highest level that has logs in testdata. Only the one after it may still change.
+const lastReleased = version.Revised
+
+// c38c3840 recorded the logs of level 0, c49dba51 those of level 1, and 918943ab those of level 2. If this
+// test fails, nodes of this build would fork from theirs. Put the change under a level that is not released.
 func TestReleasedLevelsKeepTheirResults(t *testing.T) {
 	t.Parallel()
 	if *freeze {
 		freezeLevel(t, version.Build.Newest)
 	}
-	for level := range version.Build.Newest {
+	if version.Build.Newest > lastReleased+1 {
+		t.Errorf("level %d is not pinned: run this test with -freeze in its last release", lastReleased+1)
+	}
+	for level := range lastReleased + 1 {
 		for i, log := range readFrozenLogs(t, level) {
 			n := newNodeAt(t, level)
 			for _, entry := range log {
-				if reply, checksum := n.applyAndSum(entry.Command); checksum != entry.Checksum {
-					t.Errorf("level %d, log %d, slot %d: %.200q has another result, with the reply %.200q", level, i, n.slot, entry.Command, reply)
+				if result, checksum := n.applyAndSum(entry.Command); checksum != entry.Checksum {
+					t.Errorf("level %d, log %d, slot %d: %.200q has another result, with the reply %.200q", level, i, n.slot, entry.Command, result.Reply)
 					break
 				}
 			}
@@ -59,7 +66,7 @@ func newNodeAt(t *testing.T, level wire.Level) *node {
 }
 
 // applyAndSum covers the reply, the charge, the changes of keys in their order, what is left of each record, and the notifications.
-func (n *node) applyAndSum(command []byte) (reply []byte, checksum uint32) {
+func (n *node) applyAndSum(command []byte) (result machine.Result, checksum uint32) {
 	n.slot++
 	op := n.loopParser.parseSingle(command)
 	result, changes := op.Apply(n.slot, true, nil)
@@ -79,7 +86,7 @@ func (n *node) applyAndSum(command []byte) (reply []byte, checksum uint32) {
 		fmt.Fprintf(sum, "%d %q\n", notice.Position, notice.Messages)
 	}
 	n.state.Apply(changes)
-	return result.Reply, sum.Sum32()
+	return result, sum.Sum32()
 }
 
 func readFrozenLogs(t *testing.T, level wire.Level) (logs [][]frozenEntry) {
@@ -117,20 +124,71 @@ func drawFrozenLog(t *testing.T, level wire.Level, seed uint64) (log []frozenEnt
 	if level > 0 {
 		w.applySlot(w.LevelCommand(level))
 	}
+	w.scripts = append(slices.Clip(randomScripts), "redis.call('SET', KEYS[1], math.random(-2^40, 2^40))")
 	if seed%3 == 0 {
 		w.steps = slices.Concat(randomSteps, collectionSteps)
 	}
 	for len(w.log) < 500 {
 		w.step()
-	}
-	n := newNodeAt(t, level)
-	for _, entry := range w.log {
-		command := entry.command
-		if o := opOf(n.parse(command)); o != nil && o.command.Kind == Read && !w.chance(3) {
-			command = n.PrepareRead(command, w.chance(2))
+		for _, connection := range slices.Sorted(maps.Keys(w.suspended)) {
+			w.applySlot(w.Resume(connection))
 		}
-		_, checksum := n.applyAndSum(command)
-		log = append(log, frozenEntry{command, checksum})
 	}
-	return log
+	r := logFreezer{node: newNodeAt(t, level), writer: w}
+	for _, entry := range w.log {
+		r.record(r.prepare(entry.command))
+		if r.isRevised() && w.chance(30) {
+			forfeit := encode(t, fmt.Sprint("ONCE t", w.random.IntN(25), " FORFEIT"))
+			SetKnownTick(forfeit, r.Tick())
+			r.record(Owner(0).Meter(Owner(0).Claim(forfeit)))
+		}
+	}
+	return r.log
+}
+
+// A logFreezer sends a writer's commands as their origins would, and records what comes of them.
+type logFreezer struct {
+	*node
+	writer   *logWriter
+	log      []frozenEntry
+	deferred []deferredCommand
+}
+
+type deferredCommand struct {
+	command []byte
+	machine.Deferral
+}
+
+func (r *logFreezer) prepare(command []byte) []byte {
+	w := r.writer
+	if o := opOf(r.parse(command)); o == nil || o.command.Kind != Read || w.chance(3) {
+		return command
+	}
+	command = r.PrepareRead(command, w.chance(2))
+	if w.chance(4) {
+		quote := r.Quote(bytes.Clone(command))
+		quote.FitTo(machine.Exhausted)
+		return quote.Bytes()
+	}
+	return command
+}
+
+// record soon resumes the connections that are suspended, or most of the log would have no effect.
+func (r *logFreezer) record(command []byte) {
+	result, checksum := r.applyAndSum(command)
+	r.log = append(r.log, frozenEntry{command, checksum})
+	if result.Deferral != nil {
+		r.deferred = append(r.deferred, deferredCommand{command, *result.Deferral})
+	}
+	if len(r.deferred) == 0 || !r.writer.chance(3) {
+		return
+	}
+	deferred := r.deferred
+	r.deferred = nil
+	for _, d := range deferred {
+		if d.Connection != 0 && !d.Follows {
+			r.record(r.Resume(d.Connection))
+		}
+		r.record(r.PrepareAgain(d.command, d.Deferral))
+	}
 }

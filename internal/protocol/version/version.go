@@ -21,6 +21,7 @@
 //   - Let results depend on kv.Machine.Level, or on an entry's own Level, and never on the build.
 //   - Below that level, save and send nothing that the last release could misread. So leave
 //     store.Format and transport.Version as they are.
+//   - Once it is released, pin its results: see kv.TestReleasedLevelsKeepTheirResults.
 //
 // See journal/rolling-upgrades.md.
 package version

@@ -33,6 +33,9 @@ func init() {
 		{"deferred/the_token_stays_unused", "kv.TestADeferredTransactionKeepsItsWatchAndItsToken", unitTest, []patch{
 			{"kv.op.callOnce", `o.deferral != nil`, `false`},
 		}},
+		{"R29/level_2_is_frozen", "kv.TestReleasedLevelsKeepTheirResults", unitTest, []patch{
+			{"kv.op.deferralBeforeRun", `!follows && `, ``},
+		}},
 		{"R29/old_levels_defer_nothing", "kv.TestReleasedLevelsKeepTheirResults", unitTest, []patch{
 			{"kv.op.mayBeDeferred", `isRevised`, `isMended`},
 		}},
