@@ -20,8 +20,10 @@ const (
 	smallArena = 64 << 20
 	stride     = 8 << 20
 
-	// minSpare is how many free pages stay resident however small the table.
-	minSpare = 256
+	// minSpare is how many free pages stay resident however few are in use. They
+	// come on top of the table's limit, so a small table keeps no more than a part of that.
+	minSpare   = 256
+	spareShare = 16
 )
 
 // A page is the number of a pageSize block of the arena. Page 0 is never handed
@@ -40,6 +42,8 @@ type address uint64
 type arena struct {
 	mem  []byte
 	used atomic.Int64 // pages handed out and not yet freed
+
+	keptSpare int // minSpare, or less
 
 	mu       sync.Mutex
 	next     page   // this page and those above it have never been handed out
@@ -67,7 +71,7 @@ func newArena(size int64) (*arena, error) {
 		return nil, fmt.Errorf("reserve %d MiB of address space for the table (lower --memory, or allow overcommit): %w", size>>20, err)
 	}
 	useHugePages(mem, false)
-	return &arena{mem: mem, next: 1}, nil
+	return &arena{mem: mem, next: 1, keptSpare: minSpare}, nil
 }
 
 func reserve(size int) ([]byte, error) {
@@ -119,7 +123,7 @@ func (a *arena) faultAhead(reached int) {
 func (a *arena) free(p page) {
 	used := a.used.Add(-1)
 	a.mu.Lock()
-	keep := len(a.spare) < max(minSpare, int(used/128))
+	keep := len(a.spare) < max(a.keptSpare, int(used/128))
 	if keep {
 		a.spare = append(a.spare, p)
 	}

@@ -400,3 +400,24 @@ func TestCloseIsSafeBesideReadersAndWriters(t *testing.T) {
 	must(t, table.Close())
 	running.Wait()
 }
+
+func TestASmallTableReturnsToItsLimitAfterABurst(t *testing.T) {
+	const limit, writes = 8 << 20, 3000
+	table, err := New(limit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = table.Close() }()
+	value := make([]byte, 8<<10)
+	for i := range uint64(writes) {
+		if err := table.Put(i+1, i, fmt.Append(nil, i), value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 100 { // Each takes only so many steps.
+		table.Unpin(writes)
+	}
+	if held := table.Bytes(); held > limit+limit/16 {
+		t.Errorf("a table of %d KiB holds %d", limit>>10, held>>10)
+	}
+}
