@@ -125,6 +125,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An I/O error late in a start ended in a panic](failed-listing-panics-at-a-start.md)
 - [After `DBSIZE`, long keys took memory that nothing bounded by size](counts-keep-long-keys.md)
 - [A node that restarted with less memory loaded every kept reply of sessions](restart-loads-every-reply-of-sessions.md)
+- [A small table stayed over its limit after a burst](small-table-keeps-spare-pages.md)
 - [After a start, the stream could stay far above `log_max_size`](stream-passes-its-limit-after-a-start.md)
 - [A filter of system calls killed every command](filter-of-system-calls-kills-a-node.md)
 - [A snapshot's progress was undercounted, and only the log said that it did not fit](snapshot-is-misjudged.md)
@@ -425,8 +426,10 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An import from a machine with a slow clock dropped keys](import-with-a-slow-clock-drops-keys.md)
 - [One late segment blocked restores from every later full backup](late-segment-blocks-every-restore.md)
 - [Many takeovers during an outage of the backups left a gap](leader-changes-in-an-outage-leave-a-gap.md)
+- [A log beside a damaged snapshot passed for all that its node had](log-passes-for-a-damaged-snapshot.md)
 - [A good copy of a damaged object was refused if it kept its date](mended-backup-object-stays-condemned.md)
 - [One voter that could not reach a renewed location stopped all backups](one-unreachable-voter-stops-all-backups.md)
+- [A reader that became a voter during an outage of the backups kept no log for them](promoted-reader-keeps-no-log.md)
 - [A rebuilt voter left a gap that others could fill](rebuilt-voter-makes-a-gap-that-others-could-fill.md)
 - [A second import from Redis was undone by the first](redis-import-rerun-is-undone-by-first-run.md)
 - [A backup folder that was mounted again had a gap, and the status showed none](remounted-backup-folder-leaves-a-gap.md)
@@ -440,6 +443,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A restore to a time dropped acknowledged writes just after a node's pause](restore-to-a-time-drops-writes-after-a-pause.md)
 - [A restore to a time kept a later FLUSHALL that had no date](restore-to-a-time-keeps-an-undated-flushall.md)
 - [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
+- [A restore to a time looked at only 10,000 dates of an undated full backup](restore-to-a-time-reads-too-few-dates.md)
 - [With a voter down, a restore to a time trusted the keeper's wrong clock](restore-to-a-time-trusts-the-keepers-clock.md)
 - [After restarts, a restore to a time forgot a slow clock](restore-to-a-time-forgets-a-slow-clock.md)
 - [Pruning deleted what a long restore was about to read](pruning-deletes-what-a-restore-needs.md)

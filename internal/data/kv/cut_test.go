@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,6 +100,56 @@ func TestASlowClockMayHaveDatedTheLastWriteOfAnUndatedBackup(t *testing.T) {
 		mayBeEarly := l.CheckStart(n.state)
 		if from, to := l.Choices(l.Position()); !mayBeEarly || from != sure || to != 1 {
 			t.Errorf("at %d ms: got positions %d to %d", limit, from, to)
+		}
+	}
+}
+
+func TestNoNumberOfLaterWritesHidesADoubtInAnUndatedBackup(t *testing.T) {
+	const limit, many = 10 * time.Hour, 10_500
+	for name, c := range map[string]struct {
+		second, rest time.Duration // The first write is early.
+		sure         uint64
+	}{
+		"all undated":             {0, 0, 1},
+		"all close":               {limit - time.Millisecond, limit - time.Millisecond, 1},
+		"undated, and then early": {0, limit - time.Second, 1},
+		"late, and then delayed":  {limit + time.Second, limit - time.Second, 1},
+		"misdated, long ago":      {limit + time.Second, time.Hour, 2 + many},
+	} {
+		n := newNode(t)
+		incr := func(date time.Duration) []byte {
+			command, err := Encode(words("INCR n"), 0, wire.Time{Wall: date})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return Owner(0).Meter(command)
+		}
+		writer := NewLimited(n.Machine, Limit{})
+		n.applyLimited(writer, incr(time.Hour), incr(c.second))
+		for range many / 100 {
+			n.applyLimited(writer, slices.Repeat([][]byte{incr(c.rest)}, 100)...)
+		}
+		l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(limit.Milliseconds())})
+		mayBeEarly := l.CheckStart(n.state)
+		if from, to := l.Choices(l.Position()); !mayBeEarly || from != c.sure || to != 2+many {
+			t.Errorf("%s: got %v, and positions %d to %d", name, mayBeEarly, from, to)
+		}
+	}
+}
+
+func TestADoubtThatReachesTheTrimmedWritesCoversThem(t *testing.T) {
+	for date, sure := range map[time.Duration]uint64{0: 0, time.Second: 3} {
+		n := newNode(t)
+		command, err := Encode(words("INCR n"), 0, wire.Time{Wall: date})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.applyLimited(NewLimited(n.Machine, Limit{}), slices.Repeat([][]byte{Owner(0).Meter(command)}, 3)...)
+		n.stream.first = 3
+		l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(5000)})
+		l.CheckStart(n.state)
+		if from, to := l.Choices(l.Position()); from != sure || to != 3 {
+			t.Errorf("dated %v: got positions %d to %d", date, from, to)
 		}
 	}
 }

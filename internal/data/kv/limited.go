@@ -76,27 +76,27 @@ func (l *Limited) Skim(command []byte) {
 	}
 }
 
-// CheckStart is for a saved state of which nothing says that it is from before the limit's time. It goes by the
-// dates of the last writes, and reports false if one is later. One with no date, or a close one, puts the cut in doubt.
+// CheckStart is for a saved state of which nothing says that it is from before the limit's time. It goes by the dates
+// of the writes, and reports false if one of the last is later. Any other that is not clearly earlier puts the cut in doubt.
 func (l *Limited) CheckStart(state machine.Scanner) (mayBeEarly bool) {
-	const lastWrites = 10_000 // Dates need not rise, so one is too few.
+	const lastWrites = 10_000 // Dates need not rise, so one is too few. A clock that was wrong long ago must not count.
 	s := &l.stream
 	l.isInDoubt = s.last > 0 && s.first > s.last // They are all trimmed.
 	mayBeEarly = true
-	scanEntries(state, max(s.first, s.last-min(s.last, lastWrites)), func(e *savedEntry) bool {
+	var sure uint64 // The trimmed writes are no clearer than the first that is left.
+	scanEntries(state, s.first, func(e *savedEntry) bool {
 		var b body
 		b.parse(e.body)
 		late := time.UnixMilli(b.time).Sub(l.limit.Time)
 		switch {
-		case b.time == 0:
-			l.doubt(e.position - 1)
-		case late > 0:
+		case b.time != 0 && late > 0 && s.last-e.position <= lastWrites:
 			mayBeEarly = false
-		case late > -calendar.Unmeasured().Behind:
-			l.doubt(e.position - 1)
+		case b.time == 0, late > -calendar.Unmeasured().Behind:
+			l.doubt(sure)
 		case late < -longestDelay:
 			l.isInDoubt = false
 		}
+		sure = e.position
 		return mayBeEarly
 	})
 	return mayBeEarly

@@ -105,6 +105,10 @@ func (c *LogCopy) readBoot() error {
 		return err
 	}
 	if boot.Checkpoint == nil || slotOf(noted) > boot.Checkpoint.Slot {
+		// A snapshot drops the entries that it covers, and leaves the note. Only the state says how far that went.
+		if left, gap, err := s.log.read(slotOf(noted), 1); err != nil || len(left) == 0 && !gap {
+			return errors.Join(errors.New("the state had gone beyond the log"), err)
+		}
 		boot.Checkpoint = noted
 	}
 	if boot.Checkpoint == nil {

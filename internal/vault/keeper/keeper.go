@@ -165,8 +165,8 @@ func (k *Keeper) round(ctx context.Context) error {
 	}
 	if !role.isVoter() {
 		k.endShift()
-		k.node.KeepLogAfter(math.MaxUint64)
 	}
+	k.retain(role)
 	if err := k.listen(ctx, role); err != nil {
 		return fmt.Errorf("cannot read from the backups' location: %w", err)
 	}
@@ -203,7 +203,6 @@ func (k *Keeper) isReplacedBy(beat vault.Heartbeat, role Role) bool {
 	return beat.Slot < k.beat.Slot || beat.Location != k.beat.Location
 }
 
-// note has every voter keep the log that the vault lacks, since any may be the next on duty.
 func (k *Keeper) note(beat vault.Heartbeat, role Role) {
 	if beat.Slot != k.beat.Slot {
 		k.silent = 0
@@ -224,8 +223,15 @@ func (k *Keeper) note(beat vault.Heartbeat, role Role) {
 	if k.now().After(k.flaw.until) {
 		k.flaw = flaw{}
 	}
+	k.retain(role)
+}
+
+// retain has every voter keep the log that the vault lacks, since any may be the next on duty.
+func (k *Keeper) retain(role Role) {
 	if role.isVoter() {
-		k.node.KeepLogAfter(beat.Slot)
+		k.node.KeepLogAfter(k.beat.Slot)
+	} else {
+		k.node.KeepLogAfter(math.MaxUint64)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -48,12 +49,16 @@ type fakeNode struct {
 	meanwhile     func() // runs once, in the middle of a round
 	fullTries     int
 	isShort       bool
+	isReader      bool
 }
 
 var everyone = []wire.NodeID{"a", "b", "c"}
 
 func (n *fakeNode) Role() Role {
 	role := Role{Cluster: 7, Self: n.name, Leader: n.leader, Voters: everyone, IsReady: true}
+	if n.isReader {
+		role.Voters = slices.DeleteFunc(slices.Clone(everyone), func(v wire.NodeID) bool { return v == n.name })
+	}
 	for _, peer := range n.nodes {
 		role.PeerHasLocation = role.PeerHasLocation || peer != n && peer.keeper.MayHaveLocation()
 	}
@@ -402,4 +407,19 @@ func TestAnOutageOfTheVaultIsReportedAndLeavesNoGap(t *testing.T) {
 	w.check(os.Rename(w.dir+"-away", w.dir))
 	w.rounds(5, everyone...)
 	w.expect("b", 1)
+}
+
+func TestAReaderThatIsPromotedInAnOutageKeepsTheLog(t *testing.T) {
+	w := newWorld(t)
+	c := w.nodes["c"]
+	c.isReader = true
+	if w.rounds(2, everyone...); c.kept < w.slot {
+		t.Fatalf("a reader keeps the log after slot %d", c.kept)
+	}
+	stored := c.keeper.beat.Slot
+	c.keeper.vault.Bucket = unreadableBucket{c.keeper.vault.Bucket, func(string) bool { return true }}
+	c.isReader = false
+	if w.rounds(1, "c"); c.kept != stored {
+		t.Errorf("the backups end at slot %d, and a new voter keeps the log after %d", stored, c.kept)
+	}
 }

@@ -19,6 +19,18 @@ func init() {
 		{"upkeep/a_failed_listing_stops_the_node", "store.TestAFailureToListOrRenameStopsTheNodeBeforePebbleHearsOfIt", unitTest, []patch{
 			{"store.failFastFS.List", `f.check(err)`, `err`},
 		}},
+		{"upkeep/a_snapshot_outdates_the_redo_note", "store.TestALogDoesNotStandForASnapshotThatIsDamaged", unitTest, []patch{
+			{"store.LogCopy.readBoot", `len(left) == 0`, `len(left) < 0`},
+		}},
+		{"upkeep/every_date_of_a_backup_counts", "kv.TestNoNumberOfLaterWritesHidesADoubtInAnUndatedBackup", unitTest, []patch{
+			{"kv.Limited.CheckStart", `scanEntries(state, s.first,`, `scanEntries(state, s.last-lastWrites,`},
+		}},
+		{"upkeep/trimmed_writes_share_a_doubt", "kv.TestADoubtThatReachesTheTrimmedWritesCoversThem", unitTest, []patch{
+			{"kv.Limited.CheckStart", `l.doubt(sure)`, `l.doubt(max(sure, e.position-1))`},
+		}},
+		{"upkeep/a_new_voter_keeps_the_log", "keeper.TestAReaderThatIsPromotedInAnOutageKeepsTheLog", unitTest, []patch{
+			{"keeper.Keeper.round", `k.retain(role)`, `k.node.KeepLogAfter(math.MaxUint64)`},
+		}},
 		{"upkeep/pruning_heeds_holds", "rebuild.TestPruningSparesWhatARestoreIsReading", unitTest, []patch{
 			{"vault.Vault.heldFrom", `h.timeline == timeline`, `false`},
 		}},
