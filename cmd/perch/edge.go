@@ -41,9 +41,9 @@ func newEdgeCommand() *cobra.Command {
 		Use:   "edge",
 		Short: "Serve stock Redis clients on the application's machine, by way of some nodes",
 		Long: `Serve stock Redis clients on the application's machine. The edge shares packets
-among them, leaves a node that freezes within milliseconds, and retries writes so
-that each applies at most once. Reads that repeat come from its cache, and are
-linearizable all the same. It needs no cluster file and no disk.
+among them, leaves a node that is silent for 12 ms beyond its round trip, and retries
+writes so that each applies at most once. Reads that repeat come from its cache, and
+are linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
 Name all the nodes of the application's region, and a few of the nearest others.
@@ -58,7 +58,7 @@ On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
 	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
 	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
-	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are never stale; 0 keeps nothing")
+	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are linearizable; 0 keeps nothing")
 	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
 	// edge was not measured; journal/security.md has a node's.
 	f.StringVar(&e.authority, "ca", "", "the cluster's ca.crt `file`, if its nodes use TLS")

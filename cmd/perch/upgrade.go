@@ -14,8 +14,8 @@ func newUpgradeCommand() *cobra.Command {
 time. They then work as the old release did, and any of them can go back to it.
 Leave them so for as long as you want that choice.
 
-After this command there is no way back: an older release refuses the cluster,
-its data folders and its later backups.`,
+Once this command has raised the feature level, there is no way back: a release
+that lacks the level refuses the cluster, its data folders and its later backups.`,
 		Args: cobra.NoArgs,
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
