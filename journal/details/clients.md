@@ -142,7 +142,7 @@ that you send *without waiting* for a write may not see it.
 ## How Sentinel mode works
 
 Each region's name is a service. Its *master* is the `client` port of one of its nodes, and its *replicas* are the `replica` ports of all its
-nodes that hold a lease. If it has none, the nearest other region stands in. Any node answers for any region:
+nodes that are ready. If it has none, the nearest other region stands in. Any node answers for any region:
 
 ```console
 $ redis-cli -p 6601 SENTINEL GET-MASTER-ADDR-BY-NAME apn
