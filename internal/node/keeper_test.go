@@ -22,7 +22,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/lab/tool"
-	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/vault"
 )
@@ -175,18 +175,17 @@ func restoreToAnyPoint(c *cluster, to string) {
 	isDone.Store(true)
 	c.check(writer.Wait())
 	var total int64
-	c.eventually("the last increment is done", func() bool {
+	var atOnce time.Time
+	backups := c.openVault(to)
+	c.eventually("the last increment is kept by a node that has seen no slow clock", func() bool {
 		total = client.Incr(c.Context(), "n").Val()
-		return total > count.Load()
+		atOnce = time.Now()
+		c.awaitBackups()
+		return total > count.Load() && c.isNoClockSlow(backups, atOnce)
 	})
-	atOnce := time.Now()
-	c.awaitBackups()
 	dates := c.dates(leader, total)
 	isInDoubt := slices.Contains(dates, 0) || slices.Max(dates) > atOnce.UnixMilli()
-	isInDoubt = isInDoubt || c.wereClocksUnmeasured(to, atOnce)
-	c.eventually("the dates of all writes have passed, even if a slow clock gave them", func() bool {
-		return time.Since(time.UnixMilli(slices.Max(dates))) > calendar.Unmeasured().Behind
-	})
+	c.eventually("the dates of all writes have passed", func() bool { return time.Now().UnixMilli() > slices.Max(dates) })
 	later := time.Now()
 	c.awaitBackups()
 	c.expect(leader, "OK", "FLUSHALL")
@@ -224,8 +223,7 @@ func restoreToAnyPoint(c *cluster, to string) {
 	}
 }
 
-// wereClocksUnmeasured reports whether a segment that ends after a time lacks the skew, as when its node was starved.
-func (c *cluster) wereClocksUnmeasured(location string, after time.Time) bool {
+func (c *cluster) openVault(location string) vault.Vault {
 	for _, setting := range c.env { // A parallel test cannot use c.Setenv.
 		if name, value, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
 			old := os.Getenv(name)
@@ -235,11 +233,22 @@ func (c *cluster) wereClocksUnmeasured(location string, after time.Time) bool {
 	}
 	v, err := vault.Open(location)
 	c.check(err)
+	return v
+}
+
+// isNoClockSlow reports whether that was measured for all the kept log that may be from after a time. A starved node measures nothing.
+func (c *cluster) isNoClockSlow(v vault.Vault, after time.Time) bool {
 	catalogs, err := v.Catalogs(c.Context())
 	c.check(err)
-	return slices.ContainsFunc(catalogs[0].Segments, func(o vault.Object) bool {
-		return !o.Receipt.IsSkewKnown && (o.Receipt.SentBy.IsZero() || o.Receipt.SentBy.After(after))
-	})
+	var early, doubtful wire.Slot
+	for _, o := range catalogs[0].Segments {
+		if r := o.Receipt; !r.SentBy.IsZero() && !r.SentBy.After(after) {
+			early = max(early, o.Last)
+		} else if !r.IsSkewKnown || r.Skew.Behind > 0 {
+			doubtful = max(doubtful, o.Last)
+		}
+	}
+	return doubtful <= early
 }
 
 func TestBadScheduledBackupsRestoreNothing(t *testing.T) {

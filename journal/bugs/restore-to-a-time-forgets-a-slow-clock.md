@@ -11,6 +11,6 @@ Found by a test of the operator's tools on real processes, by someone who did no
 **Fix.** Both allow for a clock that is as slow as a node would use, 250 ms. The restore then names the positions to choose from.
 
 **Tests.** `kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed`, with a mutant, and `TestASlowClockMayHaveDatedTheLastWriteOfAnUndatedBackup`.
-`node.TestScheduledBackupsRestoreToAnyPoint` now accepts a choice just after a write if the receipts show that the skew was unmeasured. Its second time is 250 ms later.
+`node.TestScheduledBackupsRestoreToAnyPoint` repeats its last write until the receipts show that the skew was measured, and no clock slow. For a while it accepted a refusal instead, and chose a time 250 ms later.
 
 **Cost.** In such log, which includes all that c38c3840 stored, times up to 250 ms after a write are refused too.
