@@ -106,12 +106,12 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 40 | An empty node panics when a cache reaches it. | [Fixed](bugs/empty-node-panics-on-cache-renewal.md): `sim.TestAnEmptyNodeRejoinsWhileACacheRenewsAtIt`. |
 | row 41 | A panic in a command would end every node. | [Tried, did not show](bugs/reused-token-crashes-a-majority.md). 1.5 million random commands caused none, once a panic in shaping replies was fixed. Nothing contains one, since to go on could fork the data. |
 | row 42 | A node passes `--memory` after a crash and a restart with less. | **[Open](bugs/restart-loads-every-token.md)**. Two fixes were tried, and neither was kept. |
-| | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **Open**. A node of 128 MiB reached 163 under writes beyond its memory. About 47 of those are pages of the executable. No fix was tried. |
+| | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **[Open](bugs/small-node-passes-its-memory.md)**. A node of 128 MiB reached 163 under writes beyond its memory. About 47 of those are pages of the executable. No fix was tried. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | [Fixed](bugs/restart-loads-every-reply-of-sessions.md): `kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk`. |
 | row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |
-| | The same by separate bind mounts, or if another program fills the disk. | **Open**. A limit. Nothing is lost. |
-| row 45 | A rollback during `perch upgrade` stops all nodes. | **Open**. It showed in four of five runs with c49dba51, which refuses a log that it cannot run. The new build then started with the data each time. |
+| | The same by separate bind mounts, or if another program fills the disk. | **[Open](bugs/nodes-behind-bind-mounts-fill-their-disk.md)**. A limit. Nothing is lost. |
+| row 45 | A rollback during `perch upgrade` stops all nodes. | **[Open](bugs/rollback-during-an-upgrade-stops-all-nodes.md)**. It showed in four of five runs with c49dba51, which refuses a log that it cannot run. The new build then started with the data each time. |
 | | A filter of system calls kills a node. | [Fixed](bugs/filter-of-system-calls-kills-a-node.md): `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`. |
 | | No build had ever raised the level. | Fixed in 3b53c622: `operate.TestNoNodeForksAsTheLevelIsRaisedUnderEveryChangedCommand`. |
 | row 46 | The tests of `kv` once failed with no output. | Tried, did not show. One run. The cause is unknown. |
@@ -188,13 +188,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 88 | Regional writes are slow from 20 nodes on, or if the region ends the key. | **Open, not tried**. |
 | row 89 | Notices make some reads slower. | **Open, not tried**. |
 | row 90 | rueidislock waits for ever after a refusal. | [Fixed](bugs/flaky-tests.md#a-refused-lock-waited-for-ever): `edge.TestATrackedCommandThatFailsHasItsKeysInvalidated`. |
-| | Its default of 20 ms, BullMQ, RQ, Bull's own prefixes, and `CLIENT LIST` at an edge. | **Open**. `CLIENT LIST` and an undeclared key under another prefix are refused, with errors that say so. They would be new features. The libraries were not run. |
+| | Its default of 20 ms, BullMQ, RQ, Bull's own prefixes, and `CLIENT LIST` at an edge. | **[Open](bugs/some-libraries-need-commands-that-are-left-out.md)**. `CLIENT LIST` and an undeclared key under another prefix are refused, with errors that say so. They would be new features. The libraries were not run. |
 | row 91 | Caches lose all keys, a replaced collection keeps its space, and old timelines stay. | **Open, not tried**. |
 | row 92 | A stream that fills a small or shared disk brings `OOM`. | **Open, not tried**. |
 | row 93 | A `WATCH` that Redis would refuse too spoils the next caller's `EXEC`. | [Fixed](bugs/failed-watch-spoils-another-callers-exec.md): `compat.TestARefusalLeavesNothingForTheConnectionsNextCaller`. |
 | | So does one that gets `NOLEASE`, or meets a limit. | [Impossible](bugs/failed-watch-spoils-another-callers-exec.md). A node cannot tell the callers apart. |
 | | A watched read of 60,000 keys gets `NOLEASE`. | [Fixed](bugs/large-watched-read-always-gets-nolease.md): `server.TestALargeWatchedReadIsAnswered`. |
-| row 94 | Large hashes and sets are not in byte order. | **Open**. It showed with 20,000 members. Redis promises no order either, and it was left. |
+| row 94 | Large hashes and sets are not in byte order. | **[Open](bugs/large-sets-are-not-in-byte-order.md)**. It showed with 20,000 members. Redis promises no order either, and it was left. |
 | row 95 | systemd, the image, the chart, Amazon's S3, NFS, arm64, a real network and a shared location were never run. | **Open, not tried**. |
 | | **Known: weakened tests** | |
 | row 96 | No real run holds the guard for caches when a node loses a range. | Fixed in 0931cfcd: `compat.TestACacheLosesAKeyWithItsNodesRange`. It failed 4 of 4 without the guard. |
@@ -222,7 +222,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 104 | Two changed runs and four adapted demonstrations had no second reader. | **Open**. The runs' scripts were not found, and the copies were not read. |
 | row 105 | Tests of stock clients fail when starved. Abuse, and promise 5 on real processes, are judged only under flags. | **[Open](bugs/flaky-tests.md)**. |
 | | **Leads: the protocol** | |
-| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **Open**. They failed for 4.4 s in one run. A link to the leader is not sounded. |
+| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **[Open](bugs/former-leader-is-throttled-after-its-links-heal.md)**. They failed for 4.4 s in one run. A link to the leader is not sounded. |
 | lead 2 | A takeover took 1.56 s after mild loss under large values. | Tried, did not show since [a fix](bugs/brief-loss-throttles-the-next-leader.md): 0.53 s in one run, with values of 10 kB. |
 | lead 3 | Beside a throttled link, two healthy voters pass the lead back and forth. | **Open, not tried**. |
 | lead 4 | Notices alone may let loss throttle a link between followers. | [Fixed](bugs/brief-loss-throttles-the-next-leader.md): `datagram.TestAFaultThatHasEndedDoesNotThrottleANewLeader`. That holds for any traffic. Notices themselves were not run. |
@@ -284,7 +284,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 50 | The Go client's `XREAD` from `$` skips entries. | [Fixed](bugs/go-client-xread-dollar-skips-entries.md): `client.TestABlockingReadThatMovesKeepsItsStart`. |
 | lead 51 | A write behind a blocked `XREAD` gets `UNKNOWN` at a healthy edge. | Tried, did not show. Three tries, with a block of 4 s. |
 | lead 52 | Each rejected command between writes costs a round trip at a node. | [Fixed](bugs/ping-between-writes-fails-a-pipeline.md): `server.TestWritesDoNotWaitForACommandThatChangesNothing`. |
-| | The same at an edge. | **Open**. 200 writes took 2.8 s with a forbidden one behind each, and 0.02 s with `PING`. The edge must open a new line each time, since a node with other rights might run the forbidden write later, out of order. |
+| | The same at an edge. | **[Open](bugs/forbidden-commands-slow-an-edges-pipeline.md)**. 200 writes took 2.8 s with a forbidden one behind each, and 0.02 s with `PING`. The edge must open a new line each time, since a node with other rights might run the forbidden write later, out of order. |
 | lead 53 | A pop's `Handler` gets no raw reply. | [Fixed](bugs/go-client-drops-own-token-on-blocking-pop.md): `client.TestAPopsHandlerGetsTheRawReply`. |
 | lead 54 | `QUIT`, `RESET` or `MULTI` under `ONCE` reaches a shared connection. | [Fixed](bugs/edge-client-changes-shared-login.md): `compat.TestNoClientOfAnEdgeChangesAnothersConnection`. |
 | | **Leads: caches and sessions** | |
@@ -295,7 +295,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Leads: from a checked record** | |
 | lead 59 | A shared connection at an edge had no reply for 12 s after faults. | [Fixed](bugs/edge-waits-for-ever-on-a-stalled-line.md): `relay.TestNoConnectionStaysWedged`. That is the suspected cause. The run was not traced. |
 | lead 60 | A pipeline's forwarded reads run one after another at a node. | As lead 6. |
-| | So do its `SCAN`, `DBSIZE` and `XLEN`. | **Open**. Ten took 1.6 s, at a node and at an edge 150 ms from the others. Each needs a barrier of its own, or a later one could show less than an earlier one. |
+| | So do its `SCAN`, `DBSIZE` and `XLEN`. | **[Open](bugs/pipelined-scans-run-one-after-another.md)**. Ten took 1.6 s, at a node and at an edge 150 ms from the others. Each needs a barrier of its own, or a later one could show less than an earlier one. |
 | lead 61 | The guard for caches has no real evidence. | As row 96. |
 | lead 62 | Never run: a pause of three minutes, and no clock bound. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAConnectionOutlastsALongOutage`. That hang-up was all that they showed. |
 | | A tiny cache, and local clients in five regions. | **Open, not tried**. |

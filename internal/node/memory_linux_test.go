@@ -75,6 +75,28 @@ func TestACrashLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
 	})
 }
 
+func TestTheSmallestNodeStaysWithinItsMemoryUnderWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes several hundred megabytes")
+	}
+	knownbug.Shows(t, "small-node-passes-its-memory", "with --memory 128MiB", func(t *testing.T) {
+		c := newCluster(t, "a")
+		c.flags["a"] = []string{"--memory", "128MiB"}
+		c.form()
+		client, value := c.redis("a"), strings.Repeat("v", 8000)
+		for round := range 400 {
+			pipeline := client.Pipeline()
+			for i := range 250 {
+				pipeline.Set(t.Context(), fmt.Sprint(round, ":", i), value, 0)
+			}
+			_, _ = pipeline.Exec(t.Context()) // some may be refused, or time out
+			if peak := c.peakKiB("a"); peak > 128<<10 {
+				t.Fatalf("with --memory 128MiB, it took %d MiB", peak>>10)
+			}
+		}
+	})
+}
+
 // fillWriteBuffer writes until one write buffer of the log is nearly full, which the size of its file shows.
 func (c *cluster) fillWriteBuffer(name string) {
 	for range 128 {

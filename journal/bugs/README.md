@@ -11,8 +11,11 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [Tests failed by chance](flaky-tests.md)
+- [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
+- [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
+- [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
@@ -20,9 +23,14 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
+- [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
+- [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A pop that starts late outlasts its client's time-out](late-pop-outlasts-its-pipeline.md)
 - [A queued read shows a key beside a value from after its deadline](queued-read-mixes-two-times.md)
+- [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
+- [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
+- [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
 - [A watched key is shown after its deadline has stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -21,12 +22,19 @@ func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: sharedDiskSize, AvailBytes: d.free.Load()}, nil
 }
 
-func TestStoresThatShareADiskLeaveRoomForAllTheirBuffers(t *testing.T) {
+func TestStoresThatShareADiskLeaveRoomForAllTheirBuffers(t *testing.T) { shareADisk(t, 5) }
+
+// Through a bind mount of its own, each counts only itself.
+func TestStoresThatCannotSeeEachOtherLeaveRoomForAllTheirBuffers(t *testing.T) {
+	knownbug.Shows(t, "nodes-behind-bind-mounts-fill-their-disk", "for their buffers", func(t *testing.T) { shareADisk(t, 1) })
+}
+
+func shareADisk(t *testing.T, counted int) {
 	disk := &sharedDisk{FS: vfs.NewMem()}
 	disk.free.Store(sharedDiskSize)
 	options := testOptions(disk)
 	options.Memory = 1 << 30
-	options.Sharers = func() int { return 5 }
+	options.Sharers = func() int { return counted }
 	var stores []*driver
 	for i := range 5 {
 		options.Node = fmt.Sprint("use-", i)

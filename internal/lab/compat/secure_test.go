@@ -37,6 +37,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	c.file = &config.Cluster{Name: "secure", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: secureUser, PasswordHash: hash, Write: []string{""}},
 		{Name: "viewer", PasswordHash: hash, Read: []string{"a"}},
+		{Name: "counter", PasswordHash: hash, Write: []string{"n"}},
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
 	}}
 	for _, name := range []string{"use-1", "use-2", "use-3", "usw-1", "euw-1"} {
