@@ -18,6 +18,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 | [Reads for stock clients](reads-runs.md) | Each kind of client, with tight and loose clocks. |
 | [Faults on real processes](fault-runs.md) | How long each fault stalls writes. |
 | [The cost of the fixes](cost-of-the-fixes.md) | Speed before and after them. |
+| [What the fixes to c38c3840 cost](cost-of-the-fixes-to-c38c3840.md) | Reads, writes and takeovers, in turn with that release. |
 | [The baseline](baseline.md) | The first figures, beside etcd and Redis. |
 | [Earlier figures](earlier-figures.md) | Results of earlier code. |
 | [Loose ends](loose-ends.md) | Faults that reviews and fault runs had left suspected. |
