@@ -98,6 +98,7 @@ Scripts differ from Valkey's in these ways:
 
 - `pairs` and `cjson.encode` go in order of insertion, and `table.sort` is stable. `#` of a table with holes, and the texts of syntax errors, may differ. `goto` is reserved, and `'\256'` is accepted.
 - There is no `arg`, coroutine, `string.dump`, `sinh`, `cosh`, `tanh`, `load` (use `loadstring`), `cjson.new`, cjson's settings of depth, buffers and invalid numbers, `redis.acl_check_cmd`, `FUNCTION` or debugger.
+- `bit` gives other results for very large numbers, such as 123456789012345678. `tostring(0/0)` has no sign, `cjson.decode` takes no hexadecimal, and a `gsub` replacement that ends in `%` adds no zero byte.
 - `redis.log` prints nothing, cjson's settings last for one run, and flags other than `no-writes` change nothing.
 
 ## Notifications
