@@ -66,6 +66,12 @@ func (w *Waiter) GoesBehindOthers() bool {
 	return w.isUntried
 }
 
+// GoesLater is for a caller that would have a new pop Await before any attempt. It reports whether the pop can.
+func (w *Waiter) GoesLater() bool {
+	w.isUntried = w.pop.IsWellFormed
+	return w.isUntried
+}
+
 // FindsLine is GoesBehindOthers, but also asks a node for the waiters of other clients. If none answers soon, the pop goes ahead.
 func (w *Waiter) FindsLine(ctx context.Context) bool {
 	if w.GoesBehindOthers() || !w.pop.IsWellFormed {

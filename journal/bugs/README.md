@@ -26,7 +26,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
-- [A pop that starts late outlasts its client's time-out](late-pop-outlasts-its-pipeline.md)
+- [A long pipeline outlasts its client's time-out](long-pipeline-outlasts-its-client.md)
 - [A queued read shows a key beside a value from after its deadline](queued-read-mixes-two-times.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
 - [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
@@ -331,6 +331,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pop behind a refused write hung its connection to an edge](pop-behind-a-refusal-hangs-its-connection.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
+- [A pop or write that started late outlasted its client's time-out](late-pop-outlasts-its-pipeline.md)
+- [An edge that was short of memory made go-redis repeat writes](cramped-edge-makes-go-redis-repeat-writes.md)
 - [Pops behind one that had waited outlasted go-redis](pops-behind-a-wait-outlast-go-redis.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [A `QUIT` made a node refuse the commands behind a blocked read](quit-refuses-writes-behind-a-blocked-read.md)

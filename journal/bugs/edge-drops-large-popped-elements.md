@@ -12,4 +12,4 @@ Found by a test on real processes, by someone who did not write the code.
 
 **Test.** `edge.TestRepliesToWritesAreNotDroppedForWantOfMemory` has a mutant.
 
-**Cost.** Those four can take up to 128 MiB beyond `--buffers`, and finished replies stay until their clients read or are evicted. A reply that waits can outlast its client's time-out.
+**Cost.** Those four can take up to 128 MiB beyond `--buffers`, and finished replies stay until their clients read or are evicted. A reply that waited [could outlast its client's time-out](cramped-edge-makes-go-redis-repeat-writes.md).

@@ -1,13 +1,15 @@
-# A pop that starts late outlasts its client's time-out
+# A pop or write that started late outlasted its client's time-out
 
-Status: open.
+Status: fixed.
 
-Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), by someone who did not write it. It was reproduced with an edge and a fake node, and not on real processes.
+Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), and for plain writes by a test of the edge on real processes, each by someone who did not write it.
 
-**How it shows.** go-redis pipelines a write and blocking pops, which wait for elements for over 4 s. An attempt then meets an outage, or just has too little time. The client gives up at 5 s and sends the whole pipeline again. The write applies twice, and popped elements are lost.
+**How it showed.** go-redis pipelined an `INCR` and a `BLPOP` whose job came after 4 s, as the leader paused. It gave up at 5 s and sent both again: 10 of 14 counters were 2, and as many jobs were lost. An `INCR` behind a `BLPOP` or `XREAD` of 2.7 s also ran twice, if a majority then froze for 2.6 s.
 
-**Cause.** `limitAttempt` gives no deadline to an attempt that has under 750 ms left.
+**Cause.** An attempt with under 750 ms left had no deadline. The commands behind a blocking one got 2.75 s afresh.
 
-**What was considered.** Neither was built. A shorter deadline would lose elements with no fault, as [even 750 ms did in a takeover](one-leader-pause-loses-a-pipelined-pop.md). It would be right to answer `TRYAGAIN` in place of such an attempt, but that also refuses workers whose time-out is longer.
+**Fix.** A pop [makes no attempt so late](one-leader-pause-loses-a-pipelined-pop.md). The commands behind a blocking one end 250 ms before the client's time-out, unless the pipeline is long or blocks again: see `relay.Hurry`. At an edge, this replaces the rule that [counted the pops' own time](pipelined-blocking-pops-lose-elements.md). Nodes keep that.
 
-**Test.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime` is expected to fail.
+**Tests.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime` and `TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut` have mutants. The simulator does not run this.
+
+**Cost.** If a wait ends within about half a second before 3 s or 5 s, a write behind it may get `UNKNOWN` with no fault, even if its client has a longer time-out.

@@ -6,10 +6,15 @@ Found by a test of the fixes for clients on real processes, by someone who did n
 
 **How it showed.** go-redis 9.24 sent an edge `INCR done; BLPOP q 3`. The job came just under 2 s later, and the leader froze. The pop got `UNKNOWN` at 2.75 s and lost the job, though its client would have waited for 5 s.
 
-**Cause.** The edge took every such client to time out after 3 s. That was go-redis's default only before 9.22.
+**Cause.** An attempt could start with as little as 750 ms left, which is less than a takeover and a write. And every client was taken to time out after 3 s, which was go-redis's default only before 9.22.
 
-**Fix.** `Library.TimeOuts` goes by the name and version that a client gives. Later go-redis, and redis-py, have 4.75 s.
+**The first fix** gave later go-redis, and redis-py, 4.75 s. That only moved the loss to jobs that came after 3.5 s. It also made a client with a time-out of 3 s, which the manual allows, repeat its writes in an outage. Another test on real processes found that.
 
-**Tests.** `edge.TestAPopInDoubtHasNearlyAllOfItsClientsTime`, which has a mutant, and `resp.TestALibrarysFirstTimeOutGoesByItsVersion`. The simulator does not run this.
+**Fix.** No attempt starts with under 1.5 s left. The pop waits on, and gets `TRYAGAIN` if an element comes, which then stays in its list. A pipeline has 3 s, unless waits for elements have used up too much of that. Only then does it go by its library's default: see `edge/patience.go`.
+With regions 280 ms apart, jobs that came between 0.6 and 4.5 s just as the leader froze were all delivered or kept.
 
-**What is left.** An attempt that starts about 1 s before its client's default time-out still has less than a takeover's time, and a client that gives no version is held to 3 s. Such a pop [can lose its element](pop-in-doubt-loses-its-element.md). To wait longer would lose it too with the defaults, and repeat the other write.
+**Tests.** `edge.TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut`, `TestAPopThatIsCalledTooLateTakesNothing` and `TestAPopThatHasWaitedHasNearlyAllOfItsClientsTime` have mutants. The simulator does not run this.
+
+**Cost.** With no fault, a pop behind another write gets `TRYAGAIN` for an element that comes 3.25 to 5.1 s into the pipeline, whatever the client's real time-out. That starts at 1.25 s for go-redis before 9.22 or without a version, and for pops that have not waited. A pop that is sent by itself is not affected.
+
+**What is left.** An outage of over 1.5 s can still give such a pop `UNKNOWN`, and [lose its element](pop-in-doubt-loses-its-element.md). The edge cannot see a client's time-out, so one that is below its library's default must allow for the pipeline's waits, and 3 s more.

@@ -8,7 +8,7 @@ Found by a test of the clients on real processes, by someone who did not write t
 
 **Cause.** A pop in doubt had no deadline. go-redis gives a pipeline 3 or 5 s, whatever its pops' time-outs. A pop that waited at a frozen node could also outlast its own time-out by 2.75 s.
 
-**Fix.** Behind another write of go-redis, or of redis-py from version 6, an attempt ends 2.75 s into the pipeline, or 4.75 s if it starts too late for that or [its client waits for 5 s](one-leader-pause-loses-a-pipelined-pop.md): see `edge/patience.go`. One that starts after 4 s [has no deadline](late-pop-outlasts-its-pipeline.md), as before. A wait for elements ends 250 ms after the pop's time-out.
+**Fix.** Behind another write of go-redis, or of redis-py from version 6, an attempt ends [before its client's time-out](one-leader-pause-loses-a-pipelined-pop.md): see `edge/patience.go`. A wait for elements ends 250 ms after the pop's time-out.
 
 **Tests.** `edge.TestAPopInDoubtDoesNotLetItsClientRepeatAnotherWrite` and `TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut` each have a mutant. The simulator does not run this.
 

@@ -12,4 +12,4 @@ Found by a test of the fixes for clients on real processes, by someone who did n
 
 **Test.** `sequence.TestPopsBehindAWaitEndBeforeTheirClientsTimeOut` has a mutant. The calls from the node and the edge were checked only on real processes.
 
-**Cost.** Clients that were given a longer time-out get these refusals too. [A pop that is under way at the time-out](late-pop-outlasts-its-pipeline.md) is still open.
+**Cost.** Clients that were given a longer time-out get these refusals too. Edges now have [a rule of their own](late-pop-outlasts-its-pipeline.md).

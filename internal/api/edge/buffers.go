@@ -17,9 +17,10 @@ const allowance = 16 << 10
 
 // A budget counts bytes of memory against a limit. Any goroutine may use it.
 type budget struct {
-	limit int64
-	used  atomic.Int64
-	short atomic.Bool // somebody has found no room
+	limit   int64
+	reserve int64 // beyond the limit
+	used    atomic.Int64
+	short   atomic.Bool // somebody has found no room
 
 	overdrafts atomic.Int32 // inboxes that may grow whatever the limit
 }
@@ -43,6 +44,9 @@ func (b *budget) hasRoom(bytes int) bool {
 	b.short.Store(true)
 	return false
 }
+
+// hasReserve reports whether the bytes fit for a pipeline that must not wait.
+func (b *budget) hasReserve(bytes int) bool { return b.used.Load()+int64(bytes) <= b.limit+b.reserve }
 
 // isPlentiful reports whether memory may be spent on what could also wait.
 func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
@@ -76,6 +80,17 @@ func (in *inbox) overdraw(most int) bool {
 		in.moveTo(make([]byte, size))
 	}
 	return in.overdraws
+}
+
+// drawOnReserve grows the inbox beyond the edge's limit, in small steps, and reports whether there was room for that.
+func (in *inbox) drawOnReserve(most int) bool {
+	size := min(len(in.buffer)+len(in.buffer)/4, most)
+	if !in.memory.hasReserve(size - len(in.buffer)) {
+		return false
+	}
+	in.memory.add(size - len(in.buffer))
+	in.moveTo(make([]byte, size))
+	return true
 }
 
 func (in *inbox) endOverdraft() {

@@ -7,6 +7,7 @@
 //	stop.go      ending it between two pipelines
 //	receive.go   reading its commands
 //	backlog.go   when those arrived that it had no time to read
+//	patience.go  answering a pipeline before its client sends it again
 //	route.go     what each command is
 //	take.go      where it goes
 //	once.go      the number or token, and the tick, of each write
@@ -56,6 +57,9 @@ const (
 	// A line is closed once it has not been used for one or two of these. Each leaves a local port waiting for a minute.
 	tidyPeriod = 15 * time.Second
 
+	// A pipeline whose client would time out, and repeat its writes, may exceed MaxBuffered by this much in place of waiting.
+	defaultReserve = 128 << 20
+
 	acceptRest = 100 * time.Millisecond
 )
 
@@ -83,6 +87,7 @@ type Options struct {
 	Log *slog.Logger
 
 	transactionPatience time.Duration // lets a test outlast a stall of its process
+	reserve             int64         // lets a test use it up
 }
 
 // An Edge serves applications' connections.
@@ -107,6 +112,7 @@ func New(o Options) *Edge {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	e := &Edge{options: o, conns: map[*conn]struct{}{}}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
+	e.memory.reserve = cmp.Or(o.reserve, defaultReserve)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
 	e.keyRoom.Store(e.memory.limit / 4)
 	e.strangers = lobby.New(o.MaxConnections)

@@ -326,11 +326,12 @@ func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 }
 
 // makeRoom grows an inbox for a large reply, or says why it cannot.
-func makeRoom(ctx context.Context, in *inbox) (failure string) {
+func makeRoom(ctx context.Context, in *inbox, beforeWait func()) (failure string) {
 	if len(in.buffer) == maxReply {
 		return "the reply is too large to pass through the edge: ask for fewer entries with COUNT"
 	}
 	for end := time.Now().Add(memoryWait); !in.grow(maxReply); {
+		beforeWait()
 		if time.Now().After(end) || !clock.Sleep(ctx, evictionPeriod/10) {
 			return "the edge has no memory to keep the reply"
 		}
@@ -338,14 +339,26 @@ func makeRoom(ctx context.Context, in *inbox) (failure string) {
 	return ""
 }
 
-// makeRoom never gives up on the reply to a write, which may be the only copy of what that took.
+// makeRoom never drops the reply to a write, which may be the only copy of what that took.
 func (l *lane) makeRoom(ctx context.Context, ln *line, in *inbox) (failure string) {
-	isOfWrite := false
-	l.visitFor(ln, func() { isOfWrite = l.relay.AwaitsReplyToWrite() })
-	if !isOfWrite || len(in.buffer) == maxReply {
-		return makeRoom(ctx, in)
+	var isOfWrite, wouldRepeat bool
+	l.visitFor(ln, func() {
+		isOfWrite = l.relay.AwaitsReplyToWrite()
+		wouldRepeat = l == l.conn.lane && l.conn.wouldRepeat()
+	})
+	beforeWait := func() {
+		if wouldRepeat {
+			l.visitFor(ln, l.conn.noteWaitForMemory)
+		}
 	}
-	for ctx.Err() == nil && !in.grow(maxReply) && !in.overdraw(maxReply) {
+	if !isOfWrite || len(in.buffer) == maxReply {
+		return makeRoom(ctx, in, beforeWait)
+	}
+	grows := func() bool {
+		return in.grow(maxReply) || wouldRepeat && in.drawOnReserve(maxReply) || in.overdraw(maxReply)
+	}
+	for ctx.Err() == nil && !grows() {
+		beforeWait()
 		ln.isCramped.Store(true)
 		clock.Sleep(ctx, evictionPeriod/10)
 	}

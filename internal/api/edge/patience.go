@@ -1,55 +1,127 @@
 package edge
 
 import (
+	"context"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
 // go-redis gives a pipeline 3 s, or 5 s in later versions, whatever the time-outs of its blocking pops. Then it
-// sends all of it again. This file has a pipeline answered by then, unless it is waiting for elements.
+// sends all of it again. This file has a pipeline answered by then, unless it is waiting for elements, or is long.
 
-// An attempt of a pop gets at least this long.
-const minAttemptTime = 750 * time.Millisecond
+// An attempt of a pop that has a deadline gets at least this long: time for a takeover, and for a write to cross the world.
+const minAttemptTime = 1500 * time.Millisecond
 
 // A reply leaves so long before its client's time-out.
 const timeToReply = 250 * time.Millisecond
 
+// A client that has timed out may take this long to hang up.
+const timeToHangUp = 100 * time.Millisecond
+
+var replyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near to take an element\r\n")
+
 // A pipeline is the commands that have come since the client was last owed nothing.
 type pipeline struct {
 	beganAt time.Time
-	writes  int       // that would run again
-	wokeAt  time.Time // when one of its pops last stopped waiting for elements
+	writes  int // that would run again
+
+	waited time.Duration // for elements or entries
+	wokeAt time.Time     // when the last such wait ended
 }
 
 // noteFreshInput is for bytes that arrive when none are left over.
 func (c *conn) noteFreshInput() {
-	c.order.ForgetDelay()
 	if c.order.Idle() {
 		c.pipeline = pipeline{beganAt: c.inputAt}
+		c.lane.relay.ForgetCutOffs()
 	}
 }
 
-// chargeForPop follows renewInput, if the receiver has waited behind a pop.
-func (c *conn) chargeForPop(since time.Time) {
-	if c.parting.library.MayTimeOut() {
-		c.order.AddDelay(time.Since(since), time.Since(c.pipeline.wokeAt))
-		c.arrivedAt = c.arrivedAt.Add(-c.order.Delay())
-	}
+// wouldRepeat reports whether a write of the pipeline would run twice if its client timed out.
+func (c *conn) wouldRepeat() bool { return c.pipeline.writes > 0 && c.parting.library.MayTimeOut() }
+
+// noteWait is for the end of a wait for elements or entries.
+func (p *pipeline) noteWait(since time.Time) {
+	p.wokeAt = time.Now()
+	p.waited += p.wokeAt.Sub(since)
 }
 
-// limitAttempt is for an attempt of a pop that is about to reach its relay. If its client timed out,
-// the element would be lost all the same, and the pipeline's other writes would run twice.
-func (r *request) limitAttempt() {
-	c := r.conn
-	if r.header != nil || c.pipeline.writes < 2 || !c.parting.library.MayTimeOut() {
-		return
+// timeOuts returns those that the client may have. The manual allows any from 3 s on. So that one counts, unless
+// waits have left too little of it for an attempt. Then it goes by the library's default.
+func (c *conn) timeOuts() []time.Duration {
+	const longWait, latest = 500 * time.Millisecond, relay.Timeout - minAttemptTime - 50*time.Millisecond
+	if p := &c.pipeline; p.waited >= longWait && p.wokeAt.Sub(p.beganAt) >= latest {
+		return c.parting.library.TimeOuts()
 	}
-	for _, limit := range c.parting.library.TimeOuts() { // One that is still awaited near the first may have the next.
-		if deadline := c.pipeline.beganAt.Add(limit - timeToReply); time.Until(deadline) >= minAttemptTime {
-			r.relayed.KeepsDeadline = true
-			r.relayed.Arrived = deadline.Add(-relay.Timeout)
-			return
+	return new(resp.Library).TimeOuts()
+}
+
+// lastCall returns when the pipeline's replies must leave, if its client was still there at some time.
+// One that has outlasted a time-out may have the next. If it has outlasted them all, there is no last call.
+func (c *conn) lastCall(wasThere time.Time, timeOuts []time.Duration) (_ time.Time, exists bool) {
+	if !c.wouldRepeat() {
+		return time.Time{}, false
+	}
+	for _, limit := range timeOuts {
+		if timeOut := c.pipeline.beganAt.Add(limit); wasThere.Before(timeOut) {
+			return timeOut.Add(-timeToReply), true
 		}
 	}
+	return time.Time{}, false
+}
+
+// lastCallAfterWait leaves a moment at least, since the wait may have ended just before the time-out.
+func (c *conn) lastCallAfterWait() (_ time.Time, exists bool) {
+	now := time.Now()
+	at, exists := c.lastCall(now, c.timeOuts())
+	return now.Add(max(at.Sub(now), timeToReply/2)), exists
+}
+
+// noteWaitForMemory keeps other clients from making this one time out.
+func (c *conn) noteWaitForMemory() {
+	if at, exists := c.lastCall(time.Now(), c.parting.library.TimeOuts()); exists {
+		c.lane.relay.CutOff(at)
+	}
+}
+
+// hurryTheRest follows a blocking command. Those behind it get their time afresh, but not beyond the client's.
+func (c *conn) hurryTheRest() {
+	if at, exists := c.lastCallAfterWait(); exists {
+		c.lane.relay.Hurry(at)
+	}
+}
+
+// lastCall is for a pop. If its client timed out, the element would be lost all the same, and the pipeline's other writes would run twice.
+func (r *request) lastCall(now time.Time) (_ time.Time, exists bool) {
+	if r.header != nil || r.conn.pipeline.writes < 2 {
+		return time.Time{}, false
+	}
+	return r.conn.lastCall(now.Add(-timeToHangUp), r.conn.timeOuts())
+}
+
+// isTooLate reports whether a pop must make no attempt, since one node's failure would lose its element.
+func (r *request) isTooLate(now time.Time) bool {
+	at, exists := r.lastCall(now)
+	return exists && at.Sub(now) < minAttemptTime
+}
+
+// limitAttempt is for an attempt of a pop that is about to reach its relay.
+func (r *request) limitAttempt() {
+	if at, exists := r.lastCall(time.Now()); exists {
+		r.lane.relay.Hurry(at) // An earlier pop's may have passed.
+		r.relayed.KeepsDeadline = true
+		r.relayed.Arrived = at.Add(-relay.Timeout)
+	} else if r.header == nil {
+		r.lane.relay.ForgetHurry()
+	}
+}
+
+// timeToLook bounds the read that stands for a pop's attempt.
+func (r *request) timeToLook() (context.Context, context.CancelFunc) {
+	if at, exists := r.conn.lastCallAfterWait(); exists && r.header == nil {
+		return context.WithDeadline(r.conn.alive, at)
+	}
+	return context.WithCancel(r.conn.alive)
 }

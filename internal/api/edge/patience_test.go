@@ -40,6 +40,9 @@ func TestWritesThatPopsHaveHeldUpAreRefusedOnlyIfTheirClientTimesOut(t *testing.
 	h := start(t, Options{})
 	const pops = 12
 	h.hook(func(args []string, run func() string) string {
+		if args[0] == "AWAITKEYS" { // The list is full.
+			return ":1\r\n"
+		}
 		if !slices.Contains(args, "BLPOP") {
 			return agreeToAll(args, run)
 		}
@@ -94,15 +97,23 @@ func TestAPopInLineIsRefusedWithTheWriteBeforeIt(t *testing.T) {
 	h.dial().say("SET a 1; BLPOP jobs 0; CLIENT ID").expect("-TRYAGAIN", "-TRYAGAIN", ":")
 }
 
-func TestAPopInDoubtHasNearlyAllOfItsClientsTime(t *testing.T) {
+func TestAPopThatHasWaitedHasNearlyAllOfItsClientsTime(t *testing.T) {
 	t.Parallel()
 	h := start(t, Options{})
-	h.withholdPops()
+	var q lateQueue
+	h.hook(q.serve)
 	a := h.dialAs("go-redis")
 	a.say("CLIENT SETINFO LIB-VER 9.22.0").expect("+OK")
 	began := time.Now()
-	a.say("SET a 1; BLPOP jobs 0").expect("+OK", "-UNKNOWN")
-	if took := time.Since(began); took < 4500*time.Millisecond {
-		t.Errorf("it was given up after %v, and its client waits for 5 s", took)
+	a.say("SET a 1; BLPOP first 0").expect("+OK")
+	h.eventually("the pop waits", q.isAwaited.Load)
+	h.only(func(c *conn) {
+		began = began.Add(-1300 * time.Millisecond)
+		c.pipeline.beganAt = c.pipeline.beganAt.Add(-1300 * time.Millisecond)
+		c.pipeline.waited = time.Second
+	})
+	q.isOpen.Store(true)
+	if a.expect("-UNKNOWN"); time.Since(began) < 4500*time.Millisecond {
+		t.Errorf("it was given up after %v, and its client waits for 5 s", time.Since(began))
 	}
 }

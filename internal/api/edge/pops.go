@@ -66,7 +66,6 @@ func (c *conn) notePop(r *request, w *words) {
 	r.logChanges = r.upstream.LogChanges()
 	if w.tag == nil {
 		c.blockedBy = r
-		c.order.ExpectPop(c.parting.library.TimeOuts())
 	}
 }
 
@@ -89,11 +88,16 @@ func (r *request) defersPop() bool {
 		r.joinLine()
 	case r.relayed.IsHeld, r.conn.hasBlockedRead(): // Its relay decides whether it runs at all.
 		r.attempt()
+	case r.mustWaitFirst():
+		r.joinLine()
 	default:
 		go r.askForLine()
 	}
 	return true
 }
+
+// mustWaitFirst is for a pop that has made no attempt. One that is malformed takes nothing, and so may always make one.
+func (r *request) mustWaitFirst() bool { return r.isTooLate(time.Now()) && r.pop.waiter.GoesLater() }
 
 func (c *conn) hasBlockedRead() bool {
 	for r := range c.order.Started() {
@@ -115,7 +119,7 @@ func (r *request) askForLine() {
 			r.relayed.Number.Release()
 			r.endPop()
 			r.Done(replyBehindRefusal, true)
-		case hasLine:
+		case hasLine, r.mustWaitFirst():
 			r.joinLine()
 		default:
 			r.attempt()
@@ -149,23 +153,30 @@ func (r *request) awaitEarlierCommands() {
 
 // awaitTurn runs without the lock. It starts the next attempt, or ends the pop.
 func (r *request) awaitTurn(nothing []byte) {
+	began := time.Now()
 	called, err := r.awaitElements()
 	r.conn.visit(func() {
+		if r.header == nil {
+			r.conn.pipeline.noteWait(began)
+		}
 		r.hasWaited = true
-		r.conn.pipeline.wokeAt = time.Now()
 		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
+		isTooLate := r.isTooLate(time.Now())
 		switch {
 		case r.isRefusedUntried():
 			r.endPop()
 			r.Done(replyBehindRefusal, true)
-		case (called || owesAttempt) && r.conn.isPresent():
+		case called && isTooLate:
+			r.endPop()
+			r.Done(replyTooLate, true)
+		case (called || owesAttempt) && !isTooLate && r.conn.isPresent():
 			r.pop.isDeferred = false
 			r.attemptAgain()
 		case err != nil:
 			r.endPop()
 			r.Done(replyCannotWait, true)
 		case r.pop.isDeferred:
-			go r.endUntried(r.pop.keys, nothing)
+			r.endUntried(nothing, isTooLate)
 			r.endPop()
 		default:
 			r.endPop()
@@ -176,17 +187,24 @@ func (r *request) awaitTurn(nothing []byte) {
 
 func (r *request) isRefusedUntried() bool { return r.pop.isDeferred && r.Vetoed() }
 
-// endUntried runs without the lock. It is for a pop that has made no attempt, and must make none.
-func (r *request) endUntried(keys [][]byte, nothing []byte) {
-	exists := client.Spelled(resp.AppendCommand(nil, slices.Concat([][]byte{[]byte("EXISTS")}, keys)...), true)
-	count, err := r.upstream.Run(r.conn.alive, &exists)
-	r.conn.visit(func() {
-		if err == nil && count.Int == 0 {
-			r.Done(nothing, false)
-		} else {
-			r.Done(replyEnding, true)
-		}
-	})
+// endUntried is for a pop that has made no attempt, and must make none.
+func (r *request) endUntried(nothing []byte, isTooLate bool) {
+	exists := client.Spelled(resp.AppendCommand(nil, slices.Concat([][]byte{[]byte("EXISTS")}, r.pop.keys)...), true)
+	ctx, cancel := r.timeToLook()
+	go func() {
+		defer cancel()
+		count, err := r.upstream.Run(ctx, &exists)
+		r.conn.visit(func() {
+			switch {
+			case err == nil && count.Int == 0:
+				r.Done(nothing, false)
+			case isTooLate:
+				r.Done(replyTooLate, true)
+			default:
+				r.Done(replyEnding, true)
+			}
+		})
+	}()
 }
 
 func (r *request) endPop() {

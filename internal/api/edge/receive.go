@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -81,18 +82,21 @@ func (c *conn) arrived(bytes int) {
 	c.lastReadEnd = end
 }
 
-// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox, but see chargeForPop.
+// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox, but see hurryTheRest.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
-		began, isBehindPop := time.Now(), c.blockedBy != nil
+		isBehindPop := c.blockedBy != nil
+		if !isBehindPop && c.mayUseReserve() { // That too is spent.
+			c.noteWaitForMemory()
+		}
 		c.out.urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
 		c.out.urge(false)
 		c.renewInput()
 		if isBehindPop {
-			c.chargeForPop(began)
+			c.hurryTheRest()
 		}
 	}
 }
@@ -158,7 +162,12 @@ func (c *conn) hasRoom() bool {
 	case c.pending >= maxPending, c.pendingBytes >= maxPendingBytes:
 		return false
 	}
-	return c.pendingBytes < allowance || c.edge.memory.hasRoom(1)
+	return c.pendingBytes < allowance || c.edge.memory.hasRoom(1) || c.mayUseReserve() && c.edge.memory.hasReserve(1)
+}
+
+// mayUseReserve is false for a long pipeline, which would use it up.
+func (c *conn) mayUseReserve() bool {
+	return c.pendingBytes < relay.LongPipelineBytes && c.wouldRepeat()
 }
 
 // A guest stands in for the receiver, on one of the poller's workers. So a packet wakes no

@@ -247,6 +247,10 @@ func (r *request) Done(reply []byte, refused bool) {
 		return
 	}
 	r.endIfGone()
+	if r.relayed.Blocks && r.header == nil {
+		r.conn.pipeline.noteWait(r.relayed.Arrived)
+		r.conn.hurryTheRest()
+	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}

@@ -13,7 +13,7 @@ import (
 //     when it ends. It is one that blocks, or a slow one in a pipeline that has no write to repeat.
 //   - An attempt of a blocking pop that may have taken an element waits for as long as its caller does, unless it KeepsDeadline.
 //
-// The time in which the client does not take its replies does not count.
+// The time in which the client does not take its replies does not count. But see cutoff.go.
 //
 // A write whose time is up is answered UNKNOWN, and is then overdue. It must still take effect
 // before the connection's later writes, or never. So it stays in the queue, and is sent again
@@ -61,6 +61,9 @@ type pipeline struct {
 func (r *Relay) noteAdded(c *Command) {
 	p := &r.pipeline
 	p.writes = c.Kind.Writes() || p.writes && len(r.queue) > 1
+	if c.Blocks {
+		r.ForgetHurry()
+	}
 	c.trafficBefore = p.traffic
 	r.noteTraffic(len(c.Wire))
 	if len(r.queue) < LongPipeline {
@@ -85,7 +88,7 @@ func (r *Relay) isInLongPipeline(c *Command) bool {
 
 // Deadline returns when a command that arrived at a time must have its reply, as things stand.
 func (r *Relay) Deadline(arrived time.Time) time.Time {
-	return later(arrived, r.renewedAt).Add(Timeout)
+	return r.cutOffs.bound(arrived, later(arrived, r.renewedAt).Add(Timeout))
 }
 
 func later(a, b time.Time) time.Time {
@@ -96,7 +99,10 @@ func later(a, b time.Time) time.Time {
 }
 
 // renew gives all commands their time afresh.
-func (r *Relay) renew() { r.renewedAt = r.host.Now() }
+func (r *Relay) renew() {
+	r.renewedAt = r.host.Now()
+	r.ForgetHurry()
+}
 
 func (r *Relay) isPatient(c *Command) bool {
 	if c.done || c.isHurried {

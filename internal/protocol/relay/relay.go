@@ -9,6 +9,7 @@
 //	cached.go       reads that a cache answers
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
+//	cutoff.go       giving up sooner, for a client that is about to time out
 //	forfeit.go      settling a write that cannot be sent again
 //	shed.go         bounding what an outage leaves in the queue
 //	stall.go        noticing a line that passes nothing
@@ -135,6 +136,7 @@ type Relay struct {
 
 	pipeline  pipeline
 	renewedAt time.Time // no command's time starts before this
+	cutOffs   cutOffs
 	lookAt    time.Time // zero unless a timer is set
 
 	added     uint64 // commands, ever

@@ -6,7 +6,8 @@ func init() {
 	const atNode = "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut"
 	table = append(table, []mutant{
 		{"edge/pops_use_up_a_pipelines_time", atEdge, unitTest, []patch{
-			{"edge.conn.awaitRoom", `c.blockedBy != nil`, `false`},
+			{"edge.request.lastCall", `r.header != nil`, `true`},
+			{"edge.conn.awaitRoom", `c.hurryTheRest()`, `_ = c`},
 		}},
 		{"server/pops_use_up_a_pipelines_time", atNode, unitTest, []patch{
 			{"server.conn.awaitPop", `c.library.MayTimeOut()`, `false`},
@@ -14,11 +15,44 @@ func init() {
 		{"edge/a_pop_behind_a_write_keeps_its_deadline", "edge.TestAPopInDoubtDoesNotLetItsClientRepeatAnotherWrite", unitTest, []patch{
 			{"relay.Command.awaitsOutcome", ` && !c.KeepsDeadline`, ``},
 		}},
-		{"patience/a_pop_has_its_clients_time", "edge.TestAPopInDoubtHasNearlyAllOfItsClientsTime", unitTest, []patch{
-			{"edge.request.limitAttempt", `c.parting.library.TimeOuts()`, `[]time.Duration{3 * time.Second}`},
+		{"patience/a_pop_has_its_clients_time", "edge.TestAPopThatHasWaitedHasNearlyAllOfItsClientsTime", unitTest, []patch{
+			{"edge.conn.timeOuts", `c.parting.library.TimeOuts()`, `[]time.Duration{3 * time.Second}`},
 		}},
 		{"patience/no_pop_starts_near_a_time_out", "sequence.TestPopsBehindAWaitEndBeforeTheirClientsTimeOut", unitTest, []patch{
 			{"sequence.delay.refusesWrites", ` || d.isNearTimeOut`, ``},
+		}},
+		{"patience/a_late_pop_waits_first", "edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime", unitTest, []patch{
+			{"edge.request.mustWaitFirst", `r.isTooLate(time.Now())`, `false`},
+		}},
+		{"patience/a_late_call_is_refused", "edge.TestAPopThatIsCalledTooLateTakesNothing", unitTest, []patch{
+			{"edge.request.awaitTurn", `r.isTooLate(time.Now())`, `false`},
+		}},
+		{"patience/an_attempt_outlasts_a_takeover", "edge.TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut", unitTest, []patch{
+			{"edge.request.isTooLate", `minAttemptTime`, `minAttemptTime / 2`},
+		}},
+		{"patience/a_write_behind_a_pop_ends_in_time", "edge.TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut", unitTest, []patch{
+			{"edge.conn.awaitRoom", `c.hurryTheRest()`, `_ = c`},
+		}},
+		{"patience/a_reply_draws_on_the_reserve", "edge.TestAClientThatWouldRepeatItsWritesDoesNotWaitForMemory", unitTest, []patch{
+			{"edge.lane.makeRoom", `in.drawOnReserve(maxReply)`, `false`},
+		}},
+		{"patience/commands_draw_on_the_reserve", "edge.TestAShortPipelineThatWouldBeRepeatedIsTakenAtOnce", unitTest, []patch{
+			{"edge.conn.hasRoom", `c.mayUseReserve()`, `false`},
+		}},
+		{"patience/a_wait_for_memory_is_cut_off", "edge.TestAPipelineThatMustWaitForMemoryIsAnsweredBeforeItsClientRepeatsIt", unitTest, []patch{
+			{"edge.conn.noteWaitForMemory", `c.lane.relay.CutOff(at)`, `_ = at`},
+		}},
+		{"patience/a_wait_for_room_is_cut_off", "edge.TestEveryWaitForMemoryCutsAPipelineOff", unitTest, []patch{
+			{"edge.conn.awaitRoom", `c.mayUseReserve()`, `false`},
+		}},
+		{"patience/a_cut_off_outranks_renewals", "relay.TestACutOffEndsEvenTheCommandsWhoseTimeIsRenewed", unitTest, []patch{
+			{"relay.Relay.CutOff", `r.cutOffs.firm = at`, `r.cutOffs.hurry = at`},
+		}},
+		{"patience/a_write_behind_a_read_ends_in_time", "edge.TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut", unitTest, []patch{
+			{"edge.request.Done", `r.conn.hurryTheRest()`, `_ = r`},
+		}},
+		{"patience/a_time_out_of_3_s_counts", "edge.TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut", unitTest, []patch{
+			{"edge.conn.timeOuts", `p.waited >= longWait`, `true`},
 		}},
 		{"edge/a_round_ends_with_its_pop", "edge.TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut", unitTest, []patch{
 			{"edge.request.awaitElements", `Await(r.pop.waiting,`, `Await(c.alive,`},

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// The host may know when its client will time out, and send the whole pipeline again. It then names a time by which
+// every command is to end. That does not hold for those that arrive well after it: their client has not timed out.
+
+// Each is zero unless it is set.
+type cutOffs struct{ firm, hurry time.Time }
+
+func (c *cutOffs) bound(arrived, deadline time.Time) time.Time {
+	for _, at := range [...]time.Time{c.firm, c.hurry} {
+		if !at.IsZero() && at.Before(deadline) && arrived.Sub(at) < LookInterval {
+			deadline = at
+		}
+	}
+	return deadline
+}
+
+// CutOff ends the commands by a time, whatever would give them longer.
+func (r *Relay) CutOff(at time.Time) {
+	r.cutOffs.firm = at
+	r.lookNoLaterThan(at)
+}
+
+// Hurry is CutOff, but it yields to a blocking read, and to all that gives commands their time afresh.
+func (r *Relay) Hurry(at time.Time) {
+	if !slices.ContainsFunc(r.queue, func(c *Command) bool { return c.Blocks && !c.done }) {
+		r.cutOffs.hurry = at
+		r.lookNoLaterThan(at)
+	}
+}
+
+// ForgetHurry undoes Hurry.
+func (r *Relay) ForgetHurry() { r.cutOffs.hurry = time.Time{} }
+
+// ForgetCutOffs is for a new pipeline.
+func (r *Relay) ForgetCutOffs() { r.cutOffs = cutOffs{} }
+
+func (r *Relay) lookNoLaterThan(at time.Time) {
+	if at.Before(r.lookAt) {
+		r.lookBy(at)
+	}
+}
