@@ -280,6 +280,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [At an edge, commands behind a blocked one ran after their client had gone](edge-pipeline-behind-a-blocked-command-outlives-its-client.md)
 - [A pipeline of far reads outlasted 3 s, and its write repeated](edge-pipeline-of-far-reads-repeats-a-write.md)
 - [After a recovery, an edge connection's earlier write overwrote its later one](edge-reorders-writes-across-a-recovery.md)
+- [On full disks, an edge failed the reads and deletions of a connection that also wrote](full-disks-fail-an-edges-reads.md)
 - [A recovery on good disks lost the elements that blocking pops had taken](lossless-recovery-loses-popped-elements.md)
 - [Below level 2, a forbidden write in doubt hung a pop, or cost a later write its reply](edge-below-level-2-hangs-or-drops-replies.md)
 - [A clean restart of the edge applied part of a pipeline twice](edge-restart-repeats-a-pipeline.md)

@@ -13,8 +13,12 @@ func (r *Relay) Reply(reply []byte) {
 	case r.line.owed() == 0: // The node is about to hang up.
 		r.closeLine()
 	case isError(reply, "TRYAGAIN", "LOADING"): // even of a step that is replayed
+		isConfirmed := isLasting(reply) && isLasting(r.trouble.lastRefusal) && r.line.replayed == 0
 		r.trouble.lastRefusal = bytes.Clone(reply)
 		r.move(false)
+		if isConfirmed {
+			r.refuseForFullDisks(reply)
+		}
 		if isLasting(reply) && !slices.ContainsFunc(r.queue, (*Command).isAwaitedInDoubt) {
 			r.forfeitOverdue()
 		}
@@ -31,6 +35,20 @@ func (r *Relay) Reply(reply []byte) {
 		r.answerFromLine(reply)
 	}
 	r.dispatch()
+}
+
+// refuseForFullDisks follows a second refusal for that reason, and the move. More tries would only use up the
+// time of the commands behind. A kept read fails only for a refusal of its own, and no write fails with it.
+func (r *Relay) refuseForFullDisks(refusal []byte) {
+	first := r.queue[0]
+	if !first.Kind.Writes() || slices.ContainsFunc(r.queue, func(c *Command) bool { return c.inDoubt }) {
+		return
+	}
+	if first.isKept {
+		r.refuseWrites(r.queue[:1], refusal)
+		return
+	}
+	r.refuseWrites(slices.DeleteFunc(slices.Clone(r.queue), func(c *Command) bool { return c.isKept }), refusal)
 }
 
 // forbidsWriteInDoubt reports whether a node has denied its user a write, or a step of one, that

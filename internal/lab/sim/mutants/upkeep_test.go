@@ -31,6 +31,9 @@ func init() {
 		{"upkeep/a_new_voter_keeps_the_log", "keeper.TestAReaderThatIsPromotedInAnOutageKeepsTheLog", unitTest, []patch{
 			{"keeper.Keeper.round", `k.retain(role)`, `k.node.KeepLogAfter(math.MaxUint64)`},
 		}},
+		{"upkeep/full_disks_refuse_no_write_in_doubt", "relay.TestCommandsTakeEffectOnceAndInOrderWhileDisksFillAndEmpty", unitTest, []patch{
+			{"relay.Relay.refuseForFullDisks", `return c.inDoubt`, `return false`},
+		}},
 		{"upkeep/pruning_heeds_holds", "rebuild.TestPruningSparesWhatARestoreIsReading", unitTest, []patch{
 			{"vault.Vault.heldFrom", `h.timeline == timeline`, `false`},
 		}},
