@@ -15,5 +15,8 @@ Where TCP loses as much, UDP is kept, and [the pacer no longer throttles it](sna
 **Tests.** `transport.TestPoorUDPIsLeftForTCPUntilItIsMended` has loss of 30 to 80% and three policers. Thirteen of its 18 cases failed before, with the log up to 11 s behind. `TestUDPIsKeptUnlessTCPIsBetter` holds the other side.
 On real processes no write now fails.
 
+**Second reading.** No test had late answers. One that came just before the path counted as poor was not judged, and vouched for TCP, so UDP was left for a way that was no better.
+Every answer is now judged. `TestUDPIsKeptUnlessTCPIsBetter/a_relay_hides_TCP's_losses` failed before. After any late answer, poor UDP is kept for up to a second longer. That change was not run on real processes.
+
 **Cost.** A narrow link with under 3 ms of queue looks like a policer, and may be left for TCP for some seconds. Only a load shows a policer, so such a path is tried again, at intervals that double up to four minutes.
 Each try delays the log by up to 0.6 s. After a long spell of loss, UDP may return that much later.

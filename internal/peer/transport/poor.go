@@ -47,7 +47,7 @@ func (p *path) noteAnswer(number uint32, now time.Duration) {
 		return
 	}
 	p.answeredAt = now
-	if p.state.IsPoor() && now > p.askedAt+p.state.View().RoundTrip+answerSlack {
+	if now > p.askedAt+p.state.View().RoundTrip+answerSlack {
 		p.doubtsTCPUntil = now + soundAfter
 	}
 }

@@ -38,7 +38,8 @@ type rig struct {
 	other     *datagram.Path
 	roundTrip time.Duration
 	out, back sieve
-	tcp       sieve // is asked once for each copy of the control lane
+	tcp       sieve         // is asked once for each copy of the control lane
+	tcpDelay  time.Duration // of each answer, beyond the round trip
 
 	steps         int
 	events        map[int][]func()
@@ -122,27 +123,28 @@ func (r *rig) playTCP() {
 	}
 	if q := r.question; q != nil {
 		r.appendNotes(nil)
-		r.after(r.roundTrip, func() { r.takeAnswer(question{Number: q.Number, IsKnown: true}) })
+		r.after(r.roundTrip+r.tcpDelay, func() { r.takeAnswer(question{Number: q.Number, IsKnown: true}) })
 	}
 }
 
 func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
+	const mostly = 18500 * time.Millisecond
 	for name, c := range map[string]struct {
 		spoil func(*rig)
-		limit time.Duration
+		onTCP time.Duration // at least, of 20 s
 	}{
-		"half is lost":          {func(r *rig) { r.out, r.back = losing(0.5, 1), losing(0.5, 2) }, time.Second},
-		"30% is lost one way":   {func(r *rig) { r.out = losing(0.3, 1) }, time.Second},
-		"80% is lost":           {func(r *rig) { r.out, r.back = losing(0.8, 1), losing(0.8, 2) }, time.Second},
-		"policed to a quarter":  {func(r *rig) { r.out = policing(200e3, 200e3) }, time.Second},
-		"policed to two thirds": {func(r *rig) { r.out = policing(600e3, 20e3) }, time.Second},
-		"policed to the log":    {func(r *rig) { r.out = policing(900e3, 900e3) }, time.Second},
+		"half is lost":          {func(r *rig) { r.out, r.back = losing(0.5, 1), losing(0.5, 2) }, mostly},
+		"30% is lost one way":   {func(r *rig) { r.out = losing(0.3, 1) }, mostly},
+		"80% is lost":           {func(r *rig) { r.out, r.back = losing(0.8, 1), losing(0.8, 2) }, mostly},
+		"policed to a quarter":  {func(r *rig) { r.out = policing(200e3, 200e3) }, mostly},
+		"policed to two thirds": {func(r *rig) { r.out = policing(600e3, 20e3) }, mostly},
+		"policed to the log":    {func(r *rig) { r.out = policing(900e3, 900e3) }, 12 * time.Second},
 	} {
 		onRigs(t, name, func(t *testing.T, r *rig) {
 			c.spoil(r)
 			behind, onTCP := r.run(20 * time.Second)
 			t.Logf("the log was %v behind, and went by TCP for %v", behind, onTCP)
-			if behind > c.limit || onTCP < 10*time.Second {
+			if behind > 400*time.Millisecond || onTCP < c.onTCP {
 				t.Error("UDP was kept for too long")
 			}
 			r.out, r.back = r.tcp, r.tcp
@@ -156,9 +158,10 @@ func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
 
 func TestUDPIsKeptUnlessTCPIsBetter(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
-		"both lose a fifth":       func(r *rig) { r.out, r.back, r.tcp = losing(0.2, 1), losing(0.2, 2), losing(0.2, 3) },
-		"parity repairs the loss": func(r *rig) { r.out = losing(0.05, 1) },
-		"a policer leaves room":   func(r *rig) { r.out = policing(3e6, 100e3) },
+		"both lose a fifth":          func(r *rig) { r.out, r.back, r.tcp = losing(0.2, 1), losing(0.2, 2), losing(0.2, 3) },
+		"a relay hides TCP's losses": func(r *rig) { r.out, r.back, r.tcpDelay = losing(0.2, 1), losing(0.2, 2), 150*time.Millisecond },
+		"parity repairs the loss":    func(r *rig) { r.out = losing(0.05, 1) },
+		"a policer leaves room":      func(r *rig) { r.out = policing(3e6, 100e3) },
 	} {
 		onRigs(t, name, func(t *testing.T, r *rig) {
 			spoil(r)

@@ -1,0 +1,26 @@
+package mutants
+
+// The guards that choose between poor UDP and TCP.
+func init() {
+	const (
+		left = "transport.TestPoorUDPIsLeftForTCPUntilItIsMended"
+		kept = "transport.TestUDPIsKeptUnlessTCPIsBetter"
+	)
+	table = append(table, []mutant{
+		{"poor/heavy_loss_counts", left, unitTest, []patch{
+			{"datagram.quality.isPoor", `q.heavySpans >= 2`, `false`},
+		}},
+		{"poor/a_policer_counts", left, unitTest, []patch{
+			{"datagram.quality.isPoor", `heardAt > q.unhinderedAt+policedAfter`, `false`},
+		}},
+		{"poor/a_few_probes_bring_no_return", left, unitTest, []patch{
+			{"transport.path.leavePoorUDP", `p.state.Abandon(now)`, ``},
+		}},
+		{"poor/tcp_must_lose_nothing", kept, unitTest, []patch{
+			{"transport.path.leavePoorUDP", `!p.peer.links[wire.ControlLane].backlog.hasLostWithin(soundAfter)`, `true`},
+		}},
+		{"poor/tcp_must_answer_in_time", kept, unitTest, []patch{
+			{"transport.path.leavePoorUDP", `now >= p.doubtsTCPUntil`, `true`},
+		}},
+	}...)
+}
