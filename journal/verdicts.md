@@ -123,7 +123,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A sealed node that is cut off gives wrong advice. | Tried, did not show. It says that it hears no majority, and to run the command again. It rejoined once the cut had healed. |
 | row 49 | In a dispute, all nodes refuse clients, and an emptied one can copy nobody. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | `perch recover` then reports failure after 30 s, although it worked. | Tried, did not show. It ended in 0.3 s, but claimed that the cluster takes writes. That is [fixed](bugs/recovery-in-a-dispute-claims-to-take-writes.md): `admin.TestARecoveryInADisputeDoesNotClaimToTakeWrites`. |
-| row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **Open** while they are starved. They [serve within 3 s of its end](bugs/probation-outlasts-a-shared-starvation.md). |
+| row 50 | Starved nodes regain no lease for minutes, and blame UDP. | **[Open](bugs/starved-nodes-hold-no-lease.md)** while they are starved. They [serve within 3 s of its end](bugs/probation-outlasts-a-shared-starvation.md). |
 | row 51 | Nodes lose leases, and the lead moves, with CPU to spare. | **Open, not tried**. |
 | row 52 | A snapshot starts over if data compresses well, and waits quietly for room. | [Fixed](bugs/snapshot-is-misjudged.md): `node.TestASnapshotsProgressIsCountedBeforeCompression`, `admin.TestTheStatusSaysThatASnapshotDoesNotFit`. |
 | | It starts over if an end restarts. | **Open, not tried**. A start removes both the image and what has arrived. |
@@ -135,7 +135,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A repeated `member add` waits for ever. | [Fixed](bugs/repeated-member-add-waits-for-ever.md): `admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved`. |
 | row 56 | A restart stalls on bad or narrow links, and needs DNS. | **Open, not tried**. |
 | row 57 | Five stalls of 7 to 90 s from before 4277865, each seen once. | **Open, not tried**. |
-| row 58 | A takeover on full cores takes up to 3.5 s. | **[Open](takeovers-in-an-overload.md#a-trace-on-real-processes)**. It was traced. |
+| row 58 | A takeover on full cores takes up to 3.5 s. | **[Open](bugs/overload-breaks-promise-5.md)**. It was traced, and an attempt failed. |
 | row 59 | The next leader stops too. | **[Open](bugs/takeover-with-a-second-sick-voter.md)**. |
 | row 60 | A takeover is slow with loss and no UDP. | **[Open](bugs/packet-loss-breaks-promise-5.md)**. |
 | row 61 | It is slow behind large values with no UDP. | **[Open](bugs/large-value-breaks-promise-5.md)**. |

@@ -38,6 +38,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
+- [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
@@ -45,6 +46,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
+- [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
 

@@ -67,6 +67,7 @@ Seven trips become six. In 24 simulated trials on `far`, the other three voters 
 ## What is still open
 **That voter has no time to spare.** The paused leader's last renewal takes 150 ms to arrive, and its grant lasts 480, to which the grantor adds 50 (R1).
 The voter must hear from a majority that it has ended (R5), and one of those reports takes a detour of 300 ms. That is 980 ms.
+In 22 more trials it resumed after 971 to 1,007 ms, and four missed. `TestTheVoterBehindTwoCutsResumesWithinASecond` shows that, and is expected to fail.
 
 **Two cuts that share no voter** leave no follower with all its links. The new leader's own writes then resume after 1,117 to 1,128 ms, and the other three voters' within 976.
 The leader's last message, the voters' word to each other and their promises take three trips. The write must then reach the holder behind the new leader's dead link, and its receipt come back, which takes four.

@@ -46,7 +46,8 @@ Values beyond 4 MiB from one node in 8 s go whole, and so do later ones of under
 - if the kernel has no BBR, or does not allow it;
 - until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is [measured](takeover-without-udp-stalls-on-busy-links.md) once it is quiet, and opened again if the link is wide.
 
-`TestLeaderPausesBehindFiveLargeValuesOverTCP` has five of 1 MB and small windows, and is expected to fail.
+`TestLeaderPausesBehindFiveLargeValuesOverTCP` has five of 1 MB and small windows, and is expected to fail. It takes 2.1 s.
+We tried 8 MiB in place of 4. Five or eight such values then took 0.53 s, and nine 2.1 s. So that only moves the limit, and doubles what every voter must keep. It was not kept.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

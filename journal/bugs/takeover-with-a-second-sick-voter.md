@@ -17,7 +17,7 @@ The late voter [now loses its lease](one-late-node-stops-all-writes.md). `TestLe
 
 ## What is still open
 A backup that stops about when it begins to lead costs a second takeover, and the wait for its own lease to end. Each takes under a second, but the two together need not.
-`TestBackupPausesAsItTakesOverFarAway` shows 1.2 s on `wide`, and is expected to fail.
+`TestBackupPausesAsItTakesOverFarAway` shows 1.07 and 1.18 s on `wide`, and is expected to fail.
 
 We moved the backup's pause in steps of 50 ms, with one simulated trial each. Writes resume at most 590 ms after that pause on `kestrel`, 885 on `wide` and 860 on `far`, which is about what any leader's pause costs.
 Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesResumeWithinASecondOfTheBackupPausing` holds the second pause to promise 5.
@@ -27,8 +27,21 @@ Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesR
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
 That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
-In the test, the backup stops 400 ms after the leader, and writes resume at 1,192 ms. Its last renewal takes up to 130 ms to arrive, and that grant lasts 400. Word that it has ended takes 150 more.
+If the backup stops 400 ms after the leader, and writes resume at 1,192 ms. Its last renewal takes up to 130 ms to arrive, and that grant lasts 400. Word that it has ended takes 150 more.
 That is 1,080 ms, however quick the second takeover is.
+
+If it stops after 300 ms, writes resume at 1,066 ms. We traced that. Three voters are left, so the debt of each must end (R5), also that of `sae`, which is 300 ms from the backup.
+`sae` grants its last renewal at 408 ms, for 455, and adds 50 (R1). That ends at 913, and the word takes 150 more to reach `syd`. The second ballot has its promises long before.
+
+**Tried, and not kept.** A voter that misses the leader, or has just taken over, asked its far grantors for less. These are the waits on `wide` in four trials, in ms.
+
+| such a grant's margin | second pause at 200 ms | at 300 | at 400 | reads that were not local after one pause, in two trials |
+|---|---|---|---|---|
+| 140 ms, as it is | 970 to 983 | 1,066 to 1,106 | 1,177 to 1,186 | 0 |
+| 50 | 971 to 982 | 1,015 to 1,026 | 1,181 to 1,190 | 2 |
+| none | 971 to 981 | 1,015 to 1,024 | 1,176 to 1,190 | 5 |
+
+So even a grant with no margin misses the second, and ordinary takeovers then lose leases. We did not trace what holds the last 20 ms. On `far`, where all grantors are equally far, nothing changed.
 
 ## Two relatives, now fixed
 **A pause just after a cut of the backup** took up to 1,052 ms on `far`, in about one trial of four. All backups are equally good there, so jitter reordered the leader's ranking.

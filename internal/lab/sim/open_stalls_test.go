@@ -149,13 +149,45 @@ func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
 }
 
 func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
-	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "wide"}, func(w *World) {
-			c := newTrial(w, 0)
-			backup := c.backup(0)
-			c.leader.Pause()
-			c.After(400*ms, backup.Pause)
-			c.mustResume(c.leader, backup)
+	t.Parallel()
+	for _, later := range []time.Duration{300 * ms, 400 * ms} {
+		t.Run(later.String(), func(t *testing.T) {
+			knownbug.Shows(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
+				scenario(t, Options{Geography: "wide"}, func(w *World) {
+					c := newTrial(w, 0)
+					backup := c.backup(0)
+					c.leader.Pause()
+					c.After(later, backup.Pause)
+					c.mustResume(c.leader, backup)
+				})
+			})
+		})
+	}
+}
+
+// The nodes freeze so often that the leader's silence is excused for as long as can be.
+// The simulator's messages cost no processor time, so this leaves out the wait behind the backlog.
+func TestLeaderPausesWhileOverloadedVotersKeepFreezing(t *testing.T) {
+	takesLong(t)
+	knownbug.Shows(t, "overload-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		playHot(t, overloadOptions("kestrel"), 1, func(c *trial) Figures {
+			const freeze = 200 * ms
+			origin := c.aResponder()
+			stop := c.overload(origin)
+			for i, n := range c.Nodes() {
+				c.After(time.Duration(i)*130*ms, func() { n.Stutter(freeze, 700*ms) })
+			}
+			c.Run(2 * time.Second)
+			leader := c.AwaitLeader()
+			leader.Steady()
+			c.Run(freeze)
+			c.mark()
+			leader.Pause()
+			c.Run(2 * time.Second)
+			stop()
+			f := c.finish(c.Others(leader, origin))
+			c.atMost("resume", f.Resume, time.Second)
+			return f
 		})
 	})
 }
@@ -282,21 +314,42 @@ func TestFarLeaderPausesWhileTwoOtherLinksAreCut(t *testing.T) {
 // One voter has all its links. Writes then make six trips of 150 ms, where any other leader would need seven.
 func TestTheVoterWithAllItsLinksTakesOver(t *testing.T) {
 	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
-		cutOff, whole := c.backup(0), c.backup(3)
-		Between(cutOff, c.backup(1)).Cut(Drop)
-		Between(cutOff, c.backup(2)).Cut(Drop)
-		c.Run(3 * time.Second)
-		c.mark()
-		c.leader.Pause()
-		if next := c.awaitNewLeader(c.leader); next != whole {
-			c.Failf("too slow: %s took over, and not %s", next, whole)
-		}
+		cutOff := c.pauseLeaderBesideTwoCutsAtOneVoter()
 		c.mustResume(c.leader, cutOff)
-		// That voter can still miss promise 5 by a few milliseconds.
+		// This holds only that the seventh trip is saved. The next test holds that voter to promise 5.
 		f := c.finish([]*Node{cutOff})
 		c.atMost("resume behind the cuts", f.Resume, 7*150*ms)
 		return f
 	})
+}
+
+// About one trial in five misses, by under 20 ms.
+func TestTheVoterBehindTwoCutsResumesWithinASecond(t *testing.T) {
+	knownbug.Shows(t, "detour-through-the-paused-leader", "too slow: resume behind the cuts", func(t *testing.T) {
+		for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+			playAll(t, seed, 1, func(seed uint64, trace io.Writer) Result {
+				return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
+					c := newTrial(w, 0)
+					cutOff := c.pauseLeaderBesideTwoCutsAtOneVoter()
+					c.Run(3 * time.Second)
+					c.atMost("resume behind the cuts", c.finish([]*Node{cutOff}).Resume, time.Second)
+				})
+			})
+		}
+	})
+}
+
+func (c *trial) pauseLeaderBesideTwoCutsAtOneVoter() (cutOff *Node) {
+	cutOff, whole := c.backup(0), c.backup(3)
+	Between(cutOff, c.backup(1)).Cut(Drop)
+	Between(cutOff, c.backup(2)).Cut(Drop)
+	c.Run(3 * time.Second)
+	c.mark()
+	c.leader.Pause()
+	if next := c.awaitNewLeader(c.leader); next != whole {
+		c.Failf("too slow: %s took over, and not %s", next, whole)
+	}
+	return cutOff
 }
 
 // The backup is then 600 ms from everyone.
@@ -311,16 +364,6 @@ func TestLeaderPausesBesideAVoterThatHasLongBeenFar(t *testing.T) {
 			scenario(t, Options{Geography: geography}, func(w *World) { pauseLeaderBesideAFarVoter(w, 1, eachWay, 8*time.Second) })
 		})
 	}
-}
-
-func TestAVoterThatIsTooFarForALeaseIsReady(t *testing.T) {
-	scenario(t, Options{Geography: "far"}, func(w *World) {
-		_, others := w.cast()
-		far := others[0]
-		far.Links().Slow(150 * ms)
-		w.Run(5 * time.Second)
-		w.Await("it is ready without a lease", 5*time.Second, func() bool { return far.Status().Ready && !far.Leased() })
-	})
 }
 
 func pauseLeaderBesideAFarVoter(w *World, place int, eachWay, lasting time.Duration) {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // starve lets each node run for about a quarter of the time, in uneven turns.
@@ -43,4 +45,21 @@ func TestAllNodesServeSoonAfterTheyWereAllStarved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each node freezes for up to 500 ms at a time, and a grant has 180 to spare.
+func TestStarvedNodesKeepTheirLeases(t *testing.T) {
+	knownbug.Shows(t, "starved-nodes-hold-no-lease", "too slow: only [0-9] of 10 nodes serve", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
+			c := newTrial(w, 0)
+			c.lighten(100 * ms)
+			serving := 0
+			c.After(9*time.Second, func() { serving = len(where(c.Nodes(), (*Node).Serving)) })
+			c.starve(500*ms, 10*time.Second)
+			c.load.Stop()
+			if serving <= len(c.Nodes())/2 {
+				c.Failf("too slow: only %d of %d nodes serve", serving, len(c.Nodes()))
+			}
+		})
+	})
 }

@@ -18,6 +18,21 @@ func init() {
 		{"excuses/far_holder_has_no_lease", "sim.TestLeaderPausesBesideAVeryFarBackup", timing, []patch{
 			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},
 		}},
+		{"excuses/far_node_is_ready", "sim.TestAVoterThatIsTooFarForALeaseIsReady", noProgress, []patch{
+			{"replica.Replica.isTooFarForALease", `othersAreWell &&`, `false && othersAreWell &&`},
+		}},
+		{"excuses/far_node_needs_the_log", "sim.TestAFarVoterIsNotReadyWhileTheLogDoesNotReachIt", timing, []patch{
+			{"replica.Replica.isTooFarForALease", `r.current()`, `true`},
+		}},
+		{"excuses/far_node_needs_leased_voters", "sim.TestAFarVoterIsNotReadyWhileMostOthersHaveNoLease", timing, []patch{
+			{"replica.Replica.isTooFarForALease", `>= r.chosen.view.Majority()`, `>= 0`},
+		}},
+		{"excuses/late_node_is_not_ready", "sim.TestAVoterThatIsLaterThanDistanceExplainsIsNotReady", timing, []patch{
+			{"leadership.MayOnlySlowTakeovers", `roundTrip <= tripBudget`, `true`},
+		}},
+		{"excuses/near_node_needs_a_lease", "sim.TestAVoterThatIsNearEnoughIsNotReadyWithoutALease", timing, []patch{
+			{"leadership.MayOnlySlowTakeovers", `roundTrip > farthestRegion`, `true`},
+		}},
 		{"excuses/voter_on_detours_foresees", "sim.TestTheVoterWithAllItsLinksTakesOver", timing, []patch{
 			{"leadership.Adviser.Foreseen", `!a.isLost`, `true`},
 		}},
