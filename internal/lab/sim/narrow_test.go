@@ -286,19 +286,34 @@ func overflowTheLinks(t *testing.T, arrange func(Links), silence time.Duration) 
 
 // A real link has one queue for all lanes, so a burst lengthens every round trip of the leader while it lasts.
 func TestABurstOnNarrowLinksMovesNoLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, keepTheLeadThroughABurst)
+}
+
+// Only the first backup tests its links, and an earlier release does not at all. The leader's backlog must suffice.
+func TestABurstMovesNoLeaderThoughNoVoterSaysThatItsLinksAreNarrow(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-		c := newNarrowTrial(w, 70)
-		c.Run(8 * time.Second) // A leader that was handed its turn keeps it for a while anyway.
-		for range 48 {
-			c.leader.send("SET", "burst", strings.Repeat("v", 32<<10))
-		}
-		c.leader.Outbound().Slow(100*ms, wire.ControlLane)
-		c.After(2500*ms, c.leader.Outbound().Mend)
-		c.keepsWriting(c.Nodes(), 4*time.Second, 2*time.Second)
-		if c.leaderChanges() > 0 {
-			c.Failf("too slow: a well placed leader was moved")
-		}
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if report, ok := m.Body.(*wire.Report); ok {
+				report.Flags &^= wire.Narrow
+			}
+			return false, 0
+		})
+		keepTheLeadThroughABurst(w)
 	})
+}
+
+func keepTheLeadThroughABurst(w *World) {
+	c := newNarrowTrial(w, 70)
+	c.Run(8 * time.Second) // A leader that was handed its turn keeps it for a while anyway.
+	for range 48 {
+		c.leader.send("SET", "burst", strings.Repeat("v", 32<<10))
+	}
+	c.leader.Outbound().Slow(100*ms, wire.ControlLane)
+	c.After(2500*ms, c.leader.Outbound().Mend)
+	c.keepsWriting(c.Nodes(), 4*time.Second, 2*time.Second)
+	if c.leaderChanges() > 0 {
+		c.Failf("too slow: a well placed leader was moved")
+	}
 }
 
 // The burst overflows one link, whose lanes stop until the lost packets are sent again. A detour

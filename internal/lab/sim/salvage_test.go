@@ -124,11 +124,22 @@ func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
 // The running majority has overruled a recovery of former voters. The command must not tell the operator
 // to restore that recovery's side, although its era is the younger.
 func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
+	t.Run("proofs", func(t *testing.T) { salvageAnOverruledSide(t, (*World).expectFork) })
+	t.Run("no_proofs", func(t *testing.T) { // No node may then stop, or report a difference.
+		salvageAnOverruledSide(t, func(_ *World, overruled ...*Node) {
+			for _, n := range overruled {
+				withhold(n, is[*wire.Proof])
+			}
+		})
+	})
+}
+
+func salvageAnOverruledSide(t *testing.T, prepare func(w *World, overruled ...*Node)) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		forgetful, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
-		w.expectFork(forgetful, replaced)
+		prepare(w, forgetful, replaced)
 		links.Mend()
 		w.Run(10 * time.Second)
 		w.emptyStopped()

@@ -136,6 +136,11 @@ func TestR21AnOldDiskWithAsManyChangesStopsServing(t *testing.T) {
 
 // The old disk has a true file and waits. The operator overrules that, and then changes its members more often than the cluster has.
 func TestR14ARecoveredOldDiskCostsNoTrueVoterItsData(t *testing.T) {
+	t.Run("proofs", func(t *testing.T) { meetARecoveredOldDisk(t, 0) })
+	t.Run("late_proofs", func(t *testing.T) { meetARecoveredOldDisk(t, 5*time.Second) }) // The true voters hear its side of the story first.
+}
+
+func meetARecoveredOldDisk(t *testing.T, withoutProofs time.Duration) {
 	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
 		first, disk, promoted := outgrowACopy(w)
 		w.expectFork(first)
@@ -153,10 +158,11 @@ func TestR14ARecoveredOldDiskCostsNoTrueVoterItsData(t *testing.T) {
 		first.AddMember(spare).Must()
 		w.Run(time.Second)
 
-		stop := withhold(first, is[*wire.Proof]) // The true voters hear its side of the story first.
+		stop := withhold(first, is[*wire.Proof])
 		w.Links().Mend()
-		w.Run(5 * time.Second)
+		w.Run(withoutProofs)
 		stop()
+		w.Run(5*time.Second - withoutProofs)
 		mustStopForGood(first)
 		for _, n := range promoted {
 			if r := n.get("k"); !strings.Contains(r.Reply, "new") {

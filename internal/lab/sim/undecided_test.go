@@ -99,6 +99,17 @@ func TestR21AtMostOneSideServesAfterTheOldDiskWasReplaced(t *testing.T) {
 	})
 }
 
+// The same with every proof delivered.
+func TestR21BothSidesAwaitAChoiceAfterTheOldDiskWasReplaced(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		heir, promoted := handOverTheOldSide(w)
+		w.Links().Mend()
+		w.Run(6 * time.Second)
+		mustAwaitAChoice(heir, promoted[0], promoted[1])
+		mustGoOnAfterKeep(promoted, []*Node{heir}, "new")
+	})
+}
+
 // The old side shuts the cluster out, and so never stops. The operator keeps the cluster, and forgets to stop the other side.
 func TestR21AKeptSideStopsAgainWhileTheOtherServes(t *testing.T) {
 	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {

@@ -5,12 +5,12 @@ func init() {
 	table = append(table, []mutant{
 		{"stalls/lateness_is_no_distance", "sim.TestALateNodeIsNotOwedInAnIdleCluster", stall, []patch{
 			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
-			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`}, // a second guard
 		}},
+		// Any of these three bars the node, so each has a mutant of its own too. Only together do they stop the writes.
 		{"stalls/late_node_under_load", "sim.TestALateNodeStopsNoWrites/reader", stall, []patch{
 			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
-			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},                       // a second guard
-			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`}, // a second guard
+			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},
+			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
 		}},
 		{"stalls/replaced_voters_come_last", "sim.TestTwoSickVotersDoNotKeepTheLead/their_log_is_lost", stall, []patch{
 			{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`},
@@ -152,9 +152,8 @@ func init() {
 		{"stalls/wider_link_ends_the_excuse_for_losses", "sim.TestABurstExcusesNoLeaderWhoseLinksAreNarrowest", timing, []patch{
 			{"route.Router.Path", `g.isFull(now, load)`, `true`},
 		}},
-		{"stalls/backlog_moves_no_leader", "sim.TestABurstOnNarrowLinksMovesNoLeader", timing, []patch{
+		{"stalls/backlog_moves_no_leader", "sim.TestABurstMovesNoLeaderThoughNoVoterSaysThatItsLinksAreNarrow", timing, []patch{
 			{"replica.Replica.place", `r.hasBacklog()`, `false`},
-			{"replica.Replica.hasProvedItself", `p.is(wire.Narrow)`, `false`}, // a second guard
 		}},
 		{"stalls/shared_deafness_is_excused", "sim.TestReportsOfDeafnessAfterACutCostNoTakeover", timing, []patch{
 			{"leadership.Adviser.isServed", `v.Now < v.DeafAt+calmSpell`, `false`},

@@ -458,8 +458,6 @@ var table = []mutant{
 	}},
 	{"mended/voters_name_one_backup", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
 		{"leadership.Adviser.nextInTurn", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
-		{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`}, // a second guard
-		{"leadership.Adviser.RankBackups", `n.is(wire.Leased)`, `true`},
 	}},
 	{"mended/backup_without_a_lease", "sim.TestBestPlacedBackupWithoutALeaseIsPassedOver", timing, []patch{
 		{"leadership.Adviser.RankBackups", `n.is(wire.Leased)`, `true`},

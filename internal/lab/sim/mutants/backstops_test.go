@@ -1,0 +1,44 @@
+package mutants
+
+// In a scenario, each of these guards is missed only together with others. Such a mutant
+// shows the symptom, and these show that each guard is held by itself.
+func init() {
+	table = append(table, []mutant{
+		{"backstops/hopeless_lag", "replica.TestNoDistanceExcusesAHopelessLag", unitTest, []patch{
+			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
+		}},
+		{"backstops/silent_feed", "replica.TestASilentVoterFeedsNoReader", unitTest, []patch{
+			{"replica.Replica.mayFeedReader", `p.silent || `, ``},
+		}},
+		{"backstops/direct_feed", "replica.TestAReaderPrefersAFeedThatItHearsDirectly", unitTest, []patch{
+			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
+		}},
+		{"backstops/lost_promise", "replica.TestOnlyAProbeThatFollowedAPromiseHasItRepeated", unitTest, []patch{
+			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
+		}},
+		{"backstops/far_leases", "replica.TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves", unitTest, []patch{
+			{"replica.Replica.leaseMargin", `longestStretch-r.farthest()`, `longestStretch`},
+		}},
+		{"backstops/parted_peer_is_answered", "replica.TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay", unitTest, []patch{
+			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
+		}},
+		{"backstops/relay_goes_round", "route.TestNoDetourUsesALinkThatItsRelayGoesRound", unitTest, []patch{
+			{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},
+		}},
+		{"backstops/relay_complains", "route.TestADegradedLinkIsLeftForAVoterThatDoesNotComplain", unitTest, []patch{
+			{"route.Node.isDoubtfulWayTo", `to.isKnownBad()`, `false`},
+		}},
+		{"backstops/same_way_back", "route.TestALeaderAnswersAComplaintByTheWayThatItCame", unitTest, []patch{
+			{"route.Router.pickWay", `leads &&`, `false &&`},
+		}},
+		{"backstops/log_is_no_sign_of_life", "route.TestOverDatagramsTheLogIsNoSignOfLife", unitTest, []patch{
+			{"route.life.hear", `&& hasDatagrams`, `&& false`},
+		}},
+		{"backstops/turn_goes_down", "leadership.TestTheTurnGoesOnDownTheRanking", unitTest, []patch{
+			{"leadership.succession.Candidates", `backups[i+1:], backups[:max(i, 0)]`, `backups[:max(i, 0)], backups[i+1:]`},
+		}},
+		{"backstops/ballot_needs_progress", "leadership.TestABallotIsSettledByItsProgressAndNotItsAge", unitTest, []patch{
+			{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt+settledBallot`, `v.Now < a.ballotAt+settledBallot`},
+		}},
+	}...)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/policy/leadership"
+	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Other guards hide each of these rules from the simulator's scenarios.
+
+// beside returns a replica that has the given round trip to each of two voters, a and b. The first leads.
+func beside(roundTrip time.Duration) (r *Replica, a, b *peer) {
+	voter := func(name wire.NodeID) *peer {
+		p := &peer{Peer: wire.Peer{Node: name}, member: wire.Member{Node: name, Region: string(name), Voter: true}}
+		p.survey.Links = []wire.Link{{To: "self", RoundTrip: roundTrip}}
+		return p
+	}
+	a, b = voter("a"), voter("b")
+	r = &Replica{awake: time.Hour, self: &peer{Peer: wire.Peer{Node: "self"}}, peers: []*peer{a, b}, adviser: &leadership.Adviser{}}
+	r.byName = map[wire.NodeID]*peer{"self": r.self, "a": a, "b": b}
+	r.lead.Leader = a.Peer
+	r.life.reach = maxExtraRoundTrip + roundTrip
+	return r, a, b
+}
+
+// The peer is near this node, so only its lag can show that its link from the leader is sick.
+func TestNoDistanceExcusesAHopelessLag(t *testing.T) {
+	r, leader, p := beside(60 * time.Millisecond)
+	p.survey.Links = append(p.survey.Links, wire.Link{To: leader.Node, RoundTrip: 4 * time.Second})
+	for lag, isLate := range map[time.Duration]bool{900 * time.Millisecond: false, 1100 * time.Millisecond: true} {
+		if p.lag = lag; r.lags(p) != isLate {
+			t.Errorf("a lag of %v is late: %v", lag, !isLate)
+		}
+	}
+}
+
+func TestASilentVoterFeedsNoReader(t *testing.T) {
+	r, a, b := beside(60 * time.Millisecond)
+	if a.silent = true; r.mayFeedReader(a) || !r.mayFeedReader(b) {
+		t.Errorf("the silent voter may feed: %v; the other: %v", r.mayFeedReader(a), r.mayFeedReader(b))
+	}
+}
+
+func TestAReaderPrefersAFeedThatItHearsDirectly(t *testing.T) {
+	r, leader, other := beside(60 * time.Millisecond)
+	if r.compareFeeds(leader, leader, other) >= 0 {
+		t.Fatal("the leader is not the better feed to begin with")
+	}
+	r.self.evidence.Restate(wire.Report{Silent: []wire.NodeID{leader.Node}})
+	if r.compareFeeds(leader, leader, other) <= 0 {
+		t.Error("a feed behind a detour is as good")
+	}
+}
+
+func TestOnlyAProbeThatFollowedAPromiseHasItRepeated(t *testing.T) {
+	for probeAt, isRepeated := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		k := takeover{promisedAt: 2 * time.Second, repeatAt: time.Hour}
+		if k.unpromised(probeAt); (k.repeatAt == 0) != isRepeated {
+			t.Errorf("after a probe at %v, the promise is repeated at %v", probeAt, k.repeatAt)
+		}
+	}
+}
+
+func TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves(t *testing.T) {
+	const ms = time.Millisecond
+	for roundTrip, want := range map[time.Duration]time.Duration{20 * ms: 280 * ms, 260 * ms: 40 * ms, 400 * ms: 0} {
+		r, _, _ := beside(roundTrip)
+		r.pressure.wideUntil = r.awake + time.Second
+		if got := r.leaseMargin(); got != want {
+			t.Errorf("at a round trip of %v they are %v longer, and not %v", roundTrip, got, want)
+		}
+	}
+}
+
+func TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay(t *testing.T) {
+	for apart, want := range map[*recovery.Apart]int{nil: 0, {}: 1} {
+		r, from, relay := beside(60 * time.Millisecond)
+		from.apart = apart
+		r.answerDetour(from, &wire.Message{From: from.Peer, Via: relay.Node, Body: &wire.Report{}})
+		if got := r.out.Messages; len(got) != want || want > 0 && (got[0].To != from.Node || got[0].Via != relay.Node) {
+			t.Errorf("with apart %v, it sent %+v", apart, got)
+		}
+	}
+}
