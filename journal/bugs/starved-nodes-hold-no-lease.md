@@ -4,7 +4,7 @@ Status: open.
 
 Found by [a test of the core](../runs/testing-core.md#the-node-that-was-not-ready-for-six-minutes), on real processes.
 
-**How it showed.** Ten nodes and five edges had two cores. No node was ready for six minutes, so reads went through the log. Some nodes warned wrongly that UDP was blocked. No answer was wrong.
+**How it showed.** Ten nodes and five edges had two cores. One node was not ready for six minutes, and in a repeat none was, so reads went through the log. Some nodes warned wrongly that UDP was blocked. No answer was wrong.
 
 **Cause.** A grant has 180 ms to spare when it arrives. If its holder or its grantors freeze for longer, it lapses, and a holder whose receipts are late is not renewed (R10).
 [All serve again within 3 s](probation-outlasts-a-shared-starvation.md) of the starvation's end.

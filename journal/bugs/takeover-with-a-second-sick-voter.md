@@ -27,7 +27,7 @@ Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesR
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
 That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
-If the backup stops 400 ms after the leader, and writes resume at 1,192 ms. Its last renewal takes up to 130 ms to arrive, and that grant lasts 400. Word that it has ended takes 150 more.
+If the backup stops 400 ms after the leader, writes resume at 1,192 ms. Its last renewal takes up to 130 ms to arrive, and that grant lasts 400. Word that it has ended takes 150 more.
 That is 1,080 ms, however quick the second takeover is.
 
 If it stops after 300 ms, writes resume at 1,066 ms. We traced that. Three voters are left, so the debt of each must end (R5), also that of `sae`, which is 300 ms from the backup.
