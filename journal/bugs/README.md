@@ -26,7 +26,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
-- [A long pipeline outlasts its client's time-out](long-pipeline-outlasts-its-client.md)
+- [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
 - [A queued read shows a key beside a value from after its deadline](queued-read-mixes-two-times.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
 - [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)

@@ -1,13 +1,18 @@
-# A long pipeline outlasts its client's time-out
+# A long pipeline outlasts its client's time-out, and runs again
 
-Status: open.
+Status: partly fixed.
 
-Found by a reading of the edge's deadlines, by someone who did not write them. It was seen on real processes with replies of 5 MB on slow links, and with scans against a fake node.
+Found by a test of the edge on real processes, by someone who did not write it.
 
-**How it shows.** go-redis sends an edge a pipeline with writes, which has 64 commands or 1 MiB, and takes over 5 s: it has scans, or its link is slow. The client times out and sends all of it again. The writes apply twice, and what its pops took is lost.
+**How it showed.** With no fault and no setting, go-redis sent an edge one pipeline that took over 5 s: 20,000 scripts, 80,000 `ZADD`s, 600,000 `INCR`s, or an `INCR` and 70 scans. It ran up to four times, and sometimes with no error.
 
-**Cause.** A long pipeline gets its time afresh with each reply, and go-redis has one time-out for all the replies.
+**Cause.** A long pipeline gets its time afresh with each reply. go-redis has one time-out for all the replies, and then sends everything again.
 
-**What was considered.** The edge could end such a pipeline at its library's default time-out, as it does [one that waits for memory](cramped-edge-makes-go-redis-repeat-writes.md). But it cannot see a client's real time-out. Every bulk load of over 5 s would then fail, whatever its settings. That was not built.
+**Fix.** The edge cannot see a client's time-out, so to end such pipelines after 5 s would break every patient bulk load. It recognises the second copy instead. It keeps the first bytes of a pipeline that writes and has lasted 2.5 s. If that client hangs up before the end, a pipeline of the same user that begins alike is not run, and gets an `UNKNOWN` that is not retried: see `edge/resends.go`. Each of the four now runs once.
 
-**Test.** `edge.TestALongPipelineIsAnsweredBeforeItsClientRepeatsIt` is expected to fail.
+**Tests.** `edge.TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun` and `TestAPipelineLikeOneWhoseClientIsPatientRuns` have mutants. The simulator does not run this.
+
+**Cost.** For 3 s after such a hang-up, another pipeline that begins with the same 512 bytes to 2 KiB gets that error too, and its connection ends.
+
+**What is left.** A copy still runs if it goes to another edge, comes over 3 s later, or is under 512 bytes. So does one whose first copy was sent so slowly that the edge had answered all it had, and took the rest for a new pipeline. What the first copy popped [is lost](pop-in-doubt-loses-its-element.md) either way.
+`TestAPipelineThatIsSentAgainToAnotherEdgeDoesNotRun` is expected to fail.

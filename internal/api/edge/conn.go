@@ -82,6 +82,7 @@ type conn struct {
 
 	blockedBy *request // an untagged pop that is not over
 	pipeline  pipeline
+	resends   resends
 
 	overflow overflow
 	vouchers voucher.Book[tokenScope]
@@ -125,6 +126,7 @@ func (c *conn) run(ctx context.Context) {
 	go c.killWhenOverdue(patience)
 	c.mu.Lock()
 	c.ending = true
+	c.leaveStraggler()
 	c.await(func() bool { return c.pending == 0 })
 	if words := c.lastWords(); words != "" && c.Alive() {
 		c.out.add([]byte(words))
@@ -258,6 +260,7 @@ func (c *conn) leave() departure {
 		c.order.Advance()
 	}
 	c.lane.publish()
+	c.noteStragglersEnd()
 	d := departure{lines: c.unflushed, isLast: c.pending == 0}
 	d.isCalm = c.edge.readsAway.Load() < fewReads
 	unqueued := c.unqueued

@@ -8,6 +8,7 @@
 //	receive.go   reading its commands
 //	backlog.go   when those arrived that it had no time to read
 //	patience.go  answering a pipeline before its client sends it again
+//	resends.go   not running one that it has sent again all the same
 //	route.go     what each command is
 //	take.go      where it goes
 //	once.go      the number or token, and the tick, of each write
@@ -92,14 +93,15 @@ type Options struct {
 
 // An Edge serves applications' connections.
 type Edge struct {
-	options   Options
-	upstreams *upstreams
-	memory    budget
-	courier   *notify.Courier
-	strangers *lobby.Lobby // the connections that have never logged in
-	keyRoom   atomic.Int64 // see feedKeys
-	unmarked  atomic.Int64 // the bytes that all feeds hold
-	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
+	options    Options
+	upstreams  *upstreams
+	memory     budget
+	stragglers stragglers
+	courier    *notify.Courier
+	strangers  *lobby.Lobby // the connections that have never logged in
+	keyRoom    atomic.Int64 // see feedKeys
+	unmarked   atomic.Int64 // the bytes that all feeds hold
+	readsAway  atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}

@@ -36,6 +36,10 @@ type harness struct {
 func start(t *testing.T, o Options) *harness {
 	cluster := fakeserver.Start(t, "a", "a")
 	cluster.Tick.Store(firstTick)
+	return startAt(t, cluster, o)
+}
+
+func startAt(t *testing.T, cluster *fakeserver.Cluster, o Options) *harness {
 	o.Nodes = cluster.Addrs()
 	port, err := tcp.ListenForClients("127.0.0.1:0")
 	check(t, err)

@@ -36,6 +36,7 @@ func (c *conn) noteFreshInput() {
 	if c.order.Idle() {
 		c.pipeline = pipeline{beganAt: c.inputAt}
 		c.lane.relay.ForgetCutOffs()
+		c.noteHead(c.in.unused())
 	}
 }
 

@@ -181,7 +181,7 @@ func (g guest) Receive() bool {
 	if !g.mu.TryLock() {
 		return false
 	}
-	if !g.isOrdinary() || !g.read() || !g.takeQuickly() {
+	if !g.isOrdinary() || !g.read() || !g.isTaking() || !g.takeQuickly() {
 		g.mu.Unlock() // The receiver sends what has been taken.
 		return false
 	}

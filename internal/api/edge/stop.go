@@ -95,6 +95,8 @@ func (c *conn) stopBetweenPipelines() {
 // lastWords returns what follows the connection's last reply, to keep a client whose pipeline is cut from resending it.
 func (c *conn) lastWords() string {
 	switch {
+	case c.resends.isResend:
+		return resp.Resent
 	case c.overflow.hasHappened.Load():
 		return c.parting.library.Overflow()
 	case c.parting.lull.IsSending() && c.parting.library.MayReadLast():

@@ -125,6 +125,11 @@ func (l *Library) Farewell() string {
 	return ""
 }
 
+// Resent stands for all the replies to a pipeline that a client which MayTimeOut has sent again. Its second line works as cutShort does.
+const Resent = "-" + resent + resent
+
+const resent = "UNKNOWN the pipeline timed out, and may have run in part: raise the client's time-out\r\n"
+
 // Overflow returns the last bytes of a connection whose pipeline was too large, and has been discarded from some command on.
 // They stand for the replies to those commands. A library that would read on after an error, and then resend, also gets cutShort.
 func (l *Library) Overflow() string {

@@ -75,5 +75,14 @@ func init() {
 		{"relay/a_vanished_client_starts_no_write", "relay.TestOnlyTheWritesThatANodeMayHaveOutliveTheirClient", unitTest, []patch{
 			{"relay.Relay.RefuseUnsent", `!r.mayTakeEffect(i)`, `false`},
 		}},
+		{"resends/a_resend_does_not_run", "edge.TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun", unitTest, []patch{
+			{"edge.conn.noteHead", `c.edge.stragglers.hasAbandoned(c.hello.User, r.head)`, `false`},
+		}},
+		{"resends/only_a_hang_up_counts", "edge.TestAPipelineLikeOneWhoseClientIsPatientRuns", unitTest, []patch{
+			{"edge.stragglers.hasAbandoned", `s.hasEnded.Load()`, `true`},
+		}},
+		{"resends/a_finished_pipeline_is_forgotten", "edge.TestAPipelineLikeOneWhoseClientIsPatientRuns", unitTest, []patch{
+			{"edge.conn.noteStragglersEnd", `c.forgetStraggler()`, `_ = c`},
+		}},
 	}...)
 }

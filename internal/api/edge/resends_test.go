@@ -1,0 +1,70 @@
+package edge
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// A slowPipeline has a write, and then a pop that waits until it is let go.
+type slowPipeline struct {
+	*harness
+	first  *application
+	writes atomic.Int32
+	letGo  func()
+}
+
+var slowScript = "SET " + strings.Repeat("k", minHead) + " 1; BLPOP none 0"
+
+func startSlowPipeline(t *testing.T) *slowPipeline {
+	p := &slowPipeline{harness: start(t, Options{})}
+	var isLetGo atomic.Bool
+	p.letGo = func() { isLetGo.Store(true) }
+	p.hook(func(args []string, run func() string) string {
+		switch {
+		case slices.Contains(args, "other"):
+			p.writes.Add(1)
+		case isLetGo.Load() && args[0] == "AWAITKEYS":
+			return ":1\r\n"
+		case isLetGo.Load() && slices.Contains(args, "BLPOP"):
+			return "+element\r\n"
+		}
+		return agreeToAll(args, run)
+	})
+	p.first = p.dialAs("go-redis")
+	p.first.say(slowScript).expect("+OK")
+	p.eventually("it is a straggler", func() bool { return p.stragglers.count.Load() == 1 })
+	return p
+}
+
+func TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun(t *testing.T) {
+	t.Parallel()
+	p := startSlowPipeline(t)
+	again := p.dialAs("go-redis")
+	check(t, p.first.Close())
+	p.eventually("the hang-up has arrived", func() bool {
+		return p.stragglers.hasAbandoned("", []byte("*3\r\n$3\r\nSET"))
+	})
+	again.say(slowScript+"; SET other 1").expect("-UNKNOWN", "UNKNOWN")
+	if _, err := again.in.ReadByte(); err != io.EOF || p.writes.Load() > 0 {
+		t.Errorf("it ends with %v, and %d writes have run", err, p.writes.Load())
+	}
+	p.dialAs("go-redis").say("SET " + strings.Repeat("j", minHead) + " 1").expect("+OK")
+	p.dialAs("ioredis").say(slowScript).expect("+OK")
+	p.eventually("it is forgotten", func() bool { return p.stragglers.count.Load() == 0 })
+}
+
+func TestAPipelineLikeOneWhoseClientIsPatientRuns(t *testing.T) {
+	t.Parallel()
+	p := startSlowPipeline(t)
+	p.dialAs("go-redis").say(strings.TrimSuffix(slowScript, "; BLPOP none 0")).expect("+OK")
+	p.count(func(c *conn) bool { c.pipeline.beganAt = c.pipeline.beganAt.Add(-time.Minute); return true })
+	p.letGo()
+	p.first.expect("+element")
+	check(t, p.first.Close())
+	p.eventually("its connection has ended", func() bool { return p.count(func(*conn) bool { return true }) == 1 })
+	p.dialAs("go-redis").say(slowScript).expect("+OK", "+element")
+}
