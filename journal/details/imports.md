@@ -7,7 +7,7 @@ The end of the file's name gives the format, in any letter case. `--format tsv|c
 
 | name | each line | rules |
 |---|---|---|
-| `.csv` | `ban:42,cheating` | RFC 4180. Backslashes stand for themselves. Empty further columns are skipped. CRLF inside quotes becomes LF. |
+| `.csv` | `ban:42,cheating` | RFC 4180. Backslashes stand for themselves. Empty further columns are skipped. Line ends inside quotes stay as they are. |
 | `.jsonl` | `{"key": "ban:42", "value": "cheating"}` | Each is a string, or a number, which is stored with its digits as written. Any other field or type is refused. |
 | any other | the key, a tab and the value | `\t`, `\n`, `\r` and `\\` stand for a tab, a newline, a carriage return and a backslash, and `\xHH` for any byte. A key's last line wins. |
 

@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 )
 
 // A csvDecoder reads RFC 4180. It skips the empty rows and columns that spreadsheets leave.
@@ -12,17 +14,46 @@ type csvDecoder struct {
 	lines      *lines
 	rows       *csv.Reader
 	key, value []byte // scratch
+
+	crlfLines []int // those read for this row that end with CRLF, which the library turns into LF even within quotes
 }
 
 func newCSVDecoder(l *lines) *csvDecoder {
-	rows := csv.NewReader(l)
-	rows.FieldsPerRecord = -1
-	rows.ReuseRecord = true
-	return &csvDecoder{lines: l, rows: rows}
+	d := &csvDecoder{lines: l}
+	d.rows = csv.NewReader(d)
+	d.rows.FieldsPerRecord = -1
+	d.rows.ReuseRecord = true
+	return d
+}
+
+// Read is for the library.
+func (d *csvDecoder) Read(b []byte) (int, error) {
+	before := d.lines.number
+	n, err := d.lines.Read(b)
+	if d.lines.number > before && bytes.HasSuffix(d.lines.last, []byte("\r\n")) {
+		d.crlfLines = append(d.crlfLines, int(d.lines.number))
+	}
+	return n, err
+}
+
+// appendField appends a field of the last row, with its line ends as they were written.
+func (d *csvDecoder) appendField(dst []byte, row []string, index int) []byte {
+	rest := row[index]
+	for line, _ := d.rows.FieldPos(index); ; line++ {
+		part, after, hasEnd := strings.Cut(rest, "\n")
+		if dst = append(dst, part...); !hasEnd {
+			return dst
+		}
+		if _, isCRLF := slices.BinarySearch(d.crlfLines, line); isCRLF {
+			dst = append(dst, '\r')
+		}
+		dst, rest = append(dst, '\n'), after
+	}
 }
 
 func (d *csvDecoder) decode(rec *record) error {
 	for {
+		d.crlfLines = d.crlfLines[:0]
 		row, err := d.rows.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			rec.line = int64(bad.StartLine)
@@ -45,8 +76,8 @@ func (d *csvDecoder) decode(rec *record) error {
 		if len(row) == 1 || columns > 2 {
 			return explainColumns(d.lines.last, columns, CSV)
 		}
-		d.key = append(d.key[:0], row[0]...)
-		d.value = append(d.value[:0], row[1]...)
+		d.key = d.appendField(d.key[:0], row, 0)
+		d.value = d.appendField(d.value[:0], row, 1)
 		rec.key = d.key
 		rec.value = d.value
 		rec.bareKey = d.ifBare(0, d.key)

@@ -126,6 +126,8 @@ func (r *records) next(rec *record) error {
 		err = fmt.Errorf("a key may have %d bytes and a value %d, and these have %d and %d", kv.MaxKeySize, kv.MaxValueSize, len(rec.key), len(rec.value))
 	case string(rec.key) == kv.StreamKey:
 		err = errStream
+	case kv.IsPageKey(rec.key):
+		err = fmt.Errorf("keys that begin with %q are reserved", kv.PagePrefix)
 	}
 	return atLine(rec.line, err)
 }
