@@ -106,6 +106,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A reader that the cluster file puts in a distant region stayed without a lease](reader-in-the-wrong-region.md)
 - [`perch member remove` succeeded before the voters had saved the removal](remove-returns-before-it-is-saved.md)
 - [A restore could take an emptied member, if the new file gave it another name](renamed-node-ignores-callers.md)
+- [After an interrupted `perch init`, its repeat said that nothing was left to do](repeated-init-hides-a-low-level.md)
 - [A repeated `perch member add` never ended, and gave a false reason](repeated-member-add-waits-for-ever.md)
 - [An interrupted `perch member remove` never succeeded when repeated](repeated-removal-never-succeeds.md)
 - [Commands advised `perch init` while the nodes with data were down](empty-node-brings-advice-to-init.md)
@@ -415,6 +416,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A backup of all folders took an old side's data](backup-of-folders-takes-the-old-side.md)
 - [A backup from folders did not say that it might lack acknowledged writes](backup-of-too-few-folders-is-silent.md)
 - [A crafted input passed for the one that an import had begun](crafted-import-passes-for-unchanged.md)
+- [A CSV import dropped carriage returns, and reported success](csv-import-drops-carriage-returns.md)
 - [A decimal comma made a size ten times larger](decimal-comma-makes-a-size-ten-times-larger.md)
 - [An empty file passed for the only full backup](emptied-backup-object-raises-no-alert.md)
 - [An import that failed destroyed the collection that Perch had](failed-import-destroys-what-perch-had.md)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -28,6 +29,7 @@ func TestFoundingID(t *testing.T) {
 		fmt.Sprint(id, " <nil>"): {empty, begun, begun},
 		"already exists":         {down, empty, used},
 		"needs no repeat":        {used},
+		"run perch upgrade":      {{ClusterID: id, Started: true, Name: "a", Members: ours.Members, Build: version.Range{Newest: 2}}},
 		"has its log":            {{ClusterID: charter{}.id(0), Started: true}},
 		"must be running":        {empty, empty, down},
 		"divided":                {begun, {ClusterID: ours.id(2 << 32)}, empty},

@@ -63,7 +63,7 @@ func (s *Survey) foundingID(want charter) (uint64, error) {
 	for _, n := range s.Nodes {
 		if n.Started && want.isNamedBy(n.ClusterID) {
 			return 0, fmt.Errorf("cluster %s already exists: an earlier run of this same command formed it, and needs no repeat. "+
-				"This run changed nothing, so any later writes are still there. An empty node rejoins by itself: see perch status", s.Cluster)
+				"This run changed nothing, so any later writes are still there. An empty node rejoins by itself: see perch status%s", s.Cluster, s.levelAdvice())
 		}
 		if n.Started {
 			return 0, fmt.Errorf("cluster %s already exists: %s has its log. An empty node rejoins by itself, and a new one needs perch member add", s.Cluster, n.Name)
@@ -87,6 +87,15 @@ func (s *Survey) foundingID(want charter) (uint64, error) {
 		id = n.ClusterID
 	}
 	return id, nil
+}
+
+// levelAdvice is for a repeat of a run that may have ended before it raised the level. The repeat must not do
+// that itself, since the run may have been an earlier release's, to which the operator can still go back.
+func (s *Survey) levelAdvice() string {
+	if s.builds().newest <= s.Level {
+		return ""
+	}
+	return fmt.Sprintf("\nOne step is left: the cluster is at feature level %d, and lacks later fixes. Unless you may go back to an earlier release, run perch upgrade", s.Level)
 }
 
 // silent lists the nodes that did not answer, each with the reason.
