@@ -12,6 +12,7 @@ All of it but the part for caches applies from feature level 1. The code is in `
 - From level 2, a `WATCH` does the same. So does a read between two writes whose node has not foreseen the key, by being [deferred](deferred-commands.md).
 - On [full disks](bugs/full-disks-refuse-reads-of-expired-keys.md), such a read marks its keys and moves the clock, but ends none.
 - The [reads in a connection's queue](bugs/expiring-keys-stall-a-connections-reads.md) end their keys together, and [those of a hot key](bugs/hot-keys-expiry-refuses-reads.md) share one entry.
+- A [read or scan that has waited](bugs/queued-read-mixes-two-times.md) also goes by the clock of the state that it shows. A [watched key that stops a transaction](bugs/watched-key-outlives-the-exec-that-it-stopped.md) is ended before the reply.
 - A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
 
 ## Options
@@ -33,6 +34,6 @@ Those are the best of 24 short runs on a busy machine, so they are rough. They l
 
 ## What remains
 - `DBSIZE` counts a key until it is ended, as in Redis.
-- A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile. A read also goes by [any time that its connection was told](bugs/queued-read-shows-a-key-past-its-deadline.md) before it started. [A write is dated again](bugs/queued-write-sees-a-key-past-its-deadline.md) when it leaves for the log.
+- A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile, if nothing has been written since. A read also goes by [any time that its connection was told](bugs/queued-read-shows-a-key-past-its-deadline.md) before it started. [A write is dated again](bugs/queued-write-sees-a-key-past-its-deadline.md) when it leaves for the log.
 - Below feature level 2, a read between two writes of one pipeline [can show an overdue key](bugs/pipelined-read-shows-an-overdue-key.md).
 - A node whose time is in doubt ends keys by the state's clock alone, and [refuses those that seem overdue](bugs/woken-node-revives-expired-keys.md).

@@ -68,6 +68,7 @@ type Outcome struct {
 	Reply []byte
 
 	Deferred []Deferred
+	Sequels  []Sequel
 
 	room *[]machine.Mutation // that Changes came from
 }
@@ -76,6 +77,12 @@ type Outcome struct {
 type Deferred struct {
 	machine.Deferral
 	Command int
+}
+
+// A Sequel is that of one of a slot's commands: see machine.Result. Its caller has had no answer.
+type Sequel struct {
+	Read, Reply []byte
+	Command     int
 }
 
 // A Host gives an Applier its goroutine. Any goroutine may call these functions, and none may wait.

@@ -91,6 +91,9 @@ func (r *runner) execute(s *Slot, mayBlock bool) (work int, more bool) {
 	if result.Deferral != nil {
 		s.Deferred = append(s.Deferred, Deferred{*result.Deferral, r.command})
 		s.Reply = result.Reply
+	} else if result.Sequel != nil {
+		s.Sequels = append(s.Sequels, Sequel{result.Sequel, result.Reply, r.command})
+		s.Reply = result.Reply
 	} else if s.Callers != nil {
 		r.answer(s, &result)
 	}

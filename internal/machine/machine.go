@@ -99,6 +99,10 @@ type Result struct {
 	// Deferral is nil if the command has run.
 	Deferral *Deferral
 
+	// Sequel, unless nil, is a read that the origin must put through the log before it gives the Reply.
+	// It makes every node agree with what that reply implies. Only the origin learns of it.
+	Sequel []byte
+
 	// More says that the Op has another command.
 	More bool
 }

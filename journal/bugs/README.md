@@ -27,11 +27,9 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
-- [A queued read shows a key beside a value from after its deadline](queued-read-mixes-two-times.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
 - [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
-- [A watched key is shown after its deadline has stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
 - [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
@@ -205,6 +203,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old proof against a peer's clock can make a good clock count as bad](old-proof-blames-a-good-clock.md)
 - [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
+- [A queued read showed a key beside a value from after its deadline](queued-read-mixes-two-times.md)
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [A read-only script saw a key past its own TIME](read-only-script-sees-a-key-past-its-own-time.md)
@@ -216,6 +215,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
 - [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
+- [A watched key was shown after its deadline had stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
 - [Nodes that woke from a pause showed and revived expired keys](woken-node-revives-expired-keys.md)
 - [A minority of wrong clocks could end keys early](wrong-minority-ends-keys.md)
 

@@ -1,13 +1,24 @@
-# A queued read shows a key beside a value from after its deadline
+# A queued read showed a key beside a value from after its deadline
 
-Status: open.
+Status: fixed.
 
-Found by a reading of the code, by someone who did not write it. It was reproduced in a test of the server, and not on real processes.
+Found by a reading of the code, by someone who did not write it. It was reproduced in the simulator and in a test of the server, and not on real processes.
 
-**How it shows.** `MGET k other` waits behind another read of its connection. Meanwhile `k` falls due, and another client then sets `other`. The reply has both values, which never existed together.
+**How it showed.** `MGET k other` waits behind another read of its connection. Meanwhile `k` falls due, and another client then sets `other`. The reply had both values, which never existed together. So had `GET other` and then `GET k`.
+`KEYS` and `SCAN` made the same mistake: they listed `k` beside a key that was created after its deadline.
 
-**Cause.** A queued read judges deadlines by its arrival, but reads the state of its turn: see `needsTheLogsWord`.
+**Cause.** Each judged deadlines by its arrival, but read the state of its turn.
 
-**What was considered.** Neither was built. Going by the state's clock takes one line, but any write moves that, so [the queue would stall again](expiring-keys-stall-a-connections-reads.md). A fix must also end together the keys that fall due while their reads wait.
+**Fix.**
+- A queued read also goes by the state's clock. If that has passed one of its keys, the read has *lapsed*, and goes through the log. All the reads behind it go with it: see `sequence/lapsed.go`.
+- A scan takes the saved clock from the same iterator as its keys, and leaves out those that it has passed. No write can bring them back, so the scan need not start again, which might never end. It has the log end them before it replies.
 
-**Test.** `server.TestAQueuedReadShowsNoKeyBesideAValueFromAfterItsDeadline` is expected to fail.
+The clock for reads on full disks, and the time of a connection's last write, were special cases of this, and are gone. No logged command has changed.
+
+**What failed.** The state's clock alone [stalls the queue again](expiring-keys-stall-a-connections-reads.md): 100 simulated reads took 3.5 s, and now take under 0.3.
+To end the lapsed keys together was not built. Others lapse during that trip, so the queue would still move only as far as the next of them.
+
+**Tests.** `sim.TestAQueuedReadShowsNoKeyBesideAValueFromAfterItsDeadline`, `TestReadsThatLapseInAQueueTravelTogether` and `TestAScanShowsNoKeyBesideOneFromAfterItsDeadline`, and those in `server/lapsed_test.go`. The mutants are `lapsed/*`.
+The simulator's connections now judge queued reads by their arrival, as the server does.
+
+**Cost.** A connection that reads many keys as they expire sends some of its other reads through the log too, up to 8,192 at a time, of which 48 may be large. A scan that leaves out such a key takes one more write's time.

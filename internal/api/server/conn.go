@@ -104,6 +104,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, lender: poll.LenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
+	c.order.MayBeLarge = (*pending).mayHaveLargeReply
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
 	c.reader.init(&s.options, ownRoom)

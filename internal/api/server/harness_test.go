@@ -235,6 +235,11 @@ func (n *node) carryOut(c call) {
 	n.slot++
 	result, changes := op.Apply(n.slot, true, nil)
 	n.state.Apply(changes)
+	if result.Sequel != nil {
+		n.slot++
+		_, changes = n.machine.Parse(result.Sequel).Apply(n.slot, true, nil)
+		n.state.Apply(changes)
+	}
 	n.machine.Chores(wire.Time{Mono: 1})
 	c.done(result.Reply, nil)
 }

@@ -73,6 +73,7 @@ func (p *pending) Answer() bool {
 		if p.cold {
 			p.conn.fetch(p)
 		}
+		p.HasLapsed = p.metLapsedKey
 		return false
 	}
 	if p.watches != nil { // an EXEC that could not be encoded

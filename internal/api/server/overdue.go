@@ -14,6 +14,7 @@ import (
 //   - Reads of a hot key would each take a slot meanwhile. So they all wait for one ending, and then start again.
 //   - Among many keys with lifetimes, a queue's next such read would come before the last was answered. So a queued
 //     read has its keys ended from its arrival on, and goes by the time of that, unless its connection is told a later one.
+//   - If the state has passed a deadline since then, the read has lapsed: see package sequence.
 
 const (
 	// A user's reads end at most maxEndings keys at a time in this way. The leader's chore is quicker for more.
@@ -72,11 +73,19 @@ func (c *conn) endOverdueKeys(p *pending) {
 // answerPending is answer, but has a read go by the time of its arrival.
 func (c *conn) answerPending(p *pending) bool {
 	if p.arrivalTime != 0 {
-		p.arrivalTime = max(p.arrivalTime, c.writtenAt, c.told.since(p))
+		p.arrivalTime = max(p.arrivalTime, c.told.since(p))
 	}
 	c.readsAsOf = p.arrivalTime
 	defer func() { c.readsAsOf = 0 }()
 	return c.answer(&p.request)
+}
+
+// mayHaveLargeReply is the sequence.Queue's MayBeLarge.
+func (p *pending) mayHaveLargeReply() bool {
+	if p.command == nil { // TIME
+		return false
+	}
+	return p.command.RunsScript(p.args) || !kv.HoldsLittle(p.conn.server.options.State, p.keys, p.hashes, smallReply)
 }
 
 // A toldTime is the last moment at which a queued command may have told its client the time.
@@ -93,7 +102,7 @@ func (t toldTime) since(p *pending) int64 {
 	return t.time
 }
 
-// noteToldTime follows the reply to a queued command. A script that writes is told the state's time, which writtenAt covers.
+// noteToldTime follows the reply to a queued command. A script that writes is told the state's time, by which every read goes.
 func (c *conn) noteToldTime(p *pending) {
 	isScript := p.is(kv.Read) && p.command.RunsScript(p.args)
 	if p.isTime() || isScript || p.locals != nil {

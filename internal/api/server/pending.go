@@ -14,7 +14,6 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -58,9 +57,6 @@ type backlog struct {
 
 	barrierRead *barrierRead // nil unless one is running
 	queuedPops  []*pending   // see atFront
-
-	// writtenAt is the state's time after the last write. No later read may go by an earlier one.
-	writtenAt int64
 
 	readsAsOf int64 // see answerPending
 	told      toldTime
@@ -269,9 +265,6 @@ func (c *conn) discard(p *pending) {
 	if p.mayBlock {
 		c.blocking--
 	}
-	if p.is(kv.Write) {
-		c.writtenAt = c.server.options.Machine.TimeAt(wire.Time{})
-	}
 	if !p.tagged {
 		c.noteToldTime(p)
 		c.lull.Answer()
@@ -344,7 +337,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		return
 	}
 	command = c.redate(p, p.meter(command))
-	waited := c.now().Mono - p.arrived
+	waited := c.waitOf(p)
 	if waited > limit-timeToRun {
 		p.done(nil, errWaitedTooLong)
 		return
@@ -356,6 +349,18 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	} else {
 		c.addToOutbox(Submission{command, &p.Place, p.doneWithin(limit - waited)})
 	}
+}
+
+// waitOf returns how much of its time a command has used up. A read that goes through the log since one has lapsed may
+// have been behind a blocked pop, and was promised no time. So it has as long as the first write behind it.
+func (c *conn) waitOf(p *pending) time.Duration {
+	if p.tagged || p.Kind != sequence.Read || !c.order.JoinsLapsed(p) {
+		return c.now().Mono - p.arrived
+	}
+	if limit, found := c.timeForNextWrite(); found {
+		return answerWithin - limit
+	}
+	return 0
 }
 
 // beforeNextWrite returns a read's done. Replies keep their order, so an untagged read

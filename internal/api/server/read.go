@@ -24,6 +24,7 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	}
 	c.out, reader.out = reader.out, nil
 	if r.verdict == gate.Answered && reader.Cramped() {
+		r.metLapsedKey = reader.HasLapsed()
 		return false
 	}
 	if !r.sampled {

@@ -70,6 +70,8 @@ type request struct {
 	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
 	fetches uint8
+
+	metLapsedKey bool // see kv.Reader.HasLapsed
 }
 
 func (r *request) is(kind kv.Kind) bool {

@@ -36,8 +36,7 @@ type logClock struct {
 	newest atomic.Int64 // local reads look at it too
 	saved  int64
 
-	isSteady atomic.Bool  // no date sets it back, but only the chore
-	hidden   atomic.Int64 // no formHidingRead has gone by a later time
+	isSteady atomic.Bool // no date sets it back, but only the chore
 }
 
 func (c *logClock) load(state machine.Scanner) {
@@ -47,7 +46,6 @@ func (c *logClock) load(state machine.Scanner) {
 		return false
 	})
 	c.newest.Store(c.saved)
-	c.hidden.Store(c.saved)
 }
 
 func (c *logClock) save(changes []machine.Mutation, spare *spare) []machine.Mutation {
@@ -100,9 +98,6 @@ func (o *op) orderTime() {
 		o.clock = clock.at(o.earlyDate())
 		if o.marksKeys() && o.clock != clock.newest.Load() {
 			clock.newest.Store(o.clock)
-		}
-		if o.meter == formHidingRead {
-			clock.hidden.Store(o.clock)
 		}
 		if o.runsScripts {
 			o.toldTime = o.clock
@@ -168,7 +163,5 @@ type setClock struct {
 
 func (s setClock) Order(number) {
 	to := int64(binary.BigEndian.Uint64(s.command[numberSize:]))
-	if s.clock.newest.CompareAndSwap(int64(numberOf(s.command)), to) {
-		s.clock.hidden.Store(0)
-	}
+	s.clock.newest.CompareAndSwap(int64(numberOf(s.command)), to)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -67,7 +68,11 @@ func (q *quote) setMeter(form byte) {
 
 // EndingRead returns a read that ends those of some keys that are overdue by now, which comes from TimeAt.
 func EndingRead(owner Owner, keys [][]byte, now int64) []byte {
-	read := owner.Meter(appendBody([]byte{formClient}, nil, now, "EXISTS", keys))
+	return endingRead(owner.User(), keys, now)
+}
+
+func endingRead(user admission.User, keys [][]byte, now int64) []byte {
+	read := meterFor(user, appendBody([]byte{formClient}, nil, now, "EXISTS", keys))
 	read[0] = formEndingRead
 	return read
 }
@@ -292,7 +297,7 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 	case c.op != nil:
 		date = c.op.earlyDate()
 	case c.arrivalTime != 0:
-		return deadline <= max(c.arrivalTime, c.scripts.clock.hidden.Load())
+		return deadline <= max(c.arrivalTime, c.scripts.clock.newest.Load())
 	case c.earlyClock != nil:
 		date = c.earlyClock().Wall.Milliseconds()
 	}
@@ -302,8 +307,28 @@ func (c *call) needsTheLogsWord(deadline int64) bool {
 // EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Suspect has it.
 func (r *Reader) EndKeysBy(clock func() wire.Time) { r.call.earlyClock = clock }
 
-// ArrivedAt has the next reads show the keys that were alive at some earlier time, which comes from TimeAt. Zero is the present.
+// ArrivedAt has the next reads go by some earlier time, which comes from TimeAt, in place of the present, which is zero.
+// They still go by the logClock if that is later, since the state may have values from then.
 func (r *Reader) ArrivedAt(time int64) { r.call.arrivalTime = time }
+
+// HasLapsed reports whether the last read is Cramped by a key that the logClock has passed since its arrival.
+func (r *Reader) HasLapsed() bool {
+	c := &r.call
+	return c.arrivalTime != 0 && c.firstDeadline > c.arrivalTime && c.cramped && c.needsTheLogsWord(c.firstDeadline)
+}
+
+// HoldsLittle reports whether some keys are in memory, and have less than so many bytes in all.
+func HoldsLittle(memory Memory, keys [][]byte, hashes []uint64, bytes int) bool {
+	var record []byte
+	for i, key := range keys {
+		var isKnown bool
+		record, _, isKnown = memory.GetFromMemory(record[:0], key, hashes[i], bytes)
+		if bytes -= len(record); !isKnown || bytes <= 0 || parseRecord(record).isLarge() {
+			return false
+		}
+	}
+	return true
+}
 
 // Expiry returns when the first of the last read's keys ends, on the monotonic clock, if any does.
 func (r *Reader) Expiry() (at time.Duration, expires bool) {

@@ -41,9 +41,11 @@ func (o Owner) User() admission.User { return admission.User(o) }
 
 // Meter returns an encoded command as the owner's, with room for its allowance. It must be
 // the last thing done to a command before it goes to the replica.
-func (o Owner) Meter(command []byte) []byte {
+func (o Owner) Meter(command []byte) []byte { return meterFor(o.User(), command) }
+
+func meterFor(user admission.User, command []byte) []byte {
 	metered := append(make([]byte, 0, meterSize+len(command)), formMetered)
-	metered = binary.BigEndian.AppendUint32(metered, uint32(o.User()))
+	metered = binary.BigEndian.AppendUint32(metered, uint32(user))
 	metered = binary.BigEndian.AppendUint16(metered, math.MaxUint16)
 	return append(metered, command...)
 }

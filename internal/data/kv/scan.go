@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -101,12 +102,16 @@ type Scan struct {
 	counting bool // DBSIZE
 	cursor   uint64
 
-	machine *Machine
 	now     int64    // by which keys are overdue, or zero
 	overdue [][]byte // those that the last Run would have shown
 	through []byte   // the last key that this step can end, or nil
 
 	ended map[string]bool // by TakeEnding; full disks still have them
+
+	// The last Run has left these keys out, although they are not overdue by now, since it showed a later moment than
+	// their deadlines. No write can bring them back, so its reply stands once other nodes cannot show them either.
+	lapsed   [][]byte
+	lapsedBy int64
 }
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
@@ -133,15 +138,16 @@ func (s *Scan) Prefix() []byte { return s.pattern.prefix() }
 func (s *Scan) Unbounded() bool { return !s.stepwise }
 
 // EndKeysBy has Run refuse to show a key that is overdue by now, which is as for a Reader.
-func (s *Scan) EndKeysBy(m *Machine, now wire.Time) {
-	s.now = m.TimeAt(now)
-	s.machine = m
-}
+func (s *Scan) EndKeysBy(m *Machine, now wire.Time) { s.now = m.TimeAt(now) }
 
-// TakeEnding returns a read that ends the keys for which Run has refused, or nil. Once that is answered, the scan can start again.
+// IsRefused reports whether the last Run has met overdue keys, so that it must start again after TakeEnding.
+func (s *Scan) IsRefused() bool { return s.overdue != nil }
+
+// TakeEnding returns a read that ends the keys for which Run has refused. Once that is answered, the scan can start again.
+// If Run has not refused, it returns the next read that must be answered before the reply is given, or nil.
 func (s *Scan) TakeEnding(owner Owner) []byte {
 	if s.overdue == nil {
-		return nil
+		return s.takeLapsed(owner)
 	}
 	if s.ended == nil {
 		s.ended = map[string]bool{}
@@ -150,7 +156,20 @@ func (s *Scan) TakeEnding(owner Owner) []byte {
 		s.ended[string(key)] = true
 	}
 	read := EndingRead(owner, s.overdue, s.now)
-	s.overdue = nil
+	s.overdue, s.lapsed = nil, nil
+	return read
+}
+
+func (s *Scan) takeLapsed(owner Owner) []byte {
+	count, size := 0, 0
+	for ; count < min(len(s.lapsed), MaxWrittenKeys) && size < scanBytes; count++ {
+		size += len(s.lapsed[count])
+	}
+	if count == 0 {
+		return nil
+	}
+	read := EndingRead(owner, s.lapsed[:count], s.lapsedBy)
+	s.lapsed = s.lapsed[count:]
 	return read
 }
 
@@ -167,9 +186,6 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 	from, known := cursors.find(s.cursor)
 	if !known {
 		return resp.AppendError(nil, errUnknownCursor.Error())
-	}
-	if m := s.machine; m != nil && m.isRevised() && s.ended == nil { // Its barrier may have brought a formHidingRead.
-		s.now = max(s.now, m.scripts.clock.hidden.Load())
 	}
 	var reply []byte
 	switch keys, count, next := s.collect(ctx, state, from); {
@@ -193,9 +209,9 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	s.overdue = nil
+	s.overdue, s.lapsed, s.lapsedBy = nil, nil, 0
 	overdueBytes, mayEndMore := 0, true
-	scanKeys(state, from, func(key, record []byte) bool {
+	s.scanDated(state, from, func(key, record []byte, clock int64) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
 		}
@@ -206,11 +222,18 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		}
 		budget := legacyLimit // more than any key needs
 		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
-			if !isOverdue(record, s.now) {
+			switch {
+			case isOverdue(record, s.now):
+				if !s.ended[string(key)] {
+					s.overdue = append(s.overdue, bytes.Clone(key))
+					overdueBytes += len(key)
+				}
+			case isOverdue(record, clock):
+				s.lapsed = append(s.lapsed, bytes.Clone(key))
+				s.lapsedBy = max(s.lapsedBy, deadlineIn(record))
+				limit -= len(key)
+			default:
 				keys, count = resp.AppendBulk(keys, key), count+1
-			} else if !s.ended[string(key)] {
-				s.overdue = append(s.overdue, bytes.Clone(key))
-				overdueBytes += len(key)
 			}
 		}
 		mayEndMore = len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
@@ -221,6 +244,26 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		s.through = s.overdue[len(s.overdue)-1]
 	}
 	return keys, count, next
+}
+
+// scanDated is scanKeys, but also gives the logClock of the moment that it shows, or zero if no key can be overdue.
+func (s *Scan) scanDated(state machine.Scanner, from []byte, visit func(key, record []byte, clock int64) bool) {
+	if s.now == 0 {
+		scanKeys(state, from, func(key, record []byte) bool { return visit(key, record, 0) })
+		return
+	}
+	gap := machine.Gap{From: []byte(PagePrefix), To: []byte(PagesEnd), Stamp: []byte{recordClock}}
+	var clock int64
+	isFirst := true
+	machine.ScanAround(state, from, gap, func(key, record []byte) bool {
+		if !isFirst {
+			return visit(key, record, clock)
+		}
+		if isFirst = false; record != nil {
+			clock = int64(binary.BigEndian.Uint64(record))
+		}
+		return true
+	})
 }
 
 // Cursors remembers where a node's scans go on. Clients take a cursor for a number, and

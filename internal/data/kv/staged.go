@@ -86,6 +86,9 @@ func (s single) run(result *machine.Result, wantReply bool) {
 		result.User = o.user
 		result.Keys = len(o.keys)
 		result.Deferral = o.deferral
+		if o.stopped && wantReply {
+			result.Sequel = s.staged.(*guardedOp).sequel()
+		}
 	} else if memo, ok := s.staged.(memoOp); ok {
 		result.User = memo.Footprint().User
 	}

@@ -165,6 +165,9 @@ type guardedOp struct {
 
 	watches []*heldWatch
 	expired []*heldWatch
+
+	overdue  []byte // the watched key whose time has stopped it, if any
+	deadline int64  // that key's
 }
 
 func (o *guardedOp) Order(slot wire.Slot) {
@@ -188,12 +191,23 @@ func (o *guardedOp) Run(wantReply bool) []byte {
 func (o *guardedOp) watchesAnOverdueKey() bool {
 	for _, w := range o.watches {
 		for _, k := range w.keys {
-			if key := []byte(k.key); o.machine.passedDeadline(key, gate.Hash(key), o.clock) != 0 {
+			key := []byte(k.key)
+			if o.deadline = o.machine.passedDeadline(key, gate.Hash(key), o.clock); o.deadline != 0 {
+				o.overdue = key
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// sequel returns the read that ends the key which has stopped the transaction, or nil. The transaction
+// has not marked that key, so a node with a slower clock would show it after the client had its null.
+func (o *guardedOp) sequel() []byte {
+	if o.overdue == nil {
+		return nil
+	}
+	return endingRead(o.user, [][]byte{o.overdue}, o.deadline)
 }
 
 func (o *guardedOp) Settle(changes []machine.Mutation) []machine.Mutation {

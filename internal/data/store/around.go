@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,7 +18,18 @@ func (s *Store) ScanAround(from []byte, gap machine.Gap, visit func(key, value [
 	gapStart, gapEnd := bounds(machine.Data, gap.From, gap.To)
 	it, err := state.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	s.must(err)
-	for more := it.First(); more; {
+	more := true
+	if gap.Stamp != nil {
+		it.SetBounds(bounds(machine.Records, gap.Stamp, append(bytes.Clone(gap.Stamp), 0)))
+		var stamp []byte
+		if it.First() {
+			stamp, err = it.ValueAndErr()
+		}
+		s.must(errors.Join(err, it.Error()))
+		more = visit(gap.Stamp, stamp)
+		it.SetBounds(lower, upper)
+	}
+	for more = more && it.First(); more; {
 		if bytes.Compare(it.Key(), gapStart) >= 0 && bytes.Compare(it.Key(), gapEnd) < 0 {
 			more = it.SeekGE(gapEnd)
 			continue

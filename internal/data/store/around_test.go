@@ -8,6 +8,27 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 )
 
+func TestAScansStampIsOfItsOwnMoment(t *testing.T) {
+	d := start(t, gatherOptions(vfs.NewMem()))
+	for _, want := range []string{"t= ", "t=1 k=1 ", "t=2 k=2 "} {
+		got := ""
+		d.ScanAround(nil, machine.Gap{From: []byte("m"), To: []byte("n"), Stamp: []byte("t")}, func(key, value []byte) bool {
+			if got += string(key) + "=" + string(value) + " "; string(key) == "t" {
+				next := []byte{'1' + byte(len(value))}
+				d.put("k", next)
+				d.slot++
+				d.settle(machine.Mutation{Space: machine.Records, Key: []byte("t"), Value: next})
+				d.save()
+				d.expectSaved(d.data)
+			}
+			return true
+		})
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestAScanAroundAGapSeesOneMoment(t *testing.T) {
 	d := start(t, gatherOptions(vfs.NewMem()))
 	for _, key := range []string{"a", "m", "mm", "n"} {

@@ -116,6 +116,7 @@ func (c *Connection) serve() {
 	for _, r := range packet {
 		q := c.parse(r)
 		if !c.queue.Idle() || !q.Answer() {
+			q.noteArrival()
 			c.queue.Add(q)
 		}
 		c.inHand--
@@ -211,7 +212,8 @@ type queued struct {
 	failure error
 	ended   bool
 
-	needsLog bool // by its last look
+	arrivalTime int64 // see kv.Reader.ArrivedAt
+	needsLog    bool  // by its last look
 }
 
 func (c *Connection) parse(r *Request) *queued {
@@ -226,10 +228,21 @@ func (c *Connection) parse(r *Request) *queued {
 	return q
 }
 
+// noteArrival is for a command that has to wait.
+func (q *queued) noteArrival() {
+	p := q.connection.process
+	if date := p.replica.Dating().Overdue(p.clock()); date.Wall != 0 && q.Kind == sequence.Read && !q.command.RunsScript(q.args) {
+		q.arrivalTime = p.machine.TimeAt(date)
+	}
+}
+
 func (q *queued) look() []byte {
 	reader := q.connection.process.reader
+	reader.ArrivedAt(q.arrivalTime)
+	defer reader.ArrivedAt(0)
 	reply := reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
 	q.needsLog = reader.Cramped()
+	q.HasLapsed = reader.HasLapsed()
 	return reply
 }
 

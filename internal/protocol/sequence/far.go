@@ -22,6 +22,7 @@ type farReads struct {
 	isAway    bool
 	lastTrip  time.Duration // of the last that was answered
 	through   uint64        // the reads up to this number go together
+	isLapsed  bool          // they do so since the first has lapsed
 }
 
 func (q *Queue[C]) isForwarded(p *Place) bool {
@@ -32,6 +33,10 @@ func (q *Queue[C]) isForwarded(p *Place) bool {
 func (q *Queue[C]) planRead(first *Place) bool {
 	f := &q.far
 	f.through = 0
+	if f.isLapsed = first.HasLapsed; f.isLapsed {
+		f.through = q.lastToJoinLapsed()
+		return f.through != 0
+	}
 	if !q.isForwarded(first) {
 		return false
 	}

@@ -4,6 +4,7 @@
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
 //	far.go       reads that are forwarded together
+//	lapsed.go    reads whose keys fall due while they wait
 //	refusal.go   why a refused write takes the rest of its pipeline with it
 //	delay.go     writes that blocking pops have held up for too long
 //	strict.go    connections on which a refusal never ends
@@ -118,6 +119,9 @@ type Place struct {
 	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 
+	// HasLapsed may be set by Answer, for a read that it leaves: see lapsed.go.
+	HasLapsed bool
+
 	number   uint64 // in the order of arrival
 	pipeline *pipeline
 	ticket   gate.Ticket
@@ -130,7 +134,7 @@ type Place struct {
 
 func (p *Place) place() *Place { return p } //nolint:unused // The linter misses calls through a type parameter.
 
-// Between reports whether a read has been started between two writes, or together with other far reads. The log then
+// Between reports whether a read has been started between two writes, or together with other far or lapsed reads. The log then
 // keeps it in order with them, by the tie that all of them carry (R5).
 func (p *Place) Between() bool { return p.between }
 
@@ -159,6 +163,9 @@ type Queue[C Command] struct {
 	// Silence, if set, says for how long no input has come. That counts toward the pause that ends a refusal,
 	// so a refusal at a command's deadline is not withheld beyond it.
 	Silence func() time.Duration
+
+	// MayBeLarge, if set, guesses whether a read's reply will be large.
+	MayBeLarge func(C) bool
 
 	connection Connection
 	gate       *gate.Gate

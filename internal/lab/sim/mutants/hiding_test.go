@@ -10,7 +10,7 @@ func init() {
 			{"kv.call.hides", `deadline <= o.clock`, `false`},
 		}},
 		{"overdue/no_queued_read_shows_a_hidden_key", "kv.TestAKeyThatFullDisksHideStaysAbsent", unitTest, []patch{
-			{"kv.op.orderTime", `o.meter == formHidingRead`, `false`},
+			{"kv.op.orderTime", `o.marksKeys()`, `o.mayEndKeys()`},
 		}},
 		{"overdue/doubt_revives_no_key", "sim.TestWokenNodesFindNoKeyThatEndedMeanwhile", wrongAnswer, []patch{
 			{"replica.ticket.estimate", `estimate.IsUndated`, `false`},
