@@ -39,7 +39,7 @@ func (d *dated) note(date wire.Time, dating calendar.Dating, now wire.Time) {
 func (c *conn) redate(p *pending, command []byte) []byte {
 	o, now := &c.server.options, c.now()
 	if p.isTime() || p.locals != nil {
-		p.date.toTell = o.date(now).Wall
+		p.date.toTell = o.timeToTell(now)
 	}
 	if p.date.wall == 0 || now == p.date.at {
 		return command
@@ -58,7 +58,7 @@ func (r *request) isTime() bool { return r.err == nil && r.local != nil && r.loc
 var timeInLog = [][]byte{[]byte("EVAL_RO"), []byte("local t = redis.call('TIME') return t[1] * 1000 + t[2] / 1000"), []byte("0")}
 
 func (c *conn) askLogForTime(p *pending) {
-	vouched := c.server.options.overdue()
+	vouched := c.server.options.Backend.Status().Overdue(c.now()) // no later than the dates of the writes behind it
 	if vouched.Wall == 0 { // The writes around it have no dates either.
 		p.done(nil, nil)
 		return
@@ -76,8 +76,14 @@ func (p *pending) timeToTell() time.Duration {
 	return max(p.date.toTell, time.Duration(millis)*time.Millisecond)
 }
 
+// timeToTell returns the time by which this node's commands end keys. Where the voters are far, that is behind its own clock.
+func (o *Options) timeToTell(now wire.Time) time.Duration {
+	date := o.Backend.Status().Suspect(now)
+	return max(date.Wall, time.Duration(o.Machine.TimeAt(date))*time.Millisecond)
+}
+
 func tellTime(c *conn, _ [][]byte) {
-	now := c.server.options.date(c.now()).Wall
+	now := c.server.options.timeToTell(c.now())
 	if c.tellsTime != 0 { // The log's may be ahead of this node's, which must not seem to go back.
 		now = min(now, max(c.tellsTime, c.lastTold))
 	}

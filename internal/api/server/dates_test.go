@@ -111,3 +111,24 @@ func TestWritesDoNotWaitForATimeThatHasNoDate(t *testing.T) {
 	n.carryOut(second)
 	c.expect(":1", "[1 0]", ":2")
 }
+
+// The node's own clock is past the key's deadline, but it can vouch only for a time that is 50 ms before that.
+func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.manual.Store(false)
+	n.wall.Add(int64(110 * time.Millisecond))
+	n.earliest.Store(int64(925*time.Millisecond) - n.mono.Load())
+	c.send("TIME; GET k").expect("[1 50000]", "v")
+	c.send("TIME; SET k w NX").expect("[1 50000]", "$-1")
+	c.send("MULTI; TIME; GET k; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[1 50000] v]")
+	c.send("MULTI; TIME; SET k w NX; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[1 50000] $-1]")
+}
+
+func TestTimeIsNotBehindAWriteThatHasEndedAKey(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.manual.Store(false)
+	n.wall.Add(int64(110 * time.Millisecond))
+	c.send("SET other 1").expect("+OK")
+	n.wall.Add(int64(-20 * time.Millisecond)) // as at a slower node with the same state
+	c.send("GET k; TIME").expect("$-1", "[1 110000]")
+}

@@ -24,6 +24,7 @@ import (
 	"github.com/perchdb/perch/internal/data/loader/loadertest"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -49,6 +50,8 @@ type node struct {
 	machine *kv.Machine
 
 	mono, wall, clockReadings atomic.Int64
+
+	earliest atomic.Int64 // see calendar.TimeOfDay
 
 	manual  atomic.Bool
 	inDoubt atomic.Bool
@@ -207,6 +210,7 @@ func (n *node) WaitSaved(ctx context.Context, _ wire.Slot) error {
 
 func (n *node) Status() *replica.Status {
 	status := &replica.Status{Leader: "euw-1", Backups: []wire.NodeID{"usw-1", "sae-1"}}
+	status.Earliest = calendar.Calendar(n.earliest.Load())
 	if n.hasCluster {
 		status.Cluster, status.Ready = 1<<63, true
 	}

@@ -123,7 +123,7 @@ func (c *conn) redateRead(p *pending) {
 	c.encode(p, &request{all: p.args, args: p.args})
 	p.size = counted
 	if mayTellTime {
-		p.date.toTell = c.server.options.date(p.date.at).Wall
+		p.date.toTell = c.server.options.timeToTell(p.date.at)
 	}
 }
 

@@ -19,6 +19,12 @@ func init() {
 		{"told/a_write_is_dated_at_its_turn", "server.TestAWriteThatHasWaitedForItsTurnIsDatedAgain", unitTest, []patch{
 			{"server.conn.redate", `now == p.date.at`, `true`},
 		}},
+		{"told/time_is_what_the_node_vouches_for", "server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar", unitTest, []patch{
+			{"server.Options.timeToTell", `o.Backend.Status().Suspect(now)`, `o.date(now)`},
+		}},
+		{"told/time_is_not_behind_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
+			{"server.Options.timeToTell", `o.Machine.TimeAt(date)`, `0`},
+		}},
 		{"told/a_scripts_time_ends_keys", script, unitTest, []patch{
 			{"kv.call.needsTheLogsWord", `deadline <= c.localTime`, `false`},
 		}},
