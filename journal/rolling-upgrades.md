@@ -4,7 +4,7 @@
 Each change of format so far needed the whole cluster stopped. Peers refused any other version, and opening a data folder raised its format, so there was no way back either.
 
 ## The design
-A build has a range of *feature levels*; this release has 0 to 2, all of which are frozen. The cluster's level is state in the log. `protocol/version` describes the four steps: offer, raise, the check at the raise's slot, and the level on every write, message and checkpoint.
+A build has a range of *feature levels*; this release has 0 to 3, of which 0 to 2 are released and frozen. The cluster's level is state in the log. `protocol/version` describes the four steps: offer, raise, the check at the raise's slot, and the level on every write, message and checkpoint.
 
 ## Options
 | question | chosen | the other choices |

@@ -206,6 +206,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A queued read showed a key beside a value from after its deadline](queued-read-mixes-two-times.md)
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
+- [A repeat told a later `TIME`, so a lock seemed to last longer than it did](repeat-tells-a-later-time.md)
 - [A read-only script saw a key past its own TIME](read-only-script-sees-a-key-past-its-own-time.md)
 - [A transaction of reads showed a key past its own TIME](read-transaction-shows-a-key-past-its-own-time.md)
 - [A token's look-up ended keys an hour early](token-look-up-ends-keys-an-hour-early.md)

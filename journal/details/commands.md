@@ -29,7 +29,7 @@ That node answers `TRYAGAIN` to writes that set a deadline, or ask for a `TTL` i
 ## Transactions
 
 `MULTI`, `EXEC`, `DISCARD`, `WATCH` and `UNWATCH` work across any keys. The steps can be any of the commands on keys, `XADD`, `PUBLISH` and scripts.
-Commands of the connection, such as `PING`, are queued too, and run only if the transaction does.
+Commands of the connection, such as `PING`, are queued too, and run only if the transaction does. From feature level 3, one under `ONCE` that has a `TIME` ends with a `TIME` step in the log, whose result is in milliseconds.
 As in Redis, a step that fails does not undo the others.
 
 - A transaction that writes costs one write. `ONCE token EXEC` makes it safe to send again, unless it is [watched](#sending-a-watched-transaction-again).

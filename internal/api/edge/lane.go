@@ -176,7 +176,7 @@ func (l *lane) SendAlone(c *relay.Command) { l.conn.queue(c.Caller.(*request)) }
 // Keep implements relay.Host.
 func (l *lane) Keep(c *relay.Command) bool {
 	r := c.Caller.(*request)
-	if r.hasToken {
+	if r.hasToken || r.isTime {
 		return false
 	}
 	c.Wire, c.Number = r.upstream.addNumber(c.Wire)

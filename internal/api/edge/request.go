@@ -44,6 +44,7 @@ type request struct {
 
 	writes    bool
 	hasToken  bool // of the application's own, so it may have sent other copies
+	isTime    bool // The log keeps no reply to that.
 	isScan    bool
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
@@ -82,13 +83,14 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.writes = command.Kind.Writes()
 	r.hasToken = len(w.once) > 0
 	r.isScan = command.Slow && w.is("SCAN")
+	r.isTime = w.is("TIME")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
 	command.Caller = r
 	if r.writes {
 		command.Token = r
 	}
 	command.Arrived = c.arrivedAt
-	if command.Kind == relay.Read && command.Taggable && c.edge.options.Cache != nil {
+	if command.Kind == relay.Read && command.Taggable && !r.isTime && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)
 	}
 	command.Wire, command.Number = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)

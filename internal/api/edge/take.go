@@ -69,6 +69,9 @@ func (c *conn) describe(w *words) relay.Command {
 	case read:
 		return relay.Command{Kind: relay.Read, Taggable: true}
 	case keyless:
+		if w.is("TIME") { // Like a read, it must not run again behind a later write.
+			return relay.Command{Kind: relay.Read, Taggable: true}
+		}
 		return relay.Command{Kind: relay.Keyless, Taggable: true}
 	case longRead:
 		command := relay.Command{Kind: relay.Read, Slow: true, Blocks: w.is("AWAITKEYS")}

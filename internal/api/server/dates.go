@@ -16,6 +16,7 @@ import (
 //   - A command is dated on arrival, and again when it leaves for the log, if it has waited.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
 //   - In a transaction that waits for the log or for other nodes, TIME tells when that was started.
+//   - Under ONCE it tells the log's clock, which the log keeps for repeats: see kv/timestep.go.
 
 // dated is what a pending command knows of its date.
 type dated struct {
@@ -59,7 +60,7 @@ var timeInLog = [][]byte{[]byte("EVAL_RO"), []byte("local t = redis.call('TIME')
 
 func (c *conn) askLogForTime(p *pending) {
 	vouched := c.server.options.Backend.Status().Overdue(c.now()) // no later than the dates of the writes behind it
-	if vouched.Wall == 0 { // The writes around it have no dates either.
+	if vouched.Wall == 0 {                                        // The writes around it have no dates either.
 		p.done(nil, nil)
 		return
 	}
@@ -86,6 +87,12 @@ func tellTime(c *conn, _ [][]byte) {
 	now := c.server.options.timeToTell(c.now())
 	if c.tellsTime != 0 { // The log's may be ahead of this node's, which must not seem to go back.
 		now = min(now, max(c.tellsTime, c.lastTold))
+	}
+	if c.keptTime != 0 {
+		now = c.keptTime
+		if now == c.lastTold.Truncate(time.Millisecond) { // The log has only milliseconds.
+			now = c.lastTold
+		}
 	}
 	c.lastTold = now
 	c.out = resp.AppendCommand(c.out, fmt.Sprint(int64(now/time.Second)), fmt.Sprint((now % time.Second).Microseconds()))

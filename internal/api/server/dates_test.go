@@ -1,10 +1,12 @@
 package server
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -131,4 +133,55 @@ func TestTimeIsNotBehindAWriteThatHasEndedAKey(t *testing.T) {
 	c.send("SET other 1").expect("+OK")
 	n.wall.Add(int64(-20 * time.Millisecond)) // as at a slower node with the same state
 	c.send("GET k; TIME").expect("$-1", "[1 110000]")
+}
+
+func TestARepeatedTransactionTellsTheFirstCopysTime(t *testing.T) {
+	const lock = "MULTI; TIME; SET lock me NX PX 500; PEXPIRETIME lock; ONCE t EXEC"
+	n := startNode(t, Options{}).raiseTo(version.Timed)
+	n.wall.Store(int64(time.Second))
+	c := n.dial()
+	for _, c := range []*client{c, n.dial(), c} {
+		c.send(lock).expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[[1 0] +OK :1500]")
+		n.wall.Add(int64(time.Second))
+	}
+	c.send("TIME").expect("[4 0]")
+}
+
+func TestNoEarlierLevelIsSentATimeStep(t *testing.T) {
+	const count = "MULTI; TIME; INCR n; ONCE t EXEC"
+	n := startNode(t, Options{}).raiseTo(version.Revised)
+	n.wall.Store(int64(time.Second))
+	n.manual.Store(true)
+	c := n.dial()
+	c.send(count)
+	exec := n.nextCall()
+	if bytes.Contains(exec.command, []byte("TIME")) {
+		t.Errorf("a node of 918943ab could not run %q", exec.command)
+	}
+	n.manual.Store(false)
+	n.carryOut(exec)
+	c.expect("+OK", "+QUEUED", "+QUEUED", "[[1 0] :1]")
+	n.raiseTo(version.Timed)
+	c.send(count).expect("+OK", "+QUEUED", "+QUEUED", "[[1 0] :1]")
+}
+
+func TestATransactionWithoutADateTellsTheNodesOwnTime(t *testing.T) {
+	n := startNode(t, Options{}).raiseTo(version.Timed)
+	n.wall.Store(int64(time.Second))
+	c := n.dial()
+	c.send("SET k v").expect("+OK")
+	n.wall.Add(int64(time.Hour))
+	n.inDoubt.Store(true)
+	c.send("MULTI; TIME; INCR n; ONCE t EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[3601 0] :1]")
+}
+
+func TestAKeptTransactionOfReadsTellsTheFirstCopysTime(t *testing.T) {
+	n := startNode(t, Options{}).raiseTo(version.Timed)
+	n.wall.Store(int64(time.Second))
+	for range 2 {
+		c := n.dialStrict()
+		c.send("MULTI; TIME; GET k; ONCE s TICK 0 SEQ 1 FLOOR 1 EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[1 0] $-1]")
+		c.send("MULTI; TIME; ONCE s TICK 0 SEQ 2 FLOOR 1 EXEC").expect("+OK", "+QUEUED", "[[1 0]]")
+		n.wall.Add(int64(time.Second))
+	}
 }

@@ -8,10 +8,13 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	levels "github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-func (n *node) raiseToMended() *node {
-	n.carryOut(call{command: n.machine.LevelCommand(levels.Mended), done: func([]byte, error) {}})
+func (n *node) raiseToMended() *node { return n.raiseTo(levels.Mended) }
+
+func (n *node) raiseTo(level wire.Level) *node {
+	n.carryOut(call{command: n.machine.LevelCommand(level), done: func([]byte, error) {}})
 	return n
 }
 

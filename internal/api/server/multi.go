@@ -169,7 +169,12 @@ func (c *conn) exec(r *request) error {
 		c.guardRepeat(kv.AppendToken(nil, once))
 	}
 	r.unwatched = m.watches == nil
+	m.locals.others = m.steps.Len()
 	r.command, r.args = m.steps.Command(m.watches != nil)
+	if m.locals.hasTime && r.once && (r.is(kv.Write) || c.keepsRead(r.command, once)) {
+		c.server.options.Machine.KeepTime(&m.steps)
+		r.command, r.args = m.steps.Command(m.watches != nil)
+	}
 	r.all = slices.Concat(once, r.args)
 	if m.charged > allowance {
 		c.batch.isHeavy = true

@@ -15,6 +15,9 @@ type localSteps struct {
 	steps     []localStep
 	memory    int
 	mayRename bool // the connection
+	hasTime   bool
+
+	others int // how many steps the client has sent besides; set by its EXEC
 }
 
 type localStep struct {
@@ -31,6 +34,7 @@ func (l *localSteps) add(after int, r *request) error {
 		l.memory += argOverhead + len(arg)
 	}
 	l.steps = append(l.steps, step)
+	l.hasTime = l.hasTime || r.isTime()
 	if l.memory > kv.MaxCommandSize {
 		return kv.ErrTooLarge
 	}
@@ -40,9 +44,24 @@ func (l *localSteps) add(after int, r *request) error {
 // queuedUnwatch does nothing, since the EXEC ends the watches anyway.
 var queuedUnwatch = localCommand{"UNWATCH", 1, replyOK}
 
+// hasKeptTime reports whether a transaction's reply ends with the time: see kv.Machine.KeepTime. It goes by the
+// reply, since the first copy of a transaction may have been sent at another feature level than a repeat.
+func (l *localSteps) hasKeptTime(reply []byte) bool {
+	if l == nil || !l.hasTime {
+		return false
+	}
+	count, _ := resp.CutArray(reply)
+	return count == l.others+1
+}
+
 // replyAmong sends the array with which a transaction's other steps have replied, and runs the local ones in their places.
 func (l *localSteps) replyAmong(c *conn, array []byte, shapes kv.Shapes) {
 	others, replies := resp.CutArray(array)
+	if l.hasKeptTime(array) {
+		others--
+		replies, c.keptTime = kv.CutKeptTime(replies)
+		defer func() { c.keptTime = 0 }()
+	}
 	c.out = resp.AppendArray(c.out, others+len(l.steps))
 	steps := l.steps
 	for sent := 0; !c.dead; sent++ {

@@ -20,7 +20,10 @@ func (r *request) isOnceTransaction() bool {
 // hasReplyOfAnother reports whether a transaction has got a kept reply that its client could misread.
 // Zero is the documented sign that the token was settled by a DEL of no key.
 func (p *pending) hasReplyOfAnother() bool {
-	return p.isOnceTransaction() && string(p.reply) != ":0\r\n" && !kv.FitsTransaction(p.reply, p.steps)
+	if !p.isOnceTransaction() || string(p.reply) == ":0\r\n" {
+		return false
+	}
+	return !kv.FitsTransaction(p.reply, p.steps) && !p.locals.hasKeptTime(p.reply)
 }
 
 // claimOnce gives an encoded ONCE write its owner and its tick (R16).

@@ -61,7 +61,7 @@ type backlog struct {
 	readsAsOf int64 // see answerPending
 	told      toldTime
 
-	tellsTime, lastTold time.Duration // see tellTime
+	tellsTime, keptTime, lastTold time.Duration // see tellTime
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -221,6 +221,9 @@ func (c *conn) encode(p *pending, r *request) {
 	p.shapes = p.command.Shapes(r.args)
 	if p.isOnceTransaction() {
 		p.steps = kv.CountSteps(r.args)
+		if p.locals != nil {
+			p.steps = p.locals.others
+		}
 	}
 	p.encoded, p.date.place, p.err = kv.AppendDated(c.outbox.scratch(), r.all, tie, date)
 	p.date.note(date, dating, now)

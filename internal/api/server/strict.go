@@ -28,10 +28,11 @@ func (p *pending) isFinal() bool { return !p.tagged && p.conn.order.IsStrict() }
 
 // keepRead makes a numbered read of a strict connection into a write, whose reply the log keeps: see kv/keptread.go.
 func (c *conn) keepRead(r *request) {
-	if r.tagged || !c.order.IsStrict() || !r.is(kv.Read) {
-		return
-	}
-	if r.command.IsKeptRead(r.oncePrefix()) {
+	if !r.tagged && r.is(kv.Read) && c.keepsRead(r.command, r.oncePrefix()) {
 		r.command = r.command.AsKept()
 	}
+}
+
+func (c *conn) keepsRead(command *kv.Command, prefix [][]byte) bool {
+	return c.order.IsStrict() && command.IsKeptRead(prefix)
 }

@@ -230,6 +230,9 @@ func (w *logWriter) transact(owner Owner, conn int) {
 			w.t.Fatal(err)
 		}
 	}
+	if transaction.Len()%3 == 1 {
+		w.KeepTime(&transaction)
+	}
 	_, args := transaction.Command(false)
 	command := w.encode(owner, conn, args)
 	if list := w.watching[conn]; list != nil {

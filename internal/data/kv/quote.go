@@ -450,7 +450,7 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 4}
 	case "SETEX", "PSETEX":
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
-	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", forfeitName, "EXPIRED":
+	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", forfeitName, "EXPIRED", timeStep.Name:
 		t = tariff{grows: byNothing}
 	case "PUBLISH", "SPUBLISH", "CONFIG":
 		t = tariff{fixed: workPerStore, perArgByte: workPerStoredByte, grows: byNothing}

@@ -98,7 +98,7 @@ func steps(args [][]byte) iter.Seq2[*Command, [][]byte] {
 	return func(yield func(*Command, [][]byte) bool) {
 		for rest := stepWords(args); len(rest) > 0; {
 			var step [][]byte
-			if step, rest, _ = cutStep(rest); !yield(Lookup(step[0]), step) {
+			if step, rest, _ = cutStep(rest); !yield(lookupStep(step[0]), step) {
 				return
 			}
 		}
@@ -112,7 +112,7 @@ func resolveTransaction(args [][]byte) (*Command, error) {
 		if !ok {
 			return nil, errUnreadable
 		}
-		command := Lookup(step[0])
+		command := lookupStep(step[0])
 		if command == nil || !command.Queueable() {
 			return nil, ErrNotQueueable
 		}

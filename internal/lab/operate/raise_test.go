@@ -36,6 +36,7 @@ var changedCommands = []string{
 	"EVAL for~i=1,ARGV[1]^4~do~end~redis.call('INCR',KEYS[1]) 1 loops #",
 	"ZADD lex 1 a 2 b 3 c # d", "ZRANGESTORE copy lex [b [c BYLEX", "ZREMRANGEBYLEX lex [c +",
 	"RPUSH jobs " + strings.Repeat("#", 300), "ONCE token#### LPOP jobs", "ONCE flush# SCRIPT FLUSH", "SCRIPT LOAD return~#",
+	"MULTI", "TIME", "INCR timed", "ONCE timed### EXEC",
 	"EXECFENCED 1 0 2 INCR fenced", "XADD perch:log * user #",
 }
 

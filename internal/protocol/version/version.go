@@ -44,10 +44,11 @@ type Range struct {
 const (
 	Mended  wire.Level = 1
 	Revised wire.Level = 2
+	Timed   wire.Level = 3
 )
 
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: Revised}
+var Build = Range{Oldest: 0, Newest: Timed}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")

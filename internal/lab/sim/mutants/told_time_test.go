@@ -25,6 +25,21 @@ func init() {
 		{"told/time_is_not_behind_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
 			{"server.Options.timeToTell", `o.Machine.TimeAt(date)`, `0`},
 		}},
+		{"told/the_log_keeps_a_transactions_time", "server.TestARepeatedTransactionTellsTheFirstCopysTime", unitTest, []patch{
+			{"server.conn.exec", `m.locals.hasTime`, `false`},
+		}},
+		{"told/and_that_of_kept_reads", "server.TestAKeptTransactionOfReadsTellsTheFirstCopysTime", unitTest, []patch{
+			{"server.conn.exec", `c.keepsRead(r.command, once)`, `false`},
+		}},
+		{"told/no_date_keeps_no_time", "server.TestATransactionWithoutADateTellsTheNodesOwnTime", unitTest, []patch{
+			{"kv.runTimeStep", ` && o.earlyDate() != 0`, ``},
+		}},
+		{"R29/old_levels_keep_no_time", "server.TestNoEarlierLevelIsSentATimeStep", unitTest, []patch{
+			{"kv.Machine.KeepTime", `m.Level() < version.Timed`, `false`},
+		}},
+		{"told/an_edge_repeats_no_time", "edge.TestATimeIsNotToldAgainBehindALaterWrite", unitTest, []patch{
+			{"edge.conn.describe", `w.is("TIME")`, `false`},
+		}},
 		{"told/a_scripts_time_ends_keys", script, unitTest, []patch{
 			{"kv.call.needsTheLogsWord", `deadline <= c.localTime`, `false`},
 		}},
