@@ -22,3 +22,9 @@ To end the lapsed keys together was not built. Others lapse during that trip, so
 The simulator's connections now judge queued reads by their arrival, as the server does.
 
 **Cost.** A connection that reads many keys as they expire sends some of its other reads through the log too, up to 8,192 at a time, of which 48 may be large. A scan that leaves out such a key takes one more write's time.
+On `perch dev`, one connection at apn-1 sent 2,000 `GET`s a second among 20,000 expiring keys, beside 50 writes a second. None failed. Each figure is of one run, on crowded cores.
+
+| the keys fall due over | 918943ab: median, p99 | now |
+|---|---|---|
+| 60 s | 294 ms, 531 ms | 307 ms, 712 ms |
+| 10 s | 373 ms, 562 ms | 451 ms, 811 ms |

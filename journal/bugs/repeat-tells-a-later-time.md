@@ -18,5 +18,6 @@ With no fault, the same `ONCE token EXEC` gave two different replies.
 **What stays.** A transaction that was first sent below level 3, or while its node doubted the time, tells the repeat's time. A repeat also runs the connection's other commands again, such as `INFO`.
 
 **Tests.** `server.TestARepeatedTransactionTellsTheFirstCopysTime`, the three after it, and `edge.TestATimeIsNotToldAgainBehindALaterWrite`. The mutants are among `told/*`. The simulator runs neither the server nor the edge's routes.
+The finder's script could not read a refused `TIME`. A copy that accepts `NOLEASE` for it, and nothing else, was quiet. That copy has had no second reader.
 
 **Cost.** A feature level. Such a transaction's entry in the stream ends with a `TIME` step, and its `TIME` has whole milliseconds. At an edge, a write waits for a `TIME` that has no write ahead of it, which takes one trip to the node.
