@@ -50,6 +50,28 @@ func TestTheExcuseForClocksIsNarrow(t *testing.T) {
 	}
 }
 
+// The cache had one key from a node whose clock is slow, and the other from one whose clock is not.
+func TestEachKeyOfACachedReadHasOnlyItsOwnParentsExcuse(t *testing.T) {
+	const call = 10 * time.Second
+	slow, fast := &Node{}, &Node{}
+	record := newClockRecord(&World{probes: map[string]int{}})
+	record.stamped[gate.Hash([]byte("a"))], record.stamped[gate.Hash([]byte("b"))] = time.Second, time.Second
+	record.spans = []*credit{
+		{node: slow, to: never, wallError: -40 * ms, bound: 50 * ms},
+		{node: fast, to: never, wallError: 40 * ms, bound: 50 * ms},
+	}
+	request := &Request{node: slow, parents: []*Node{slow, fast}, Path: Local, Answered: true}
+	request.Op = history.Op{Args: []string{"MGET", "a", "b"}, Reply: "*2\r\n$-1\r\n$-1\r\n", Call: int64(call), Return: int64(call), Outcome: history.Done}
+	var got string
+	_, alone := record.excuse(request)
+	for _, part := range alone {
+		got += fmt.Sprintf("%v %v; ", part.Args, call-time.Duration(part.Call))
+	}
+	if want := "[MGET a] 30ms; [MGET b] 0s; "; got != want {
+		t.Errorf("the parts are %q, and not %q", got, want)
+	}
+}
+
 // An EXISTS of two keys finds one. The stamped key may be stale by 30 ms, and the other not at all.
 func TestEveryExcusedReadIsChecked(t *testing.T) {
 	const call = 10 * time.Second

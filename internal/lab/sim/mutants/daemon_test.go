@@ -106,7 +106,6 @@ func init() {
 			{"clocktrust.daemon.fault", ` || now.Mono > d.last.At.Mono+ReadingLife`, ``},
 		}},
 		{"R17/unsynchronised_daemon", "sim.TestR17SourceThatFailsMeansNoBound/unsynchronised", wrongAnswer, []patch{
-			{"clocktrust.daemon.take", `r.Fault != ""`, `false`},
 			{"clocktrust.daemon.fault", `d.last.Fault != ""`, `false`},
 		}},
 		{"R17/daemon_measures_again_after_a_step", "sim.TestR17ClockStepsBehindItsDaemon/back", wrongAnswer, []patch{

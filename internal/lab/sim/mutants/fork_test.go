@@ -11,7 +11,6 @@ func init() {
 		}},
 		{"R21/forked_peers_are_ignored", "sim.TestR21ForkedNodeThatHearsNoMajorityAnswersNothing", wrongAnswer, []patch{
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
-			{"replica.Replica.feeds", `p.fork != nil`, `false`},
 		}},
 		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", wrongAnswer, []patch{
 			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},

@@ -112,7 +112,6 @@ func init() {
 			{"admin.Survey.checkLeftOut", `!outvotes(plan, tail)`, `false`},
 		}},
 		{"R21/milestones_are_compared", "sim.TestR21AnOldSideThatHasRestartedOftenIsNotFollowed", wrongAnswer, []patch{
-			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
 			{"lineage.Milestones.Lack", `m.Digest(slot) != digest`, `false`},
 		}},
 		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
