@@ -202,11 +202,12 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 97 | No real run lost power. | Fixed in 6ad79fa7: `powercut.TestThreeVotersKeepTheirWritesThroughPowerCuts`. |
 | | Recovery with TLS or seven voters, and caches with TLS or changes of members. | Tried, did not show. Checked runs had each. Row 10 has the one loss. |
 | | Backups under a flood. | [Fixed](bugs/heavy-writes-stop-the-backup-of-the-log.md): `sim.TestAFloodDoesNotKeepABackupsBarrierOut`. On full cores they still lag by 12 s. |
-| | Recovery with distance, and subscribers through a snapshot. | **Open, not tried**. No run was aimed at them. |
+| | Recovery with distance. | [Tried, did not show](runs/testing-changed-tests-4.md#checked). Three recoveries on `wide` lost nothing. |
+| | Subscribers through a snapshot. | **Open**. Only the simulator has it. [Five real runs](runs/testing-changed-tests-4.md#checked) missed no message, but reached no snapshot. |
 | row 98 | `expiry/lets_a_lock_pass` is held only by a unit test. | [Fixed](bugs/steady-writes-outrun-expiry.md): `sim.TestWritersThatOutrunExpiryAreSlowed`. |
-| | So are about a dozen other guards, or not by their symptom. | **[Open](runs/testing-changed-tests-2.md#still-weaker)**. All but one were not tried. |
+| | So are about a dozen other guards, or not by their symptom. | **[Open](runs/testing-changed-tests-4.md#still-weaker)**. Twelve guards that were missed only together with others now have unit tests of their own. |
 | row 99 | No test bounds a command's waits for the disk. | [Fixed](runs/testing-changed-tests-2.md): `sim.TestDeletingManyKeysOnDiskTakesNoLease`. The bound is 1.5 s, not the former 50 ms. |
-| | One test fails without parcels, for no known reason. | **Open, not tried**. |
+| | One test fails without parcels, for no known reason. | [Tried, and explained](runs/testing-changed-tests-4.md#checked). Its node refuses writes after a stall of 1.5 s, as it should. |
 | row 100 | Tests of stops lost the stall of 5 s and the follower of 6.5 s, and fell back to a stop. | [Fixed](bugs/one-rule-for-closing-costs-some-clients.md): `server.TestNoStopCutsAPipelineThatStallsForLong`, `sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow`. |
 | | A blocked read in a handover had 4.9 s, not 2. | [Fixed](bugs/one-rule-for-closing-costs-some-clients.md): `server.TestAHandoverAnswersABlockedReadBehindAWrite`. The news of the handover still has 4 s. |
 | row 101 | The test of `--time` was loosened. | [Fixed](bugs/restore-to-a-time-drops-earlier-writes.md): `node.TestScheduledBackupsRestoreToAnyPoint`. |
@@ -214,9 +215,9 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The keeper does not run in the simulator. | **Open, not tried**. |
 | row 102 | The search for old sides never ages a lineage. | [Fixed](bugs/second-rollback-stops-the-true-cluster.md): `sim.TestAgedSideSeeds`. |
 | | Tests demand no write once a founder has committed. | As row 1. |
-| | Two tests need an operator, and six withhold signatures. | **Open**. Three now withhold proofs too. |
+| | Two tests need an operator, and six withhold signatures. | **Open** for the operator. Each scenario that withholds proofs [also runs with them](runs/testing-changed-tests-4.md). |
 | row 103 | Caches may delay a write by 35 ms in a test, if the leader moves. | [Fixed](runs/testing-changed-tests-2.md): `sim.TestR25CachesDelayNoWrite`. |
-| | A cached `MGET` gets the larger excuse of two parents. | Changed in 12ea2907, with no test of its own. |
+| | A cached `MGET` gets the larger excuse of two parents. | Fixed in 12ea2907: `sim.TestEachKeyOfACachedReadHasOnlyItsOwnParentsExcuse`. |
 | | The simulator excuses stale reads under unnoticed clocks, and the models lack caches and notices. | **Open**. The judge of listeners now has that excuse too. |
 | | The relay has no transactions in the simulator. | Fixed in b40fa1c9: `sim.TestSeedsWithAllKindsOfCommandAtAnEdge`. |
 | row 104 | Two changed runs and four adapted demonstrations had no second reader. | **Open**. The runs' scripts were not found, and the copies were not read. |
