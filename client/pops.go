@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/blocking"
@@ -9,7 +10,7 @@ import (
 
 // startPop runs BLPOP or one of its kin as a series of attempts, each with a ONCE number of its own: see package blocking.
 // The command's timeout bounds the series, and Options.Timeout only an attempt that no node has taken.
-// Only ctx bounds an attempt that is in doubt, since its reply may be the only copy of an element.
+// An attempt that is in doubt goes on until ctx has ended and its time is up, since its reply may be the only copy of an element.
 func (c *Client) startPop(ctx context.Context, cmd *Command, h Handler) {
 	args := cmd.cloneWords()
 	go func() { h.Handle(c.pop(ctx, args)) }()
@@ -39,6 +40,9 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 	for {
 		// To abandon an attempt might lose its element.
 		reply, err := c.runStep(context.WithoutCancel(ctx), &attempt)
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
+		}
 		if err != nil || reply.Kind != Null {
 			return reply, err
 		}

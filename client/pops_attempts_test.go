@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -42,5 +44,25 @@ func TestAPopWaitsForTheOutcomeOfItsAttempt(t *testing.T) {
 	for i, timeout := range []string{"0", "0.01"} {
 		reply, err := c.Do(t.Context(), "BLPOP", "jobs", timeout)
 		expect(t, strconv.Itoa(i+1))(string(reply.Bytes), err)
+	}
+}
+
+func TestAPopThatNoNodeTakesEndsWithItsContext(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	ctx, cancel := context.WithCancel(t.Context())
+	var lateCopies atomic.Int64
+	cluster.Nodes[0].SetHook(func(args []string, run func() string) string {
+		if args[0] != "BLPOP" {
+			return run()
+		}
+		if ctx.Err() != nil && lateCopies.Add(1) > 3 {
+			return run()
+		}
+		cancel()
+		return "-TRYAGAIN no\r\n"
+	})
+	_, err := connect(t, cluster, Options{HedgeAfter: time.Hour}).Do(ctx, "BLPOP", "jobs", "0")
+	if !errors.Is(err, context.Canceled) || errors.Is(err, ErrUnknown) {
+		t.Errorf("it ended with %v, after %d more copies", err, lateCopies.Load())
 	}
 }

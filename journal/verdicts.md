@@ -150,13 +150,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | Shared connections get `TRYAGAIN`, redis-py's writes fail, and readers get no notice of a removal. | **[Open](bugs/one-rule-for-closing-costs-some-clients.md)**. |
 | row 69 | A rolling upgrade with loss fails writes at an edge. | [Tried, did not show](bugs/edge-never-stays-at-a-busy-node.md). Those runs had no distance. A likely cause is fixed. |
 | row 70 | Edges take the tick of a node that a recovery left behind. | [Fixed](bugs/edge-takes-the-tick-of-a-node-left-behind.md): `client.TestANodeThatARecoveryLeftBehindGivesNoTick`. |
-| | A `ONCE` behind an edge's first `AUTH` is too old. | **Open**. It showed in a cluster that was 170 s old, and the write had no effect. Before a login the edge knows no tick, so it cannot tell how old the write is. |
+| | A `ONCE` behind an edge's first `AUTH` is too old. | **[Open](bugs/token-behind-an-edges-first-login-is-too-old.md)**. It showed in a cluster that was 170 s old, and the write had no effect. Before a login the edge knows no tick, so it cannot tell how old the write is. |
 | row 71 | Very long pipelines are answered late, and mass expiry is late. | **[Open](bugs/late-answers.md)**. |
 | | Commands see those overdue keys. | [Fixed](bugs/expired-key-is-read.md): `sim.TestNoReadSeesAKeyAfterItsTime`. |
 | row 72 | Lopsided links put the blame on good clocks. | **[Open](bugs/lopsided-links-pass-for-bad-clocks.md)**. |
 | | A clock stays blamed until a restart. | **Open, not tried**. |
 | row 73 | A forbidden write stays in doubt for 18.5 s at an edge. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAForbiddenWriteInDoubtIsForfeited`. |
-| | Scans fail with their node if a write is behind them. Quiet reads took 597 ms in a cut. | **Open**. In three pauses, 6 of 2,174 scans and reads of the log between writes got `NOLEASE`. Another node might show them the later write, and to hold that would cost it a round trip. The quiet reads were not tried. |
+| | Scans fail with their node if a write is behind them. Quiet reads took 597 ms in a cut. | **[Open](bugs/scan-between-writes-fails-with-its-node.md)**. In three pauses, 6 of 2,174 scans and reads of the log between writes got `NOLEASE`. Another node might show them the later write, and to hold that would cost it a round trip. The quiet reads were not tried. |
 | row 74 | A pipelined script fails for a wrong estimate. | [Fixed](bugs/pipelined-script-fails-on-an-idle-cluster.md): `sim.TestAWrongEstimateOnlyDelaysAPipeline`. |
 | row 75 | A start takes over 10 s. A flood of 2,000 connections takes over 20 s to clear. | **Open, not tried**. |
 | | **Known: security** | |

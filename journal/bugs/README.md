@@ -27,6 +27,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
+- [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
+- [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
 - [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
@@ -339,6 +341,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
 - [A pop or write that started late outlasted its client's time-out](late-pop-outlasts-its-pipeline.md)
 - [An edge that was short of memory made go-redis repeat writes](cramped-edge-makes-go-redis-repeat-writes.md)
+- [The Go client's pop outlasted its context](go-clients-pop-outlasts-its-context.md)
 - [Pops behind one that had waited outlasted go-redis](pops-behind-a-wait-outlast-go-redis.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)
 - [A `QUIT` made a node refuse the commands behind a blocked read](quit-refuses-writes-behind-a-blocked-read.md)

@@ -11,6 +11,6 @@ Suspected in a review of c38c3840, and then shown on real processes.
 **Fix.** Under any filter, `perch` first has a copy of itself try them. If that dies, there is no boost.
 A first fix did so in applications of the Go client too, and a later test saw those start twice, or hang. They now make the calls untried, so such a filter still kills them.
 
-**Tests.** `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`.
+**Tests.** `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`, and `TestAnApplicationOfTheGoClientIsNotStartedTwice`, which builds such an application and failed under the first fix.
 
 **Cost.** Under a filter, as in most containers, each command starts one short process more. A filter that kills for starting a process would now be fatal.

@@ -18,7 +18,7 @@ It discards until the client hangs up. At first it stopped when its own write en
 `server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool` and `TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge` have the error, with the real go-redis and mutants.
 `compat.TestANodeTakesALargePipelineBeforeItsClientReads` demanded every reply of 100 MiB, which no bounded buffer can promise. It now demands the error, without a hang.
 Its limit is 20 s. The former 5 s only bounded a hang that was expected, and the test never had to finish in them. It now sends 200 MiB and waits out the standoff, which took 7 s on six busy cores, with the cluster's start.
-So it tells a deadlock from an end, and does not show that the error beats a client's time-out.
+`TestAPipelineOf100MBEndsWithinFiveSeconds` has the former load and limit, behind a write: it shows that the error beats a client's time-out.
 
 **Cost.** A client that does not read may hold 64 MiB of the edge's buffers, until memory is short, or of a node's. Each write of a node that may wait sets a timer.
 A client that streams more than those bounds, and stops reading for 1 s, now gets that error where it was only slowed.

@@ -9,7 +9,6 @@ import (
 
 // sendThroughStop has a write arrive every 100 ms of the connection's clock. The client must get all replies, or else last words.
 func sendThroughStop(t *testing.T, greeting string, duration time.Duration) {
-	const gap = 100 * time.Millisecond
 	h := start(t, Options{})
 	h.hook(agreeToAll)
 	h.dial().say(greeting+"; SET a 1").expect("", "+OK")
@@ -17,21 +16,28 @@ func sendThroughStop(t *testing.T, greeting string, duration time.Duration) {
 	h.count(func(only *conn) bool { c = only; return true })
 	defer c.kill() // Its clock has run ahead.
 	c.visit(func() {
-		c.parting.lull.Start(c.parting.taken, c.age())
-		c.parting.pipelines, c.parting.isStopping = true, true
-		for sent := gap; sent <= duration; sent += gap {
-			c.now = c.lane.Now().Add(gap)
-			c.arrivedAt = c.now
-			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
-			c.take(&w)
-			if isOver := c.lookForLull(sent); isOver && c.lastWords() == "" {
+		sendWrites(c, duration, func(sent time.Duration) {
+			if c.lastWords() == "" {
 				t.Errorf("the connection ends inside the pipeline, %v after its first write ran", sent)
 			}
-			if c.ending {
-				return
-			}
-		}
+		})
 	})
+}
+
+// sendWrites is for a holder of the connection's lock. It calls onEnd if the stop is over before the writes are.
+func sendWrites(c *conn, duration time.Duration, onEnd func(sent time.Duration)) {
+	const gap = 100 * time.Millisecond
+	c.parting.lull.Start(c.parting.taken, c.age())
+	c.parting.pipelines, c.parting.isStopping = true, true
+	for sent := gap; sent <= duration && !c.ending; sent += gap {
+		c.now = c.lane.Now().Add(gap)
+		c.arrivedAt = c.now
+		w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+		c.take(&w)
+		if c.lookForLull(sent) {
+			onEnd(sent)
+		}
+	}
 }
 
 func TestAStopDoesNotCutAPipelineThatIsStillArriving(t *testing.T) {

@@ -3,6 +3,7 @@ package edge
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,5 +128,21 @@ func TestAStopGivesUpOnATransactionThatNeverEnds(t *testing.T) {
 	h.stop()
 	if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < sequence.OpenFor {
 		t.Errorf("%v after the stop: %v", time.Since(began), err)
+	}
+}
+
+func TestAStopThatCutsAPipelineSendsItsFarewell(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	h.hook(agreeToAll)
+	a := h.dialAs("go-redis")
+	a.say("SET a 1").expect("+OK")
+	var farewell string
+	h.only(func(c *conn) { farewell = c.parting.library.Farewell() })
+	h.only(func(c *conn) { sendWrites(c, time.Minute, func(time.Duration) {}) })
+	h.stop()
+	rest, err := io.ReadAll(a.in)
+	if check(t, err); farewell == "" || !strings.HasSuffix(string(rest), farewell) {
+		t.Errorf("the connection ends with %q", rest[max(len(rest)-200, 0):])
 	}
 }

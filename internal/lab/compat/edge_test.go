@@ -29,6 +29,11 @@ import (
 
 // startEdge returns the address of a `perch edge`, which must exit with 0 at the test's end.
 func startEdge(t *testing.T, nodes []string, flags ...string) string {
+	address, _ := startStoppableEdge(t, nodes, flags...)
+	return address
+}
+
+func startStoppableEdge(t *testing.T, nodes []string, flags ...string) (address string, stop func()) {
 	args := append([]string{"edge", "--listen", "127.0.0.1:0", "--nodes", strings.Join(nodes, ",")}, flags...)
 	cmd := exec.Command(harness.Perch(), args...)
 	output, err := cmd.StdoutPipe()
@@ -36,14 +41,21 @@ func startEdge(t *testing.T, nodes []string, flags ...string) string {
 	dir := t.TempDir()
 	process, err := harness.Start(cmd, filepath.Join(dir, "edge.log"))
 	check(t, err)
+	isStopped := false
+	stop = func() {
+		if !isStopped {
+			isStopped = true
+			check(t, process.Signal(syscall.SIGTERM))
+			check(t, process.Wait())
+		}
+	}
 	t.Cleanup(func() {
 		showLogsOnFailure(t, dir)
-		check(t, process.Signal(syscall.SIGTERM))
-		check(t, process.Wait())
+		stop()
 	})
 	line, err := bufio.NewReader(output).ReadString('\n')
 	check(t, err)
-	return strings.TrimSpace(strings.TrimPrefix(line, "listening on "))
+	return strings.TrimSpace(strings.TrimPrefix(line, "listening on ")), stop
 }
 
 // startPerchWithEdge is startPerch, but returns the address of an edge.

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
@@ -33,4 +34,30 @@ func TestANodeTakesALargePipelineBeforeItsClientReads(t *testing.T) {
 	if !bytes.HasPrefix(replies, []byte(":1\r\n")) || !bytes.Contains(replies, []byte("\r\n-ERR this command and those behind it had no effect")) {
 		t.Errorf("the replies end in %q", replies[max(len(replies)-200, 0):])
 	}
+}
+
+// That is all the time that go-redis gives it. One that has not written may wait longer, since it can only hang.
+func TestAPipelineOf100MBEndsWithinFiveSeconds(t *testing.T) {
+	skipIfShort(t)
+	_, nodes := startCluster(t, 0, "use")
+	const commands = 5000
+	value := strings.Repeat("v", 20<<10)
+	pipeline := append(resp.AppendCommand(nil, "INCR", "coins"), bytes.Repeat(resp.AppendCommand(nil, "ECHO", value), commands)...)
+	socket, err := net.Dial("tcp", nodes[0])
+	check(t, err)
+	defer socket.Close()
+	began := time.Now()
+	check(t, socket.SetDeadline(began.Add(5*time.Second)))
+	_, err = socket.Write(pipeline)
+	check(t, err)
+	in := bufio.NewReaderSize(socket, 1<<20)
+	for range 1 + 2*commands {
+		line, err := in.ReadSlice('\n')
+		if check(t, err); bytes.HasPrefix(line, []byte("-ERR this command and those behind it had no effect")) {
+			break
+		} else if line[0] == '-' {
+			t.Fatalf("it got %q", line)
+		}
+	}
+	t.Logf("it took %v", time.Since(began))
 }

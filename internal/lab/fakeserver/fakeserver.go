@@ -51,6 +51,9 @@ type Cluster struct {
 	// RefusesLogins makes every password wrong.
 	RefusesLogins atomic.Bool
 
+	// RefusesInfo makes the nodes answer INFO as they would to a client that has not logged in.
+	RefusesInfo atomic.Bool
+
 	// Lends makes the nodes grant sub-leases: see lending.go.
 	Lends atomic.Bool
 
@@ -277,6 +280,9 @@ func (n *Node) execute(name string, args []string) string {
 	case "LASTTICK":
 		return fmt.Sprintf(":%d\r\n", n.cluster.Tick.Load())
 	case "INFO":
+		if n.cluster.RefusesInfo.Load() {
+			return "-NOAUTH Authentication required.\r\n"
+		}
 		return bulk(n.info() + n.cluster.identity())
 	case "GET":
 		return n.get(args[0])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -55,8 +56,27 @@ func TestAFilterOfSystemCallsCostsAtMostTheBoost(t *testing.T) {
 	}
 }
 
-func TestAnApplicationOfTheGoClientIsNotStartedTwice(t *testing.T) {
+func TestOnlyThePerchCommandMayProbe(t *testing.T) {
 	if mayProbe("example.com/game") || !mayProbe("github.com/perchdb/perch/cmd/perch") {
 		t.Error("only the perch command may run a copy of itself")
+	}
+}
+
+// The application has this package by way of the Go client. A probe would be its child, whose usage it would then show.
+func TestAnApplicationOfTheGoClientIsNotStartedTwice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds a program")
+	}
+	program := filepath.Join(t.TempDir(), "game")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "./testdata/game").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	cmd := exec.Command(program)
+	out, err := underFilter(unix.SYS_SWAPON, cmd)
+	if cmd.Process == nil {
+		t.Skipf("this system has no such filters: %v", err)
+	}
+	if err != nil || string(out) != "had a child: false\n" {
+		t.Errorf("it ended with %v, and said %q", err, out)
 	}
 }

@@ -84,5 +84,11 @@ func init() {
 		{"resends/a_finished_pipeline_is_forgotten", "edge.TestAPipelineLikeOneWhoseClientIsPatientRuns", unitTest, []patch{
 			{"edge.conn.noteStragglersEnd", `c.forgetStraggler()`, `_ = c`},
 		}},
+		{"client/a_refused_pop_ends_with_its_context", "client.TestAPopThatNoNodeTakesEndsWithItsContext", unitTest, []patch{
+			{"client.call.settle", ` && !k.isUnwanted()`, ``},
+		}},
+		{"edge/a_farewell_is_sent", "edge.TestAStopThatCutsAPipelineSendsItsFarewell", unitTest, []patch{
+			{"edge.conn.run", `c.out.add([]byte(words))`, `_ = words`},
+		}},
 	}...)
 }

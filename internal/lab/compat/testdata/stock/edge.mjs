@@ -7,7 +7,8 @@ const workers = 8;
 const job = JSON.parse(process.argv[2]);
 const url = `redis://${job.Ping}`;
 const isIoredis = job.Client === 'ioredis';
-const open = () => (isIoredis ? new Redis(url) : createClient({ url }).connect());
+const ignore = () => {}; // Without a listener, a lost connection ends the process.
+const open = () => (isIoredis ? new Redis(url).on('error', ignore) : createClient({ url }).on('error', ignore).connect());
 const shared = await open();
 const quiet = await open();
 const third = await open();
