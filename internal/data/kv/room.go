@@ -28,7 +28,8 @@ func (q *quote) NeedsRoom() machine.Room {
 	}
 	room := q.op.command.needsRoom()
 	(&estimator{quote: q}).foreseeOverdueKeys()
-	if q.op.meter == formEndingRead { // It does the chore's work.
+	// It does the chore's work. But a WATCH cannot hide its keys, and the deletions behind it may be all that makes room.
+	if q.op.meter == formEndingRead && q.op.command.Kind != Watch {
 		room = min(room, roomForExpiry)
 	}
 	for command := range q.op.steps() {

@@ -21,3 +21,18 @@ func TestWhateverIsSavedNeedsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchOfAnOverdueKeyNeedsNoMoreRoomThanItsDeletion(t *testing.T) {
+	n := newRevisedNode(t)
+	n.expectAt(1_000_000, "SET lock v PX 100", "+OK")
+	list := NewWatchList(1)
+	list.Expect()
+	command, err := Encode(words("WATCH lock"), 0, wallAt(1_000_200))
+	if err != nil {
+		t.Fatal(err)
+	}
+	watch := n.Quote(list.Watch(0, n.DateWatch(command, 0)))
+	if got, want := watch.NeedsRoom(), n.Quote(n.dated(1_000_200, 0, "DEL lock")).NeedsRoom(); got != want {
+		t.Errorf("it is taken while room is %v, and a deletion while it is %v", got, want)
+	}
+}
