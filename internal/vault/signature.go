@@ -1,8 +1,11 @@
 package vault
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"filippo.io/age"
@@ -62,6 +65,21 @@ func (r signingRecipient) WrapWithLabels(fileKey []byte) (stanzas []*age.Stanza,
 	}
 	signature, chain, err := r.signer.Sign(signedMessage(r.object, fileKey))
 	return append(stanzas, &age.Stanza{Type: signatureStanza, Body: signature}, &age.Stanza{Type: chainStanza, Body: chain}), labels, err
+}
+
+// LacksSignature reports whether this vault signs, and an object is seen to have no signature. It needs no key, and verifies nothing.
+func (v Vault) LacksSignature(ctx context.Context, o Object) bool {
+	const enough = 16 << 10 // The signature follows the first recipient's stanza.
+	if v.Signer == nil {
+		return false
+	}
+	encrypted, err := v.Get(ctx, o.Name())
+	if err != nil {
+		return false // The scrub reports that.
+	}
+	defer func() { _ = encrypted.Close() }() // It was only read.
+	start, err := io.ReadAll(io.LimitReader(encrypted, enough))
+	return err == nil && !bytes.Contains(start, []byte("\n-> "+signatureStanza+"\n"))
 }
 
 // verifying returns identities that open only an object with a good signature.

@@ -195,6 +195,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A key was read after its TTL had run out](expired-key-is-read.md)
+- [Full disks refused a `WATCH` of an expired key](full-disks-refuse-a-watch-of-an-expired-key.md)
 - [While a voter was being replaced, keys ended by the fastest clock](removing-a-voter-ends-keys-by-the-fastest-clock.md)
 - [Expiring keys stalled a connection's reads](expiring-keys-stall-a-connections-reads.md)
 - [A time daemon that slewed the clock could make a read stale](fast-slew.md)
@@ -477,6 +478,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Two voters passed a failing full backup back and forth](two-voters-pass-a-failing-full-backup-back-and-forth.md)
 - [A node without the shared volume kept backups of its own](unmounted-node-keeps-backups-of-its-own.md)
 - [An object that could not be read was never mended](unreadable-backup-object-is-never-mended.md)
+- [After an upgrade from c49dba51, no signed full backup was taken](upgrade-takes-no-signed-backup.md)
 
 ## Tests and checkers
 

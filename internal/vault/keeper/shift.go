@@ -29,7 +29,7 @@ type shift struct {
 	gapEnd  wire.Slot // the log is kept only after this slot, if this shift has had to skip some
 
 	base            vault.Object // the last full backup that the kept log follows, or the zero Object
-	isBaseUnchecked bool         // It has no receipt, so damage would not show.
+	isBaseUnchecked bool         // It has no receipt, so damage would not show; or it or its log is not signed.
 	lacked          wire.Slot    // as in vault.Heartbeat
 	gaps            []vault.Gap  // that may yet be filled
 

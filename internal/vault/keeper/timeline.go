@@ -48,9 +48,15 @@ func (k *Keeper) beginShift(ctx context.Context, role Role) error {
 		k.noticeFlaws(latest)
 	default:
 		s.resume(latest)
+		s.isBaseUnchecked = s.isBaseUnchecked || k.isUnsigned(ctx, s.base, lastOfLog(latest))
 		k.noticeFlaws(latest)
 	}
 	return nil
+}
+
+// isUnsigned reports whether a restore that checks signatures would refuse a full backup, or the end of the log after it.
+func (k *Keeper) isUnsigned(ctx context.Context, base, end vault.Object) bool {
+	return base.IsFull && (k.vault.LacksSignature(ctx, base) || end.Last > base.Last && k.vault.LacksSignature(ctx, end))
 }
 
 // compare reports whether a timeline is a prefix of the cluster's log. It also returns that log's lineage, if it can from where the timeline ends.
