@@ -22,6 +22,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 | [The baseline](baseline.md) | The first figures, beside etcd and Redis. |
 | [Earlier figures](earlier-figures.md) | Results of earlier code. |
 | [Loose ends](loose-ends.md) | Faults that reviews and fault runs had left suspected. |
+| [Earlier releases' data](earlier-releases-data-and-the-imports-assumptions.md) | That their folders and backups open whole; and what the import assumes of its source. |
 
 ## Tests by others than the authors
 
