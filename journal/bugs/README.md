@@ -342,6 +342,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
 - [A pop or write that started late outlasted its client's time-out](late-pop-outlasts-its-pipeline.md)
 - [An edge that was short of memory made go-redis repeat writes](cramped-edge-makes-go-redis-repeat-writes.md)
+- [An edge took 5.5 s over a login's first `TAGGED` command in an outage](edge-answers-a-tagged-command-late.md)
 - [The Go client's pop outlasted its context](go-clients-pop-outlasts-its-context.md)
 - [Pops behind one that had waited outlasted go-redis](pops-behind-a-wait-outlast-go-redis.md)
 - [A pop behind other waiters gets `WRONGTYPE` in its first 0.5 s](queued-pop-gets-wrongtype.md)

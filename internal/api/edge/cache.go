@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -116,8 +117,18 @@ func (r *request) leave() {
 		r.foresight.Fetch(alive, r)
 	default:
 		command := client.Spelled(r.relayed.Wire, !r.writes)
-		r.upstream.Queue(alive, &command, r)
+		r.upstream.Queue(r.limitIfDelayed(alive), &command, r)
 	}
+}
+
+// limitIfDelayed keeps the Go client from giving a command its whole time again. A pop's later attempts have no date.
+func (r *request) limitIfDelayed(ctx context.Context) context.Context {
+	if !r.isDelayed || r.relayed.Arrived.IsZero() {
+		return ctx
+	}
+	limited, cancel := context.WithDeadline(ctx, r.relayed.Arrived.Add(relay.Timeout))
+	context.AfterFunc(limited, cancel)
+	return limited
 }
 
 // A Go client may itself use an edge. It gets no sub-lease there, since its requests would go to any node.

@@ -49,6 +49,8 @@ type request struct {
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
 
+	isDelayed bool // it is tagged, and has waited for its Go client
+
 	mayBeRetried bool // a stop has refused it, and will run no later write of its connection
 
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps

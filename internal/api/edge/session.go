@@ -33,12 +33,13 @@ var replyOK = resp.AppendStatus(nil, "OK")
 // A session is who is at the other end of a connection. No node can keep that, since a
 // connection's commands go to any.
 type session struct {
-	hello    resp.Hello
-	upstream *upstream   // nil until a node has accepted the login, or the lack of one
-	tagging  *upstream   // nil until the first TAGGED command
-	unwatch  func() bool // keeps the end of upstream's login from ending the connection
-	guesses  int
-	eviction *time.Timer
+	hello     resp.Hello
+	upstream  *upstream   // nil until a node has accepted the login, or the lack of one
+	tagging   *upstream   // nil until the first TAGGED command
+	taggingAt time.Time   // when the last wait for it ended
+	unwatch   func() bool // keeps the end of upstream's login from ending the connection
+	guesses   int
+	eviction  *time.Timer
 }
 
 // evictStranger ends the connection if the nodes want a password, and it has given none.
@@ -117,6 +118,7 @@ func (c *conn) upstreamForTagged() *upstream {
 		wanted := c.upstream.login
 		wanted.tagged = true
 		c.tagging, _ = c.acquire(wanted)
+		c.taggingAt = time.Now()
 	}
 	return cmp.Or(c.tagging, c.upstream)
 }

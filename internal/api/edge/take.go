@@ -110,6 +110,7 @@ func (c *conn) takeTagged(w *words) {
 	r := c.newRelayed(w, c.describe(w))
 	if r.relayed.Taggable {
 		r.upstream = tagging
+		r.isDelayed = c.arrivedAt.Before(c.taggingAt)
 		if !r.defersPop() {
 			c.queue(r)
 		}

@@ -90,5 +90,8 @@ func init() {
 		{"edge/a_farewell_is_sent", "edge.TestAStopThatCutsAPipelineSendsItsFarewell", unitTest, []patch{
 			{"edge.conn.run", `c.out.add([]byte(words))`, `_ = words`},
 		}},
+		{"edge/a_wait_for_a_tagged_client_counts", "edge.TestTheWaitForTheClientOfTaggedCommandsCountsTowardsTheirDeadline", unitTest, []patch{
+			{"edge.conn.takeTagged", `c.arrivedAt.Before(c.taggingAt)`, `false`},
+		}},
 	}...)
 }
