@@ -36,4 +36,4 @@ Those are the best of 24 short runs on a busy machine, so they are rough. They l
 - `DBSIZE` counts a key until it is ended, as in Redis.
 - A command is judged by when its node took it, or by the state's clock if that is later. So one that has waited behind others may see a key that fell due meanwhile, if nothing has been written since. A read also goes by [any time that its connection was told](bugs/queued-read-shows-a-key-past-its-deadline.md) before it started. [A write is dated again](bugs/queued-write-sees-a-key-past-its-deadline.md) when it leaves for the log.
 - Below feature level 2, a read between two writes of one pipeline [can show an overdue key](bugs/pipelined-read-shows-an-overdue-key.md).
-- A node whose time is in doubt ends keys by the state's clock alone, and [refuses those that seem overdue](bugs/woken-node-revives-expired-keys.md).
+- A node whose time is in doubt ends keys by the state's clock alone, and [refuses those that seem overdue](bugs/woken-node-revives-expired-keys.md). Below feature level 3, it [misses those that it has not applied](bugs/woken-node-revives-a-key-it-has-not-applied.md).

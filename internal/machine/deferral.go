@@ -12,4 +12,7 @@ type Deferral struct {
 
 	// Outgrew says that the command needs more work than its origin allowed it.
 	Outgrew bool
+
+	// IsInDoubt says that the command has met a key which may have expired. Its origin gives it ErrDeadlineInDoubt.
+	IsInDoubt bool
 }

@@ -46,7 +46,9 @@ func takeBackDeferred(r *Replica, p *proposal, applied *apply.Slot) {
 		case done == nil:
 			breakSuspension(r, l)
 		case s != nil && s.isBroken:
-			refuseReturned(r, l, done)
+			refuseReturned(r, l, done, errBehindLost)
+		case d.IsInDoubt:
+			refuseReturned(r, l, done, machine.ErrDeadlineInDoubt)
 		default:
 			t := &ticket{quote: quote, connection: d.Connection, done: done, deadline: p.callers[d.Command].deadline}
 			putBack(r, l, t)
@@ -55,8 +57,8 @@ func takeBackDeferred(r *Replica, p *proposal, applied *apply.Slot) {
 }
 
 // refuseReturned also refuses the commands that have joined the line since it broke, for they are behind this one.
-func refuseReturned(r *Replica, l *line, done machine.Done) {
-	done(nil, errBehindLost)
+func refuseReturned(r *Replica, l *line, done machine.Done, why error) {
+	done(nil, why)
 	breakSuspension(r, l)
 }
 

@@ -222,6 +222,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 - [A watched key was shown after its deadline had stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
 - [Nodes that woke from a pause showed and revived expired keys](woken-node-revives-expired-keys.md)
+- [A woken node revived an expired key that it had not applied](woken-node-revives-a-key-it-has-not-applied.md)
 - [A minority of wrong clocks could end keys early](wrong-minority-ends-keys.md)
 
 ## Takeovers and stalls

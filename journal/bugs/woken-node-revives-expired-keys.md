@@ -16,4 +16,4 @@ Dating such commands by the last sure time and the monotonic clock would refuse 
 
 **Cost.** While the clocks disagree, such keys and the scans that meet them are refused. A node whose guess is ahead refuses some live keys too.
 
-**Limits.** The node judges by the keys that it has applied and that the command declares. So a script's undeclared key, or one whose write is still in flight, can be found late while the doubt lasts.
+**Limits.** The node judges by the keys that it has applied and that the command declares. From feature level 3, [the log judges the others](woken-node-revives-a-key-it-has-not-applied.md).

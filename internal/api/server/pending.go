@@ -233,7 +233,7 @@ func (c *conn) encode(p *pending, r *request) {
 	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
 		p.encoded = c.owner.Claim(p.encoded)
 	}
-	switch doubt := kv.Doubt(date, dating, now); {
+	switch doubt := c.server.options.Machine.Doubt(date, dating, now); {
 	case p.err != nil:
 	case p.command.RunsScript(r.args):
 		p.encoded = kv.ForScripts(p.encoded, p.user, doubt)

@@ -4,10 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -71,14 +69,6 @@ func (c *logClock) at(date int64) int64 {
 		return c.newest.Load()
 	}
 	return c.raise(date)
-}
-
-// Doubt returns by how much true time may be before a command's date. Pass it to ForScripts.
-func Doubt(date wire.Time, dating calendar.Dating, now wire.Time) time.Duration {
-	if dating.InDoubt(now) && date.Wall != 0 {
-		return totalDoubt * time.Millisecond
-	}
-	return date.Wall - dating.NotTooLate(now).Wall
 }
 
 // earlyDate is the time that the op's origin vouches for, or zero.

@@ -15,7 +15,9 @@ import (
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -253,12 +255,16 @@ func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
 	}
 	date := w.now()
 	date.Wall -= time.Duration(conn) * 10 * time.Millisecond // Some come from far away.
+	var doubt time.Duration
+	if w.Level() >= version.Timed && w.chance(4) {
+		date, doubt = wire.Time{}, w.Doubt(wire.Time{}, calendar.Dating{}, wallAt(w.millis+20))
+	}
 	command, err := Encode(args, uint64(w.random.IntN(2)*(conn+1)), date)
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	SetKnownTick(command, w.Tick())
-	command = owner.Claim(command)
+	command = ForScripts(owner.Claim(command), nil, doubt)
 	_, args, _ = CutOnce(args)
 	if resolved, _ := Resolve(args); resolved.Kind == Write {
 		command = ForListeners(command, resolved, args, uint64(conn), func(m notice.Message) int { return len(m.Payload) })

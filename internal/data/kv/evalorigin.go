@@ -116,7 +116,7 @@ func isAboutTime(word []byte) bool {
 // The rights are the user's within the groups, and over the channels to which it may publish. Each node has its
 // own file of users, and those may differ for a while. Where there are no users, the size of the rights is zero.
 type scripting struct {
-	doubt int64        // by how many milliseconds true time may be before the command's
+	doubt int64        // by how many milliseconds true time may be before the command's: see Doubt
 	user  *access.User // nil may do anything
 }
 
@@ -167,7 +167,7 @@ func (s *scripting) cut(command []byte) (rest []byte) {
 		return command
 	}
 	doubt, n := binary.Uvarint(command[1:])
-	if n <= 0 || doubt > math.MaxInt32 {
+	if n <= 0 || doubt > math.MaxInt64 {
 		return nil
 	}
 	s.doubt = int64(doubt)

@@ -37,6 +37,7 @@ type op struct {
 	size       int // of its encoding
 	connection uint64
 	doubt      int64  // see scripting
+	guess      int64  // see guessedTime
 	userName   []byte // see formNamed
 
 	// From formMetered.
@@ -113,7 +114,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 	if encoded = forScripts.cut(encoded); len(encoded) == 0 {
 		return nil, errUnreadable
 	}
-	o.doubt = forScripts.doubt
+	o.takeDoubt(forScripts.doubt)
 	owner, encoded := cutOwner(encoded)
 	o.retry.owner = owner
 	o.retry.final, encoded = cutFinal(encoded)
@@ -240,6 +241,10 @@ func (o *op) call() []byte {
 		o.entry = nil
 		return resp.V3.AppendNull(nil)
 	}
+	if o.namesDoubtfulKey() {
+		o.refuseInDoubt()
+		return replyDeferred
+	}
 	c := &o.desk.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
 	granted := o.allowance
@@ -253,6 +258,11 @@ func (o *op) call() []byte {
 		o.entry = nil
 		o.changes = nil
 		o.deferOverdraft(granted)
+	}
+	if c.metDoubtfulKey && o.command.Kind == Write {
+		o.refuseInDoubt()
+	} else if c.metDoubtfulKey {
+		reply = append(reply[:0], replyDeadlineInDoubt...)
 	}
 	if c.hidden != nil {
 		reply = o.endHiddenKeys(reply)

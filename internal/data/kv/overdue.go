@@ -238,8 +238,9 @@ func (o *op) endHiddenKeys(reply []byte) []byte {
 
 // deadlineState is what a call knows of deadlines.
 type deadlineState struct {
-	firstDeadline int64 // the earliest of the keys that a read has shown, or zero
-	setsDeadline  bool
+	firstDeadline  int64 // the earliest of the keys that a read has shown, or zero
+	setsDeadline   bool
+	metDoubtfulKey bool // see guessedTime
 
 	hidden *hiddenKeys // usually nil
 }
@@ -268,6 +269,9 @@ func (c *call) unlessOverdue(i int, record []byte) []byte {
 
 // hides reports whether the call will end a key, and so finds it absent. A call that may not is given up instead.
 func (c *call) hides(i int, deadline int64) bool {
+	if o := c.op; o != nil && o.clock < deadline && deadline <= o.guessedTime() {
+		c.metDoubtfulKey = true
+	}
 	if o := c.op; o != nil && o.meter == formHidingRead {
 		return deadline <= o.clock
 	}

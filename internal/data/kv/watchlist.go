@@ -192,7 +192,7 @@ func (o *guardedOp) watchesAnOverdueKey() bool {
 	for _, w := range o.watches {
 		for _, k := range w.keys {
 			key := []byte(k.key)
-			if o.deadline = o.machine.passedDeadline(key, gate.Hash(key), o.clock); o.deadline != 0 {
+			if o.deadline = o.machine.passedDeadline(key, gate.Hash(key), max(o.clock, o.guessedTime())); o.deadline != 0 {
 				o.overdue = key
 				return true
 			}
@@ -204,7 +204,7 @@ func (o *guardedOp) watchesAnOverdueKey() bool {
 // sequel returns the read that ends the key which has stopped the transaction, or nil. The transaction
 // has not marked that key, so a node with a slower clock would show it after the client had its null.
 func (o *guardedOp) sequel() []byte {
-	if o.overdue == nil {
+	if o.overdue == nil || o.deadline > o.clock { // A guess ends no key.
 		return nil
 	}
 	return endingRead(o.user, [][]byte{o.overdue}, o.deadline)

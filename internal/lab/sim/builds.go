@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -32,7 +33,7 @@ func (p *process) stopsIfTooOld(reason error) bool {
 
 func (w *World) firstBuild() Build {
 	if w.options.Newest {
-		return levels.Build
+		return cmp.Or(w.options.Build, levels.Build)
 	}
 	return Build{}
 }

@@ -158,7 +158,7 @@ func (p *process) encodeAs(args []string, connection uint64, isFinal bool) []byt
 		command = kv.MakeFinal(command)
 	}
 	_, words, _ := kv.CutOnce(toBytes(args))
-	doubt := kv.Doubt(date, p.replica.Dating(), p.clock())
+	doubt := p.machine.Doubt(date, p.replica.Dating(), p.clock())
 	switch row, err := kv.Resolve(words); {
 	case err != nil:
 	case row.Kind == kv.Read, row.Kind == kv.Write:

@@ -5,11 +5,23 @@ import (
 	"testing"
 	"time"
 
+	levels "github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/replica"
 )
 
 func TestWokenNodesFindNoKeyThatEndedMeanwhile(t *testing.T) {
-	scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+	wakeAfterADeadline(t, newest(even(3, 0, replica.Tuning{})))
+}
+
+// At this level only a command's origin refuses it.
+func TestWokenNodesOfLevel2FindNoKeyThatEndedMeanwhile(t *testing.T) {
+	options := newest(even(3, 0, replica.Tuning{}))
+	options.Build = Build{Newest: levels.Revised}
+	wakeAfterADeadline(t, options)
+}
+
+func wakeAfterADeadline(t *testing.T, options Options) {
+	scenario(t, options, func(w *World) {
 		leader, _ := w.cast()
 		w.setExpiring(leader)
 		for _, n := range w.nodes {
@@ -30,6 +42,42 @@ func TestWokenNodesFindNoKeyThatEndedMeanwhile(t *testing.T) {
 			w.Run(20 * ms)
 		}
 	})
+}
+
+// wakeBehind pauses one node, has the others take a write, and pauses them too. It returns the first, just as all wake.
+func (w *World) wakeBehind(write string) *Node {
+	leader, others := w.cast()
+	others[0].Pause()
+	w.Run(time.Second)
+	leader.mustRun(strings.Fields(write))
+	leader.Pause()
+	others[1].Pause()
+	w.Run(5 * time.Second)
+	for _, n := range w.nodes {
+		n.Wake()
+	}
+	return others[0]
+}
+
+func TestAWokenNodeFindsNoOverdueKeyThatItHasNotApplied(t *testing.T) {
+	for _, command := range []string{"GET k", "GETEX k PERSIST"} {
+		t.Run(command, func(t *testing.T) {
+			scenario(t, withoutChores, func(w *World) {
+				woken := w.wakeBehind("SET k valid PX 1000")
+				requests := []*Request{woken.Send(command)}
+				requests = append(requests, woken.Pipeline("APPEND order a", command, "APPEND order b")[1])
+				for range 40 {
+					w.Run(3 * ms)
+					requests = append(requests, woken.Send(command))
+				}
+				for _, r := range requests {
+					if strings.Contains(r.Wait().Reply, "valid") {
+						w.Failf("wrong answer: the key ended 4 s ago: %v", r)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem(t *testing.T) {

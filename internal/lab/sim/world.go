@@ -58,6 +58,9 @@ type Options struct {
 	// Newest runs the cluster at this build's newest feature level, as perch init does. Otherwise it is at level 0.
 	Newest bool
 
+	// Build, if set, stands in for this build. It needs Newest.
+	Build Build
+
 	// Unformed leaves the nodes empty, for the script to form a cluster of.
 	Unformed bool
 
