@@ -41,7 +41,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same for a pop that is sent straight to a node, or whose client leaves. | **[Open](bugs/pop-in-doubt-loses-its-element.md)**. That page argues that every fix breaks another promise. |
 | row 11 | A backup from folders counts an emptied voter without a word. | [Fixed](bugs/backup-of-too-few-folders-is-silent.md): `node.TestABackupFromFoldersSaysIfItMayLackAcknowledgedWrites`. |
 | | `--skip-log` and `--salvage` can lack acknowledged writes. | [Impossible](bugs/backup-of-too-few-folders-is-silent.md). They are on no disk that those can read. |
-| row 12 | Most disks are rolled back together, and a reader's last copy of a write is set aside. | **Open**. A limit. A restart would have to wait for every reader. |
+| row 12 | Most disks are rolled back together, and a reader's last copy of a write is set aside. | **[Open](bugs/rollback-of-the-voters-loses-a-readers-write.md)**. A restart would have to wait for every reader. |
 | row 13 | A snapshot replaces differing data after 64 changes of leader. | [Fixed](bugs/snapshot-replaces-data-that-cannot-be-compared.md): `sim.TestR21ASnapshotSetsAsideWhatItCannotBeComparedWith`. |
 | row 14 | After a full disk, one run counted 1,323 keys of 12,500. | [Tried, did not show](runs/ten-minutes-on-full-disks.md). None of 7,701 writes was lost. [A wrong estimate](bugs/info-keyspace-misses-most-keys.md) may explain the count. |
 | row 15 | `init` or `restore` makes a second cluster of an emptied member that is cut off. | [Impossible](founding.md#what-we-got-wrong-and-what-is-left). |
@@ -51,7 +51,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
 | | So does `member remove`. | [Fixed](bugs/remove-returns-before-it-is-saved.md): `sim.TestARemovalIsOnDiskWhenItsCommandReturns`. |
 | | Sectors are reordered within one write. | Tried, did not show. Power cuts zeroed random unsynced pages of 4 KiB, and kept later ones: 12 times at a sole voter, and 6 at three. All 2,373 acknowledged writes stayed, and no start found damage. |
-| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **Open**. A limit: a clock 240 ms slow ended one key of three 88 ms early. No fix was tried. |
+| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **[Open](bugs/wrong-clocks-end-keys-early.md)**. A fix for a minority let keys outlive their deadlines with right clocks, and was undone. |
 | | One wrong clock of two ends them early without bound. | [Fixed](bugs/removing-a-voter-ends-keys-by-the-fastest-clock.md): `calendar.TestHalfOfTheVotersEndNoKeyEarly`. |
 | | Full disks cut the stream below `log_max_size`. | **Open, not tried**. A limit. |
 | | **Known: wrong answers and repeated writes** | |
@@ -83,7 +83,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A tracking cache is stale until its invalidation comes. | **Open**. A limit, as in Redis. |
 | row 30 | A slow read behind a write that has waited makes the client resend. | [Fixed](bugs/stop-and-cut-repeat-a-write-before-a-scan.md): `server.TestANodeInDoubtGivesUpASlowReadBehindAWriteThatHasWaited`. |
 | row 31 | A sound block in the wrong place is served. | [Fixed](bugs/misplaced-block-gives-wrong-values.md): `store.TestNoReaderTakesABlockOfAnotherFile`. |
-| | So is a value that was altered with all its checksums. A forked node answers for a few round trips. Audits skip tokens. | **Open, not tried**. Limits. |
+| | So is a value that was altered with all its checksums. | **[Open](bugs/altered-value-is-served.md)**. |
+| | A forked node answers for a few round trips. Audits skip tokens. | **Open, not tried**. Limits. |
 | | A recovery can settle a dispute for the altered side. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | row 32 | A plain token applies twice after 2 minutes. | Tried, did not show. Copies were held for 172 s in 18 ways. A client that itself resends so late is still not covered. |
 | | A token is lost with the write that a restore or recovery lost. | **Open, not tried**. A limit. |
@@ -92,7 +93,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
 | row 34 | An import stores headers, and merges keys of broken UTF-16. | [Fixed](bugs/import-stores-headers-and-merges-keys.md): `bulk.TestAFirstRowThatCouldBeAHeaderIsRefused`, `bulk.TestBrokenUTF16IsRefusedWithItsLine`. |
 | | It takes swapped columns, or a header that looks like data. | [Impossible](bugs/import-misreads-files.md). |
-| | A second `--from` leaves a key that the source has deleted. | **Open**. It showed. A limit: nothing marks a key as imported, so to delete it might lose a client's write. |
+| | A second `--from` leaves a key that the source has deleted. | **[Open](bugs/second-import-keeps-a-deleted-key.md)**. Nothing marks a key as imported, so to delete it might lose a client's write. |
 | row 35 | A stopped or repeated `SCRIPT FLUSH` takes effect. | [Fixed](bugs/script-flush-runs-when-it-should-not.md): `kv.TestACommandThatIsStoppedNeitherLoadsNorFlushesScripts`. |
 | row 36 | Unread differences from Valkey may be wrong answers. | [Tried, did not show](runs/testing-applications.md). Each kind in 810,000 replies was read. The small differences stay. |
 | | Scripts differ from Valkey's in ways that no page lists. | [Fixed](bugs/lua-differs-from-valkey-unlisted.md): `script.TestTheMendedLanguageIsValkeys`. |
@@ -100,7 +101,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 37 | A write passes one in doubt after `AUTH`. | Fixed in 84a9c23f: `sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser`. |
 | | ioredis resends `XREAD` from `$`, and skips an entry. | [Impossible](../docs/clients.md). The copy is a new request. |
 | | `LOGID` names a log of zeros, or an earlier era. | [Fixed](bugs/new-node-names-a-log-of-zeros.md): `server.TestANodeNamesNoLogByAStatusFromBeforeItsLease`. |
-| row 38 | A pause that the host hides from the clock outlasts a lease. | **[Open, not tried](../docs/guarantees.md#what-every-promise-assumes)**. An assumption of every lease. |
+| row 38 | A pause that the host hides from the clock outlasts a lease. | **[Open](bugs/hidden-pause-outlasts-a-lease.md)**. An assumption of every lease. The simulator shows it. |
 | row 39 | Two rolling upgrades had no verdict. | [Tried, did not show](runs/testing-the-fixes-to-c38c3840.md#the-record). Those two were not repeated. Later upgrades showed only [a stale null](bugs/stopping-edge-gives-a-stale-null.md), which is fixed. |
 | | **Known: crashes** | |
 | row 40 | An empty node panics when a cache reaches it. | [Fixed](bugs/empty-node-panics-on-cache-renewal.md): `sim.TestAnEmptyNodeRejoinsWhileACacheRenewsAtIt`. |

@@ -6,6 +6,11 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
+- [A value that was altered on disk with its checksums is served](altered-value-is-served.md)
+- [A pause that the host hides from the clock outlasts a lease](hidden-pause-outlasts-a-lease.md)
+- [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
+- [A second import keeps a key that the source has deleted](second-import-keeps-a-deleted-key.md)
+- [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)

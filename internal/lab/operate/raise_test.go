@@ -37,6 +37,7 @@ var changedCommands = []string{
 	"ZADD lex 1 a 2 b 3 c # d", "ZRANGESTORE copy lex [b [c BYLEX", "ZREMRANGEBYLEX lex [c +",
 	"RPUSH jobs " + strings.Repeat("#", 300), "ONCE token#### LPOP jobs", "ONCE flush# SCRIPT FLUSH", "SCRIPT LOAD return~#",
 	"MULTI", "TIME", "INCR timed", "ONCE timed### EXEC",
+	"EVAL redis.call('SET',KEYS[1],math.random(2^40)) 1 wide", "ONCE token#### FORFEIT",
 	"EXECFENCED 1 0 2 INCR fenced", "XADD perch:log * user #",
 }
 

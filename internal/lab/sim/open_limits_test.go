@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+func TestNoWrongClockEndsAKeyEarly(t *testing.T) {
+	const length = 3 * time.Second
+	for name, test := range map[string]struct {
+		spoil func(origin *Node, others []*Node)
+		early time.Duration
+	}{
+		"one_is_slow": {func(origin *Node, _ []*Node) { origin.SetWallError(-240 * ms) }, 70 * ms},
+		"most_go_ahead": {func(origin *Node, others []*Node) {
+			origin.world.After(4*time.Second, func() {
+				for _, n := range others {
+					n.SetWallError(time.Hour)
+				}
+			})
+		}, 500 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Shows(t, "wrong-clocks-end-keys-early", "the ban should be there", func(t *testing.T) {
+				scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+					leader, others := w.castWithExactClocks()
+					test.spoil(others[0], w.Others(others[0]))
+					w.Run(3900 * ms)
+					others[0].send("SET", "ban", "cheating", "PX", "3000")
+					w.Run(length - test.early)
+					leader.mustSeeBan(true)
+				})
+			})
+		})
+	}
+}
+
+func TestAValueThatWasAlteredWithItsChecksumsIsNotServed(t *testing.T) {
+	knownbug.Shows(t, "altered-value-is-served", "serves the altered value", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			leader.set("gold", "100")
+			alterWithoutATrace(others[0])
+			if r := others[0].get("gold"); strings.Contains(r.Reply, "500") {
+				w.Failf("wrong answer: it serves the altered value: %v", r)
+			}
+		})
+	})
+}
+
+func TestAPauseThatTheHostHidesGivesNoStaleRead(t *testing.T) {
+	knownbug.Shows(t, "hidden-pause-outlasts-a-lease", "has outlasted its lease", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			hidden := others[0]
+			leader.set("k", "old")
+			w.Run(time.Second)
+			split([]*Node{hidden}, w.Others(hidden))
+			hidden.Pause()
+			before := hidden.process.clock()
+			leader.set("k", "new")
+			w.Run(time.Second)
+			after := hidden.process.clock()
+			hidden.process.origin -= after.Mono - before.Mono
+			hidden.wallError -= after.Wall - before.Wall
+			hidden.Wake()
+			if r := hidden.get("k"); strings.Contains(r.Reply, "old") {
+				w.Failf("wrong answer: it has outlasted its lease: %v", r)
+			}
+		})
+	})
+}
+
+func TestARollbackOfAllVotersKeepsAWriteThatAReaderHas(t *testing.T) {
+	knownbug.Shows(t, "rollback-of-the-voters-loses-a-readers-write", "only the reader had the write", func(t *testing.T) {
+		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+			leader, _ := w.cast()
+			leader.set("k", "old")
+			w.Run(time.Second)
+			voters := w.Voters()
+			var disks []*Disk
+			for _, n := range voters {
+				disks = append(disks, n.CopyDisk())
+			}
+			leader.set("k", "new")
+			w.Run(time.Second)
+			w.expectFork(w.Nodes()[3])
+			for i, n := range voters {
+				n.SwapDisk(disks[i])
+			}
+			w.Nodes()[3].Crash()
+			for _, n := range voters {
+				n.Start()
+			}
+			w.awaitServing(voters...)
+			w.Nodes()[3].Start()
+			w.Run(5 * time.Second)
+			if r := leader.get("k"); strings.Contains(r.Reply, "old") {
+				w.Failf("wrong answer: only the reader had the write, and it is lost: %v", r)
+			}
+		})
+	})
+}

@@ -1,0 +1,16 @@
+# Wrong clocks end keys early
+
+Status: open.
+
+Found by a review of the manual, which admits it. On real processes, a clock that was 240 ms slow ended one key of three 88 ms early.
+
+**How it shows.** A lock ends before its TTL is over: by up to 250 ms if a minority of the voters' clocks is wrong, and by their whole error if most are.
+
+**Cause.** A node goes by its own clock while that is within 125 ms of what the voters' clocks allow. A TTL counts from one node's date and ends by another's, so each can cost that much. Nothing but the voters' clocks tells the time.
+
+**What failed.** With that margin at zero, one slow clock ended no key early. But then a TTL counts from the latest possible time and ends by the earliest, so with right clocks every key [outlives its deadline](expired-key-is-read.md) by up to a round trip.
+`sim.TestNoReadSeesAKeyAfterItsTime` and `TestANodeThatLagsShowsNoKeyAfterItsTime` failed, and we undid it. A node cannot tell a clock that is out by less than a trip from a lopsided link, so it must risk one of the two.
+
+No fix was tried for a wrong majority. To ignore a step that most clocks make would also ignore their correction. Neither argument has had a second reader.
+
+**Test.** `sim.TestNoWrongClockEndsAKeyEarly` is expected to fail, in both ways.
