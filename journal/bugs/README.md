@@ -156,6 +156,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Commands and their answers
 
+- [A node that is too far for a lease refused `LOGID` for ever](too-far-node-refuses-logid.md)
 - [A blocked pop was woken by a key of another type](blocked-pop-wakes-for-another-type.md)
 - [Bull's delayed jobs never ran once many were due](bull-delayed-jobs-never-run.md)
 - [Lexical ranges missed members, and removed others](bylex-misses-members.md)

@@ -352,7 +352,7 @@ func (c *conn) answer(r *request) bool {
 	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
-	if r.heldMulti {
+	if r.heldMulti || r.isLogID() && c.provesLogByBarrier() {
 		return false
 	}
 	if r.locals != nil && r.is(kv.Read) {

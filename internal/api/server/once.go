@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 var errTokenOfAnother = errors.New("ERR the transaction had no effect, because another write has used its ONCE token: give each write its own")
@@ -84,5 +85,26 @@ func logID(c *conn, _ [][]byte) {
 		c.fail(errLogUnknown)
 		return
 	}
-	c.out = resp.AppendBulk(c.out, logid.ID{Cluster: status.Cluster, Era: status.Lead.Ballot.Era}.Short())
+	c.out = appendLogID(c.out, status)
+}
+
+func appendLogID(out []byte, status *replica.Status) []byte {
+	return resp.AppendBulk(out, logid.ID{Cluster: status.Cluster, Era: status.Lead.Ballot.Era}.Short())
+}
+
+func (r *request) isLogID() bool { return r.err == nil && r.local != nil && r.local.name == "LOGID" }
+
+// provesLogByBarrier is for a node that is ready, but too far from the voters ever to hold a lease.
+// An edge asks as it opens each line, and has a quicker way, so it still gets the refusal.
+func (c *conn) provesLogByBarrier() bool {
+	status := c.server.options.Backend.Status()
+	return status.Ready && !status.Flags.Has(wire.Leased) && !c.order.IsStrict()
+}
+
+// proveLog answers such a LOGID. Only the cluster's own log can order a barrier.
+func (p *pending) proveLog() (reply []byte, failure error) {
+	if _, failure := p.passBarrier(); failure != nil {
+		return nil, failure
+	}
+	return appendLogID(nil, p.conn.server.options.Backend.Status()), nil
 }

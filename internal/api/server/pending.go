@@ -199,6 +199,9 @@ func (c *conn) keep(r *request) *pending {
 	case p.is(kv.Read), p.is(kv.Watch):
 		p.copyArgs(r.args)
 		p.keys, p.hashes = p.command.Keys.Of(p.args), slices.Clone(r.hashes)
+	case p.isLogID():
+		p.copyArgs(r.args)
+		p.size += goroutineSize
 	case p.local != nil:
 		p.copyArgs(r.args)
 	}
@@ -307,6 +310,8 @@ func (c *conn) launch(p *pending) {
 		c.launchBarrierRead(p, p.askPubSub)
 	case p.is(kv.Await):
 		c.launchBarrierRead(p, p.awaitKeys)
+	case p.isLogID():
+		c.launchBarrierRead(p, p.proveLog)
 	case p.isTime():
 		c.askLogForTime(p)
 	case p.Between():

@@ -22,6 +22,9 @@ func init() {
 		{"logid/not_while_the_old_one_serves", followed, unitTest, []patch{
 			{"logid.Choice.Judge", `c.servedAt = now`, ``},
 		}},
+		{"logid/a_far_node_needs_a_barrier", "server.TestANodeThatIsReadyWithoutALeaseProvesItsLogByABarrier", unitTest, []patch{
+			{"server.pending.proveLog", `failure != nil`, `failure != nil && false`},
+		}},
 		{"logid/never_back", "logid.TestAClientNeverGoesBack", unitTest, []patch{
 			{"logid.Choice.Judge", `c.left = append(c.left, c.current.Cluster)`, ``},
 		}},
