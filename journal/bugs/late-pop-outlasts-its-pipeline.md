@@ -10,6 +10,8 @@ Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), an
 
 **Fix.** A pop [makes no attempt so late](one-leader-pause-loses-a-pipelined-pop.md). The commands behind a blocking one end 250 ms before the client's time-out, unless the pipeline is long or blocks again: see `relay.Hurry`. At an edge, this replaces the rule that [counted the pops' own time](pipelined-blocking-pops-lose-elements.md). Nodes keep that.
 
-**Tests.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime` and `TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut` have mutants. The simulator does not run this.
+**A first version lost jobs.** It sent any write behind a wait, with as little as 125 ms left. In a test on real processes, workers with a time-out of 60 s sent `BLPOP q 30; LPOP q 4`, and 24 of 100 jobs were gone. Now a plain pop, `GETDEL`, `GETSET`, `SET … GET`, script or transaction is not sent with under 1.5 s left.
 
-**Cost.** If a wait ends within about half a second before 3 s or 5 s, a write behind it may get `UNKNOWN` with no fault, even if its client has a longer time-out.
+**Tests.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime`, `TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut` and `TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime` have mutants. The simulator does not run this.
+
+**Cost.** Those commands get `TRYAGAIN` if a wait ends in the 1.75 s before the library's default time-out. In its last half second, any other write may get `UNKNOWN`. Both happen with no fault, and even if the client has a longer time-out.

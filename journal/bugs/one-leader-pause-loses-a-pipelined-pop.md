@@ -17,4 +17,4 @@ With regions 280 ms apart, jobs that came between 0.6 and 4.5 s just as the lead
 
 **Cost.** With no fault, a pop behind another write gets `TRYAGAIN` for an element that comes 3.25 to 5.1 s into the pipeline, whatever the client's real time-out. That starts at 1.25 s for go-redis before 9.22 or without a version, and for pops that have not waited. A pop that is sent by itself is not affected.
 
-**What is left.** An outage of over 1.5 s can still give such a pop `UNKNOWN`, and [lose its element](pop-in-doubt-loses-its-element.md). The edge cannot see a client's time-out, so one that is below its library's default must allow for the pipeline's waits, and 3 s more.
+**What is left.** An outage of over 1.5 s can still give such a pop `UNKNOWN`, and [lose its element](pop-in-doubt-loses-its-element.md). The edge cannot see a client's time-out, so one that is below its library's default may pass in a pipeline that has waited.

@@ -149,6 +149,8 @@ type outbox struct {
 	socket io.Writer
 	fail   func()
 
+	hasFailed atomic.Bool
+
 	mu           sync.Mutex
 	written      sync.Cond
 	data, spare  []byte
@@ -290,6 +292,7 @@ func (o *outbox) write() {
 	o.writingSince = time.Now()
 	o.mu.Unlock()
 	if _, err := o.socket.Write(batch); err != nil {
+		o.hasFailed.Store(true)
 		o.fail()
 	}
 	o.mu.Lock()

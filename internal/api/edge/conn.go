@@ -260,7 +260,6 @@ func (c *conn) leave() departure {
 		c.order.Advance()
 	}
 	c.lane.publish()
-	c.noteStragglersEnd()
 	d := departure{lines: c.unflushed, isLast: c.pending == 0}
 	d.isCalm = c.edge.readsAway.Load() < fewReads
 	unqueued := c.unqueued

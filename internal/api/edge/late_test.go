@@ -100,7 +100,7 @@ func TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut(t *testing.
 		r.conn.parting.library.NoteInfo([]byte("LIB-VER"), []byte(version))
 		for age := time.Duration(0); age < 10*time.Second; age += 10 * ms {
 			now := r.conn.pipeline.beganAt.Add(age)
-			if r.conn.pipeline.wokeAt = now; test.waits {
+			if test.waits {
 				r.conn.pipeline.waited = age - 400*ms
 			}
 			end, isLimited := r.lastCall(now)
@@ -131,10 +131,37 @@ func TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut(t *testing.T) {
 		})
 		h.dialAs("go-redis").say(first+"; SET a 1").expect("", "")
 		h.only(func(c *conn) {
-			took := c.lane.relay.Deadline(c.pipeline.wokeAt).Sub(c.pipeline.beganAt)
-			if hasStalled := time.Since(c.pipeline.beganAt) > 2500*time.Millisecond; took != relay.Timeout && !hasStalled {
+			took := c.lane.relay.Deadline(c.pipeline.beganAt.Add(time.Second)).Sub(c.pipeline.beganAt)
+			if hasStalled := time.Since(c.pipeline.beganAt) > 1100*time.Millisecond; took != relay.Timeout && !hasStalled {
 				t.Errorf("a write behind %s may take until %v", first, took)
 			}
 		})
+	}
+}
+
+func TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"BLPOP slow 0", "XREAD BLOCK 9000 STREAMS " + kv.StreamKey + " 0"} {
+		h := start(t, Options{})
+		var isAwaited, hasPopped atomic.Bool
+		isLate := make(chan struct{})
+		h.hook(func(args []string, run func() string) string {
+			if slices.Contains(args, "BLPOP") || args[0] == "XREAD" {
+				isAwaited.Store(true)
+				<-isLate
+				return "+news\r\n"
+			}
+			if slices.Contains(args, "LPOP") {
+				hasPopped.Store(true)
+			}
+			return agreeToAll(args, run)
+		})
+		a := h.dialAs("go-redis").say(first + "; SET a 1; LPOP jobs 4")
+		h.eventually("the first command runs", isAwaited.Load)
+		h.age()
+		close(isLate)
+		if a.expect("+news", "+OK", "-TRYAGAIN"); hasPopped.Load() {
+			t.Errorf("behind %s, it has been sent", first)
+		}
 	}
 }

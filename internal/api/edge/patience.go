@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -11,16 +12,11 @@ import (
 // go-redis gives a pipeline 3 s, or 5 s in later versions, whatever the time-outs of its blocking pops. Then it
 // sends all of it again. This file has a pipeline answered by then, unless it is waiting for elements, or is long.
 
-// An attempt of a pop that has a deadline gets at least this long: time for a takeover, and for a write to cross the world.
-const minAttemptTime = 1500 * time.Millisecond
-
 // A reply leaves so long before its client's time-out.
 const timeToReply = 250 * time.Millisecond
 
 // A client that has timed out may take this long to hang up.
 const timeToHangUp = 100 * time.Millisecond
-
-var replyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near to take an element\r\n")
 
 // A pipeline is the commands that have come since the client was last owed nothing.
 type pipeline struct {
@@ -28,7 +24,6 @@ type pipeline struct {
 	writes  int // that would run again
 
 	waited time.Duration // for elements or entries
-	wokeAt time.Time     // when the last such wait ended
 }
 
 // noteFreshInput is for bytes that arrive when none are left over.
@@ -44,16 +39,13 @@ func (c *conn) noteFreshInput() {
 func (c *conn) wouldRepeat() bool { return c.pipeline.writes > 0 && c.parting.library.MayTimeOut() }
 
 // noteWait is for the end of a wait for elements or entries.
-func (p *pipeline) noteWait(since time.Time) {
-	p.wokeAt = time.Now()
-	p.waited += p.wokeAt.Sub(since)
-}
+func (p *pipeline) noteWait(since time.Time) { p.waited += time.Since(since) }
 
 // timeOuts returns those that the client may have. The manual allows any from 3 s on. So that one counts, unless
 // waits have left too little of it for an attempt. Then it goes by the library's default.
-func (c *conn) timeOuts() []time.Duration {
-	const longWait, latest = 500 * time.Millisecond, relay.Timeout - minAttemptTime - 50*time.Millisecond
-	if p := &c.pipeline; p.waited >= longWait && p.wokeAt.Sub(p.beganAt) >= latest {
+func (c *conn) timeOuts(now time.Time) []time.Duration {
+	const longWait, latest = 500 * time.Millisecond, relay.Timeout - relay.MinTakingTime - 50*time.Millisecond
+	if p := &c.pipeline; p.waited >= longWait && now.Sub(p.beganAt) >= latest {
 		return c.parting.library.TimeOuts()
 	}
 	return new(resp.Library).TimeOuts()
@@ -76,7 +68,7 @@ func (c *conn) lastCall(wasThere time.Time, timeOuts []time.Duration) (_ time.Ti
 // lastCallAfterWait leaves a moment at least, since the wait may have ended just before the time-out.
 func (c *conn) lastCallAfterWait() (_ time.Time, exists bool) {
 	now := time.Now()
-	at, exists := c.lastCall(now, c.timeOuts())
+	at, exists := c.lastCall(now, c.timeOuts(now))
 	return now.Add(max(at.Sub(now), timeToReply/2)), exists
 }
 
@@ -94,18 +86,28 @@ func (c *conn) hurryTheRest() {
 	}
 }
 
+// takes reports whether a write's reply may be the only copy of some data.
+func (w *words) takes() bool {
+	if w.is("SET") {
+		return len(w.args) > 3 && slices.ContainsFunc(w.args[3:], func(word []byte) bool { return resp.Is(word, "GET") })
+	}
+	return slices.ContainsFunc(takers, w.is)
+}
+
+var takers = []string{"LPOP", "RPOP", "LMPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "GETDEL", "GETSET", "EVAL", "EVALSHA"}
+
 // lastCall is for a pop. If its client timed out, the element would be lost all the same, and the pipeline's other writes would run twice.
 func (r *request) lastCall(now time.Time) (_ time.Time, exists bool) {
 	if r.header != nil || r.conn.pipeline.writes < 2 {
 		return time.Time{}, false
 	}
-	return r.conn.lastCall(now.Add(-timeToHangUp), r.conn.timeOuts())
+	return r.conn.lastCall(now.Add(-timeToHangUp), r.conn.timeOuts(now))
 }
 
 // isTooLate reports whether a pop must make no attempt, since one node's failure would lose its element.
 func (r *request) isTooLate(now time.Time) bool {
 	at, exists := r.lastCall(now)
-	return exists && at.Sub(now) < minAttemptTime
+	return exists && at.Sub(now) < relay.MinTakingTime
 }
 
 // limitAttempt is for an attempt of a pop that is about to reach its relay.

@@ -168,7 +168,7 @@ func (r *request) awaitTurn(nothing []byte) {
 			r.Done(replyBehindRefusal, true)
 		case called && isTooLate:
 			r.endPop()
-			r.Done(replyTooLate, true)
+			r.Done(relay.ReplyTooLate, true)
 		case (called || owesAttempt) && !isTooLate && r.conn.isPresent():
 			r.pop.isDeferred = false
 			r.attemptAgain()
@@ -199,7 +199,7 @@ func (r *request) endUntried(nothing []byte, isTooLate bool) {
 			case err == nil && count.Int == 0:
 				r.Done(nothing, false)
 			case isTooLate:
-				r.Done(replyTooLate, true)
+				r.Done(relay.ReplyTooLate, true)
 			default:
 				r.Done(replyEnding, true)
 			}

@@ -51,6 +51,7 @@ func (c *conn) serve(n int) bool {
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	c.arrived(n)
+	c.judgeSuspects()
 	for c.awaitRoom(); c.isTaking() && c.takeNext(); {
 		c.awaitRoom()
 	}
@@ -181,7 +182,7 @@ func (g guest) Receive() bool {
 	if !g.mu.TryLock() {
 		return false
 	}
-	if !g.isOrdinary() || !g.read() || !g.isTaking() || !g.takeQuickly() {
+	if !g.isOrdinary() || !g.read() || len(g.resends.suspects) > 0 || !g.takeQuickly() {
 		g.mu.Unlock() // The receiver sends what has been taken.
 		return false
 	}

@@ -92,6 +92,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 		command.Token = r
 	}
 	command.Arrived = c.arrivedAt
+	command.Takes = r.writes && !r.hasToken && c.parting.library.MayTimeOut() && (command.Kind == relay.ExecWrite || w.takes())
 	if command.Kind == relay.Read && command.Taggable && !r.isTime && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)
 	}
@@ -309,6 +310,9 @@ func (r *request) Reply() {
 	r.reply = nil
 	r.charge(-r.size)
 	c.pending--
+	if s := c.resends.straggler; s != nil {
+		s.replies.Add(1)
+	}
 	if c.blockedBy == r {
 		c.blockedBy = nil
 	}

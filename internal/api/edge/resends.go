@@ -2,10 +2,14 @@ package edge
 
 import (
 	"bytes"
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -22,6 +26,12 @@ const (
 
 	// It is forgotten this long after its connection has ended. That outlasts those libraries' first back-off.
 	resendTime = 3 * time.Second
+
+	// If it has had all its replies, it is forgotten after this long. A proxy may still have them.
+	proxyTime = 5 * time.Second
+
+	// A reply to a client that has gone draws a reset within resetTime. A pipeline waits for maxHold at most to learn of that.
+	resetTime, maxHold = 250 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // A straggler is a slow pipeline whose client has not had all of its replies.
@@ -30,6 +40,24 @@ type straggler struct {
 	head     []byte
 	lender   poll.Lender
 	hasEnded atomic.Bool // its connection
+	replies  atomic.Int64
+}
+
+func (s *straggler) isAbandoned() bool { return s.hasEnded.Load() || poll.HasHungUp(s.lender) }
+
+// mayHideAHangUp reports whether the end of its connection could be waiting behind its commands.
+func (s *straggler) mayHideAHangUp() bool { return s.lender != nil && s.lender.Unread() > 0 }
+
+// provesAlive waits for the client to take another reply.
+func (s *straggler) provesAlive(ctx context.Context, deadline time.Time) bool {
+	const step = 5 * time.Millisecond
+	for before := s.replies.Load(); s.replies.Load() == before; {
+		if s.isAbandoned() || time.Now().After(deadline) || !clock.Sleep(ctx, step) {
+			return false
+		}
+	}
+	clock.Sleep(ctx, resetTime)
+	return !s.isAbandoned()
 }
 
 // stragglers has those of all connections. Any goroutine may use it.
@@ -56,20 +84,20 @@ func (all *stragglers) remove(s *straggler) {
 	all.count.Store(int32(len(all.all)))
 }
 
-// hasAbandoned reports whether a user has hung up on a pipeline that began in some way.
-func (all *stragglers) hasAbandoned(user string, head []byte) bool {
+// suspects returns a user's stragglers that began in some way, and whose clients have hung up, or may have.
+func (all *stragglers) suspects(user string, head []byte) (found []*straggler) {
 	if all.count.Load() == 0 {
-		return false
+		return nil
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for s := range all.all {
 		isAlike := s.user == user && (bytes.HasPrefix(s.head, head) || bytes.HasPrefix(head, s.head))
-		if isAlike && (s.hasEnded.Load() || poll.HasHungUp(s.lender)) {
-			return true
+		if isAlike && (s.isAbandoned() || s.mayHideAHangUp()) {
+			found = append(found, s)
 		}
 	}
-	return false
+	return found
 }
 
 // resends is a connection's part in this.
@@ -77,10 +105,13 @@ type resends struct {
 	head      []byte // of the present pipeline; empty unless that may be told apart
 	isTimed   bool
 	straggler *straggler // nil unless it is one
-	isResend  bool
+	owedAt    time.Time  // when that was last seen to be unfinished
+
+	suspects []*straggler // of which it may be a copy, until that is settled
+	isResend bool
 }
 
-// noteHead is for the first input of a pipeline.
+// noteHead is for the first input of a pipeline. No command may be taken while that leaves suspects.
 func (c *conn) noteHead(input []byte) {
 	r := &c.resends
 	c.forgetStraggler()
@@ -89,42 +120,72 @@ func (c *conn) noteHead(input []byte) {
 		return
 	}
 	r.head = append(r.head, input[:min(len(input), maxHead)]...)
-	if c.edge.stragglers.hasAbandoned(c.hello.User, r.head) {
-		r.isResend = true
+	r.suspects = c.edge.stragglers.suspects(c.hello.User, r.head)
+	if !r.isTimed {
+		r.isTimed = true
+		c.After(stragglerAge, c.lookForStraggler)
+	}
+}
+
+// judgeSuspects is for the receiver. It lets go of the lock meanwhile.
+func (c *conn) judgeSuspects() {
+	suspects, deadline := c.resends.suspects, time.Now().Add(maxHold)
+	if len(suspects) == 0 {
+		return
+	}
+	c.resends.suspects = nil
+	c.unlockAndFlush()
+	var isResend atomic.Bool
+	var all sync.WaitGroup
+	for _, s := range suspects {
+		all.Go(func() {
+			if !s.provesAlive(c.alive, deadline) {
+				isResend.Store(true)
+			}
+		})
+	}
+	all.Wait()
+	c.mu.Lock()
+	c.noteOldInput()
+	if isResend.Load() {
+		c.resends.isResend = true
 		c.overflow.hasHappened.Store(true) // The rest is discarded in the same way.
-	} else if !r.isTimed {
-		c.lookForStraggler()
 	}
 }
 
 func (c *conn) lookForStraggler() {
 	r := &c.resends
-	r.isTimed = false
 	left := stragglerAge - time.Since(c.pipeline.beganAt)
 	switch {
-	case len(r.head) == 0, r.straggler != nil, c.owesNothing():
-	case left > 0 || !c.wouldRepeat(): // A write may yet come.
-		r.isTimed = true
+	case len(r.head) == 0:
+	case !c.owesNothing():
+		r.owedAt = time.Now()
+		if r.straggler == nil && left <= 0 && c.wouldRepeat() {
+			r.straggler = &straggler{user: c.hello.User, head: bytes.Clone(r.head), lender: c.lender}
+			c.edge.stragglers.add(r.straggler)
+		}
+	case r.straggler == nil || time.Since(r.owedAt) > proxyTime:
+		c.forgetStraggler()
+		r.head = r.head[:0]
+	}
+	if r.isTimed = len(r.head) > 0; r.isTimed {
 		c.After(max(left, timeToHangUp), c.lookForStraggler)
-	default:
-		r.straggler = &straggler{user: c.hello.User, head: bytes.Clone(r.head), lender: c.lender}
-		c.edge.stragglers.add(r.straggler)
 	}
 }
 
+// owesNothing reports whether the client's machine has every reply. It may be called once the client has hung up.
 func (c *conn) owesNothing() bool {
-	if c.pending > 0 {
+	if c.pending > 0 || c.hasInput || c.out.size() > 0 || c.out.hasFailed.Load() {
 		return false
 	}
-	_, more := c.Input()
-	return !more
+	return c.lender == nil || c.lender.Unread() == 0 && c.lender.Unacknowledged() == 0
 }
 
-// noteStragglersEnd comes whenever the lock is let go.
-func (c *conn) noteStragglersEnd() {
-	if c.resends.straggler != nil && !c.ending && c.Alive() && c.owesNothing() && !poll.HasHungUp(c.lender) {
-		c.forgetStraggler()
-	}
+// isAtATimeOut reports whether the pipeline is just as old as a usual time-out.
+func (c *conn) isAtATimeOut() bool {
+	return slices.ContainsFunc(new(resp.Library).TimeOuts(), func(limit time.Duration) bool {
+		return (time.Since(c.pipeline.beganAt) - limit - timeToHangUp).Abs() < timeToReply
+	})
 }
 
 func (c *conn) forgetStraggler() {
@@ -136,12 +197,17 @@ func (c *conn) forgetStraggler() {
 
 // leaveStraggler is for a connection that takes no more commands.
 func (c *conn) leaveStraggler() {
-	if c.overflow.hasHappened.Load() { // Its client is told not to resend.
+	r := &c.resends
+	r.head = nil
+	if r.straggler == nil {
+		return
+	}
+	isToldNotToResend := c.overflow.hasHappened.Load()
+	if isToldNotToResend || c.Alive() && c.owesNothing() && !c.isAtATimeOut() {
 		c.forgetStraggler()
+		return
 	}
-	if s := c.resends.straggler; s != nil {
-		s.hasEnded.Store(true)
-		time.AfterFunc(resendTime, func() { c.edge.stragglers.remove(s) })
-	}
-	c.resends.head = nil
+	s := r.straggler
+	s.hasEnded.Store(true)
+	time.AfterFunc(resendTime, func() { c.edge.stragglers.remove(s) })
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // A slowPipeline has a write, and then a pop that waits until it is let go.
@@ -46,7 +48,7 @@ func TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun(t *testing.T) {
 	again := p.dialAs("go-redis")
 	check(t, p.first.Close())
 	p.eventually("the hang-up has arrived", func() bool {
-		return p.stragglers.hasAbandoned("", []byte("*3\r\n$3\r\nSET"))
+		return len(p.stragglers.suspects("", []byte("*3\r\n$3\r\nSET"))) > 0
 	})
 	again.say(slowScript+"; SET other 1").expect("-UNKNOWN", "UNKNOWN")
 	if _, err := again.in.ReadByte(); err != io.EOF || p.writes.Load() > 0 {
@@ -67,4 +69,47 @@ func TestAPipelineLikeOneWhoseClientIsPatientRuns(t *testing.T) {
 	check(t, p.first.Close())
 	p.eventually("its connection has ended", func() bool { return p.count(func(*conn) bool { return true }) == 1 })
 	p.dialAs("go-redis").say(slowScript).expect("+OK", "+element")
+}
+
+func TestAPipelineWhoseRepliesAreUnsentIsNotForgotten(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	page := "+" + strings.Repeat("v", 512<<10) + "\r\n"
+	h.hook(func(args []string, run func() string) string {
+		if args[len(args)-1] == "page" {
+			return page
+		}
+		return agreeToAll(args, run)
+	})
+	script := "SET " + strings.Repeat("k", minHead) + " 1" + strings.Repeat("; GET page", 40) + "; SET a 1"
+	first, again := h.dialAs("go-redis").say(script), h.dialAs("go-redis")
+	h.eventually("it is a straggler whose replies are all in the outbox", func() bool {
+		return h.count(func(c *conn) bool { return c.resends.straggler != nil && c.pending == 0 }) == 1
+	})
+	check(t, first.Close())
+	h.eventually("its connection has ended", func() bool { return h.count(func(*conn) bool { return true }) == 1 })
+	again.say(script).expect("-UNKNOWN")
+}
+
+// The edge reads nothing behind the pop, so a hang-up could be waiting at the client.
+func TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp(t *testing.T) {
+	t.Parallel()
+	for takesReplies, reply := range map[bool]string{true: "+OK", false: "-UNKNOWN"} {
+		p := startSlowPipeline(t)
+		p.first.send(10*allowance, "PING")
+		var suspects []*straggler
+		p.eventually("its socket has unread commands", func() bool {
+			isFull := p.count(func(c *conn) bool { return c.hasInput }) == 1
+			suspects = p.stragglers.suspects("", []byte("*3\r\n$3\r\nSET"))
+			return isFull && len(suspects) > 0
+		})
+		go func() {
+			for takesReplies && clock.Sleep(t.Context(), time.Millisecond) {
+				suspects[0].replies.Add(1)
+			}
+		}()
+		p.dialAs("go-redis").say(strings.TrimSuffix(slowScript, "; BLPOP none 0")).expect(reply)
+		check(t, p.first.Close())
+		p.count(func(c *conn) bool { c.kill(); return true })
+	}
 }

@@ -80,6 +80,9 @@ type Command struct {
 	// IsPop is set for an attempt of a blocking pop: see deadline.go.
 	IsPop bool
 
+	// Takes is set for any other write whose reply may be the only copy of some data: see cutoff.go.
+	Takes bool
+
 	// KeepsDeadline is for a pop whose client would otherwise time out, and repeat another write.
 	KeepsDeadline bool
 

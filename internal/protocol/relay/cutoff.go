@@ -8,6 +8,24 @@ import (
 // The host may know when its client will time out, and send the whole pipeline again. It then names a time by which
 // every command is to end. That does not hold for those that arrive well after it: their client has not timed out.
 
+// MinTakingTime is the least that a write gets if its reply may be the only copy of some data:
+// time for a takeover, and for a write to cross the world.
+const MinTakingTime = 1500 * time.Millisecond
+
+// ReplyTooLate refuses such a write.
+var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near to take an element\r\n")
+
+// refuseIfTooLate is for a command that is about to be sent.
+func (r *Relay) refuseIfTooLate(index int) {
+	c := r.queue[index]
+	if !c.Takes || c.done || c.inDoubt {
+		return
+	}
+	if enough := r.host.Now().Add(MinTakingTime); r.cutOffs.bound(c.Arrived, enough).Before(enough) {
+		r.refuseWrites(r.queue[index:], ReplyTooLate)
+	}
+}
+
 // Each is zero unless it is set.
 type cutOffs struct{ firm, hurry time.Time }
 

@@ -46,3 +46,13 @@ func TestAHurryYieldsToRenewalsAndBlockingReads(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatTakesIsRefusedNearACutOffEvenIfItWouldGoAlone(t *testing.T) {
+	for left, reply := range map[time.Duration]string{MinTakingTime - ms: "-TRYAGAIN", MinTakingTime + ms: "+OK"} {
+		w := newWorld(t, 1)
+		w.relay.Hurry(w.now.Add(left))
+		write := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Taggable: true, Takes: true})
+		w.run(time.Second)
+		w.expect(write, reply)
+	}
+}

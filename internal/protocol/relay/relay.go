@@ -189,8 +189,11 @@ func (r *Relay) Add(c *Command) {
 	}
 	r.noteAdded(c)
 
+	if len(r.queue) == 1 { // It may go alone.
+		r.refuseIfTooLate(0)
+	}
 	switch deadline := r.Deadline(c.Arrived); {
-	case !now.Before(deadline):
+	case c.done, !now.Before(deadline):
 		r.caching.lineThrough = c.serial
 		c.Cached = nil
 		r.expire()
@@ -290,6 +293,7 @@ func (r *Relay) send(c *Command) bool {
 	if r.line.state != open {
 		return false
 	}
+	r.refuseIfTooLate(r.line.sent)
 	r.line.fresh = false
 	r.line.rests = false
 	if r.line.owed() == 0 {

@@ -28,7 +28,7 @@ func init() {
 			{"edge.request.awaitTurn", `r.isTooLate(time.Now())`, `false`},
 		}},
 		{"patience/an_attempt_outlasts_a_takeover", "edge.TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut", unitTest, []patch{
-			{"edge.request.isTooLate", `minAttemptTime`, `minAttemptTime / 2`},
+			{"edge.request.isTooLate", `relay.MinTakingTime`, `relay.MinTakingTime / 2`},
 		}},
 		{"patience/a_write_behind_a_pop_ends_in_time", "edge.TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut", unitTest, []patch{
 			{"edge.conn.awaitRoom", `c.hurryTheRest()`, `_ = c`},
@@ -76,13 +76,13 @@ func init() {
 			{"relay.Relay.RefuseUnsent", `!r.mayTakeEffect(i)`, `false`},
 		}},
 		{"resends/a_resend_does_not_run", "edge.TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun", unitTest, []patch{
-			{"edge.conn.noteHead", `c.edge.stragglers.hasAbandoned(c.hello.User, r.head)`, `false`},
+			{"edge.conn.judgeSuspects", `isResend.Load()`, `false`},
 		}},
 		{"resends/only_a_hang_up_counts", "edge.TestAPipelineLikeOneWhoseClientIsPatientRuns", unitTest, []patch{
-			{"edge.stragglers.hasAbandoned", `s.hasEnded.Load()`, `true`},
+			{"edge.straggler.isAbandoned", `s.hasEnded.Load()`, `true`},
 		}},
 		{"resends/a_finished_pipeline_is_forgotten", "edge.TestAPipelineLikeOneWhoseClientIsPatientRuns", unitTest, []patch{
-			{"edge.conn.noteStragglersEnd", `c.forgetStraggler()`, `_ = c`},
+			{"edge.conn.leaveStraggler", `c.owesNothing()`, `false`},
 		}},
 		{"client/a_refused_pop_ends_with_its_context", "client.TestAPopThatNoNodeTakesEndsWithItsContext", unitTest, []patch{
 			{"client.call.settle", ` && !k.isUnwanted()`, ``},
@@ -92,6 +92,18 @@ func init() {
 		}},
 		{"edge/a_wait_for_a_tagged_client_counts", "edge.TestTheWaitForTheClientOfTaggedCommandsCountsTowardsTheirDeadline", unitTest, []patch{
 			{"edge.conn.takeTagged", `c.arrivedAt.Before(c.taggingAt)`, `false`},
+		}},
+		{"patience/no_late_write_takes_anything", "edge.TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime", unitTest, []patch{
+			{"relay.Relay.send", `r.refuseIfTooLate(r.line.sent)`, `_ = r`},
+		}},
+		{"patience/no_late_lone_write_takes_anything", "relay.TestAWriteThatTakesIsRefusedNearACutOffEvenIfItWouldGoAlone", unitTest, []patch{
+			{"relay.Relay.Add", `r.refuseIfTooLate(0)`, `_ = r`},
+		}},
+		{"resends/unsent_replies_are_owed", "edge.TestAPipelineWhoseRepliesAreUnsentIsNotForgotten", unitTest, []patch{
+			{"edge.conn.lookForStraggler", `!c.owesNothing()`, `c.pending > 0`},
+		}},
+		{"resends/a_hang-up_may_be_hidden", "edge.TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp", unitTest, []patch{
+			{"edge.straggler.provesAlive", `s.replies.Load() == before`, `before < 0`},
 		}},
 	}...)
 }
