@@ -1,0 +1,94 @@
+# Testing 918943ab
+
+Each test ran for under an hour on real processes, and was by someone who wrote none of the code. They had a few cores of a crowded machine, so they judge answers and not times.
+None found a lost acknowledged write, a stale read or a fork. Each find has a control that passes.
+
+| part | find | shown |
+|---|---|---|
+| Clients | [A long pipeline ran up to four times](../bugs/long-pipeline-outlasts-its-client.md), with no fault and go-redis's defaults. | every trial |
+| | [A pop outlasted a time-out of 3 s](../bugs/one-leader-pause-loses-a-pipelined-pop.md), so a write ran twice. 3df6f933 passes. | 6 of 6 |
+| | [A write behind a wait ran twice](../bugs/late-pop-outlasts-its-pipeline.md). | 10 of 10 |
+| | A woken node revived an expired key that it had not applied. | 9 of 12 |
+| | [A repeat told a later `TIME`](../bugs/repeat-tells-a-later-time.md). | 3 of 3 |
+| | An edge took 5.5 s over a login's first `TAGGED` command in an outage. | 3 of 3 |
+| The operator's tools | [On full disks, an edge failed reads and deletions](../bugs/full-disks-fail-an-edges-reads.md). | 2 of 2 |
+| | [A repeated `init` hid that the level was still 0](../bugs/repeated-init-hides-a-low-level.md). | 3 of 3 |
+| | [An import of CSV dropped carriage returns](../bugs/csv-import-drops-carriage-returns.md). | 3 of 3 |
+| | [An upgrade from c49dba51 took no signed backup](../bugs/upgrade-takes-no-signed-backup.md). | 3 of 3 |
+| | [Full disks refused a `WATCH` of an expired key](../bugs/full-disks-refuse-a-watch-of-an-expired-key.md). | 3 of 3 |
+| The core | [`TIME` showed a key to be due that was still there](../bugs/time-shows-a-key-due-that-is-still-there.md). | 44 of 45 keys on `far` |
+| | A node that is too far for a lease refused `LOGID` for ever. | 15 of 15 |
+
+## The record
+
+This is the recorder of [the seventeenth check](outside-check-17.md). **As it was, it passed all 8 runs. With more clients and a stricter judge, it failed all 20,** by the finds above. Nobody else has read those changes.
+
+- **Stricter:** a read of a due key on full disks must fit the log with that key absent. A restored log must match in every field. Only an edge that then ended may hang up. A repeat by go-redis is excused only at its edge's crash, or past its real time-out in a freeze. A lost element is excused only after a cut of 150 s. Keys may be 100 ms overdue, in place of 300. The first eight records pass this judge too.
+- **Still excused:** a pop that outwaits an outage, and an edge that turns a new connection away while it reaches no node. The newer checks skip earlier releases.
+- **Looser:** the advice on late replies leaves out the manual's three exceptions.
+- **Added:** go-redis at an edge with a time-out of 3 s, with writes behind a wait, and with long pipelines; tagged commands at edges; `TIME` between writes; scans of several steps; TLS to edges; outages of a majority; damaged files.
+
+The judge noticed all 35 planted faults. A first try missed one lost message, which 12 more tries noticed. It was supposed to be a closed subscriber's last, and those are no longer planted.
+
+The table gives thousands of commands, and what failed: *r* repeated writes, *v* writes that were refused but had run, and *t* a `TIME` from after a later write.
+
+| run | as it was | widened, first turn | second turn |
+|---|---|---|---|
+| All kinds | 210: passed | 219: 6 r, 13 t | 186: 8 r, 52 v, 8 t |
+| Full disks | 426: passed | 283: 2 r, 5 v, 8 t | 342: 12 r, 17 t, a lost element |
+| Upgrade from c38c3840 | 440: passed | 346: 1 r, 4 t | 262: 1 r |
+| Notices | 202: passed | 202: 6 r, 4 t | 268: 61 r, 9 v, 6 t, a message |
+| Tokens | 885: passed | 908: 7 r, 41 t | 821: 10 r, 40 t |
+| Recoveries, with TLS | 298: passed | 263: 11 r, 2 v, 10 t | 233: 24 r, 14 t |
+| Clean stops | 352: passed | 427: 12 t | 262: 15 t |
+| Changes of members | 197: passed | 313: 5 r, 10 t | 243: 1 r, 5 t |
+| Damaged files | | 272: 3 r, 16 t | 244: 55 r, 3 v, 7 t |
+| Outages | | 199: 1 r, 5 v, 2 t, an overdue key | 242: 6 r, 4 t |
+
+Five single runs came before those, and **all failed** too: each by *t*, even one with no faults, and two by *r*. In four of them the judge first crashed, and was mended.
+Every repeat was a resend by go-redis. The message was the judge's mistake: it had matched a subscriber with the wrong copy of a repeated `PUBLISH`. The overdue key was shown 10.6 s late, by a plain `GET` whose `SET` was in doubt. No script repeats that.
+
+The record lacks power cuts, broken clock bounds, a trimmed stream, `only-watched`, `XREAD $`, and libraries other than go-redis.
+
+## Clients
+
+These found nothing:
+
+- 26,000 random pipelines at a node and an edge, against Valkey 9. An edge's `EXEC` replies null if `HELLO 3` follows the `WATCH`. A `MULTI` or `WATCH` inside `MULTI` does not abort the transaction, as it does in Valkey.
+- 9,233 pipelines and 2,353 resets at an edge, under kills and pauses. It closed 12 connections, each in a pipeline with `HELLO`, `RESET` or `CLIENT`.
+- A reading of the Go client.
+
+Leads:
+
+- An edge closes an open connection whose `HELLO`, `AUTH` or `RESET` meets an outage.
+- By reading, `ForgetDelay` and `noteFreshInput` forget a pipeline whose packets split between two commands.
+- Pipelined pops with a time-out of 3 s were not tried at nodes, or with redis-py 6.
+
+## The operator's tools
+
+All ran with no distance.
+
+| what held | runs |
+|---|---|
+| Checked writes on three or five voters, under restarts in old and new builds, kills, emptied nodes, interrupted upgrades, replacements and recoveries. Each kind of backup was restored and checked. | 6 of 150 s |
+| Extracts to positions and times, with pauses, clocks up to 900 ms out, or upgrades | 9, with 1,545 extracts, of which 890 were refused |
+| `--time` under steady load | 3, with 51 extracts; 6 were refused, all in the first 30 s |
+| `backup folder` on damaged folders | 56: 37 whole, 16 refused, 3 short with a warning |
+| `restore`, `recover` and `member`, with the command or nodes killed or paused | 3 |
+| Moves with TLS, two voters, two dead of five, seven voters, 15 emptyings in turn, and restores with removed names | 6 |
+| Replacing the authority and upgrading under load; `init` with mixed builds | 3; 6 clusters |
+| Imports of odd data from Valkey, under kills and pauses, and of odd files | 1; 27 rounds; 39 files |
+| Commands and reads on full disks; floods; room that comes and goes | 7; 6; 2 |
+| A location that keeps filling, stops beside a hung one, finding `FLUSHALL`s, and level 2's commands on mixed builds | 5 |
+
+Two more runs failed by the harness's faults, and were repeated. Three on full disks were void, since they never reached hidden keys.
+
+Leads:
+
+- `perch backup folder` fails on data that was set aside, if its state is what was damaged. It needs a second folder.
+- With pauses of up to 2 s and right clocks, 39 and 29 of about 47 `--time`s were refused. Those clusters were under 40 s old.
+- Floods of 1 MiB `COPY`s or large `SUNIONSTORE`s got only 45 to 123 writes in 30 s, on small disks that had room.
+- Once, writes were refused for 60 s with about 100 MiB free, until a restart freed 26 MiB at each node.
+- On full disks `DBSIZE` gave 34,590 while `KEYS *` gave 202, since it counts overdue keys.
+
+Not run: `recover --keep` and forks, recoveries on old disks, S3, power loss, expired certificates, changes of rights, `master home` and the alerts.
