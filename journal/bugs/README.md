@@ -213,6 +213,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
 - [A queued read showed a key beside a value from after its deadline](queued-read-mixes-two-times.md)
+- [A scan among expiring keys showed no prefix of the log](scan-shows-no-prefix-of-the-log.md)
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [A repeat told a later `TIME`, so a lock seemed to last longer than it did](repeat-tells-a-later-time.md)

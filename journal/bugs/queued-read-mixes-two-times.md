@@ -11,7 +11,7 @@ Found by a reading of the code, by someone who did not write it. It was reproduc
 
 **Fix.**
 - A queued read also goes by the state's clock. If that has passed one of its keys, the read has *lapsed*, and goes through the log. All the reads behind it go with it: see `sequence/lapsed.go`.
-- A scan takes the saved clock from the same iterator as its keys, and leaves out those that it has passed. No write can bring them back, so the scan need not start again, which might never end. It has the log end them before it replies.
+- A scan takes the saved clock from the same iterator as its keys. It [starts again](scan-shows-no-prefix-of-the-log.md) if that has passed one of them. That might never end, so after four tries it leaves them out: no write can bring them back. It has the log end them before it replies.
 
 The clock for reads on full disks, and the time of a connection's last write, were special cases of this, and are gone. No logged command has changed.
 

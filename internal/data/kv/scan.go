@@ -112,7 +112,13 @@ type Scan struct {
 	// their deadlines. No write can bring them back, so its reply stands once other nodes cannot show them either.
 	lapsed   [][]byte
 	lapsedBy int64
+
+	runs int
 }
+
+// ExactScans is how many of a scan's runs go by the clock of the state that they show, and so show just the keys of
+// some prefix of the log. Keys may keep falling due for ever, so later runs leave lapsed keys out instead.
+const ExactScans = 4
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
 func ParseScan(args [][]byte) (s *Scan, err error) {
@@ -210,10 +216,14 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		from = prefix
 	}
 	s.overdue, s.lapsed, s.lapsedBy = nil, nil, 0
+	s.runs++
 	overdueBytes, mayEndMore := 0, true
 	s.scanDated(state, from, func(key, record []byte, clock int64) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
+		}
+		if s.runs <= ExactScans {
+			s.now = max(s.now, clock)
 		}
 		isBeyond := s.through != nil && bytes.Compare(key, s.through) > 0
 		if left--; left < 0 || len(keys) > limit || isBeyond {

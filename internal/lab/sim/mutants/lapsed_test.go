@@ -22,6 +22,9 @@ func init() {
 		{"lapsed/a_scan_goes_by_its_moment", "sim.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", wrongAnswer, []patch{
 			{"kv.Scan.collect", `isOverdue(record, clock)`, `false`},
 		}},
+		{"lapsed/a_scan_starts_again", "sim.TestAScanThatMeetsALapsedKeyStartsAgain", wrongAnswer, []patch{
+			{"kv.Scan.collect", `s.runs <= ExactScans`, `false`},
+		}},
 		{"lapsed/a_scan_ends_what_it_leaves_out", "server.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", unitTest, []patch{
 			{"kv.Scan.TakeEnding", `s.takeLapsed(owner)`, `nil`},
 		}},
