@@ -80,8 +80,8 @@ func TestAScanShowsNoKeyBesideOneFromAfterItsDeadline(t *testing.T) {
 			n.wall.Add(int64(50 * time.Millisecond))
 			n.manual.Store(true)
 			c.send(scan)
-			n.carryOut(n.nextCall()) // its barrier
 			for i := range lapses {
+				n.carryOut(n.nextCall()) // its barrier
 				ending := n.nextCall()
 				n.manual.Store(false)
 				n.wall.Add(int64(150 * time.Millisecond))
