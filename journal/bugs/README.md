@@ -18,6 +18,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Tests failed by chance](flaky-tests.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
+- [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
 - [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)

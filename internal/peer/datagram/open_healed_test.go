@@ -25,3 +25,13 @@ func TestALinkToTheLeaderCarriesItsWritesOnceItHasWidened(t *testing.T) {
 		w.atMost("the slowest message", w.a.flows[log].quantile(1), time.Second)
 	})
 }
+
+// The backlog is half a second of the log.
+func TestANewLeaderUsesALinkThatHasJustWidened(t *testing.T) {
+	knownbug.Shows(t, "takeover-is-slow-after-a-narrow-link-heals", "the time for the backlog", func(t *testing.T) {
+		onHealedLinks(t, healedLog, 800e3, func(w *world) {
+			w.run(500 * ms)
+			w.atMost("the time for the backlog", w.a.timeFor(healedLog/2), 300*ms)
+		})
+	})
+}

@@ -1,0 +1,37 @@
+package datagram
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	healedLog    = 2e6   // bytes a second
+	healedWrites = 330e3 // of one node
+)
+
+// onHealedLinks plays a script from the moment when a far link, which carried 1 Mbit/s for 5 s, is wide again.
+// A backlog was sent into it, of which some may be left.
+func onHealedLinks(t *testing.T, expected float64, backlog int, script func(*world)) {
+	for seed := range uint64(3) {
+		w := newWorld(t, seed, 300*ms)
+		w.chatter()
+		w.a.Expect(expected)
+		w.run(3 * time.Second)
+		healthy := w.a.conditions
+		w.a.rate, w.a.queue = 125e3, 200*ms
+		for range backlog / 50e3 {
+			w.a.send(log, 50e3)
+		}
+		w.run(5 * time.Second)
+		w.a.conditions = healthy
+		script(w)
+	}
+}
+
+// timeFor returns how long some more bytes of the log's lane take, beyond the link's delay.
+func (e *end) timeFor(bytes int) time.Duration {
+	e.send(log, bytes)
+	f := &e.flows[log]
+	return e.until(30*time.Second, func() bool { return f.next == f.written }) - e.delay
+}
