@@ -34,7 +34,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [A review of reads, clocks and Sentinel](reads-review.md)
 - [A second reading of the tests that batches and paths changed](second-reading-of-batches-and-paths.md)
 - [What the testers tried](testers.md)
-- [Testing 918943ab](testing-918943ab.md)
+- [Testing 918943ab, and the fixes that followed](testing-918943ab.md)
 - [Testing 3df6f933, and the fixes that followed](testing-3df6f933.md)
 - [Tests that were eased after c49dba51](testing-eased-tests-of-c49dba51.md)
 - [Testing c49dba51, and the fixes that followed](testing-c49dba51.md)

@@ -1,23 +1,24 @@
-# Testing 918943ab
+# Testing 918943ab, and the fixes that followed
 
-Each test ran for under an hour on real processes, and was by someone who wrote none of the code. They had a few cores of a crowded machine, so they judge answers and not times.
-None found a lost acknowledged write, a stale read or a fork. Each find has a control that passes.
+Each test ran for an hour at most on real processes, and was by someone who wrote none of the code. They had a few cores of a crowded machine, so they judge answers and not times.
+None found a lost acknowledged write, a stale read or a fork.
 
 | part | find | shown |
 |---|---|---|
 | Clients | [A long pipeline ran up to four times](../bugs/long-pipeline-outlasts-its-client.md), with no fault and go-redis's defaults. | every trial |
 | | [A pop outlasted a time-out of 3 s](../bugs/one-leader-pause-loses-a-pipelined-pop.md), so a write ran twice. 3df6f933 passes. | 6 of 6 |
 | | [A write behind a wait ran twice](../bugs/late-pop-outlasts-its-pipeline.md). | 10 of 10 |
-| | A woken node revived an expired key that it had not applied. | 9 of 12 |
+| | [A woken node revived an expired key that it had not applied](../bugs/woken-node-revives-a-key-it-has-not-applied.md). | 9 of 12 |
 | | [A repeat told a later `TIME`](../bugs/repeat-tells-a-later-time.md). | 3 of 3 |
-| | An edge took 5.5 s over a login's first `TAGGED` command in an outage. | 3 of 3 |
+| | [An edge took 5.5 s over a login's first `TAGGED` command](../bugs/edge-answers-a-tagged-command-late.md) in an outage. | 3 of 3 |
 | The operator's tools | [On full disks, an edge failed reads and deletions](../bugs/full-disks-fail-an-edges-reads.md). | 2 of 2 |
 | | [A repeated `init` hid that the level was still 0](../bugs/repeated-init-hides-a-low-level.md). | 3 of 3 |
 | | [An import of CSV dropped carriage returns](../bugs/csv-import-drops-carriage-returns.md). | 3 of 3 |
 | | [An upgrade from c49dba51 took no signed backup](../bugs/upgrade-takes-no-signed-backup.md). | 3 of 3 |
 | | [Full disks refused a `WATCH` of an expired key](../bugs/full-disks-refuse-a-watch-of-an-expired-key.md). | 3 of 3 |
 | The core | [`TIME` showed a key to be due that was still there](../bugs/time-shows-a-key-due-that-is-still-there.md). | 44 of 45 keys on `far` |
-| | A node that is too far for a lease refused `LOGID` for ever. | 15 of 15 |
+| | [A node that is too far for a lease refused `LOGID`](../bugs/too-far-node-refuses-logid.md) for ever. | 15 of 15 |
+| | Soon after a narrow link had healed, a takeover took some node's writes 2.8 s to over 4.5 s. Not traced. | 4 of 5; control 0 of 3 |
 
 ## The record
 
@@ -92,3 +93,42 @@ Leads:
 - On full disks `DBSIZE` gave 34,590 while `KEYS *` gave 202, since it counts overdue keys.
 
 Not run: `recover --keep` and forks, recoveries on old disks, S3, power loss, expired certificates, changes of rights, `master home` and the alerts.
+
+## The core
+
+| run | size | result |
+|---|---|---|
+| The review's recorder: three voters; five, mixed with c49dba51; no bound, beyond memory; far links with 2% loss; TLS and members, mixed with c38c3840; notices | 6 runs | All answers were right. **Three runs failed,** since 8 blocking pops at edges had no reply in 12 s. Each fell in an outage that ended with `perch recover`; those were not traced. On the far links, of up to 300 ms each way, 3 of 4 takeovers took over 1 s, and up to 1.24. |
+| The tester's own checker: pipelines, `TIME`, TTLs, scripts, watches, tokens and pops, under faults and wrong clocks | 8 runs, 229,000 operations | Only the find about `TIME`, after which its checks got 90 ms of slack. The upgrade from c38c3840 **failed** those of expiry, as level 0 should. They were not split by level. |
+| Kills and starts, against Valkey | 264,000 writes, 50 starts | held |
+| Expiry on full disks, with restarts | 16,135 reads | held |
+| Sessions' replies after a restart from 4 GiB to 128 MiB | 116,000 repeats | held |
+| Sets of cut links | 9 | No write failed. The longest gap was 1.03 s. |
+| Pauses of the leader after other faults | 46 | **Five took over 1 s:** four are the find, and one had a link that was still narrower than the log. |
+
+In 13 more trials of that find, 11 had a node over 1 s, but two clusters shared the cores. The recorder could not run with one voter or four.
+
+Leads: by reading, a slow node may show a key after another with a later deadline was shown absent elsewhere. A node too far for a lease was the leader 8 s after its start.
+Not run: a time daemon, 20 nodes, power loss, damaged disks, an even number of voters with wrong clocks, and Sentinel at a far node.
+
+## Tests of the fixes
+
+These were at 91210d60 or feb65efb. [The bugs](../bugs/README.md) and [the known issues](../../docs/known-issues.md) say what became of each.
+
+| find | shown | at 918943ab |
+|---|---|---|
+| With no fault, an edge gave up on an `LPOP` behind a wait after 125 ms, and jobs were lost. | 3 of 3 | no |
+| A blocking pop behind a slow read was sent too late, and lost its element. | 3 of 3 | no |
+| An edge missed a hang-up behind unread commands, so a long pipeline still ran up to four times. | 6 of 6 | yes |
+| It forgot a pipeline whose replies were unsent, with the same result. | 5 of 5 | yes |
+| It did not recognise the copy that go-redis 8 sends. | 4 of 4 | yes |
+| It took other processes' scripts for a copy, and refused them for 3 s. | 2 of 2 | no |
+| A cut-off node's `TIME` fell up to 859 ms behind, so a lock seemed held after another client had it. | 2 of 2 | no |
+| A read-only script's `TIME` showed a key to be due that the next command found. | 15 and 17 of 20 keys on `far` | yes |
+| Just after a restart, a `TIME` between writes was up to 450 ms later than the commands behind it. | 4 of 4 under a random load | yes |
+
+**The record still failed at 97343a99.** In 4 of 10 runs, go-redis repeated writes that were behind a wait. And the reads of a recognised copy ran again, and showed writes that stood behind them.
+
+At the edge, the six earlier scripts were quiet. These held too: 113,000 operations on disks that fill and empty; 44,824 pops of the Go client under faults, where each of 120 lost elements had `ErrUnknown`; and 28 patient bulk loads at once. redis-py 6 was not run.
+
+Leads: on full disks, 100 pipelining writers open about 740 connections to nodes a second, which may use up the ports. By reading, `leaveStraggler` forgets a pipeline that overflowed, and redis-py's first packet may be too short to be recognised.
