@@ -11,6 +11,7 @@ Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), an
 **Fix.** A pop [makes no attempt so late](one-leader-pause-loses-a-pipelined-pop.md). The commands behind a blocking one end 250 ms before the client's time-out, unless the pipeline is long or blocks again: see `relay.Hurry`. At an edge, this replaces the rule that [counted the pops' own time](pipelined-blocking-pops-lose-elements.md). Nodes keep that.
 
 **A first version lost jobs.** It sent any write behind a wait, with as little as 125 ms left. In a test on real processes, workers with a time-out of 60 s sent `BLPOP q 30; LPOP q 4`, and 24 of 100 jobs were gone. Now a plain pop, `GETDEL`, `GETSET`, `SET … GET`, script or transaction is not sent with under 1.5 s left.
+A blocking pop that had queued behind an `XREAD` or scans was lost in the same way. It now waits for those at the edge, and is judged when it is sent: see `relay.TestAPopThatQueuesBehindScansIsNotStartedLate`.
 
 **Tests.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime`, `TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut` and `TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime` have mutants. The simulator does not run this.
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	// Pipelines are told apart by so many of their first bytes. Shorter ones are too often alike.
-	minHead, maxHead = 512, 2 << 10
+	minHead, maxHead = 512, allowance
 
 	// A pipeline is remembered from this age on, which is less than any time-out that the manual allows.
 	stragglerAge = 2500 * time.Millisecond
@@ -116,7 +116,7 @@ func (c *conn) noteHead(input []byte) {
 	r := &c.resends
 	c.forgetStraggler()
 	r.head = r.head[:0]
-	if len(input) < minHead || !c.parting.library.MayTimeOut() {
+	if len(input) < minHead || !c.parting.library.MayReadLast() { // go-redis 8 is known only by its first write.
 		return
 	}
 	r.head = append(r.head, input[:min(len(input), maxHead)]...)
@@ -158,6 +158,7 @@ func (c *conn) lookForStraggler() {
 	left := stragglerAge - time.Since(c.pipeline.beganAt)
 	switch {
 	case len(r.head) == 0:
+		r.head = nil
 	case !c.owesNothing():
 		r.owedAt = time.Now()
 		if r.straggler == nil && left <= 0 && c.wouldRepeat() {
@@ -166,7 +167,7 @@ func (c *conn) lookForStraggler() {
 		}
 	case r.straggler == nil || time.Since(r.owedAt) > proxyTime:
 		c.forgetStraggler()
-		r.head = r.head[:0]
+		r.head = nil
 	}
 	if r.isTimed = len(r.head) > 0; r.isTimed {
 		c.After(max(left, timeToHangUp), c.lookForStraggler)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -112,4 +113,24 @@ func TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp(t *testing.T) {
 		check(t, p.first.Close())
 		p.count(func(c *conn) bool { c.kill(); return true })
 	}
+}
+
+// go-redis 8 sends no greeting. The long word stands for a script, which other callers run on other keys.
+func TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	h.hook(func(args []string, run func() string) string {
+		if slices.Contains(args, "blpop") {
+			return fakeserver.Null
+		}
+		return agreeToAll(args, run)
+	})
+	script := "eval " + strings.Repeat("x", 8<<10) + " 1 "
+	first := h.dial().say(script + "mine; blpop none 0")
+	first.expect("+OK")
+	h.eventually("it is a straggler", func() bool { return h.stragglers.count.Load() == 1 })
+	check(t, first.Close())
+	h.eventually("the hang-up has arrived", func() bool { return len(h.stragglers.suspects("", []byte("*4"))) > 0 })
+	h.dial().say(script + "mine; blpop none 0").expect("-UNKNOWN")
+	h.dial().say(script + "another").expect("+OK")
 }

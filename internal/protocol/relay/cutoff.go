@@ -18,12 +18,22 @@ var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: the client's tim
 // refuseIfTooLate is for a command that is about to be sent.
 func (r *Relay) refuseIfTooLate(index int) {
 	c := r.queue[index]
-	if !c.Takes || c.done || c.inDoubt {
+	if !c.Takes && !c.KeepsDeadline || c.done || c.inDoubt {
 		return
 	}
-	if enough := r.host.Now().Add(MinTakingTime); r.cutOffs.bound(c.Arrived, enough).Before(enough) {
+	enough := r.host.Now().Add(MinTakingTime)
+	end := r.cutOffs.bound(c.Arrived, enough)
+	if c.KeepsDeadline {
+		end = r.Deadline(c.Arrived)
+	}
+	if end.Before(enough) {
 		r.refuseWrites(r.queue[index:], ReplyTooLate)
 	}
+}
+
+// wouldStartLate reports whether a pop with a deadline would wait at its node behind a scan, where it could not be refused any more.
+func wouldStartLate(c *Command, onLine []*Command) bool {
+	return c.KeepsDeadline && !c.inDoubt && !c.done && slices.ContainsFunc(onLine, func(c *Command) bool { return c.Slow })
 }
 
 // Each is zero unless it is set.

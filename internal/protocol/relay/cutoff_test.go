@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -54,5 +55,21 @@ func TestAWriteThatTakesIsRefusedNearACutOffEvenIfItWouldGoAlone(t *testing.T) {
 		write := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Taggable: true, Takes: true})
 		w.run(time.Second)
 		w.expect(write, reply)
+	}
+}
+
+func TestAPopThatQueuesBehindScansIsNotStartedLate(t *testing.T) {
+	for scans, reply := range map[int]string{2: "+OK", 9: "-TRYAGAIN"} {
+		w := pipelining(t)
+		w.pace = 200 * ms
+		w.set()
+		for range scans {
+			w.sendSpecial(Command{Kind: Read, Wire: []byte("GET"), Slow: true})
+		}
+		pop := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 99"), IsPop: true, KeepsDeadline: true})
+		w.run(time.Minute)
+		if w.expect(pop, reply); slices.Contains(w.log, 99) != (reply == "+OK") {
+			t.Errorf("behind %d scans, the log has %v", scans, w.log)
+		}
 	}
 }

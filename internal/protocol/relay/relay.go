@@ -321,7 +321,7 @@ func (r *Relay) mustWait(c *Command) bool {
 		return !c.isForfeit
 	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
 		return true
-	case r.awaitsItsPlace(c):
+	case r.awaitsItsPlace(c), wouldStartLate(c, onLine):
 		return true
 	case c.isQuickRead() && r.line.writes > 0: // It will be kept, and so counts as a write.
 	case !c.Kind.Writes() || c.inDoubt:

@@ -105,5 +105,17 @@ func init() {
 		{"resends/a_hang-up_may_be_hidden", "edge.TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp", unitTest, []patch{
 			{"edge.straggler.provesAlive", `s.replies.Load() == before`, `before < 0`},
 		}},
+		{"patience/a_pop_waits_for_scans_at_the_edge", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
+			{"relay.Relay.mustWait", `wouldStartLate(c, onLine)`, `false`},
+		}},
+		{"patience/a_queued_pop_is_judged_when_sent", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
+			{"relay.Relay.refuseIfTooLate", ` && !c.KeepsDeadline`, ``},
+		}},
+		{"resends/a_nameless_client_may_resend", "edge.TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript", unitTest, []patch{
+			{"edge.conn.noteHead", `MayReadLast()`, `MayTimeOut()`},
+		}},
+		{"resends/a_head_is_longer_than_a_script", "edge.TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript", unitTest, []patch{
+			{"edge.conn.noteHead", `maxHead`, `2048`},
+		}},
 	}...)
 }
