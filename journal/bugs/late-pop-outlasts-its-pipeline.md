@@ -12,6 +12,7 @@ Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), an
 
 **A first version lost jobs.** It sent any write behind a wait, with as little as 125 ms left. In a test on real processes, workers with a time-out of 60 s sent `BLPOP q 30; LPOP q 4`, and 24 of 100 jobs were gone. Now a plain pop, `GETDEL`, `GETSET`, `SET … GET`, script or transaction is not sent with under 1.5 s left.
 A blocking pop that had queued behind an `XREAD` or scans was lost in the same way. It now waits for those at the edge, and is judged when it is sent: see `relay.TestAPopThatQueuesBehindScansIsNotStartedLate`.
+A record under faults then showed writes that ran behind a pop in doubt, after their client had timed out and resent them. Those are now dropped with their client, or refused around its time-out: see `TestNoWriteRunsBehindAPopInDoubtWhoseClientHasTimedOut`.
 
 **Tests.** `edge.TestAPipelineWhosePopStartsLateIsAnsweredInTime`, `TestAWriteBehindAWaitEndsBeforeItsClientsTimeOut` and `TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime` have mutants. The simulator does not run this.
 

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // only calls a function with the edge's one connection, under its lock.
@@ -162,6 +165,56 @@ func TestAPlainPopBehindAWaitIsNotSentWithTooLittleTime(t *testing.T) {
 		close(isLate)
 		if a.expect("+news", "+OK", "-TRYAGAIN"); hasPopped.Load() {
 			t.Errorf("behind %s, it has been sent", first)
+		}
+	}
+}
+
+func TestNoWriteRunsBehindAPopInDoubtWhoseClientHasTimedOut(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	var isAwaited, hasWritten atomic.Bool
+	isOver := make(chan struct{})
+	h.hook(func(args []string, run func() string) string {
+		if slices.Contains(args, "BLPOP") {
+			isAwaited.Store(true)
+			<-isOver
+			return "+element\r\n"
+		}
+		if slices.Contains(args, "SET") {
+			hasWritten.Store(true)
+		}
+		return agreeToAll(args, run)
+	})
+	a := h.dialAs("go-redis").say("BLPOP jobs 1; SET a 1")
+	h.eventually("the pop runs", isAwaited.Load)
+	check(t, a.Conn.(*net.TCPConn).CloseWrite())
+	h.eventually("the hang-up has arrived", func() bool { return h.count(func(c *conn) bool { return poll.HasHungUp(c.lender) }) == 1 })
+	h.only(func(c *conn) { c.pipeline.beganAt = time.Now().Add(-time.Minute) })
+	close(isOver)
+	if _, _ = io.ReadAll(a.in); hasWritten.Load() {
+		t.Error("the write has run")
+	}
+}
+
+func TestNothingBehindAWaitOutlastsATimeOutThatMayBePassing(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		age, waited, left time.Duration
+		isLimited         bool
+	}{
+		{4000 * ms, 3800 * ms, 750 * ms, true},
+		{4700 * ms, 4500 * ms, 125 * ms, true},
+		{4950 * ms, 4750 * ms, 0, true},
+		{5100 * ms, 2000 * ms, 0, true},
+		{5100 * ms, 4900 * ms, 0, false},
+		{6000 * ms, 2000 * ms, 0, false},
+	} {
+		c := &conn{now: time.Now()}
+		c.lane = newLane(c)
+		c.pipeline = pipeline{beganAt: c.now.Add(-test.age), waited: test.waited, writes: 1}
+		c.parting.library.NoteInfo([]byte("LIB-NAME"), []byte("go-redis"))
+		if at, isLimited := c.lastCallAfterWait(); isLimited != test.isLimited || isLimited && at.Sub(c.now) != test.left {
+			t.Errorf("%+v: it is limited: %t, to %v", test, isLimited, at.Sub(c.now))
 		}
 	}
 }

@@ -65,11 +65,18 @@ func (c *conn) lastCall(wasThere time.Time, timeOuts []time.Duration) (_ time.Ti
 	return time.Time{}, false
 }
 
-// lastCallAfterWait leaves a moment at least, since the wait may have ended just before the time-out.
+// lastCallAfterWait leaves a moment if it can, since the wait may have ended just before the time-out.
+// A pipeline that an outage has brought to its time-out has no time left. One that only waited for that long has a patient client.
 func (c *conn) lastCallAfterWait() (_ time.Time, exists bool) {
-	now := time.Now()
-	at, exists := c.lastCall(now, c.timeOuts(now))
-	return now.Add(max(at.Sub(now), timeToReply/2)), exists
+	const outage, doubt = time.Second, 500 * time.Millisecond
+	now := c.lane.Now()
+	wasThere := now
+	if now.Sub(c.pipeline.beganAt)-c.pipeline.waited > outage {
+		wasThere = now.Add(-doubt)
+	}
+	at, exists := c.lastCall(wasThere, c.timeOuts(now))
+	left := at.Sub(now)
+	return now.Add(max(left, min(left, 0)+timeToReply/2, 0)), exists
 }
 
 // noteWaitForMemory keeps other clients from making this one time out.

@@ -218,6 +218,9 @@ func (r *request) endPop() {
 // endIfGone takes a command that is over. If it blocked, and its client has gone meanwhile, no write behind it runs.
 func (r *request) endIfGone() {
 	hasBlocked := r.hasWaited || r.relayed.Blocks
+	if r.relayed.IsPop && r.conn.wouldRepeat() && time.Since(r.conn.pipeline.beganAt) > relay.Timeout { // Its attempt may have outwaited an outage, and its client.
+		hasBlocked = true
+	}
 	if !hasBlocked || r.header != nil || !poll.HasHungUp(r.conn.lender) {
 		return
 	}

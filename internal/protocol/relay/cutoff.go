@@ -13,15 +13,18 @@ import (
 const MinTakingTime = 1500 * time.Millisecond
 
 // ReplyTooLate refuses such a write.
-var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near to take an element\r\n")
+var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near\r\n")
 
 // refuseIfTooLate is for a command that is about to be sent.
 func (r *Relay) refuseIfTooLate(index int) {
 	c := r.queue[index]
-	if !c.Takes && !c.KeepsDeadline || c.done || c.inDoubt {
+	if !c.Kind.Writes() || c.done || c.inDoubt || r.cutOffs == (cutOffs{}) && !c.KeepsDeadline {
 		return
 	}
-	enough := r.host.Now().Add(MinTakingTime)
+	enough := r.host.Now().Add(time.Millisecond)
+	if c.Takes || c.KeepsDeadline {
+		enough = r.host.Now().Add(MinTakingTime)
+	}
 	end := r.cutOffs.bound(c.Arrived, enough)
 	if c.KeepsDeadline {
 		end = r.Deadline(c.Arrived)

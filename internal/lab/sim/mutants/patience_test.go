@@ -109,13 +109,19 @@ func init() {
 			{"relay.Relay.mustWait", `wouldStartLate(c, onLine)`, `false`},
 		}},
 		{"patience/a_queued_pop_is_judged_when_sent", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
-			{"relay.Relay.refuseIfTooLate", ` && !c.KeepsDeadline`, ``},
+			{"relay.Relay.refuseIfTooLate", ` || c.KeepsDeadline`, ``},
 		}},
 		{"resends/a_nameless_client_may_resend", "edge.TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript", unitTest, []patch{
 			{"edge.conn.noteHead", `MayReadLast()`, `MayTimeOut()`},
 		}},
 		{"resends/a_head_is_longer_than_a_script", "edge.TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript", unitTest, []patch{
 			{"edge.conn.noteHead", `maxHead`, `2048`},
+		}},
+		{"patience/no_write_follows_a_pop_whose_client_left", "edge.TestNoWriteRunsBehindAPopInDoubtWhoseClientHasTimedOut", unitTest, []patch{
+			{"edge.request.endIfGone", `r.conn.wouldRepeat()`, `false`},
+		}},
+		{"patience/an_outage_leaves_no_time", "edge.TestNothingBehindAWaitOutlastsATimeOutThatMayBePassing", unitTest, []patch{
+			{"edge.conn.lastCallAfterWait", `now.Add(-doubt)`, `now`},
 		}},
 	}...)
 }
