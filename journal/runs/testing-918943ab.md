@@ -18,7 +18,7 @@ None found a lost acknowledged write, a stale read or a fork.
 | | [Full disks refused a `WATCH` of an expired key](../bugs/full-disks-refuse-a-watch-of-an-expired-key.md). | 3 of 3 |
 | The core | [`TIME` showed a key to be due that was still there](../bugs/time-shows-a-key-due-that-is-still-there.md). | 44 of 45 keys on `far` |
 | | [A node that is too far for a lease refused `LOGID`](../bugs/too-far-node-refuses-logid.md) for ever. | 15 of 15 |
-| | Soon after a narrow link had healed, a takeover took some node's writes 2.8 s to over 4.5 s. Not traced. | 4 of 5; control 0 of 3 |
+| | Soon after a narrow link had healed, [a takeover took some node's writes 2.8 s to over 4.5 s](../bugs/takeover-is-slow-after-a-narrow-link-heals.md). | 4 of 5; control 0 of 3 |
 
 ## The record
 
@@ -113,7 +113,7 @@ Not run: a time daemon, 20 nodes, power loss, damaged disks, an even number of v
 
 ## Tests of the fixes
 
-These were at 91210d60 or feb65efb. [The bugs](../bugs/README.md) and [the known issues](../../docs/known-issues.md) say what became of each.
+These were at 91210d60, feb65efb or ecae4086. [The bugs](../bugs/README.md) and [the known issues](../../docs/known-issues.md) say what became of each.
 
 | find | shown | at 918943ab |
 |---|---|---|
@@ -126,9 +126,20 @@ These were at 91210d60 or feb65efb. [The bugs](../bugs/README.md) and [the known
 | A cut-off node's `TIME` fell up to 859 ms behind, so a lock seemed held after another client had it. | 2 of 2 | no |
 | A read-only script's `TIME` showed a key to be due that the next command found. | 15 and 17 of 20 keys on `far` | yes |
 | Just after a restart, a `TIME` between writes was up to 450 ms later than the commands behind it. | 4 of 4 under a random load | yes |
+| At ecae4086, a `SCAN` among expiring keys took 2.8 s, and a write behind it failed. | most tries, in 2 of 2 runs | no |
+| At level 3, a first reply's `TIME` had microseconds that its repeat lacked. | three times, with no script | |
 
 **The record still failed at 97343a99.** In 4 of 10 runs, go-redis repeated writes that were behind a wait. And the reads of a recognised copy ran again, and showed writes that stood behind them.
 
 At the edge, the six earlier scripts were quiet. These held too: 113,000 operations on disks that fill and empty; 44,824 pops of the Go client under faults, where each of 120 lost elements had `ErrUnknown`; and 28 patient bulk loads at once. redis-py 6 was not run.
 
 Leads: on full disks, 100 pipelining writers open about 740 connections to nodes a second, which may use up the ports. By reading, `leaveStraggler` forgets a pipeline that overflowed, and redis-py's first packet may be too short to be recognised.
+
+In the core these held:
+
+- Three rolling upgrades to level 3, from 918943ab and c38c3840, with rollbacks, emptied disks and a crash of all nodes. All logs were equal, and five restores gave the same state.
+- Seven runs of the invariants of expiry, apart from `TIME`, whose rule six of them **broke.** Once, `TIME` went back by 13 ms within a pipeline at an edge.
+- About 7,400 commands at a node that doubts the time, and three runs on lossy or policed UDP.
+
+The script of the repeated `TIME` reached no verdict, since it does not expect the new `NOLEASE`. Four other runs failed by the harness's faults.
+By reading, a token that a transaction of one more or one fewer step reuses may be misread. f9fc13d4 and the far node's `LOGID` were not tested.
