@@ -12,7 +12,7 @@ All of it but the part for caches applies from feature level 1. The code is in `
 - From level 2, a `WATCH` does the same. So does a read between two writes whose node has not foreseen the key, by being [deferred](deferred-commands.md).
 - On [full disks](bugs/full-disks-refuse-reads-of-expired-keys.md), such a read marks its keys and moves the clock, but ends none.
 - The [reads in a connection's queue](bugs/expiring-keys-stall-a-connections-reads.md) end their keys together, and [those of a hot key](bugs/hot-keys-expiry-refuses-reads.md) share one entry.
-- A [read or scan that has waited](bugs/queued-read-mixes-two-times.md) also goes by the clock of the state that it shows. A [watched key that stops a transaction](bugs/watched-key-outlives-the-exec-that-it-stopped.md) is ended before the reply.
+- A [read that has waited](bugs/queued-read-mixes-two-times.md) also goes by the clock of the state that it shows. So does [only the first try of a scan](bugs/scan-lists-a-key-that-fell-due-meanwhile.md). A [watched key that stops a transaction](bugs/watched-key-outlives-the-exec-that-it-stopped.md) is ended before the reply.
 - A node takes a lent key back with the last sub-lease that might outlast it. Caches know nothing of this, so older ones get it too.
 
 ## Options

@@ -42,6 +42,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
+- [A scan lists a key that fell due meanwhile, beside a later one](scan-lists-a-key-that-fell-due-meanwhile.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
@@ -214,7 +215,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With one voter down and one clock wrong, no key expired](one-wrong-clock-and-a-crash-stop-all-expiry.md)
 - [A read between two pipelined writes showed a key after its deadline](pipelined-read-shows-an-overdue-key.md)
 - [A queued read showed a key beside a value from after its deadline](queued-read-mixes-two-times.md)
-- [A scan among expiring keys showed no prefix of the log](scan-shows-no-prefix-of-the-log.md)
 - [A queued read showed a key after TIME had passed its deadline](queued-read-shows-a-key-past-its-deadline.md)
 - [A queued write saw a key after TIME had passed its deadline](queued-write-sees-a-key-past-its-deadline.md)
 - [A repeat told a later `TIME`, so a lock seemed to last longer than it did](repeat-tells-a-later-time.md)

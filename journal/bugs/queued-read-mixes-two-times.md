@@ -11,7 +11,7 @@ Found by a reading of the code, by someone who did not write it. It was reproduc
 
 **Fix.**
 - A queued read also goes by the state's clock. If that has passed one of its keys, the read has *lapsed*, and goes through the log. All the reads behind it go with it: see `sequence/lapsed.go`.
-- A scan takes the saved clock from the same iterator as its keys. It [starts again](scan-shows-no-prefix-of-the-log.md) if that has passed one of them. That might never end, so after four tries it leaves them out: no write can bring them back. It has the log end them before it replies.
+- A scan's first try takes the saved clock from the same iterator as its keys, and goes by that. [Its later tries do not](scan-lists-a-key-that-fell-due-meanwhile.md).
 
 The clock for reads on full disks, and the time of a connection's last write, were special cases of this, and are gone. No logged command has changed.
 
@@ -21,7 +21,7 @@ To end the lapsed keys together was not built. Others lapse during that trip, so
 **Tests.** `sim.TestAQueuedReadShowsNoKeyBesideAValueFromAfterItsDeadline`, `TestReadsThatLapseInAQueueTravelTogether` and `TestAScanShowsNoKeyBesideOneFromAfterItsDeadline`, and those in `server/lapsed_test.go`. The mutants are `lapsed/*`.
 The simulator's connections now judge queued reads by their arrival, as the server does.
 
-**Cost.** A connection that reads many keys as they expire sends some of its other reads through the log too, up to 8,192 at a time, of which 48 may be large. A scan that leaves out such a key takes one more write's time.
+**Cost.** A connection that reads many keys as they expire sends some of its other reads through the log too, up to 8,192 at a time, of which 48 may be large.
 On `perch dev`, one connection at apn-1 sent 2,000 `GET`s a second among 20,000 expiring keys, beside 50 writes a second. None failed. Each figure is of one run, on crowded cores.
 
 | the keys fall due over | 918943ab: median, p99 | now |

@@ -48,42 +48,29 @@ func newScanTurns(divisor int) scanTurns {
 func (p *pending) scanKeys() (reply []byte, failure error) {
 	o := &p.conn.server.options
 	now := o.overdue()
-	isGuess := now.Wall == 0 // A guess can end no key.
-	if isGuess {
-		now = o.suspect()
+	if now.Wall == 0 { // A guess can end no key.
+		p.scan.EndKeysBy(o.Machine, o.suspect())
+		return p.scanOnce()
 	}
 	p.scan.EndKeysBy(o.Machine, now)
 	for range maxScanAttempts {
 		reply, failure = p.scanOnce()
-		isRefused := p.scan.IsRefused()
-		if failure != nil || isRefused && isGuess {
-			break
-		}
-		if failure = p.endScannedKeys(); failure != nil {
-			return nil, failure
-		}
-		if !isRefused {
-			break
-		}
-	}
-	return reply, failure
-}
-
-func (p *pending) endScannedKeys() (failure error) {
-	for failure == nil {
 		ending := p.scan.TakeEnding(p.owner)
-		if ending == nil {
+		if ending == nil || failure != nil {
 			break
 		}
 		ended := make(chan error, 1)
-		p.conn.server.options.Backend.Read(ending, func(_ []byte, err error) { ended <- err })
+		o.Backend.Read(ending, func(_ []byte, err error) { ended <- err })
 		select {
 		case failure = <-ended:
 		case <-p.wanted.Done():
 			failure = context.Cause(p.wanted)
 		}
+		if failure != nil {
+			return nil, failure
+		}
 	}
-	return failure
+	return reply, failure
 }
 
 // runScan is for a scan that has passed its barrier.

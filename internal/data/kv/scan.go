@@ -107,18 +107,7 @@ type Scan struct {
 	through []byte   // the last key that this step can end, or nil
 
 	ended map[string]bool // by TakeEnding; full disks still have them
-
-	// The last Run has left these keys out, although they are not overdue by now, since it showed a later moment than
-	// their deadlines. No write can bring them back, so its reply stands once other nodes cannot show them either.
-	lapsed   [][]byte
-	lapsedBy int64
-
-	runs int
 }
-
-// ExactScans is how many of a scan's runs go by the clock of the state that they show, and so show just the keys of
-// some prefix of the log. Keys may keep falling due for ever, so later runs leave lapsed keys out instead.
-const ExactScans = 4
 
 // ParseScan reads a KeyspaceRead command that has passed Check.
 func ParseScan(args [][]byte) (s *Scan, err error) {
@@ -146,14 +135,10 @@ func (s *Scan) Unbounded() bool { return !s.stepwise }
 // EndKeysBy has Run refuse to show a key that is overdue by now, which is as for a Reader.
 func (s *Scan) EndKeysBy(m *Machine, now wire.Time) { s.now = m.TimeAt(now) }
 
-// IsRefused reports whether the last Run has met overdue keys, so that it must start again after TakeEnding.
-func (s *Scan) IsRefused() bool { return s.overdue != nil }
-
-// TakeEnding returns a read that ends the keys for which Run has refused. Once that is answered, the scan can start again.
-// If Run has not refused, it returns the next read that must be answered before the reply is given, or nil.
+// TakeEnding returns a read that ends the keys for which Run has refused, or nil. Once that is answered, the scan can start again.
 func (s *Scan) TakeEnding(owner Owner) []byte {
 	if s.overdue == nil {
-		return s.takeLapsed(owner)
+		return nil
 	}
 	if s.ended == nil {
 		s.ended = map[string]bool{}
@@ -162,20 +147,7 @@ func (s *Scan) TakeEnding(owner Owner) []byte {
 		s.ended[string(key)] = true
 	}
 	read := EndingRead(owner, s.overdue, s.now)
-	s.overdue, s.lapsed = nil, nil
-	return read
-}
-
-func (s *Scan) takeLapsed(owner Owner) []byte {
-	count, size := 0, 0
-	for ; count < min(len(s.lapsed), MaxWrittenKeys) && size < scanBytes; count++ {
-		size += len(s.lapsed[count])
-	}
-	if count == 0 {
-		return nil
-	}
-	read := EndingRead(owner, s.lapsed[:count], s.lapsedBy)
-	s.lapsed = s.lapsed[count:]
+	s.overdue = nil
 	return read
 }
 
@@ -215,14 +187,13 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	s.overdue, s.lapsed, s.lapsedBy = nil, nil, 0
-	s.runs++
+	s.overdue = nil
 	overdueBytes, mayEndMore := 0, true
 	s.scanDated(state, from, func(key, record []byte, clock int64) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
 		}
-		if s.runs <= ExactScans {
+		if s.ended == nil { // Later tries keep that time, or each could meet newly due keys.
 			s.now = max(s.now, clock)
 		}
 		isBeyond := s.through != nil && bytes.Compare(key, s.through) > 0
@@ -232,18 +203,11 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 		}
 		budget := legacyLimit // more than any key needs
 		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
-			switch {
-			case isOverdue(record, s.now):
-				if !s.ended[string(key)] {
-					s.overdue = append(s.overdue, bytes.Clone(key))
-					overdueBytes += len(key)
-				}
-			case isOverdue(record, clock):
-				s.lapsed = append(s.lapsed, bytes.Clone(key))
-				s.lapsedBy = max(s.lapsedBy, deadlineIn(record))
-				limit -= len(key)
-			default:
+			if !isOverdue(record, s.now) {
 				keys, count = resp.AppendBulk(keys, key), count+1
+			} else if !s.ended[string(key)] {
+				s.overdue = append(s.overdue, bytes.Clone(key))
+				overdueBytes += len(key)
 			}
 		}
 		mayEndMore = len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes

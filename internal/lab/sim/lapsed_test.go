@@ -68,39 +68,21 @@ func TestReadsThatLapseInAQueueTravelTogether(t *testing.T) {
 }
 
 // The scan takes its time on arrival, as in the server, and reads the saved keys much later.
-// scanPastADeadline runs a scan so many times before k is due, and once more when the state has a key from after that.
-func (w *World) scanPastADeadline(earlierRuns int) (*kv.Scan, string) {
-	leader, others := w.castWithExactClocks()
-	due := w.setExpiring(leader)
-	scan, err := kv.ParseScan(toBytes([]string{"KEYS", "*"}))
-	if err != nil {
-		w.Failf("%v", err)
-	}
-	p := others[0].process
-	scan.EndKeysBy(p.machine, p.clock())
-	run := func() string { return string(scan.Run(context.Background(), p.store, new(kv.Cursors))) }
-	for range earlierRuns {
-		run()
-	}
-	w.Run(due + 2*ms - w.Now())
-	leader.set("later", "1")
-	others[0].get("later")
-	return scan, run()
-}
-
-// No prefix of the log has the later key and lacks k.
-func TestAScanThatMeetsALapsedKeyStartsAgain(t *testing.T) {
-	scenario(t, withoutChores, func(w *World) {
-		if scan, reply := w.scanPastADeadline(kv.ExactScans - 1); !scan.IsRefused() {
-			w.Failf("wrong answer: the log has not ended k, but the scan has %q", reply)
-		}
-	})
-}
-
 func TestAScanShowsNoKeyBesideOneFromAfterItsDeadline(t *testing.T) {
 	scenario(t, withoutChores, func(w *World) {
-		if scan, reply := w.scanPastADeadline(kv.ExactScans); reply != "*1\r\n$5\r\nlater\r\n" || scan.TakeEnding(0) == nil {
-			w.Failf("wrong answer: k must be left out, and ended, but the scan has %q", reply)
+		leader, others := w.castWithExactClocks()
+		due := w.setExpiring(leader)
+		scan, err := kv.ParseScan(toBytes([]string{"KEYS", "*"}))
+		if err != nil {
+			w.Failf("%v", err)
+		}
+		p := others[0].process
+		scan.EndKeysBy(p.machine, p.clock())
+		w.Run(due + 2*ms - w.Now())
+		leader.set("later", "1")
+		others[0].get("later")
+		if reply := scan.Run(context.Background(), p.store, new(kv.Cursors)); scan.TakeEnding(0) == nil {
+			w.Failf("wrong answer: k must be ended first, but the scan has %q", reply)
 		}
 	})
 }

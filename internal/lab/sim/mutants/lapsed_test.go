@@ -20,13 +20,10 @@ func init() {
 			{"server.conn.waitOf", `!c.order.JoinsLapsed(p)`, `true`},
 		}},
 		{"lapsed/a_scan_goes_by_its_moment", "sim.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", wrongAnswer, []patch{
-			{"kv.Scan.collect", `isOverdue(record, clock)`, `false`},
+			{"kv.Scan.collect", `max(s.now, clock)`, `min(s.now, s.now+clock)`},
 		}},
-		{"lapsed/a_scan_starts_again", "sim.TestAScanThatMeetsALapsedKeyStartsAgain", wrongAnswer, []patch{
-			{"kv.Scan.collect", `s.runs <= ExactScans`, `false`},
-		}},
-		{"lapsed/a_scan_ends_what_it_leaves_out", "server.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", unitTest, []patch{
-			{"kv.Scan.TakeEnding", `s.takeLapsed(owner)`, `nil`},
+		{"lapsed/a_scan_starts_again_only_once", "server.TestAScanAmongKeysThatKeepFallingDueTriesTwice", unitTest, []patch{
+			{"kv.Scan.collect", `s.ended == nil`, `true`},
 		}},
 		{"lapsed/a_stopped_transaction_ends_its_key", stopped, wrongAnswer, []patch{
 			{"kv.guardedOp.sequel", `o.overdue == nil`, `true`},
