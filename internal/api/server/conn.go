@@ -277,6 +277,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
+	if r.local != nil || r.locals != nil || c.unvouched != 0 {
+		c.noteTimeAsked(r)
+	}
 	answered := (r.tagged || c.order.Idle()) && c.answer(r)
 	switch {
 	case answered:
@@ -352,7 +355,7 @@ func (c *conn) answer(r *request) bool {
 	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
-	if r.heldMulti || r.isLogID() && c.provesLogByBarrier() {
+	if r.heldMulti || r.awaitsTime || r.isLogID() && c.provesLogByBarrier() {
 		return false
 	}
 	if r.locals != nil && r.is(kv.Read) {
@@ -369,6 +372,7 @@ func (c *conn) answer(r *request) bool {
 	case r.local != nil && r.local.name == sublease.RenewCommand:
 		c.grantSubLease(r)
 	case r.local != nil:
+		c.lastTold = max(c.lastTold, r.askedAt)
 		r.local.run(c, r.args)
 	case r.command.Kind == kv.Write && c.shedsTaggedWrite():
 		c.counters.writesRefused.Add(1)

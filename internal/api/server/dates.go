@@ -77,15 +77,16 @@ func (p *pending) timeToTell() time.Duration {
 	return max(p.date.toTell, time.Duration(millis)*time.Millisecond)
 }
 
-// timeToTell returns the time by which this node's commands end keys. Where the voters are far, that is behind its own clock.
+// timeToTell returns the time by which this node's commands end keys, and so the least that TIME tells. Where the voters are far, that is behind its own clock: see timewait.go.
 func (o *Options) timeToTell(now wire.Time) time.Duration {
 	date := o.Backend.Status().Suspect(now)
 	return max(date.Wall, time.Duration(o.Machine.TimeAt(date))*time.Millisecond)
 }
 
 func tellTime(c *conn, _ [][]byte) {
-	now := c.server.options.timeToTell(c.now())
-	if c.tellsTime != 0 { // The log's may be ahead of this node's, which must not seem to go back.
+	o := &c.server.options
+	now := max(o.timeToTell(c.now()), min(c.lastTold, o.date(c.now()).Wall)) // It goes back only with the clock.
+	if c.tellsTime != 0 {                                                    // The log's may be ahead of this node's, which must not seem to go back.
 		now = min(now, max(c.tellsTime, c.lastTold))
 	}
 	if c.keptTime != 0 {

@@ -114,16 +114,76 @@ func TestWritesDoNotWaitForATimeThatHasNoDate(t *testing.T) {
 	c.expect(":1", "[1 0]", ":2")
 }
 
-// The node's own clock is past the key's deadline, but it can vouch only for a time that is 50 ms before that.
-func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
+// startLagging returns a node whose clock is 10 ms past the deadline of k, but which can vouch only for 50 ms before that.
+func startLagging(t *testing.T) (*node, *client) {
 	n, c := startWithDueKey(t)
-	n.manual.Store(false)
+	c.send("SCRIPT LOAD return(redis.call('TIME'))")
+	n.carryOut(n.nextCall())
+	c.reply()
 	n.wall.Add(int64(110 * time.Millisecond))
 	n.earliest.Store(int64(925*time.Millisecond) - n.mono.Load())
-	c.send("TIME; GET k").expect("[1 50000]", "v")
-	c.send("TIME; SET k w NX").expect("[1 50000]", "$-1")
-	c.send("MULTI; TIME; GET k; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[1 50000] v]")
-	c.send("MULTI; TIME; SET k w NX; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[1 50000] $-1]")
+	return n, c
+}
+
+// catchUp lets the node vouch for what its clock said, and then carries out a command.
+func (n *node) catchUp(c *client) {
+	c.sync()
+	n.noCall()
+	n.wall.Add(int64(60 * time.Millisecond))
+	n.mono.Add(int64(60 * time.Millisecond))
+	if next := n.nextCall(); next.read {
+		n.carryOutRead(next)
+	} else {
+		n.carryOut(next)
+	}
+}
+
+func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
+	for _, teller := range []string{"TIME", "EVAL_RO return(redis.call('TIME')) 0"} {
+		for command, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK", "TAGGED t GET k": "[t $-1]"} {
+			n, c := startLagging(t)
+			c.send(teller + "; " + command).expect("[1 110000]")
+			n.catchUp(c)
+			c.expect(reply)
+		}
+	}
+	for step, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK"} {
+		n, c := startLagging(t)
+		c.send("MULTI; TIME; "+step+"; EXEC").expect("+OK", "+QUEUED", "+QUEUED")
+		n.catchUp(c)
+		c.expect("[[1 110000] " + reply + "]")
+	}
+}
+
+func TestTheCommandsBehindAQueuedScriptWaitForItsTime(t *testing.T) {
+	n, c := startLagging(t)
+	c.send("SET other 1; EVAL_RO return(redis.call('TIME')) 0; GET k").sync()
+	n.carryOut(n.nextCall())
+	c.expect("+OK", "[1 110000]")
+	n.catchUp(c)
+	c.expect("$-1")
+}
+
+// If each told the time of its turn, it would hold up the next one again.
+func TestQueuedScriptsWaitForTheirTimeTogether(t *testing.T) {
+	const script = "EVAL_RO return(redis.call('TIME')) 1 other"
+	n, c := startLagging(t)
+	c.send(script + "; " + script + "; " + script).expect("[1 110000]")
+	c.sync()
+	n.wall.Add(int64(60 * time.Millisecond))
+	n.mono.Add(int64(60 * time.Millisecond))
+	c.expect("[1 110000]", "[1 110000]")
+}
+
+func TestTimeNeverFallsBehindAtANodeThatIsCutOff(t *testing.T) {
+	n, c := startLagging(t)
+	c.send("TIME").expect("[1 110000]")
+	n.earliest.Add(int64(-2 * time.Second))
+	c.send("TIME; SET other 1").expect("[1 110000]")
+	c.sync()
+	n.mono.Add(int64(maxTimeWait))
+	n.carryOut(n.nextCall()) // The wait is bounded.
+	c.expect("+OK")
 }
 
 func TestTimeIsNotBehindAWriteThatHasEndedAKey(t *testing.T) {

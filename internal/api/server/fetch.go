@@ -152,7 +152,9 @@ func (c *conn) shedsColdRead(r *request) bool {
 func (c *conn) resume(p *pending) {
 	p.Unready = false
 	p.trail.await(diagnosis.Turn, c.now().Mono)
-	if p.awaitsEnding {
+	if p.awaitsTime {
+		c.endTimeWait(p)
+	} else if p.awaitsEnding {
 		c.noteEnding(p)
 	} else if !p.tagged {
 		c.fetching -= len(p.keys)

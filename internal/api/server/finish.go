@@ -73,6 +73,7 @@ func (c *conn) sendReply(p *pending) {
 	c.count(p)
 	c.beginReply(&p.request)
 	c.tellsTime = p.timeToTell()
+	c.lastTold = max(c.lastTold, p.askedAt)
 	defer func() { c.tellsTime = 0 }()
 	switch {
 	case p.err != nil:

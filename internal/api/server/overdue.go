@@ -106,9 +106,13 @@ func (t toldTime) since(p *pending) int64 {
 func (c *conn) noteToldTime(p *pending) {
 	isScript := p.is(kv.Read) && p.command.RunsScript(p.args)
 	if p.isTime() || isScript || p.locals != nil {
-		o := &c.server.options
-		c.told = toldTime{o.Backend.Now().Mono, o.Machine.TimeAt(o.overdue())}
+		c.noteTold()
 	}
+}
+
+func (c *conn) noteTold() {
+	o := &c.server.options
+	c.told = toldTime{o.Backend.Now().Mono, o.Machine.TimeAt(o.overdue())}
 }
 
 // redateRead keeps a responder or the log from judging a read by an earlier time than its connection was told,

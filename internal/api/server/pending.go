@@ -62,6 +62,7 @@ type backlog struct {
 	told      toldTime
 
 	tellsTime, keptTime, lastTold time.Duration // see tellTime
+	unvouched                     time.Duration // see timewait.go
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -121,10 +122,15 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
-	if p.cold = r.cold && p.is(kv.Read); !p.cold {
-		c.foreseeMisses(p)
+	if p.is(kv.Read) && p.command.RunsScript(p.args) {
+		p.askedAt = c.server.options.date(c.now()).Wall
 	}
-	if p.is(kv.Read) {
+	if p.awaitsTime {
+		c.awaitTime(p)
+	} else if p.is(kv.Read) {
+		if p.cold = r.cold; !p.cold {
+			c.foreseeMisses(p)
+		}
 		c.endOverdueKeys(p)
 	}
 	if p.tagged {
@@ -168,6 +174,7 @@ func (c *conn) keep(r *request) *pending {
 	p.user = r.user
 	p.warrant = warrant{c.pass, c.user}
 	p.locals = r.locals
+	p.askedAt, p.awaitsTime = r.askedAt, r.awaitsTime
 	p.borrows = r.borrows
 	p.account = r.account
 	p.flight = c.listening.depart()

@@ -33,6 +33,9 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	if r.verdict != gate.Answered {
 		return false
 	}
+	if told := reader.ToldTime(); told != 0 {
+		c.noteScriptsTime(r, told)
+	}
 	c.counters.local.Add(uint64(len(r.keys)))
 	return true
 }
@@ -111,7 +114,7 @@ type localReader struct {
 }
 
 func (l *localReader) init(o *Options, room int) {
-	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.dateFor(l.request) })
 	l.EndKeysBy(o.suspect)
 	l.Confine(room)
 	l.look = func() {

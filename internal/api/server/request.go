@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
@@ -53,6 +54,10 @@ type request struct {
 	user   *access.User // whose rights its scripts have
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
+
+	// See timewait.go.
+	askedAt    time.Duration // if it is a TIME, has one, or is a read-only script that has to wait
+	awaitsTime bool
 
 	tally *diagnosis.Tally
 	trail *trail // nil unless it is pending

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -128,6 +129,9 @@ func (c *call) toldTime() int64 {
 	}
 	return c.localTime
 }
+
+// ToldTime returns what TIME has said in the last read's scripts, or zero.
+func (r *Reader) ToldTime() time.Duration { return time.Duration(r.call.localTime) * time.Millisecond }
 
 // formSetClock | from:64 | to:64
 const (

@@ -22,6 +22,18 @@ func init() {
 		{"told/time_is_what_the_node_vouches_for", "server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar", unitTest, []patch{
 			{"server.Options.timeToTell", `o.Backend.Status().Suspect(now)`, `o.date(now)`},
 		}},
+		{"told/commands_wait_until_a_time_is_vouched_for", "server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar", unitTest, []patch{
+			{"server.conn.noteTimeAsked", `c.isAheadOfVouched()`, `false`},
+		}},
+		{"told/so_do_those_behind_a_queued_script", "server.TestTheCommandsBehindAQueuedScriptWaitForItsTime", unitTest, []patch{
+			{"server.conn.noteScriptsTime", `!c.isAheadOfVouched()`, `true`},
+		}},
+		{"told/time_is_never_before_its_call", "server.TestTimeNeverFallsBehindAtANodeThatIsCutOff", unitTest, []patch{
+			{"server.conn.answer", `max(c.lastTold, r.askedAt)`, `0`},
+		}},
+		{"told/a_queued_script_tells_no_later_time", "server.TestQueuedScriptsWaitForTheirTimeTogether", unitTest, []patch{
+			{"server.Options.dateFor", `r.askedAt != 0`, `false`},
+		}},
 		{"told/time_is_not_behind_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
 			{"server.Options.timeToTell", `o.Machine.TimeAt(date)`, `0`},
 		}},
