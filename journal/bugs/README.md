@@ -226,6 +226,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A clock that was known to be bad was trusted again when its links turned slow](slow-links-clear-a-bad-clock.md)
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [`TIME` showed a key to be due that was still there](time-shows-a-key-due-that-is-still-there.md)
+- [At a node that doubted the time, a `TIME` between writes told the moment of its reply](time-in-doubt-tells-the-moment-of-its-reply.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
 - [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 - [A watched key was shown after its deadline had stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)

@@ -57,6 +57,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing scripts, and four mends, on real processes](testing-scripts.md)
 - [A review of the last fixes](testing-the-last-fixes.md)
 - [Ten minutes on full disks](ten-minutes-on-full-disks.md)
+- [Upgrading to feature level 3 under load](upgrading-to-level-3.md)
 - [Testing the write path](testing-the-write-path.md)
 
 ## Checks from outside

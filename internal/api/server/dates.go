@@ -68,16 +68,21 @@ func (c *conn) askLogForTime(p *pending) {
 	c.submit(p, p.encoded)
 }
 
-// timeToTell is for a command that is being answered. A TIME that the log has failed to answer tells when it was sent.
+// timeToTell is for a command that is being answered. A TIME that the log has failed to answer tells when it was sent,
+// and one that was never sent when it was asked. The commands behind it may have run since then.
 func (p *pending) timeToTell() time.Duration {
-	if !p.isTime() || p.failure != nil {
+	if !p.isTime() {
 		return p.date.toTell
 	}
-	millis, _ := resp.ParseInt(bytes.Trim(p.reply, ":\r\n"))
-	return max(p.date.toTell, time.Duration(millis)*time.Millisecond)
+	var millis int64
+	if p.failure == nil {
+		millis, _ = resp.ParseInt(bytes.Trim(p.reply, ":\r\n"))
+	}
+	return max(p.askedAt, p.date.toTell, time.Duration(millis)*time.Millisecond)
 }
 
-// timeToTell returns the time by which this node's commands end keys, and so the least that TIME tells. Where the voters are far, that is behind its own clock: see timewait.go.
+// timeToTell returns the time by which this node's commands end keys, and so the least that TIME tells.
+// Where the voters are far, that is behind its own clock: see timewait.go.
 func (o *Options) timeToTell(now wire.Time) time.Duration {
 	date := o.Backend.Status().Suspect(now)
 	return max(date.Wall, time.Duration(o.Machine.TimeAt(date))*time.Millisecond)

@@ -245,3 +245,15 @@ func TestAKeptTransactionOfReadsTellsTheFirstCopysTime(t *testing.T) {
 		n.wall.Add(int64(time.Second))
 	}
 }
+
+func TestATimeThatHasNoDateIsNotFromAfterTheCommandsBehindIt(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.inDoubt.Store(true)
+	c.send("INCR n; TIME; GET k; INCR n").sync()
+	calls := []call{n.nextCall(), n.nextCall(), n.nextCall()}
+	n.wall.Add(int64(200 * time.Millisecond))
+	for _, call := range calls {
+		n.carryOut(call)
+	}
+	c.expect(":1", "[1 0]", "v", ":2")
+}

@@ -34,6 +34,9 @@ func init() {
 		{"told/a_queued_script_tells_no_later_time", "server.TestQueuedScriptsWaitForTheirTimeTogether", unitTest, []patch{
 			{"server.Options.dateFor", `r.askedAt != 0`, `false`},
 		}},
+		{"told/an_unsent_time_tells_its_arrival", "server.TestATimeThatHasNoDateIsNotFromAfterTheCommandsBehindIt", unitTest, []patch{
+			{"server.pending.timeToTell", `p.askedAt`, `0`},
+		}},
 		{"told/time_is_not_behind_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
 			{"server.Options.timeToTell", `o.Machine.TimeAt(date)`, `0`},
 		}},
