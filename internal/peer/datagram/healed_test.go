@@ -35,3 +35,32 @@ func (e *end) timeFor(bytes int) time.Duration {
 	f := &e.flows[log]
 	return e.until(30*time.Second, func() bool { return f.next == f.written }) - e.delay
 }
+
+// Nothing is expected of a reader's link to a voter, until that voter stands by.
+func TestAQuietLinkIsFoundToHaveWidened(t *testing.T) {
+	onThreeSeeds(t, func(w *world) {
+		w.a.rate, w.a.queue = 1e6, 200*ms
+		w.a.timeFor(600e3)
+		w.run(500 * ms)
+		w.a.rate = 0
+		w.run(4 * time.Second)
+		w.atMost("the time for a backlog", w.a.timeFor(1e6), 300*ms)
+	})
+}
+
+func TestABacklogSpeedsUpOnALinkThatHasWidened(t *testing.T) {
+	onHealedLinks(t, 0, 6e6, func(w *world) {
+		w.atMost("the time for the backlog", w.a.timeFor(1000), 5*time.Second)
+	})
+}
+
+// The link stands by for a reader's writes, until the standby takes over.
+func TestATakeoverDoesNotEndASounding(t *testing.T) {
+	onHealedLinks(t, 0, 800e3, func(w *world) {
+		w.run(2500 * ms)
+		w.a.Expect(healedWrites)
+		w.run(500 * ms)
+		w.a.Expect(0)
+		w.atMost("the time for a second of writes", w.a.timeFor(healedWrites), time.Second)
+	})
+}

@@ -131,6 +131,7 @@ type limit struct {
 	tokens float64
 
 	capacity    float64 // what the link delivered when it was last full; zero once forgotten
+	bestThen    float64 // the most that it had delivered by then
 	backedOffAt time.Duration
 	drainUntil  time.Duration // nothing is sent before then, so that the queue empties
 
@@ -159,6 +160,7 @@ func (p *pacer) inherit(earlier limit, now time.Duration) {
 		p.firm.capacity = max(earlier.capacity, earlier.rivals.best)
 		p.firm.rate = backOff * p.firm.capacity
 		p.firm.backedOffAt = earlier.backedOffAt
+		p.firm.bestThen = p.firm.capacity
 		p.firm.rivals.best = p.firm.capacity
 	}
 }
@@ -478,6 +480,7 @@ func (l *limit) answerQueue(m *measurement) {
 
 func (l *limit) backOff(m *measurement, share float64) {
 	l.capacity = max(m.delivered, minRate)
+	l.bestThen = max(l.rivals.best, l.capacity)
 	l.rate = share * l.capacity
 	l.backedOffAt = m.now
 	l.drainUntil = m.now + time.Duration(m.inFlight/l.capacity*float64(time.Second)) - m.roundTrip

@@ -32,6 +32,9 @@ const (
 	// That takes at most this share of the link.
 	recheckGap   = 500 * time.Millisecond
 	recheckShare = 0.08
+
+	// A link that delivers this many times its best has widened. One that is shared varies by less.
+	outgrownGain = 1.5
 )
 
 // A sounder measures the width of a link that stands by for the log.
@@ -74,11 +77,12 @@ type train struct {
 	took   time.Duration // for those to pass
 }
 
-// isDue reports whether to send a train. A link that carries much of what is expected needs none.
+// isDue reports whether to send a train. A link that carries much of what is expected needs none,
+// unless it may have widened.
 func (s *sounder) isDue(p *pacer, now time.Duration) bool {
 	s.carried *= max(1-(now-s.carriedAt).Seconds(), 0)
 	s.carriedAt = now
-	if s.train.packets > 0 || s.carried >= p.expected/2 {
+	if s.train.packets > 0 {
 		return false
 	}
 	l := &p.firm
@@ -86,8 +90,23 @@ func (s *sounder) isDue(p *pacer, now time.Duration) bool {
 		s.sounding = sounding{}
 		return false
 	}
+	if s.carried >= p.expected/2 && !s.mayHaveWidened(p, now) {
+		return false
+	}
 	isDoubted := p.isTooNarrow() || (l.capacity > 0 && (l.backedOffAt > p.soundedAt || l.capacity < catchUpGain*p.expected))
 	return s.spent > 0 || now >= s.nextAt || p.expected > 2*s.expected || (isDoubted && now >= s.recheckAt)
+}
+
+// mayHaveWidened reports whether to check a capacity, whatever is expected: any link may come to carry writes.
+// A link that is really full is left alone. It is in use, and soon backs off again or delivers no more than before.
+func (s *sounder) mayHaveWidened(p *pacer, now time.Duration) bool {
+	l := &p.firm
+	if l.capacity == 0 || now < l.backedOffAt+l.creepTime {
+		return false
+	}
+	isQuiet := s.carried < minPacedBytes && now < p.idleAt+sampleTime
+	hasOutgrown := l.rivals.best > outgrownGain*l.bestThen
+	return s.spent > 0 || (l.backedOffAt > p.soundedAt && (isQuiet || hasOutgrown))
 }
 
 // send takes a packer with no open packet. The train costs the lanes no tokens.
