@@ -224,7 +224,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 104 | Two changed runs and four adapted demonstrations had no second reader. | **Open**. The runs' scripts were not found, and the copies were not read. |
 | row 105 | Tests of stock clients fail when starved. Abuse, and promise 5 on real processes, are judged only under flags. | **[Open](bugs/flaky-tests.md)**. |
 | | **Leads: the protocol** | |
-| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **[Open](bugs/former-leader-is-throttled-after-its-links-heal.md)**. They failed for 4.4 s in one run. A link to the leader is not sounded. |
+| lead 1 | A former leader's writes fail for 9 s after its narrow links heal. | **[Open](bugs/former-leader-is-throttled-after-its-links-heal.md)**. They failed for 4.4 s in one run. A busy link to the leader is seldom sounded. |
 | lead 2 | A takeover took 1.56 s after mild loss under large values. | Tried, did not show since [a fix](bugs/brief-loss-throttles-the-next-leader.md): 0.53 s in one run, with values of 10 kB. |
 | lead 3 | Beside a throttled link, two healthy voters pass the lead back and forth. | **Open, not tried**. |
 | lead 4 | Notices alone may let loss throttle a link between followers. | [Fixed](bugs/brief-loss-throttles-the-next-leader.md): `datagram.TestAFaultThatHasEndedDoesNotThrottleANewLeader`. That holds for any traffic. Notices themselves were not run. |

@@ -37,7 +37,7 @@ const (
 	outgrownGain = 1.5
 )
 
-// A sounder measures the width of a link that stands by for the log.
+// A sounder measures the width of a link that stands by for the log, or that may have widened since it was full.
 //
 // A new leader sends its whole backlog before the first report on it returns. If it goes too fast, most of
 // that is lost, and if too slowly, writes wait. What little the link has carried says nothing of the right
