@@ -123,6 +123,9 @@ type Heartbeat struct {
 	FailedAt []wire.NodeID `json:"failed_at,omitempty"` // the nodes that have had a Failure in a row, the latest last
 	Lacked   wire.Slot     `json:"lacked,omitempty"`    // the first slot of the newest gap that Node cannot fill
 
+	// IsUnsigned says that some of the log since the last full backup is not signed, so another is wanted.
+	IsUnsigned bool `json:"unsigned,omitempty"`
+
 	// Flaw says what has been lost or damaged. Nodes warn of it until a time.
 	Flaw      string    `json:"flaw,omitempty"`
 	FlawUntil time.Time `json:"flaw_until,omitzero"`

@@ -10,8 +10,10 @@ Found by a test of the operator's tools on real processes, by someone who did no
 
 **Fix.** A node that signs also reads the headers of that backup and of the last segment, and takes a new one if either has no signature. That covers a cluster which has just got TLS, and an earlier release that was on duty meanwhile.
 
-**Test.** `keeper.TestAFullBackupFollowsObjectsThatAreNotSigned`.
+At first that need was only in the node's memory. A second test restarted it during the full backup, when the last segment was signed already, and none followed. The heartbeat now carries the need, in a field that earlier releases ignore.
+
+**Tests.** `keeper.TestAFullBackupFollowsObjectsThatAreNotSigned` and `TestTheNeedForASignedFullBackupOutlivesAShift`.
 
 **Cost.** Two short reads at each change of duty. A rolling upgrade may bring more than one extra full backup.
 
-**Limits.** If those reads fail, the next full backup is left to the schedule. So it is if only segments were unsigned, and the node goes off duty before its full backup is done.
+**Limits.** If those reads fail, the next full backup is left to the schedule.

@@ -31,6 +31,7 @@ type shift struct {
 	base            vault.Object // the last full backup that the kept log follows, or the zero Object
 	isBaseUnchecked bool         // It has no receipt, so damage would not show; or it or its log is not signed.
 	lacked          wire.Slot    // as in vault.Heartbeat
+	isUnsigned      bool         // likewise
 	gaps            []vault.Gap  // that may yet be filled
 
 	// Each chore owns the field below it while it runs.
@@ -119,6 +120,7 @@ func (k *Keeper) collect() {
 	}
 	if s.full.collect() {
 		s.prunedAt = time.Time{}
+		s.isUnsigned = false
 		if s.stored.Last >= s.gapEnd {
 			s.base = s.stored
 		}
@@ -225,7 +227,7 @@ func (k *Keeper) writeHeartbeat(ctx context.Context, role Role) error {
 	s := k.shift
 	beat := vault.Heartbeat{
 		Node: role.Self, Timeline: s.timeline, Slot: s.end, LogTime: s.endTime, FullTime: s.base.Time,
-		Lacked:   s.lacked,
+		Lacked: s.lacked, IsUnsigned: s.isUnsigned,
 		Location: k.location.identity(), Era: s.history.Author(s.through).Era(), Flaw: k.flaw.text, FlawUntil: k.flaw.until,
 	}
 	hasFailed := s.full.err != nil && s.hasTriedFull

@@ -1,6 +1,9 @@
 package keeper
 
-import "testing"
+import (
+	"context"
+	"testing"
+)
 
 type fakeSigner struct{}
 
@@ -34,5 +37,26 @@ func TestAFullBackupFollowsObjectsThatAreNotSigned(t *testing.T) {
 		if w.restartWith(step.signs); len(w.catalogs()[0].Fulls) != step.fulls {
 			t.Fatalf("step %d: there are %d full backups", i, len(w.catalogs()[0].Fulls))
 		}
+	}
+}
+
+func TestTheNeedForASignedFullBackupOutlivesAShift(t *testing.T) {
+	w := newWorld(t)
+	w.restartWith(true)
+	w.restartWith(false)
+
+	// One round stores signed log, and the full backup that it begins is given up.
+	w.failFulls(context.Canceled)
+	for _, n := range w.nodes {
+		n.keeper.endShift()
+		n.keeper.SignWith(fakeSigner{})
+	}
+	w.rounds(1, w.onDuty())
+	w.failFulls(nil)
+	if w.restartWith(true); len(w.catalogs()[0].Fulls) != 3 {
+		t.Fatalf("there are %d full backups", len(w.catalogs()[0].Fulls))
+	}
+	if w.restartWith(true); len(w.catalogs()[0].Fulls) != 3 {
+		t.Errorf("the need has outlived its backup too: there are %d", len(w.catalogs()[0].Fulls))
 	}
 }

@@ -48,7 +48,8 @@ func (k *Keeper) beginShift(ctx context.Context, role Role) error {
 		k.noticeFlaws(latest)
 	default:
 		s.resume(latest)
-		s.isBaseUnchecked = s.isBaseUnchecked || k.isUnsigned(ctx, s.base, lastOfLog(latest))
+		s.isUnsigned = k.beat.IsUnsigned || k.isUnsigned(ctx, s.base, lastOfLog(latest))
+		s.isBaseUnchecked = s.isBaseUnchecked || s.isUnsigned
 		k.noticeFlaws(latest)
 	}
 	return nil
