@@ -10,12 +10,12 @@ With no fault, the same `ONCE token EXEC` gave two different replies.
 **Cause.** A node fills in a transaction's `TIME` itself, and the log kept none. An edge took `TIME` for a command that shows nothing, as `PING` is, and sent it again behind later writes.
 
 **Fix.**
-- From feature level 3, such a transaction under `ONCE` has one more step in the log, whose reply is the log's clock. The node takes that off, and tells it for each `TIME`. See `kv/timestep.go`.
+- From feature level 3, such a transaction under `ONCE` has one more step in the log, whose reply is the log's clock, or the guess of a node that doubts the time. The node takes that off, and tells it for each `TIME`. See `kv/timestep.go`.
 - An edge carries `TIME` as a read whose reply the log does not keep. If its node is lost once a later write may have run, it gets `NOLEASE`.
 
 **Why a level.** Any release could run a script in place of that step. But a node of 918943ab that got the repeat would find one reply too many, and say that the token was another transaction's, although the write had run.
 
-**What stays.** A transaction that was first sent below level 3, or while its node doubted the time, tells the repeat's time. A repeat also runs the connection's other commands again, such as `INFO`.
+**What stays.** A transaction that was first sent below level 3 tells the repeat's time. A repeat also runs the connection's other commands again, such as `INFO`.
 
 **Tests.** `server.TestARepeatedTransactionTellsTheFirstCopysTime`, the three after it, and `edge.TestATimeIsNotToldAgainBehindALaterWrite`. The mutants are among `told/*`. The simulator runs neither the server nor the edge's routes.
 The finder's script could not read a refused `TIME`. A copy that accepts `NOLEASE` for it, and nothing else, was quiet. That copy has had no second reader.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,6 +165,15 @@ func TestTheCommandsBehindAQueuedScriptWaitForItsTime(t *testing.T) {
 	c.expect("$-1")
 }
 
+func TestTheCommandsBehindAForwardedScriptWaitForItsTime(t *testing.T) {
+	n, c := startLagging(t)
+	c.send("EVALSHA_RO " + strings.Repeat("0", 40) + " 0; GET k").sync() // This node lacks it.
+	n.nextCall().done([]byte("*2\r\n$1\r\n1\r\n$6\r\n110000\r\n"), nil)
+	c.expect("[1 110000]")
+	n.catchUp(c)
+	c.expect("$-1")
+}
+
 // If each told the time of its turn, it would hold up the next one again.
 func TestQueuedScriptsWaitForTheirTimeTogether(t *testing.T) {
 	const script = "EVAL_RO return(redis.call('TIME')) 1 other"
@@ -232,7 +242,10 @@ func TestATransactionWithoutADateTellsTheNodesOwnTime(t *testing.T) {
 	c.send("SET k v").expect("+OK")
 	n.wall.Add(int64(time.Hour))
 	n.inDoubt.Store(true)
-	c.send("MULTI; TIME; INCR n; ONCE t EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[3601 0] :1]")
+	for range 2 {
+		c.send("MULTI; TIME; INCR n; ONCE t EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[[3601 0] :1]")
+		n.wall.Add(int64(time.Second))
+	}
 }
 
 func TestAKeptTransactionOfReadsTellsTheFirstCopysTime(t *testing.T) {

@@ -108,6 +108,9 @@ func (c *conn) noteToldTime(p *pending) {
 	if p.isTime() || isScript || p.locals != nil {
 		c.noteTold()
 	}
+	if isScript && p.reply != nil { // It was held or forwarded, and may have told its date.
+		c.noteScriptsTime(&p.request, max(p.askedAt, c.server.options.date(p.date.at).Wall))
+	}
 }
 
 func (c *conn) noteTold() {

@@ -53,7 +53,7 @@ func (o *Options) dateFor(r *request) wire.Time {
 	return now
 }
 
-// noteScriptsTime follows a local read whose script has called TIME. The commands behind it may have arrived already.
+// noteScriptsTime follows a read whose script has called TIME, or may have. The commands behind it may have arrived already.
 func (c *conn) noteScriptsTime(script *request, told time.Duration) {
 	c.unvouched = max(c.unvouched, told)
 	c.lastTold = max(c.lastTold, told)

@@ -31,11 +31,11 @@ func (m *Machine) KeepTime(t *Transaction) {
 	}
 }
 
-// runTimeStep replies with the logClock in milliseconds, or zero if the transaction has no date.
+// runTimeStep replies with the logClock in milliseconds, or else with its origin's guess if the transaction has no date.
 func runTimeStep(c *call) error {
 	var now int64
-	if o := c.op; o != nil && o.earlyDate() != 0 {
-		now = o.clock
+	if o := c.op; o != nil {
+		now = max(o.clock, o.guessedTime())
 	}
 	return c.reply(resp.AppendInt(c.out, now))
 }

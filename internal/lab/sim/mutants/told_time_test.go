@@ -37,6 +37,9 @@ func init() {
 		{"told/an_unsent_time_tells_its_arrival", "server.TestATimeThatHasNoDateIsNotFromAfterTheCommandsBehindIt", unitTest, []patch{
 			{"server.pending.timeToTell", `p.askedAt`, `0`},
 		}},
+		{"told/and_those_behind_a_forwarded_one", "server.TestTheCommandsBehindAForwardedScriptWaitForItsTime", unitTest, []patch{
+			{"server.conn.noteToldTime", `p.reply != nil`, `false`},
+		}},
 		{"told/time_is_not_behind_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
 			{"server.Options.timeToTell", `o.Machine.TimeAt(date)`, `0`},
 		}},
@@ -46,8 +49,8 @@ func init() {
 		{"told/and_that_of_kept_reads", "server.TestAKeptTransactionOfReadsTellsTheFirstCopysTime", unitTest, []patch{
 			{"server.conn.exec", `c.keepsRead(r.command, once)`, `false`},
 		}},
-		{"told/no_date_keeps_no_time", "server.TestATransactionWithoutADateTellsTheNodesOwnTime", unitTest, []patch{
-			{"kv.runTimeStep", ` && o.earlyDate() != 0`, ``},
+		{"told/no_date_keeps_the_guess", "server.TestATransactionWithoutADateTellsTheNodesOwnTime", unitTest, []patch{
+			{"kv.runTimeStep", `o.guessedTime()`, `0`},
 		}},
 		{"R29/old_levels_keep_no_time", "server.TestNoEarlierLevelIsSentATimeStep", unitTest, []patch{
 			{"kv.Machine.KeepTime", `m.Level() < version.Timed`, `false`},
