@@ -26,6 +26,7 @@ func init() {
 		}},
 		{"patience/a_late_call_is_refused", "edge.TestAPopThatIsCalledTooLateTakesNothing", unitTest, []patch{
 			{"edge.request.awaitTurn", `r.isTooLate(time.Now())`, `false`},
+			{"relay.Relay.refuseIfTooLate", ` || c.KeepsDeadline`, ``}, // It would refuse the attempt too.
 		}},
 		{"patience/an_attempt_outlasts_a_takeover", "edge.TestEveryAttemptOutlastsATakeoverAndEndsBeforeItsClientsTimeOut", unitTest, []patch{
 			{"edge.request.isTooLate", `relay.MinTakingTime`, `relay.MinTakingTime / 2`},
