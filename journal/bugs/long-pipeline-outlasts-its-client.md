@@ -12,10 +12,11 @@ Found by a test of the edge on real processes, by someone who did not write it.
 
 **A first version had two gaps,** which another test on real processes found. It forgot a pipeline whose replies were queued but not delivered. And it missed a hang-up that waited behind unsent commands. So a pipeline that is like one with unread input now waits until that has taken another reply, and 250 ms more.
 It also missed go-redis 8, which sends no greeting, and took other calls of a long script for copies: see `TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript`.
+A shorter pipeline with a large reply is known if it comes again byte for byte: see `TestAShortPipelineWithALargeReplyIsKnownWhenItIsSentAgain`.
 
 **Tests.** `edge.TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun`, `TestAPipelineLikeOneWhoseClientIsPatientRuns`, `TestAPipelineWhoseRepliesAreUnsentIsNotForgotten` and `TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp` have mutants. The simulator does not run this.
 
 **Cost.** For 3 s after such a hang-up, another pipeline that begins with the same 512 bytes to 16 KiB, as far as both have arrived, gets that error too, and its connection ends. So does one whose like has unread input, and gets no reply for 1.5 s.
 
-**What is left.** A copy still runs if it goes to another edge, comes over 3 s later, or is under 512 bytes. So does one whose first copy was sent so slowly that the edge had answered all it had, and took the rest for a new pipeline, or whose replies a proxy had all taken within 2.5 s. What the first copy popped [is lost](pop-in-doubt-loses-its-element.md) either way.
+**What is left.** A copy still runs if it goes to another edge, comes over 3 s later, or is under 512 bytes and has no reply of 512 KiB. So does one whose first copy was sent so slowly that the edge had answered all it had, and took the rest for a new pipeline, or whose replies a proxy had all taken within 2.5 s. What the first copy popped [is lost](pop-in-doubt-loses-its-element.md) either way.
 `TestAPipelineThatIsSentAgainToAnotherEdgeDoesNotRun` is expected to fail.

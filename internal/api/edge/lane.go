@@ -345,6 +345,9 @@ func (l *lane) makeRoom(ctx context.Context, ln *line, in *inbox) (failure strin
 	l.visitFor(ln, func() {
 		isOfWrite = l.relay.AwaitsReplyToWrite()
 		wouldRepeat = l == l.conn.lane && l.conn.wouldRepeat()
+		if wouldRepeat && len(in.buffer) >= relay.LongPipelineBytes/2 {
+			l.conn.watchPipeline()
+		}
 	})
 	beforeWait := func() {
 		if wouldRepeat {

@@ -18,7 +18,7 @@ import (
 // has left before its end, another that begins in the same way is not run, and gets an error that they do not retry.
 
 const (
-	// Pipelines are told apart by so many of their first bytes. Shorter ones are too often alike.
+	// Pipelines are told apart by so many of their first bytes. Shorter ones are too often alike, and count only if they have large replies.
 	minHead, maxHead = 512, allowance
 
 	// A pipeline is remembered from this age on, which is less than any time-out that the manual allows.
@@ -63,6 +63,7 @@ func (s *straggler) provesAlive(ctx context.Context, deadline time.Time) bool {
 // stragglers has those of all connections. Any goroutine may use it.
 type stragglers struct {
 	count atomic.Int32
+	short atomic.Int32 // those with less than minHead
 	mu    sync.Mutex
 	all   map[*straggler]struct{}
 }
@@ -74,26 +75,33 @@ func (all *stragglers) add(s *straggler) {
 		all.all = map[*straggler]struct{}{}
 	}
 	all.all[s] = struct{}{}
+	if len(s.head) < minHead {
+		all.short.Add(1)
+	}
 	all.count.Store(int32(len(all.all)))
 }
 
 func (all *stragglers) remove(s *straggler) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if _, has := all.all[s]; has && len(s.head) < minHead {
+		all.short.Add(-1)
+	}
 	delete(all.all, s)
 	all.count.Store(int32(len(all.all)))
 }
 
 // suspects returns a user's stragglers that began in some way, and whose clients have hung up, or may have.
 func (all *stragglers) suspects(user string, head []byte) (found []*straggler) {
-	if all.count.Load() == 0 {
+	if all.count.Load() == 0 || len(head) < minHead && all.short.Load() == 0 {
 		return nil
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for s := range all.all {
-		isAlike := s.user == user && (bytes.HasPrefix(s.head, head) || bytes.HasPrefix(head, s.head))
-		if isAlike && (s.isAbandoned() || s.mayHideAHangUp()) {
+		shared := min(len(s.head), len(head))
+		isAlike := bytes.Equal(s.head[:shared], head[:shared]) && (shared >= minHead || len(s.head) == len(head))
+		if isAlike && s.user == user && (s.isAbandoned() || s.mayHideAHangUp()) {
 			found = append(found, s)
 		}
 	}
@@ -104,6 +112,7 @@ func (all *stragglers) suspects(user string, head []byte) (found []*straggler) {
 type resends struct {
 	head      []byte // of the present pipeline; empty unless that may be told apart
 	isTimed   bool
+	isWatched bool       // the present pipeline may become a straggler
 	straggler *straggler // nil unless it is one
 	owedAt    time.Time  // when that was last seen to be unfinished
 
@@ -116,14 +125,23 @@ func (c *conn) noteHead(input []byte) {
 	r := &c.resends
 	c.forgetStraggler()
 	r.head = r.head[:0]
-	if len(input) < minHead || !c.parting.library.MayReadLast() { // go-redis 8 is known only by its first write.
+	r.isWatched = false
+	if !c.parting.library.MayReadLast() { // go-redis 8 is known only by its first write.
 		return
 	}
 	r.head = append(r.head, input[:min(len(input), maxHead)]...)
 	r.suspects = c.edge.stragglers.suspects(c.hello.User, r.head)
+	if len(input) >= minHead {
+		c.watchPipeline()
+	}
+}
+
+func (c *conn) watchPipeline() {
+	r := &c.resends
+	r.isWatched = true
 	if !r.isTimed {
 		r.isTimed = true
-		c.After(stragglerAge, c.lookForStraggler)
+		c.After(stragglerAge-time.Since(c.pipeline.beganAt), c.lookForStraggler)
 	}
 }
 
@@ -157,6 +175,9 @@ func (c *conn) lookForStraggler() {
 	r := &c.resends
 	left := stragglerAge - time.Since(c.pipeline.beganAt)
 	switch {
+	case !r.isWatched:
+		r.head, r.isTimed = bytes.Clone(r.head), false // A long one's room is given back.
+		return
 	case len(r.head) == 0:
 		r.head = nil
 	case !c.owesNothing():

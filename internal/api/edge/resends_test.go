@@ -49,7 +49,7 @@ func TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun(t *testing.T) {
 	again := p.dialAs("go-redis")
 	check(t, p.first.Close())
 	p.eventually("the hang-up has arrived", func() bool {
-		return len(p.stragglers.suspects("", []byte("*3\r\n$3\r\nSET"))) > 0
+		return len(p.suspects()) > 0
 	})
 	again.say(slowScript+"; SET other 1").expect("-UNKNOWN", "UNKNOWN")
 	if _, err := again.in.ReadByte(); err != io.EOF || p.writes.Load() > 0 {
@@ -101,7 +101,7 @@ func TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp(t *testing.T) {
 		var suspects []*straggler
 		p.eventually("its socket has unread commands", func() bool {
 			isFull := p.count(func(c *conn) bool { return c.hasInput }) == 1
-			suspects = p.stragglers.suspects("", []byte("*3\r\n$3\r\nSET"))
+			suspects = p.suspects()
 			return isFull && len(suspects) > 0
 		})
 		go func() {
@@ -130,7 +130,38 @@ func TestACopyIsKnownWithoutAGreetingAndByMoreThanItsScript(t *testing.T) {
 	first.expect("+OK")
 	h.eventually("it is a straggler", func() bool { return h.stragglers.count.Load() == 1 })
 	check(t, first.Close())
-	h.eventually("the hang-up has arrived", func() bool { return len(h.stragglers.suspects("", []byte("*4"))) > 0 })
+	h.eventually("the hang-up has arrived", func() bool { return len(h.suspects()) > 0 })
 	h.dial().say(script + "mine; blpop none 0").expect("-UNKNOWN")
 	h.dial().say(script + "another").expect("+OK")
+}
+
+// suspects returns those that a copy of the only straggler would have.
+func (h *harness) suspects() []*straggler {
+	var head []byte
+	h.stragglers.mu.Lock()
+	for s := range h.stragglers.all {
+		head = s.head
+	}
+	h.stragglers.mu.Unlock()
+	return h.stragglers.suspects("", head)
+}
+
+func TestAShortPipelineWithALargeReplyIsKnownWhenItIsSentAgain(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	element := "+" + strings.Repeat("v", 1<<20) + "\r\n"
+	h.hook(func(args []string, run func() string) string {
+		if slices.Contains(args, "LPOP") {
+			return element
+		}
+		return agreeToAll(args, run)
+	})
+	const script = "SET a 1; LPOP jobs; BLPOP none 0"
+	first, again := h.dialAs("go-redis").say(script), h.dialAs("go-redis")
+	first.expect("+OK", element)
+	h.eventually("it is a straggler", func() bool { return h.stragglers.count.Load() == 1 })
+	check(t, first.Close())
+	h.eventually("the hang-up has arrived", func() bool { return len(h.suspects()) > 0 })
+	again.say(script).expect("-UNKNOWN")
+	h.dialAs("go-redis").say("SET a 1").expect("+OK")
 }

@@ -124,5 +124,8 @@ func init() {
 		{"patience/an_outage_leaves_no_time", "edge.TestNothingBehindAWaitOutlastsATimeOutThatMayBePassing", unitTest, []patch{
 			{"edge.conn.lastCallAfterWait", `now.Add(-doubt)`, `now`},
 		}},
+		{"resends/a_large_reply_makes_a_straggler", "edge.TestAShortPipelineWithALargeReplyIsKnownWhenItIsSentAgain", unitTest, []patch{
+			{"edge.stragglers.suspects", ` && all.short.Load() == 0`, ``},
+		}},
 	}...)
 }
