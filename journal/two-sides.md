@@ -43,6 +43,8 @@ So does a side whose forgetful process has itself seen that side's first change,
 
 In 423 of the 3,021 the old side had removed the true voters, and went on alone. In none did both sides serve.
 
+On 59ae4eac, with that guard, it passed 14,000 more from 50000001. Only the old side stopped in 10,576 of them. In 521, the true side stopped and the old one, which had shut it out, went on. No one build has had 20,000.
+
 ## What stays
 
 A side that has removed every node that it hears, and has no folder that signed on the other side, has no evidence. A thief with one removed key could send it the same bytes, so to believe them would let that key stop any cluster. It goes on.
