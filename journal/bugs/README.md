@@ -43,6 +43,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [A scan lists a key that fell due meanwhile, beside a later one](scan-lists-a-key-that-fell-due-meanwhile.md)
+- [A far node shows a key just past its deadline](far-node-shows-a-key-just-past-its-deadline.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)

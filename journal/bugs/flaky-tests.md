@@ -57,6 +57,7 @@ Three mutants failed on a busy machine before they had run. Each first plays the
 That guard judges nothing about Perch, and is 30 minutes for the two searches of seeds.
 
 **What is left.** The tests of stock clients still fail if the machine starves the nodes and spares the test's own process, or keeps the clients from settling for 2 minutes. `TestAStarvedNodeFailsNoTestOfStockClients` shows the first, and is expected to fail.
+At a load average of 100, with a takeover every few seconds, `TestStockClientsWithThreeNodesTLSAndPasswords` failed once: rueidis went on dialling its stopped master for 2 minutes, although the sentinels had named another. That was not traced.
 A few tests also skip in CI if the kernel denies them a mount, a network namespace, a tun device, a socket filter or seccomp. None did here.
 
 ## Earlier readings
