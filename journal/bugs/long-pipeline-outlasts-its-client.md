@@ -16,7 +16,7 @@ A shorter pipeline with a large reply is known if it comes again byte for byte: 
 
 **Tests.** `edge.TestAPipelineThatIsSentAgainAfterATimeOutDoesNotRun`, `TestAPipelineLikeOneWhoseClientIsPatientRuns`, `TestAPipelineWhoseRepliesAreUnsentIsNotForgotten` and `TestAPipelineWaitsToLearnWhetherItsLikeHasHungUp` have mutants. The simulator does not run this.
 
-**Cost.** For 3 s after such a hang-up, another pipeline that begins with the same 512 bytes to 16 KiB, as far as both have arrived, gets that error too, and its connection ends. So does one whose like has unread input, and gets no reply for 1.5 s.
+**Cost.** For 3 s after such a hang-up, another pipeline that begins with the same 512 bytes to 16 KiB, as far as both have arrived, gets that error too, and its connection ends. So does one whose like has unread input, and gets no reply for 1.5 s. A client that has every reply counts as timed out if it closes just 3 s or 5 s into a pipeline, unless that has waited for elements (`TestAPipelineThatWaitedForThreeSecondsHasNotTimedOut`).
 
 **What is left.** A copy still runs if it goes to another edge, comes over 3 s later, or is under 512 bytes and has no reply of 512 KiB. So does one whose first copy was sent so slowly that the edge had answered all it had, and took the rest for a new pipeline, or whose replies a proxy had all taken within 2.5 s. What the first copy popped [is lost](pop-in-doubt-loses-its-element.md) either way.
 `TestAPipelineThatIsSentAgainToAnotherEdgeDoesNotRun` is expected to fail.

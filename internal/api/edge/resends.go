@@ -204,7 +204,11 @@ func (c *conn) owesNothing() bool {
 }
 
 // isAtATimeOut reports whether the pipeline is just as old as a usual time-out.
+// That means nothing if it has waited, since 3 s and 5 s are usual time-outs of pops too.
 func (c *conn) isAtATimeOut() bool {
+	if c.pipeline.waited > time.Second {
+		return false
+	}
 	return slices.ContainsFunc(new(resp.Library).TimeOuts(), func(limit time.Duration) bool {
 		return (time.Since(c.pipeline.beganAt) - limit - timeToHangUp).Abs() < timeToReply
 	})

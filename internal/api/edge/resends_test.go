@@ -165,3 +165,10 @@ func TestAShortPipelineWithALargeReplyIsKnownWhenItIsSentAgain(t *testing.T) {
 	again.say(script).expect("-UNKNOWN")
 	h.dialAs("go-redis").say("SET a 1").expect("+OK")
 }
+
+func TestAPipelineThatWaitedForThreeSecondsHasNotTimedOut(t *testing.T) {
+	c := &conn{pipeline: pipeline{beganAt: time.Now().Add(-3 * time.Second), waited: 3 * time.Second}}
+	if c.isAtATimeOut() {
+		t.Error("its client, which has every reply, is taken to have timed out")
+	}
+}
