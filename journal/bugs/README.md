@@ -57,6 +57,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
+- [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)
 
 ## Recovery, old disks and forks
 
