@@ -14,9 +14,10 @@ A `TIME` between writes is also dated by the same reading of the clock as they a
 **What failed.**
 - To tell the time that the node vouches for. At a node that was cut off, that fell 0.85 s behind, so a lock seemed held after another client had it. On a link that grew slow it went back by 0.2 s. It also missed scripts.
 - To make `TIME` itself wait. It then took up to 1 s at such a node, and scripts were still missed.
+- At first, reads that had waited did not end their keys together, so 200 of them took up to 12 s. They now do so when their wait ends.
 
 **What stays.** The wait ends after 1 s, so it does not cover a node whose links take over 2 s. Other connections do not wait.
 
-**Tests.** `server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar` and the five after it, with mutants among `told/*`. The simulator does not run the server. The finders' three scripts were quiet, once each.
+**Tests.** `server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar` and the six after it, with mutants among `told/*`. The simulator does not run the server. The finders' three scripts were quiet, once each.
 
 **Cost.** At such a node, the commands right behind a `TIME`, or behind a read-only script that was held or forwarded, wait for that lag: about 60 ms with the voters 300 ms away, and nothing within 220 ms.

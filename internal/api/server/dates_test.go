@@ -126,17 +126,26 @@ func startLagging(t *testing.T) (*node, *client) {
 	return n, c
 }
 
-// catchUp lets the node vouch for what its clock said, and then carries out a command.
+// catchUp lets the node vouch for what its clock said, and from then on carries out its commands.
 func (n *node) catchUp(c *client) {
 	c.sync()
 	n.noCall()
 	n.wall.Add(int64(60 * time.Millisecond))
 	n.mono.Add(int64(60 * time.Millisecond))
-	if next := n.nextCall(); next.read {
-		n.carryOutRead(next)
-	} else {
-		n.carryOut(next)
-	}
+	go func() {
+		for {
+			select {
+			case next := <-n.calls:
+				if next.read {
+					n.carryOutRead(next)
+				} else {
+					n.carryOut(next)
+				}
+			case <-n.t.Context().Done():
+				return
+			}
+		}
+	}()
 }
 
 func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
@@ -183,6 +192,22 @@ func TestQueuedScriptsWaitForTheirTimeTogether(t *testing.T) {
 	n.wall.Add(int64(60 * time.Millisecond))
 	n.mono.Add(int64(60 * time.Millisecond))
 	c.expect("[1 110000]", "[1 110000]")
+}
+
+func TestTheReadsBehindATimeEndTheirKeysTogether(t *testing.T) {
+	n, c := startLagging(t)
+	c.send("SET j v PXAT 1105")
+	n.carryOut(n.nextCall())
+	c.expect("+OK")
+	c.send("TIME; GET k; GET j").expect("[1 110000]")
+	c.sync()
+	n.wall.Add(int64(60 * time.Millisecond))
+	n.mono.Add(int64(60 * time.Millisecond))
+	for {
+		if next := n.nextCall(); bytes.HasSuffix(next.command, []byte("j")) { // Nothing has been answered for k.
+			return
+		}
+	}
 }
 
 func TestTimeNeverFallsBehindAtANodeThatIsCutOff(t *testing.T) {

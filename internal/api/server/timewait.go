@@ -88,4 +88,12 @@ func (c *conn) awaitTime(p *pending) {
 func (c *conn) endTimeWait(p *pending) {
 	p.awaitsTime = false
 	c.noteTold()
+	if p.tagged || !p.is(kv.Read) {
+		return
+	}
+	c.foreseeMisses(p) // as for any queued read, or each would take its own trip
+	c.endOverdueKeys(p)
+	if p.cold {
+		c.fetch(p)
+	}
 }
