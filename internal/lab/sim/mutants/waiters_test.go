@@ -29,7 +29,7 @@ func init() {
 			{"server.pending.awaitTurn", `pop.atFront != nil`, `false`},
 		}},
 		{"R31/an_edge_asks_for_the_line", "server.TestNoNewPopTakesAnElementThatIsKeptForAnotherClient", unitTest, []patch{
-			{"blocking.Round.IsQuestion", `r.Name == ""`, `false`},
+			{"server.pending.awaitKeys", `blocking.LineAhead`, `0`},
 		}},
 		{"R16/an_edge_states_its_voucher", "server.TestANewTokenBehindALongPopAtAnEdgeRuns", unitTest, []patch{
 			{"edge.conn.appendAssumedTick", `c.vouchers.Tick(c.tokenScope(), token)`, `0`},
