@@ -58,6 +58,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
 - [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)
+- [One client's TIME slows an edge's other reads](one-clients-time-slows-an-edges-other-reads.md)
 
 ## Recovery, old disks and forks
 

@@ -19,6 +19,7 @@ At 580e070, `.ci/run` and the README's test command each failed on their one run
 | The race detector fired in two tests of `internal/api/server`. | Their harness changed the rule for ticks while connections ran, and connections had begun to read that rule. | The harness sets it before the node starts. |
 | Two tests of unreadable files failed under the race detector. | Pebble's files may change the buffer that they are given, and do so there. The store then counted failures in that buffer. | The store writes a copy. |
 | `TestACrashAtAnyPointOfGatheringLosesNothing` hung in CI, once. Only the end of the output was kept, so it was found by counting the tests that had not passed. Our first guess, from goroutine numbers, was two tests off. | Pebble's disk in memory takes a read lock twice in `Link`, which an ingestion calls. A crash that is recorded between the two deadlocks. No node uses that disk. | Links wait for the recording, as two other operations did. `TestACrashCanBeRecordedDuringAnyOperation` hangs without that. CI's last lines now name the tests that did not end. |
+| The mutant `R31/an_edge_asks_for_the_line` survived in 3 of 9 runs on a busy machine. | It turned an edge's question into an onlooker, and the test could count that as the waiter that it was waiting for. | It now makes the node answer that nobody waits. The test is unchanged. |
 
 A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
 

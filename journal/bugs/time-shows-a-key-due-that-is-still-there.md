@@ -16,7 +16,7 @@ A `TIME` between writes is also dated by the same reading of the clock as they a
 - To make `TIME` itself wait. It then took up to 1 s at such a node, and scripts were still missed.
 - At first, reads that had waited did not end their keys together, so 200 of them took up to 12 s. They now do so when their wait ends.
 
-**What stays.** The wait ends after 1 s, so it does not cover a node whose links take over 2 s. Other connections do not wait.
+**What stays.** The wait ends after 1 s, so it does not cover a node whose links take over 2 s. Other connections do not wait, but [an edge's other clients do](one-clients-time-slows-an-edges-other-reads.md).
 
 **Tests.** `server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar` and the six after it, with mutants among `told/*`. The simulator does not run the server. The finders' three scripts were quiet, once each.
 

@@ -1,0 +1,13 @@
+# One client's TIME slows an edge's other reads
+
+Status: open. No fix has been tried.
+
+Found by a test of [the fix that caused it](time-shows-a-key-due-that-is-still-there.md), on real processes, by someone who did not write it. That fix mends a wrong answer, so it stays.
+
+**How it shows.** On `far`, one client asked its edge for `TIME` every 20 ms. Other clients' median `GET` of uncached keys took 7 to 69 ms by region, where 918943ab took 1 to 3. On `wide` one region had 15 ms, and on `kestrel` it did not show.
+
+**Cause.** The commands behind a `TIME` wait until the node can vouch for that time. The node cannot tell an edge's clients apart, since they share a connection.
+
+**A fix to try.** Only a command that names a key which is due by that time needs to wait.
+
+**Test.** `server.TestATaggedTimeHoldsUpNoOtherRead` is expected to fail.
