@@ -3,11 +3,11 @@
 A review of c38c3840 made two lists. One has 105 numbered *rows*: ways to fail that the manual, the journal or the tests admitted. The other has 90 *leads*: suspicions from reading or from one run, numbered here in their order.
 Each gets a verdict below, and one with several clauses gets several. Bugs that were on neither list are among [the bugs](bugs/README.md).
 
-- **Fixed** (115 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
-- **Tried, did not show** (15): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
+- **Fixed** (139 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
+- **Tried, did not show** (30): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
 - **Impossible** (19): the link has the argument. It has had a second reader only where that is said.
-- **Open** (57): it has shown, or follows from the design.
-- **Open, not tried** (72): we found no record that anybody has tried to show or mend it since the review.
+- **Open** (69): it has shown, or follows from the design.
+- **Open, not tried** (31): we found no record that anybody has tried to show or mend it since the review.
 
 | | what goes wrong | verdict |
 |---|---|---|

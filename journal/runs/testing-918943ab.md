@@ -129,7 +129,7 @@ These were at 91210d60, feb65efb or ecae4086. [The bugs](../bugs/README.md) and 
 | At ecae4086, a `SCAN` among expiring keys took 2.8 s, and a write behind it failed. | most tries, in 2 of 2 runs | no |
 | At level 3, a first reply's `TIME` had microseconds that its repeat lacked. | three times, with no script | |
 
-**The record still failed at 97343a99.** In 4 of 10 runs, go-redis repeated writes that were behind a wait. And the reads of a recognised copy ran again, and showed writes that stood behind them.
+The record's runs on the fixes are in [the eighteenth check](outside-check-18.md).
 
 At the edge, the six earlier scripts were quiet. These held too: 113,000 operations on disks that fill and empty; 44,824 pops of the Go client under faults, where each of 120 lost elements had `ErrUnknown`; and 28 patient bulk loads at once. redis-py 6 was not run.
 
@@ -143,3 +143,26 @@ In the core these held:
 
 The script of the repeated `TIME` reached no verdict, since it does not expect the new `NOLEASE`. Four other runs failed by the harness's faults.
 By reading, a token that a transaction of one more or one fewer step reuses may be misread. f9fc13d4 and the far node's `LOGID` were not tested.
+
+### Backups and the store
+
+At 46c6db7d, this test found no loss and no wrong answer. It also met the slow `SCAN`. And a restart during the extra full backup [left unsigned log in the chain](../bugs/upgrade-takes-no-signed-backup.md), in 2 of 2 runs.
+
+These held: 672 pipelines at nodes that doubt the time; 48 random CSV files; 56,162 checked reads at nodes of 128 MiB through five kills; a reader that was promoted in an outage, where 918943ab leaves a gap; four damaged manifests; and 12 times in c38c3840's backups, all refused with the right positions. Four set-ups failed by the harness's faults.
+
+Seen once: `LOGID` inside `MULTI` still gets `NOLEASE` at a far node, and five pipelined `LOGID`s there make the write behind them fail.
+
+### The fixes of those finds
+
+At 6a76ebc0, a last test found five things that had worked at 918943ab. It saw no crash, loss or wrong answer, but ran no checked record.
+
+| find | shown | now |
+|---|---|---|
+| `TIME` and 200 `GET`s among expiring keys took 6 to 12 s at a far node. | 4 of 4 | [Fixed](../bugs/time-shows-a-key-due-that-is-still-there.md) |
+| After a worker's pipeline of just 3 s had been answered, its next one got `UNKNOWN`. | 3 of 3 | [Fixed](../bugs/long-pipeline-outlasts-its-client.md) if that had waited for elements |
+| One client's `TIME` slowed an edge's other reads. | 2 of 2 | [Open](../bugs/one-clients-time-slows-an-edges-other-reads.md) |
+| An edge refused a script behind an empty pop, and in an outage a second loader's pipeline. | 3 of 3 each | [Open](../bugs/edge-refuses-a-patient-clients-pipeline.md) |
+
+Leads: bulk loads by way of an edge took 14 to 16 s, against 5 to 8, in one run under unequal load. By reading, `noteScriptsTime` walks the whole queue for each script. The pacer had only one light run.
+
+Nobody but their authors has tried 7c07ebf2, 088debe1, 2c41a2a4, ebb65562 or 3382f49c, except by the record.
