@@ -45,6 +45,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [A second reading of changed and new tests](testing-changed-tests-2.md)
 - [A third reading of changed and new tests](testing-changed-tests-3.md)
 - [A fourth reading of changed and new tests](testing-changed-tests-4.md)
+- [A second reading of the tests changed since 918943ab](testing-changed-tests-5.md)
 - [Testing large collections, prefixes of the log, and operations](testing-collections-and-operations.md)
 - [Testing the applier, the catalog, sorted files and notices](testing-core.md)
 - [Testing the guide, upgrades and scheduled backups](testing-install-upgrade-restore.md)

@@ -73,7 +73,7 @@ func TestStockClientsWithDefaultSettingsByWayOfACachingEdge(t *testing.T) {
 	}
 	cluster, _, edge := startCachingEdge(t, 1)
 	watcher := connect(t, "tcp", edge)
-	drivers := startEdgeDrivers(t, edge, 16)
+	drivers := startEdgeDrivers(t, job{Ping: edge, Resting: 16})
 	stop := keepWriting(t, edge)
 	defer func() { t.Logf("%d more writes went through the edge", stop()) }()
 	harmEdgesNodes(t, cluster, drivers, func() {

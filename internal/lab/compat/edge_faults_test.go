@@ -19,7 +19,7 @@ import (
 //   - quiet: a second client only reads, and nobody writes its key.
 //   - cached: if there are resting counters, one more worker writes them. A third client reads each the moment
 //     that is acknowledged, and four callers read them at random. Those are judged as other reads are.
-func startEdgeDrivers(t *testing.T, edge string, resting int) (drivers []*driver) {
+func startEdgeDrivers(t *testing.T, j job) (drivers []*driver) {
 	goProgram := goRedisCommand(t, "edge.go")
 	for _, client := range stockClients {
 		command := goProgram
@@ -33,7 +33,8 @@ func startEdgeDrivers(t *testing.T, edge string, resting int) (drivers []*driver
 			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
 			continue
 		}
-		drivers = append(drivers, startDriver(t, job{Client: client, Prefix: client + ":", Ping: edge, Resting: resting}, command))
+		j.Client, j.Prefix = client, client+":"
+		drivers = append(drivers, startDriver(t, j, command))
 	}
 	return drivers
 }
@@ -58,7 +59,7 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	cluster, nodes := startReaders(t, 1, 20, "use", "usw", "euw")
-	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"), 0)
+	drivers := startEdgeDrivers(t, job{Ping: startEdge(t, nodes, "--region", "use")})
 	harmEdgesNodes(t, cluster, drivers, func() {})
 }
 

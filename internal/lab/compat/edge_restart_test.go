@@ -14,7 +14,7 @@ func TestStockClientsRepeatNothingThroughAnEdgesRestarts(t *testing.T) {
 	_, nodes := startReaders(t, 0, 20, "use", "usw", "euw")
 	address := harness.FreeAddress()
 	_, stop := startStoppableEdge(t, nodes, "--region", "use", "--listen", address)
-	drivers := startEdgeDrivers(t, address, 0)
+	drivers := startEdgeDrivers(t, job{Ping: address, Reconnects: true})
 	awaitWork(t, drivers)
 	longestStall := watchStalls()
 	for range 2 {

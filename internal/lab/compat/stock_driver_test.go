@@ -33,6 +33,8 @@ type job struct {
 	Ping  string // an address for a plain connection
 	Pings bool   // send PING there too
 
+	Reconnects bool // otherwise a connection that the edge drops ends node-redis's driver
+
 	Watches bool // node-redis also makes watched transactions, and watches that it abandons
 
 	// Defaults replaces the page's settings by those of testdata/stock/defaults.md. Every other write is then a pipeline.

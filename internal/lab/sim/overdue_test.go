@@ -6,16 +6,23 @@ import (
 	"testing"
 	"time"
 
+	levels "github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/replica"
 )
 
+func TestSeedsAtTheNewestLevel(t *testing.T) { sweepSeedsAt(t, levels.Build) }
+
+// Clusters stay at this level until they are raised, and the next can hide a broken guard of it.
+func TestSeedsAtLevel2(t *testing.T) { sweepSeedsAt(t, Build{Newest: levels.Revised}) }
+
 // In these runs keys fall due while PERSIST, PEXPIRE and scripts race with reads at other nodes, in pipelines and in caches.
-func TestSeedsAtTheNewestLevel(t *testing.T) {
+func sweepSeedsAt(t *testing.T, build Build) {
 	t.Parallel()
 	const usual = 60
 	play := func(seed uint64, trace io.Writer, messages bool) Result {
 		options := withChildren(drawOptions(seed))
 		options.Newest = true
+		options.Build = build
 		options.Scripts = seed%3 == 0
 		options.Collections = seed%3 == 1
 		options.Edge = seed%5 == 0

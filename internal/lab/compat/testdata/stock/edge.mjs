@@ -7,8 +7,8 @@ const workers = 8;
 const job = JSON.parse(process.argv[2]);
 const url = `redis://${job.Ping}`;
 const isIoredis = job.Client === 'ioredis';
-const ignore = () => {}; // Without a listener, a lost connection ends the process.
-const open = () => (isIoredis ? new Redis(url).on('error', ignore) : createClient({ url }).on('error', ignore).connect());
+const listen = (client) => (job.Reconnects ? client.on('error', () => {}) : client);
+const open = () => (isIoredis ? listen(new Redis(url)) : listen(createClient({ url })).connect());
 const shared = await open();
 const quiet = await open();
 const third = await open();
