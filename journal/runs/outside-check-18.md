@@ -1,0 +1,1 @@
+# The eighteenth check from outside
