@@ -2,9 +2,9 @@
 
 Status: open. No fix has been tried.
 
-Found by the checked record, once in 3,543 such reads of one run on 2c9790d6. Its judge had just been tightened from 300 ms to 100.
+Found by [the checked record](../runs/outside-check-18.md), once each in 2 of 20 runs. Its judge had just been tightened from 300 ms to 100.
 
-**How it shows.** A `GET` that was sent 136 ms after a key's deadline got its value, while three nodes stuttered. On `far` it needs no fault: a test of the core saw keys up to 58 ms late there.
+**How it shows.** A `GET` that was sent 136 ms after a key's deadline got its value, while three nodes stuttered. Another was 112 ms late, amid other faults. On `far` it needs no fault: a test of the core saw keys up to 58 ms late there.
 It is not shown again once any node has found it absent.
 
 **Cause.** A node ends keys by its own clock, but by no more than 125 ms past the earliest time that the voters' clocks may show: `TimeOfDay.NotTooLate`. That keeps one fast clock from ending keys early.

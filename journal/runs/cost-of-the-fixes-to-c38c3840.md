@@ -27,3 +27,19 @@ The pauses were `perch bench --keys 100000 --reads 8000 --writes 25000 --trials 
 
 No cost shows in p99. The edge's p99.9 was worse in two turns of three, which is too few to tell from noise.
 These runs do not measure the highest rate of writes, reads from disk, scripts, or keys that fall due. Each bug's page has its other costs.
+
+## After the last fixes
+
+The first three cases ran again in the same way. No request failed, and no answer was wrong. In the first turn of 83480cde the host withheld processors for 54 s in all, and in the others for under 6.
+
+| | c38c3840 | 83480cde |
+|---|---|---|
+| `steady`, reads | 0.71, 0.73, 0.71 | 1.17, 0.76, 0.72 |
+| `steady`, writes | 298, 298, 298 | 300, 299, 298 |
+| `rough`, reads | 0.65, 0.66, 0.64 | 1.53, 0.76, 0.68 |
+| the same, writes | 307, 308, 306 | 309, 308, 306 |
+| by way of an edge, reads | 1.44, 1.41, 1.11 | 2.04, 1.24, 1.33 |
+| the same, writes | 299, 299, 298 | 303, 299, 299 |
+| CPU seconds of all three | 446, 433, 405 | 485, 444, 439 |
+
+Reads at a node were slower in every turn, by 0.01 to 0.1 ms in the two quiet ones.
