@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -51,6 +52,7 @@ type file struct {
 }
 
 type function struct {
+	path      string
 	open, end int // offsets just within its braces
 	body      string
 	returns   bool
@@ -76,7 +78,7 @@ func load(t *testing.T) *tree {
 		tr.folders[f.pkg] = filepath.Dir(path)
 		for _, decl := range syntax.Decls {
 			if d, ok := decl.(*ast.FuncDecl); ok && d.Body != nil {
-				fn := &function{open: int(d.Body.Lbrace-syntax.FileStart) + 1, end: int(d.Body.Rbrace - syntax.FileStart)}
+				fn := &function{path: path, open: int(d.Body.Lbrace-syntax.FileStart) + 1, end: int(d.Body.Rbrace - syntax.FileStart)}
 				fn.body, fn.returns = f.text[fn.open:fn.end], d.Type.Results != nil
 				f.functions, tr.functions[f.pkg+"."+nameOf(d)] = append(f.functions, fn), fn
 			}
@@ -137,11 +139,11 @@ func (tr *tree) add(m mutant) error {
 	return nil
 }
 
-// overlay writes the patched files, and returns the path of their list for -overlay.
-func (tr *tree) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
+// overlay writes the patched files in a folder, and returns the path of their list for -overlay.
+func (tr *tree) overlay(dir string) (list string, err error) {
+	replace := map[string]string{}
 	write := func(name string, text []byte) string {
-		must(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), text, 0o600))
 		return filepath.Join(dir, name)
 	}
 	for path, f := range tr.files {
@@ -151,9 +153,9 @@ func (tr *tree) overlay(t *testing.T) string {
 				fmt.Appendf(nil, "package %s\nimport \"os\"\nvar mutant = os.Getenv(%q)\n", f.pkg, chosenMutant))
 		}
 	}
-	list, err := json.Marshal(map[string]any{"Replace": replace})
-	must(t, err)
-	return write("overlay.json", list)
+	text, _ := json.Marshal(map[string]any{"Replace": replace}) // Strings always encode.
+	list = write("overlay.json", text)
+	return list, err
 }
 
 func (f *file) patched() string {
@@ -166,17 +168,21 @@ func (f *file) patched() string {
 	return text.String() + f.text[done:]
 }
 
-// build compiles the tests of some packages, and returns the folder that has them.
-func (tr *tree) build(t *testing.T, packages []string) string {
-	dir := t.TempDir()
-	command := exec.Command("go", "test", "-c", "-vet=off", "-overlay", tr.overlay(t), "-o", dir+string(filepath.Separator))
+// build compiles the tests of some packages into a folder.
+func (tr *tree) build(dir string, packages []string) error {
+	overlay, err := tr.overlay(dir)
+	if err != nil {
+		return err
+	}
+	// Without debugging information, the build takes less time.
+	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", dir+string(filepath.Separator))
 	for _, pkg := range packages {
 		command.Args = append(command.Args, tr.folders[pkg])
 	}
 	if out, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("a patch in table_test.go no longer compiles: %v\n%s", err, out)
+		return fmt.Errorf("a mutant's patch no longer compiles: %w\n%s", err, out)
 	}
-	return dir
+	return nil
 }
 
 func must(t *testing.T, err error) {

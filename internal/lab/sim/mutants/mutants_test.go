@@ -37,11 +37,10 @@ var (
 	unitTest = failure{"failed assertion", `--- FAIL`}
 )
 
-// mutate returns the tree with all mutants in it.
-func mutate(t *testing.T) *tree {
-	tr := load(t)
+// mutate puts some mutants in the tree.
+func (tr *tree) mutate(t *testing.T, mutants []mutant) {
 	tr.muteAssertions()
-	for _, m := range table {
+	for _, m := range mutants {
 		test, _, _ := strings.Cut(m.test, "/")
 		if tr.functions[test] == nil {
 			t.Errorf("%s: there is no test %s any more", m.name, test)
@@ -50,10 +49,9 @@ func mutate(t *testing.T) *tree {
 			t.Errorf("%s: %v; point its patch in table_test.go at where the guard is now", m.name, err)
 		}
 	}
-	return tr
 }
 
-func TestEveryPatchStillMatches(t *testing.T) { mutate(t) }
+func TestEveryPatchStillMatches(t *testing.T) { load(t).mutate(t, table) }
 
 func TestEveryRuleHasAMutant(t *testing.T) {
 	for rule := 1; rule <= 17; rule++ {
@@ -67,23 +65,29 @@ func TestMutants(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds and runs the simulator's tests again")
 	}
-	var packages []string
-	for _, m := range table {
-		if pkg, _, _ := strings.Cut(m.test, "."); !slices.Contains(packages, pkg) {
-			packages = append(packages, pkg)
-		}
-	}
-	tr := mutate(t)
-	binaries := tr.build(t, packages)
-
+	tr := load(t)
+	var chosen []mutant
+	// Parallel subtests go on only once all have begun. So the build has just the mutants that -run matches.
+	binaries := t.TempDir()
+	build := sync.OnceValue(func() error {
+		tr.mutate(t, chosen)
+		return tr.build(binaries, packagesOf(chosen))
+	})
 	unbroken := map[string]func() (string, error){}
-	for _, m := range table {
+	for _, m := range tr.choose(t, table) {
 		if unbroken[m.test] == nil {
 			unbroken[m.test] = sync.OnceValues(func() (string, error) { return tr.run(binaries, m.test, "") })
 		}
 		passes := unbroken[m.test]
 		t.Run(m.name, func(t *testing.T) {
+			chosen = append(chosen, m)
 			t.Parallel()
+			if err := build(); err != nil {
+				if m.name == chosen[0].name {
+					t.Fatal(err)
+				}
+				t.SkipNow()
+			}
 			if m.simulated() {
 				// The simulator's own tests play the same seeds with the guard, and a seed decides its run.
 				// One seed that fails in the named way is enough, and the first that fails usually does.
@@ -92,13 +96,25 @@ func TestMutants(t *testing.T) {
 					m.judge(t, out, err)
 					return
 				}
-			} else if out, err := passes(); err != nil {
-				t.Fatalf("%s fails even with the guard: %v\n%s", m.test, err, out)
+			} else if *unbrokenFlag {
+				if out, err := passes(); err != nil {
+					t.Fatalf("%s fails even with the guard: %v\n%s", m.test, err, out)
+				}
 			}
 			out, err := tr.run(binaries, m.test, m.name)
 			m.judge(t, out, err)
 		})
 	}
+}
+
+// packagesOf returns the names of the packages that have the mutants' tests.
+func packagesOf(mutants []mutant) (packages []string) {
+	for _, m := range mutants {
+		if pkg, _, _ := strings.Cut(m.test, "."); !slices.Contains(packages, pkg) {
+			packages = append(packages, pkg)
+		}
+	}
+	return packages
 }
 
 func (m mutant) simulated() bool { return strings.HasPrefix(m.test, "sim.") }
