@@ -35,14 +35,14 @@ func (c *Client) Run(ctx context.Context, cmd *Command) (Reply, error) {
 	}
 }
 
-type outcome struct {
+type handled struct {
 	reply Reply
 	err   error
 }
 
-type waiter chan outcome
+type waiter chan handled
 
-func (w waiter) Handle(reply Reply, err error) { w <- outcome{reply.Clone(), err} }
+func (w waiter) Handle(reply Reply, err error) { w <- handled{reply.Clone(), err} }
 
 // runStep is Run for one of the commands that a caller's command is made of. The reply keeps its Raw, for that caller's Handler.
 func (c *Client) runStep(ctx context.Context, cmd *Command) (Reply, error) {
@@ -52,12 +52,12 @@ func (c *Client) runStep(ctx context.Context, cmd *Command) (Reply, error) {
 	return o.reply, o.err
 }
 
-type stepWaiter chan outcome
+type stepWaiter chan handled
 
 func (w stepWaiter) Handle(reply Reply, err error) {
 	kept := reply.Clone()
 	kept.Raw = bytes.Clone(reply.Raw)
-	w <- outcome{kept, err}
+	w <- handled{kept, err}
 }
 
 // Get returns the value of key, and whether the key exists.

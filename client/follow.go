@@ -51,7 +51,7 @@ func (c *Client) isWorthAnotherNode(ctx context.Context, err error) bool {
 
 // findPosition takes a read through its first stages at one node. That may be nil.
 func (c *Client) findPosition(ctx context.Context, read *blocking.Read, cn *conn) (Reply, error) {
-	var o outcome
+	var o handled
 	done := make(stepWaiter, 1)
 	for wire := read.First(time.Now()); wire != nil && read.NeedsPosition(); wire = read.Next(o.reply.Raw, time.Now()) {
 		cmd := Spelled(wire, true)

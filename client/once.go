@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // maxTickInterval is how often each node is asked for its tick, at least. A write has some 145 s from
@@ -145,11 +146,11 @@ func (c *Command) addTick(tick Tick) {
 // tooOld recognises the refusal of a write for its tick, and returns the log's.
 func (e ServerError) tooOld() (tick string, ok bool) {
 	text := string(e)
-	return text[strings.LastIndexByte(text, ' ')+1:], strings.HasPrefix(text, "UNKNOWN too old:")
+	return text[strings.LastIndexByte(text, ' ')+1:], outcome.OfText(e) == outcome.TooOld
 }
 
 // isBelowFloor recognises the refusal of a write whose session has gone past it.
-func (e ServerError) isBelowFloor() bool { return strings.HasPrefix(string(e), once.BelowFloor) }
+func (e ServerError) isBelowFloor() bool { return outcome.OfText(e) == outcome.BelowFloor }
 
 // noteBelowFloor takes that refusal. It is usual for the slower copy of a write that has its answer.
 // Otherwise another client of this user has raised the floor, and no write of the session could run.

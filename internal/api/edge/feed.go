@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -330,7 +330,7 @@ func (f *feed) take(p notify.Push, out *outbox) error {
 		f.sink.Push(p)
 	case notify.Refusal:
 		err := errors.New(string(p.Name))
-		if f.unacked > 0 || strings.HasPrefix(err.Error(), "NOLEASE") {
+		if f.unacked > 0 || outcome.OfText(p.Name) == outcome.NoLease {
 			return err
 		}
 		f.answer(err)

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -73,7 +73,7 @@ func (c *conn) mustOverflow() bool {
 		return false
 	}
 	hasLongReadNothing := c.overflow.standoff.Lasted() > beforeResend || c.out.isWritingFor(beforeResend)
-	isAboutToResend := hasLongReadNothing && c.parting.library.Resender() == resp.GoRedis
+	isAboutToResend := hasLongReadNothing && c.parting.library.Resender() == profile.GoRedis
 	return isAboutToResend || c.overflow.isGuestWaiting.Load() || !c.mayRunAhead()
 }
 

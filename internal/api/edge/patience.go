@@ -2,10 +2,9 @@ package edge
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
@@ -48,7 +47,7 @@ func (c *conn) timeOuts(now time.Time) []time.Duration {
 	if p := &c.pipeline; p.waited >= longWait && now.Sub(p.beganAt) >= latest {
 		return c.parting.library.TimeOuts()
 	}
-	return new(resp.Library).TimeOuts()
+	return new(profile.Profile).TimeOuts()
 }
 
 // lastCall returns when the pipeline's replies must leave, if its client was still there at some time.
@@ -95,13 +94,9 @@ func (c *conn) hurryTheRest() {
 
 // takes reports whether a write's reply may be the only copy of some data.
 func (w *words) takes() bool {
-	if w.is("SET") {
-		return len(w.args) > 3 && slices.ContainsFunc(w.args[3:], func(word []byte) bool { return resp.Is(word, "GET") })
-	}
-	return slices.ContainsFunc(takers, w.is)
+	command := w.command()
+	return command != nil && command.MayTakeData(w.args)
 }
-
-var takers = []string{"LPOP", "RPOP", "LMPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "GETDEL", "GETSET", "EVAL", "EVALSHA"}
 
 // lastCall is for a pop. If its client timed out, the element would be lost all the same, and the pipeline's other writes would run twice.
 func (r *request) lastCall(now time.Time) (_ time.Time, exists bool) {

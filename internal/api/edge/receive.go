@@ -1,11 +1,11 @@
 package edge
 
 import (
-	"errors"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -22,7 +22,7 @@ const (
 	keptArgs = 1024
 )
 
-var errNoRoom = errors.New("TRYAGAIN the edge has no memory to spare for a large command")
+var errNoRoom = outcome.Refusal("the edge has no memory to spare for a large command")
 
 // receive is the receiver's loop. It returns when the connection is to take no more commands.
 func (c *conn) receive() {

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
-	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -149,7 +147,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 		r.releaseNumber(err)
 	}
 	r.conn.visit(func() {
-		o := r.outcomeOf(reply, err)
+		o := r.resultOf(reply, err)
 		switch {
 		case r.lane != nil && o.reply != nil:
 			r.lane.relay.AloneAnswered(o.reply)
@@ -180,39 +178,39 @@ func (r *request) isPopInDoubt(err error) bool {
 
 // releaseNumber is for a tagged command, which no relay has.
 func (r *request) releaseNumber(err error) {
-	if last, _ := errors.AsType[client.ServerError](err); strings.HasPrefix(string(last), once.BelowFloor) {
+	if last, _ := errors.AsType[client.ServerError](err); outcome.OfText(last) == outcome.BelowFloor {
 		r.relayed.Number.Abandon()
 	}
 	r.relayed.Number.Release()
 }
 
-// An outcome is how the Go client has ended a command.
-type outcome struct {
+// A result is how the Go client has ended a command.
+type result struct {
 	reply []byte // nil if no node has given a final one
 
 	inDoubt bool   // the write may yet take effect
 	refusal []byte // the last node's, if it had no effect
 }
 
-func (r *request) outcomeOf(reply client.Reply, err error) outcome {
+func (r *request) resultOf(reply client.Reply, err error) result {
 	if err == nil && !r.mayKeep(len(reply.Raw)) {
-		return outcome{reply: r.failure(true, "the edge has no memory to keep the reply: read replies sooner")}
+		return result{reply: r.failure(true, "the edge has no memory to keep the reply: read replies sooner")}
 	}
 	if err == nil {
-		return outcome{reply: reply.Raw}
+		return result{reply: reply.Raw}
 	}
 	inDoubt := r.wasInDoubt || errors.Is(err, client.ErrUnknown)
 	last, fromNode := errors.AsType[client.ServerError](err)
 	text := resp.AppendError(nil, string(last))
-	switch {
-	case last.Code() == "REPLYLOST", strings.HasPrefix(string(last), "UNKNOWN too old"):
-		return outcome{reply: text} // Every copy would get this.
+	switch o := outcome.OfText(last); {
+	case o == outcome.ReplyLost, o.IsTooOld():
+		return result{reply: text} // Every copy would get this.
 	case inDoubt, !fromNode:
-		return outcome{inDoubt: inDoubt}
-	case last.Code() == "TRYAGAIN", last.Code() == "LOADING":
-		return outcome{refusal: text}
+		return result{inDoubt: inDoubt}
+	case o.IsRefusal():
+		return result{refusal: text}
 	}
-	return outcome{reply: text}
+	return result{reply: text}
 }
 
 // mayKeep bounds the replies that the Go client brings. Unlike a line, it cannot be left unread.
@@ -288,7 +286,7 @@ func (r *request) keep(reply []byte, refused bool) {
 // reword makes a refusal, which begins with TRYAGAIN or LOADING, into what the client would get from a node.
 func (r *request) reword(refusal []byte) []byte {
 	reason := string(refusal[bytes.IndexAny(refusal, " \t")+1 : len(refusal)-2])
-	disksAreFull := strings.Contains(reason, machine.ErrDisksFull.Error())
+	disksAreFull := outcome.Of(refusal) == outcome.DisksFull
 	switch {
 	case disksAreFull && !r.hasToken: // A node does not say this of a write with a token.
 		return resp.AppendError(nil, "OOM "+reason)

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -209,7 +209,7 @@ func (c *conn) isAtATimeOut() bool {
 	if c.pipeline.waited > time.Second {
 		return false
 	}
-	return slices.ContainsFunc(new(resp.Library).TimeOuts(), func(limit time.Duration) bool {
+	return slices.ContainsFunc(new(profile.Profile).TimeOuts(), func(limit time.Duration) bool {
 		return (time.Since(c.pipeline.beganAt) - limit - timeToHangUp).Abs() < timeToReply
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -26,7 +27,7 @@ const (
 	emptyPassword = "\x00"
 )
 
-var errWriteInDoubt = errors.New("TRYAGAIN the login cannot change while an earlier write may yet take effect")
+var errWriteInDoubt = outcome.Refusal("the login cannot change while an earlier write may yet take effect")
 
 var replyOK = resp.AppendStatus(nil, "OK")
 
@@ -144,7 +145,7 @@ func (c *conn) failToLogIn(err error) error {
 	if !fromNode {
 		c.edge.options.Log.Warn("cannot reach any node", "error", err)
 		c.ending = true
-		return fmt.Errorf("TRYAGAIN the edge cannot reach any node: %w", err)
+		return outcome.Refusal("the edge cannot reach any node: " + err.Error())
 	}
 	if refusal.Code() == "WRONGPASS" {
 		c.guesses++

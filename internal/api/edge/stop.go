@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -29,7 +30,7 @@ type parting struct {
 	openedAt time.Time // the lull's clock counts from it
 	taken    uint64    // the lull's number for the newest command
 
-	library   resp.Library
+	library   profile.Profile
 	pipelines bool // its client has sent a write without waiting for a reply, before or behind it
 
 	isStopping bool
@@ -96,7 +97,7 @@ func (c *conn) stopBetweenPipelines() {
 func (c *conn) lastWords() string {
 	switch {
 	case c.resends.isResend:
-		return resp.Resent
+		return profile.Resent
 	case c.overflow.hasHappened.Load():
 		return c.parting.library.Overflow()
 	case c.parting.lull.IsSending() && c.parting.library.MayReadLast():

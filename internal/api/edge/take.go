@@ -1,14 +1,13 @@
 package edge
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"strings"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -129,7 +128,7 @@ func (c *conn) reply(w *words, reply []byte) {
 	switch {
 	case w.tag != nil:
 		r.Reply()
-	case bytes.HasPrefix(reply, []byte("-TRYAGAIN")): // The writes behind it must be refused too.
+	case outcome.Of(reply).IsRefusal(): // The writes behind it must be refused too.
 		r.Kind = sequence.Relayed
 		c.order.Add(r)
 	default:
@@ -153,7 +152,7 @@ func (c *conn) reject(w *words, err error) {
 		c.multi.open, c.multi.refused = true, true
 		c.lane.relay.AddMulti()
 	}
-	if kv.Spells(w.args, "WATCH") && !strings.HasPrefix(err.Error(), "NOAUTH") {
+	if kv.Spells(w.args, "WATCH") && !isNoAuth(err) {
 		c.multi.watching = true
 		c.lane.relay.AddFailedWatch(c.multi.open)
 	}

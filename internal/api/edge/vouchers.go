@@ -3,12 +3,12 @@ package edge
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -42,7 +42,7 @@ func (c *conn) renewVouchers() (stop func()) {
 // lookUp returns nil if no node has given the log's reply.
 func (u *upstream) lookUp(ctx context.Context, words [][]byte) []byte {
 	reply, err := u.Run(ctx, new(client.Spelled(resp.AppendCommand(nil, words...), false)))
-	if text, fromNode := errors.AsType[client.ServerError](err); fromNode && strings.HasPrefix(string(text), "UNKNOWN too old") {
+	if text, _ := errors.AsType[client.ServerError](err); outcome.OfText(text).IsTooOld() {
 		return resp.AppendError(nil, string(text))
 	}
 	return reply.Raw

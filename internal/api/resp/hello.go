@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // RedisVersion is the one whose behaviour clients should expect.
@@ -61,7 +63,7 @@ func CheckClientName(name []byte) error {
 	if len(name) > maxNameSize || slices.ContainsFunc(name, func(b byte) bool { return b <= ' ' || b > '~' }) {
 		return errBadName
 	}
-	return nil
+	return profile.CheckName(string(name))
 }
 
 // AppendHello appends the reply to HELLO.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	giveUpInterval = 100 * time.Millisecond
 
 	// go-redis 8 sends a write again after 3 s, with or without Sentinel. If a cut heals just then, both copies run.
-	beforeTimeOut = 2850 * time.Millisecond
+	beforeTimeOut = profile.AnswerBy + giveUpInterval
 )
 
 // clients implements master.Clients on the node's server. It runs under the sentinel's lock.

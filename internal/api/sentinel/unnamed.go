@@ -3,9 +3,9 @@ package sentinel
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // unnamedClients knows which libraries follow the sentinels without naming a region.
@@ -14,7 +14,7 @@ import (
 // make it resend a stalled pipeline, or a write that ran before late news arrived. So while a library has such a client
 // anywhere, a hand-back closes all of that library's connections that might be guests. Otherwise it leaves them open.
 type unnamedClients struct {
-	here, anywhere resp.Resender
+	here, anywhere profile.Resender
 	countedAt      time.Time
 }
 
@@ -30,7 +30,7 @@ func (u *unnamedClients) findHere(s *server.Server, now time.Time) uint32 {
 func (u *unnamedClients) gather(all []*candidate) {
 	u.anywhere = 0
 	for _, c := range all {
-		u.anywhere |= resp.Resender(c.Unnamed)
+		u.anywhere |= profile.Resender(c.Unnamed)
 	}
 }
 

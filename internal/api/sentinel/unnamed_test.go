@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // The client hears of the hand-back only later than any write here. It would then hang up, and resend its pipeline.
 func TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow(t *testing.T) {
-	for library, greeting := range map[resp.Resender]string{
-		resp.GoRedis:    "hello 2\r\n",
-		resp.OldGoRedis: "",
-		resp.NodeRedis:  "CLIENT SETINFO LIB-NAME node-redis\r\nCLIENT SETINFO LIB-VER 6.4.0\r\n",
+	for library, greeting := range map[profile.Resender]string{
+		profile.GoRedis:    "hello 2\r\n",
+		profile.OldGoRedis: "",
+		profile.NodeRedis:  "CLIENT SETINFO LIB-NAME node-redis\r\nCLIENT SETINFO LIB-VER 6.4.0\r\n",
 	} {
 		for _, listensHere := range []bool{true, false} {
 			onStage(t, "usw-1", func(t *testing.T, s *stage) {

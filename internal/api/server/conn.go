@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -352,7 +353,7 @@ func (c *conn) makeRoom() {
 // answer replies to a request whose turn has come, if that needs no waiting.
 func (c *conn) answer(r *request) bool {
 	c.demandWatch(r)
-	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
+	if !r.tagged && (r.is(kv.Write) || outcome.IsRefusal(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
 	if r.heldMulti || r.awaitsTime || r.isLogID() && c.provesLogByBarrier() {
@@ -408,7 +409,7 @@ func (c *conn) waitedForOthers() {
 	c.lag.crowded = true
 }
 
-func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, c.wording(err.Error())) }
+func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, c.wording(err)) }
 
 // now returns a time after the arrival of every request in hand. It reads the
 // clock once for a packet, and again after anything that may have blocked.

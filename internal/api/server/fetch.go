@@ -2,13 +2,13 @@ package server
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // This file has the reads whose keys are only on the disk.
@@ -37,7 +37,7 @@ const (
 	shedTime = time.Millisecond
 )
 
-var errDiskIsBusy = errors.New("TRYAGAIN this node is overloaded: a key is not in memory, and too many reads are waiting for the disk")
+var errDiskIsBusy = outcome.Refusal("this node is overloaded: a key is not in memory, and too many reads are waiting for the disk")
 
 // Loaders is a loader.Pool.
 type Loaders interface {

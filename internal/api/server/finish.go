@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // done is a machine.Done.
@@ -85,7 +86,7 @@ func (c *conn) sendReply(p *pending) {
 	case p.isRefusedWatchedExec():
 		c.out = c.version.AppendNullArray(c.out)
 	case p.failure != nil:
-		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
+		c.fail(p.withCode(p.failure))
 	case p.hasReplyOfAnother():
 		c.fail(errTokenOfAnother)
 	case p.query != nil:
@@ -125,7 +126,7 @@ func (c *conn) appendPage(p *pending, isFirst bool) (more bool) {
 	case !isHung:
 		c.out = page
 	case isFirst:
-		c.fail(fmt.Errorf("%s %w", p.failureCode(), errDiskHangs))
+		c.fail(p.withCode(errDiskHangs))
 	default:
 		c.failWrite()
 	}
@@ -141,18 +142,23 @@ func (c *conn) appendReply(reply []byte, shape kv.Shape) {
 	}
 }
 
-// failureCode says UNKNOWN of any write that is not known to have had no effect.
-func (p *pending) failureCode() string {
+// withCode makes a failure into a reply. It says UNKNOWN of any write that is not known to have had no effect.
+func (p *pending) withCode(failure error) error {
+	code := "UNKNOWN"
 	switch {
 	case !p.is(kv.Write):
-		return "NOLEASE"
+		code = "NOLEASE"
 	case p.isOutOfSpace():
-		return "OOM"
-	case hadNoEffect(p.failure):
-		return p.refusalCode(errors.Is(p.failure, machine.ErrLoading))
+		code = "OOM"
+	case !hadNoEffect(failure):
+	case p.tagged && errors.Is(failure, machine.ErrLoading): // No stock client sends TAGGED: see refusals.go.
+		code = "LOADING"
+	case errors.Is(failure, errMoved):
+		code = "TRYAGAIN"
 	default:
-		return "UNKNOWN"
+		return outcome.Refusal(failure.Error())
 	}
+	return fmt.Errorf("%s %w", code, failure)
 }
 
 // isOutOfSpace reports whether a write gets OOM, which clients do not retry by themselves. OOM also says
@@ -173,7 +179,7 @@ func (c *conn) count(p *pending) {
 	switch keys := uint64(len(p.keys)); {
 	case p.is(kv.Write) && p.failure == nil:
 		c.counters.writes.Add(1)
-	case p.is(kv.Write) && p.failureCode() == "UNKNOWN":
+	case p.is(kv.Write) && !hadNoEffect(p.failure):
 		c.counters.writesUnknown.Add(1)
 	case p.is(kv.Write):
 		c.counters.writesRefused.Add(1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // This file lets package sentinel move clients to another node, so that none of them resends a write that has run (R22).
@@ -22,7 +23,7 @@ type Client struct {
 	// Wrote is set once it has started a write that a stock client would resend, or a WATCH.
 	Wrote bool
 
-	Resender resp.Resender // may be zero
+	Resender profile.Resender // may be zero
 
 	// HearsSentinel is set once it has subscribed at the sentinel port.
 	HearsSentinel bool
@@ -31,6 +32,7 @@ type Client struct {
 func (c *conn) setName(name string) {
 	c.name = name
 	c.badge.name.set(name)
+	c.library.NoteName(name)
 	c.region.Store(nil)
 	c.mustWatch = resp.IsOnlyWatched(name)
 	for part := range strings.SplitSeq(name, ",") {
@@ -42,7 +44,7 @@ func (c *conn) setName(name string) {
 
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened, Wrote: c.wrote.Load()}
-	client.Resender, client.HearsSentinel = resp.Resender(c.resender.Load()), c.hearsSentinel.Load()
+	client.Resender, client.HearsSentinel = profile.Resender(c.resender.Load()), c.hearsSentinel.Load()
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}
@@ -64,7 +66,7 @@ func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
 func (s *Server) CountClients(selected func(Client) bool) int { return len(s.connections(selected)) }
 
 // Resenders returns the libraries of the connections that are selected.
-func (s *Server) Resenders(selected func(Client) bool) (all resp.Resender) {
+func (s *Server) Resenders(selected func(Client) bool) (all profile.Resender) {
 	for _, c := range s.connections(selected) {
 		all |= c.client().Resender
 	}

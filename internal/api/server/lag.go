@@ -1,8 +1,9 @@
 package server
 
 import (
-	"errors"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 const (
@@ -12,7 +13,7 @@ const (
 	lagIntervals = 3
 )
 
-var errFallingBehind = errors.New("TRYAGAIN this node is overloaded, and large reads arrive on this connection faster than it answers them")
+var errFallingBehind = outcome.Refusal("this node is overloaded, and large reads arrive on this connection faster than it answers them")
 
 // lag decides when a connection's large reads are refused.
 //

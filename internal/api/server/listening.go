@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -162,7 +163,7 @@ func (l *listening) depart() *notify.Flight {
 func (l *listening) land(p *pending) {
 	switch {
 	case p.flight == nil:
-	case p.failure != nil, invitesResend(p.err), notify.IsRefusal(p.reply):
+	case p.failure != nil, outcome.IsRefusal(p.err), notify.IsRefusal(p.reply):
 		l.session.LandRefused(p.flight)
 	default:
 		l.session.Land(p.flight)

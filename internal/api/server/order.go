@@ -2,12 +2,12 @@ package server
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -40,7 +40,7 @@ var inertCommands = []string{"PING", "ECHO", "SELECT", "AUTH", "LASTTICK", "INFO
 func (r *request) isInert() bool {
 	switch {
 	case r.err != nil:
-		return !invitesResend(r.err)
+		return !outcome.IsRefusal(r.err)
 	case r.local == nil:
 		return r.status != ""
 	case r.local.name == "CLIENT":
@@ -51,7 +51,7 @@ func (r *request) isInert() bool {
 
 func (p *pending) outcome() sequence.Outcome {
 	switch {
-	case invitesResend(p.err):
+	case outcome.IsRefusal(p.err):
 		return sequence.Refused
 	case p.failure == nil:
 		return sequence.Answered
@@ -62,9 +62,6 @@ func (p *pending) outcome() sequence.Outcome {
 	}
 	return sequence.Failed
 }
-
-// invitesResend reports whether a request's own error is a refusal, which an application may retry.
-func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.Error(), "TRYAGAIN") }
 
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -27,7 +28,7 @@ const (
 	promised     = 4 * time.Second
 	answerWithin = 3200 * time.Millisecond
 	briefWait    = 100 * time.Millisecond
-	timeToRun    = 400 * time.Millisecond
+	timeToRun    = profile.WriteTime
 	longestWait  = answerWithin - timeToRun
 
 	// About what a pending command and each of its arguments take beyond their bytes.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -21,8 +21,8 @@ import (
 // for its lull, and then for the news to reach the other clients.
 const (
 	beforeTimeOut = sequence.MaxWait + timeToRun
-	afterTimeOut  = 3100 * time.Millisecond
-	maxPause      = 3500 * time.Millisecond
+	afterTimeOut  = profile.GoneBy
+	maxPause      = profile.MinTimeOut + profile.Margin
 )
 
 // A client whose machine acknowledges nothing for this long is taken to have gone.
@@ -63,7 +63,7 @@ type mobility struct {
 	delivery    *delivery // nil unless the lull is quiet
 	urgentHold  *Hold     // the last that has set that
 
-	library         resp.Library
+	library         profile.Profile
 	lastWords       string // its farewell, once all that it has started is answered
 	pipelines       bool   // its client has sent a write without waiting for a reply, before or behind it
 	lastMayBeResent bool   // the last command that joined the queue

@@ -1,9 +1,10 @@
 package server
 
 import (
-	"strings"
+	"errors"
 
-	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // Two stock clients send a whole pipeline again, by themselves, when one of its replies is a refusal:
@@ -15,24 +16,12 @@ import (
 // it cannot know where a pipeline begins and ends. So it never sends those words to those clients.
 // The one exception is errMoved. No write behind it runs, so if it is the first reply, none of its pipeline has.
 
-// refusalCode returns the code for a write that had no effect. Both codes mean
-// the same to a client, and no stock client sends TAGGED.
-func (r *request) refusalCode(loading bool) string {
-	if loading && r.tagged {
-		return "LOADING"
-	}
-	return "TRYAGAIN"
-}
-
 // wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
 // application, whose test for the prefix still holds. Only the client port has writes to protect.
-func (c *conn) wording(failure string) string {
-	reason, refused := strings.CutPrefix(failure, "TRYAGAIN ")
-	if strings.HasSuffix(reason, errMoved.Error()) {
-		return failure
+func (c *conn) wording(err error) string {
+	reason, isRefusal := errors.AsType[outcome.Refusal](err)
+	if isRefusal && c.library.Resender() == profile.GoRedis && c.port == ClientPort {
+		return "TRYAGAIN\t" + string(reason)
 	}
-	if refused && c.library.Resender() == resp.GoRedis && c.port == ClientPort {
-		return "TRYAGAIN\t" + reason
-	}
-	return failure
+	return err.Error()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 )
@@ -24,10 +25,10 @@ const (
 )
 
 var (
-	errFull   = errors.New("TRYAGAIN the command had no effect: this node has too many writes waiting")
-	errNoRoom = errors.New("TRYAGAIN this node has no memory to spare for a large command")
+	errFull   = outcome.Refusal("the command had no effect: this node has too many writes waiting")
+	errNoRoom = outcome.Refusal("this node has no memory to spare for a large command")
 
-	errNoRoomToWrite = errors.New("TRYAGAIN the command had no effect: this node has no memory for more that wait")
+	errNoRoomToWrite = outcome.Refusal("the command had no effect: this node has no memory for more that wait")
 	errNoRoomToRead  = errors.New("NOLEASE the read would have to wait, and this node has no memory for more that do")
 )
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ const (
 
 	// AnswerWithin is how soon a node that has no permit must answer the writes that it has started, even if only
 	// with UNKNOWN. That is before a client with a time-out of 3 s sends them again.
-	AnswerWithin = 2500 * time.Millisecond
+	AnswerWithin = profile.MinTimeOut - profile.Margin
 
 	// Writes wait for a permit for this long, which lets a node that was frozen reclaim its seats. Then they are refused.
 	permitPatience = 1500 * time.Millisecond

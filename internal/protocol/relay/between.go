@@ -1,5 +1,7 @@
 package relay
 
+import "github.com/perchdb/perch/internal/protocol/outcome"
+
 // A read can be sent again only while no write behind it may have taken effect. Otherwise the new node
 // could show it that write, or something that came after. So no write follows a plain read on a line:
 //
@@ -32,10 +34,10 @@ func (r *Relay) keepIfBetween(c *Command) {
 
 // replyOfKeptRead turns the ways in which a write fails into those of a read.
 func replyOfKeptRead(reply []byte) []byte {
-	switch {
-	case isError(reply, "REPLYLOST"):
+	switch o := outcome.Of(reply); {
+	case o == outcome.ReplyLost:
 		return replyTrapped
-	case isError(reply, "UNKNOWN", "TRYAGAIN", "LOADING"):
+	case o == outcome.Unknown, o.IsTooOld(), o.IsRefusal():
 		return replyNoNode
 	}
 	return reply

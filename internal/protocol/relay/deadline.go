@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // Every command is answered within Timeout of its arrival, whatever it waits for. A stock client that times out
@@ -23,8 +25,8 @@ import (
 // has to be closed (see forfeit.go), no write that its client then sends again can have run.
 
 const (
-	// Timeout is how long a command is tried. go-redis 8 sends a write again after 3 s, and that copy gets another token.
-	Timeout = 2750 * time.Millisecond
+	// Timeout is how long a command is tried. A client that timed out would send a write again, and that copy gets another token.
+	Timeout = profile.AnswerBy
 
 	// The client's connection is ended if an overdue write cannot even be forfeited. This is time to try other nodes.
 	maxForbidden = 100 * time.Millisecond

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // A write in doubt is usually settled by sending it again. That will not do if the nodes forbid it, have no room
@@ -27,7 +27,7 @@ type forfeiture struct {
 }
 
 func (f forfeiture) Done(reply []byte, _ bool) {
-	if isError(reply, once.Forfeited) {
+	if outcome.Of(reply) == outcome.Forfeited {
 		f.Caller.Done(f.refusal, false)
 	} else { // It may be the write's own reply, but not in the shape that its command would give it.
 		f.Caller.Done(replyUnknown, false)
@@ -75,9 +75,4 @@ func (r *Relay) forfeitOverdue() {
 		}
 	}
 	r.queue = slices.Insert(r.queue, end, forfeits...)
-}
-
-// isLasting reports whether a refusal may go on for hours, in which the connection's reads and deletions would work.
-func isLasting(refusal []byte) bool {
-	return bytes.Contains(refusal, []byte(machine.ErrDisksFull.Error()))
 }

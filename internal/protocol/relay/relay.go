@@ -24,7 +24,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // A Host has the sockets. It makes one call of its Relay at a time, and none from within these.
@@ -406,7 +406,7 @@ func (r *Relay) dequeue(reply []byte) *Command {
 		r.queue = r.queue[1:]
 	}
 	r.transaction.note(c, reply)
-	if isError(reply, once.BelowFloor) { // Another client of this user has raised the floor.
+	if outcome.Of(reply) == outcome.BelowFloor { // Another client of this user has raised the floor.
 		c.Number.Abandon()
 	}
 	c.Number.Release()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 const ms = time.Millisecond
@@ -219,7 +220,7 @@ func (w *world) serve(l *fakeLine, wire string) string {
 		return "-ERR unknown command 'FORFEIT'"
 	case name == "FORFEIT":
 		return w.write(l, wire, nil, false)
-	case name == "SET" && w.refusal != "" && (!inMulti || !isLasting([]byte(w.refusal))):
+	case name == "SET" && w.refusal != "" && (!inMulti || outcome.Of([]byte(w.refusal)) != outcome.DisksFull):
 		l.spoiled = inMulti
 		l.refusing = true
 		return w.refusal

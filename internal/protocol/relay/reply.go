@@ -3,23 +3,25 @@ package relay
 import (
 	"bytes"
 	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // Reply takes the line's next reply.
 func (r *Relay) Reply(reply []byte) {
 	r.heardAt = r.host.Now()
 	r.line.noteLife(r.heardAt)
-	switch {
+	switch o := outcome.Of(reply); {
 	case r.line.owed() == 0: // The node is about to hang up.
 		r.closeLine()
-	case isError(reply, "TRYAGAIN", "LOADING"): // even of a step that is replayed
-		isConfirmed := isLasting(reply) && isLasting(r.trouble.lastRefusal) && r.line.replayed == 0
+	case o.IsRefusal(): // even of a step that is replayed
+		isConfirmed := o == outcome.DisksFull && outcome.Of(r.trouble.lastRefusal) == o && r.line.replayed == 0
 		r.trouble.lastRefusal = bytes.Clone(reply)
 		r.move(false)
 		if isConfirmed {
 			r.refuseForFullDisks(reply)
 		}
-		if isLasting(reply) && !slices.ContainsFunc(r.queue, (*Command).isAwaitedInDoubt) {
+		if o == outcome.DisksFull && !slices.ContainsFunc(r.queue, (*Command).isAwaitedInDoubt) {
 			r.forfeitOverdue()
 		}
 	case r.forbidsWriteInDoubt(reply):
@@ -27,7 +29,7 @@ func (r *Relay) Reply(reply []byte) {
 		r.forfeitForbidden(reply)
 	case r.line.replayed > 0:
 		r.line.replayed--
-	case r.deservesAnotherTry(reply):
+	case r.deservesAnotherTry(o):
 		r.move(true)
 	case r.sendNextStage(reply):
 	default:
@@ -55,12 +57,12 @@ func (r *Relay) refuseForFullDisks(refusal []byte) {
 // another node was sent before. That node may have another file of users, and may yet run it.
 // A kept read has no effect to be in doubt about.
 func (r *Relay) forbidsWriteInDoubt(reply []byte) bool {
-	if !isError(reply, "") || r.firstBeyondSteps() < 0 {
+	if outcome.Of(reply) == outcome.Answered || r.firstBeyondSteps() < 0 {
 		return false
 	}
 	c := r.queue[r.firstBeyondSteps()]
 	lacksForfeit := c.isForfeit && isError(reply, "ERR unknown command '")
-	if !lacksForfeit && !isError(reply, "NOPERM User", "NOAUTH") {
+	if !lacksForfeit && outcome.Of(reply) != outcome.Forbidden {
 		return false
 	}
 	c.isForbidden = c.inDoubt && !c.isKept
@@ -86,14 +88,11 @@ func (r *Relay) sendNextStage(reply []byte) bool {
 	return true
 }
 
-func (r *Relay) deservesAnotherTry(reply []byte) bool {
-	switch {
-	case isError(reply, "NOLEASE"):
+func (r *Relay) deservesAnotherTry(o outcome.Outcome) bool {
+	if o == outcome.NoLease {
 		return !r.queue[0].done && r.line.writes == 0
-	case isError(reply, "UNKNOWN too old"):
-		return false // Every copy states the same tick, so none can run from now on.
 	}
-	return isError(reply, "UNKNOWN")
+	return o == outcome.Unknown
 }
 
 // AwaitsReplyToWrite reports whether the line's next reply is to a write whose client still waits for it.
@@ -121,7 +120,7 @@ func (r *Relay) answerFromLine(reply []byte) {
 	r.noteProgress(len(reply))
 	c := r.dequeue(reply)
 	r.line.count(c, -1)
-	if isError(reply, "") && (c.Kind.Writes() || c.Kind == Step) {
+	if outcome.Of(reply) != outcome.Answered && (c.Kind.Writes() || c.Kind == Step) {
 		r.line.mayRefuse = true
 	}
 	c.finish(reply, false)

@@ -1,16 +1,20 @@
 package sequence
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
+)
 
 // A host takes no command behind a blocking pop until that is over. So each pop costs the rest of its pipeline a
 // write's time, even if it need not wait for an element. A client that timed out would drop the elements that it had
 // been sent, and send the whole pipeline again. So the writes that have been held up for maxDelay are refused.
 //
 // That leaves the last write that starts time to cross the world, and be answered within 3 s of its arrival.
-const maxDelay = 2250 * time.Millisecond
+const maxDelay = profile.MinTimeOut - maxMargin
 
 // A wait for elements may leave less of a client's time than that. Then no further pop starts this near a time-out.
-const maxMargin = 750 * time.Millisecond
+const maxMargin = profile.Margin + profile.ReplyTime
 
 // A delay is how long pops have held up the input in hand.
 type delay struct {

@@ -1,33 +1,37 @@
 package sequence
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
+)
 
 const (
 	// LookInterval is the time between two calls of Lull.Look.
 	LookInterval = 20 * time.Millisecond
 
 	// OpenFor is how long the rest of a pipeline may take to arrive after a write has started.
-	OpenFor = 3 * time.Second
+	OpenFor = profile.MinTimeOut
 
-	// MaxStall takes the place of OpenFor where waiting delays no other client. It outlasts go-redis 9's time-out of 5 s.
-	MaxStall = 5200 * time.Millisecond
+	// MaxStall takes the place of OpenFor where waiting delays no other client.
+	MaxStall = profile.MaxStall
 
 	// Silence is how long a client may stall behind a write that waits. That outlasts a packet that is lost three times.
 	// It cannot be OpenFor, since the write must then run and be answered before a time-out of 3 s.
-	Silence = 2100 * time.Millisecond
+	Silence = MaxWait - profile.WriteTime
 
 	// MaxWait is the longest that a write waits to start, if it is to be answered before that time-out.
-	MaxWait = 2500 * time.Millisecond
+	MaxWait = profile.MaxWait
 
 	// Input that keeps coming has stopped between two commands if it has at so many looks in a row.
 	// The packets of one long pipeline hardly ever do that.
 	wholeLooks = 3
 
 	// A client that pauses for this long has stopped sending its pipeline.
-	sendingPause = time.Second
+	sendingPause = profile.SendingTime
 
 	// A pipeline that is still arriving this long after its last write that ran is given up.
-	maxOpen = 6500 * time.Millisecond
+	maxOpen = 2*OpenFor + profile.Margin
 )
 
 // A Lull finds a moment at which a connection can end without cutting a pipeline in two (R22).

@@ -16,7 +16,7 @@ type Listing struct {
 	// Told is the version of the masters' record whose news its sentinel has published.
 	Told uint64
 
-	// Unnamed has a resp.Resender for each library that listens to its sentinel on a connection that names no region.
+	// Unnamed has a profile.Resender for each library that listens to its sentinel on a connection that names no region.
 	Unnamed uint32
 
 	Masters   []string   // the regions whose seats it keeps, sorted

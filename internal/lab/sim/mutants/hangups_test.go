@@ -7,7 +7,7 @@ func init() {
 			{"poll.discarder.awaitPeer", `d.hadInput.Load()`, `false`},
 		}},
 		{"R22/a_hang-up_waits_for_ioredis", readsLate, unitTest, []patch{
-			{"resp.Library.AlwaysReads", `l.alwaysReads`, `false`},
+			{"profile.Profile.AlwaysReads", `p.traits().alwaysReads`, `false`},
 		}},
 		{"edge/a_hang-up_waits_for_a_slow_reader", "server.TestAnEdgeWaitsForAWriterThatIsStillTakingItsLastReplies", unitTest, []patch{
 			{"edge.conn.killWhenOverdue", `c.overflow.hasWritten.Load()`, `false`},

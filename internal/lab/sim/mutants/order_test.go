@@ -30,10 +30,10 @@ func init() {
 			{"sequence.Queue.lookForPause", `r.intervals >= minIntervals`, `true`},
 		}},
 		{"pipeline/go-redis_does_not_resend", "server.TestGoRedisResendsNoPipelineHoweverLateItsPackets", unitTest, []patch{
-			{"server.conn.wording", `c.library.Resender() == resp.GoRedis`, `false`},
+			{"server.conn.wording", `c.library.Resender() == profile.GoRedis`, `false`},
 		}},
 		{"pipeline/redis-py_does_not_resend", "server.TestOnlyATaggedWriteIsRefusedWithLoading", unitTest, []patch{
-			{"server.request.refusalCode", ` && r.tagged`, ``},
+			{"server.pending.withCode", `p.tagged && `, ``},
 		}},
 		{"transaction/multi_is_held", "server.TestNoPartingComesBetweenAMultiAndItsExec/handover", unitTest, []patch{
 			{"server.conn.control", `c.isLoneMultiHeld()`, `false`},

@@ -16,7 +16,7 @@ func init() {
 			{"server.conn.look", `isQuiet && !owesFarewell`, `isQuiet`},
 		}},
 		{"R22/a_hand-back_closes_unnamed_followers", "sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow", unitTest, []patch{
-			{"sentinel.unnamedClients.gather", `u.anywhere |= resp.Resender(c.Unnamed)`, `_ = c`},
+			{"sentinel.unnamedClients.gather", `u.anywhere |= profile.Resender(c.Unnamed)`, `_ = c`},
 		}},
 		{"R22/a_node_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool", unitTest, []patch{
 			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow()`, ``},

@@ -1,0 +1,35 @@
+package profile
+
+import "strings"
+
+const (
+	// cutShort is no valid reply. go-redis and redis-py retry nothing that meets it.
+	cutShort = "UNKNOWN the server has ended this connection, perhaps in the middle of a pipeline\r\n"
+
+	notRun = " the node has ended this connection, and runs no more commands on it\r\n"
+)
+
+// Over TLS, go-redis cannot see that an idle connection has input, so it takes the farewell for the replies to its next pipeline.
+// It resends that only if the first reply is READONLY, and then none of it has run. The later errors must not say that a
+// command had no effect: they stay on the commands if the pipeline is resent and its new replies are lost.
+var goRedisFarewell = "-READONLY" + notRun + strings.Repeat("-"+cutShort, 63) + cutShort
+
+// Farewell returns the bytes that should follow a connection's last reply, if the server ends it.
+//
+// A client whose pipeline has stalled takes them for an error that it does not retry. An idle one discards the connection.
+func (p *Profile) Farewell() string { return p.traits().farewell }
+
+// Resent stands for all the replies to a pipeline that a client which MayTimeOut has sent again. Its second line works as cutShort does.
+const Resent = "-" + resent + resent
+
+const resent = "UNKNOWN the pipeline timed out, and may have run in part: raise the client's time-out\r\n"
+
+// Overflow returns the last bytes of a connection whose pipeline was too large, and has been discarded from some command on.
+// They stand for the replies to those commands. A library that would read on after an error, and then resend, also gets cutShort.
+func (p *Profile) Overflow() string {
+	const refusal = "-ERR this command and those behind it had no effect: the pipeline is too large, so read its replies sooner\r\n"
+	if p.MayReadLast() {
+		return refusal + cutShort
+	}
+	return refusal
+}
