@@ -30,9 +30,9 @@ type frozenEntry struct {
 func frozenPath(level wire.Level) string { return fmt.Sprintf("testdata/level-%d.gob.gz", level) }
 
 // lastReleased is the highest level that has logs in testdata. Only the one after it may still change.
-const lastReleased = version.Revised
+const lastReleased = version.Timed
 
-// c38c3840 recorded the logs of level 0, c49dba51 those of level 1, and 918943ab those of level 2. If this
+// c38c3840 recorded the logs of level 0, c49dba51 those of 1, 918943ab those of 2 and a24aee12 those of 3. If this
 // test fails, nodes of this build would fork from theirs. Put the change under a level that is not released.
 func TestReleasedLevelsKeepTheirResults(t *testing.T) {
 	t.Parallel()
@@ -189,6 +189,9 @@ func (r *logFreezer) record(command []byte) {
 		if d.Connection != 0 && !d.Follows {
 			r.record(r.Resume(d.Connection))
 		}
-		r.record(r.PrepareAgain(d.command, d.Deferral))
+		if !d.IsInDoubt { // Its origin refuses such a command.
+			d.Outgrew = false // It then has the largest allowance, which its origin would have granted.
+			r.record(r.PrepareAgain(d.command, d.Deferral))
+		}
 	}
 }

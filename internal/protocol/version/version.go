@@ -47,8 +47,14 @@ const (
 	Timed   wire.Level = 3
 )
 
+// unreleased is the one level that may still change. Each of its features has a name.
+const unreleased wire.Level = 4
+
+// ClosedTime ends a key with a TTL at one instant everywhere, with no entry of its own (R33).
+const ClosedTime = unreleased
+
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: Timed}
+var Build = Range{Oldest: 0, Newest: unreleased}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")
