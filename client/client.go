@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,9 @@ type Options struct {
 	// Region is the region whose nodes to use. If it is empty, it is the
 	// region of the node that answers soonest.
 	Region string
+
+	// Dial, if set, opens the connections to nodes, as through a proxy or a network in memory. TLS goes on top.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	// Bond keeps the client to one cluster. By default it has one of its own.
 	Bond *Bond

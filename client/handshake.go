@@ -27,8 +27,10 @@ type nodeInfo struct {
 
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	opts := &cn.client.opts
-	tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
-	dialer := tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS, Wrap: poll.Dialed}
+	if opts.Dial == nil {
+		tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
+	}
+	dialer := tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.TLS, Wrap: poll.Dialed}
 	if opts.CurrentTLS != nil {
 		dialer.TLS = opts.CurrentTLS()
 	}

@@ -43,9 +43,8 @@ type memory struct {
 	builders        int   // how many, for large replies
 }
 
-// shareMemory divides a bound on the process between the store and Go's heap, on
-// which it sets a limit. The data is outside the heap, which holds only work in
-// flight and ONCE tokens.
+// shareMemory divides a bound on the process between the store and Go's heap. The data
+// is outside the heap, which holds only work in flight and ONCE tokens.
 func shareMemory(total int64) memory {
 	if total == 0 {
 		total = machineMemory() / 4 * 3
@@ -53,23 +52,26 @@ func shareMemory(total int64) memory {
 	bound := total
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
-	returnLargeBlocks()
-	limit := heap
-	var block heapBlock
-	if heap >= hugeHeap {
-		block = reserveHeap(min(heap-heap/8, machineMemory()/4)) // the runtime has other needs too
-		limit -= hugeSlack
-	}
-	debug.SetMemoryLimit(limit)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(usualGrowth)
-	}
-	const perBuilder = 128 << 20 // several times the largest reply
+	const perBuilder = 128 << 20   // several times the largest reply
 	return memory{
 		bound: bound,
-		store: total - heap, heap: block, limit: limit, buffers: min(heap/4, 256<<20), tokens: heap / 2,
+		store: total - heap, buffers: min(heap/4, 256<<20), tokens: heap / 2,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		heapSize: heap, builders: int(max(heap/perBuilder, 1)),
+	}
+}
+
+// claim sets the limit on Go's heap.
+func (m *memory) claim() {
+	returnLargeBlocks()
+	m.limit = m.heapSize
+	if m.heapSize >= hugeHeap {
+		m.heap = reserveHeap(min(m.heapSize-m.heapSize/8, machineMemory()/4)) // the runtime has other needs too
+		m.limit -= hugeSlack
+	}
+	debug.SetMemoryLimit(m.limit)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(usualGrowth)
 	}
 }
 

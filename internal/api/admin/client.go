@@ -41,6 +41,9 @@ type Client struct {
 	// Unattended says that Recover's confirm asks nobody. Recover then fails where it needs a new decision.
 	Unattended bool
 
+	// Dial reaches the admin ports. Nil means the system's sockets.
+	Dial tcp.DialFunc
+
 	cluster *config.Cluster
 	login   access.Login
 	http    *http.Client
@@ -55,10 +58,10 @@ type Client struct {
 func NewClient(cluster *config.Cluster, login access.Login, notes io.Writer) *Client {
 	// Unlike the default transport, this one takes no proxy from the environment.
 	transport := &http.Transport{IdleConnTimeout: time.Second, TLSClientConfig: login.TLS}
-	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return tcp.Dialer{}.Dial(ctx, address)
-	}
 	c := &Client{cluster: cluster, login: login, http: &http.Client{Transport: transport}, notes: notes}
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return tcp.Dialer{Via: c.Dial}.Dial(ctx, address)
+	}
 	c.link = httpLink{c}
 	return c
 }

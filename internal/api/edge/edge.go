@@ -45,6 +45,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -69,6 +70,7 @@ type Options struct {
 	Nodes   []string           // client addresses
 	Region  string             // by default that of the nearest node
 	NodeTLS func() *tls.Config // nil if the nodes have none
+	Dial    tcp.DialFunc       // reaches the nodes; nil means the system's sockets
 
 	// TLS, unless nil, is for the applications' connections.
 	TLS *tls.Config

@@ -261,6 +261,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	defer all.mu.Unlock()
 	return client.Options{
 		Addrs:        all.options.Nodes,
+		Dial:         all.options.Dial,
 		Bond:         &all.bond,
 		Region:       all.region,
 		CurrentTLS:   all.options.NodeTLS,

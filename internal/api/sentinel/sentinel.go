@@ -124,11 +124,11 @@ func (f *fitness) observe(ready bool, now time.Time, elapsed time.Duration) {
 	}
 }
 
-// New returns a sentinel that knows nothing yet.
-func New(self config.Node, log *slog.Logger) *Sentinel {
+// New returns a sentinel that knows nothing yet. If dial is nil, it uses the system's sockets.
+func New(self config.Node, dial tcp.DialFunc, log *slog.Logger) *Sentinel {
 	s := &Sentinel{self: self, log: log, reads: make(chan read, maxReads), censuses: map[string]census{}}
 	s.vigils.dial = func(ctx context.Context, address string) (net.Conn, error) {
-		return tcp.Dialer{Timeout: idleDialInterval}.Dial(ctx, address)
+		return tcp.Dialer{Via: dial, Timeout: idleDialInterval}.Dial(ctx, address)
 	}
 	candidate := master.Candidate{Node: wire.NodeID(self.Name)}
 	if s.isListed() {

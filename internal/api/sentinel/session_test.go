@@ -16,7 +16,7 @@ import (
 
 // newSentinel returns one that looks at no cluster, and whose clock stands still.
 func newSentinel() *Sentinel {
-	s := New(config.Node{}, slog.New(slog.DiscardHandler))
+	s := New(config.Node{}, nil, slog.New(slog.DiscardHandler))
 	s.record = stoppedClock{}
 	return s
 }

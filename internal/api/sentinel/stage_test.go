@@ -88,7 +88,7 @@ func onStage(t *testing.T, self string, play func(*testing.T, *stage)) {
 		s := &stage{t: t, backend: &countingBackend{}, logged: &master.Record{}}
 		s.Sentinel = New(config.Node{
 			Name: self, Region: self[:3], Client: self + ":6401", Replica: self + ":6501", Sentinel: self + ":6601",
-		}, slog.New(slog.DiscardHandler))
+		}, nil, slog.New(slog.DiscardHandler))
 		s.vigils.dial = func(context.Context, string) (net.Conn, error) { return nil, os.ErrDeadlineExceeded }
 		s.status = replica.Status{Node: wire.NodeID(self), Started: true, Ready: true}
 		for _, c := range parseCluster(t, "euw-1, use-1, usw-1") {

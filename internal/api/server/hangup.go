@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -61,16 +59,7 @@ func (c *conn) endIfGone(p *pending) {
 }
 
 // isReset reports whether the kernel knows that no reply can reach the client.
-func (c *conn) isReset() bool {
-	if c.lender == nil {
-		return false
-	}
-	pendingError := 0
-	closed := c.lender.Control(func(fd uintptr) {
-		pendingError, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR)
-	})
-	return closed != nil || pendingError != 0
-}
+func (c *conn) isReset() bool { return c.lender != nil && c.lender.IsReset() }
 
 // isStalled ignores the brief waits of a connection that is merely busy.
 func (p *presence) isStalled() bool {

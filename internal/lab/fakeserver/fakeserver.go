@@ -15,10 +15,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 // Replies with a special meaning to a Hook.
@@ -38,6 +40,9 @@ type Hook func(args []string, run func() string) string
 type Cluster struct {
 	Config config.Cluster
 	Nodes  []*Node
+
+	// Dial reaches the nodes from the test's own host. It is nil outside a bubble.
+	Dial tcp.DialFunc
 
 	// Tick is the log's. A write that states any other is refused as too old.
 	Tick atomic.Int64
@@ -75,23 +80,29 @@ type Node struct {
 	Overflows atomic.Int64 // and of this
 	Unleased  atomic.Bool  // and of this
 
+	// Host is the node's own. It is nil outside a bubble.
+	Host *bubble.Host
+
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
 	reads   atomic.Int64
 	ring    ring
-	running sync.RWMutex // locked for writing while the node is paused
+	running bubble.RWMutex // locked for writing while the node is paused
 }
 
-// Start runs a node in each of the given regions until the test ends.
+// Start runs a node in each of the given regions until the test ends. In a bubble, they are on its network.
 func Start(t testing.TB, regions ...string) *Cluster {
 	c := &Cluster{data: map[string]string{}, replies: map[string]string{}, floors: map[string]int64{}, writing: map[string]int{}}
+	if network := bubble.NetworkOf(t); network != nil {
+		c.Dial = network.Local.Dial
+	}
 	for i, region := range regions {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		host, listener, err := listen(t, region)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = listener.Close() })
-		n := &Node{cluster: c, Node: config.Node{
+		n := &Node{cluster: c, Host: host, Node: config.Node{
 			Name: fmt.Sprintf("%s-%d", region, i), Region: region, Client: listener.Addr().String(), Voter: true,
 		}}
 		c.Nodes = append(c.Nodes, n)
@@ -99,6 +110,17 @@ func Start(t testing.TB, regions ...string) *Cluster {
 		go n.accept(listener)
 	}
 	return c
+}
+
+func listen(t testing.TB, region string) (*bubble.Host, net.Listener, error) {
+	network := bubble.NetworkOf(t)
+	if network == nil {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		return nil, listener, err
+	}
+	host := network.NewHost(region)
+	listener, err := host.Listen(host.Address(6400))
+	return host, listener, err
 }
 
 // Addrs returns the nodes' addresses.

@@ -87,7 +87,7 @@ func (p *peer) isWriting() bool {
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	return tcp.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+	return tcp.Dialer{Via: p.t.opts.Dial, Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
 		newCongestion(raw).use(byLoss)
 		return nil
 	}}.Dial(ctx, p.address)

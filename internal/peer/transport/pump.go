@@ -18,7 +18,7 @@ import (
 // one that receives. Waking a thread costs more than sealing and sending a packet. So all that
 // a round of the protocol has for all peers leaves in one system call.
 type pump struct {
-	socket *udp.Socket
+	socket udp.Conn
 	began  time.Time
 	bell   queue.Bell // some path has news for the sending goroutine
 
@@ -30,7 +30,7 @@ type pump struct {
 	receiving map[datagram.Session]*path
 }
 
-func newPump(socket *udp.Socket) *pump {
+func newPump(socket udp.Conn) *pump {
 	return &pump{socket: socket, began: time.Now(), bell: queue.NewBell(), receiving: map[datagram.Session]*path{}}
 }
 

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/tcp"
 	"github.com/perchdb/perch/internal/sys/udp"
 )
 
@@ -28,7 +29,10 @@ type Options struct {
 	Region  string
 
 	// Datagrams has the same port as the listener, and the transport owns it. If it is nil, only TCP is used.
-	Datagrams *udp.Socket
+	Datagrams udp.Conn
+
+	// Dial reaches peers. Nil means the system's sockets.
+	Dial tcp.DialFunc
 
 	// Addresses are the peer addresses in this node's cluster file, its own
 	// among them. They overrule all others: this node's way to a peer may lead

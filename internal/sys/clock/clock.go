@@ -68,9 +68,12 @@ type anchor struct {
 }
 
 // New returns a clock with the given skew.
-func New(skew Skew) *Clock {
+func New(skew Skew) *Clock { return NewWithBootTime(skew, bootTime) }
+
+// NewWithBootTime is New for a machine whose time since its boot, suspended or not, comes from boot.
+func NewWithBootTime(skew Skew, boot func() time.Duration) *Clock {
 	start := time.Now()
-	s := source{boot: bootTime, now: func() (awake, wall time.Duration) {
+	s := source{boot: boot, now: func() (awake, wall time.Duration) {
 		t := time.Now()
 		return t.Sub(start), time.Duration(t.UnixNano())
 	}}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +38,7 @@ type Clocks struct {
 // at the client: behind a full receive window, or in retransmissions if the whole machine
 // froze. It would come in afterwards and look new. So a long freeze closes every connection.
 type dated struct {
-	source
+	Source
 	clocks Clocks
 
 	watching sync.Once
@@ -52,37 +51,40 @@ type dated struct {
 	drainUntil time.Duration
 }
 
-// A source is a listener of this package, on any system.
-type source interface {
+// A Source is a listener whose input can be dated: one of this package, or one in memory.
+type Source interface {
 	net.Listener
-	syscall.Conn
 	SetDeadline(time.Time) error
 
-	connections() []metered
+	// QueueIsEmpty reports whether no connection waits to be accepted.
+	QueueIsEmpty() bool
+
+	// Connections returns those that were accepted and are open.
+	Connections() []Metered
 }
 
-// A metered connection counts its input.
-type metered interface {
-	input() *meter
+// A Metered connection counts its input.
+type Metered interface {
+	Meter() *Meter
 
-	// arrived counts the bytes that have reached this machine, read or not.
-	arrived() (uint64, error)
+	// Arrived counts the bytes that have reached this machine, read or not.
+	Arrived() (uint64, error)
 
-	// shutDown makes the connection end, for both sides.
-	shutDown()
+	// ShutDown makes the connection end, for both sides.
+	ShutDown()
 }
 
 // Date returns a listener whose connections support KnownBeforeRead. One goroutine may
-// call its Accept. It owns l, which is from Listen.
+// call its Accept. It owns l, which must be a Source.
 func Date(l Listener, clocks Clocks) net.Listener {
-	d := &dated{source: l.(source), clocks: clocks, lookedAt: clocks.Mono()}
+	d := &dated{Source: l.(Source), clocks: clocks, lookedAt: clocks.Mono()}
 	d.life, d.stop = context.WithCancel(context.Background())
 	return d
 }
 
 func (d *dated) Close() error {
 	d.stop()
-	return d.source.Close()
+	return d.Source.Close()
 }
 
 func (d *dated) Accept() (net.Conn, error) {
@@ -92,7 +94,7 @@ func (d *dated) Accept() (net.Conn, error) {
 		if err := d.SetDeadline(time.Now().Add(lookInterval)); err != nil {
 			return nil, err
 		}
-		conn, err := d.source.Accept()
+		conn, err := d.Source.Accept()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
 		}
@@ -103,8 +105,8 @@ func (d *dated) Accept() (net.Conn, error) {
 			_ = conn.Close()
 			continue
 		}
-		c := conn.(metered)
-		c.input().first = d.emptyAt
+		c := conn.(Metered)
+		c.Meter().first = d.emptyAt
 		noteTick(c, d.clocks.Tick())
 		return conn, nil
 	}
@@ -113,7 +115,7 @@ func (d *dated) Accept() (net.Conn, error) {
 func (d *dated) lookAtQueue() {
 	d.isDraining()
 	known := d.clocks.Tick()
-	if d.queueIsEmpty() {
+	if d.QueueIsEmpty() {
 		d.emptyAt = known
 		d.drainUntil = 0
 	}
@@ -129,8 +131,9 @@ func (d *dated) isDraining() bool {
 	return now < d.drainUntil
 }
 
-func (d *dated) queueIsEmpty() (empty bool) {
-	if raw, err := d.SyscallConn(); err == nil {
+// QueueIsEmpty implements Source.
+func (l *listener) QueueIsEmpty() (empty bool) {
+	if raw, err := l.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 			empty = err == nil && ready == 0
@@ -154,12 +157,12 @@ func (d *dated) watch() {
 		now := d.clocks.Mono()
 		switch {
 		case now-lookedAt >= longFreeze:
-			for _, c := range d.connections() {
-				c.shutDown()
+			for _, c := range d.Connections() {
+				c.ShutDown()
 			}
 		case known != noted:
 			noted = known
-			for _, c := range d.connections() {
+			for _, c := range d.Connections() {
 				noteTick(c, known)
 			}
 		}
@@ -167,17 +170,17 @@ func (d *dated) watch() {
 	}
 }
 
-func noteTick(c metered, known once.Tick) {
-	if arrived, err := c.arrived(); err == nil {
-		m := c.input()
+func noteTick(c Metered, known once.Tick) {
+	if arrived, err := c.Arrived(); err == nil {
+		m := c.Meter()
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.arrivals.Note(known, arrived)
 	}
 }
 
-// A meter follows one connection's input.
-type meter struct {
+// A Meter follows one connection's input.
+type Meter struct {
 	first once.Tick // known before the connection arrived
 
 	// The reader changes these in one step with its system call.
@@ -195,7 +198,11 @@ type meter struct {
 	arrivals once.Arrivals
 }
 
-func (m *meter) count(read int) {
+// Taken returns how many bytes have been read.
+func (m *Meter) Taken() uint64 { return m.taken }
+
+// Count records the result of one read.
+func (m *Meter) Count(read int) {
 	if read <= 0 {
 		return
 	}
@@ -209,7 +216,8 @@ func (m *meter) count(read int) {
 	m.joined, m.end = m.inTurn, m.taken
 }
 
-func (m *meter) setTurn(on bool) {
+// SetTurn marks the start or the end of a guest's turn.
+func (m *Meter) SetTurn(on bool) {
 	m.inTurn = on
 	m.joined = false
 }
@@ -220,11 +228,11 @@ func (m *meter) setTurn(on bool) {
 //
 // For a connection that did not come from Date it returns zero, which is always safe.
 func KnownBeforeRead(conn net.Conn) once.Tick {
-	c, ok := beneath(conn).(metered)
+	c, ok := beneath(conn).(Metered)
 	if !ok {
 		return 0
 	}
-	m := c.input()
+	m := c.Meter()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return max(m.first, m.arrivals.KnownBefore(m.start))

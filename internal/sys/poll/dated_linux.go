@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (l *listener) connections() (all []metered) {
+func (l *listener) Connections() (all []Metered) {
 	l.poller.mu.Lock()
 	defer l.poller.mu.Unlock()
 	for _, s := range l.poller.sockets {
@@ -17,25 +17,25 @@ func (l *listener) connections() (all []metered) {
 	return all
 }
 
-func (s *socket) input() *meter { return &s.meter }
+func (s *socket) Meter() *Meter { return &s.meter }
 
 func (s *socket) receive(fd uintptr, b []byte) (int, error) {
 	n, err := receive(fd, b)
-	s.meter.count(n)
+	s.meter.Count(n)
 	return n, err
 }
 
-// arrived shuts out the reader, so that no byte is between the kernel's count and the meter's.
-func (s *socket) arrived() (uint64, error) {
+// Arrived shuts out the reader, so that no byte is between the kernel's count and the meter's.
+func (s *socket) Arrived() (uint64, error) {
 	s.open.Lock()
 	defer s.open.Unlock()
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
 	unread, err := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
-	return s.meter.taken + uint64(unread), err
+	return s.meter.Taken() + uint64(unread), err
 }
 
-func (s *socket) shutDown() {
+func (s *socket) ShutDown() {
 	_ = s.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) })
 }

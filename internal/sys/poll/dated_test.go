@@ -57,7 +57,7 @@ func (p *datedPort) dial(input string) net.Conn {
 	p.must(client.SetDeadline(time.Now().Add(5 * time.Second)))
 	_, err = client.Write([]byte(input))
 	p.must(err)
-	p.await("the connection is queued", func() bool { return !p.queueIsEmpty() })
+	p.await("the connection is queued", func() bool { return !p.QueueIsEmpty() })
 	return client
 }
 
@@ -70,11 +70,11 @@ func (p *datedPort) accept() net.Conn {
 
 // send returns once the byte has arrived.
 func (p *datedPort) send(client, conn net.Conn) {
-	before, _ := conn.(metered).arrived()
+	before, _ := conn.(Metered).Arrived()
 	_, err := client.Write([]byte("x"))
 	p.must(err)
 	p.await("the byte arrives", func() bool {
-		arrived, _ := conn.(metered).arrived()
+		arrived, _ := conn.(Metered).Arrived()
 		return arrived > before
 	})
 }
@@ -82,7 +82,7 @@ func (p *datedPort) send(client, conn net.Conn) {
 // advance returns once the connection knows of the tick.
 func (p *datedPort) advance(tick once.Tick, conn net.Conn) {
 	p.tick.Store(int64(tick))
-	m := conn.(metered).input()
+	m := conn.(Metered).Meter()
 	p.await("the tick is noted", func() bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -153,16 +153,16 @@ func TestLongFreezeClosesEveryConnection(t *testing.T) {
 }
 
 func TestReadsOfOneTurnCountAsOne(t *testing.T) {
-	var m meter
-	m.count(10)
-	m.setTurn(true)
-	m.count(5)
-	m.count(5)
-	m.setTurn(false)
+	var m Meter
+	m.Count(10)
+	m.SetTurn(true)
+	m.Count(5)
+	m.Count(5)
+	m.SetTurn(false)
 	if m.start != 10 {
 		t.Errorf("the turn began at %d, want 10", m.start)
 	}
-	if m.count(1); m.start != 20 {
+	if m.Count(1); m.start != 20 {
 		t.Errorf("the next read began at %d, want 20", m.start)
 	}
 }
@@ -186,7 +186,7 @@ func TestDiscardedInputIsNoRead(t *testing.T) {
 			}
 			return LenderOf(conn).Unread() == 0
 		})
-		_, err := conn.(metered).arrived() // It waits for the read in progress.
+		_, err := conn.(Metered).Arrived() // It waits for the read in progress.
 		p.must(err)
 		if start, end := LastRead(conn); start != 0 || end != 1 || KnownBeforeRead(conn) != 0 {
 			t.Errorf("after discarding %s, the latest read is %d to %d, of tick %d", name, start, end, KnownBeforeRead(conn))

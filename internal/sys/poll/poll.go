@@ -84,6 +84,12 @@ type Lender interface {
 	// Unacknowledged returns how many bytes of output the other machine is not yet known to have.
 	Unacknowledged() int
 
+	// HasHungUp reports whether the kernel knows that the other end has closed, even if input is unread.
+	HasHungUp() bool
+
+	// IsReset reports whether the kernel knows that no output can reach the other end.
+	IsReset() bool
+
 	// Control calls f with the socket's descriptor, unless it is closed.
 	Control(f func(fd uintptr)) error
 
@@ -97,6 +103,11 @@ type Lender interface {
 	// HurryWrites says whether Write keeps what does not fit in the socket, where it
 	// would have waited. It is for a guest: Lend sends those bytes, and returns.
 	HurryWrites(bool)
+}
+
+// A Trier is a connection from outside this package that supports TryWrite.
+type Trier interface {
+	TryWrite([]byte) int
 }
 
 // Waiting is a Guest that is to know when Lend sends what it has left, which takes as long as the client likes.

@@ -48,7 +48,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	return s, nil
 }
 
-func (l *listener) connections() (all []metered) {
+func (l *listener) Connections() (all []Metered) {
 	for s := range l.sockets.Range {
 		all = append(all, s.(*countingConn))
 	}
@@ -61,7 +61,7 @@ type countingConn struct {
 	listener *listener
 
 	reading sync.Mutex // held from a read until it is counted
-	meter   meter
+	meter   Meter
 }
 
 func (s *countingConn) Read(b []byte) (n int, err error) {
@@ -71,7 +71,7 @@ func (s *countingConn) Read(b []byte) (n int, err error) {
 		for n, err = unix.Read(int(fd), b); err == unix.EINTR; {
 			n, err = unix.Read(int(fd), b)
 		}
-		s.meter.count(n)
+		s.meter.Count(n)
 		return err != unix.EAGAIN
 	})
 	switch {
@@ -90,18 +90,18 @@ func (s *countingConn) Close() error {
 	return s.TCPConn.Close()
 }
 
-func (s *countingConn) input() *meter { return &s.meter }
+func (s *countingConn) Meter() *Meter { return &s.meter }
 
-func (s *countingConn) arrived() (uint64, error) {
+func (s *countingConn) Arrived() (uint64, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	var unread int
 	var err error
 	failure := s.raw.Control(func(fd uintptr) { unread, err = unix.IoctlGetInt(int(fd), fionread) })
-	return s.meter.taken + uint64(unread), errors.Join(failure, err)
+	return s.meter.Taken() + uint64(unread), errors.Join(failure, err)
 }
 
-func (s *countingConn) shutDown() {
+func (s *countingConn) ShutDown() {
 	_ = s.CloseRead()
 	_ = s.CloseWrite()
 }

@@ -24,22 +24,22 @@ func LenderOf(conn net.Conn) Lender {
 
 // Redate applies a tick to a connection's future input at once. A dated listener would within lookInterval.
 func Redate(conn net.Conn, known once.Tick) {
-	if c, ok := beneath(conn).(metered); ok {
+	if c, ok := beneath(conn).(Metered); ok {
 		noteTick(c, known)
 	}
 }
 
 // LastRead returns the offsets at which a connection's latest read began and ended. It is for the goroutine that reads.
 func LastRead(conn net.Conn) (start, end uint64) {
-	if c, ok := beneath(conn).(metered); ok {
-		return c.input().start, c.input().end
+	if c, ok := beneath(conn).(Metered); ok {
+		return c.Meter().start, c.Meter().end
 	}
 	return 0, 0
 }
 
 // giveUpInput comes before any of a connection's input is discarded.
 func giveUpInput(conn net.Conn) {
-	if c, ok := beneath(conn).(metered); ok {
-		c.input().isGivenUp = true
+	if c, ok := beneath(conn).(Metered); ok {
+		c.Meter().isGivenUp = true
 	}
 }

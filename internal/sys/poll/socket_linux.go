@@ -25,7 +25,7 @@ type socket struct {
 	fd   int // negative once closed
 
 	in, out waiter
-	meter   meter
+	meter   Meter
 
 	// A read that does not fill its buffer has emptied the socket, so the next is not
 	// made until an event sets readable. That does not hold once the socket is ending:
@@ -186,7 +186,7 @@ func (s *socket) notice(events uint32) bool {
 	if s.turn.TryLock() {
 		if s.guest != nil {
 			s.inRound.Store(true)
-			s.meter.setTurn(true)
+			s.meter.SetTurn(true)
 			return true
 		}
 		s.turn.Unlock()
@@ -198,7 +198,7 @@ func (s *socket) notice(events uint32) bool {
 // endTurn gives the socket back to its owner, unless its guest has done all that it found.
 // Input that has come since is for a later round: the owner may be slow to get a core.
 func (s *socket) endTurn(done bool) {
-	s.meter.setTurn(false)
+	s.meter.SetTurn(false)
 	s.inRound.Store(false)
 	more := s.readable.Load()
 	if !done || s.behind.Load() || more && s.ending.Load() {

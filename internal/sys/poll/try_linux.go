@@ -26,7 +26,13 @@ func TryWrite(w io.Writer, b []byte) int {
 		return s.tryWrite(b)
 	}
 	d, ok := beneath(conn).(*dialed)
-	if !ok || d.behind.Load() {
+	if !ok {
+		if other, ok := conn.(Trier); ok {
+			return other.TryWrite(b)
+		}
+		return 0
+	}
+	if d.behind.Load() {
 		return 0
 	}
 	d.hurried.Store(true)

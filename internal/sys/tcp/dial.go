@@ -16,8 +16,14 @@ import (
 // headStart is how long an address is tried alone, before the host's next is tried beside it.
 const headStart = 250 * time.Millisecond
 
+// A DialFunc connects to a host and port.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+
 // A Dialer is like a net.Dialer, but goes on working while DNS is slow or gone: see Names.
 type Dialer struct {
+	// Via, if set, takes the place of the system's DNS and sockets, and so of Control.
+	Via DialFunc
+
 	// Timeout, unless zero, bounds the whole dial. A look-up that takes longer goes on, and serves a later dial.
 	Timeout time.Duration
 
@@ -31,12 +37,29 @@ type Dialer struct {
 	Wrap func(net.Conn) net.Conn
 }
 
-// Dial connects to a host and port. Without TLS or Wrap, the connection is a *net.TCPConn.
+// Dial connects to a host and port. Without Via, TLS or Wrap, the connection is a *net.TCPConn.
 func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if d.Timeout != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, d.Timeout)
 		defer cancel()
+	}
+	conn, err := d.connect(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if d.Wrap != nil {
+		conn = d.Wrap(conn)
+	}
+	if d.TLS == nil {
+		return conn, nil
+	}
+	return d.secure(ctx, conn, address)
+}
+
+func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
+	if d.Via != nil {
+		return d.Via(ctx, address)
 	}
 	addresses, err := SystemNames.Resolve(ctx, address)
 	if err != nil {
@@ -47,13 +70,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, won.err
 	}
 	SystemNames.prefer(address, won.address)
-	if d.Wrap != nil {
-		won.conn = d.Wrap(won.conn)
-	}
-	if d.TLS == nil {
-		return won.conn, nil
-	}
-	return d.secure(ctx, won.conn, address)
+	return won.conn, nil
 }
 
 type attempt struct {

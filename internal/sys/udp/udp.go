@@ -21,6 +21,15 @@ const socketBuffer = 8 << 20
 // It is what Ethernet takes. A longer one arrives whole or not at all, so that it can probe the path.
 const maxFragmented = 1472
 
+// A Conn is a Socket, or one in memory.
+type Conn interface {
+	Send([]Run)
+	Receive() ([]Datagram, error)
+	HasSmallBuffer() bool
+	Address() netip.AddrPort
+	Close() error
+}
+
 // A Socket may have one goroutine that sends, and one that receives.
 type Socket struct {
 	conn *net.UDPConn

@@ -60,13 +60,13 @@ var onceMutants = []mutant{
 		{"poll.dated.watch", `known != noted`, `known < noted`},
 	}},
 	{"R16/unread_input_counts", "poll.TestInputKeepsTheTickFromBeforeItArrived", unitTest, []patch{
-		{"poll.socket.arrived", `uint64(unread)`, `uint64(unread*0)`},
+		{"poll.socket.Arrived", `uint64(unread)`, `uint64(unread*0)`},
 	}},
 	{"R16/listen_queue", "poll.TestQueuedConnectionKeepsTheTickFromBeforeItArrived", unitTest, []patch{
-		{"poll.dated.lookAtQueue", `d.queueIsEmpty()`, `true`},
+		{"poll.dated.lookAtQueue", `d.QueueIsEmpty()`, `true`},
 	}},
 	{"R16/long_freeze_closes_connections", "poll.TestLongFreezeClosesEveryConnection", unitTest, []patch{
-		{"poll.dated.watch", `c.shutDown()`, `_ = c`},
+		{"poll.dated.watch", `c.ShutDown()`, `_ = c`},
 	}},
 	{"R16/long_freeze_closes_the_queue", "poll.TestLongFreezeClosesEveryConnection", unitTest, []patch{
 		{"poll.dated.Accept", `d.isDraining()`, `false`},

@@ -1,0 +1,189 @@
+// Package cluster runs real nodes and edges in a bubble: node.Run with Pebble, both transports and the admin port.
+//
+//	bubble.Test(t, func(t *testing.T) {
+//		c := cluster.Start(t, cluster.Options{})
+//		app := c.Redis(c.StartEdge("a", edge.Options{}).Address)
+//		c.Leader().Crash()
+//		...
+//	})
+//
+// Tests of packages that a node or an edge imports can use it from their external test package.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// DefaultRoundTrip is the distance between two regions.
+const DefaultRoundTrip = 60 * time.Millisecond
+
+// Patience is how long Await waits.
+const Patience = time.Minute
+
+// Options describe a cluster. All may be left out.
+type Options struct {
+	Name      string        // "bubble" by default
+	Voters    []string      // the region of each; "a", "b" and "c" by default
+	Readers   []string      // likewise; none by default
+	RoundTrip time.Duration // between any two of those regions
+
+	// File changes the cluster file before any node has read it.
+	File func(*config.Cluster)
+
+	// Node changes a node's options at each of its starts.
+	Node func(*node.Options)
+
+	// Login is the operator's.
+	Login access.Login
+}
+
+// A Cluster lasts until its test ends. If that has failed, it prints the end of its log.
+type Cluster struct {
+	Network  *bubble.Network
+	File     *config.Cluster
+	Nodes    []*Node       // voters first
+	Operator *admin.Client // on the test's own host
+	Log      *slog.Logger  // shared by nodes, edges and the test
+
+	t       *testing.T
+	options Options
+	log     *logTail
+}
+
+// Start founds a cluster, and returns once every node has a lease. It must be called in a bubble.
+func Start(t *testing.T, o Options) *Cluster {
+	t.Helper()
+	c := New(t, o)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	time.Sleep(time.Second) // for the nodes to find each other
+	c.check(c.Operator.Init(t.Context()))
+	c.AwaitHealth()
+	return c
+}
+
+// New is Start without running any node.
+func New(t *testing.T, o Options) *Cluster {
+	t.Helper()
+	if o.Voters == nil {
+		o.Voters = []string{"a", "b", "c"}
+	}
+	c := &Cluster{Network: bubble.NetworkOf(t), File: &config.Cluster{Name: cmp.Or(o.Name, "bubble")}, t: t, options: o, log: new(logTail)}
+	if c.Network == nil {
+		t.Fatal("a cluster needs the t that bubble.Test gives to its function")
+	}
+	c.Log = slog.New(slog.NewTextHandler(c.log, nil))
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the log of cluster %s ends:\n%s", c.File.Name, c.LogText())
+		}
+	})
+	regions := slices.Concat(o.Voters, o.Readers)
+	for i, region := range regions {
+		c.addNode(fmt.Sprint(region, "-", i+1), region, i < len(o.Voters))
+		for _, other := range regions {
+			if other != region {
+				c.Network.SetRoundTrip(region, other, cmp.Or(o.RoundTrip, DefaultRoundTrip))
+			}
+		}
+	}
+	if o.File != nil {
+		o.File(c.File)
+	}
+	c.Operator = admin.NewClient(c.File, o.Login, io.Discard)
+	c.Operator.Dial = c.Network.Local.Dial
+	return c
+}
+
+func (c *Cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// LogText returns the end of the log.
+func (c *Cluster) LogText() string { return c.log.String() }
+
+// Await fails the test unless a condition comes to hold within Patience.
+func (c *Cluster) Await(what string, holds func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > Patience {
+			c.t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// AwaitHealth returns once there is a leader, and every node in the file has a lease.
+func (c *Cluster) AwaitHealth() {
+	c.t.Helper()
+	c.Await("every node has a lease", func() bool {
+		survey := c.Operator.Survey(c.t.Context())
+		return survey.Leader != "" && !slices.ContainsFunc(survey.Nodes, func(n admin.NodeStatus) bool { return !n.Lease })
+	})
+}
+
+// Leader waits until there is one.
+func (c *Cluster) Leader() (leader *Node) {
+	c.t.Helper()
+	c.Await("a node leads", func() bool {
+		leader = c.Node(c.Operator.Survey(c.t.Context()).Leader)
+		return leader != nil
+	})
+	return leader
+}
+
+// Node returns the node of a name, or nil.
+func (c *Cluster) Node(name string) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// Redis returns go-redis with its defaults, on the test's own host.
+func (c *Cluster) Redis(address string) *redis.Client {
+	return c.RedisOn(c.Network.Local, &redis.Options{Addr: address})
+}
+
+// RedisOn returns go-redis on some host.
+func (c *Cluster) RedisOn(host *bubble.Host, o *redis.Options) *redis.Client {
+	o.Dialer = host.DialContext
+	// A caller that finds the pool exhausted takes a timer from a global pool, and no timer may serve two bubbles.
+	o.PoolSize = cmp.Or(o.PoolSize, 1000)
+	app := redis.NewClient(o)
+	c.t.Cleanup(func() { _ = app.Close() })
+	return app
+}
+
+// Client returns Perch's Go client, on a new host in o.Region. It is given all nodes, unless o names some.
+func (c *Cluster) Client(o client.Options) *client.Client {
+	c.t.Helper()
+	if o.Addrs == nil {
+		o.Addrs = c.File.ClientAddresses()
+	}
+	if o.Dial == nil {
+		o.Dial = c.Network.NewHost(o.Region).Dial
+	}
+	app, err := client.New(c.t.Context(), o)
+	c.check(err)
+	c.t.Cleanup(func() { app.Close() })
+	return app
+}

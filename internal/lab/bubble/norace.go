@@ -1,0 +1,5 @@
+//go:build !race
+
+package bubble
+
+func spareRaceDetector() (undo func()) { return func() {} }

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package poll
-
-import "golang.org/x/sys/unix"
-
-const hangUpEvent = unix.POLLHUP
