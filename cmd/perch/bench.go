@@ -68,7 +68,7 @@ The last line has the worst region's figures. See docs/benchmarking.md.
 func (b *benchFlags) declare(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot, cold, players or regional")
+	f.StringVar(&b.load.Workload, "workload", bench.Steady, "one of "+strings.Join(bench.Workloads, ", "))
 	f.StringVar(&b.load.Kind, "client", bench.Tagged, "the `kind` of client: tagged, in-order, pool or shared; edge is a pool by way of perch edge, and edge:KIND any other")
 	f.IntVar(&b.load.Clients, "clients", 0, "clients in all regions together (default: as few as will do; in players, one for 25,000 keys read a second)")
 	f.StringVar(&b.cache, "cache", "", "the `size` of each edge's or tagged client's cache (default: 1GiB for an edge; 64MiB for a client in players, and otherwise 0)")

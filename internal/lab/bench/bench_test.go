@@ -41,7 +41,7 @@ func run(t *testing.T, opts *Options) *Report {
 
 func TestWorkloadsPassOnAnHonestCluster(t *testing.T) {
 	_, opts := startFake(t)
-	for i, workload := range []string{Regional, Hot, Steady, Steady} {
+	for i, workload := range []string{Regional, Hot, Steady, Steady, Sessions} {
 		opts.Workload, opts.SkipLoad = workload, i == 1 || i == 2
 		r := run(t, opts)
 		if r.Err() != nil || !strings.HasPrefix(r.Headline(), workload+" read_p99_ms=") || !strings.Contains(r.Headline(), " failed=0 ") {

@@ -44,7 +44,7 @@ const (
 // Gibbons and Korach ("Testing Shared Memories"), made incremental.
 //
 // Absence is not unique, as each DEL brings it back. It counts as seen when the
-// last DEL was, and not at all while one is unanswered.
+// last DEL was, and not at all while one is unanswered. A session's absence is judged by its lifespan.
 //
 // All of this holds if beginnings are timed before the request is sent, and ends
 // after its answer arrives. A late clock reading can then hide an error but
@@ -96,10 +96,11 @@ func (f keyFilter) add(k key) {
 // A shard's maps hold no pointers, so the garbage collector does not scan them.
 // Keys that only ever had their loaded value have no entry.
 type shard struct {
-	mu       sync.Mutex
-	keys     map[key]keyState
-	versions map[keyVersion]versionState // all but this generator's own
-	_        [40]byte                    // fills the cache line
+	mu        sync.Mutex
+	keys      map[key]keyState
+	versions  map[keyVersion]versionState // all but this generator's own
+	lifespans map[key]lifespan            // of sessions
+	_         [32]byte                    // fills the cache line
 }
 
 type keyVersion struct {
@@ -170,9 +171,10 @@ type change struct {
 type ending uint8
 
 const (
-	applied    ending = iota
-	mismatched        // a compare-and-set found another value
-	rejected          // it certainly had no effect
+	applied     ending = iota
+	mismatched         // a compare-and-set found another value
+	foundAbsent        // a renewal found that its session had ended
+	rejected           // it certainly had no effect
 	unknown
 )
 
@@ -182,6 +184,7 @@ func newChecker(p provenance) *checker {
 	for i := range c.shards {
 		c.shards[i].keys = map[key]keyState{}
 		c.shards[i].versions = map[keyVersion]versionState{}
+		c.shards[i].lifespans = map[key]lifespan{}
 	}
 	return c
 }
@@ -250,12 +253,19 @@ func (c *checker) observe(s *shard, ks *keyState, t *ticket, v version, now inst
 	if seen < t.marks.against(v) {
 		return stale
 	}
+	if t.key.family() == sessions {
+		if err := c.judgeLifetime(s, t, v, seen, now); err != nil {
+			return err
+		}
+	}
 	ks.marks.add(mark{t.began, v})
 	return nil
 }
 
 func (c *checker) absenceSeen(ks *keyState, k key) (instant, error) {
 	switch {
+	case k.family() == sessions:
+		return never, nil
 	case k.family() != bans:
 		return 0, errStaleAbsence
 	case c.provenance == shared || ks.deletes > 0:
@@ -310,6 +320,9 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 	if k.family() >= matches {
 		ch.expected = max(ks.newest, loaded)
 	}
+	if k.family() == sessions {
+		s.lifespans[k] = s.lifespans[k].withWrite(&ch, ks.inFlight == 1 && ks.inDoubt == 0)
+	}
 	s.keys[k] = ks
 	return ch
 }
@@ -331,6 +344,11 @@ func (c *checker) endWrite(ch *change, e ending, now instant) (err error) {
 		}
 	case e == applied:
 		err = errors.Join(c.swap(s, &ks, ch, now), c.observe(s, &ks, &ch.ticket, ch.version, now))
+		if ch.key.family() == sessions {
+			s.lifespans[ch.key] = s.lifespans[ch.key].acknowledged(now)
+		}
+	case e == foundAbsent:
+		err = errors.Join(c.void(s, ch), c.observe(s, &ks, &ch.ticket, absent, now))
 	default:
 		err = c.void(s, ch)
 		if e == mismatched && c.mustHaveMatched(s, &ks, ch) {

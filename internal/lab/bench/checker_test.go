@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 var (
@@ -12,6 +13,7 @@ var (
 	banned      = bans.key(banStride - 1)
 	notBanned   = bans.key(2*banStride - 1)
 	neverBanned = bans.key(0)
+	session     = sessions.key(1)
 )
 
 const foreign = version(2<<32 | 1) // a checker's own writer is odd
@@ -45,6 +47,23 @@ func (s *script) end(ch *change, e ending) version {
 
 func (s *script) ack(ch *change) version { return s.end(ch, applied) }
 
+// await moves the clock to some time after the end of a write's TTL.
+func (s *script) await(ch *change, after time.Duration) {
+	s.clock = ch.began.add(ch.version.ttl() + after)
+}
+
+// overlap returns two acknowledged writes that overlapped, the one with the shorter TTL first.
+func (s *script) overlap() (short, long *change) {
+	for {
+		short, long = s.put(), s.put()
+		s.ack(long)
+		s.ack(short)
+		if short.version.ttl()+4*expirySlack < long.version.ttl() {
+			return short, long
+		}
+	}
+}
+
 func TestChecker(t *testing.T) {
 	for name, tc := range map[string]struct {
 		key        key
@@ -67,7 +86,22 @@ func TestChecker(t *testing.T) {
 		"a rejected write is read":           {entitlement, fresh, func(s *script) { s.read(s.end(s.put(), rejected)) }, errVoidWrite},
 		"a write is read, then rejected":     {entitlement, fresh, func(s *script) { w := s.put(); s.read(w.version); s.end(w, rejected) }, errVoidWrite},
 		"a value from the future":            {entitlement, fresh, func(s *script) { s.read(s.writer | 9) }, errNeverWritten},
-		"a lost key":                         {entitlement, shared, func(s *script) { s.read(absent) }, errStaleAbsence},
+		"a session ends on time": {session, fresh, func(s *script) {
+			w := s.put()
+			s.read(absent)
+			s.read(s.ack(w))
+			s.await(w, 0)
+			s.read(w.version, absent)
+		}, nil},
+		"a session ends early":                 {session, fresh, func(s *script) { w := s.put(); s.ack(w); s.await(w, -2*expirySlack); s.read(absent) }, errEndedEarly},
+		"a session ends late":                  {session, fresh, func(s *script) { w := s.put(); s.ack(w); s.await(w, 2*expirySlack); s.read(w.version) }, errEndedLate},
+		"a session comes back":                 {session, fresh, func(s *script) { w := s.put(); s.ack(w); s.await(w, 0); s.read(absent, w.version) }, errStale},
+		"a renewal misses a live session":      {session, fresh, func(s *script) { s.ack(s.put()); s.end(s.put(), foundAbsent) }, errEndedEarly},
+		"a renewal leaves a gap":               {session, fresh, func(s *script) { s.ack(s.put()); r := s.ask(); s.ack(s.put()); s.answer(r, absent) }, errEndedEarly},
+		"the shorter of two TTLs wins":         {session, fresh, func(s *script) { short, _ := s.overlap(); s.await(short, 0); s.read(absent) }, nil},
+		"the longer of two TTLs wins":          {session, fresh, func(s *script) { _, long := s.overlap(); s.await(long, 0); s.read(long.version) }, nil},
+		"another generator shortens a session": {session, shared, func(s *script) { s.ack(s.put()); s.read(absent) }, nil},
+		"a lost key":                           {entitlement, shared, func(s *script) { s.read(absent) }, errStaleAbsence},
 
 		"a ban out of nowhere":  {neverBanned, shared, func(s *script) { s.read(absent, foreign) }, errNeverWritten},
 		"a lost ban":            {banned, fresh, func(s *script) { s.read(absent) }, errStaleAbsence},

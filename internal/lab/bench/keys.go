@@ -13,6 +13,7 @@ const (
 	entitlements  family = iota // overwritten by SET
 	nearby                      // like entitlements, but read only in some regions; often empty
 	bans                        // most never exist; the others come and go
+	sessions                    // have TTLs, and do not exist at first; often empty
 	matches                     // changed only by compare-and-set
 	firstRegional               // like matches, one family for each region
 )
@@ -34,7 +35,10 @@ func (k key) writable() bool { return k.family() != bans || k.number()%banStride
 
 // preloaded reports whether the key exists once the keys have been loaded.
 func (k key) preloaded() bool {
-	return k.family() != bans || k.number()%(2*banStride) == banStride-1
+	if k.family() == bans {
+		return k.number()%(2*banStride) == banStride-1
+	}
+	return k.family() != sessions
 }
 
 // first returns the version that the loading leaves.
@@ -63,7 +67,7 @@ const (
 
 // newKeyspace divides n stored keys among the families. The regional
 // prefixes add a twentieth to that, and the nearby keys a tenth.
-func newKeyspace(n uint64, regional []string, withNearby bool, exponent float64) keyspace {
+func newKeyspace(n, sessionKeys uint64, regional []string, withNearby bool, exponent float64) keyspace {
 	var ks keyspace
 	add := func(prefix string, size uint64) { ks = append(ks, keyFamily{prefix, size, newZipf(size, exponent)}) }
 	add("ent:", n*89/100)
@@ -73,6 +77,7 @@ func newKeyspace(n uint64, regional []string, withNearby bool, exponent float64)
 		ks = append(ks, keyFamily{})
 	}
 	add("ban:", n-n%(2*banStride))
+	ks = append(ks, keyFamily{prefix: "session:", size: sessionKeys}) // They are read evenly.
 	add("match:", n/10)
 	for _, prefix := range regional {
 		add(prefix, max(n/20/uint64(len(regional)), 3))

@@ -94,8 +94,8 @@ const skewedShare = 0.6
 // parts of the cluster. So it can be called before a cluster is started.
 func (o *Options) Check() error {
 	switch {
-	case !slices.Contains([]string{Steady, Hot, Cold, Players, Regional}, o.Workload):
-		return fmt.Errorf("no workload is called %q: choose %s, %s, %s, %s or %s", o.Workload, Steady, Hot, Cold, Players, Regional)
+	case !slices.Contains(Workloads, o.Workload):
+		return fmt.Errorf("no workload is called %q: choose among %s", o.Workload, strings.Join(Workloads, ", "))
 	case o.Workload == Regional && (!strings.Contains(o.RegionalPrefix, regionMark) || o.RegionalReads < 0 || o.RegionalReads > 1):
 		return fmt.Errorf("--regional-prefix must contain %s, and --regional-reads be between 0 and 1", regionMark)
 	case !slices.Contains([]string{Tagged, InOrder, Pool, Shared}, o.kind()):

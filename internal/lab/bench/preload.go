@@ -65,7 +65,7 @@ func (ks keyspace) load(ctx context.Context, loader *bulk.Loader, out io.Writer)
 	return loader.Flush(ctx)
 }
 
-// loadRange sets the keys from first up to end, and deletes the bans among them
+// loadRange sets the keys from first up to end, and deletes the bans and sessions among them
 // that an earlier run may have left.
 func (ks keyspace) loadRange(ctx context.Context, loader *bulk.Loader, first, end key) (err error) {
 	var name, value []byte
@@ -88,7 +88,7 @@ func (ks keyspace) loadRange(ctx context.Context, loader *bulk.Loader, first, en
 // that a mistake in the flags is not reported as lost data.
 func (ks keyspace) checkLoaded(ctx context.Context, c *client.Client) error {
 	for i, f := range ks {
-		if family(i) == bans || f.size == 0 {
+		if family(i) == bans || family(i) == sessions || f.size == 0 {
 			continue
 		}
 		name := string(ks.appendName(nil, family(i).key(f.size-1)))

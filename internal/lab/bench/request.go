@@ -102,6 +102,10 @@ func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {
 	if r.load.workload.requiresKey(&r.change) {
 		cmd.AddString("XX")
 	}
+	if k.family() == sessions {
+		var room [8]byte
+		cmd.AddString("PX").Add(strconv.AppendInt(room[:0], r.change.version.ttl().Milliseconds(), 10))
+	}
 	r.send(cmd)
 }
 
@@ -198,6 +202,8 @@ func (r *request) judgeWrite(reply client.Reply, err error, at instant) {
 		e = applied
 	case ch.expected != absent && reply.Kind == client.Null:
 		e = mismatched
+	case ch.key.family() == sessions && r.load.workload.requiresKey(ch) && reply.Kind == client.Null:
+		e = foundAbsent
 	default:
 		r.blame(ch.key, errMalformed)
 	}

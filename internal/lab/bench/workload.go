@@ -14,7 +14,11 @@ const (
 	Regional = "regional"
 	Cold     = "cold"
 	Players  = "players"
+	Sessions = "sessions"
 )
+
+// Workloads lists them all.
+var Workloads = []string{Steady, Hot, Cold, Sessions, Players, Regional}
 
 const (
 	mgetKeys = 8
@@ -68,7 +72,11 @@ func newWorkload(o *Options, regions []string) *workload {
 	if o.Workload == Cold {
 		exponent = flatExponent
 	}
-	w.keys = newKeyspace(o.Keys, prefixes, w.hasNearby(), exponent)
+	var withTTL uint64
+	if o.Workload == Sessions {
+		withTTL = sessionKeys(o.Writes)
+	}
+	w.keys = newKeyspace(o.Keys, withTTL, prefixes, w.hasNearby(), exponent)
 	return w
 }
 
@@ -92,6 +100,8 @@ func (w *workload) requestsPerKey() float64 {
 		return 1
 	case Regional:
 		return w.regionalReads + (1-w.regionalReads)*steadyRequests
+	case Sessions:
+		return sessionReadShare + (1-sessionReadShare)*steadyRequests
 	}
 	return steadyRequests
 }
@@ -105,6 +115,9 @@ func (w *workload) nextRead(dst []key, region int, rng *rand.Rand) []key {
 		if f, ok := w.prefixReadIn(region, rng); ok {
 			return append(dst, w.keys.popular(f, rng))
 		}
+	}
+	if w.name == Sessions && rng.Float64()*w.requestsPerKey() < sessionReadShare {
+		return append(dst, w.keys.anyWritable(sessions, rng))
 	}
 	f, n := drawRequest(rng)
 	for range n {
@@ -136,7 +149,11 @@ func (w *workload) movesHalfway() bool { return w.name == Regional || w.name == 
 // requiresKey reports whether a change is to be made only if its key exists. An entitlement always does.
 func (w *workload) requiresKey(ch *change) bool {
 	const all = 1 << 64
-	return w.name == Cold && ch.key.family() == entitlements && float64(mix(uint64(ch.version))) < conditionalShare*all
+	draw := float64(mix(uint64(ch.version))) / all
+	if ch.key.family() == sessions {
+		return draw < renewalShare
+	}
+	return w.name == Cold && ch.key.family() == entitlements && draw < conditionalShare
 }
 
 // prefixReadIn chooses a regional family that region reads, if it has any left.
@@ -175,6 +192,9 @@ func (w *workload) nextWrite(region int, rng *rand.Rand) (key, class) {
 			return k, movedWrites
 		}
 		return k, regionalWrites
+	}
+	if w.name == Sessions && rng.Float64() < sessionWriteShare {
+		return w.keys.anyWritable(sessions, rng), globalWrites
 	}
 	// Every key that is ever written is as likely as any other.
 	f := bans

@@ -316,7 +316,9 @@ func (n *Node) execute(name string, args []string) string {
 		return "*" + strconv.Itoa(len(args)) + "\r\n" + reply.String()
 	case "SET":
 		old, exists := data[args[0]]
-		if len(args) == 3 && exists || len(args) == 4 && (!exists || old != args[3]) { // NX, IFEQ
+		// It has no TTLs, so it ignores PX.
+		if has := func(option string) bool { return len(args) > 2 && args[2] == option }; has("NX") && exists ||
+			has("XX") && !exists || has("IFEQ") && (!exists || old != args[3]) {
 			return Null
 		}
 		data[args[0]] = args[1]
