@@ -12,16 +12,22 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// A node that must not be used is asked this often whether its log has changed.
-const refusedAskInterval = 200 * time.Millisecond
+const (
+	// A node that must not be used is asked this often whether its log has changed.
+	refusedAskInterval = 200 * time.Millisecond
+
+	// New waits so long for a node that lags. A follower needs a fraction of that, and one that is catching up far more.
+	laggingPatience = 500 * time.Millisecond
+)
 
 var errLogChanged = errors.New("perch: the cluster was restored or recovered while the command was on its way")
 
-// A Bond ties clients to one cluster, so that they use no other that turns up at a listed address. It follows a forced
-// recovery, and a restore once no listed node serves the old cluster. The zero value is ready, and takes the
-// cluster that most of the listed nodes are of. Clients that share a Bond must list the same addresses.
+// A Bond ties clients to one cluster, so that they use no other that turns up at a listed address, and no node that
+// lacks writes which they know of. It follows a forced recovery that has kept those, and a restore only after
+// FollowRestore. The zero value is ready. Clients that share a Bond must have the same Addrs and Cluster.
 type Bond struct {
 	// OnRefusal, if set, is told when a node is first refused, and why. It must not block.
 	OnRefusal func(addr string, reason error)
@@ -31,8 +37,26 @@ type Bond struct {
 
 	mu       sync.Mutex
 	choice   logid.Choice
+	hasWord  bool             // FollowRestore was called, and the choice has yet to hear of it
 	chosen   chan struct{}    // closed at the first choice; nil unless somebody waits
 	refusals map[string]error // by address
+}
+
+// FollowRestore says that an operator has replaced the cluster by a restored one of the same name, or has accepted
+// a loss of writes. Call it once the new cluster serves. The clients move after 2 s, unless the old one still serves them.
+func (b *Bond) FollowRestore() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hasWord = true
+}
+
+// lock starts the time for an operator's word only once a client is there to ask the nodes. An idle edge may have none.
+func (b *Bond) lock() {
+	b.mu.Lock()
+	if b.hasWord {
+		b.hasWord = false
+		b.choice.FollowRestore(time.Now())
+	}
 }
 
 // LogChanges counts the restores and recoveries that the client has followed. A position
@@ -45,29 +69,35 @@ func (c *Client) HasSameClusterAs(logChanges uint64) bool {
 }
 
 // claimIn returns nil for a node of a release that does not name its log.
-func claimIn(info map[string]string) *logid.Claim {
+func claimIn(info map[string]string, askedAt time.Time) *logid.Claim {
 	cluster, err := strconv.ParseUint(info["perch_cluster_id"], 16, 64)
 	if err != nil {
 		return nil
 	}
-	era, _ := strconv.ParseUint(info["perch_era"], 16, 64) // It comes with the id.
+	era, _ := strconv.ParseUint(info["perch_era"], 16, 64) // These two come with the id.
+	position, _ := strconv.ParseUint(info["perch_position"], 10, 64)
 	return &logid.Claim{
-		ID:       logid.ID{Name: info["perch_cluster"], Cluster: cluster, Era: wire.Era(era)},
-		IsLeased: info["perch_lease"] == "held",
+		ID:        logid.ID{Name: info["perch_cluster"], Cluster: cluster, Era: wire.Era(era)},
+		IsLeased:  info["perch_lease"] == "held",
+		Position:  position,
+		Addresses: strings.Split(info["perch_addresses"], ","),
+		AskedAt:   askedAt,
 	}
 }
 
 // judge returns why the node must not be used, or else the count of changes that its log belongs to.
 func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
-	b := cn.client.opts.Bond
-	b.mu.Lock()
+	opts := &cn.client.opts
+	b := opts.Bond
+	b.lock()
 	defer b.mu.Unlock()
 	if claim == nil {
-		b.choice.Lost(cn.addr) // It has no say.
-		return b.changes.Load(), nil
+		err := b.choice.JudgeNameless(cn.addr)
+		b.noteVerdict(cn.addr, err)
+		return b.changes.Load(), err
 	}
 	before, _ := b.choice.Current()
-	err := b.choice.Judge(cn.addr, *claim, len(cn.client.opts.Addrs), time.Now())
+	err := b.choice.Judge(cn.addr, *claim, logid.Wanted{Name: opts.Cluster, Addresses: opts.Addrs}, time.Now())
 	current, changes := b.choice.Current()
 	if current.Cluster != before.Cluster {
 		b.clusterSince.Store(changes)
@@ -81,16 +111,8 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 	return changes, err
 }
 
-// noteAddresses takes those of the node's cluster, with commas between them.
-func (cn *conn) noteAddresses(known string) {
-	b := cn.client.opts.Bond
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.choice.NoteAddresses(cn.addr, strings.Split(known, ","), cn.client.opts.Addrs)
-}
-
 func (b *Bond) noteVerdict(addr string, err error) {
-	if err == nil || err == logid.ErrUndecided {
+	if err == nil || err == logid.ErrUndecided || err == logid.ErrLagging {
 		delete(b.refusals, addr)
 		return
 	}
@@ -105,7 +127,7 @@ func (b *Bond) noteVerdict(addr string, err error) {
 }
 
 func (b *Bond) noteLost(addr string) {
-	b.mu.Lock()
+	b.lock()
 	defer b.mu.Unlock()
 	b.choice.Lost(addr)
 	delete(b.refusals, addr)
@@ -121,15 +143,17 @@ func (b *Bond) unavailable() error {
 	return ErrUnavailable
 }
 
-func (b *Bond) current(now time.Time) (_ logid.ID, isContested bool) {
-	b.mu.Lock()
+func (b *Bond) current(now time.Time) (_ logid.ID, isInDoubt bool) {
+	b.lock()
 	defer b.mu.Unlock()
 	id, _ := b.choice.Current()
-	return id, b.choice.IsContested(now)
+	return id, b.choice.IsInDoubt(now)
 }
 
-// awaitChoice returns at the first choice, or when ctx ends.
+// awaitChoice returns at the first choice, or when it is time to ask again.
 func (b *Bond) awaitChoice(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, refusedAskInterval)
+	defer cancel()
 	b.mu.Lock()
 	if id, _ := b.choice.Current(); id.Cluster == 0 && b.chosen == nil {
 		b.chosen = make(chan struct{})
@@ -146,31 +170,36 @@ func (b *Bond) awaitChoice(ctx context.Context) {
 
 // awaitAdmission asks a node about itself until it may be used. It calls refused each time that it may not.
 func (cn *conn) awaitAdmission(ctx context.Context, g greeting, refused func(error)) (*nodeInfo, error) {
-	for {
+	began := time.Now()
+	for tries := 2; ; tries++ {
 		node, err := g.describe()
 		if err != nil {
 			return nil, err
 		}
-		cn.noteAddresses(node.addresses)
 		if _, err = cn.judge(node.claim); err == nil {
 			cn.claim.Store(node.claim)
 			return node, nil
 		}
-		rest, cancel := context.WithTimeout(ctx, refusedAskInterval)
-		if err == logid.ErrUndecided {
-			cn.client.opts.Bond.awaitChoice(rest)
-		} else {
+		switch err {
+		case logid.ErrUndecided:
+			cn.client.opts.Bond.awaitChoice(ctx)
+		case logid.ErrLagging:
+			if time.Since(began) > laggingPatience {
+				refused(err)
+			}
+			clock.Sleep(ctx, backoff(tries))
+		default:
 			refused(err)
-			<-rest.Done()
+			clock.Sleep(ctx, refusedAskInterval)
 		}
-		cancel()
 	}
 }
 
 // reconsider takes a later claim of a node that is in use. A recovery changes a node's log without breaking its connections.
-func (cn *conn) reconsider(info map[string]string) error {
-	claim := claimIn(info)
-	if _, err := cn.judge(claim); err != nil {
+func (cn *conn) reconsider(info map[string]string, askedAt time.Time) error {
+	claim := claimIn(info, askedAt)
+	if _, err := cn.judge(claim); err != nil && err != logid.ErrLagging {
+		cn.cutLines()
 		return err
 	}
 	if before := cn.claim.Swap(claim); claim != nil && before != nil && before.ID != claim.ID {
@@ -188,12 +217,16 @@ func (cn *conn) isOfCurrentLog() bool {
 
 // claimIsDue reports whether the node must say again which log it serves. It is for Client.watch.
 func (cn *conn) claimIsDue(now time.Time) bool {
+	current, isInDoubt := cn.client.opts.Bond.current(now)
 	claim := cn.claim.Load()
 	if claim == nil {
-		return false
+		return current != logid.ID{}
 	}
-	current, isContested := cn.client.opts.Bond.current(now)
-	return isContested || claim.ID != current || now.Sub(cn.askedAt) >= cn.client.opts.TickInterval
+	interval := cn.client.opts.TickInterval
+	if cn.hasBeenUsed() { // The position after the client's last write is the one to know.
+		interval = min(interval, askAfter)
+	}
+	return isInDoubt || claim.ID != current || now.Sub(cn.askedAt) >= interval
 }
 
 // checkLog is for a line, which may have reached another process than the client's own connection did.

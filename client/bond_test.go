@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/protocol/logid"
@@ -51,4 +53,29 @@ func TestAPopInDoubtFollowsARecovery(t *testing.T) {
 	cluster.RecoverAfter("BLPOP")
 	reply, err := connect(t, cluster, Options{}).Do(t.Context(), "BLPOP", "jobs", "0")
 	expect(t, "1")(string(reply.Bytes), err)
+}
+
+// The second node is of an old side, and its position stands still.
+func TestANodeThatFallsBehindIsLeftWithItsLines(t *testing.T) {
+	home, old := fakeserver.Start(t, "b"), fakeserver.Start(t, "a")
+	home.Log.Store(&prod)
+	old.Log.Store(&prod)
+	home.Nodes = append(home.Nodes, old.Nodes...)
+	c := connect(t, home, Options{TickInterval: time.Millisecond})
+	line := c.NewLine(old.Nodes[0].Client, "", func(bool) {})
+	socket, err := line.Dial(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	home.Position.Store(100)
+	_ = socket.SetDeadline(time.Now().Add(30 * time.Second)) // It fails only if the line is closed already.
+	if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+		t.Fatalf("the line is still open: %v", err)
+	}
+	for !line.IsUnfit() {
+		time.Sleep(time.Millisecond)
+	}
+	before := old.Nodes[0].Commands.Load()
+	expect(t, int64(1))(c.IncrBy(t.Context(), "n", 1))
+	expect(t, before)(old.Nodes[0].Commands.Load(), nil)
 }

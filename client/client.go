@@ -26,6 +26,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/cache"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/sys/authority"
 )
 
 // Options configure a Client. Only Addrs is required.
@@ -39,6 +40,10 @@ type Options struct {
 	// Dial, if set, opens the connections to nodes, as through a proxy or a network in memory. TLS goes on top.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
+	// Cluster is the cluster's name. No node of another is used. By default it is the name in the
+	// ca.crt that `perch certs` made, if TLS has one. Without a name, a majority of Addrs must
+	// answer as one cluster before the client starts, or be spelled as in its cluster file.
+	Cluster string
 	// Bond keeps the client to one cluster. By default it has one of its own.
 	Bond *Bond
 
@@ -167,6 +172,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	if opts.TickInterval <= 0 || opts.TickInterval > maxTickInterval {
 		opts.TickInterval = maxTickInterval
 	}
+	opts.Cluster = cmp.Or(opts.Cluster, authority.ClusterOf(opts.trust()))
 	opts.Bond = cmp.Or(opts.Bond, new(Bond))
 	opts.ConnsPerNode = cmp.Or(opts.ConnsPerNode, 1)
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)

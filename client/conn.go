@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -77,7 +78,8 @@ func (cn *conn) run(tried chan<- error) {
 	name := func(err error) error { return fmt.Errorf("perch: node at %s: %w", cn.addr, err) }
 	for failures := 2; ; failures++ {
 		err := name(cn.session(func() { failures = 2; report(nil) }, func(err error) { report(name(err)) }))
-		if cn.client.life.Err() == nil {
+		// A node that refuses this login may be in use under another.
+		if _, isRefusal := errors.AsType[ServerError](err); !isRefusal && cn.client.life.Err() == nil {
 			cn.client.opts.Bond.noteLost(cn.addr)
 		}
 		report(err)
@@ -266,13 +268,14 @@ func (cn *conn) noteIfAboutLease(tag uint64, reply Reply) error {
 	if tag != cn.leaseTag.Load() {
 		return nil
 	}
+	askedAt := cn.askedAt // It stays until leaseTag is cleared.
 	cn.leaseTag.Store(0)
 	fields := parseInfo(reply.Bytes)
 	cn.note(conditionIn(fields))
 	if reply.Kind == Error {
 		return nil
 	}
-	return cn.reconsider(fields)
+	return cn.reconsider(fields, askedAt)
 }
 
 func (cn *conn) deliver(tag uint64, reply Reply) {

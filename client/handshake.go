@@ -21,7 +21,6 @@ type nodeInfo struct {
 	roundTrip time.Duration
 	condition condition    // at the handshake
 	tick      string       // likewise
-	addresses string       // likewise
 	claim     *logid.Claim // likewise
 }
 
@@ -30,10 +29,7 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	if opts.Dial == nil {
 		tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
 	}
-	dialer := tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.TLS, Wrap: poll.Dialed}
-	if opts.CurrentTLS != nil {
-		dialer.TLS = opts.CurrentTLS()
-	}
+	dialer := tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.trust(), Wrap: poll.Dialed}
 	began := time.Now()
 	socket, err := dialer.Dial(ctx, cn.addr)
 	if err == nil {
@@ -97,8 +93,7 @@ func (g greeting) describe() (*nodeInfo, error) {
 	}
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
-	node.claim = claimIn(fields)
-	node.addresses = fields["perch_addresses"]
+	node.claim = claimIn(fields, asked)
 	node.nameHash = xxh3.HashString(fields["perch_node"])
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")

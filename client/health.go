@@ -59,6 +59,7 @@ type health struct {
 	pingedAt time.Time // zero unless a PING is out; belongs to Client.watch
 	askedAt  time.Time // when it was last asked about its lease; belongs to Client.watch
 	askedTag uint64    // of that question
+	wasBusy  bool      // commands were in flight then
 }
 
 func (cn *conn) healthy(mutates bool) bool {
@@ -115,6 +116,7 @@ func (cn *conn) probe(now time.Time) {
 func (cn *conn) askAboutLease(now time.Time) {
 	cn.mu.Lock()
 	if cn.up.Load() && cn.leaseTag.Load() == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
+		cn.wasBusy = cn.pending.count > 0
 		cn.askedTag, cn.askedAt = cn.queue(info, nil), now
 		cn.leaseTag.Store(cn.askedTag)
 	}
@@ -128,6 +130,13 @@ func (cn *conn) checkIsDue(now time.Time) bool {
 	sent := cn.pending.lastTag - cn.askedTag
 	cn.mu.Unlock()
 	return cn.client.hasSeveralNodes() && (sent >= askAfterCommands || sent > 0 && now.Sub(cn.askedAt) >= askAfter)
+}
+
+// hasBeenUsed reports whether a command may have run since the last question.
+func (cn *conn) hasBeenUsed() bool {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	return cn.wasBusy || cn.pending.lastTag != cn.askedTag
 }
 
 // hasSeveralNodes is about the client's own region.

@@ -23,6 +23,7 @@ type Line struct {
 	suspect func(othersAreWell bool)
 
 	logChanges uint64
+	socket     net.Conn // under conn.mu; nil until Dial
 
 	// waitingSince is in Unix nanoseconds, or zero while the caller waits for nothing.
 	waitingSince atomic.Int64
@@ -94,6 +95,9 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	l.conn.mu.Lock()
+	l.socket = socket
+	l.conn.mu.Unlock()
 	g := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}
 	if err := g.logIn(&l.conn.client.opts); err != nil {
 		return nil, err
@@ -180,6 +184,17 @@ func (l *Line) Release() {
 	defer l.conn.mu.Unlock()
 	delete(l.conn.lines, l)
 	l.conn.lineCount.Store(int64(len(l.conn.lines)))
+}
+
+// cutLines fails the reads and writes on the lines to a node that must no longer be used.
+func (cn *conn) cutLines() {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	for l := range cn.lines {
+		if l.socket != nil {
+			go l.socket.Close() //nolint:errcheck // TLS may wait to say goodbye. The caller's next read reports it.
+		}
+	}
 }
 
 // warnLines tells the callers that wait on lines that their node is suspect.

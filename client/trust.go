@@ -15,6 +15,14 @@ func (c *Client) CheckCertificates() {
 	}
 }
 
+// trust returns nil if the nodes have no TLS.
+func (o *Options) trust() *tls.Config {
+	if o.CurrentTLS != nil {
+		return o.CurrentTLS()
+	}
+	return o.TLS
+}
+
 // enrol keeps a new connection for CheckCertificates until ctx ends.
 func (c *Client) enrol(ctx context.Context, socket net.Conn, dialledWith *tls.Config) error {
 	secured, ok := socket.(*tls.Conn)

@@ -48,7 +48,8 @@ Applications log in to it as they would to a node.
 
 Name all the nodes of the application's region, and a few of the nearest others.
 On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
---ca, --cert and --key.`,
+--ca, --cert and --key. After a restore, it also moves the edge to the restored
+cluster, unless the old one still serves.`,
 		Example: "  perch edge --nodes use-1:6401,use-2:6401,use-3:6401,usw-1:6401 --ca ca.crt",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return e.run(cmd) },
@@ -56,6 +57,7 @@ On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
+	f.StringVar(&e.Cluster, "cluster", "", "the cluster's `name`; no node of another is used (default: the name in --ca)")
 	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
 	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
 	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are linearizable; 0 keeps nothing")

@@ -17,7 +17,8 @@ type edgeCertificates struct {
 	own   tls.Certificate
 }
 
-// loadCertificates puts them in the options, and reads them again on each SIGHUP.
+// loadCertificates puts them in the options, and reads them again on each SIGHUP. That is also the
+// operator's word to follow a restore.
 func (e *edgeFlags) loadCertificates() error {
 	first, err := e.readCertificates()
 	if err != nil {
@@ -35,6 +36,9 @@ func (e *edgeFlags) loadCertificates() error {
 	signals := hangup.Signals()
 	go func() {
 		for range signals {
+			if server := e.running.Load(); server != nil {
+				server.FollowRestore()
+			}
 			next, err := e.readCertificates()
 			if err != nil {
 				e.Log.Error("reloaded nothing", "error", err)

@@ -14,7 +14,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
-- [An edge uses a stray node until more of its own answer](edge-uses-a-stray-node-until-its-own-answer.md)
 - [Tests failed by chance](flaky-tests.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
@@ -286,6 +285,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline of many reads deadlocked at an edge, and its write applied twice](edge-deadlocks-on-a-pipeline-of-reads.md)
 - [An edge cut a pipeline far below its limit, if that waited for 1 s](edge-cuts-a-small-pipeline-that-waits.md)
 - [An edge's hang-up destroyed unread replies, and ioredis repeated their writes](edge-overflow-makes-ioredis-repeat-writes.md)
+- [An edge used a stray node until more of its own answered](edge-uses-a-stray-node-until-its-own-answer.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
 - [An edge that was short of memory dropped large popped elements](edge-drops-large-popped-elements.md)

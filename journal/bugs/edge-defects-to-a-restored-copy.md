@@ -13,3 +13,5 @@ Found by a test of the edge by someone who did not write it.
 **Test.** `logid.TestARestoredCopyDoesNotDisplaceMoreNodes` failed before.
 
 **Cost.** After a restore onto fewer addresses than the old cluster leaves dead, edges need a restart. Their log says so. With equal numbers, a drill and a cut still look just like a move to new machines.
+
+**Second fix.** That rest is gone: [a client follows a restore only at an operator's word](../client-witnesses.md). The test is now `logid.TestARestoredCopyIsFollowedOnlyAtAnOperatorsWord`.

@@ -1,6 +1,6 @@
 # An edge uses a stray node until more of its own answer
 
-Status: open, but only where the node cannot say that it is stray. The case that was found is fixed.
+Status: fixed.
 
 This is what was left of [a bug](edge-bonds-to-one-stray-node-for-ever.md) that a test of the edge found, by someone who did not write it.
 
@@ -9,11 +9,11 @@ This is what was left of [a bug](edge-bonds-to-one-stray-node-for-ever.md) that 
 **Cause.** A client is given only addresses. One stray node among dead ones looked the same as one good node among dead ones, and the client must serve through that.
 
 **Fix.** `INFO` has the client addresses of the node's cluster file. If those include the address at which the client found it, but under half of the client's list, the node is not chosen. A majority of the list overrules that.
-`client.TestALoneNodeIsNotUsedIfItsClusterLacksMostListedAddresses` has a mutant.
 
 **Cost.** A client whose list has more removed nodes than members no longer starts. Its error says to correct the list.
 
-**What is left.** The node cannot say so if the list has it under another name than its cluster file, as behind a proxy, or if it runs c49dba51 or earlier. Nor is it stray if its cluster has half of the list. The client then sees just what it would with a good node.
-To wait for a majority would keep every edge from starting while its region is down. A flag with the cluster's name would help only those who set it.
+**What that left.** The node could not say so if the list had it under another name than its cluster file, if it ran c49dba51 or earlier, or if its cluster had half of the list.
 
-**Test.** `logid.TestALoneStrayNodeIsNotUsed` is expected to fail.
+**Second fix.** The burden of proof is reversed: [a lone node is used only on evidence](../client-witnesses.md) that the list means its cluster.
+
+**Test.** `logid.TestALoneNodeIsUsedOnlyOnEvidence` has the case that was expected to fail.

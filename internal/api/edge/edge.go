@@ -68,6 +68,7 @@ const (
 // Options configure an Edge. Only Nodes is required.
 type Options struct {
 	Nodes   []string           // client addresses
+	Cluster string             // as in client.Options
 	Region  string             // by default that of the nearest node
 	NodeTLS func() *tls.Config // nil if the nodes have none
 	Dial    tcp.DialFunc       // reaches the nodes; nil means the system's sockets

@@ -146,6 +146,9 @@ func (e *Edge) CheckCertificates() {
 	}
 }
 
+// FollowRestore is the operator's word, as at a client.Bond.
+func (e *Edge) FollowRestore() { e.upstreams.bond.FollowRestore() }
+
 // acquire returns a client with which a running node has accepted a login. A node closes the
 // connections of a login that it no longer has, so it would accept this one again.
 func (all *upstreams) acquire(l login) (*upstream, error) {
@@ -262,6 +265,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	return client.Options{
 		Addrs:        all.options.Nodes,
 		Dial:         all.options.Dial,
+		Cluster:      all.options.Cluster,
 		Bond:         &all.bond,
 		Region:       all.region,
 		CurrentTLS:   all.options.NodeTLS,

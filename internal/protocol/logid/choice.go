@@ -3,7 +3,6 @@ package logid
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -11,218 +10,180 @@ const (
 	// The first choice waits this long for a majority of the listed nodes.
 	firstWait = time.Second
 
-	// A restored cluster is followed after it has served for this long, while no node of the old one has.
-	// It takes longer if one of those is still connected, since that may only be waiting for a lease.
-	waitIfGone      = 2 * time.Second
-	waitIfConnected = 5 * time.Second
+	// After an operator's word, the present log has so long to show that it still serves.
+	answerTime = 2 * time.Second
 
-	// A restored cluster that has not been heard for this long must wait afresh. The client may have been paused.
-	contestLingers = 1500 * time.Millisecond
+	// The word lapses after this long, so that it cannot meet a later drill.
+	wordLasts = 10 * time.Second
 )
+
+const advice = "send the edge SIGHUP, or call Bond.FollowRestore"
 
 // ErrUndecided means that more nodes must answer first. That lasts a second at most.
 var ErrUndecided = errors.New("too few nodes have said which cluster they are of")
 
 var (
-	errEmpty = errors.New("it has no log yet: it is rejoining its cluster, or that needs perch init")
-	errStray = errors.New("its cluster file lacks most of the listed addresses, so it may be of another cluster: correct the list")
-	errTie   = errors.New("the listed nodes are of different clusters, in equal numbers: list those of one")
+	errEmpty    = errors.New("it has no log yet: it is rejoining its cluster, or that needs perch init")
+	errNameless = errors.New("it does not say which cluster it is of: upgrade it")
+	errOutvoted = errors.New("most listed nodes have turned out to be of another cluster than the one in use, so neither is used: " +
+		"correct the list, or to use theirs " + advice)
 )
 
-// A Claim is what a node says of itself. Only a lease proves that its log is the one that its cluster goes on with.
-type Claim struct {
-	ID
-	IsLeased bool
-}
+// A standing says how much of the list has been of the chosen cluster.
+type standing uint8
+
+const (
+	provisional standing = iota // never a majority
+	confirmed                   // a majority, at one time
+	outvoted                    // a majority has served another, while this one was provisional
+)
 
 // A Choice is the log that a client keeps to. The zero value has none yet.
 type Choice struct {
 	current  ID
-	isProven bool
-	backers  int // the most listed nodes that were ever of the current cluster at once
+	standing standing
+	isProven bool // by a lease
+	witness  witness
 	changes  uint64
-	left     []uint64 // the ids of earlier clusters
 
-	claims  map[string]Claim  // by address; zero for a node that cannot be reached
-	lastOf  map[string]uint64 // by address, the cluster that its node was of when it last answered
-	strays  map[string]bool   // by address: see NoteAddresses
-	firstAt time.Time         // of the first claim
-
-	contestedAt time.Time // when a restored cluster last asked to be followed
-	servedAt    time.Time // when the current log was last proven, or that contest began
+	claims  claims
+	firstAt time.Time // of the first claim
+	wordAt  time.Time // of the operator's word; zero once that is spent
 }
 
 // Current returns the log, which is zero until one has been chosen, and how often that has changed since.
 func (c *Choice) Current() (_ ID, changes uint64) { return c.current, c.changes }
 
-// IsContested reports whether the client must keep asking its nodes if they still serve the current log.
-func (c *Choice) IsContested(now time.Time) bool { return now.Sub(c.contestedAt) < contestLingers }
-
-// Lost says that a node cannot be reached.
-func (c *Choice) Lost(address string) { c.note(address, Claim{}) }
-
-// NoteAddresses takes those of a node's cluster file, before its claim. A node that answers among dead ones seems
-// stray if its file lacks most of the list. That says nothing unless the list spells the node's own as the file does.
-func (c *Choice) NoteAddresses(address string, known, listed []string) {
-	shared := 0
-	for _, other := range listed {
-		if slices.Contains(known, other) {
-			shared++
-		}
-	}
-	if c.strays == nil {
-		c.strays = map[string]bool{}
-	}
-	c.strays[address] = slices.Contains(known, address) && 2*shared < len(listed)
+// IsInDoubt reports whether the client must keep asking the nodes in use for their claims.
+func (c *Choice) IsInDoubt(now time.Time) bool {
+	return c.standing == outvoted || now.Sub(c.wordAt) < wordLasts
 }
 
-func (c *Choice) seemsStray(address string, listed int) bool {
-	return c.strays[address] && 2*c.addressesOf(c.claims[address].Cluster) <= listed
+// FollowRestore is the operator's word. Unless the present log still serves, the client chooses afresh among the
+// clusters of its name, and forgets the positions that it knew.
+func (c *Choice) FollowRestore(now time.Time) { c.wordAt = now }
+
+// Lost says that a node cannot be reached. Another process may be the next to answer at its address.
+func (c *Choice) Lost(address string) {
+	c.note(address, Claim{})
+	delete(c.witness.debts, address)
 }
 
 func (c *Choice) note(address string, claim Claim) {
 	if c.claims == nil {
-		c.claims = map[string]Claim{}
-		c.lastOf = map[string]uint64{}
+		c.claims = claims{}
 	}
 	c.claims[address] = claim
 }
 
-// Judge returns why one of so many listed nodes must not be used, or nil. The caller asks a refused node again and again.
-func (c *Choice) Judge(address string, claim Claim, listed int, now time.Time) error {
+// JudgeNameless is Judge for a node of a release that makes no claim. It is used only where no other is.
+func (c *Choice) JudgeNameless(address string) error {
+	c.Lost(address)
+	if c.current != (ID{}) {
+		return errNameless
+	}
+	return nil
+}
+
+// Judge returns why a listed node must not be used, or nil. The caller asks a refused node again and again.
+func (c *Choice) Judge(address string, claim Claim, w Wanted, now time.Time) error {
+	if w.Name != "" && claim.Name != w.Name {
+		c.Lost(address)
+		return fmt.Errorf("it is of cluster %q, and not of %q: check its address, and --cluster or Options.Cluster", claim.Name, w.Name)
+	}
 	c.note(address, claim)
-	c.lastOf[address] = claim.Cluster
 	if claim.Cluster == 0 {
 		return errEmpty
 	}
 	if c.current == (ID{}) {
-		if c.seemsStray(address, listed) {
-			return errStray
-		}
-		if err := c.chooseFirst(listed, now); err != nil {
+		if err := c.chooseFirst(claim, w, now); err != nil {
 			return err
 		}
 	}
-	switch {
-	case claim.ID == c.current:
-	case c.isOutvotedBy(claim, listed):
-		c.current = claim.ID
+	err := c.admit(address, claim, w, now)
+	if err != nil && err != ErrLagging && c.mayStartOver(claim, w, now) {
+		c.keepTo(claim.ID)
 		c.changes++
-	case c.mayFollow(claim, now):
-		if claim.Cluster != c.current.Cluster {
-			c.left = append(c.left, c.current.Cluster)
-		}
-		c.current = claim.ID
-		c.changes++
+		return c.admit(address, claim, w, now)
 	}
-	c.backers = max(c.backers, c.supportOf(c.current.Cluster, c.current.Name)[ownNodes])
-	if claim.ID != c.current {
-		return fmt.Errorf("it is of cluster %v, and not of %v: check its address, or restart this program to change clusters", claim.ID, c.current)
-	}
-	if claim.IsLeased {
-		c.isProven = true
-		c.servedAt = now
-	}
-	return nil
+	return err
 }
 
-// isOutvotedBy reports whether the choice rests on a minority of the list, and more nodes serve the claim's cluster.
-// The client may have started while only a stale address answered, or while its own nodes named no log.
-func (c *Choice) isOutvotedBy(claim Claim, listed int) bool {
-	if isFinal := 2*c.backers > listed; isFinal {
-		return false
-	}
-	if !claim.IsLeased || slices.Contains(c.left, claim.Cluster) {
-		return false
-	}
-	theirs, ours := c.supportOf(claim.Cluster, claim.Name), c.supportOf(c.current.Cluster, c.current.Name)
-	return theirs[leasedNodes] > c.backers && slices.Compare(theirs, ours) > 0
-}
-
-func (c *Choice) mayFollow(claim Claim, now time.Time) bool {
-	switch {
-	case !claim.IsLeased:
-		return false
-	case claim.Cluster == c.current.Cluster:
-		return claim.Era >= c.current.Era || !c.isProven
-	case claim.Name != c.current.Name, !claim.isRestored(), slices.Contains(c.left, claim.Cluster):
-		return false
-	case c.addressesOf(claim.Cluster) < c.addressesOf(c.current.Cluster): // It may be a drill, and the client cut off.
-		return false
-	}
-	if !c.IsContested(now) {
-		c.servedAt = now
-	}
-	c.contestedAt = now
-	wait := waitIfGone
-	for _, other := range c.claims {
-		if other.Cluster == c.current.Cluster {
-			wait = waitIfConnected
-		}
-	}
-	return now.Sub(c.servedAt) >= wait
-}
-
-// addressesOf counts those at which a cluster was the last to answer.
-func (c *Choice) addressesOf(cluster uint64) (count int) {
-	for _, last := range c.lastOf {
-		if last == cluster {
-			count++
-		}
-	}
-	return count
-}
-
-// chooseFirst takes the log with the most support.
-func (c *Choice) chooseFirst(listed int, now time.Time) error {
+func (c *Choice) chooseFirst(claim Claim, w Wanted, now time.Time) error {
 	if c.firstAt.IsZero() {
 		c.firstAt = now
 	}
-	var best ID
-	most, isTie := []int{0, 0, 0}, false
-	for address, claim := range c.claims {
-		support := c.supportOf(claim.Cluster, claim.Name)
-		switch order := slices.Compare(support, most); {
-		case claim.Cluster == 0, order < 0, c.seemsStray(address, listed):
-		case order > 0:
-			best, most, isTie = claim.ID, support, false
-		case claim.Cluster != best.Cluster:
-			isTie = true
-		default:
-			best.Era = max(best.Era, claim.Era)
+	hasMajority := w.isMajority(c.claims.supportOf(claim.Cluster).leased)
+	if !hasMajority && len(c.claims) < len(w.Addresses) && now.Sub(c.firstAt) < firstWait {
+		return ErrUndecided
+	}
+	best, err := c.claims.best(w)
+	if err == nil {
+		c.keepTo(best)
+	}
+	return err
+}
+
+// keepTo forgets all about the last log, and takes the positions that have been told of the new one.
+func (c *Choice) keepTo(id ID) {
+	*c = Choice{current: id, changes: c.changes, claims: c.claims, witness: witness{debts: map[string]debt{}}}
+	for _, claim := range c.claims {
+		if claim.ID == id {
+			c.witness.note(claim)
 		}
 	}
-	hasMajority := 2*most[leasedNodes] > listed
+}
+
+func (c *Choice) admit(address string, claim Claim, w Wanted, now time.Time) error {
+	c.countVotes(claim, w)
 	switch {
-	case !hasMajority && len(c.claims) < listed && now.Sub(c.firstAt) < firstWait:
-		return ErrUndecided
-	case isTie:
-		return errTie
+	case c.standing == outvoted:
+		return errOutvoted
+	case claim.ID == c.current:
+	case claim.Cluster != c.current.Cluster && claim.Name == c.current.Name:
+		return fmt.Errorf("it is of cluster %v, and not of %v: if that was restored to take the other's place, %s", claim.ID, c.current, advice)
+	case !c.isNextEra(claim):
+		return fmt.Errorf("it is of cluster %v, and not of %v: check its address, or restart this program to change clusters", claim.ID, c.current)
+	case claim.Position < c.witness.highest: // A recovery from good disks loses nothing.
+		return errBehind
+	default:
+		c.current = claim.ID
+		c.changes++
 	}
-	c.current = best
+	if err := c.witness.judge(address, claim, now); err != nil {
+		return err
+	}
+	if claim.IsLeased {
+		c.isProven = true
+		if !claim.AskedAt.Before(c.wordAt) {
+			c.wordAt = time.Time{}
+		}
+	}
 	return nil
 }
 
-// These are the places of supportOf's counts, the weightiest first.
-const (
-	namedNodes = iota
-	leasedNodes
-	ownNodes
-)
-
-// supportOf counts the nodes with a cluster's name, its own nodes that hold a lease, and all of its own.
-func (c *Choice) supportOf(cluster uint64, name string) []int {
-	var named, leased, own int
-	for _, claim := range c.claims {
-		if claim.Name == name {
-			named++
-		}
-		if claim.Cluster == cluster {
-			own++
-			if claim.IsLeased {
-				leased++
-			}
-		}
+func (c *Choice) countVotes(claim Claim, w Wanted) {
+	switch {
+	case c.standing != provisional:
+	case w.isMajority(c.claims.supportOf(c.current.Cluster).all):
+		c.standing = confirmed
+	case w.isMajority(c.claims.supportOf(claim.Cluster).leased):
+		c.standing = outvoted
 	}
-	return []int{namedNodes: named, leasedNodes: leased, ownNodes: own}
+}
+
+// isNextEra also takes an earlier one, in place of a recovery that never served.
+func (c *Choice) isNextEra(claim Claim) bool {
+	return claim.IsLeased && claim.Cluster == c.current.Cluster && (claim.Era > c.current.Era || !c.isProven)
+}
+
+// mayStartOver reports whether the operator's word lets the client take the log of a node that it has refused.
+func (c *Choice) mayStartOver(claim Claim, w Wanted, now time.Time) bool {
+	waited := now.Sub(c.wordAt)
+	if waited < answerTime || waited >= wordLasts {
+		return false
+	}
+	mayTakeName := claim.Name == c.current.Name || c.standing == outvoted
+	best, _ := c.claims.best(w) // It is zero if there is none.
+	return claim.IsLeased && mayTakeName && claim.Cluster == best.Cluster
 }

@@ -1,10 +1,10 @@
-// Package logid says which nodes an edge or a Go client may use. Addresses get reused, and a restore or a forced
-// recovery leaves nodes of the old log behind. So a client keeps to one log, and follows only these:
+// Package logid says which nodes an edge or a Go client may use. Addresses get reused, a restore leaves two
+// clusters of one name, and an old disk brings back an old log. So a client keeps to one log:
 //
-//   - A later era of its cluster, once a node holds a lease in it.
-//   - A cluster of the same name that was restored from a backup of that name, once no listed node serves the old one.
-//     It must have at least as many of the listed addresses as the old one was last seen at.
-//   - A cluster that more listed nodes serve, if the chosen one has never had a majority of the list.
+//   - It chooses a cluster only on evidence that its list of addresses means that one: see evidence.go.
+//   - It uses no node that is behind a position which it has been told: see witness.go.
+//   - It follows a later era of its cluster, once a node holds a lease in it and has reached that position.
+//   - It follows anything else only at an operator's word. To a client that is cut off, a drill looks like a restore.
 //
 // It has no goroutines, sockets or clock.
 package logid

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/sys/authority"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -42,13 +43,13 @@ func Make(c *config.Cluster, renew bool) (made []string, err error) {
 		}
 		made = append(made, files.certificate)
 	}
-	authority, err := tls.LoadX509KeyPair(files.certificate, files.key)
+	signer, err := tls.LoadX509KeyPair(files.certificate, files.key)
 	if err != nil {
 		return made, fmt.Errorf("cannot sign: run this where %s and its key are: %w", files.certificate, err)
 	}
 	for _, n := range c.Nodes {
 		if files := nodePair(c, n.Name); renew || missing(files.certificate) {
-			if err := files.issue(nodeTemplate(c, n), nodeLifetime, &authority); err != nil {
+			if err := files.issue(nodeTemplate(c, n), nodeLifetime, &signer); err != nil {
 				return made, err
 			}
 			made = append(made, files.certificate)
@@ -64,8 +65,7 @@ func missing(path string) bool {
 
 func authorityTemplate(c *config.Cluster) *x509.Certificate {
 	return &x509.Certificate{
-		// The random part tells an authority from the one that replaces it.
-		Subject: pkix.Name{Organization: []string{c.Name}, CommonName: "Perch authority " + rand.Text()[:8]},
+		Subject: authority.NewSubject(c.Name),
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 }

@@ -11,14 +11,8 @@ func init() {
 		{"relay/a_long_pipeline_arrives_together", "relay.TestABacklogOfSingleCommandsIsNoLongPipeline", unitTest, []patch{
 			{"relay.Relay.noteAdded", ` && c.Arrived.Sub(first.Arrived) <= together`, ``},
 		}},
-		{"edge/a_restored_minority_is_not_followed", "logid.TestARestoredCopyDoesNotDisplaceMoreNodes", unitTest, []patch{
-			{"logid.Choice.mayFollow", `c.addressesOf(c.current.Cluster)`, `0`},
-		}},
 		{"edge/a_listener_ends_with_its_right", "edge.TestAListenerEndsOnceItsUserMayReadLess", unitTest, []patch{
 			{"edge.feed.followRights", `f.readable = readable`, ``},
-		}},
-		{"edge/a_lone_stray_node_is_not_used", "client.TestALoneNodeIsNotUsedIfItsClusterLacksMostListedAddresses", unitTest, []patch{
-			{"logid.Choice.seemsStray", `c.strays[address]`, `false`},
 		}},
 	}...)
 }
