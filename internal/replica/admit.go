@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -72,8 +73,8 @@ type intake struct {
 	pacedUntil      time.Duration
 	plainPacedUntil time.Duration
 
-	writers map[admission.User]time.Duration // when each user's last command ran, on the awake clock
-	shared  bool                             // one of them is light, and wrote within sharingMemory
+	writers map[admission.User]awake.Time // when each user's last command ran
+	shared  bool                          // one of them is light, and wrote within sharingMemory
 
 	spare *ticket // one that nothing refers to any more
 
@@ -122,8 +123,8 @@ type ticket struct {
 
 	isUnloaded bool // its loads have yet to begin
 	loads      loadWait
-	parcel     *wire.Digest  // nil unless it was sent ahead
-	parcelAt   time.Duration // when, on the awake clock
+	parcel     *wire.Digest // nil unless it was sent ahead
+	parcelAt   awake.Time   // when
 
 	excess   int // as last estimated
 	reserved int
@@ -275,7 +276,7 @@ func (r *Replica) outrunsADisk() bool {
 			return false
 		case flood && p.is(wire.Leased):
 			return true
-		case !sharedFlood || r.awake > p.savedAt+diskHang:
+		case !sharedFlood || r.awake > p.savedAt.Add(diskHang):
 			return false
 		}
 		// A node may have handed back its lease because of that disk, and still take its clients' writes.
@@ -285,7 +286,7 @@ func (r *Replica) outrunsADisk() bool {
 }
 
 // charge takes what a slot has cost.
-func (in *intake) charge(s *slot, outcome *apply.Outcome, now time.Duration) {
+func (in *intake) charge(s *slot, outcome *apply.Outcome, now awake.Time) {
 	for i := range outcome.Bills {
 		bill := &outcome.Bills[i]
 		if s.isWide() {
@@ -309,7 +310,7 @@ func (r *Replica) reviewWriters() {
 	heavy := in.accounts.Heavy()
 	in.shared = false
 	for user, at := range in.writers {
-		if r.awake > at+sharingMemory {
+		if r.awake > at.Add(sharingMemory) {
 			delete(in.writers, user)
 		} else if heavy.Spares(user) {
 			in.shared = true

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/leadership"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Other guards hide each of these rules from the simulator's scenarios.
@@ -19,7 +20,7 @@ func beside(roundTrip time.Duration) (r *Replica, a, b *peer) {
 		return p
 	}
 	a, b = voter("a"), voter("b")
-	r = &Replica{awake: time.Hour, self: &peer{Peer: wire.Peer{Node: "self"}}, peers: []*peer{a, b}, adviser: &leadership.Adviser{}}
+	r = &Replica{awake: awake.Start, self: &peer{Peer: wire.Peer{Node: "self"}}, peers: []*peer{a, b}, adviser: &leadership.Adviser{}}
 	r.byName = map[wire.NodeID]*peer{"self": r.self, "a": a, "b": b}
 	r.lead.Leader = a.Peer
 	r.life.reach = maxExtraRoundTrip + roundTrip
@@ -57,8 +58,8 @@ func TestAReaderPrefersAFeedThatItHearsDirectly(t *testing.T) {
 
 func TestOnlyAProbeThatFollowedAPromiseHasItRepeated(t *testing.T) {
 	for probeAt, isRepeated := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
-		k := takeover{promisedAt: 2 * time.Second, repeatAt: time.Hour}
-		if k.unpromised(probeAt); (k.repeatAt == 0) != isRepeated {
+		k := takeover{promisedAt: awake.Time(2 * time.Second), repeatAt: awake.Time(time.Hour)}
+		if k.unpromised(awake.Time(probeAt)); (k.repeatAt == 0) != isRepeated {
 			t.Errorf("after a probe at %v, the promise is repeated at %v", probeAt, k.repeatAt)
 		}
 	}
@@ -68,7 +69,7 @@ func TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves(t *testing.T) {
 	const ms = time.Millisecond
 	for roundTrip, want := range map[time.Duration]time.Duration{20 * ms: 280 * ms, 260 * ms: 40 * ms, 400 * ms: 0} {
 		r, _, _ := beside(roundTrip)
-		r.pressure.wideUntil = r.awake + time.Second
+		r.pressure.wideUntil = r.awake.Add(time.Second)
 		if got := r.leaseMargin(); got != want {
 			t.Errorf("at a round trip of %v they are %v longer, and not %v", roundTrip, got, want)
 		}

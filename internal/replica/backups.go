@@ -29,7 +29,7 @@ func (r *Replica) measureSkew() {
 	for _, p := range r.peers {
 		skew = skew.Union(p.link.Lateness(r.now))
 		if p.member.Node != "" && p.heard != 0 {
-			skew = skew.Union(calendar.LatenessAfter(r.awake - p.heard))
+			skew = skew.Union(calendar.LatenessAfter(r.awake.Sub(p.heard)))
 		}
 		if offset, roundTrip, ok := r.clockOf(p); ok {
 			skew = skew.Union(r.dating.SkewWithin(play, r.now, offset, roundTrip))

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 type notedSkew struct{ calendar.Skew }
@@ -23,11 +24,11 @@ func trueTimeAfter(d time.Duration) wire.Time {
 func skewAfterSilence(length time.Duration, isVoter bool) calendar.Skew {
 	var noted notedSkew
 	start, now := trueTimeAfter(0), trueTimeAfter(length)
-	p := &peer{heard: start.Mono, silent: true, member: wire.Member{Node: "p", Voter: isVoter}}
+	p := &peer{heard: awake.Time(start.Mono), silent: true, member: wire.Member{Node: "p", Voter: isVoter}}
 	if isVoter {
 		p.link.Observe(start, 0, start.Wall)
 	}
-	r := &Replica{now: now, awake: now.Mono, peers: []*peer{p}}
+	r := &Replica{now: now, awake: awake.Time(now.Mono), peers: []*peer{p}}
 	r.cfg.Backups = &noted
 	r.dating.Calendar = calendar.Calendar(now.Wall - now.Mono)
 	r.dating.SureUntil = now.Mono + time.Second
@@ -60,11 +61,11 @@ func TestTheSkewCoversTheDatesOfAKeeperThatWakes(t *testing.T) {
 	for pause := 1500 * time.Millisecond; pause <= 9*time.Second; pause += 250 * time.Millisecond {
 		start, now := trueTimeAfter(0), trueTimeAfter(pause)
 		var noted notedSkew
-		r := &Replica{now: now, awake: start.Mono}
+		r := &Replica{now: now, awake: awake.Time(start.Mono)}
 		r.cfg.Backups = &noted
 		var links []*calendar.Link
 		for _, name := range []wire.NodeID{"p", "q"} {
-			p := &peer{heard: start.Mono, member: wire.Member{Node: name, Voter: true}}
+			p := &peer{heard: awake.Time(start.Mono), member: wire.Member{Node: name, Voter: true}}
 			p.link.Observe(start, 0, start.Wall)
 			r.peers = append(r.peers, p)
 			links = append(links, &p.link)
@@ -106,7 +107,7 @@ func TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown(t *testing.T) {
 		truth := trueTimeAfter(0)
 		now := wire.Time{Mono: truth.Mono, Wall: truth.Wall + c.own}
 		var noted notedSkew
-		r := &Replica{now: now, awake: now.Mono}
+		r := &Replica{now: now, awake: awake.Time(now.Mono)}
 		r.cfg.Backups = &noted
 		var links []*calendar.Link
 		for _, offset := range c.others {

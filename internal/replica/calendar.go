@@ -72,7 +72,7 @@ func (r *Replica) newestMembers() uint64 {
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	if r.chores.isAsking || !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
+	if r.chores.isAsking || !r.life.chores.Due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
 	date := r.dating.Due(r.now)
@@ -104,7 +104,7 @@ func goOnWithChores(r *Replica) {
 	if isPressed(r.self) || slices.ContainsFunc(r.peers, isPressed) {
 		return
 	}
-	if l.steps.due(r.awake, choreStep) {
+	if l.steps.Due(r.awake, choreStep) {
 		askForChores(r, r.cfg.Machine.MoreChores, r.dating.Due(r.now))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -27,16 +28,16 @@ const (
 // catchUp is a node's way back when the leader has trimmed the log that it lacks: a
 // snapshot from some source, and then the log that the same peer has kept for it.
 type catchUp struct {
-	cluster   uint64        // that an empty node last chose to join
-	source    wire.NodeID   // of the host's latest transfer
-	since     time.Duration // when this node turned to it
-	resumable bool          // that transfer may be unfinished
-	sequel    wire.NodeID   // of the snapshot installed, until this node has caught up with it
+	cluster   uint64      // that an empty node last chose to join
+	source    wire.NodeID // of the host's latest transfer
+	since     awake.Time  // when this node turned to it
+	resumable bool        // that transfer may be unfinished
+	sequel    wire.NodeID // of the snapshot installed, until this node has caught up with it
 
 	// What had come when the source last made progress.
 	fetched    int64
 	received   wire.Slot
-	progressAt time.Duration
+	progressAt awake.Time
 
 	passedOver []wire.NodeID // once for each time, until this node has caught up
 }
@@ -51,7 +52,7 @@ func (c *catchUp) failures(p *peer) (n int) {
 }
 
 func (c *catchUp) patience() time.Duration {
-	return sourcePatience<<min(len(c.passedOver), mostDoublings) + (c.progressAt-c.since)/patienceEarnedIn
+	return sourcePatience<<min(len(c.passedOver), mostDoublings) + (c.progressAt.Sub(c.since))/patienceEarnedIn
 }
 
 func (r *Replica) lacksSnapshot() bool {
@@ -63,7 +64,7 @@ func (r *Replica) watchSource() {
 	c := &r.catchUp
 	source, fetched := r.cfg.Fetched()
 	p, needed := r.byName[source], r.lacksSnapshot() || c.sequel != ""
-	waiting := needed && p != nil && r.awake < p.heard+sequelPatience
+	waiting := needed && p != nil && r.awake < p.heard.Add(sequelPatience)
 	if !needed || source != c.source {
 		c.since = r.awake
 	}
@@ -73,7 +74,7 @@ func (r *Replica) watchSource() {
 	if !needed && !r.isBehind() {
 		c.passedOver = nil
 	}
-	if r.awake > c.progressAt+c.patience() {
+	if r.awake > c.progressAt.Add(c.patience()) {
 		r.cfg.Log.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
 		c.passedOver, c.sequel, c.since, c.progressAt = append(c.passedOver, source), "", r.awake, r.awake
 		r.out.HangUp = true
@@ -142,7 +143,7 @@ func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
 // sequel returns the source of this node's snapshot, for as long as the log must come from
 // there. No other peer was told to keep it, and under load none may have.
 func (r *Replica) sequel() *peer {
-	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard+sequelPatience && p.report().Chosen > r.log.Received() {
+	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard.Add(sequelPatience) && p.report().Chosen > r.log.Received() {
 		return p
 	}
 	return nil

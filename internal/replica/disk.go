@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -42,9 +43,9 @@ type disk struct {
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
 
-	doneAt    time.Duration // of the last save
-	quick     bool          // the last save of entries was
-	slowSince time.Duration // when a save was first slow, if none has been quick since
+	doneAt    awake.Time // of the last save
+	quick     bool       // the last save of entries was
+	slowSince awake.Time // when a save was first slow, if none has been quick since
 
 	lastID  uint64
 	pending []pendingSave // issued and not done, oldest first
@@ -56,7 +57,7 @@ type disk struct {
 	founded     bool               // the first checkpoint of a cluster, or of an era, is yet to be issued
 	founding    bool               // that of a cluster is not yet on disk
 	audit       bool               // one is due at the last slot settled, for an audit
-	checkpoints timer
+	checkpoints awake.Timer
 }
 
 type pendingSave struct {
@@ -65,7 +66,7 @@ type pendingSave struct {
 	checkpoint wire.Slot
 	vote       wire.Vote
 	bytes      int
-	issuedAt   time.Duration
+	issuedAt   awake.Time
 }
 
 func (r *Replica) save() {
@@ -79,7 +80,7 @@ func (r *Replica) save() {
 	if vote != d.vote {
 		d.vote, save.Vote = vote, new(vote)
 	}
-	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {
+	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.Due(r.awake, checkpointInterval)) {
 		save.Checkpoint, save.Mutations = r.settled.checkpoint(r.cluster, r.lead.Ballot), d.mutations
 		d.issued, d.founded = r.settled.slot, false
 		save.Audit = d.audit
@@ -110,11 +111,11 @@ func (r *Replica) Saved(id uint64) {
 		done := d.pending[0]
 		r.log.Saved(done.progress)
 		d.founding = false
-		if d.doneAt = r.awake; r.awake < done.issuedAt+slowSave/2 {
+		if d.doneAt = r.awake; r.awake < done.issuedAt.Add(slowSave/2) {
 			d.slowSince = 0
 		}
 		if done.bytes > 0 {
-			d.quick = r.awake <= done.issuedAt+quickSave
+			d.quick = r.awake <= done.issuedAt.Add(quickSave)
 		}
 		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.vote.Released
 		d.wholeSaved = done.vote.Whole
@@ -125,25 +126,25 @@ func (r *Replica) Saved(id uint64) {
 }
 
 // expected returns when the oldest entries being saved should be on disk, if that is soon.
-func (d *disk) expected() time.Duration {
+func (d *disk) expected() awake.Time {
 	if i := slices.IndexFunc(d.pending, func(s pendingSave) bool { return s.bytes > 0 }); d.quick && i >= 0 {
-		return d.pending[i].issuedAt + quickSave
+		return d.pending[i].issuedAt.Add(quickSave)
 	}
 	return 0
 }
 
 // hangs reports whether a save is overdue, and none has been done for as long.
-func (d *disk) hangs(now time.Duration) bool {
-	return len(d.pending) > 0 && now > max(d.pending[0].issuedAt, d.doneAt)+hungSave
+func (d *disk) hangs(now awake.Time) bool {
+	return len(d.pending) > 0 && now > max(d.pending[0].issuedAt, d.doneAt).Add(hungSave)
 }
 
 // sick reports whether the disk has been slow for too long to be merely busy.
-func (d *disk) sick(now time.Duration) bool {
+func (d *disk) sick(now awake.Time) bool {
 	switch idle := len(d.pending) == 0; {
-	case idle && now > d.doneAt+sickDisk:
+	case idle && now > d.doneAt.Add(sickDisk):
 		d.slowSince = 0 // nothing is known of it any more
-	case !idle && d.slowSince == 0 && now > d.pending[0].issuedAt+slowSave:
+	case !idle && d.slowSince == 0 && now > d.pending[0].issuedAt.Add(slowSave):
 		d.slowSince = now
 	}
-	return d.slowSince != 0 && now > d.slowSince+sickDisk
+	return d.slowSince != 0 && now > d.slowSince.Add(sickDisk)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -35,7 +36,7 @@ type subscription struct {
 	active bool
 	epoch  uint64    // counts restarts, so that one gap causes one rewind
 	sent   wire.Slot // the last slot sent
-	beats  timer
+	beats  awake.Timer
 
 	inFlight []shipment
 	bytes    int
@@ -83,7 +84,7 @@ func (r *Replica) feeds(p *peer) bool {
 		return true
 	}
 	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
-	if !p.feed.active || r.awake >= p.namedAt+r.farthest() {
+	if !p.feed.active || r.awake >= p.namedAt.Add(r.farthest()) {
 		return false
 	}
 	return r.sameRegion(p) || r.turnedAfarInTakeover(p)
@@ -109,7 +110,7 @@ func (r *Replica) feedPeer(p *peer) {
 		s.restart(has)
 	}
 	s.acknowledge(has)
-	heartbeat := s.beats.due(r.awake, beat)
+	heartbeat := s.beats.Due(r.awake, beat)
 	window := min(max(int(r.pressure.received.bytes), minFeedWindow), maxFeedWindow)
 	for n := 0; n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
 		if s.sent < r.log.Base() && (p.silent || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
@@ -165,7 +166,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 	r.takeover.knownChosen = max(r.takeover.knownChosen, a.Chosen)
 	switch received := r.log.Received(); {
 	case a.After > received:
-		if a.Epoch != from.gapEpoch || r.awake > from.gapAt+2*beat {
+		if a.Epoch != from.gapEpoch || r.awake > from.gapAt.Add(2*beat) {
 			from.gapEpoch, from.gapAt = a.Epoch, r.awake
 			r.send(from, &wire.Rewind{Ballot: r.lead.Ballot, Epoch: a.Epoch, Received: received})
 		}

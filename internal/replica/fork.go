@@ -59,7 +59,7 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 // to it. But only a report of its own brings it its signature.
 func (r *Replica) answerDetour(from *peer, m *wire.Message) {
 	_, isReport := m.Body.(*wire.Report)
-	if isReport && m.Via != "" && hasParted(from) && from.answers.due(r.awake, beat) {
+	if isReport && m.Via != "" && hasParted(from) && from.answers.Due(r.awake, beat) {
 		r.answer(m, new(r.reports.toInner.report))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A node enters a cluster in one of two ways, and stays in it until its disk is emptied.
@@ -76,7 +77,7 @@ func (r *Replica) mayFound() error {
 // CheckListened returns ErrTryAgain while an empty node is too new to know whether a cluster calls it.
 // An operator's order to found one must pass this first.
 func (r *Replica) CheckListened() error {
-	if r.awake < r.life.started+leastListening && r.mayFound() == nil {
+	if r.awake < r.life.started.Add(leastListening) && r.mayFound() == nil {
 		return fmt.Errorf("%w: this node has only just started, and listens for a cluster that it may have belonged to", machine.ErrTryAgain)
 	}
 	return nil
@@ -93,14 +94,14 @@ const callMemory = 3 * time.Second
 func (r *Replica) noteCaller(m *wire.Message) {
 	report, isReport := m.Body.(*wire.Report)
 	if from := r.byName[m.From.Node]; isReport && from != nil && report.Lead.Ballot.Round > 0 {
-		from.callsUntil = r.awake + callMemory
+		from.callsUntil = r.awake.Add(callMemory)
 	}
 }
 
 // A refusedCaller is not a peer, since none of its messages arrive.
 type refusedCaller struct {
 	node  wire.NodeID
-	until time.Duration
+	until awake.Time
 }
 
 // maxRefused bounds the names that are remembered. One is enough to refuse an order.
@@ -111,7 +112,7 @@ const maxRefused = 16
 func (r *Replica) NoteRefused(node wire.NodeID) {
 	r.readClock()
 	r.refused = slices.DeleteFunc(r.refused, func(c refusedCaller) bool { return c.node == node })
-	r.refused = append(r.refused, refusedCaller{node, r.awake + callMemory})
+	r.refused = append(r.refused, refusedCaller{node, r.awake.Add(callMemory)})
 	r.refused = r.refused[max(0, len(r.refused)-maxRefused):]
 }
 

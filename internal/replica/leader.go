@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 // leader is the state of a node while it orders writes. It has no lease and no
 // say in what is chosen or released: it only hands out slots.
 type leader struct {
-	since time.Duration
+	since awake.Time
 	after wire.Slot // the last slot that it took over
 
 	author wire.Author // of the slots that it orders
@@ -46,7 +47,7 @@ type leader struct {
 	unchosen int // bytes
 
 	surges   route.Surges
-	nextFill time.Duration // when the next no-op is due, on the awake clock
+	nextFill awake.Time // when the next no-op is due
 
 	placement placement
 	planning  planning
@@ -153,9 +154,9 @@ func (r *Replica) fill() {
 		}
 	}
 	l := r.leader
-	l.nextFill = max(l.nextFill, r.awake-fillBurst*fillPace)
+	l.nextFill = max(l.nextFill, r.awake.Add(-fillBurst*fillPace))
 	for n := 0; r.log.Received() < highest && n < fillsPerFlush && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
-		l.nextFill += fillPace
+		l.nextFill = l.nextFill.Add(fillPace)
 		r.order(wire.Write{}, &slot{})
 	}
 }

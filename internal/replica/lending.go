@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A new leader sets no stop times for takeoverSpell, and needs up to this long to begin.
@@ -24,14 +25,14 @@ func takeBackLoans(r *Replica, slot wire.Slot, keys [][]byte, stamp gate.Stamp) 
 // loanAdviser decides on what terms a node lends keys to caches (R25), so that writes do not wait for them.
 type loanAdviser struct {
 	ballot     wire.Ballot
-	briefUntil time.Duration
+	briefUntil awake.Time
 	lends      bool // as of the last survey
 }
 
 func (a *loanAdviser) terms(r *Replica) lending.Terms {
 	if a.ballot != r.lead.Ballot {
 		a.ballot = r.lead.Ballot
-		a.briefUntil = r.awake + longestPhaseOne + takeoverSpell
+		a.briefUntil = r.awake.Add(longestPhaseOne + takeoverSpell)
 	}
 	terms := lending.Terms{Always: r.cfg.Tuning.AlwaysLend}
 	terms.TakingOver = r.awake < a.briefUntil

@@ -50,8 +50,8 @@ func (r *Replica) logLoad() route.Load {
 	p := &r.pressure
 	load := route.Load{
 		Lead:      r.lead,
-		BallotAge: r.awake - r.adviser.BallotAt(),
-		SinceCut:  r.awake - r.life.deafAt,
+		BallotAge: r.awake.Sub(r.adviser.BallotAt()),
+		SinceCut:  r.awake.Sub(r.life.deafAt),
 		Farthest:  r.farthest(),
 		Rate:      p.received.bytes,
 		BestRate:  p.best * leastWindow.bytes,
@@ -118,7 +118,7 @@ func (r *Replica) watchFlows() {
 		r.goRound(&hop.route)
 	}
 	var feed, leader *route.Node
-	if r.mayBlameLinks() && r.awake > r.adviser.BallotAt()+route.BallotDrain {
+	if r.mayBlameLinks() && r.awake > r.adviser.BallotAt().Add(route.BallotDrain) {
 		feed = r.directSource(r.reports.feed)
 		leader = r.directSource(r.lead.Leader.Node)
 	}
@@ -132,7 +132,7 @@ func (r *Replica) watchFlows() {
 	}
 	// Writes also wait for disks, and for the log's way back. Only a probe that is late while
 	// the log is not shows that they are still on their way.
-	if r.awake > r.adviser.ProgressAt()+route.Patience && r.log.Received() >= leader.Report.Received {
+	if r.awake > r.adviser.ProgressAt().Add(route.Patience) && r.log.Received() >= leader.Report.Received {
 		r.goRound(leader)
 	}
 }
@@ -156,7 +156,7 @@ func (r *Replica) stuckHop() *peer {
 	if (!r.adviser.Suspects() || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
 	}
-	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt(), r.life.deafAt)+route.Patience {
+	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt(), r.life.deafAt).Add(route.Patience) {
 		return nil
 	}
 	load := r.logLoad()

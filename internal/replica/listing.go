@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // listingSpacing, times the number of peers, is how often an unchanged listing is repeated.
@@ -12,7 +13,7 @@ const listingSpacing = 10 * time.Millisecond
 // advertiser carries the host's listing to every peer. The replica does not look inside.
 type advertiser struct {
 	sent    *wire.Listing
-	repeats timer
+	repeats awake.Timer
 }
 
 func (r *Replica) advertise() {
@@ -21,7 +22,7 @@ func (r *Replica) advertise() {
 	}
 	a := &r.reports.listing
 	listing := r.cfg.Listing()
-	repeat := a.repeats.due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers))))
+	repeat := a.repeats.Due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers))))
 	if listing == nil || listing == a.sent && !repeat {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/preload"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file joins package preload to the replica.
@@ -72,7 +73,7 @@ type choreLine struct {
 
 	isAsking    bool // see askForChores
 	mayHaveMore bool // the last answer had some
-	steps       timer
+	steps       awake.Timer
 }
 
 // isFull lets the chores in flight double with each round trip, so that a narrow link is never given much.

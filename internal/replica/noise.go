@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/health"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -46,8 +47,8 @@ func (r *Replica) noteHearing() {
 
 // wasCutOff reports whether, at a time, this node had not lately heard a peer that speaks on
 // each beat, although another peer had. A peer that nobody hears is down, and shows nothing.
-func wasCutOff(peers []*peer, at time.Duration) bool {
-	wasHeard := func(p *peer) bool { return !p.silent || p.heard+silence >= at }
+func wasCutOff(peers []*peer, at awake.Time) bool {
+	wasHeard := func(p *peer) bool { return !p.silent || p.heard.Add(silence) >= at }
 	for _, missing := range peers {
 		if missing.circle == remote || wasHeard(missing) {
 			continue

@@ -3,11 +3,13 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Whether the peers' beats fall into step in the simulator is a matter of chance. Here they are.
 func TestAQuietBeatIsNoFreezeWhileWritesAreFew(t *testing.T) {
-	r := &Replica{awake: time.Hour}
+	r := &Replica{awake: awake.Start}
 	r.life.joined = true
 	for range 7 {
 		r.peers = append(r.peers, &peer{})

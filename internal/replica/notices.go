@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file joins package announce to the rest (R30). held.go forms the batches that are announced.
@@ -128,7 +129,7 @@ func sweepOrphans(r *Replica) {
 	if oldest <= orphanSlack || oldest <= r.farthest()+orphanSlack {
 		return
 	}
-	if r.current() && r.sweeps.due(r.awake, sweepInterval) {
+	if r.current() && r.sweeps.Due(r.awake, sweepInterval) {
 		proposeUnanswered(r, wire.Write{Sweep: true})
 	}
 }
@@ -136,14 +137,14 @@ func sweepOrphans(r *Replica) {
 // timings remembers how this node announces the writes to each audience, until the surveys may have changed.
 type timings struct {
 	leader     wire.NodeID
-	madeAt     time.Duration
+	madeAt     awake.Time
 	byAudience map[*roster.Audience]schedule.Announcement
 }
 
 // timingOf returns the timing for some keys: that of the audience which needs the longest hold.
 func timingOf(r *Replica, keys [][]byte) (longest schedule.Announcement) {
 	t := &r.origin.held.timings
-	if t.leader != r.lead.Leader.Node || r.awake > t.madeAt+surveyInterval {
+	if t.leader != r.lead.Leader.Node || r.awake > t.madeAt.Add(surveyInterval) {
 		*t = timings{r.lead.Leader.Node, r.awake, map[*roster.Audience]schedule.Announcement{}}
 	}
 	for _, key := range keys {

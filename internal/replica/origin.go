@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -70,8 +71,8 @@ type origin struct {
 	count, bytes int // of the commands not yet released
 	choreBytes   int // of the chores among them
 
-	probes    timer
-	rewoundAt time.Duration
+	probes    awake.Timer
+	rewoundAt awake.Time
 }
 
 // Submit puts a command through the log. A connection's commands take effect in the order
@@ -175,7 +176,7 @@ func (r *Replica) sendWrites() {
 		}
 		r.send(to, &wire.Submit{Writes: writes})
 	}
-	if (r.isVoter() || len(o.unchosen) > 0) && o.probes.due(r.awake, probeInterval) {
+	if (r.isVoter() || len(o.unchosen) > 0) && o.probes.Due(r.awake, probeInterval) {
 		r.send(to, &wire.Submit{Probe: &wire.Probe{At: r.awake, Sent: o.lastSeq}})
 	}
 }
@@ -221,8 +222,8 @@ func (r *Replica) onEcho(e *wire.Echo) {
 func (o *origin) hasUnsent() bool { return o.sent < len(o.unchosen) }
 
 // rewind has everything that is not yet chosen sent again.
-func (o *origin) rewind(now time.Duration) {
-	o.sent, o.rewoundAt, o.probes = 0, now, timer{}
+func (o *origin) rewind(now awake.Time) {
+	o.sent, o.rewoundAt, o.probes = 0, now, awake.Timer{}
 }
 
 // chosen returns the proposal that has just been chosen in sequence, or nil if this

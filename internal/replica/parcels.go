@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/peer/parcel"
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // parcelPatience is how long a large write waits for its parcel. It then goes whole to those who lack that.
@@ -72,7 +73,7 @@ func takesParcels(p *peer) bool { return p.member.Voter && !p.silent && p.standi
 // parcelWay is how parcels go to one peer. None is sent twice, so no write may wait for one that is lost.
 type parcelWay struct {
 	way    route.Detour
-	lostAt time.Duration // those made by then may never arrive, on the awake clock
+	lostAt awake.Time // those made by then may never arrive
 }
 
 // watchParcels notices whatever may have cost a peer its parcels, or this node the word that it has them.

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // sampling is a node's part in planning the roster: it tells the leader which keys
@@ -14,15 +15,15 @@ import (
 type sampling struct {
 	writes sample.Sampler
 	dice   sample.Dice
-	sends  timer
+	sends  awake.Timer
 	served time.Duration // how long it has held a lease since it last sent
-	at     time.Duration // when that was last brought up to date
+	at     awake.Time    // when that was last brought up to date
 }
 
 // planning is the leader's part. It ends with the leader's turn.
 type planning struct {
 	planner *planner.Planner
-	plans   timer
+	plans   awake.Timer
 	pending int            // changes that are not yet answered
 	advice  planner.Advice // the last
 }
@@ -41,9 +42,9 @@ func (r *Replica) sendTraffic() {
 	s := &r.sampling
 	// A node without a lease is shunned by clients, so their absence proves nothing.
 	if r.permit.held {
-		s.served += min(r.awake-s.at, 2*beat)
+		s.served += min(r.awake.Sub(s.at), 2*beat)
 	}
-	if s.at = r.awake; !s.sends.due(r.awake, planner.Interval) {
+	if s.at = r.awake; !s.sends.Due(r.awake, planner.Interval) {
 		return
 	}
 	reads, writes := planner.Quota(r.chosen.view, r.self.member)
@@ -68,7 +69,7 @@ func (r *Replica) plan() {
 		return
 	}
 	p := &r.leader.planning
-	if p.pending > 0 || !p.plans.due(r.awake, planner.Interval) {
+	if p.pending > 0 || !p.plans.Due(r.awake, planner.Interval) {
 		return
 	}
 	p.advice = p.planner.Plan(r.awake, planner.Cluster{

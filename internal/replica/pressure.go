@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -103,20 +104,19 @@ type pressure struct {
 	// peak is the most that released has lately been, in windows. A slow disk releases writes
 	// in lumps, and a window that faded between two lumps would leave room unused.
 	peak   float64
-	peakAt time.Duration
+	peakAt awake.Time
 
-	// These are on the awake clock.
-	until                  time.Duration // the window applies
-	refusingUntil          time.Duration // there has lately been no room for a write
-	floodUntil             time.Duration // writes have lately outrun a disk: see feedsFlood
-	wideUntil              time.Duration // see expectWide
-	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
+	until                  awake.Time // the window applies
+	refusingUntil          awake.Time // there has lately been no room for a write
+	floodUntil             awake.Time // writes have lately outrun a disk: see feedsFlood
+	wideUntil              awake.Time // see expectWide
+	seemingSince, seemedAt awake.Time // the first and last signs of the latest overload
 
 	burdened bool // see wire.Burdened
 
 	received volume  // the log, over a second
 	best     float64 // of received, in windows
-	fadedAt  time.Duration
+	fadedAt  awake.Time
 
 	fromLeader volume // all entries that the leader has sent, old copies included, over linkMemory
 
@@ -135,11 +135,11 @@ func (p *pressure) noteReleased(own *proposal, now time.Duration) {
 func (r *Replica) weighPressure() {
 	p, explained := &r.pressure, r.writeTime()
 	due := min(max(explained, p.baseline.Time()), explained+maxUnexplained) + allowedQueue
-	elapsed := r.awake - p.fadedAt
+	elapsed := r.awake.Sub(p.fadedAt)
 	p.fadedAt = r.awake
 	p.best = max(p.received.windows(), p.best*float64(bestRateMemory)/float64(bestRateMemory+elapsed))
 	p.received.fade(elapsed, time.Second)
-	if p.released.windows() >= p.peak || r.awake > p.peakAt+due {
+	if p.released.windows() >= p.peak || r.awake > p.peakAt.Add(due) {
 		p.peak = p.released.windows()
 		p.peakAt = r.awake
 	}
@@ -147,7 +147,7 @@ func (r *Replica) weighPressure() {
 	p.fromLeader.fade(elapsed, linkMemory)
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.electorate().GeneralDelay(), longestStretch)))
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
-		p.until = r.awake + pressureMemory
+		p.until = r.awake.Add(pressureMemory)
 	}
 	r.reviewWriters()
 	r.noteSaves(r.self)
@@ -155,10 +155,10 @@ func (r *Replica) weighPressure() {
 		r.noteSaves(peer)
 	}
 	if r.outrunsADisk() {
-		p.floodUntil = r.awake + pressureMemory
+		p.floodUntil = r.awake.Add(pressureMemory)
 	}
 	if !r.empty() && r.seemsOverloaded() {
-		if r.awake > p.seemedAt+pressureMemory {
+		if r.awake > p.seemedAt.Add(pressureMemory) {
 			p.seemingSince = r.awake
 		}
 		p.seemedAt = r.awake
@@ -179,7 +179,7 @@ func (r *Replica) seemsOverloaded() bool {
 // overloaded reports whether the cluster as a whole has more writes than it can carry.
 func (r *Replica) overloaded() bool {
 	p := &r.pressure
-	return p.seemedAt >= p.seemingSince+overloadAfter && r.awake < p.seemedAt+pressureMemory
+	return p.seemedAt >= p.seemingSince.Add(overloadAfter) && r.awake < p.seemedAt.Add(pressureMemory)
 }
 
 // writeTime is the longest that distance and clocks can make one of this node's
@@ -205,7 +205,7 @@ func (r *Replica) admits() bool {
 	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), least) {
 		return true
 	}
-	p.until = r.awake + pressureMemory
+	p.until = r.awake.Add(pressureMemory)
 	return false
 }
 
@@ -225,7 +225,7 @@ func (r *Replica) pushBack() {
 	r.out.Full = isFull && r.writesAreStuck()
 	r.out.Heavy = r.intake.accounts.Heavy()
 	if isFull || r.pressure.burdened || r.isBacklogged() {
-		r.pressure.refusingUntil = r.awake + pressureMemory
+		r.pressure.refusingUntil = r.awake.Add(pressureMemory)
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was
 	// sent would hide that it is the slowest until its memory was full, and then freeze.
@@ -239,7 +239,7 @@ func applierLag(r *Replica) time.Duration {
 	if r.released == r.settled.slot {
 		return 0
 	}
-	return r.awake - r.slots[0].releasedAt
+	return r.awake.Sub(r.slots[0].releasedAt)
 }
 
 // sparesPeer reports whether writes should wait for the sake of a holder's disk. In
@@ -261,7 +261,7 @@ func (r *Replica) queueExcuse(excuse time.Duration) time.Duration {
 // grant has been late. So leases are lengthened at once, for a time, unless such commands have proved quick.
 func (r *Replica) expectWide(user admission.User, keys int, during time.Duration) {
 	if keys >= admission.WideKeys && !r.intake.accounts.RunsWideQuickly(user) {
-		r.pressure.wideUntil = max(r.pressure.wideUntil, r.awake+during)
+		r.pressure.wideUntil = max(r.pressure.wideUntil, r.awake.Add(during))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file joins package recovery to the rest of a replica.
@@ -50,7 +51,7 @@ func (r *Replica) Recover(seen Moment, order recovery.Order) error {
 	if order.Step == recovery.Sealed && r.hearsJoinedMajority() {
 		return errors.New("a majority of voters is running; there is nothing to recover")
 	}
-	r.beats = timer{}
+	r.beats = awake.Timer{}
 	return r.seal.Obey(order)
 }
 

@@ -104,7 +104,7 @@ func (r *Replica) noteShutOut(from *peer, report *wire.Report) {
 	}
 	r.door.NoteOutside(r.awake)
 	if report.Flags.Has(wire.Dismisses) && l.joinedAt != 0 && l.haltAt == 0 {
-		l.haltAt = r.awake + farewell
+		l.haltAt = r.awake.Add(farewell)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/peer/codec/pb"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
@@ -100,7 +101,7 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 	case *pb.Message_Echo:
 		return unpackEcho(b.Echo)
 	case *pb.Message_Sounding:
-		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
+		return &wire.Sounding{Sent: awake.Time(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
 	case *pb.Message_Parcel:
 		return &wire.Parcel{Body: orNil(b.Parcel.Body)}
 	case *pb.Message_ParcelHeld:
@@ -316,7 +317,7 @@ func packProbe(p wire.Probe) *pb.Probe {
 }
 
 func unpackProbe(p *pb.Probe) wire.Probe {
-	return wire.Probe{At: time.Duration(p.GetAt()), Sent: p.GetSent()}
+	return wire.Probe{At: awake.Time(p.GetAt()), Sent: p.GetSent()}
 }
 
 func packEcho(e *wire.Echo) *pb.Echo {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 func holdsNothing(wire.Slot) []byte { return nil }
@@ -27,18 +28,18 @@ func TestAParcelIsLeftOutOnlyForItsHolderAndOnlyForAWhile(t *testing.T) {
 
 	m := &wire.Message{Body: body}
 	sender.Shrink(0, m, Receiver{Incarnation: 3})
-	sender.Shrink(lifetime+1, m, Receiver{Incarnation: 2})
+	sender.Shrink(awake.Time(lifetime+1), m, Receiver{Incarnation: 2})
 	if len(m.Omitted) > 0 {
 		t.Fatal("it was left out for a peer that may not have it")
 	}
-	sender.Shrink(lifetime, m, Receiver{Incarnation: 2})
+	sender.Shrink(awake.Time(lifetime), m, Receiver{Incarnation: 2})
 	if m.Weight() > 1000 || len(body.Writes[1].Command) != len(command) {
 		t.Fatalf("the message weighs %d, and the sender's own command has %d bytes", m.Weight(), len(body.Writes[1].Command))
 	}
 	if !reflect.DeepEqual(receiver.Restore(m, holdsNothing), body) {
 		t.Error("the message did not come back whole")
 	}
-	receiver.Expire(2*lifetime + 1)
+	receiver.Expire(awake.Time(2*lifetime + 1))
 	if receiver.Restore(m, holdsNothing) != nil {
 		t.Error("a message was restored without its parcel")
 	}

@@ -3,9 +3,9 @@ package parcel
 import (
 	"cmp"
 	"crypto/sha256"
-	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A command of fewer bytes than this is not worth its hash.
@@ -35,7 +35,7 @@ type Receiver struct {
 }
 
 // Shrink leaves out of a message the bytes that its receiver has.
-func (s *Store) Shrink(now time.Duration, m *wire.Message, to Receiver) {
+func (s *Store) Shrink(now awake.Time, m *wire.Message, to Receiver) {
 	hasTail := to.Tail != nil && to.Tail.after < to.Tail.through
 	if len(s.parcels) == 0 && !hasTail {
 		return

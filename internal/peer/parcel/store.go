@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -53,29 +54,29 @@ type Store struct {
 	Sizes
 	parcels []*parcel
 
-	burstEnds time.Duration
+	burstEnds awake.Time
 }
 
 type parcel struct {
 	digest  wire.Digest
 	body    []byte // nil if only word of it has come; otherwise digest is its hash
 	made    int    // bytes that this node has sent ahead under this digest: a client may repeat a value
-	since   time.Duration
-	holders map[wire.Incarnation]time.Duration // when each was last known to have it
+	since   awake.Time
+	holders map[wire.Incarnation]awake.Time // when each was last known to have it
 }
 
 // JoinsBurst reports whether a value has come while the log is quiet, or together with one that did.
 //
 // All of a burst is sent ahead. A stream soon goes whole, since it must open the windows of the log's own connections.
-func (s *Store) JoinsBurst(now time.Duration, isQuiet bool) bool {
+func (s *Store) JoinsBurst(now awake.Time, isQuiet bool) bool {
 	if isQuiet {
-		s.burstEnds = now + burstTime
+		s.burstEnds = now.Add(burstTime)
 	}
 	return now < s.burstEnds
 }
 
 // Make returns the parcel for a command, or nil if there is no room for it.
-func (s *Store) Make(now time.Duration, command []byte) (*wire.Parcel, wire.Digest) {
+func (s *Store) Make(now awake.Time, command []byte) (*wire.Parcel, wire.Digest) {
 	if _, made := s.bytes(); len(command) <= headSize || made+len(command) > maxOwnBytes {
 		return nil, wire.Digest{}
 	}
@@ -88,7 +89,7 @@ func (s *Store) Make(now time.Duration, command []byte) (*wire.Parcel, wire.Dige
 }
 
 // Take keeps a peer's parcel. It returns the word of that, or nil if there is no room.
-func (s *Store) Take(now time.Duration, from wire.Incarnation, m *wire.Parcel) *wire.ParcelHeld {
+func (s *Store) Take(now awake.Time, from wire.Incarnation, m *wire.Parcel) *wire.ParcelHeld {
 	p := s.keep(now, m.Body)
 	if p == nil {
 		return nil
@@ -97,7 +98,7 @@ func (s *Store) Take(now time.Duration, from wire.Incarnation, m *wire.Parcel) *
 	return &wire.ParcelHeld{Digest: p.digest}
 }
 
-func (s *Store) keep(now time.Duration, body []byte) *parcel {
+func (s *Store) keep(now awake.Time, body []byte) *parcel {
 	if kept, _ := s.bytes(); len(body) == 0 || kept+len(body) > maxBytes {
 		return nil
 	}
@@ -110,35 +111,35 @@ func (s *Store) keep(now time.Duration, body []byte) *parcel {
 }
 
 // NoteHolder takes a peer's word that it has a parcel. That may come before the parcel does.
-func (s *Store) NoteHolder(now time.Duration, holder wire.Incarnation, m *wire.ParcelHeld) {
+func (s *Store) NoteHolder(now awake.Time, holder wire.Incarnation, m *wire.ParcelHeld) {
 	if p := s.open(now, m.Digest); p != nil {
 		p.holders[holder] = now
 	}
 }
 
 // Holds reports whether a peer is known to have a parcel.
-func (s *Store) Holds(now time.Duration, holder wire.Incarnation, digest wire.Digest) bool {
+func (s *Store) Holds(now awake.Time, holder wire.Incarnation, digest wire.Digest) bool {
 	p := s.find(digest)
 	return p != nil && p.isHeldBy(now, holder)
 }
 
 // HoldsEndOf reports whether a peer is known to have a parcel with which a command ends.
-func (s *Store) HoldsEndOf(now time.Duration, holder wire.Incarnation, command []byte) bool {
+func (s *Store) HoldsEndOf(now awake.Time, holder wire.Incarnation, command []byte) bool {
 	return s.heldEndOf(now, command, holder) != nil
 }
 
-func (p *parcel) isHeldBy(now time.Duration, holder wire.Incarnation) bool {
+func (p *parcel) isHeldBy(now awake.Time, holder wire.Incarnation) bool {
 	at, ok := p.holders[holder]
-	return ok && now <= at+lifetime
+	return ok && now <= at.Add(lifetime)
 }
 
 // Expire forgets the parcels that no peer will name again.
-func (s *Store) Expire(now time.Duration) {
-	s.parcels = slices.DeleteFunc(s.parcels, func(p *parcel) bool { return now > p.since+2*lifetime })
+func (s *Store) Expire(now awake.Time) {
+	s.parcels = slices.DeleteFunc(s.parcels, func(p *parcel) bool { return now > p.since.Add(2*lifetime) })
 }
 
 // heldEndOf returns a parcel that a peer has, and with which a command ends, or nil.
-func (s *Store) heldEndOf(now time.Duration, command []byte, holder wire.Incarnation) *parcel {
+func (s *Store) heldEndOf(now awake.Time, command []byte, holder wire.Incarnation) *parcel {
 	for _, p := range s.parcels {
 		if p.body != nil && bytes.HasSuffix(command, p.body) && p.isHeldBy(now, holder) {
 			return p
@@ -164,10 +165,10 @@ func (s *Store) find(digest wire.Digest) *parcel {
 }
 
 // open returns nil if the parcel is new, and there is no room.
-func (s *Store) open(now time.Duration, digest wire.Digest) *parcel {
+func (s *Store) open(now awake.Time, digest wire.Digest) *parcel {
 	p := s.find(digest)
 	if p == nil && len(s.parcels) < maxParcels {
-		p = &parcel{digest: digest, since: now, holders: map[wire.Incarnation]time.Duration{}}
+		p = &parcel{digest: digest, since: now, holders: map[wire.Incarnation]awake.Time{}}
 		s.parcels = append(s.parcels, p)
 	}
 	return p

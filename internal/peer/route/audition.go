@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A follower sends little, so nothing shows whether its links could carry the log. To find that out
@@ -36,13 +37,13 @@ const (
 type audition struct {
 	isNarrow bool
 
-	lightAt  time.Duration // when the log last was
-	lastRate float64       // at the last step
+	lightAt  awake.Time // when the log last was
+	lastRate float64    // at the last step
 
 	rate    float64 // of the log, at the last try
 	isLong  bool
-	sentAt  time.Duration
-	dueAt   time.Duration // the answers are due a round trip after this
+	sentAt  awake.Time
+	dueAt   awake.Time // the answers are due a round trip after this
 	awaited []*Node
 }
 
@@ -50,7 +51,7 @@ type audition struct {
 func (r *Router) IsNarrow() bool { return r.audition.isNarrow }
 
 // Audition takes the next step of that test. Unless the cluster is calm, the links have better uses and would not be judged fairly.
-func (r *Router) Audition(now time.Duration, roles Roles, isCalm bool) {
+func (r *Router) Audition(now awake.Time, roles Roles, isCalm bool) {
 	a := &r.audition
 	isStream := a.noteRate(now, roles.LogRate)
 	if !isCalm || roles.Leader == r.Self {
@@ -78,22 +79,22 @@ func (r *Router) Audition(now time.Duration, roles Roles, isCalm bool) {
 }
 
 // noteRate reports whether the log is a stream, and not the fading memory of a burst.
-func (a *audition) noteRate(now time.Duration, rate float64) (isStream bool) {
+func (a *audition) noteRate(now awake.Time, rate float64) (isStream bool) {
 	if rate < minAuditionRate {
 		a.lightAt = now
-		a.isNarrow = a.isNarrow && now < a.sentAt+probeInterval // A stall makes the log light for a while.
+		a.isNarrow = a.isNarrow && now < a.sentAt.Add(probeInterval) // A stall makes the log light for a while.
 	}
 	holdsUp := rate >= 0.99*a.lastRate
 	a.lastRate = rate
-	return holdsUp && now > a.lightAt+streamAfter
+	return holdsUp && now > a.lightAt.Add(streamAfter)
 }
 
-func (r *Router) auditionIsDue(now time.Duration, roles Roles) bool {
+func (r *Router) auditionIsDue(now awake.Time, roles Roles) bool {
 	a := &r.audition
 	if a.isNarrow {
-		return now > a.sentAt+retestAfter
+		return now > a.sentAt.Add(retestAfter)
 	}
-	return r.firstHeard(roles.Backups) == r.Self && (now > a.sentAt+auditionInterval || roles.LogRate > auditionRoom*a.rate)
+	return r.firstHeard(roles.Backups) == r.Self && (now > a.sentAt.Add(auditionInterval) || roles.LogRate > auditionRoom*a.rate)
 }
 
 // wouldBeFed reports whether the next leader's writes would wait for its direct link to n.
@@ -101,14 +102,14 @@ func (n *Node) wouldBeFed(roles Roles) bool {
 	return n.Voter && n != roles.Leader && !n.Silent && n.IsDirect() && n.is(wire.Leased)
 }
 
-func (r *Router) tryLinks(now time.Duration, roles Roles, isLong bool) {
+func (r *Router) tryLinks(now awake.Time, roles Roles, isLong bool) {
 	a := &r.audition
 	length := shortTry
 	if isLong {
 		length = longTry
 	}
 	a.rate, a.isLong, a.awaited = roles.LogRate, isLong, nil
-	a.sentAt, a.dueAt = now, now+length+auditionJitter
+	a.sentAt, a.dueAt = now, now.Add(length+auditionJitter)
 	bytes := min(int(auditionRoom*roles.LogRate*length.Seconds()), maxAuditionBytes)
 	for _, n := range r.Peers {
 		if !n.wouldBeFed(roles) {
@@ -123,11 +124,11 @@ func (r *Router) tryLinks(now time.Duration, roles Roles, isLong bool) {
 	}
 }
 
-func (r *Router) answersLate(now time.Duration, n *Node) bool {
-	return now > r.audition.dueAt+r.roundTripTo(n)
+func (r *Router) answersLate(now awake.Time, n *Node) bool {
+	return now > r.audition.dueAt.Add(r.roundTripTo(n))
 }
 
-func (r *Router) onAudition(now time.Duration, from *Node, m *wire.Sounding) {
+func (r *Router) onAudition(now awake.Time, from *Node, m *wire.Sounding) {
 	a := &r.audition
 	i := slices.Index(a.awaited, from)
 	if i < 0 || m.Sent != a.sentAt || r.answersLate(now, from) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A full link excuses a late leader only if the next leader would do no better. Nothing on the
@@ -29,7 +30,7 @@ const (
 type comparison struct {
 	rival *Node
 	lead  wire.Lead // it says nothing of any other leader
-	until time.Duration
+	until awake.Time
 	tries int
 	wider bool
 
@@ -38,36 +39,36 @@ type comparison struct {
 }
 
 // holds reports whether the comparison was begun lately, and under the present leader.
-func (c *comparison) holds(now time.Duration, lead wire.Lead) bool {
+func (c *comparison) holds(now awake.Time, lead wire.Lead) bool {
 	return c.lead == lead && now < c.until
 }
 
 // foundWider reports whether another leader would have a clearly better link to this voter.
-func (c *comparison) foundWider(now time.Duration, lead wire.Lead) bool {
+func (c *comparison) foundWider(now awake.Time, lead wire.Lead) bool {
 	return c.holds(now, lead) && c.wider
 }
 
 // IsOutrun reports whether the leader's link has long carried less than the log, while a wider one
 // is known. A voter that is catching up has a full link too, but it gains on the leader.
-func (r *Router) IsOutrun(now time.Duration, lead wire.Lead) bool {
+func (r *Router) IsOutrun(now awake.Time, lead wire.Lead) bool {
 	c := &r.gauge.comparison
 	return c.foundWider(now, lead) && c.losing
 }
 
 // Compare begins a comparison of a full link, if one is due. It takes the first of the successors that it reaches directly.
-func (r *Router) Compare(now time.Duration, leader *Node, load Load, successors func() []wire.NodeID) {
+func (r *Router) Compare(now awake.Time, leader *Node, load Load, successors func() []wire.NodeID) {
 	last := r.gauge.comparison
 	if last.holds(now, load.Lead) {
 		return
 	}
 	gap := leader.Report.Received - load.Received
-	losing := last.holds(now-Patience, load.Lead) && gap > last.gap
+	losing := last.holds(now.Add(-Patience), load.Lead) && gap > last.gap
 	for _, name := range successors() {
 		n := r.peer(name)
 		if n == nil || !n.Voter || n.Silent || !n.way.IsDirect() {
 			continue
 		}
-		r.gauge.comparison = comparison{rival: n, lead: load.Lead, until: now + comparisonMemory, gap: gap, losing: losing}
+		r.gauge.comparison = comparison{rival: n, lead: load.Lead, until: now.Add(comparisonMemory), gap: gap, losing: losing}
 		r.probeRival(now, load)
 		return
 	}
@@ -75,7 +76,7 @@ func (r *Router) Compare(now time.Duration, leader *Node, load Load, successors 
 
 // probeRival sends as much as the leader's link carries in a quarter of a second, so that a link
 // which is just as narrow is not taken up for long.
-func (r *Router) probeRival(now time.Duration, load Load) {
+func (r *Router) probeRival(now awake.Time, load Load) {
 	c := &r.gauge.comparison
 	c.tries++
 	r.sendPadding(now, c.rival, min(int(load.rateToBeat()/4), maxComparisonBytes))
@@ -83,13 +84,13 @@ func (r *Router) probeRival(now time.Duration, load Load) {
 
 func (l Load) rateToBeat() float64 { return max(l.Arriving, l.BestRate, minRate) }
 
-func (r *Router) onComparison(now time.Duration, from *Node, m *wire.Sounding, load Load) {
+func (r *Router) onComparison(now awake.Time, from *Node, m *wire.Sounding, load Load) {
 	c := &r.gauge.comparison
-	if !c.holds(now, load.Lead) || from != c.rival || m.Sent < c.until-comparisonMemory {
+	if !c.holds(now, load.Lead) || from != c.rival || m.Sent < c.until.Add(-comparisonMemory) {
 		return
 	}
 	// All of the delay may have come on the way back, if the narrow part is this node's own.
-	took := now - m.Sent - r.roundTripTo(from)
+	took := now.Sub(m.Sent) - r.roundTripTo(from)
 	// The narrow part may be each node's own uplink. The padding has that to itself, but a leader shares it among all voters.
 	copies := float64(load.Voters - 1)
 	c.wider = float64(len(m.Ballast)) > copies*clearlyWider*load.rateToBeat()*took.Seconds()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A link can be of no use without being silent: reports are small, and pass where the log
@@ -32,7 +33,7 @@ var padding = make([]byte, MinCarried)
 // since a proxy or a deep queue can take bytes from the sender without delivering them.
 type Flow struct {
 	node    *Node
-	since   time.Duration
+	since   awake.Time
 	awaited uint64 // the last item that was waiting then
 	carried int    // bytes, since then
 }
@@ -42,11 +43,11 @@ func (f *Flow) Carry(bytes int) { f.carried += bytes }
 
 // StuckFor returns for how long the flow has made too little progress, given the last item that
 // has come and the last that is wanted. With no node, there is no link to blame.
-func (f *Flow) StuckFor(now time.Duration, n *Node, has, wants uint64) time.Duration {
+func (f *Flow) StuckFor(now awake.Time, n *Node, has, wants uint64) time.Duration {
 	if n == nil || n != f.node || has >= f.awaited || f.carried >= MinCarried {
 		*f = Flow{node: n, since: now, awaited: wants}
 	}
-	return now - f.since
+	return now.Sub(f.since)
 }
 
 // IsDegraded reports whether this node has given up its link with n.
@@ -56,12 +57,12 @@ func (n *Node) IsDegraded() bool { return n.degraded }
 // narrow part is this node's own, or the whole network's.
 //
 // With needsProof the link must fail the same test too. That is for a peer that may itself be waiting for a third.
-func (r *Router) Blame(now time.Duration, suspect *Node, needsProof bool) {
+func (r *Router) Blame(now awake.Time, suspect *Node, needsProof bool) {
 	other := r.yardstick(now, suspect)
 	if other == nil || suspect.degraded {
 		return
 	}
-	if now > other.probe.passedAt+probeInterval {
+	if now > other.probe.passedAt.Add(probeInterval) {
 		r.test(now, other)
 		return
 	}
@@ -73,14 +74,14 @@ func (r *Router) Blame(now time.Duration, suspect *Node, needsProof bool) {
 	for _, n := range r.Peers {
 		if !n.degraded && (n == suspect || n.probe.isOverdue(now)) {
 			n.degraded = true
-			n.probe = probe{next: now + retestAfter}
+			n.probe = probe{next: now.Add(retestAfter)}
 			r.Log.Warn("going round a link that only trickles", "peer", n.Name)
 		}
 	}
 }
 
 // yardstick returns a voter whose direct link can be compared with that of a suspect, or nil.
-func (r *Router) yardstick(now time.Duration, suspect *Node) *Node {
+func (r *Router) yardstick(now awake.Time, suspect *Node) *Node {
 	other := func(n *Node) bool { return n != suspect && n.Voter && n.way.IsDirect() && !n.probe.isOverdue(now) }
 	apart := func(n *Node) bool { return other(n) && !r.sharesWay(n, suspect) }
 	// A voter that the log is not reaching may well fail the test, which would cost Patience.
@@ -101,16 +102,16 @@ func (r *Router) nearest(meets func(*Node) bool) (best *Node) {
 // probe is the testing of one link with padding. To test it with the log would stall
 // every write each time that it failed.
 type probe struct {
-	sentAt, passedAt, next time.Duration
+	sentAt, passedAt, next awake.Time
 }
 
 // isOverdue reports whether the last test is a recent one, and its padding has not come back in time.
-func (p *probe) isOverdue(now time.Duration) bool {
-	return p.passedAt < p.sentAt && now > p.sentAt+Patience && now < p.next
+func (p *probe) isOverdue(now awake.Time) bool {
+	return p.passedAt < p.sentAt && now > p.sentAt.Add(Patience) && now < p.next
 }
 
 // Retest finds out when degraded links have mended.
-func (r *Router) Retest(now time.Duration) {
+func (r *Router) Retest(now awake.Time) {
 	for _, n := range r.Peers {
 		if n.degraded {
 			r.test(now, n)
@@ -119,20 +120,20 @@ func (r *Router) Retest(now time.Duration) {
 }
 
 // test probes the direct way to a peer, unless that was done lately.
-func (r *Router) test(now time.Duration, n *Node) {
+func (r *Router) test(now awake.Time, n *Node) {
 	if now >= n.probe.next {
 		n.probe.sentAt = now
-		n.probe.next = now + probeInterval
+		n.probe.next = now.Add(probeInterval)
 		r.sendPadding(now, n, len(padding))
 	}
 }
 
-func (r *Router) sendPadding(now time.Duration, to *Node, bytes int) {
+func (r *Router) sendPadding(now awake.Time, to *Node, bytes int) {
 	r.Send(to.Name, Detour{}, &wire.Sounding{Sent: now, Ballast: padding[:bytes]})
 }
 
 // OnProbe returns a peer's padding, or judges the return of this node's own.
-func (r *Router) OnProbe(now time.Duration, from *Node, m *wire.Sounding, load Load) {
+func (r *Router) OnProbe(now awake.Time, from *Node, m *wire.Sounding, load Load) {
 	if !m.Returned {
 		r.Send(from.Name, Detour{}, &wire.Sounding{Sent: m.Sent, Ballast: m.Ballast, Returned: true})
 		return
@@ -145,9 +146,9 @@ func (r *Router) OnProbe(now time.Duration, from *Node, m *wire.Sounding, load L
 		r.onComparison(now, from, m, load)
 		return
 	}
-	p, took := &from.probe, now-m.Sent
+	p, took := &from.probe, now.Sub(m.Sent)
 	if from.degraded && m.Sent >= p.sentAt {
-		p.next = now + retestAfter
+		p.next = now.Add(retestAfter)
 	}
 	switch {
 	case took < r.probeLimit(from, load):

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // life is when a peer was last seen to be running.
@@ -12,39 +13,39 @@ import (
 // wait behind nothing, so only their lane counts. Over TCP any one lane may stop for a lost packet, so all count.
 // But if the last report overtook the log by 300 ms, what follows in the log is taken to be 300 ms old.
 type life struct {
-	seenAt time.Duration
+	seenAt awake.Time
 
 	fed wire.Slot // the end of the last piece of the log that it sent
 
 	// These are of its last report.
-	reportedAt time.Duration
+	reportedAt awake.Time
 	ordered    wire.Slot     // zero unless it was leading
 	queue      time.Duration // by how much that report has overtaken the log
 }
 
 // LastSignOfLife returns when n was last seen to be running.
-func (n *Node) LastSignOfLife() time.Duration { return n.life.seenAt }
+func (n *Node) LastSignOfLife() awake.Time { return n.life.seenAt }
 
-func (l *life) hear(now time.Duration, body wire.Body, hasDatagrams bool) {
+func (l *life) hear(now awake.Time, body wire.Body, hasDatagrams bool) {
 	switch b := body.(type) {
 	case *wire.Report:
 		l.noteReport(now, b)
 	case *wire.Append:
 		if l.fed < l.ordered {
-			l.queue = now - l.reportedAt
+			l.queue = now.Sub(l.reportedAt)
 		}
 		l.fed = b.After + wire.Slot(len(b.Entries))
 	}
 	switch lane := body.Lane(); {
 	case lane != wire.ControlLane && hasDatagrams:
 	case lane == wire.LogLane:
-		l.seenAt = max(l.seenAt, now-l.queue)
+		l.seenAt = max(l.seenAt, now.Add(-l.queue))
 	default:
 		l.seenAt = now
 	}
 }
 
-func (l *life) noteReport(now time.Duration, report *wire.Report) {
+func (l *life) noteReport(now awake.Time, report *wire.Report) {
 	l.reportedAt = now
 	l.queue = 0
 	l.ordered = 0

@@ -1,6 +1,10 @@
 package route
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
+)
 
 const (
 	// The log's lane waits so many times as long as its peer is late, before it takes a detour.
@@ -16,8 +20,8 @@ const (
 // logWay is the way of the log's lane to one peer.
 type logWay struct {
 	way     Detour
-	movesAt time.Duration // when it will follow the other lanes; zero unless it is waiting to
-	movedAt time.Duration // when it last did
+	movesAt awake.Time // when it will follow the other lanes; zero unless it is waiting to
+	movedAt awake.Time // when it last did
 }
 
 // A Backlog is the log, or the writes, that a peer has been sent and has not yet answered.
@@ -38,7 +42,7 @@ func (b Backlog) lateness() time.Duration {
 }
 
 // LogMovedAt returns when the log's lane to n last changed its way.
-func (n *Node) LogMovedAt() time.Duration { return n.log.movedAt }
+func (n *Node) LogMovedAt() awake.Time { return n.log.movedAt }
 
 // MoveLog has the log's lane follow the other lanes to their way, and reports whether it has just done so.
 // What was on the old way may then be lost, and the caller must send all of that again.
@@ -47,14 +51,14 @@ func (n *Node) LogMovedAt() time.Duration { return n.log.movedAt }
 // So nothing is sent round to a peer that is silent, which has most likely stopped. And the more
 // there is to send, the longer the need for a detour must last: a link that is full of a backlog
 // falls silent now and then, though it works. A way that is known to be degraded is left at once.
-func (r *Router) MoveLog(now time.Duration, to *Node, backlog func() Backlog) (moved bool) {
+func (r *Router) MoveLog(now awake.Time, to *Node, backlog func() Backlog) (moved bool) {
 	l := &to.log
 	if l.way == to.way || to.Silent {
 		l.movesAt = 0
 		return false
 	}
 	if l.movesAt == 0 {
-		l.movesAt = now + detourCaution*backlog().lateness()
+		l.movesAt = now.Add(detourCaution * backlog().lateness())
 	}
 	hop := r.peer(l.way.Via)
 	isBadWay := to.isKnownBad() || (hop != nil && hop.degraded)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -82,19 +83,19 @@ type Path struct {
 // The sender knows its own queue best. But behind a proxy or a deep buffer it sees its bytes taken, and
 // a sick leader is no judge of its own case. So the receiver judges, by what comes and how late.
 type gauge struct {
-	busyUntil   time.Duration
-	fullUntil   time.Duration
+	busyUntil   awake.Time
+	fullUntil   awake.Time
 	fullFor     time.Duration // for how long it has been seen to be full, since it last was not
-	drainsUntil time.Duration // see noteStandingQueue
+	drainsUntil awake.Time    // see noteStandingQueue
 
 	slowStart      time.Duration // see NoteNewLeader
-	slowStartUntil time.Duration
+	slowStartUntil awake.Time
 
 	comparison comparison
 }
 
 // Path returns that of the link from the leader.
-func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
+func (r *Router) Path(now awake.Time, leader *Node, load Load) Path {
 	g := &r.gauge
 	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), g.standingQueue(now, load), largeWriteDelay(leader, load))}
 	path.Queue = max(path.Queue, r.RepairDelay(leader), cutDelay(load))
@@ -138,10 +139,10 @@ func cutDelay(load Load) time.Duration {
 
 // Observe is told how late the leader's echoes are. It reports whether the link is now seen to be full: the log
 // is queued ahead of them, although it comes at about its best rate or because it holds a burst.
-func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Load) (isFull bool) {
+func (r *Router) Observe(now awake.Time, elapsed, late time.Duration, leader *Node, load Load) (isFull bool) {
 	g := &r.gauge
 	if load.IsBusy() {
-		g.busyUntil = now + busyMemory
+		g.busyUntil = now.Add(busyMemory)
 	}
 	if !g.isFull(now, load) {
 		g.fullFor = 0
@@ -156,21 +157,21 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 	case !load.IsBusy() || !load.KeepsPace:
 		return false
 	}
-	g.fullUntil = now + fullMemory
+	g.fullUntil = now.Add(fullMemory)
 	g.fullFor += elapsed
 	return true
 }
 
 // noteStandingQueue follows the short queue that a burst leaves on a link with little room. That
 // takes seconds to drain, and would add up to a suspicion of a leader that is often a little late.
-func (g *gauge) noteStandingQueue(now time.Duration, leader *Node, load Load) {
+func (g *gauge) noteStandingQueue(now awake.Time, leader *Node, load Load) {
 	if leader.is(wire.Burst) || g.isFull(now, load) {
-		g.drainsUntil = now + longestDrain
+		g.drainsUntil = now.Add(longestDrain)
 	}
 }
 
 // standingQueue returns how late that may make the log.
-func (g *gauge) standingQueue(now time.Duration, load Load) time.Duration {
+func (g *gauge) standingQueue(now awake.Time, load Load) time.Duration {
 	if now < g.drainsUntil && load.IsBusy() && !g.comparison.foundWider(now, load.Lead) {
 		return minQueue
 	}
@@ -178,10 +179,10 @@ func (g *gauge) standingQueue(now time.Duration, load Load) time.Duration {
 }
 
 // WasBusy reports whether the link from the leader has lately carried too much to be a degraded one.
-func (r *Router) WasBusy(now time.Duration) bool { return now < r.gauge.busyUntil }
+func (r *Router) WasBusy(now awake.Time) bool { return now < r.gauge.busyUntil }
 
 // isFull reports whether the link is full, and no better one is known.
-func (g *gauge) isFull(now time.Duration, load Load) bool {
+func (g *gauge) isFull(now awake.Time, load Load) bool {
 	return now < g.fullUntil && !g.comparison.foundWider(now, load.Lead)
 }
 
@@ -189,7 +190,7 @@ func (g *gauge) isFull(now time.Duration, load Load) bool {
 //
 // A new ballot would not mend that, and would add another copy of the unchosen writes to the queues.
 // Each ballot begins by sending such a copy, so the queue may be longer in its first seconds.
-func (g *gauge) backlogDelay(now time.Duration, load Load) time.Duration {
+func (g *gauge) backlogDelay(now awake.Time, load Load) time.Duration {
 	switch {
 	case !g.isFull(now, load):
 		return 0
@@ -201,14 +202,14 @@ func (g *gauge) backlogDelay(now time.Duration, load Load) time.Duration {
 
 // NoteNewLeader gives a new leader time for its backlog, in case its connections were not
 // ready. The next would have to start from nothing too, so one takeover would lead to another.
-func (r *Router) NoteNewLeader(now time.Duration, load Load) {
+func (r *Router) NoteNewLeader(now awake.Time, load Load) {
 	g, backlog := &r.gauge, uint(load.Rate/2)
 	g.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * load.Farthest
-	g.slowStartUntil = now + 2*g.slowStart
+	g.slowStartUntil = now.Add(2 * g.slowStart)
 }
 
 // SlowStart returns for how long connections that have just come into use may hold up the log.
-func (r *Router) SlowStart(now time.Duration) time.Duration {
+func (r *Router) SlowStart(now awake.Time) time.Duration {
 	if now < r.gauge.slowStartUntil {
 		return r.gauge.slowStart
 	}

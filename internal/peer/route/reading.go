@@ -2,6 +2,8 @@ package route
 
 import (
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A Reading is what a transport knows of the log's lane on its direct link with one peer.
@@ -25,23 +27,23 @@ const largeMessageWake = 500 * time.Millisecond
 
 // arrival is how much has come of the next message on the log's lane from one peer.
 type arrival struct {
-	since   time.Duration // when the last whole one came
+	since   awake.Time // when the last whole one came
 	bytes   uint64
 	isFresh bool // the next reading still counts the end of that one
 
-	wakeEnds time.Duration // that of the last large one
+	wakeEnds awake.Time // that of the last large one
 }
 
 // noteWholeMessage starts on the next.
-func (a *arrival) noteWholeMessage(now time.Duration) {
+func (a *arrival) noteWholeMessage(now awake.Time) {
 	if a.isLarge(now) {
-		a.wakeEnds = now + largeMessageWake
+		a.wakeEnds = now.Add(largeMessageWake)
 	}
 	*a = arrival{since: now, isFresh: true, wakeEnds: a.wakeEnds}
 }
 
-func (a *arrival) isLarge(now time.Duration) bool {
-	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now-a.since).Seconds()
+func (a *arrival) isLarge(now awake.Time) bool {
+	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now.Sub(a.since)).Seconds()
 }
 
 // Read takes the transport's latest reading of the link with n.
@@ -60,6 +62,6 @@ func (n *Node) stopsForLosses() bool { return n.reading.Loses && !n.reading.Data
 
 // IsSendingLargeMessage reports whether one is coming from n at a usable rate, or has only just come.
 // The protocol sees no progress until all of it has come, so the link only seems to be stuck.
-func (n *Node) IsSendingLargeMessage(now time.Duration) bool {
+func (n *Node) IsSendingLargeMessage(now awake.Time) bool {
 	return n.arrival.isLarge(now) || now < n.arrival.wakeEnds
 }

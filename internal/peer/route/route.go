@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -57,10 +58,10 @@ type Node struct {
 	detoursTested int
 
 	life              life
-	heardDirectly     time.Duration
-	cameDirectly      time.Duration // when any message last did, however old
-	comesOnlyRound    bool          // its last message took a detour, and none has come directly of late
-	oldSeq, recentSeq uint64        // the number of its latest report at each of the last two calls of AgeReports
+	heardDirectly     awake.Time
+	cameDirectly      awake.Time // when any message last did, however old
+	comesOnlyRound    bool       // its last message took a detour, and none has come directly of late
+	oldSeq, recentSeq uint64     // the number of its latest report at each of the last two calls of AgeReports
 
 	reading Reading
 	arrival arrival
@@ -81,24 +82,24 @@ func (n *Node) Way(lane wire.Lane) Detour {
 func (n *Node) IsDirect() bool { return n.way.IsDirect() }
 
 // IsHeardDirectly reports whether the direct way has been of use since a time.
-func (n *Node) IsHeardDirectly(since time.Duration) bool {
+func (n *Node) IsHeardDirectly(since awake.Time) bool {
 	return n.heardDirectly >= since && !n.degraded
 }
 
 // Hear notes the way by which a message has come from n. A peer is silent once it has not spoken for the given time.
-func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
+func (n *Node) Hear(now awake.Time, m *wire.Message, silence time.Duration) {
 	if _, ok := m.Body.(*wire.Submit); ok {
 		n.submitsBy = Back(m)
 	}
 	if m.Via == "" {
 		n.cameDirectly = now
 	}
-	n.comesOnlyRound = now > n.cameDirectly+silence
+	n.comesOnlyRound = now > n.cameDirectly.Add(silence)
 	n.life.hear(now, m.Body, n.reading.Datagrams)
 	if m.Via == "" && m.Body.Lane() == wire.LogLane {
 		n.arrival.noteWholeMessage(now)
 	}
-	if m.Via == "" && n.showsDirectWay(m, now-silence) {
+	if m.Via == "" && n.showsDirectWay(m, now.Add(-silence)) {
 		n.heardDirectly = now
 	}
 }
@@ -114,7 +115,7 @@ func Back(m *wire.Message) Detour {
 // showsDirectWay reports whether a message that came directly shows that the direct way works.
 // A way that is seconds late falls silent, and then brings messages that a detour has long overtaken.
 // Only a report tells its age, so nothing else ends a silence while a detour is in use.
-func (n *Node) showsDirectWay(m *wire.Message, since time.Duration) bool {
+func (n *Node) showsDirectWay(m *wire.Message, since awake.Time) bool {
 	if report, ok := m.Body.(*wire.Report); ok {
 		return report.Seq >= n.oldSeq
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Other guards hide each of these rules from the simulator's scenarios.
@@ -61,9 +62,9 @@ func TestALeaderAnswersAComplaintByTheWayThatItCame(t *testing.T) {
 func TestOverDatagramsTheLogIsNoSignOfLife(t *testing.T) {
 	for hasDatagrams, want := range map[bool]time.Duration{true: time.Second, false: 2 * time.Second} {
 		var l life
-		l.hear(time.Second, &wire.Report{}, hasDatagrams)
-		l.hear(2*time.Second, &wire.Append{}, hasDatagrams)
-		if l.seenAt != want {
+		l.hear(awake.Time(time.Second), &wire.Report{}, hasDatagrams)
+		l.hear(awake.Time(2*time.Second), &wire.Append{}, hasDatagrams)
+		if l.seenAt != awake.Time(want) {
 			t.Errorf("with datagrams %v, the peer was last seen at %v", hasDatagrams, l.seenAt)
 		}
 	}

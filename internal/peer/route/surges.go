@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -26,22 +27,22 @@ type Surges struct {
 	large, burst surge
 
 	excess  float64 // bytes
-	notedAt time.Duration
+	notedAt awake.Time
 }
 
 // A surge lasts until its slots are chosen.
 type surge struct {
 	last  wire.Slot
-	since time.Duration // from when one of them has always been unchosen
+	since awake.Time // from when one of them has always been unchosen
 }
 
 // Note is told of each entry that the leader orders, and of the log's late rate in bytes a second.
-func (s *Surges) Note(now time.Duration, e *wire.Entry, chosen wire.Slot, rate float64) {
+func (s *Surges) Note(now awake.Time, e *wire.Entry, chosen wire.Slot, rate float64) {
 	if e.Size() >= LargeWrite {
 		s.large.extend(now, e.Slot, chosen)
 		return
 	}
-	usual := max(clearBurst*rate, minRate) * (now - s.notedAt).Seconds()
+	usual := max(clearBurst*rate, minRate) * (now.Sub(s.notedAt)).Seconds()
 	limit := max(minBurst, rate*minQueue.Seconds())
 	s.excess = min(max(s.excess-usual, 0), limit) + float64(e.Size())
 	s.notedAt = now
@@ -51,7 +52,7 @@ func (s *Surges) Note(now time.Duration, e *wire.Entry, chosen wire.Slot, rate f
 }
 
 // Flags returns what the leader's reports should say.
-func (s *Surges) Flags(now time.Duration, chosen wire.Slot) (flags wire.Flags) {
+func (s *Surges) Flags(now awake.Time, chosen wire.Slot) (flags wire.Flags) {
 	if s.large.lasts(now, chosen) {
 		flags |= wire.LargeWrite
 	}
@@ -61,13 +62,13 @@ func (s *Surges) Flags(now time.Duration, chosen wire.Slot) (flags wire.Flags) {
 	return flags
 }
 
-func (s *surge) extend(now time.Duration, slot, chosen wire.Slot) {
+func (s *surge) extend(now awake.Time, slot, chosen wire.Slot) {
 	if s.last <= chosen {
 		s.since = now
 	}
 	s.last = slot
 }
 
-func (s *surge) lasts(now time.Duration, chosen wire.Slot) bool {
-	return s.last > chosen && now < s.since+maxSurge
+func (s *surge) lasts(now awake.Time, chosen wire.Slot) bool {
+	return s.last > chosen && now < s.since.Add(maxSurge)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A User has an account here.
@@ -72,7 +73,7 @@ type Accounts struct {
 	window   int
 	accounts []*Account // in order of first use
 	byUser   map[User]*Account
-	agedAt   time.Duration
+	agedAt   awake.Time
 }
 
 // An Account is one user's. Keep it only while it has a command open.
@@ -87,7 +88,7 @@ type Account struct {
 	// It is at least one, or else zero because none has run yet.
 	slowness float64
 
-	nextLong time.Duration // see Space
+	nextLong awake.Time // see Space
 
 	debt   int
 	recent float64 // all work, fading over loadMemory
@@ -147,7 +148,7 @@ func (s *Accounts) Space(user User, excess int) {
 		return
 	}
 	a := s.of(user)
-	a.nextLong = max(a.nextLong, s.agedAt+time.Duration(excess)*gapPerWork)
+	a.nextLong = max(a.nextLong, s.agedAt.Add(time.Duration(excess)*gapPerWork))
 }
 
 // Gap returns how much longer a command with so much excess must wait for that. Estimates may be far
@@ -156,7 +157,7 @@ func (s *Accounts) Gap(a *Account, excess int) time.Duration {
 	if excess < spacedWork || a.reserved < spacedWork {
 		return 0
 	}
-	return a.nextLong - s.agedAt
+	return a.nextLong.Sub(s.agedAt)
 }
 
 // Reserve notes that an open command is now in flight, and returns how many of the user's are.
@@ -201,8 +202,8 @@ func (s *Accounts) RunsWideQuickly(user User) bool {
 }
 
 // Age repays debts, and forgets idle users.
-func (s *Accounts) Age(now time.Duration) {
-	elapsed := now - s.agedAt
+func (s *Accounts) Age(now awake.Time) {
+	elapsed := now.Sub(s.agedAt)
 	s.agedAt = now
 	s.accounts = slices.DeleteFunc(s.accounts, func(a *Account) bool {
 		a.debt = max(a.debt-int(repayRate*elapsed.Seconds()), 0)

@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const flight = 16 << 20
@@ -20,7 +22,7 @@ func TestWorkDoneElsewhereFillsTheWindowUntilItIsRepaid(t *testing.T) {
 	if s.Fits(a, 1) || !s.Fits(other, 1) {
 		t.Error("the debt holds up the wrong user")
 	}
-	if s.Age(time.Second); !s.Fits(a, 100*flight) {
+	if s.Age(awake.Time(time.Second)); !s.Fits(a, 100*flight) {
 		t.Error("a command larger than the window cannot go alone")
 	}
 	if a.Reserve(100 * flight); s.Fits(a, 1) {
@@ -44,7 +46,7 @@ func TestOnlyAUserWithFarLessLoadIsLight(t *testing.T) {
 	expect("under one heavy user", false, true, true)
 	s.Charge(1, 50<<20, 100)
 	expect("under two", false, false, true)
-	for now := time.Second; now < 2*time.Minute; now += time.Second {
+	for now := awake.Time(time.Second); now < awake.Time(2*time.Minute); now = now.Add(time.Second) {
 		s.Age(now)
 	}
 	if expect("afterwards", false, false, false); len(s.byUser) != 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -131,16 +132,16 @@ func TestAnOutvotedGrantorGivesWay(t *testing.T) {
 
 func TestTimelineLag(t *testing.T) {
 	var line Timeline
-	line.Note(100*ms, 10)
-	line.Note(200*ms, 20)
-	line.Note(300*ms, 20)
+	line.Note(awake.Time(100*ms), 10)
+	line.Note(awake.Time(200*ms), 20)
+	line.Note(awake.Time(300*ms), 20)
 	for slot, want := range map[wire.Slot]time.Duration{9: 400 * ms, 10: 300 * ms, 19: 300 * ms, 20: 0, 21: 0} {
-		if got := line.Lag(500*ms, slot); got != want {
+		if got := line.Lag(awake.Time(500*ms), slot); got != want {
 			t.Errorf("a peer at slot %d lags by %v, want %v", slot, got, want)
 		}
 	}
-	line.Note(600*ms, 15) // a new ballot
-	if behind, level := line.Lag(700*ms, 9), line.Lag(700*ms, 15); behind != 100*ms || level != 0 {
+	line.Note(awake.Time(600*ms), 15) // a new ballot
+	if behind, level := line.Lag(awake.Time(700*ms), 9), line.Lag(awake.Time(700*ms), 15); behind != 100*ms || level != 0 {
 		t.Errorf("after falling back, lags are %v and %v, want 100ms and 0", behind, level)
 	}
 }
@@ -148,9 +149,9 @@ func TestTimelineLag(t *testing.T) {
 func TestTimelineIsBoundedYetShowsALongLag(t *testing.T) {
 	var line Timeline
 	for slot := range wire.Slot(time.Minute / step) {
-		line.Note(time.Duration(slot)*step, slot)
+		line.Note(awake.Time(time.Duration(slot)*step), slot)
 	}
-	if kept, lag := len(line.points), line.Lag(time.Minute, 0); kept > 300 || lag < 2*time.Second {
+	if kept, lag := len(line.points), line.Lag(awake.Time(time.Minute), 0); kept > 300 || lag < 2*time.Second {
 		t.Errorf("it keeps %d points and shows a lag of %v", kept, lag)
 	}
 }

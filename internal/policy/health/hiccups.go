@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
+)
 
 // A hiccup is remembered for once or twice this time.
 const hiccupMemory = 10 * time.Second
@@ -11,27 +15,27 @@ const hiccupMemory = 10 * time.Second
 // that takes depends on the machines, so it is measured. A leader that has been silent
 // for no longer than its peers often are has probably not failed.
 type Hiccups struct {
-	since          time.Duration // when the present span began
+	since          awake.Time    // when the present span began
 	present, prior time.Duration // the longest of each span
 }
 
 // Note records a silence that ended now.
-func (h *Hiccups) Note(now, length time.Duration) {
+func (h *Hiccups) Note(now awake.Time, length time.Duration) {
 	h.age(now)
 	h.present = max(h.present, length)
 }
 
 // Longest returns the longest recent silence.
-func (h *Hiccups) Longest(now time.Duration) time.Duration {
+func (h *Hiccups) Longest(now awake.Time) time.Duration {
 	h.age(now)
 	return max(h.present, h.prior)
 }
 
-func (h *Hiccups) age(now time.Duration) {
+func (h *Hiccups) age(now awake.Time) {
 	switch {
-	case now >= h.since+2*hiccupMemory:
+	case now >= h.since.Add(2*hiccupMemory):
 		*h = Hiccups{since: now}
-	case now >= h.since+hiccupMemory:
-		*h = Hiccups{since: h.since + hiccupMemory, prior: h.present}
+	case now >= h.since.Add(hiccupMemory):
+		*h = Hiccups{since: h.since.Add(hiccupMemory), prior: h.present}
 	}
 }

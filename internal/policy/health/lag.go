@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
+)
 
 const (
 	// An applier lags once a slot has waited for it this long, and for lagMemory afterwards.
@@ -20,18 +24,18 @@ const (
 // would bar it. Its reads would wait for writes that the others applied long ago. So it steps aside until it has
 // caught up. If most appliers lag, the log itself is slow to run, and no other node would answer sooner.
 type Lag struct {
-	until, sharedUntil time.Duration
+	until, sharedUntil awake.Time
 	isOutrun           bool
 }
 
 // Review is told how long the oldest released slot has waited, whether very many
 // commands wait, and whether a majority of voters say that they lag.
-func (l *Lag) Review(now, lag time.Duration, isBacklogged, isShared bool) {
+func (l *Lag) Review(now awake.Time, lag time.Duration, isBacklogged, isShared bool) {
 	if lag > noticeableLag || isBacklogged {
-		l.until = now + lagMemory
+		l.until = now.Add(lagMemory)
 	}
 	if isShared {
-		l.sharedUntil = now + sharedLagMemory
+		l.sharedUntil = now.Add(sharedLagMemory)
 	}
 	switch {
 	case !l.Lags(now):
@@ -42,7 +46,7 @@ func (l *Lag) Review(now, lag time.Duration, isBacklogged, isShared bool) {
 }
 
 // Lags reports whether the applier has lately been behind.
-func (l *Lag) Lags(now time.Duration) bool { return now < l.until }
+func (l *Lag) Lags(now awake.Time) bool { return now < l.until }
 
 // IsOutrun reports whether the node should hand back its lease and its turn as leader.
 func (l *Lag) IsOutrun() bool { return l.isOutrun }

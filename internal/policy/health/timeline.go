@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Timeline remembers when this node received each of the last few seconds'
@@ -14,13 +15,13 @@ type Timeline struct {
 }
 
 type point struct {
-	at   time.Duration
+	at   awake.Time
 	slot wire.Slot
 }
 
 // Note records that everything through slot has been received by now. A lower
 // slot than before starts the timeline afresh.
-func (t *Timeline) Note(now time.Duration, slot wire.Slot) {
+func (t *Timeline) Note(now awake.Time, slot wire.Slot) {
 	const memory = 2 * time.Second
 	if n := len(t.points); n > 0 && slot == t.points[n-1].slot {
 		return
@@ -28,16 +29,16 @@ func (t *Timeline) Note(now time.Duration, slot wire.Slot) {
 		t.points = nil
 	}
 	t.points = append(t.points, point{now, slot})
-	for len(t.points) > 1 && t.points[1].at < now-memory {
+	for len(t.points) > 1 && t.points[1].at < now.Add(-memory) {
 		t.points = t.points[1:]
 	}
 }
 
 // Lag returns how long ago this node received the slot after the given one.
-func (t *Timeline) Lag(now time.Duration, slot wire.Slot) time.Duration {
+func (t *Timeline) Lag(now awake.Time, slot wire.Slot) time.Duration {
 	i := sort.Search(len(t.points), func(i int) bool { return t.points[i].slot > slot })
 	if i == len(t.points) {
 		return 0
 	}
-	return now - t.points[i].at
+	return now.Sub(t.points[i].at)
 }

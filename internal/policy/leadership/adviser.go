@@ -15,6 +15,7 @@ import (
 
 	"github.com/perchdb/perch/internal/policy/health"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Timing is the pace at which nodes speak.
@@ -48,21 +49,21 @@ type Adviser struct {
 	misses       bool // see noteSilence
 	isLost       bool
 	slowness     health.Lateness
-	progressAt   time.Duration // when the latest probe to come back was sent
+	progressAt   awake.Time // when the latest probe to come back was sent
 	echoed       bool
 	chosenBefore wire.Slot
-	servingAt    time.Duration // when it last served a majority: see lacksMajority
-	contentAt    time.Duration // when no voter last suspected it
-	waitUntil    time.Duration // zero until this voter has waited: see AwaitsFresherNews
+	servingAt    awake.Time // when it last served a majority: see lacksMajority
+	contentAt    awake.Time // when no voter last suspected it
+	waitUntil    awake.Time // zero until this voter has waited: see AwaitsFresherNews
 
 	// These start afresh with each ballot.
-	ballotAt  time.Duration
-	calmSince time.Duration
+	ballotAt  awake.Time
+	calmSince awake.Time
 	transit   transit
 
-	hasty    int           // how many times patience is doubled
-	quorumAt time.Duration // when a majority of joined voters was last heard
-	cutAt    time.Duration // the end of the last cut that excuses the leader: see noteCut
+	hasty    int        // how many times patience is doubled
+	quorumAt awake.Time // when a majority of joined voters was last heard
+	cutAt    awake.Time // the end of the last cut that excuses the leader: see noteCut
 
 	succession
 }
@@ -98,7 +99,7 @@ func (a *Adviser) NoteLeader(v *View) {
 	a.misses = false
 	a.isLost = false
 	a.slowness = 0
-	a.progressAt = v.Now + v.Farthest // time for phase 1
+	a.progressAt = v.Now.Add(v.Farthest) // time for phase 1
 	a.echoed = false
 	a.chosenBefore = v.Chosen
 	a.servingAt = v.Now
@@ -108,7 +109,7 @@ func (a *Adviser) NoteLeader(v *View) {
 }
 
 // NoteEcho is told that the leader has returned the probe that was sent at a time.
-func (a *Adviser) NoteEcho(probeAt time.Duration) {
+func (a *Adviser) NoteEcho(probeAt awake.Time) {
 	a.progressAt = max(a.progressAt, probeAt)
 	a.echoed = true
 }
@@ -123,16 +124,16 @@ func (a *Adviser) Misses() bool { return a.misses }
 func (a *Adviser) FindsLeaderSlow() bool { return a.slowness.Over(2 * a.Slack) }
 
 // ProgressAt returns when the latest probe to come back was sent.
-func (a *Adviser) ProgressAt() time.Duration { return a.progressAt }
+func (a *Adviser) ProgressAt() awake.Time { return a.progressAt }
 
 // BallotAt returns when the ballot began.
-func (a *Adviser) BallotAt() time.Duration { return a.ballotAt }
+func (a *Adviser) BallotAt() awake.Time { return a.ballotAt }
 
 // IsSettled reports whether the ballot is past its first seconds.
-func (a *Adviser) IsSettled(now time.Duration) bool { return now > a.ballotAt+settledBallot }
+func (a *Adviser) IsSettled(now awake.Time) bool { return now > a.ballotAt.Add(settledBallot) }
 
 // QuorumAt returns when a majority of joined voters was last heard.
-func (a *Adviser) QuorumAt() time.Duration { return a.quorumAt }
+func (a *Adviser) QuorumAt() awake.Time { return a.quorumAt }
 
 // ChosenBefore returns the last slot that was known to be chosen when the leader was named.
 func (a *Adviser) ChosenBefore() wire.Slot { return a.chosenBefore }

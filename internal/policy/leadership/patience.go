@@ -65,7 +65,7 @@ func (a *Adviser) wasHasty(v *View) bool {
 	if stopped && a.leaderHasWorked(v) {
 		return false
 	}
-	return a.progressAt < a.ballotAt+settledBallot
+	return a.progressAt < a.ballotAt.Add(settledBallot)
 }
 
 // calmDown halves the patience once half would have done for a while.
@@ -73,7 +73,7 @@ func (a *Adviser) calmDown(v *View, overdue time.Duration) {
 	// A leader's own probes cross no link, so it goes by how long slots wait to be chosen.
 	if overdue > a.patience(v)/2 || v.ChoiceWait > calmSpell {
 		a.calmSince = v.Now
-	} else if a.hasty > 0 && a.progressAt > a.calmSince+calmSpell {
+	} else if a.hasty > 0 && a.progressAt > a.calmSince.Add(calmSpell) {
 		a.hasty--
 		a.calmSince = v.Now
 		a.slowness /= 2 // Its limit has just halved, which must not turn a wait that is over into a suspicion.

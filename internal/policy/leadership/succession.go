@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -30,7 +31,10 @@ type succession struct {
 }
 
 // backOff is the time for which a voter is not asked to lead again.
-type backOff struct{ until, length time.Duration }
+type backOff struct {
+	until  awake.Time
+	length time.Duration
+}
 
 // Backups returns the last ranking that a leader has sent.
 func (s *succession) Backups() []wire.NodeID { return s.backups }
@@ -45,16 +49,16 @@ func (s *succession) TakeRanking(backups []wire.NodeID) {
 func (s *succession) NoteNomination(lead wire.Lead) { s.nominated = lead }
 
 // HasFailedLately reports whether a voter had to be replaced too recently to be handed a turn.
-func (s *succession) HasFailedLately(now time.Duration, node wire.NodeID) bool {
+func (s *succession) HasFailedLately(now awake.Time, node wire.NodeID) bool {
 	return now <= s.backOffs[node].until
 }
 
-func (s *succession) noteFailure(now time.Duration, leader wire.NodeID) {
+func (s *succession) noteFailure(now awake.Time, leader wire.NodeID) {
 	length := minBackOff
-	if last := s.backOffs[leader]; now <= last.until+2*minBackOff {
+	if last := s.backOffs[leader]; now <= last.until.Add(2*minBackOff) {
 		length = min(max(2*last.length, minBackOff), maxBackOff)
 	}
-	s.backOffs[leader] = backOff{until: now + length, length: length}
+	s.backOffs[leader] = backOff{until: now.Add(length), length: length}
 	s.failed = slices.DeleteFunc(s.failed, func(node wire.NodeID) bool { return node == leader })
 	s.failed = append(s.failed, leader)
 }
@@ -100,7 +104,7 @@ func (a *Adviser) RankBackups(v *View) []wire.NodeID {
 	}
 	backups := slices.Concat(leased, narrow, others)
 	settled := a.hasty == 0 && a.IsSettled(v.Now)
-	freeAt := func(node wire.NodeID) time.Duration {
+	freeAt := func(node wire.NodeID) awake.Time {
 		b := a.backOffs[node]
 		if settled && b.length <= 2*minBackOff {
 			return v.Now
@@ -206,8 +210,8 @@ func (a *Adviser) AwaitsFresherNews(v *View) bool {
 	if v.generalAge() <= oldNews {
 		return false
 	}
-	if a.waitUntil == 0 || v.Now > a.waitUntil+newsWaitGap {
-		a.waitUntil = v.Now + oldNews
+	if a.waitUntil == 0 || v.Now > a.waitUntil.Add(newsWaitGap) {
+		a.waitUntil = v.Now.Add(oldNews)
 	}
 	return v.Now < a.waitUntil
 }

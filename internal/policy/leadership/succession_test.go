@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Other guards hide each of these rules from the simulator's scenarios.
@@ -31,11 +32,11 @@ func TestTheTurnGoesOnDownTheRanking(t *testing.T) {
 // A ballot can last long behind a queue, and choose nothing.
 func TestABallotIsSettledByItsProgressAndNotItsAge(t *testing.T) {
 	v := viewOf("a", "b", "a", "b", "c")
-	v.Now = time.Hour
+	v.Now = awake.Time(time.Hour)
 	for progress, isHasty := range map[time.Duration]bool{0: true, settledBallot: false} {
 		var a Adviser
-		a.ballotAt = v.Now - 5*settledBallot
-		a.progressAt = a.ballotAt + progress
+		a.ballotAt = v.Now.Add(-5 * settledBallot)
+		a.progressAt = a.ballotAt.Add(progress)
 		if a.wasHasty(v) != isHasty {
 			t.Errorf("with progress for %v, hasty is %v", progress, !isHasty)
 		}

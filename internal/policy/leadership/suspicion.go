@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/policy/health"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -37,7 +38,7 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	}
 	a.noteCut(v)
 	a.noteTail(v)
-	late := v.Now - a.waitingSince(v) - a.ProbeInterval - v.Leader.RoundTrip
+	late := v.Now.Sub(a.waitingSince(v)) - a.ProbeInterval - v.Leader.RoundTrip
 	path := measure(late)
 	if a.leaderIsDeaf(v) {
 		path.Queue = 0
@@ -49,13 +50,13 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	a.noteSilence(v, silence)
 	gone := a.leaderIsGone(v, silence)
 	// A voter that hears no majority waits like this too, since another leader would be no better heard.
-	stranded := !v.isRestart() && v.Now > a.quorumAt+silence
+	stranded := !v.isRestart() && v.Now > a.quorumAt.Add(silence)
 	slow := a.leaderIsSlow(v, overdue, elapsed)
 	outnumbered := a.lacksMajority(v, path)
 
 	suspects := gone || stranded || slow || outnumbered
 	if suspects && !a.suspects {
-		a.log.Info("suspecting the leader", "leader", v.Leader.Node, "unheard", v.Now-v.Leader.Heard,
+		a.log.Info("suspecting the leader", "leader", v.Leader.Node, "unheard", v.Now.Sub(v.Leader.Heard),
 			"stranded", stranded, "overdue", overdue, "patience", a.patience(v))
 	}
 	a.suspects = suspects
@@ -84,10 +85,10 @@ func (a *Adviser) wantsChange(v *View, n *Node) bool {
 }
 
 // waitingSince returns the time from which the leader's lateness counts.
-func (a *Adviser) waitingSince(v *View) time.Duration {
+func (a *Adviser) waitingSince(v *View) awake.Time {
 	// A cut ends half a round trip before anyone is heard. Far voters count from a little before that,
 	// since their takeovers have no time to spare.
-	cutUntil := a.cutAt - v.majorityRoundTrip()*3/4
+	cutUntil := a.cutAt.Add(-v.majorityRoundTrip() * 3 / 4)
 	return max(a.progressAt, cutUntil, a.transit.excusedAt)
 }
 
@@ -105,7 +106,7 @@ func (a *Adviser) leaderIsGone(v *View, silence time.Duration) bool {
 	if v.isSelf(&v.Leader) {
 		return false
 	}
-	return v.Leader.Peer != v.Lead.Leader || v.Now > max(v.Leader.Heard, a.cutAt)+silence
+	return v.Leader.Peer != v.Lead.Leader || v.Now > max(v.Leader.Heard, a.cutAt).Add(silence)
 }
 
 // leaderIsDeaf reports whether the leader says that no majority reaches it, by any way. Its probes are then
@@ -115,7 +116,7 @@ func (a *Adviser) leaderIsDeaf(v *View) bool {
 	if leader == nil || v.isSelf(leader) || v.isRestart() {
 		return false
 	}
-	if v.Now < v.DeafAt+v.Farthest+a.Silence {
+	if v.Now < v.DeafAt.Add(v.Farthest+a.Silence) {
 		return false // Its report may be from a cut that this voter shared.
 	}
 	return !v.hearsMajorityDirectly(leader) && !v.hearsRelay(leader)
@@ -148,11 +149,11 @@ func (a *Adviser) lacksMajority(v *View, path route.Path) bool {
 		return false
 	}
 	lasting := calmSpell
-	if v.Now < a.ballotAt+settledBallot || v.Now > a.contentAt+calmSpell {
+	if v.Now < a.ballotAt.Add(settledBallot) || v.Now > a.contentAt.Add(calmSpell) {
 		lasting /= 2 // Writes have already waited for one takeover, or some voter's for as long.
 	}
 	delay := path.Stall + path.Queue
-	return v.ChoiceWait > v.Farthest+BasePatience+delay || v.Now > a.servingAt+lasting+delay
+	return v.ChoiceWait > v.Farthest+BasePatience+delay || v.Now > a.servingAt.Add(lasting+delay)
 }
 
 // isServed reports whether a voter is content with the leader, and in a position to know.
@@ -164,7 +165,7 @@ func (a *Adviser) isServed(v *View, n *Node) bool {
 		return true
 	case n.is(wire.Suspects):
 		return false
-	case v.Now < v.DeafAt+calmSpell:
+	case v.Now < v.DeafAt.Add(calmSpell):
 		// A deaf voter is slow to suspect, as it cannot tell whose the trouble is. It is its own, unless this node has just been deaf too.
 		return true
 	case v.HearsMajority(n.Node):

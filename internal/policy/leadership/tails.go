@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // When disks decide (R14), a ballot waits for the promise of every voter that is heard. A promise travels in one
@@ -19,20 +20,20 @@ const MinTailRate = 64 << 10
 
 // transit is what this node has sent of a tail under the present ballot.
 type transit struct {
-	until     time.Duration // by when it should have arrived
-	excusedAt time.Duration // the leader's lateness counts from then: see noteTail
+	until     awake.Time // by when it should have arrived
+	excusedAt awake.Time // the leader's lateness counts from then: see noteTail
 }
 
 // AllowFor gives some entries time to arrive, unless they are too short to matter.
 // It returns by when all that it has allowed for under this ballot should have arrived.
-func (a *Adviser) AllowFor(ballot wire.Ballot, from time.Duration, entries []wire.Entry) time.Duration {
+func (a *Adviser) AllowFor(ballot wire.Ballot, from awake.Time, entries []wire.Entry) awake.Time {
 	bytes := 0
 	for i := range entries {
 		bytes += entries[i].Size()
 	}
 	t := &a.transit
 	if bytes >= MinTailRate && ballot.Quorum != wire.Joined {
-		t.until = max(t.until, from+a.doubled(time.Duration(bytes)*time.Second/MinTailRate))
+		t.until = max(t.until, from.Add(a.doubled(time.Duration(bytes)*time.Second/MinTailRate)))
 	}
 	return t.until
 }
@@ -62,7 +63,7 @@ func (a *Adviser) HasTailInTransit(v *View, proposed wire.Slot, lacksPromise fun
 // noteTail keeps probes from counting as late while the leader waits for a tail, and for a round trip after.
 func (a *Adviser) noteTail(v *View) {
 	if v.Leader.is(wire.LongTail) && v.Leader.Report.Lead == v.Lead {
-		a.transit.excusedAt = v.Now + v.Farthest
+		a.transit.excusedAt = v.Now.Add(v.Farthest)
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 
 	"github.com/perchdb/perch/internal/policy/health"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A View is all that an Adviser may know, at one instant. Times are on a clock that stands still while this node is paused.
 type View struct {
-	Now  time.Duration
+	Now  awake.Time
 	Self wire.Peer
 	Lead wire.Lead
 
@@ -23,8 +24,8 @@ type View struct {
 	Chosen     wire.Slot     // the most that any node is known to have seen chosen
 	ChoiceWait time.Duration // for how long the oldest slot has been waiting to be chosen here
 
-	MajorityAt time.Duration // when a majority of voters was last heard
-	DeafAt     time.Duration // when one had last been unheard for a while
+	MajorityAt awake.Time // when a majority of voters was last heard
+	DeafAt     awake.Time // when one had last been unheard for a while
 }
 
 // A Node is what this node knows of one voter.
@@ -32,7 +33,7 @@ type Node struct {
 	wire.Peer
 	Report *wire.Report
 
-	Heard    time.Duration // when it last was, by any way
+	Heard    awake.Time // when it last was, by any way
 	Silent   bool
 	Admitted bool // this node would renew its lease (R10)
 

@@ -180,7 +180,7 @@ func (pl *plan) reason(k *keyRange) string {
 	switch {
 	case k.pinned:
 		return "pinned by an operator"
-	case pl.now-pl.window.first < pl.policy.Shortest:
+	case pl.now.Sub(pl.window.first) < pl.policy.Shortest:
 		return "left as it is while a new leader gathers samples"
 	case len(k.writes) == 0 && k.responders == pl.everyone():
 		return "no write was seen, so responders cost nothing"

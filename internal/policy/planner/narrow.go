@@ -50,7 +50,7 @@ type drop struct {
 // drops that would pay if no write waited for another, and judges each as if all those were made.
 // With notices no write waits for another, so it tries that first.
 func (pl *plan) narrow() {
-	if len(pl.all.writes) == 0 || pl.now-pl.window.unreadAt < pl.policy.Shortest {
+	if len(pl.all.writes) == 0 || pl.now.Sub(pl.window.unreadAt) < pl.policy.Shortest {
 		return
 	}
 	cells := pl.cellsUnder(pl.all, 0, 0)
@@ -134,7 +134,7 @@ func (pl *plan) cellsOf(parent traffic, writes series, depth int, unread set) []
 // ignores reports whether the samples show that a region hardly reads a prefix.
 func (pl *plan) ignores(r int, t, parent traffic) bool {
 	region, policy := pl.regions[r], pl.policy
-	watched := min(region.watched, pl.now-pl.window.unreadAt)
+	watched := min(region.watched, pl.now.Sub(pl.window.unreadAt))
 	samples := func(t traffic) float64 { return t.reads[r].weight() / region.stride }
 	spreadOver := func(wider traffic) float64 { return samples(wider) * t.writes.weight() / wider.writes.weight() }
 	seen, unseen := samples(t), doubt*policy.Evidence

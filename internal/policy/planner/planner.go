@@ -22,6 +22,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -116,7 +117,7 @@ type Cluster struct {
 }
 
 // Observe takes a member's samples.
-func (p *Planner) Observe(now time.Duration, from wire.Member, t *wire.Traffic) {
+func (p *Planner) Observe(now awake.Time, from wire.Member, t *wire.Traffic) {
 	p.window.observe(now, from, t)
 }
 
@@ -132,7 +133,7 @@ type Advice struct {
 }
 
 // Plan takes the next step. Its changes should have taken effect before the next call.
-func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
+func (p *Planner) Plan(now awake.Time, c Cluster) Advice {
 	names := regionsOf(c.View)
 	if len(names) > mostRegions {
 		return Advice{}
@@ -163,7 +164,7 @@ func (pl *plan) modelUnder(c Cluster, regions []string) *model {
 // plan is the state of one call of Plan. It knows regions by their index in regions.
 type plan struct {
 	*Planner
-	now     time.Duration
+	now     awake.Time
 	view    *roster.View
 	met     func(i int) bool
 	bounded bool // the clocks

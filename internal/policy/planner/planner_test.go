@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const ms = time.Millisecond
@@ -29,7 +30,7 @@ type rig struct {
 	Cluster
 	regions  []string
 	rand     *rand.Rand
-	now      time.Duration
+	now      awake.Time
 	flows    []flow
 	unheard  string // a region whose samples are lost
 	accounts []Account
@@ -45,7 +46,7 @@ func newRig(t testing.TB, geography string) *rig {
 		members = append(members, wire.Member{Node: wire.NodeID(region + "-1"), Region: region, Voter: true})
 	}
 	return &rig{
-		TB: t, Planner: New(Careful, DefaultBudget), regions: g.Regions, rand: rand.New(rand.NewPCG(1, 2)), now: time.Hour,
+		TB: t, Planner: New(Careful, DefaultBudget), regions: g.Regions, rand: rand.New(rand.NewPCG(1, 2)), now: awake.Time(time.Hour),
 		Cluster: Cluster{
 			View: roster.New(1, members, roster.Default()), Leader: members[0].Node,
 			Distance: func(a, b wire.NodeID) time.Duration {
@@ -106,7 +107,7 @@ func (r *rig) draw(region string, quota int, rate func(flow) float64, counts fun
 }
 
 func (r *rig) observe() {
-	r.now += Interval
+	r.now = r.now.Add(Interval)
 	for _, m := range r.View.Members {
 		reads, writes := Quota(r.View, m)
 		local := func(key string) bool { return r.View.Audience([]byte(key)).Includes(m.Node) }
@@ -270,7 +271,7 @@ func TestKeysThatCountUp(t *testing.T) {
 	r := newRig(t, "kestrel")
 	r.steady(1000, 10)
 	r.flows = append(r.flows, flow{"euw", 100, 100, func(rng *rand.Rand) string {
-		return fmt.Sprintf("v2/%d", 1_799_996_380_000+r.now.Milliseconds()-rng.Int64N(500))
+		return fmt.Sprintf("v2/%d", 1_799_996_380_000+time.Duration(r.now).Milliseconds()-rng.Int64N(500))
 	}})
 	r.run(10 * time.Second)
 	r.quiet(time.Minute)

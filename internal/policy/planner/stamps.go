@@ -79,7 +79,7 @@ func (m *model) stampsPay(l load, responders set, p schedule.Plan, readWeight fl
 
 // adviseStamps decides each range's Stamping.
 func (pl *plan) adviseStamps() {
-	settled := pl.now-pl.window.first >= pl.policy.Shortest
+	settled := pl.now.Sub(pl.window.first) >= pl.policy.Shortest
 	next := stamps{}
 	for i := range pl.ranges {
 		k := &pl.ranges[i]
@@ -111,7 +111,7 @@ func (pl *plan) isUnread(k *keyRange) bool {
 	l := k.load
 	l.reads = make([]float64, len(k.reads))
 	for r, reads := range k.reads {
-		_, recent := reads.since(pl.now - lately)
+		_, recent := reads.since(pl.now.Add(-lately))
 		l.reads[r] = max(k.load.reads[r], recent*pl.seconds()/lately.Seconds())
 	}
 	return k.schedule.Delay > 0 && pl.model.stampsPay(l, k.responders, k.schedule, pl.policy.ReadWeight) < enough
@@ -141,7 +141,7 @@ func (pl *plan) waiting(k *keyRange) []float64 {
 
 // seconds is how much of the window there has been.
 func (pl *plan) seconds() float64 {
-	return min(max(pl.now-pl.window.first, Interval), pl.policy.Window).Seconds()
+	return min(max(pl.now.Sub(pl.window.first), Interval), pl.policy.Window).Seconds()
 }
 
 // stampedLatency returns how long a region's writes to a range take, and how much longer than

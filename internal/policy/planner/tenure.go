@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -24,28 +25,29 @@ type tenures []tenure
 
 type tenure struct {
 	roster.Span
-	region        string
-	until, length time.Duration
+	region string
+	until  awake.Time
+	length time.Duration
 }
 
 func (t tenure) concerns(span roster.Span, region string) bool {
 	return t.region == region && t.Overlaps(span)
 }
 
-func (ts *tenures) add(now time.Duration, span roster.Span, region string, length time.Duration) {
+func (ts *tenures) add(now awake.Time, span roster.Span, region string, length time.Duration) {
 	for _, t := range *ts {
 		if t.concerns(span, region) {
 			length = max(length, min(2*t.length, longestTenure))
 		}
 	}
 	*ts = slices.DeleteFunc(*ts, func(t tenure) bool { return t.region == region && t.Span == span })
-	*ts = append((*ts)[max(len(*ts)+1-mostTenures, 0):], tenure{span, region, now + length, length})
+	*ts = append((*ts)[max(len(*ts)+1-mostTenures, 0):], tenure{span, region, now.Add(length), length})
 }
 
-func (ts *tenures) has(now time.Duration, span roster.Span, region string) bool {
+func (ts *tenures) has(now awake.Time, span roster.Span, region string) bool {
 	return slices.ContainsFunc(*ts, func(t tenure) bool { return now < t.until && t.concerns(span, region) })
 }
 
-func (ts *tenures) forget(now time.Duration) {
-	*ts = slices.DeleteFunc(*ts, func(t tenure) bool { return now > t.until+tenureMemory })
+func (ts *tenures) forget(now awake.Time) {
+	*ts = slices.DeleteFunc(*ts, func(t tenure) bool { return now > t.until.Add(tenureMemory) })
 }

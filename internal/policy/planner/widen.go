@@ -40,7 +40,7 @@ func (pl *plan) newReaders(k *keyRange) set {
 	var needy, hopeful set
 	for r := range (pl.everyone() &^ k.responders).all {
 		region, reads := &pl.regions[r], k.reads[r]
-		count, recent := reads.since(pl.now - lately)
+		count, recent := reads.since(pl.now.Add(-lately))
 		share, limit := pl.share(r, reads), 2*pl.policy.Trivial
 		switch {
 		case count >= fewestSamples && recent > 2*limit*region.recent:

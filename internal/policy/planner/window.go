@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // A point is one sampled read or write.
 type point struct {
 	key    string
-	at     time.Duration
+	at     awake.Time
 	weight float32 // how many it stands for
 	region int32   // a source's id
 	before float64 // the sum of the weights before it in the whole series
@@ -55,7 +56,7 @@ func (s series) weight() float64 {
 }
 
 // since returns the number and the weight of the points from a time on.
-func (s series) since(at time.Duration) (count int, weight float64) {
+func (s series) since(at awake.Time) (count int, weight float64) {
 	for i := range s {
 		if s[i].at >= at {
 			count, weight = count+1, weight+float64(s[i].weight)
@@ -69,7 +70,7 @@ type store struct {
 	sorted, fresh series
 }
 
-func (s *store) add(now time.Duration, region int32, sample wire.Sample) {
+func (s *store) add(now awake.Time, region int32, sample wire.Sample) {
 	if len(s.sorted)+len(s.fresh)+len(sample.Keys) > mostSamples {
 		return
 	}
@@ -96,7 +97,7 @@ func (s *store) merge() {
 }
 
 // update returns all the points from a time on, and drops the rest.
-func (s *store) update(oldest time.Duration) series {
+func (s *store) update(oldest awake.Time) series {
 	s.merge()
 	kept, sum := 0, 0.0
 	for i := range s.sorted {
@@ -131,8 +132,8 @@ type window struct {
 	writes  store
 	batches []batch // oldest first
 
-	first    time.Duration // when the first batch began
-	unreadAt time.Duration // when the cluster was last found not to be read
+	first    awake.Time // when the first batch began
+	unreadAt awake.Time // when the cluster was last found not to be read
 }
 
 type source struct {
@@ -142,10 +143,11 @@ type source struct {
 
 // A batch is what is remembered of one message besides its keys.
 type batch struct {
-	from       wire.NodeID
-	at, period time.Duration
-	stride     float64 // how many local reads each sampled one stands for
-	reads      uint64
+	from   wire.NodeID
+	at     awake.Time
+	period time.Duration
+	stride float64 // how many local reads each sampled one stands for
+	reads  uint64
 }
 
 func newWindow() window { return window{sources: map[string]*source{}} }
@@ -157,12 +159,12 @@ func (w *window) source(region string) *source {
 	return w.sources[region]
 }
 
-func (w *window) observe(now time.Duration, from wire.Member, t *wire.Traffic) {
+func (w *window) observe(now awake.Time, from wire.Member, t *wire.Traffic) {
 	if len(w.batches) == mostSamples {
 		return
 	}
 	if w.first == 0 {
-		w.first, w.unreadAt = now-Interval, now-Interval
+		w.first, w.unreadAt = now.Add(-Interval), now.Add(-Interval)
 	}
 	s := w.source(from.Region)
 	s.reads.add(now, s.id, t.Local)
@@ -186,8 +188,8 @@ type region struct {
 }
 
 // survey brings the window up to date, and returns all of it.
-func (w *window) survey(now time.Duration, policy Policy, c Cluster, names []string) (regions []region, all traffic) {
-	oldest := now - policy.Window
+func (w *window) survey(now awake.Time, policy Policy, c Cluster, names []string) (regions []region, all traffic) {
+	oldest := now.Add(-policy.Window)
 	w.batches = slices.DeleteFunc(w.batches, func(b batch) bool { return b.at < oldest })
 	all.writes = w.writes.update(oldest)
 	sampled := 0
@@ -203,7 +205,7 @@ func (w *window) survey(now time.Duration, policy Policy, c Cluster, names []str
 	return regions, all
 }
 
-func (w *window) describe(now time.Duration, c Cluster, name string) region {
+func (w *window) describe(now awake.Time, c Cluster, name string) region {
 	r := region{name: name, id: w.sources[name].id, stride: 1}
 	var watches []time.Duration
 	for _, m := range c.View.Members {
@@ -216,7 +218,7 @@ func (w *window) describe(now time.Duration, c Cluster, name string) region {
 				continue
 			}
 			watched, r.stride = watched+b.period, max(r.stride, b.stride)
-			if b.at >= now-lately {
+			if b.at >= now.Add(-lately) {
 				r.recent += float64(b.reads)
 			}
 		}

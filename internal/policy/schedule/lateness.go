@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -47,18 +48,18 @@ func (l *Lateness) Inherit(o *Overruns) { l.inherited = min(o.allowed, MaxOrdina
 // A margin holds from its slot until the next.
 type margin struct {
 	slot wire.Slot
-	at   time.Duration
+	at   awake.Time
 	size time.Duration
 }
 
 type finding struct {
-	at     time.Duration
+	at     awake.Time
 	needed time.Duration
 }
 
 // Stamped notes that a slot's release was put some time beyond the prediction.
-func (l *Lateness) Stamped(now time.Duration, slot wire.Slot, beyond time.Duration) {
-	for len(l.margins) > 1 && l.margins[1].at < now-latenessMemory {
+func (l *Lateness) Stamped(now awake.Time, slot wire.Slot, beyond time.Duration) {
+	for len(l.margins) > 1 && l.margins[1].at < now.Add(-latenessMemory) {
 		l.margins = l.margins[1:]
 	}
 	if n := len(l.margins); n == 0 || l.margins[n-1].size != beyond {
@@ -67,7 +68,7 @@ func (l *Lateness) Stamped(now time.Duration, slot wire.Slot, beyond time.Durati
 }
 
 // Hear takes a responder's finding.
-func (l *Lateness) Hear(now time.Duration, node wire.NodeID, latest wire.Overrun) {
+func (l *Lateness) Hear(now awake.Time, node wire.NodeID, latest wire.Overrun) {
 	i, exact := slices.BinarySearchFunc(l.margins, latest.Slot, func(m margin, slot wire.Slot) int { return cmp.Compare(m.slot, slot) })
 	if !exact {
 		i--
@@ -81,16 +82,16 @@ func (l *Lateness) Hear(now time.Duration, node wire.NodeID, latest wire.Overrun
 	l.findings[node] = append(l.recent(now, node), finding{now, l.margins[i].size + latest.By})
 }
 
-func (l *Lateness) recent(now time.Duration, node wire.NodeID) []finding {
+func (l *Lateness) recent(now awake.Time, node wire.NodeID) []finding {
 	findings := l.findings[node]
-	for len(findings) > 0 && findings[0].at < now-latenessMemory {
+	for len(findings) > 0 && findings[0].at < now.Add(-latenessMemory) {
 		findings = findings[1:]
 	}
 	return findings
 }
 
 // Estimate returns the margin that would have served the responder that needs the most.
-func (l *Lateness) Estimate(now time.Duration) time.Duration {
+func (l *Lateness) Estimate(now awake.Time) time.Duration {
 	first := max(firstLateness, l.inherited)
 	var estimates []time.Duration
 	for node := range l.findings {

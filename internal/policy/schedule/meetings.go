@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // meetingMemory is how long a range keeps its stop times after one of its writes last met a read.
@@ -17,7 +18,7 @@ const meetingMemory = 30 * time.Second
 // that wait are of keys that nobody writes twice, and each delays all reads queued behind it.
 type Meetings struct {
 	view   *roster.View
-	until  []time.Duration // for each of the view's ranges
+	until  []awake.Time // for each of the view's ranges
 	untold []bool
 }
 
@@ -41,15 +42,15 @@ func (m *Meetings) Tell() (starts []string) {
 }
 
 // Hear takes what a node has told.
-func (m *Meetings) Hear(now time.Duration, view *roster.View, starts []string) {
+func (m *Meetings) Hear(now awake.Time, view *roster.View, starts []string) {
 	m.follow(view)
 	for _, start := range starts {
-		m.until[view.RangeOf([]byte(start))] = now + meetingMemory
+		m.until[view.RangeOf([]byte(start))] = now.Add(meetingMemory)
 	}
 }
 
 // Recent reports whether the view's i-th range has had a meeting of late.
-func (m *Meetings) Recent(now time.Duration, view *roster.View, i int) bool {
+func (m *Meetings) Recent(now awake.Time, view *roster.View, i int) bool {
 	m.follow(view)
 	return now < m.until[i]
 }
@@ -59,7 +60,7 @@ func (m *Meetings) follow(view *roster.View) {
 	if m.view == view {
 		return
 	}
-	until := make([]time.Duration, len(view.Ranges))
+	until := make([]awake.Time, len(view.Ranges))
 	for old, oldUntil := range m.until {
 		span := m.view.Span(old)
 		for i := view.RangeOf([]byte(span.Start)); i < len(until) && view.Span(i).Overlaps(span); i++ {

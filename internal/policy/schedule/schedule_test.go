@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const ms = time.Millisecond
@@ -49,12 +50,12 @@ func TestTheDial(t *testing.T) {
 
 func TestLatenessFollowsTheLatestResponderAndNotAStall(t *testing.T) {
 	var l Lateness
-	var now time.Duration
+	var now awake.Time
 	var slot wire.Slot
 	survey := func(count int, needed, want time.Duration) {
 		t.Helper()
 		for range count {
-			now += 200 * ms
+			now = now.Add(200 * ms)
 			slot++
 			margin := l.Estimate(now)
 			l.Stamped(now, slot, margin)
@@ -86,7 +87,7 @@ func TestMeetingsFollowTheRosterAndFade(t *testing.T) {
 	there.Note(before, [][]byte{[]byte("player")})
 	here.Hear(0, before, there.Tell())
 	for i, want := range []bool{false, false, true, true} {
-		if here.Recent(time.Second, after, i) != want || here.Recent(meetingMemory, after, i) {
+		if here.Recent(awake.Time(time.Second), after, i) != want || here.Recent(awake.Time(meetingMemory), after, i) {
 			t.Errorf("range %d: want %v, and false in the end", i, want)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file decides when a state that came by a snapshot counts as a source of its own.
@@ -26,7 +27,7 @@ type audits struct {
 	result uint64    // of the log through that slot
 
 	asked    int // how many this node has asked for
-	repeatAt time.Duration
+	repeatAt awake.Time
 }
 
 func (a *audits) hurry() {
@@ -44,7 +45,7 @@ func IsAudit(w *wire.Write) bool {
 }
 
 // WantsAudit reports whether this node should ask for an audit now.
-func (t *Tally) WantsAudit(isVoter bool, now time.Duration) bool {
+func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
 	if now < t.audits.repeatAt {
 		return false
 	}
@@ -64,8 +65,8 @@ func (t *Tally) lacksAudit(d wire.Dispute) bool {
 }
 
 // AskedForAudit notes that the write is on its way.
-func (t *Tally) AskedForAudit(now time.Duration) {
-	t.audits.repeatAt = now + auditPatience<<t.audits.asked
+func (t *Tally) AskedForAudit(now awake.Time) {
+	t.audits.repeatAt = now.Add(auditPatience << t.audits.asked)
 	t.audits.asked++
 }
 

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // After a difference, a node asks all voters about that slot for this long.
@@ -67,7 +68,7 @@ type Tally struct {
 	voters   []Voter // as of the present call
 
 	doubted    wire.Slot // the slot that all voters are being asked about
-	doubtUntil time.Duration
+	doubtUntil awake.Time
 
 	// disputes has one element at most for each voter. It is replaced, and never changed.
 	disputes []wire.Dispute
@@ -143,7 +144,7 @@ func (t *Tally) OutcomeAt(slot wire.Slot) wire.Outcome {
 
 // SlotToCompare returns the slot whose outcome a voter is asked for. That is the last which both have
 // settled. After a difference it is the same for all voters, so that their answers can be matched.
-func (t *Tally) SlotToCompare(voter wire.NodeID, released wire.Slot, now time.Duration) wire.Slot {
+func (t *Tally) SlotToCompare(voter wire.NodeID, released wire.Slot, now awake.Time) wire.Slot {
 	if t.results == nil {
 		return 0
 	}
@@ -174,7 +175,7 @@ const (
 )
 
 // Compare takes a voter's answer to SlotToCompare.
-func (t *Tally) Compare(from wire.NodeID, g *wire.Grant, now time.Duration) Finding {
+func (t *Tally) Compare(from wire.NodeID, g *wire.Grant, now awake.Time) Finding {
 	own := t.OutcomeAt(g.Outcome.Slot)
 	if own.Slot == 0 || own.Log != g.Outcome.Log {
 		return Nothing
@@ -195,14 +196,14 @@ func (t *Tally) Compare(from wire.NodeID, g *wire.Grant, now time.Duration) Find
 }
 
 // doubt follows up a voter's outcome that differs from this node's, and reports whether this node is outvoted.
-func (t *Tally) doubt(from wire.NodeID, now time.Duration) bool {
+func (t *Tally) doubt(from wire.NodeID, now awake.Time) bool {
 	theirs := t.verdict(from).outcome
 	t.open(wire.Dispute{Voter: from, Slot: theirs.Slot}, "the data has forked: a peer has another result from the same log")
 
 	// Late answers must not prolong a doubt, since voters that have restarted may know only later slots.
 	if now >= t.doubtUntil && theirs.Slot != t.doubted {
 		t.doubted = theirs.Slot
-		t.doubtUntil = now + doubtSpan
+		t.doubtUntil = now.Add(doubtSpan)
 	}
 	return t.isOutvotedBy(func(v *verdict) bool { return v.outcome == theirs })
 }

@@ -12,12 +12,11 @@
 package fork
 
 import (
-	"time"
-
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Log is a node's own chosen log.
@@ -71,12 +70,12 @@ func (l Log) Lacks(s *wire.Signature) bool {
 // A Rival is a process that has chosen another log.
 type Rival struct {
 	log    wire.ChosenLog // the first that was seen to differ
-	since  time.Duration  // when that was
+	since  awake.Time     // when that was
 	report wire.Report    // its latest
 }
 
 // NewRival returns the Rival whose message has just shown another log.
-func NewRival(log wire.ChosenLog, now time.Duration) *Rival { return &Rival{log: log, since: now} }
+func NewRival(log wire.ChosenLog, now awake.Time) *Rival { return &Rival{log: log, since: now} }
 
 // Hear takes a report, and says whether it is news.
 func (r *Rival) Hear(report *wire.Report) bool {
@@ -96,8 +95,8 @@ func (r *Rival) RunsWith(other *Rival, own Log) bool {
 // Supersedes returns why this node must stop, if the rival's side runs and has changed its members since the logs
 // parted, and this side has not. Call it right after a report that was news. A rival that has a lease for longer than
 // any grant lasts is getting new grants, and only a majority with its own log gives those.
-func (r *Rival) Supersedes(own Log, now time.Duration) *wire.Stop {
-	isRenewed := r.report.Flags.Has(wire.Leased) && now > r.since+lease.Longest
+func (r *Rival) Supersedes(own Log, now awake.Time) *wire.Stop {
+	isRenewed := r.report.Flags.Has(wire.Leased) && now > r.since.Add(lease.Longest)
 	hasLaterMembers := r.report.MembersVersion > own.View.Version
 	hasNotChanged := own.MembersAt == 0 || own.Shares(r.log, own.MembersAt)
 	if !isRenewed || !hasLaterMembers || !hasNotChanged {

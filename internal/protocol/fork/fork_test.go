@@ -3,12 +3,12 @@ package fork
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // logOf returns a log with one slot for each author, under a version of the members.
@@ -57,12 +57,12 @@ func TestOnlyLaterMembersWithARenewedLeaseSupersede(t *testing.T) {
 	own := logOf(0, 1, 2)
 	for name, c := range map[string]struct {
 		version uint64
-		after   time.Duration
+		after   awake.Time
 		stops   bool
 	}{
-		"later members":            {1, 2 * lease.Longest, true},
-		"the same members":         {0, 2 * lease.Longest, false},
-		"a lease that is leftover": {1, lease.Longest / 2, false},
+		"later members":            {1, awake.Time(2 * lease.Longest), true},
+		"the same members":         {0, awake.Time(2 * lease.Longest), false},
+		"a lease that is leftover": {1, awake.Time(lease.Longest / 2), false},
 	} {
 		rival := NewRival(logOf(0, 1, 3).ChosenLog, 0)
 		rival.Hear(&wire.Report{Seq: 1, Flags: wire.Leased, MembersVersion: c.version})

@@ -2,12 +2,12 @@ package fork
 
 import (
 	"slices"
-	"time"
 
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file has the rule for two sides that can each go on without the other.
@@ -122,13 +122,13 @@ func (l Log) SideOf(f *wire.Fork) uint64 {
 const contestGrace = 2 * lease.Longest
 
 // A Contest is a time in which both this node and a peer of another log have held leases.
-type Contest struct{ since, last time.Duration }
+type Contest struct{ since, last awake.Time }
 
 // Note takes an instant at which both do, and reports whether that has gone on for too long.
-func (c *Contest) Note(now time.Duration) bool {
-	if now > c.last+lease.Longest {
+func (c *Contest) Note(now awake.Time) bool {
+	if now > c.last.Add(lease.Longest) {
 		c.since = now
 	}
 	c.last = now
-	return now > c.since+contestGrace
+	return now > c.since.Add(contestGrace)
 }

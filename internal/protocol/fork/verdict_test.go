@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // sideWith returns a log with a milestone for each author, and a voter for each letter.
@@ -60,11 +61,11 @@ func TestALogWithBothMilestonesIsOnNeitherSide(t *testing.T) {
 
 func TestAContestMustLast(t *testing.T) {
 	var c Contest
-	if c.Note(time.Hour) || c.Note(2*time.Hour) {
+	if c.Note(awake.Time(time.Hour)) || c.Note(awake.Time(2*time.Hour)) {
 		t.Error("two instants make a contest")
 	}
 	for passed := time.Second; passed <= contestGrace+time.Second; passed += time.Second {
-		if got := c.Note(2*time.Hour + passed); got != (passed > contestGrace) {
+		if got := c.Note(awake.Time(2*time.Hour + passed)); got != (passed > contestGrace) {
 			t.Errorf("after %v it has lasted too long: %t", passed, got)
 		}
 	}

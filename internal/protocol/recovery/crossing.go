@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A node that missed a recovery has one way into its era, and never goes back. It crosses once the era has
@@ -101,9 +102,9 @@ func NewApart(now time.Duration) *Apart { return &Apart{heardAt: now} }
 func (a *Apart) Era() wire.Era { return a.Report.Lead.Ballot.Era }
 
 // Hear takes the peer's next report. The time is on a clock that stands still while this node is paused.
-func (a *Apart) Hear(report *wire.Report, awake time.Duration) {
+func (a *Apart) Hear(report *wire.Report, now awake.Time) {
 	a.Report = *report
-	a.leased.note(report.Flags.Has(wire.HasJoined|wire.Leased), awake)
+	a.leased.note(report.Flags.Has(wire.HasJoined|wire.Leased), now)
 }
 
 // Serves reports whether the peer has had a lease for longer than any grant lasts. A majority of
@@ -115,18 +116,21 @@ func (a *Apart) Serves() bool { return a.leased.outlastsALease() }
 func (a *Apart) Predates(sent time.Duration) bool { return sent > a.heardAt }
 
 // A spell is for how long something has been true each time that it was looked at.
-type spell struct{ length, seenAt time.Duration }
+type spell struct {
+	length time.Duration
+	seenAt awake.Time
+}
 
 // A silence adds only this much to a spell. The reports on either side of it may have been made together, and one held up.
 const longestGap = 250 * time.Millisecond
 
-func (s *spell) note(isTrue bool, now time.Duration) {
+func (s *spell) note(isTrue bool, now awake.Time) {
 	if !isTrue {
 		*s = spell{}
 		return
 	}
 	if s.seenAt != 0 {
-		s.length += min(now-s.seenAt, longestGap)
+		s.length += min(now.Sub(s.seenAt), longestGap)
 	}
 	s.seenAt = now
 }

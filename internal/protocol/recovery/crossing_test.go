@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 func TestANewEraIsAboveAllThatAreKnownWhateverTheClockSays(t *testing.T) {
@@ -54,13 +55,13 @@ func TestMayCross(t *testing.T) {
 func TestALateReportDoesNotShowThatAPeerHasServed(t *testing.T) {
 	leased := &wire.Report{Flags: wire.HasJoined | wire.Leased}
 	peer := NewApart(0)
-	peer.Hear(leased, time.Second)
-	peer.Hear(leased, time.Minute)
+	peer.Hear(leased, awake.Time(time.Second))
+	peer.Hear(leased, awake.Time(time.Minute))
 	if peer.Serves() {
 		t.Error("two reports were enough")
 	}
 	for i := range 21 {
-		peer.Hear(leased, time.Minute+time.Duration(i)*100*time.Millisecond)
+		peer.Hear(leased, awake.Time(time.Minute+time.Duration(i)*100*time.Millisecond))
 	}
 	if !peer.Serves() {
 		t.Error("steady reports were not enough")

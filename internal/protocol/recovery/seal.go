@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A Step is how far a founder has got in an attempt, or how far an order tells it to go.
@@ -274,8 +274,8 @@ func (s *Seal) Joined() { s.sealed = false }
 
 // IsBypassed reports whether a frozen process's era has gone on without it, given whether that
 // seems so now. The attempt has then failed, and only a new process can take this one's place.
-func (s *Seal) IsBypassed(eraGoesOn bool, awake time.Duration) bool {
-	s.part.bypassed.note(eraGoesOn, awake)
+func (s *Seal) IsBypassed(eraGoesOn bool, now awake.Time) bool {
+	s.part.bypassed.note(eraGoesOn, now)
 	return s.part.bypassed.outlastsALease()
 }
 

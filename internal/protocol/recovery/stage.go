@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A stage is a founder's work of getting the plan's log.
@@ -155,21 +156,21 @@ func (s *Seal) raiseBallot(ballot wire.Ballot) {
 
 // Fetch asks for the next part of the plan, if that is due. The host calls it whenever it has room for more.
 // It returns the peer that this founder waits for, if any, and for how long that has sent nothing.
-func (s *Seal) Fetch(awake time.Duration) (source wire.NodeID, waited time.Duration) {
+func (s *Seal) Fetch(now awake.Time) (source wire.NodeID, waited time.Duration) {
 	st := s.staging()
 	if st == nil || s.NeedsSnapshot() {
 		return "", 0
 	}
 	from, after, through := st.next()
-	if request := st.fetcher.request(awake, after, through); request != nil {
+	if request := st.fetcher.request(now, after, through); request != nil {
 		request.Attempt = s.attempt
 		s.host.Send(from, request)
 	}
-	return from, awake - st.fetcher.heardAt
+	return from, now.Sub(st.fetcher.heardAt)
 }
 
 // OnPage takes an answer to Fetch.
-func (s *Seal) OnPage(from wire.Peer, page *wire.Page, awake time.Duration) {
+func (s *Seal) OnPage(from wire.Peer, page *wire.Page, now awake.Time) {
 	st := s.staging()
 	if st == nil || page.Attempt != s.attempt || !slices.Contains(s.part.founders, from) {
 		return
@@ -187,13 +188,13 @@ func (s *Seal) OnPage(from wire.Peer, page *wire.Page, awake time.Duration) {
 			st.fetched = append(st.fetched, *e)
 		}
 	}
-	st.hearEnd(page, awake)
+	st.hearEnd(page, now)
 }
 
 // hearEnd notes whether a burst has ended for want of a slot. A snapshot may have brought that slot meanwhile.
-func (st *stage) hearEnd(page *wire.Page, awake time.Duration) {
+func (st *stage) hearEnd(page *wire.Page, now awake.Time) {
 	_, after, _ := st.next()
-	if st.fetcher.hear(page, awake) && page.Trimmed && st.fetcher.after == after {
+	if st.fetcher.hear(page, now) && page.Trimmed && st.fetcher.after == after {
 		st.trimmed = true
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A founder fetches the log in bursts, and has no deadline. On a narrow link a burst may be on its way for
@@ -28,12 +29,12 @@ type fetcher struct {
 	bytes    int
 	open     bool // the last burst has not ended
 	after    wire.Slot
-	repeatAt time.Duration
-	heardAt  time.Duration // when a page last came, or the first was asked for
+	repeatAt awake.Time
+	heardAt  awake.Time // when a page last came, or the first was asked for
 }
 
 // request returns what to send now for the slots in (after, through], or nil.
-func (f *fetcher) request(now time.Duration, after, through wire.Slot) *wire.Fetch {
+func (f *fetcher) request(now awake.Time, after, through wire.Slot) *wire.Fetch {
 	isProgress := after != f.after
 	if now < f.repeatAt && (f.open || !isProgress) {
 		return nil
@@ -48,12 +49,12 @@ func (f *fetcher) request(now time.Duration, after, through wire.Slot) *wire.Fet
 			f.bytes = pageBytes
 		}
 	}
-	f.repeatAt = now + repeatInterval
+	f.repeatAt = now.Add(repeatInterval)
 	return &wire.Fetch{Burst: f.burst, After: after, Through: through, Bytes: uint32(f.bytes)}
 }
 
 // hear reports whether a page ends the burst that is open.
-func (f *fetcher) hear(page *wire.Page, now time.Duration) bool {
+func (f *fetcher) hear(page *wire.Page, now awake.Time) bool {
 	f.heardAt = now
 	if !f.open || page.Ends != f.burst {
 		return false

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A call, or the word that this node is shut out, is remembered for this long.
@@ -19,11 +20,11 @@ type Door struct {
 	final  bool          // as in List
 
 	caller      wire.NodeID // the last name that was turned away
-	callerUntil time.Duration
+	callerUntil awake.Time
 
 	claim Claim
 
-	outsideUntil time.Duration // a peer has said that it shuts this node out
+	outsideUntil awake.Time // a peer has said that it shuts this node out
 }
 
 // A Claim is the most of the log that a name which is shut out has called chosen. Anybody with its key can make one.
@@ -63,9 +64,9 @@ func (d *Door) ShutsOut(node wire.NodeID) bool {
 func (d *Door) ShutOut() []wire.NodeID { return d.closed }
 
 // TurnAway notes a message from a name that is shut out.
-func (d *Door) TurnAway(node wire.NodeID, now time.Duration) {
+func (d *Door) TurnAway(node wire.NodeID, now awake.Time) {
 	d.caller = node
-	d.callerUntil = now + memory
+	d.callerUntil = now.Add(memory)
 }
 
 // NoteClaim takes what such a name says of its log.
@@ -86,13 +87,13 @@ func (d *Door) Claim(era wire.Era) Claim {
 }
 
 // NoteOutside takes the word of a peer with later members, that this node is not one of them.
-func (d *Door) NoteOutside(now time.Duration) { d.outsideUntil = now + memory }
+func (d *Door) NoteOutside(now awake.Time) { d.outsideUntil = now.Add(memory) }
 
 // IsOutside reports whether a peer has just said so.
-func (d *Door) IsOutside(now time.Duration) bool { return now < d.outsideUntil }
+func (d *Door) IsOutside(now awake.Time) bool { return now < d.outsideUntil }
 
 // WhyRefusing adds to the reason why a node has no majority, if it is shutting out a name that calls.
-func (d *Door) WhyRefusing(now time.Duration) string {
+func (d *Door) WhyRefusing(now awake.Time) string {
 	switch {
 	case now >= d.callerUntil:
 		return ""

@@ -30,6 +30,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A node is shown its signatures at most this often.
@@ -46,12 +47,12 @@ type Signer struct {
 	proposed uint64          // the version of the members whose signature is on its way into the log
 	missing  *wire.Signature // the latest that was shown before this process joined, and that its log lacked then
 
-	shownAt map[wire.NodeID]time.Duration // only names that have signed, or that serve another log
+	shownAt map[wire.NodeID]awake.Time // only names that have signed, or that serve another log
 }
 
 // NewSigner returns the Signer of a node's folder.
 func NewSigner(self wire.NodeID, secret wire.Secret) *Signer {
-	s := &Signer{self: self, secret: secret, shownAt: map[wire.NodeID]time.Duration{}}
+	s := &Signer{self: self, secret: secret, shownAt: map[wire.NodeID]awake.Time{}}
 	name := s.mac(0, &wire.Signature{Node: self})
 	s.key = binary.BigEndian.Uint64(name[:])
 	return s
@@ -101,8 +102,8 @@ func (s *Signer) Sign(cluster uint64, own fork.Log, book Book, propose func(wire
 }
 
 // MayShow reports whether it is time to show a node its signatures again.
-func (s *Signer) MayShow(node wire.NodeID, now time.Duration) bool {
-	if last, known := s.shownAt[node]; known && now < last+showInterval {
+func (s *Signer) MayShow(node wire.NodeID, now awake.Time) bool {
+	if last, known := s.shownAt[node]; known && now < last.Add(showInterval) {
 		return false
 	}
 	s.shownAt[node] = now

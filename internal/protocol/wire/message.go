@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Message carries one body from one node to another. Messages may be lost,
@@ -377,8 +379,8 @@ type Submit struct {
 
 // Probe follows an origin's writes through the leader's whole path.
 type Probe struct {
-	At   time.Duration // on the origin's clock
-	Sent uint64        // the last Seq sent before it
+	At   awake.Time // on the origin's clock
+	Sent uint64     // the last Seq sent before it
 }
 
 // Echo returns a Probe from a leader that is ordering writes.
@@ -396,7 +398,7 @@ type Echo struct {
 // Sounding tests whether a link that trickled can carry the log again. Its receiver sends
 // it straight back.
 type Sounding struct {
-	Sent     time.Duration // on the clock of the node that first sent it
+	Sent     awake.Time // on the clock of the node that first sent it
 	Ballast  []byte
 	Returned bool
 }

@@ -38,7 +38,7 @@ func init() {
 			{"leadership.succession.Candidates", `backups[i+1:], backups[:max(i, 0)]`, `backups[:max(i, 0)], backups[i+1:]`},
 		}},
 		{"backstops/ballot_needs_progress", "leadership.TestABallotIsSettledByItsProgressAndNotItsAge", unitTest, []patch{
-			{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt+settledBallot`, `v.Now < a.ballotAt+settledBallot`},
+			{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt.Add(settledBallot)`, `v.Now < a.ballotAt.Add(settledBallot)`},
 		}},
 	}...)
 }

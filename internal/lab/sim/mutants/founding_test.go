@@ -37,7 +37,7 @@ var founding = []mutant{
 		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `!p.silent && r.awake < p.callsUntil`},
 	}},
 	{"founding/listens_first", "sim.TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted", fork, []patch{
-		{"replica.Replica.CheckListened", `r.awake < r.life.started+leastListening`, `false`},
+		{"replica.Replica.CheckListened", `r.awake < r.life.started.Add(leastListening)`, `false`},
 	}},
 	{"founding/refusal_is_not_hidden", "sim.TestARefusalIsNotHiddenByANodeThatHasOnlyJustStarted", wrongAnswer, []patch{
 		{"admin.Client.foundEmpty", `return again`, `return again || err != nil`},

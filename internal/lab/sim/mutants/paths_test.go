@@ -41,7 +41,7 @@ func init() {
 			{"leadership.succession.Rank", `*placeWorth`, `*0`},
 		}},
 		{"stalls/old_complaints_count", "sim.TestOldComplaintsCountWhenAThirdVoterPauses", timing, []patch{
-			{"leadership.Adviser.lacksMajority", `v.Now > a.contentAt+calmSpell`, `false`},
+			{"leadership.Adviser.lacksMajority", `v.Now > a.contentAt.Add(calmSpell)`, `false`},
 		}},
 		{"stalls/detour_must_bring_the_log", "sim.TestAVoterThatIsBehindOnADetourDelaysNoTakeover", timing, []patch{
 			{"leadership.Adviser.isServed", `n.Admitted`, `true`},
@@ -75,10 +75,10 @@ func init() {
 		}},
 		{"stalls/queued_log_is_no_sign_of_life", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
 			{"route.life.hear", `&& hasDatagrams`, `&& false`},
-			{"route.life.hear", `now-l.queue`, `now`}, // a second guard
+			{"route.life.hear", `now.Add(-l.queue)`, `now`}, // a second guard
 		}},
 		{"stalls/overtaken_log_is_old", "sim.TestAQueuedLogDelaysNoTakeoverOverTCP", timing, []patch{
-			{"route.life.hear", `now-l.queue`, `now`},
+			{"route.life.hear", `now.Add(-l.queue)`, `now`},
 		}},
 		{"stalls/general_loss_is_excused", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
 			{"route.Router.RepairDelay", `lossy <= sound`, `lossy >= sound`},

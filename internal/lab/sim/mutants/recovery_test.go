@@ -128,7 +128,7 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.SnapshotSource", `offers(node)`, `node == plan.Keeper`},
 	}},
 	{"R14/silence_shows_no_service", "recovery.TestALateReportDoesNotShowThatAPeerHasServed", unitTest, []patch{
-		{"recovery.spell.note", `min(now-s.seenAt, longestGap)`, `now - s.seenAt`},
+		{"recovery.spell.note", `min(now.Sub(s.seenAt), longestGap)`, `now.Sub(s.seenAt)`},
 	}},
 	{"R14/leftovers_before_void_slots", "paxos.TestLeftoversBeforeVoidSlotsAreVoidedToo", unitTest, []patch{
 		{"paxos.Log.voidFrom", `!IsVoid(l.At(slot))`, `!IsVoid(l.At(l.highest))`},

@@ -100,7 +100,7 @@ func init() {
 			{"fork.Rival.Supersedes", `> own.View.Version`, `>= own.View.Version`},
 		}},
 		{"R21/leftover_lease_supersedes_nobody", "fork.TestOnlyLaterMembersWithARenewedLeaseSupersede", unitTest, []patch{
-			{"fork.Rival.Supersedes", `now > r.since+lease.Longest`, `true`},
+			{"fork.Rival.Supersedes", `now > r.since.Add(lease.Longest)`, `true`},
 		}},
 		{"removed/list_is_bounded", "removal.TestNoNameIsForgottenAndTheListIsBounded", unitTest, []patch{
 			{"removal.List.CheckNew", `bytes >= maxBytes`, `bytes >= maxBytes/2`},

@@ -23,13 +23,13 @@ func init() {
 			{"leadership.Adviser.Watch", `slow || outnumbered`, `slow || outnumbered && false`},
 		}},
 		{"stalls/suspicions_that_last", "sim.TestAHealthyVoterGetsPastASickLeader/half_are_unheard", stall, []patch{
-			{"leadership.Adviser.lacksMajority", `a.servingAt+lasting`, `a.servingAt+time.Hour`},
+			{"leadership.Adviser.lacksMajority", `a.servingAt.Add(lasting+`, `a.servingAt.Add(time.Hour+`},
 		}},
 		{"stalls/stuck_probes_blame_a_link", "sim.TestAHealthyVoterGetsPastASickLeader/in_a_new_ballot", stall, []patch{
 			{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`},
 		}},
 		{"stalls/late_link_stays_silent", "sim.TestALinkThatIsSecondsLateIsNotGoneBackTo", stall, []patch{
-			{"route.Node.Hear", `n.showsDirectWay(m, now-silence)`, `true`},
+			{"route.Node.Hear", `n.showsDirectWay(m, now.Add(-silence))`, `true`},
 		}},
 		{"stalls/disk_steps_aside", "sim.TestADiskFallsBehindTheLog/leader/slowly", stall, []patch{
 			{"replica.Replica.watchBacklog", `l.outrun = true`, `l.outrun = false`},
@@ -56,7 +56,7 @@ func init() {
 			{"route.largeWriteDelay", `!leader.is(wire.LargeWrite)`, `true`},
 		}},
 		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{
-			{"route.surge.lasts", `s.since+maxSurge`, `s.since+time.Hour`},
+			{"route.surge.lasts", `s.since.Add(maxSurge)`, `s.since.Add(time.Hour)`},
 		}},
 		{"stalls/wider_link_ends_the_excuse", "sim.TestANewLeadersLinksAreTooNarrow", stall, []patch{
 			{"route.gauge.isFull", `!g.comparison.foundWider(now, load.Lead)`, `true`},
@@ -90,7 +90,7 @@ func init() {
 			{"route.Router.probeLimit", `!n.degraded`, `true`},
 		}},
 		{"stalls/general_silence_is_excused", "sim.TestAStepInAllDelaysCostsNoTakeover", timing, []patch{
-			{"leadership.Adviser.Watch", `a.quorumAt+silence`, `a.quorumAt+a.silentFor(v)`},
+			{"leadership.Adviser.Watch", `a.quorumAt.Add(silence)`, `a.quorumAt.Add(a.silentFor(v))`},
 		}},
 		{"stalls/cut_closes_the_window", "sim.TestLinksThatAreNearlyFullAreCut", timing, []patch{
 			{"replica.Replica.writesAreStuck", `!r.hearsVoters()`, `false`},
@@ -156,13 +156,13 @@ func init() {
 			{"replica.Replica.place", `r.hasBacklog()`, `false`},
 		}},
 		{"stalls/shared_deafness_is_excused", "sim.TestReportsOfDeafnessAfterACutCostNoTakeover", timing, []patch{
-			{"leadership.Adviser.isServed", `v.Now < v.DeafAt+calmSpell`, `false`},
+			{"leadership.Adviser.isServed", `v.Now < v.DeafAt.Add(calmSpell)`, `false`},
 		}},
 		{"stalls/cut_makes_no_leader_late", "sim.TestACutOfAllLinksUnseatsNoFarLeader", timing, []patch{
 			{"leadership.Adviser.waitingSince", `a.progressAt, cutUntil`, `a.progressAt, 0*cutUntil`},
 		}},
 		{"stalls/cut_ends_before_voters_are_heard", "sim.TestACutOfAllLinksHardlyDelaysAFarTakeover", timing, []patch{
-			{"leadership.Adviser.waitingSince", `v.majorityRoundTrip()*3/4`, `0`},
+			{"leadership.Adviser.waitingSince", `v.majorityRoundTrip() * 3 / 4`, `0`},
 		}},
 		{"stalls/reader_with_a_full_disk_is_no_way", "sim.TestNoDetourLeadsThroughAReaderWhoseDiskIsFull", timing, []patch{
 			{"route.Node.isDoubtfulWayTo", `n.is(wire.Burdened)`, `false`},

@@ -216,7 +216,7 @@ var table = []mutant{
 	}},
 	// A third node's word for what is released is a second way round, so both must go.
 	{"R11/other_detours", "sim.TestR11BothEndsLeaveADetourThatLeadsNowhere", noProgress, []patch{
-		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.route, r.awake-p.heard, sent)`, ``},
+		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.route, r.awake.Sub(p.heard), sent)`, ``},
 	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { way = route.Detour{} }; m := `},
@@ -226,7 +226,7 @@ var table = []mutant{
 		{"route.Router.Blame", `other == nil ||`, `true ||`},
 	}},
 	{"R11/another_link_is_better", "sim.TestNoDetourWhereItWouldNotHelp", timing, []patch{
-		{"route.Router.Blame", `now > other.probe.passedAt+probeInterval`, `false`},
+		{"route.Router.Blame", `now > other.probe.passedAt.Add(probeInterval)`, `false`},
 	}},
 	{"R11/detour_that_trickles", "sim.TestTwoVotersGoRoundWithoutEachOther", timing, []patch{
 		{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},
@@ -348,7 +348,7 @@ var table = []mutant{
 		{"paxos.DisksNeeded", `min(view.Majority()+1, len(view.Voters))`, `view.Majority() + 1`},
 	}},
 	{"R14/listen_first", "sim.TestR14OldDiskOfAClusterOfOneListensFirst", fork, []patch{
-		{"replica.Replica.mayRestart", `+restartGrace`, ``},
+		{"replica.Replica.mayRestart", `.Add(restartGrace)`, ``},
 	}},
 	{"R14/return_after_force", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 		{"recovery.MayCross", `Compare(own, other) == Agree`, `true`},
@@ -439,7 +439,7 @@ var table = []mutant{
 		{"replica.Replica.atCapacity", `r.origin.bytes+r.intake.bytes >= flight`, `flight < 0`},
 	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
-		{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt+settledBallot`, `v.Now < a.ballotAt+settledBallot`},
+		{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt.Add(settledBallot)`, `v.Now < a.ballotAt.Add(settledBallot)`},
 		{"route.gauge.backlogDelay", `!g.isFull(now, load)`, `true`}, // a second guard
 		{"route.Router.Path", `largeWriteDelay(leader, load)`, `0`},  // and a third
 		{"replica.Replica.writesAreStuck", `o.unchosen[0].since+stuckAfter`, `o.unchosen[0].since+time.Hour`},

@@ -44,7 +44,7 @@ func init() {
 			{"replica.intake.charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
-			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
+			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt.Add(diskHang)`, `false`},
 		}},
 		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
 			{"replica.Replica.leaseMargin", `r.awake < r.pressure.wideUntil`, `false`},
