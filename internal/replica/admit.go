@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -75,6 +76,8 @@ type intake struct {
 
 	writers map[admission.User]awake.Time // when each user's last command ran
 	shared  bool                          // one of them is light, and wrote within sharingMemory
+
+	disks peers.Each[diskProgress]
 
 	spare *ticket // one that nothing refers to any more
 
@@ -270,19 +273,19 @@ func (r *Replica) outrunsADisk() bool {
 	rate := r.pressure.received.bytes
 	flood := rate >= floodBytes
 	sharedFlood := rate >= sharedFloodBytes && r.intake.shared
-	filling := func(p *peer) bool {
+	filling := func(p *peers.Peer) bool {
 		switch {
-		case p.silent || !p.is(wire.DiskFilling):
+		case p.IsSilent() || !p.Is(wire.DiskFilling):
 			return false
-		case flood && p.is(wire.Leased):
+		case flood && p.Is(wire.Leased):
 			return true
-		case !sharedFlood || r.awake > p.savedAt.Add(diskHang):
+		case !sharedFlood || r.awake > r.intake.disks.Of(p).savedAt.Add(diskHang):
 			return false
 		}
 		// A node may have handed back its lease because of that disk, and still take its clients' writes.
-		return p.is(wire.Leased) || p.is(wire.Current)
+		return p.Is(wire.Leased) || p.Is(wire.Current)
 	}
-	return filling(r.self) || slices.ContainsFunc(r.peers, filling)
+	return filling(r.self) || slices.ContainsFunc(r.peers.Others(), filling)
 }
 
 // charge takes what a slot has cost.
@@ -318,11 +321,16 @@ func (r *Replica) reviewWriters() {
 	}
 }
 
-// noteSaves keeps p.savedAt up to date.
-func (r *Replica) noteSaves(p *peer) {
-	if p.report().Accepted != p.saved {
-		p.saved = p.report().Accepted
-		p.savedAt = r.awake
+// diskProgress is how far a node had saved the log at the last beat, and when that last changed.
+type diskProgress struct {
+	saved   wire.Slot
+	savedAt awake.Time
+}
+
+func (r *Replica) noteSaves(p *peers.Peer) {
+	if p.Report().Accepted != r.intake.disks.Of(p).saved {
+		r.intake.disks.Of(p).saved = p.Report().Accepted
+		r.intake.disks.Of(p).savedAt = r.awake
 	}
 }
 

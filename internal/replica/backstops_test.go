@@ -6,33 +6,46 @@ import (
 
 	"github.com/perchdb/perch/internal/policy/leadership"
 	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // Other guards hide each of these rules from the simulator's scenarios.
 
-// beside returns a replica that has the given round trip to each of two voters, a and b. The first leads.
-func beside(roundTrip time.Duration) (r *Replica, a, b *peer) {
-	voter := func(name wire.NodeID) *peer {
-		p := &peer{Peer: wire.Peer{Node: name}, member: wire.Member{Node: name, Region: string(name), Voter: true}}
-		p.survey.Links = []wire.Link{{To: "self", RoundTrip: roundTrip}}
-		return p
+// beside returns a reader that has the given round trip to each of two voters, a and b. The first leads.
+func beside(roundTrip time.Duration) (r *Replica, a, b *peers.Peer) {
+	r = among(wire.Member{Node: "a", Region: "a", Voter: true}, wire.Member{Node: "b", Region: "b", Voter: true})
+	r.adviser = &leadership.Adviser{}
+	for _, p := range r.peers.Others() {
+		hearFrom(r, p)
+		p.SetSurvey(&wire.Survey{Links: []wire.Link{{To: "self", RoundTrip: roundTrip}}})
 	}
-	a, b = voter("a"), voter("b")
-	r = &Replica{awake: awake.Start, self: &peer{Peer: wire.Peer{Node: "self"}}, peers: []*peer{a, b}, adviser: &leadership.Adviser{}}
-	r.byName = map[wire.NodeID]*peer{"self": r.self, "a": a, "b": b}
+	a, b = r.peers.Get("a"), r.peers.Get("b")
 	r.lead.Leader = a.Peer
-	r.life.reach = maxExtraRoundTrip + roundTrip
+	r.peers.MeasureReach(a.Node)
 	return r, a, b
+}
+
+// among returns a replica that knows of some members, and has yet to hear them.
+func among(members ...wire.Member) *Replica {
+	r := &Replica{awake: awake.Start, peers: peers.New(wire.Peer{Node: "self"}, 0)}
+	r.self = r.peers.Self()
+	r.peers.SetView(0, roster.New(0, members, roster.Default()))
+	return r
+}
+
+func hearFrom(r *Replica, p *peers.Peer) {
+	r.peers.Hear(&wire.Message{From: p.Peer, Body: &wire.Report{}}, r.awake, r.now.Mono)
 }
 
 // The peer is near this node, so only its lag can show that its link from the leader is sick.
 func TestNoDistanceExcusesAHopelessLag(t *testing.T) {
 	r, leader, p := beside(60 * time.Millisecond)
-	p.survey.Links = append(p.survey.Links, wire.Link{To: leader.Node, RoundTrip: 4 * time.Second})
+	p.SetSurvey(&wire.Survey{Links: append(p.Survey().Links, wire.Link{To: leader.Node, RoundTrip: 4 * time.Second})})
 	for lag, isLate := range map[time.Duration]bool{900 * time.Millisecond: false, 1100 * time.Millisecond: true} {
-		if p.lag = lag; r.lags(p) != isLate {
+		if r.holders.Of(p).lag = lag; r.lags(p) != isLate {
 			t.Errorf("a lag of %v is late: %v", lag, !isLate)
 		}
 	}
@@ -40,7 +53,9 @@ func TestNoDistanceExcusesAHopelessLag(t *testing.T) {
 
 func TestASilentVoterFeedsNoReader(t *testing.T) {
 	r, a, b := beside(60 * time.Millisecond)
-	if a.silent = true; r.mayFeedReader(a) || !r.mayFeedReader(b) {
+	r.awake = r.awake.Add(2 * silence)
+	hearFrom(r, b)
+	if r.peers.FindSilent(r.awake); r.mayFeedReader(a) || !r.mayFeedReader(b) {
 		t.Errorf("the silent voter may feed: %v; the other: %v", r.mayFeedReader(a), r.mayFeedReader(b))
 	}
 }
@@ -50,7 +65,7 @@ func TestAReaderPrefersAFeedThatItHearsDirectly(t *testing.T) {
 	if r.compareFeeds(leader, leader, other) >= 0 {
 		t.Fatal("the leader is not the better feed to begin with")
 	}
-	r.self.evidence.Restate(wire.Report{Silent: []wire.NodeID{leader.Node}})
+	r.self.Evidence.Restate(wire.Report{Silent: []wire.NodeID{leader.Node}})
 	if r.compareFeeds(leader, leader, other) <= 0 {
 		t.Error("a feed behind a detour is as good")
 	}
@@ -79,7 +94,7 @@ func TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves(t *testing.T) {
 func TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay(t *testing.T) {
 	for apart, want := range map[*recovery.Apart]int{nil: 0, {}: 1} {
 		r, from, relay := beside(60 * time.Millisecond)
-		from.apart = apart
+		from.Apart = apart
 		r.answerDetour(from, &wire.Message{From: from.Peer, Via: relay.Node, Body: &wire.Report{}})
 		if got := r.out.Messages; len(got) != want || want > 0 && (got[0].To != from.Node || got[0].Via != relay.Node) {
 			t.Errorf("with apart %v, it sent %+v", apart, got)

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // Backups is what a replica knows of its host's scheduled backups. No method may block.
@@ -26,10 +27,10 @@ func (r *Replica) measureSkew() {
 	}
 	play := r.calendarPlay()
 	skew := r.dating.SkewWithin(play, r.now, 0, 0)
-	for _, p := range r.peers {
-		skew = skew.Union(p.link.Lateness(r.now))
-		if p.member.Node != "" && p.heard != 0 {
-			skew = skew.Union(calendar.LatenessAfter(r.awake.Sub(p.heard)))
+	for _, p := range r.peers.Others() {
+		skew = skew.Union(p.Link.Lateness(r.now))
+		if p.IsMember() && p.HeardAt() != 0 {
+			skew = skew.Union(calendar.LatenessAfter(r.awake.Sub(p.HeardAt())))
 		}
 		if offset, roundTrip, ok := r.clockOf(p); ok {
 			skew = skew.Union(r.dating.SkewWithin(play, r.now, offset, roundTrip))
@@ -42,12 +43,12 @@ func (r *Replica) measureSkew() {
 // if all are read, and are odd in number. Otherwise any voter's clock that is near it may be the right one.
 func (r *Replica) calendarPlay() calendar.Skew {
 	play, voters, areAllRead := r.dating.SkewOf(r.now, 0, 0), 1, true // Only voters keep backups.
-	for _, p := range r.peers {
-		if !p.member.Voter || p == r.self {
+	for _, p := range r.peers.Others() {
+		if !p.IsVoter() || p == r.self {
 			continue
 		}
 		voters++
-		areAllRead = areAllRead && p.link.IsRead(r.now)
+		areAllRead = areAllRead && p.Link.IsRead(r.now)
 		if offset, roundTrip, ok := r.clockOf(p); ok {
 			play = play.Union(r.dating.SkewOf(r.now, offset, roundTrip))
 		}
@@ -59,14 +60,14 @@ func (r *Replica) calendarPlay() calendar.Skew {
 }
 
 // clockOf returns how far a peer's clock seems ahead of this node's, and the length of the exchange that showed it.
-func (r *Replica) clockOf(p *peer) (offset, roundTrip time.Duration, ok bool) {
-	if p.silent {
+func (r *Replica) clockOf(p *peers.Peer) (offset, roundTrip time.Duration, ok bool) {
+	if p.IsSilent() {
 		return 0, 0, false
 	}
-	if roundTrip, offset, ok = p.link.Best(); ok && p.member.Voter {
+	if roundTrip, offset, ok = p.Link.Best(); ok && p.IsVoter() {
 		return offset, roundTrip, true
 	}
-	link, ok := p.linkTo(r.self.Node)
+	link, ok := p.LinkTo(r.self.Node)
 	return -link.Offset, link.RoundTrip, ok
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 type notedSkew struct{ calendar.Skew }
@@ -24,11 +23,14 @@ func trueTimeAfter(d time.Duration) wire.Time {
 func skewAfterSilence(length time.Duration, isVoter bool) calendar.Skew {
 	var noted notedSkew
 	start, now := trueTimeAfter(0), trueTimeAfter(length)
-	p := &peer{heard: awake.Time(start.Mono), silent: true, member: wire.Member{Node: "p", Voter: isVoter}}
+	r := among(wire.Member{Node: "p", Voter: isVoter})
+	p := r.peers.Get("p")
+	hearFrom(r, p)
 	if isVoter {
-		p.link.Observe(start, 0, start.Wall)
+		p.Link.Observe(start, 0, start.Wall)
 	}
-	r := &Replica{now: now, awake: awake.Time(now.Mono), peers: []*peer{p}}
+	r.now, r.awake = now, r.awake.Add(length)
+	r.peers.FindSilent(r.awake)
 	r.cfg.Backups = &noted
 	r.dating.Calendar = calendar.Calendar(now.Wall - now.Mono)
 	r.dating.SureUntil = now.Mono + time.Second
@@ -61,14 +63,14 @@ func TestTheSkewCoversTheDatesOfAKeeperThatWakes(t *testing.T) {
 	for pause := 1500 * time.Millisecond; pause <= 9*time.Second; pause += 250 * time.Millisecond {
 		start, now := trueTimeAfter(0), trueTimeAfter(pause)
 		var noted notedSkew
-		r := &Replica{now: now, awake: awake.Time(start.Mono)}
+		r := among(wire.Member{Node: "p", Voter: true}, wire.Member{Node: "q", Voter: true})
+		r.now = now
 		r.cfg.Backups = &noted
 		var links []*calendar.Link
-		for _, name := range []wire.NodeID{"p", "q"} {
-			p := &peer{heard: awake.Time(start.Mono), member: wire.Member{Node: name, Voter: true}}
-			p.link.Observe(start, 0, start.Wall)
-			r.peers = append(r.peers, p)
-			links = append(links, &p.link)
+		for _, p := range r.peers.Others() {
+			hearFrom(r, p)
+			p.Link.Observe(start, 0, start.Wall)
+			links = append(links, &p.Link)
 		}
 		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
 		r.dating.SureUntil = now.Mono + time.Second
@@ -107,16 +109,20 @@ func TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown(t *testing.T) {
 		truth := trueTimeAfter(0)
 		now := wire.Time{Mono: truth.Mono, Wall: truth.Wall + c.own}
 		var noted notedSkew
-		r := &Replica{now: now, awake: awake.Time(now.Mono)}
+		var members []wire.Member
+		for i := range c.others {
+			members = append(members, wire.Member{Node: wire.NodeID('a' + rune(i)), Voter: true})
+		}
+		r := among(members...)
+		r.now = now
 		r.cfg.Backups = &noted
 		var links []*calendar.Link
-		for _, offset := range c.others {
-			p := &peer{silent: offset == down, member: wire.Member{Node: "p", Voter: true}}
-			if !p.silent {
-				p.link.Observe(now, 0, truth.Wall+offset)
+		for i, p := range r.peers.Others() {
+			if offset := c.others[i]; offset != down {
+				hearFrom(r, p)
+				p.Link.Observe(now, 0, truth.Wall+offset)
 			}
-			r.peers = append(r.peers, p)
-			links = append(links, &p.link)
+			links = append(links, &p.Link)
 		}
 		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
 		r.dating.SureUntil = now.Mono + time.Second

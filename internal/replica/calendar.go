@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 const (
@@ -24,22 +25,22 @@ func (r *Replica) Dating() calendar.Dating { return r.dating }
 // setCalendar takes the time of day from the voters' clocks.
 func (r *Replica) setCalendar() {
 	var links []*calendar.Link
-	for _, p := range r.peers {
-		if p.member.Voter {
-			links = append(links, &p.link)
+	for _, p := range r.peers.Others() {
+		if p.IsVoter() {
+			links = append(links, &p.Link)
 		}
 	}
-	read, sure := calendar.NewCalendar(r.now, links, r.isVoter(), 0)
+	read, sure := calendar.NewCalendar(r.now, links, r.self.IsVoter(), 0)
 	if sure || !r.knowsTheVoters() {
 		r.chores.lowerBound = calendar.LowerBound{}
 	} else {
-		r.chores.lowerBound.Note(r.now, links, r.isVoter())
+		r.chores.lowerBound.Note(r.now, links, r.self.IsVoter())
 	}
 	switch {
 	case !sure:
 		r.confirmer.Forget()
 		r.dating = calendar.Dating{TimeOfDay: cmp.Or(read, r.dating.TimeOfDay)}
-	case r.knowsTheVoters() && r.confirmer.Confirms(read.Calendar, r.now, links, r.isVoter()):
+	case r.knowsTheVoters() && r.confirmer.Confirms(read.Calendar, r.now, links, r.self.IsVoter()):
 		r.dating = calendar.Dating{TimeOfDay: read, SureUntil: r.now.Mono + sureFor}
 	case r.dating.InDoubt(r.now):
 		r.dating.TimeOfDay = read // as a guess
@@ -51,8 +52,8 @@ func (r *Replica) setCalendar() {
 // knowsTheVoters reports whether no voter knows of a later membership than this node does. A majority
 // of the old voters may be a minority of the new. One of any such majority has received the change.
 func (r *Replica) knowsTheVoters() bool {
-	for _, p := range r.peers {
-		if p.member.Voter && !p.silent && p.apart == nil && p.members > r.chosen.view.Version {
+	for _, p := range r.peers.Others() {
+		if p.IsVoter() && !p.IsSilent() && p.Apart == nil && p.MembersVersion() > r.chosen.view.Version {
 			return false
 		}
 	}
@@ -97,11 +98,11 @@ func goOnWithChores(r *Replica) {
 		return
 	}
 	// If this node lags too, clients' writes must give way. Only a node that could lose its lease is spared.
-	isPressed := func(p *peer) bool {
-		lagsAlone := p.is(wire.ApplierLags) && !r.self.is(wire.ApplierLags)
-		return !p.silent && p.is(wire.Leased) && (lagsAlone || p.is(wire.Burdened))
+	isPressed := func(p *peers.Peer) bool {
+		lagsAlone := p.Is(wire.ApplierLags) && !r.self.Is(wire.ApplierLags)
+		return !p.IsSilent() && p.Is(wire.Leased) && (lagsAlone || p.Is(wire.Burdened))
 	}
-	if isPressed(r.self) || slices.ContainsFunc(r.peers, isPressed) {
+	if isPressed(r.self) || slices.ContainsFunc(r.peers.Others(), isPressed) {
 		return
 	}
 	if l.steps.Due(r.awake, choreStep) {
@@ -179,9 +180,9 @@ func (b *Bounds) DisksAreFull() bool { return b.disksAreFull.Load() }
 
 func leastTokenMemory(r *Replica) int64 {
 	least := r.cfg.TokenMemory
-	for _, p := range r.peers {
-		if p.member.Node != "" && p.survey.TokenMemory > 0 {
-			least = min(least, p.survey.TokenMemory)
+	for _, p := range r.peers.Others() {
+		if p.IsMember() && p.Survey().TokenMemory > 0 {
+			least = min(least, p.Survey().TokenMemory)
 		}
 	}
 	return least

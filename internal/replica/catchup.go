@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -42,7 +43,7 @@ type catchUp struct {
 	passedOver []wire.NodeID // once for each time, until this node has caught up
 }
 
-func (c *catchUp) failures(p *peer) (n int) {
+func (c *catchUp) failures(p *peers.Peer) (n int) {
 	for _, node := range c.passedOver {
 		if node == p.Node {
 			n++
@@ -63,8 +64,8 @@ func (r *Replica) lacksSnapshot() bool {
 func (r *Replica) watchSource() {
 	c := &r.catchUp
 	source, fetched := r.cfg.Fetched()
-	p, needed := r.byName[source], r.lacksSnapshot() || c.sequel != ""
-	waiting := needed && p != nil && r.awake < p.heard.Add(sequelPatience)
+	p, needed := r.peers.Get(source), r.lacksSnapshot() || c.sequel != ""
+	waiting := needed && p != nil && r.awake < p.HeardAt().Add(sequelPatience)
 	if !needed || source != c.source {
 		c.since = r.awake
 	}
@@ -101,25 +102,25 @@ func (r *Replica) findSnapshot() {
 		}
 		r.catchUp.cluster = cluster
 	}
-	offers := func(p *peer) bool {
-		if !r.mayCopy(p) || p.is(wire.Disputed) {
+	offers := func(p *peers.Peer) bool {
+		if !r.mayCopy(p) || p.Is(wire.Disputed) {
 			return false
 		}
 		// An empty node knows no regions. The first peer that it hears may be the farthest.
-		_, _, measured := p.link.Best()
+		_, _, measured := p.Link.Best()
 		if r.empty() && r.leftBehind(p) {
 			return false
 		}
-		return !p.silent && p.route.IsDirect() && p.report().Released > r.log.Received() && (measured || !r.empty())
+		return !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received() && (measured || !r.empty())
 	}
 	c := &r.catchUp
-	fit := func(p *peer) bool {
-		return offers(p) && !slices.ContainsFunc(r.peers, func(q *peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
+	fit := func(p *peers.Peer) bool {
+		return offers(p) && !slices.ContainsFunc(r.peers.Others(), func(q *peers.Peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
 	}
 	// A broken transfer can go on only from the same peer, even if another now seems nearer.
-	source := r.byName[c.source]
+	source := r.peers.Get(c.source)
 	if !c.resumable || source == nil || !fit(source) {
-		source = r.nearest(fit)
+		source = r.peers.Nearest(fit)
 	}
 	if source != nil {
 		r.out.Snapshot, c.resumable = source.Node, true
@@ -127,7 +128,7 @@ func (r *Replica) findSnapshot() {
 }
 
 // onTrimmed learns that a peer no longer has the slot that this node needs next.
-func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
+func (r *Replica) onTrimmed(from *peers.Peer, slot wire.Slot) {
 	if slot <= r.log.Received() {
 		return // That was said before the snapshot came.
 	}
@@ -142,8 +143,8 @@ func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
 
 // sequel returns the source of this node's snapshot, for as long as the log must come from
 // there. No other peer was told to keep it, and under load none may have.
-func (r *Replica) sequel() *peer {
-	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard.Add(sequelPatience) && p.report().Chosen > r.log.Received() {
+func (r *Replica) sequel() *peers.Peer {
+	if p := r.peers.Get(r.catchUp.sequel); p != nil && r.awake < p.HeardAt().Add(sequelPatience) && p.Report().Chosen > r.log.Received() {
 		return p
 	}
 	return nil

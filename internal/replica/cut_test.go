@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // lostInACut returns a node's record after ten gaps, each ended by a message from the same peer. The others are silent.
@@ -13,17 +12,16 @@ func lostInACut(peers int) time.Duration { return lostInGaps(peers, &wire.Report
 
 // lostInGaps is lostInACut, with the report of the peer that is heard.
 func lostInGaps(peers int, report *wire.Report) time.Duration {
-	r := &Replica{awake: awake.Start}
+	r := among()
 	r.life.joined = true
 	for i := range peers {
-		r.peers = append(r.peers, &peer{Peer: wire.Peer{Node: wire.NodeID('a' + rune(i))}, silent: true})
+		r.peers.GetOrAdd(wire.NodeID('a' + rune(i)))
 	}
-	r.peers[0].evidence.Hear(report)
+	r.peers.Get("a").Evidence.Hear(report)
 	for range 10 {
 		r.awake = r.awake.Add(300 * time.Millisecond)
 		r.now.Mono += 300 * time.Millisecond
-		r.peers[0].heard = r.awake
-		r.peers[0].silent = false
+		hearFrom(r, r.peers.Get("a"))
 		if r.life.heardAwake == 0 { // The first gap has no beginning.
 			r.life.heardAwake = r.awake
 		}

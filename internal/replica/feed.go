@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -25,7 +26,7 @@ const (
 	clearlyFarther = 100 * time.Millisecond
 
 	// Voters take two readers of one region to be next to each other. One that had the log from
-	// a neighbour with a much longer round trip than this would always seem late: see lateSlack.
+	// a neighbour with a much longer round trip than this would always seem late: see peers.LateSlack.
 	farthestNeighbour = 50 * time.Millisecond
 )
 
@@ -40,6 +41,16 @@ type subscription struct {
 
 	inFlight []shipment
 	bytes    int
+}
+
+// feedState is the log's way between this node and one peer.
+type feedState struct {
+	subscription
+	namedAt awake.Time // when the peer last named this node as its feed
+
+	// The last gap in what the peer fed this node.
+	gapEpoch uint64
+	gapAt    awake.Time
 }
 
 // A shipment is the entries of one message.
@@ -61,51 +72,51 @@ func (s *subscription) acknowledge(received wire.Slot) {
 
 func (r *Replica) feed() {
 	r.lastFed = nil
-	for _, p := range r.peers {
-		if p.report().Feed == r.self.Node {
-			p.namedAt = r.awake
+	for _, p := range r.peers.Others() {
+		if p.Report().Feed == r.self.Node {
+			r.feeds.Of(p).namedAt = r.awake
 		}
-		if r.feeds(p) {
+		if r.shouldFeed(p) {
 			r.feedPeer(p)
 		} else {
-			p.feed.active = false
+			r.feeds.Of(p).active = false
 		}
 	}
 }
 
-// feeds reports whether this node should send a peer the log.
-func (r *Replica) feeds(p *peer) bool {
+// shouldFeed reports whether this node should send a peer the log.
+func (r *Replica) shouldFeed(p *peers.Peer) bool {
 	switch {
-	case p.cluster != r.cluster || p.apart != nil || p.fork != nil:
+	case p.Cluster() != r.cluster || p.Apart != nil || p.Fork != nil:
 		return false
-	case p.report().Feed == r.self.Node:
+	case p.Report().Feed == r.self.Node:
 		return true
-	case r.leader != nil && p.member.Voter:
+	case r.leader != nil && p.IsVoter():
 		return true
 	}
 	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
-	if !p.feed.active || r.awake >= p.namedAt.Add(r.farthest()) {
+	if f := r.feeds.Of(p); !f.active || r.awake >= f.namedAt.Add(r.peers.Farthest()) {
 		return false
 	}
-	return r.sameRegion(p) || r.turnedAfarInTakeover(p)
+	return r.peers.IsNeighbour(p) || r.turnedAfarInTakeover(p)
 }
 
 // turnedAfarInTakeover reports whether a reader now names a feed that is clearly farther from it than this node,
 // while the ballot is new. The takeover has then used up most of the second that writes may stall for.
-func (r *Replica) turnedAfarInTakeover(p *peer) bool {
-	feed := r.byName[p.report().Feed]
-	if feed == nil || p.member.Voter || r.adviser.IsSettled(r.awake) {
+func (r *Replica) turnedAfarInTakeover(p *peers.Peer) bool {
+	feed := r.peers.UpstreamOf(p)
+	if feed == nil || p.IsVoter() || r.adviser.IsSettled(r.awake) {
 		return false
 	}
-	return r.roundTrip(p, feed) > r.roundTrip(p, r.self)+clearlyFarther
+	return r.peers.RoundTrip(p, feed) > r.peers.RoundTrip(p, r.self)+clearlyFarther
 }
 
-func (r *Replica) feedPeer(p *peer) {
-	has := p.report().Chosen
-	if p.report().Lead.Ballot == r.lead.Ballot {
-		has = p.report().Received
+func (r *Replica) feedPeer(p *peers.Peer) {
+	has := p.Report().Chosen
+	if p.Report().Lead.Ballot == r.lead.Ballot {
+		has = p.Report().Received
 	}
-	s := &p.feed
+	s := &r.feeds.Of(p).subscription
 	if !s.active {
 		s.restart(has)
 	}
@@ -113,7 +124,7 @@ func (r *Replica) feedPeer(p *peer) {
 	heartbeat := s.beats.Due(r.awake, beat)
 	window := min(max(int(r.pressure.received.bytes), minFeedWindow), maxFeedWindow)
 	for n := 0; n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
-		if s.sent < r.log.Base() && (p.silent || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
+		if s.sent < r.log.Base() && (p.IsSilent() || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
 		}
 		a := r.append(s)
@@ -150,8 +161,8 @@ func (r *Replica) entriesAfter(slot wire.Slot) []wire.Entry {
 	return entries[:min(wire.Slot(len(entries)), r.log.Base()-slot)]
 }
 
-func (r *Replica) onAppend(from *peer, a *wire.Append) {
-	if r.empty() || from.cluster != r.cluster {
+func (r *Replica) onAppend(from *peers.Peer, a *wire.Append) {
+	if r.empty() || from.Cluster() != r.cluster {
 		return
 	}
 	r.follow(a.Lead)
@@ -166,8 +177,8 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 	r.takeover.knownChosen = max(r.takeover.knownChosen, a.Chosen)
 	switch received := r.log.Received(); {
 	case a.After > received:
-		if a.Epoch != from.gapEpoch || r.awake > from.gapAt.Add(2*beat) {
-			from.gapEpoch, from.gapAt = a.Epoch, r.awake
+		if f := r.feeds.Of(from); a.Epoch != f.gapEpoch || r.awake > f.gapAt.Add(2*beat) {
+			f.gapEpoch, f.gapAt = a.Epoch, r.awake
 			r.send(from, &wire.Rewind{Ballot: r.lead.Ballot, Epoch: a.Epoch, Received: received})
 		}
 	case a.Trimmed:
@@ -189,8 +200,8 @@ func (r *Replica) hasRoomForLog() bool {
 	return r.disk.bytes <= mostUnsavedBytes && r.applier.Backlog() <= mostBacklog
 }
 
-func (r *Replica) onRewind(from *peer, w *wire.Rewind) {
-	if s := &from.feed; s.active && w.Ballot == r.lead.Ballot && w.Epoch == s.epoch {
+func (r *Replica) onRewind(from *peers.Peer, w *wire.Rewind) {
+	if s := &r.feeds.Of(from).subscription; s.active && w.Ballot == r.lead.Ballot && w.Epoch == s.epoch {
 		s.restart(w.Received)
 	}
 }
@@ -204,17 +215,17 @@ func (r *Replica) pickFeed() wire.NodeID {
 		return p.Node
 	}
 	r.catchUp.sequel = ""
-	var best *peer
-	if r.isVoter() {
-		if p := r.byName[r.lead.Leader.Node]; p != nil && p != r.self && !p.silent && p.is(wire.Leading) {
+	var best *peers.Peer
+	if r.self.IsVoter() {
+		if p := r.peers.Get(r.lead.Leader.Node); p != nil && p != r.self && !p.IsSilent() && p.Is(wire.Leading) {
 			return p.Node
 		}
 		// With nobody ordering writes, a voter may still have some to catch up on.
 		best = r.nearestAhead()
 	} else {
 		source, mayLookAfar := r.addressee(), !r.regionFetchesTwice()
-		for _, p := range r.peers {
-			if r.mayFeedReader(p) && (mayLookAfar || r.sameRegion(p)) && (best == nil || r.compareFeeds(source, p, best) < 0) {
+		for _, p := range r.peers.Others() {
+			if r.mayFeedReader(p) && (mayLookAfar || r.peers.IsNeighbour(p)) && (best == nil || r.compareFeeds(source, p, best) < 0) {
 				best = p
 			}
 		}
@@ -226,13 +237,13 @@ func (r *Replica) pickFeed() wire.NodeID {
 }
 
 // nearestAhead keeps the present feed unless another is clearly nearer. Each turn would queue another copy of the log.
-func (r *Replica) nearestAhead() *peer {
-	best := r.nearest(r.isAhead)
-	feed := r.byName[r.reports.feed]
-	if feed == nil || feed.silent || !r.isAhead(feed) {
+func (r *Replica) nearestAhead() *peers.Peer {
+	best := r.peers.Nearest(r.isAhead)
+	feed := r.peers.Get(r.reports.feed)
+	if feed == nil || feed.IsSilent() || !r.isAhead(feed) {
 		return best
 	}
-	if r.roundTrip(r.self, best)+clearlyFarther < r.roundTrip(r.self, feed) {
+	if r.peers.RoundTripTo(best)+clearlyFarther < r.peers.RoundTripTo(feed) {
 		return best
 	}
 	return feed
@@ -240,50 +251,50 @@ func (r *Replica) nearestAhead() *peer {
 
 // isBehind reports whether a peer that is heard has seen more chosen.
 func (r *Replica) isBehind() bool {
-	return r.nearest(func(p *peer) bool { return p.report().Chosen > r.log.Chosen() }) != nil
+	return r.peers.Nearest(func(p *peers.Peer) bool { return p.Report().Chosen > r.log.Chosen() }) != nil
 }
 
 // isAhead reports whether a peer has slots that this node could take.
-func (r *Replica) isAhead(p *peer) bool {
-	return p.report().Chosen > r.log.Received() || (p.report().Lead.Ballot == r.lead.Ballot && p.report().Received > r.log.Received())
+func (r *Replica) isAhead(p *peers.Peer) bool {
+	return p.Report().Chosen > r.log.Received() || (p.Report().Lead.Ballot == r.lead.Ballot && p.Report().Received > r.log.Received())
 }
 
 // mayFeedReader allows voters, and readers of this region that sort earlier, so
 // that feeds form no cycle and a region without a voter still takes the log once.
-func (r *Replica) mayFeedReader(p *peer) bool {
-	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) || r.isTooFar(p) {
+func (r *Replica) mayFeedReader(p *peers.Peer) bool {
+	if p.IsSilent() || p.Cluster() != r.cluster || p.Is(wire.Leaving) || r.peers.IsTooFar(p) {
 		return false
 	}
-	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node && !r.bringsLogFromAfar(p))
+	return p.IsVoter() || p.Is(wire.Leading) || (r.peers.IsNeighbour(p) && p.Node < r.self.Node && !r.bringsLogFromAfar(p))
 }
 
 // bringsLogFromAfar reports whether a reader is distant, or takes the log from another that is. It
 // may keep its own lease over that way, and so never find out.
-func (r *Replica) bringsLogFromAfar(p *peer) bool {
-	if feed := r.byName[p.report().Feed]; feed != nil && !feed.member.Voter && isDistant(feed) {
+func (r *Replica) bringsLogFromAfar(p *peers.Peer) bool {
+	if feed := r.peers.UpstreamOf(p); feed != nil && !feed.IsVoter() && isDistant(feed) {
 		return true
 	}
 	return isDistant(p)
 }
 
 // isDistant reports whether this node has found a peer too far away to be its neighbour, whatever their regions are.
-func isDistant(p *peer) bool {
-	roundTrip, _, measured := p.link.Best()
+func isDistant(p *peers.Peer) bool {
+	roundTrip, _, measured := p.Link.Best()
 	return measured && roundTrip > farthestNeighbour
 }
 
 // measureNeighbours times the way to the reader that feeds this one, and to that one's feed, while this one
 // has no lease. It goes on with any that it has found distant, since that may pass. The renewals ask for no lease.
 func (r *Replica) measureNeighbours() {
-	if r.isVoter() {
+	if r.self.IsVoter() {
 		return
 	}
 	upstream := []wire.NodeID{r.reports.feed}
-	if feed := r.byName[r.reports.feed]; feed != nil {
-		upstream = append(upstream, feed.report().Feed)
+	if feed := r.peers.Get(r.reports.feed); feed != nil {
+		upstream = append(upstream, feed.Report().Feed)
 	}
-	for _, p := range r.peers {
-		if p.member.Voter || p.silent || !r.sameRegion(p) {
+	for _, p := range r.peers.Others() {
+		if p.IsVoter() || p.IsSilent() || !r.peers.IsNeighbour(p) {
 			continue
 		}
 		suspect := slices.Contains(upstream, p.Node) && r.permit.wanting && !r.permit.held
@@ -298,14 +309,14 @@ func (r *Replica) measureNeighbours() {
 // to the region is full, and a third copy would only add to that.
 func (r *Replica) regionFetchesTwice() bool {
 	var voter, reader bool
-	for _, p := range r.peers {
-		if !r.sameRegion(p) || !r.mayFeedReader(p) {
+	for _, p := range r.peers.Others() {
+		if !r.peers.IsNeighbour(p) || !r.mayFeedReader(p) {
 			continue
 		}
-		if p.member.Voter {
+		if p.IsVoter() {
 			voter = true
-		} else if feed := r.byName[p.report().Feed]; feed != nil && !r.sameRegion(feed) {
-			reader = reader || (p.is(wire.HasJoined) && !p.survey.SittingOut) // or it is late by its own fault
+		} else if feed := r.peers.UpstreamOf(p); feed != nil && !r.peers.IsNeighbour(feed) {
+			reader = reader || (p.Is(wire.HasJoined) && !p.Survey().SittingOut) // or it is late by its own fault
 		}
 	}
 	return voter && reader
@@ -313,25 +324,25 @@ func (r *Replica) regionFetchesTwice() bool {
 
 // compareFeeds prefers a peer that the log is reaching (R12), then one that does not
 // keep freezing, then one that is heard directly, then one of this region, then a voter, then the quickest way from the leader.
-func (r *Replica) compareFeeds(leader, a, b *peer) int {
+func (r *Replica) compareFeeds(leader, a, b *peers.Peer) int {
 	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
-		prefer(a.is(wire.Current), b.is(wire.Current)),
-		prefer(!a.survey.SittingOut, !b.survey.SittingOut),
-		prefer(r.self.report().Hears(a.Node), r.self.report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
-		prefer(r.sameRegion(a), r.sameRegion(b)),
-		prefer(a.member.Voter, b.member.Voter),
-	); order != 0 || !a.member.Voter {
+		prefer(a.Is(wire.Current), b.Is(wire.Current)),
+		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
+		prefer(r.self.Report().Hears(a.Node), r.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
+		prefer(r.peers.IsNeighbour(a), r.peers.IsNeighbour(b)),
+		prefer(a.IsVoter(), b.IsVoter()),
+	); order != 0 || !a.IsVoter() {
 		return order
 	}
 	return cmp.Compare(r.delayThrough(leader, a)/coarse, r.delayThrough(leader, b)/coarse)
 }
 
 // delayThrough returns how long the log would take to this node by way of a peer.
-func (r *Replica) delayThrough(leader, p *peer) time.Duration {
-	delay := r.roundTrip(r.self, p) / 2
-	if leader != nil && !leader.silent {
-		delay += r.feedDelay(leader, p)
+func (r *Replica) delayThrough(leader, p *peers.Peer) time.Duration {
+	delay := r.peers.RoundTripTo(p) / 2
+	if leader != nil && !leader.IsSilent() {
+		delay += r.peers.LogDelay(leader, p)
 	}
 	return delay
 }

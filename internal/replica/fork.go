@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // This file joins packages fork and signature to the replica (R21).
@@ -23,43 +24,43 @@ func (r *Replica) ownLog() fork.Log {
 	return fork.Log{ChosenLog: r.chosenLog(), View: r.chosen.view, MembersAt: r.chosen.membersAt, Archive: r.chosen.archive}
 }
 
-func hasForked(p *peer) bool { return p.fork != nil }
+func hasForked(p *peers.Peer) bool { return p.Fork != nil }
 
 // isForked reports whether a message must be dropped, because its sender has chosen another log.
-func (r *Replica) isForked(from *peer, m *wire.Message) bool {
+func (r *Replica) isForked(from *peers.Peer, m *wire.Message) bool {
 	if !r.inEraOf(wire.Ballot{Era: m.Log.Era}) {
-		from.fork = nil // Eras may differ, and era.go keeps them apart.
+		from.Fork = nil // Eras may differ, and era.go keeps them apart.
 		return false
 	}
 	own := r.ownLog()
-	if from.fork == nil && !own.IsRival(m.Log) {
+	if from.Fork == nil && !own.IsRival(m.Log) {
 		return false
 	}
-	if from.fork == nil {
+	if from.Fork == nil {
 		r.counters.Differences++
 		r.cfg.Log.Error("the log has forked: a peer has chosen other writes than this node, and is ignored", "peer", from.Node)
-		from.fork = fork.NewRival(m.Log, r.awake)
+		from.Fork = fork.NewRival(m.Log, r.awake)
 		// What it said before the difference showed was of its own log too.
-		from.evidence.Forget()
+		from.Evidence.Forget()
 		r.takeover.knownChosen = 0
 	}
-	if report, ok := m.Body.(*wire.Report); !ok || !from.fork.Hear(report) {
+	if report, ok := m.Body.(*wire.Report); !ok || !from.Fork.Hear(report) {
 		return true
 	}
-	against := func(p *peer) bool { return hasForked(p) && p.fork.RunsWith(from.fork, own) }
-	if r.countVoters(against) >= own.View.Majority() {
+	against := func(p *peers.Peer) bool { return hasForked(p) && p.Fork.RunsWith(from.Fork, own) }
+	if r.peers.CountVoters(against) >= own.View.Majority() {
 		r.stopForFork("they have chosen other writes")
 	} else {
-		r.stopServing(from.fork.Supersedes(own, r.awake))
+		r.stopServing(from.Fork.Supersedes(own, r.awake))
 	}
 	return true
 }
 
 // answerDetour returns a report to a peer of another log or era that is heard through a relay. This node may know no way
 // to it. But only a report of its own brings it its signature.
-func (r *Replica) answerDetour(from *peer, m *wire.Message) {
+func (r *Replica) answerDetour(from *peers.Peer, m *wire.Message) {
 	_, isReport := m.Body.(*wire.Report)
-	if isReport && m.Via != "" && hasParted(from) && from.answers.Due(r.awake, beat) {
+	if isReport && m.Via != "" && hasParted(from) && r.detourAnswers.Of(from).Due(r.awake, beat) {
 		r.answer(m, new(r.reports.toInner.report))
 	}
 }
@@ -73,7 +74,7 @@ func (r *Replica) stopForFork(why string) {
 
 // sign runs once a beat.
 func (r *Replica) sign() {
-	if r.isVoter() && r.life.joined {
+	if r.self.IsVoter() && r.life.joined {
 		r.signer.Sign(r.cluster, r.ownLog(), r.chosen.signatures, r.proposeQuietly)
 	}
 }
@@ -88,7 +89,7 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 	case *wire.Report:
 		shown := r.chosen.signatures.ToShow(m.From.Node, m.Log, r.ownLog())
 		serves := r.permit.held && b.Flags.Has(wire.HasJoined)
-		isKnown := r.byName[m.From.Node] != nil || r.shutsOut(m.From.Node) // A relay can make up any number of names.
+		isKnown := r.peers.Get(m.From.Node) != nil || r.shutsOut(m.From.Node) // A relay can make up any number of names.
 		contests := serves && isKnown && r.ownLog().HasParted(m.Log)
 		if (len(shown) > 0 || contests) && r.signer.MayShow(m.From.Node, r.awake) {
 			voters := roster.VotersOf(r.chosen.view.Members)

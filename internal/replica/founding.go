@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -32,18 +33,18 @@ func (r *Replica) missingFounder() wire.NodeID {
 		return ""
 	}
 	for _, m := range r.chosen.view.Members {
-		if !r.isFounded(r.byName[m.Node]) {
+		if !r.isFounded(r.peers.Get(m.Node)) {
 			return m.Node
 		}
 	}
 	return ""
 }
 
-func (r *Replica) isFounded(p *peer) bool {
-	if p.silent || !p.is(wire.WholeDisk) {
+func (r *Replica) isFounded(p *peers.Peer) bool {
+	if p.IsSilent() || !p.Is(wire.WholeDisk) {
 		return false
 	}
-	return p == r.self || p.cluster == r.cluster
+	return p == r.self || p.Cluster() == r.cluster
 }
 
 // mayFound returns an error unless this node is free to found a cluster. An empty node that another
@@ -56,8 +57,8 @@ func (r *Replica) mayFound() error {
 		return errors.New("this node already belongs to a cluster")
 	}
 	var callers []string
-	for _, p := range r.peers {
-		if r.awake < p.callsUntil {
+	for _, p := range r.peers.Others() {
+		if r.awake < *r.callsUntil.Of(p) {
 			callers = append(callers, string(p.Node))
 		}
 	}
@@ -93,8 +94,8 @@ const callMemory = 3 * time.Second
 // It also takes messages that hear ignores: a new founder may have the name of an old node that still calls.
 func (r *Replica) noteCaller(m *wire.Message) {
 	report, isReport := m.Body.(*wire.Report)
-	if from := r.byName[m.From.Node]; isReport && from != nil && report.Lead.Ballot.Round > 0 {
-		from.callsUntil = r.awake.Add(callMemory)
+	if from := r.peers.Get(m.From.Node); isReport && from != nil && report.Lead.Ballot.Round > 0 {
+		*r.callsUntil.Of(from) = r.awake.Add(callMemory)
 	}
 }
 
@@ -117,38 +118,38 @@ func (r *Replica) NoteRefused(node wire.NodeID) {
 }
 
 // inFile reports whether this node's cluster file names a peer.
-func (r *Replica) inFile(p *peer) bool { return r.cfg.InFile == nil || r.cfg.InFile(p.Node) }
+func (r *Replica) inFile(p *peers.Peer) bool { return r.cfg.InFile == nil || r.cfg.InFile(p.Node) }
 
 // isRunning reports whether some node of a cluster holds a lease, which takes a majority
 // of its voters. An empty node loses nothing by waiting for that: it cannot help to make one.
 func (r *Replica) isRunning(cluster uint64) bool {
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.cluster == cluster && !p.silent && p.is(wire.Leased) })
+	return slices.ContainsFunc(r.peers.Others(), func(p *peers.Peer) bool { return p.Cluster() == cluster && !p.IsSilent() && p.Is(wire.Leased) })
 }
 
 // clusterToJoin returns the running cluster that the nodes in this empty node's file belong
 // to. It is zero if there is none, or more than one.
 func (r *Replica) clusterToJoin() (cluster uint64) {
-	for _, p := range r.peers {
-		if p.silent || p.cluster == cluster || !r.inFile(p) {
+	for _, p := range r.peers.Others() {
+		if p.IsSilent() || p.Cluster() == cluster || !r.inFile(p) {
 			continue
 		}
-		if !r.isRunning(p.cluster) {
+		if !r.isRunning(p.Cluster()) {
 			continue
 		}
 		if cluster != 0 {
 			return 0
 		}
-		cluster = p.cluster
+		cluster = p.Cluster()
 	}
 	return cluster
 }
 
 // mayCopy reports whether this node may fetch a snapshot from a peer.
-func (r *Replica) mayCopy(p *peer) bool {
+func (r *Replica) mayCopy(p *peers.Peer) bool {
 	if !r.empty() {
-		return p.cluster == r.cluster
+		return p.Cluster() == r.cluster
 	}
-	return p.cluster == r.catchUp.cluster && r.inFile(p)
+	return p.Cluster() == r.catchUp.cluster && r.inFile(p)
 }
 
 // expects reports whether a snapshot that has arrived is of the right cluster.
@@ -165,10 +166,10 @@ func (r *Replica) whyEmpty() string {
 	switch {
 	case r.clusterToJoin() != 0:
 		return "it has no data yet, and is fetching a snapshot"
-	case r.nearest(r.inFile) == nil && r.nearest(saying(wire.Leased)) != nil:
+	case r.peers.Nearest(r.inFile) == nil && r.peers.Nearest(peers.Saying(wire.Leased)) != nil:
 		return fmt.Sprintf("it has no data, and copies only nodes in its cluster file, which lacks %s: if that is of this cluster, correct the file, and restart this node",
-			r.nearest(saying(wire.Leased)).Node)
-	case r.nearest(r.isAhead) != nil:
+			r.peers.Nearest(peers.Saying(wire.Leased)).Node)
+	case r.peers.Nearest(r.isAhead) != nil:
 		return "it has no data, and waits until the nodes in its cluster file belong to one cluster with a majority of its voters running"
 	}
 	return "it has no data: it waits for a peer that has or, in a new cluster, for `perch init`"

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -93,7 +94,7 @@ func (r *Replica) noteOrdered(e *wire.Entry) {
 
 func (l *leader) isNext(w *wire.Write) bool { return w.Seq == l.ordered[w.Origin]+1 }
 
-func (r *Replica) onSubmit(from *peer, s *wire.Submit) {
+func (r *Replica) onSubmit(from *peers.Peer, s *wire.Submit) {
 	switch {
 	case r.empty():
 	case r.leader != nil && len(r.takeover.early) > 0: // an origin's writes must keep their order
@@ -104,7 +105,7 @@ func (r *Replica) onSubmit(from *peer, s *wire.Submit) {
 		// The origin has not heard of a handover yet. Passing its writes on saves it
 		// a round trip.
 		if len(s.Writes) > 0 {
-			r.send(r.peer(r.lead.Leader.Node), &wire.Submit{Writes: s.Writes, Passed: true})
+			r.send(r.peers.GetOrAdd(r.lead.Leader.Node), &wire.Submit{Writes: s.Writes, Passed: true})
 		}
 	default:
 		// The origin may have heard of this node's turn before this node has.
@@ -113,7 +114,7 @@ func (r *Replica) onSubmit(from *peer, s *wire.Submit) {
 	}
 }
 
-func (r *Replica) orderAll(from *peer, s *wire.Submit) {
+func (r *Replica) orderAll(from *peers.Peer, s *wire.Submit) {
 	if r.disk.bytes > mostUnsavedBytes {
 		return // and with no echo, so that another node takes over
 	}
@@ -148,9 +149,9 @@ func (r *Replica) order(w wire.Write, s *slot) {
 // floor left by an earlier ballot waits for ever (R7).
 func (r *Replica) fill() {
 	highest := r.log.Highest()
-	for _, p := range r.peers {
-		if p.report().Highest <= r.log.Chosen()+longestTail {
-			highest = max(highest, p.report().Highest)
+	for _, p := range r.peers.Others() {
+		if p.Report().Highest <= r.log.Chosen()+longestTail {
+			highest = max(highest, p.Report().Highest)
 		}
 	}
 	l := r.leader

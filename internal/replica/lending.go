@@ -44,7 +44,7 @@ func (a *loanAdviser) terms(r *Replica) lending.Terms {
 		terms.Refusal = "writes have no stop times: set max_clock_offset or clock_source in the cluster file"
 	case !r.wall.Relies():
 		terms.Refusal = "the node does not trust its clock: see perch status"
-	case r.farthest() < lending.FullTerm:
+	case r.peers.Farthest() < lending.FullTerm:
 		terms.Refusal = "the voters are so near each other that writes would have to wait for caches"
 	}
 	return terms

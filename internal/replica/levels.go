@@ -29,7 +29,7 @@ func RaiseLevel(r *Replica, seen Moment, level wire.Level, done machine.Done) {
 	}
 	for _, m := range r.chosen.view.Members {
 		// The log has the offer of a member that is down. But it may be down in order to go back.
-		if p := r.byName[m.Node]; p.silent || p.Incarnation != m.Incarnation {
+		if p := r.peers.Get(m.Node); p.IsSilent() || p.Incarnation != m.Incarnation {
 			done(nil, fmt.Errorf("%w: %s is down or has only just started, so its build is not known", machine.ErrTryAgain, m.Node))
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // A node whose clock breaks the bound by too little to be distrusted goes on serving the old value for a moment after
@@ -59,7 +60,7 @@ func (r *Replica) linger(own *proposal, e *wire.Entry) apply.Callers {
 	var wait time.Duration
 	if e.StopTime != 0 {
 		// A queue can make a clock seem any way out. One that really is further out than this loses its trust.
-		wait = min(e.StopTime-r.slowestClock(), clocktrust.Tolerance(r.farthest()))
+		wait = min(e.StopTime-r.slowestClock(), clocktrust.Tolerance(r.peers.Farthest()))
 	}
 	if wait <= 0 && len(r.origin.lingering) == 0 {
 		return own
@@ -92,8 +93,8 @@ func (r *Replica) slowestClock() time.Duration {
 	if r.cfg.TimeDaemon != nil { // Surveys compare wall clocks, of which a daemon promises nothing.
 		return slowest
 	}
-	for _, p := range r.peers {
-		if !p.member.Voter && p.is(wire.Leased) && !p.is(wire.BadClock) {
+	for _, p := range r.peers.Others() {
+		if !p.IsVoter() && p.Is(wire.Leased) && !p.Is(wire.BadClock) {
 			slowest = min(slowest, r.now.Wall+clocktrust.AtWorst(r.readerAhead(p), r.cfg.MaxClockOffset))
 		}
 	}
@@ -106,22 +107,22 @@ func (r *Replica) longestLingering() (longest time.Duration) {
 	if bound == 0 || r.cfg.TimeDaemon != nil {
 		return 0
 	}
-	for _, node := range heardMembers(r) {
-		for _, link := range r.byName[node].survey.Links {
+	for _, node := range r.peers.HeardMembers() {
+		for _, link := range r.peers.Get(node).Survey().Links {
 			longest = max(longest, -clocktrust.AtWorst(link.Offset, bound)-bound)
 		}
 	}
-	return min(longest, clocktrust.Tolerance(r.farthest()))
+	return min(longest, clocktrust.Tolerance(r.peers.Farthest()))
 }
 
 // readerAhead returns how far a reader's wall clock seems to be ahead of this node's. Readers measure only voters,
 // so two of them are compared by way of the voter that shows the other to be slowest.
-func (r *Replica) readerAhead(reader *peer) (ahead time.Duration) {
-	if r.isVoter() {
-		return r.self.offsetOf(reader)
+func (r *Replica) readerAhead(reader *peers.Peer) (ahead time.Duration) {
+	if r.self.IsVoter() {
+		return r.self.OffsetOf(reader)
 	}
-	for _, own := range r.self.survey.Links {
-		if its, ok := reader.linkTo(own.To); ok {
+	for _, own := range r.self.Survey().Links {
+		if its, ok := reader.LinkTo(own.To); ok {
 			ahead = min(ahead, own.Offset-its.Offset)
 		}
 	}

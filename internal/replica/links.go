@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // links is a replica's end of the network. Package route judges the links and picks
@@ -18,7 +19,7 @@ type links struct {
 
 func newLinks(r *Replica) links {
 	return links{router: route.Router{
-		RoundTrip: func(a, b wire.NodeID) time.Duration { return r.roundTrip(r.byName[a], r.byName[b]) },
+		RoundTrip: func(a, b wire.NodeID) time.Duration { return r.peers.RoundTrip(r.peers.Get(a), r.peers.Get(b)) },
 		Send:      r.sendVia,
 		Log:       r.cfg.Log,
 	}}
@@ -27,21 +28,21 @@ func newLinks(r *Replica) links {
 // router returns the router, with its view of the nodes brought up to date.
 func (r *Replica) router() *route.Router {
 	router := &r.links.router
-	router.Self = r.self.routeNode()
+	router.Self = routeNode(r.self)
 	router.Peers = router.Peers[:0]
-	for _, p := range r.peers {
-		router.Peers = append(router.Peers, p.routeNode())
+	for _, p := range r.peers.Others() {
+		router.Peers = append(router.Peers, routeNode(p))
 	}
 	return router
 }
 
-func (p *peer) routeNode() *route.Node {
-	n := &p.route
+func routeNode(p *peers.Peer) *route.Node {
+	n := &p.Route
 	n.Name = p.Node
-	n.Region = p.member.Region
-	n.Voter = p.member.Voter
-	n.Silent = p.silent
-	n.Report = p.report()
+	n.Region = p.Member().Region
+	n.Voter = p.IsVoter()
+	n.Silent = p.IsSilent()
+	n.Report = p.Report()
 	return n
 }
 
@@ -52,7 +53,7 @@ func (r *Replica) logLoad() route.Load {
 		Lead:      r.lead,
 		BallotAge: r.awake.Sub(r.adviser.BallotAt()),
 		SinceCut:  r.awake.Sub(r.life.deafAt),
-		Farthest:  r.farthest(),
+		Farthest:  r.peers.Farthest(),
 		Rate:      p.received.bytes,
 		BestRate:  p.best * leastWindow.bytes,
 		Arriving:  p.fromLeader.bytes / linkMemory.Seconds(),
@@ -69,27 +70,27 @@ func (r *Replica) logLoad() route.Load {
 func (r *Replica) reviewWays() {
 	router := r.router()
 	router.Review(r.lead.Leader.Node, r.leader != nil)
-	for _, p := range r.peers {
-		if r.cfg.Link != nil && (p.member.Voter || p.Node == r.reports.feed) {
-			p.route.Read(r.cfg.Link(p.Node))
+	for _, p := range r.peers.Others() {
+		if r.cfg.Link != nil && (p.IsVoter() || p.Node == r.reports.feed) {
+			p.Route.Read(r.cfg.Link(p.Node))
 		}
 		r.watchParcels(p)
-		if !router.MoveLog(r.awake, &p.route, func() route.Backlog { return r.backlogTo(p) }) {
+		if !router.MoveLog(r.awake, &p.Route, func() route.Backlog { return r.backlogTo(p) }) {
 			continue
 		}
-		p.feed.active = false
+		r.feeds.Of(p).active = false
 		if p.Node == r.lead.Leader.Node {
 			r.origin.rewind(r.awake)
 		}
 	}
 }
 
-func (r *Replica) backlogTo(p *peer) route.Backlog {
+func (r *Replica) backlogTo(p *peers.Peer) route.Backlog {
 	if o := &r.origin; p.Node == r.lead.Leader.Node && len(o.unchosen) > 0 {
 		return route.Backlog{Bytes: o.bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - detourSlack}
 	}
-	if p.feed.active {
-		return route.Backlog{Bytes: p.feed.bytes, Late: p.lag - r.expectedLag(p)}
+	if f := r.feeds.Of(p); f.active {
+		return route.Backlog{Bytes: f.bytes, Late: r.holders.Of(p).lag - r.expectedLag(p)}
 	}
 	return route.Backlog{}
 }
@@ -98,24 +99,24 @@ func (r *Replica) backlogTo(p *peer) route.Backlog {
 func (r *Replica) tendLinks() {
 	router := r.router()
 	router.Retest(r.awake)
-	leader := r.byName[r.lead.Leader.Node]
+	leader := r.peers.Get(r.lead.Leader.Node)
 	if leader == nil {
 		return
 	}
 	roles := route.Roles{
-		Leader:    &leader.route,
+		Leader:    &leader.Route,
 		Backups:   r.adviser.Backups(),
 		LogRate:   r.pressure.received.bytes,
 		WriteRate: float64(r.origin.bytes) / r.writeTime().Seconds(),
 	}
 	router.Audition(r.awake, roles, r.current() && r.adviser.IsSettled(r.awake) && !r.adviser.Misses() && r.mayBlameLinks())
-	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool { return r.byName[s.To].feed.active })
+	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool { return r.feeds.Of(r.peers.Get(s.To)).active })
 }
 
 // watchFlows looks for a degraded link.
 func (r *Replica) watchFlows() {
 	if hop := r.stuckHop(); hop != nil {
-		r.goRound(&hop.route)
+		r.goRound(&hop.Route)
 	}
 	var feed, leader *route.Node
 	if r.mayBlameLinks() && r.awake > r.adviser.BallotAt().Add(route.BallotDrain) {
@@ -143,9 +144,9 @@ func (r *Replica) goRound(n *route.Node) { r.router().Blame(r.awake, n, r.awaits
 // stuckHop returns the peer to which this voter's probes go first, if they take too long with nothing
 // much ahead of them either way. That is the leader, or the node on a detour to it. This shows a way
 // that is dead for the log, or only late, even in a ballot's first seconds if the log has been light.
-func (r *Replica) stuckHop() *peer {
-	leader := r.byName[r.lead.Leader.Node]
-	if leader == nil || leader == r.self || leader.silent || leader.route.IsSendingLargeMessage(r.awake) {
+func (r *Replica) stuckHop() *peers.Peer {
+	leader := r.peers.Get(r.lead.Leader.Node)
+	if leader == nil || leader == r.self || leader.IsSilent() || leader.Route.IsSendingLargeMessage(r.awake) {
 		return nil
 	}
 	// No probe comes back from a process that has ended, however good the link to the one that replaced it.
@@ -156,39 +157,39 @@ func (r *Replica) stuckHop() *peer {
 	if (!r.adviser.Suspects() || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
 	}
-	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt(), r.life.deafAt).Add(route.Patience) {
+	if r.awake <= max(r.adviser.ProgressAt(), leader.Route.LogMovedAt(), r.life.deafAt).Add(route.Patience) {
 		return nil
 	}
 	load := r.logLoad()
 	onlyBusy := r.links.router.WasBusy(r.awake) && !r.links.router.IsOutrun(r.awake, r.lead)
-	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= route.MinCarried
+	busy := onlyBusy || leader.Is(wire.LargeWrite) || r.origin.bytes >= route.MinCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
 	draining := load.BallotAge <= route.BallotDrain && load.BestRate >= route.MinCarried
 	if busy || draining || !r.mayBlameLinks() {
 		return nil
 	}
-	return r.byName[cmp.Or(leader.route.Way(wire.LogLane).Via, leader.Node)]
+	return r.peers.Get(cmp.Or(leader.Route.Way(wire.LogLane).Via, leader.Node))
 }
 
 // mayBlameLinks reports whether neither this node nor the whole cluster is slow.
 func (r *Replica) mayBlameLinks() bool {
-	slow := r.lacksSnapshot() || r.self.is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
-	settled := r.countVoters(saying(wire.Current)) >= r.chosen.view.Majority()
+	slow := r.lacksSnapshot() || r.self.Is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
+	settled := r.peers.HasMajority(peers.Saying(wire.Current))
 	return !slow && (settled || r.awaitsRestart()) && !r.overloaded()
 }
 
 // awaitsRestart reports whether this node is a voter that hears no joined majority. A restart or a recovery (R14)
 // may then need every voter that runs, so one bad link stops all, and too few suspect the leader to replace it.
-func (r *Replica) awaitsRestart() bool { return r.isVoter() && !r.hearsJoinedMajority() }
+func (r *Replica) awaitsRestart() bool { return r.self.IsVoter() && !r.hearsJoinedMajority() }
 
 // directSource returns a peer if it has the log, is reached without a detour, and is not in the midst of a large message.
 func (r *Replica) directSource(node wire.NodeID) *route.Node {
-	p := r.byName[node]
-	if p == nil || p == r.self || p.silent || p.route.IsSendingLargeMessage(r.awake) {
+	p := r.peers.Get(node)
+	if p == nil || p == r.self || p.IsSilent() || p.Route.IsSendingLargeMessage(r.awake) {
 		return nil
 	}
-	if !p.route.IsDirect() || !p.is(wire.Current) || p.report().Lead != r.lead {
+	if !p.Route.IsDirect() || !p.Is(wire.Current) || p.Report().Lead != r.lead {
 		return nil
 	}
-	return &p.route
+	return &p.Route
 }

@@ -22,18 +22,12 @@ func (r *Replica) advertise() {
 	}
 	a := &r.reports.listing
 	listing := r.cfg.Listing()
-	repeat := a.repeats.Due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers))))
+	repeat := a.repeats.Due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers.Others()))))
 	if listing == nil || listing == a.sent && !repeat {
 		return
 	}
 	a.sent = listing
-	for _, p := range r.peers {
+	for _, p := range r.peers.Others() {
 		r.send(p, listing)
-	}
-}
-
-func (p *peer) onListing(listing *wire.Listing) {
-	if p.listing == nil || listing.Version > p.listing.Version {
-		p.listing = listing
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/preload"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -51,13 +52,13 @@ func (w *loadWait) isOver(r *Replica) bool {
 	case w.request == nil:
 		return true
 	}
-	return w.request.slot != 0 && r.preloader.IsServed(w.request.slot, leasedReports(r.peers))
+	return w.request.slot != 0 && r.preloader.IsServed(w.request.slot, leasedReports(r.peers.Others()))
 }
 
-func leasedReports(peers []*peer) (reports []*wire.Report) {
-	for _, p := range peers {
-		if !p.silent && p.is(wire.Leased) {
-			reports = append(reports, p.report())
+func leasedReports(others []*peers.Peer) (reports []*wire.Report) {
+	for _, p := range others {
+		if !p.IsSilent() && p.Is(wire.Leased) {
+			reports = append(reports, p.Report())
 		}
 	}
 	return reports

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/health"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -37,7 +38,7 @@ func (r *Replica) noteHearing() {
 	if gap <= beat && r.pressure.received.writes < fewWrites {
 		return // a write sets all peers' beats in step, and only more writes fill the gaps
 	}
-	if wasCutOff(r.peers, began) {
+	if wasCutOff(r.peers.Others(), began) {
 		return // The few messages that get through a cut leave gaps too, but those are no freezes.
 	}
 	if lost := gap - harmlessFreeze - r.usualLull(); lost > 0 {
@@ -47,14 +48,14 @@ func (r *Replica) noteHearing() {
 
 // wasCutOff reports whether, at a time, this node had not lately heard a peer that speaks on
 // each beat, although another peer had. A peer that nobody hears is down, and shows nothing.
-func wasCutOff(peers []*peer, at awake.Time) bool {
-	wasHeard := func(p *peer) bool { return !p.silent || p.heard.Add(silence) >= at }
-	for _, missing := range peers {
-		if missing.circle == remote || wasHeard(missing) {
+func wasCutOff(others []*peers.Peer, at awake.Time) bool {
+	wasHeard := func(p *peers.Peer) bool { return !p.IsSilent() || p.HeardAt().Add(silence) >= at }
+	for _, missing := range others {
+		if missing.Circle() == peers.Remote || wasHeard(missing) {
 			continue
 		}
-		hearsIt := func(p *peer) bool { return wasHeard(p) && p.report().Hears(missing.Node) }
-		if slices.ContainsFunc(peers, hearsIt) {
+		hearsIt := func(p *peers.Peer) bool { return wasHeard(p) && p.Report().Hears(missing.Node) }
+		if slices.ContainsFunc(others, hearsIt) {
 			return true
 		}
 	}
@@ -65,8 +66,8 @@ func wasCutOff(peers []*peer, at awake.Time) bool {
 // beat, but not in turns: a few of them can stay in step for minutes.
 func (r *Replica) usualLull() time.Duration {
 	speakers := 0
-	for _, p := range r.peers {
-		if !p.silent && p.circle != remote {
+	for _, p := range r.peers.Others() {
+		if !p.IsSilent() && p.Circle() != peers.Remote {
 			speakers++
 		}
 	}
@@ -74,8 +75,8 @@ func (r *Replica) usualLull() time.Duration {
 }
 
 // compareRecords notes a peer's new freezes, which excuse this node's earlier ones but no later.
-func (r *Replica) compareRecords(p *peer, lost time.Duration) {
-	p.excuses = min(p.excuses+outlierFactor*max(lost-p.survey.Lost, 0), r.life.record.Lost(r.now.Mono))
+func (r *Replica) compareRecords(p *peers.Peer, lost time.Duration) {
+	r.holders.Of(p).excuses = min(r.holders.Of(p).excuses+outlierFactor*max(lost-p.Survey().Lost, 0), r.life.record.Lost(r.now.Mono))
 }
 
 // shouldSitOut reports whether this node keeps freezing, and its region would do better
@@ -89,14 +90,14 @@ func (r *Replica) shouldSitOut() bool {
 	if r.life.sittingOut {
 		usual = own / 2
 	}
-	isSteadier := func(p *peer) bool {
+	isSteadier := func(p *peers.Peer) bool {
 		// An outage that all have shared would otherwise excuse four times its length, for minutes.
-		ofLate := own > p.excuses+2*health.BadRecord && p.survey.Lost < own/2
-		return p.survey.Lost < usual || ofLate
+		ofLate := own > r.holders.Of(p).excuses+2*health.BadRecord && p.Survey().Lost < own/2
+		return p.Survey().Lost < usual || ofLate
 	}
 	var heard, steadier int
-	for _, p := range r.peers {
-		if !p.silent && p.circle != remote { // those send no surveys
+	for _, p := range r.peers.Others() {
+		if !p.IsSilent() && p.Circle() != peers.Remote { // those send no surveys
 			if heard++; isSteadier(p) {
 				steadier++
 			}
@@ -109,15 +110,15 @@ func (r *Replica) shouldSitOut() bool {
 // shouldWarmUpFirst reports whether this node should sit out until its snapshot is in memory.
 // Until then it is short of disk and processor, and as a holder it would make every write wait.
 func (r *Replica) shouldWarmUpFirst() bool {
-	return r.life.rebuilt && r.cfg.Warming != nil && r.cfg.Warming() && r.hasStandIns(func(*peer) bool { return true })
+	return r.life.rebuilt && r.cfg.Warming != nil && r.cfg.Warming() && r.hasStandIns(func(*peers.Peer) bool { return true })
 }
 
 // hasStandIns reports whether most neighbours are fit and can stand in, so that most of
 // a region, this node counted, is never out at once.
-func (r *Replica) hasStandIns(fit func(*peer) bool) bool {
+func (r *Replica) hasStandIns(fit func(*peers.Peer) bool) bool {
 	var neighbours, standIns int
-	for _, p := range r.peers {
-		if r.sameRegion(p) {
+	for _, p := range r.peers.Others() {
+		if r.peers.IsNeighbour(p) {
 			if neighbours++; fit(p) && r.canStandIn(p) {
 				standIns++
 			}
@@ -127,9 +128,9 @@ func (r *Replica) hasStandIns(fit func(*peer) bool) bool {
 }
 
 // canStandIn reports whether a neighbour answers all the reads that this node would.
-func (r *Replica) canStandIn(p *peer) bool {
+func (r *Replica) canStandIn(p *peers.Peer) bool {
 	lacks := func(keys wire.Range) bool {
-		return roster.Names(keys.Responders, r.self.member) && !roster.Names(keys.Responders, p.member)
+		return roster.Names(keys.Responders, r.self.Member()) && !roster.Names(keys.Responders, p.Member())
 	}
-	return !p.silent && p.is(wire.Leased) && !slices.ContainsFunc(r.chosen.view.Ranges, lacks)
+	return !p.IsSilent() && p.Is(wire.Leased) && !slices.ContainsFunc(r.chosen.view.Ranges, lacks)
 }

@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/sys/awake"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Whether the peers' beats fall into step in the simulator is a matter of chance. Here they are.
 func TestAQuietBeatIsNoFreezeWhileWritesAreFew(t *testing.T) {
-	r := &Replica{awake: awake.Start}
+	r := among()
 	r.life.joined = true
-	for range 7 {
-		r.peers = append(r.peers, &peer{})
+	for _, name := range "abcdefg" {
+		hearFrom(r, r.peers.GetOrAdd(wire.NodeID(name)))
 	}
 	hearOnceABeat := func() time.Duration {
 		for range 20 {

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -32,23 +33,23 @@ func wantsNotices(r *Replica) bool {
 
 // suitsNotices reports whether the cluster can afford notices. Without stop times, one would hold reads
 // for the whole of a write's time. In a large cluster, each origin would have too many nodes to tell.
-func suitsNotices(r *Replica) bool { return r.wall.Relies() && !r.large() }
+func suitsNotices(r *Replica) bool { return r.wall.Relies() && !r.peers.IsLarge() }
 
 // allKeepTime reports whether every responder heeds stop times. At one that does not, notices would hold reads for longer than slots do.
 func allKeepTime(r *Replica) bool {
-	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		if p.silent || !p.is(wire.Leased) {
+	return !slices.ContainsFunc(r.peers.Others(), func(p *peers.Peer) bool {
+		if p.IsSilent() || !p.Is(wire.Leased) {
 			return false
 		}
-		return p.is(wire.BadClock) || !r.keepsTime(p)
+		return p.Is(wire.BadClock) || !r.keepsTime(p)
 	})
 }
 
 // mayAnnounce reports whether this node's writes get notices. They get none while they may be slow to get
 // slots, since reads of their keys would wait.
 func mayAnnounce(r *Replica) bool {
-	leader := r.byName[r.lead.Leader.Node]
-	if leader == nil || !leader.is(wire.WantsNotices) || leader.report().Lead != r.lead {
+	leader := r.peers.Get(r.lead.Leader.Node)
+	if leader == nil || !leader.Is(wire.WantsNotices) || leader.Report().Lead != r.lead {
 		return false
 	}
 	if r.adviser.Misses() || r.adviser.Suspects() {
@@ -75,8 +76,8 @@ func sendNotices(r *Replica) {
 			continue
 		}
 		r.send(r.self, body)
-		for _, p := range r.peers {
-			if p.member.Node != "" && !p.silent {
+		for _, p := range r.peers.Others() {
+			if p.IsMember() && !p.IsSilent() {
 				r.send(p, body)
 			}
 		}
@@ -112,8 +113,8 @@ func newNotice(r *Replica, stop time.Duration) *wire.Notice {
 }
 
 // onNotices marks keys only while this node has a lease. Otherwise no write waits for it, and it may be far behind.
-func onNotices(r *Replica, from *peer, notices *wire.Notices) {
-	if !r.permit.held || from.member.Node == "" {
+func onNotices(r *Replica, from *peers.Peer, notices *wire.Notices) {
+	if !r.permit.held || !from.IsMember() {
 		return
 	}
 	for i := range notices.Writes {
@@ -126,7 +127,7 @@ func onNotices(r *Replica, from *peer, notices *wire.Notices) {
 // sweepOrphans asks for a sweep if some notice's write has not come. A node that is behind may only have yet to receive it.
 func sweepOrphans(r *Replica) {
 	oldest := r.board.Review(r.now.Mono)
-	if oldest <= orphanSlack || oldest <= r.farthest()+orphanSlack {
+	if oldest <= orphanSlack || oldest <= r.peers.Farthest()+orphanSlack {
 		return
 	}
 	if r.current() && r.sweeps.Due(r.awake, sweepInterval) {
@@ -162,14 +163,14 @@ func timingOf(r *Replica, keys [][]byte) (longest schedule.Announcement) {
 }
 
 func makeTiming(r *Replica, audience *roster.Audience) schedule.Announcement {
-	leader, nodes := r.byName[r.lead.Leader.Node], heardMembers(r)
+	leader, nodes := r.peers.Get(r.lead.Leader.Node), r.peers.HeardMembers()
 	self := slices.Index(nodes, r.self.Node)
 	if leader == nil || self < 0 { // That has changed in this round, so no notice will be sent.
 		return schedule.Announcement{}
 	}
 	noticed := make([]time.Duration, len(nodes))
 	for _, responder := range audience.Responders {
-		if p := r.byName[responder]; p.silent || !p.is(wire.Leased) {
+		if p := r.peers.Get(responder); p.IsSilent() || !p.Is(wire.Leased) {
 			continue
 		}
 		for i, node := range nodes {
@@ -177,7 +178,7 @@ func makeTiming(r *Replica, audience *roster.Audience) schedule.Announcement {
 		}
 	}
 	sites := r.sites(leader, nodes, nil)
-	conditions := schedule.Conditions{Bound: r.clockDoubt(), Lateness: leader.survey.Lateness}
+	conditions := schedule.Conditions{Bound: r.clockDoubt(), Lateness: leader.Survey().Lateness}
 	return schedule.Announce(sites[self], sites, noticed, conditions)
 }
 

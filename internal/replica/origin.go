@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -176,7 +177,7 @@ func (r *Replica) sendWrites() {
 		}
 		r.send(to, &wire.Submit{Writes: writes})
 	}
-	if (r.isVoter() || len(o.unchosen) > 0) && o.probes.Due(r.awake, probeInterval) {
+	if (r.self.IsVoter() || len(o.unchosen) > 0) && o.probes.Due(r.awake, probeInterval) {
 		r.send(to, &wire.Submit{Probe: &wire.Probe{At: r.awake, Sent: o.lastSeq}})
 	}
 }
@@ -184,20 +185,20 @@ func (r *Replica) sendWrites() {
 // addressee returns the leader, if any, or the backup that the voters are about to move to. A
 // reader with no voter near would hear of the new ballot a whole trip after it could
 // foresee it, and so would a voter with several dead links. A wrong guess costs a resend.
-func (r *Replica) addressee() *peer {
-	if !r.isVoter() {
+func (r *Replica) addressee() *peers.Peer {
+	if !r.self.IsVoter() {
 		if backup, _ := r.wantedLeader(wire.HasJoined); backup != nil {
 			return backup
 		}
 	} else if r.adviser.Misses() {
-		if backup := r.byName[r.adviser.Foreseen(r.electorate())]; backup != nil {
+		if backup := r.peers.Get(r.adviser.Foreseen(r.electorate())); backup != nil {
 			return backup
 		}
 	}
 	if !r.hasLeader() {
 		return nil
 	}
-	return r.peer(r.lead.Leader.Node)
+	return r.peers.GetOrAdd(r.lead.Leader.Node)
 }
 
 // onEcho learns that the leader is making progress, and whether it has missed

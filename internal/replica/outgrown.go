@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // A restart hears every voter that its disks name (R14). But old disks name the voters of their
@@ -24,7 +25,7 @@ import (
 
 // mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
 func (r *Replica) mayBeOutgrown() bool {
-	if !r.isVoter() {
+	if !r.self.IsVoter() {
 		return false
 	}
 	return r.lacksChosenSlots() || r.lacksClaimedSlots() || r.lacksSignedSlots() || len(r.awaitedNewcomers()) > 0
@@ -46,7 +47,7 @@ func (r *Replica) isOutOfReach(known wire.Slot) bool {
 	if known <= r.log.Highest() {
 		return false
 	}
-	return r.nearest(func(p *peer) bool { return p.report().Highest >= known }) == nil
+	return r.peers.Nearest(func(p *peers.Peer) bool { return p.Report().Highest >= known }) == nil
 }
 
 // newcomers returns the nodes that the cluster file calls voters and this node's log does not,
@@ -100,7 +101,7 @@ func (r *Replica) judgedBefore() uint64 {
 // asks for no lease, but dates its answer.
 func (r *Replica) callNewcomers() {
 	for _, node := range r.newcomers() {
-		if p := r.peer(node); p != r.self {
+		if p := r.peers.GetOrAdd(node); p != r.self {
 			r.send(p, r.holder.Request(r.now.Mono, 0))
 		}
 	}
@@ -115,7 +116,7 @@ func (r *Replica) awaitedNewcomers() (names []string) {
 }
 
 func (r *Replica) votesInRestart() bool {
-	return r.lead.Ballot.Quorum == wire.Disks && r.isVoter()
+	return r.lead.Ballot.Quorum == wire.Disks && r.self.IsVoter()
 }
 
 func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
@@ -125,7 +126,7 @@ func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
 	}
 	since := r.lastArrival(newcomers)
 	for _, node := range newcomers {
-		if p := r.byName[node]; p == nil || p != r.self && !p.isReporting(since) {
+		if p := r.peers.Get(node); p == nil || p != r.self && !isReporting(p, since) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -134,9 +135,9 @@ func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
 
 // lastArrival returns when the newest process of a voter or a newcomer was first heard.
 func (r *Replica) lastArrival(newcomers []wire.NodeID) (last time.Duration) {
-	for _, p := range r.peers {
-		if len(p.arrivals) > 0 && (p.member.Voter || slices.Contains(newcomers, p.Node)) {
-			last = max(last, p.arrivals[len(p.arrivals)-1].at)
+	for _, p := range r.peers.Others() {
+		if p.IsVoter() || slices.Contains(newcomers, p.Node) {
+			last = max(last, p.ArrivedAt())
 		}
 	}
 	return last
@@ -145,11 +146,11 @@ func (r *Replica) lastArrival(newcomers []wire.NodeID) (last time.Duration) {
 // isReporting reports whether a peer is heard, has said how far its log of this era goes, and has
 // answered a renewal that was sent after an instant. Every node was empty before it was added, and each
 // may lose its disk in turn. So their words count only if they were all true at once.
-func (p *peer) isReporting(since time.Duration) bool {
-	if p.aliveAt <= since {
+func isReporting(p *peers.Peer, since time.Duration) bool {
+	if p.AliveAt() <= since {
 		return false
 	}
-	return !p.silent && p.apart == nil && p.report().Seq > 0
+	return !p.IsSilent() && p.Apart == nil && p.Report().Seq > 0
 }
 
 // newcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's
@@ -160,7 +161,7 @@ func (r *Replica) newcomersToAsk() []wire.NodeID {
 	}
 	unheard := r.unheardNewcomers()
 	return slices.DeleteFunc(r.newcomers(), func(node wire.NodeID) bool {
-		return slices.Contains(unheard, node) || r.peer(node).cluster == 0
+		return slices.Contains(unheard, node) || r.peers.GetOrAdd(node).Cluster() == 0
 	})
 }
 
@@ -184,7 +185,7 @@ func (r *Replica) whyOutgrown() string {
 	if why := r.whyRemovedNewcomer(); why != "" {
 		return why
 	}
-	if doubters := r.voterNames(saying(wire.Outgrown)); len(doubters) > 0 {
+	if doubters := r.voterNames(peers.Saying(wire.Outgrown)); len(doubters) > 0 {
 		return fmt.Sprintf("it waits for %s, whose data may be an old copy: see the reason there", strings.Join(doubters, ", "))
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/peer/parcel"
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -26,10 +27,10 @@ func (r *Replica) shrink(m *wire.Message) {
 	default:
 		return
 	}
-	p := r.byName[m.To]
-	to := parcel.Receiver{Incarnation: p.Incarnation, Highest: p.report().Highest}
-	if sharesTail && !r.sameRegion(p) {
-		to.Tail = &p.tail
+	p := r.peers.Get(m.To)
+	to := parcel.Receiver{Incarnation: p.Incarnation, Highest: p.Report().Highest}
+	if sharesTail && !r.peers.IsNeighbour(p) {
+		to.Tail = r.tails.Of(p)
 	}
 	r.parcels.Shrink(r.awake, m, to)
 }
@@ -44,11 +45,11 @@ func (r *Replica) commandAt(slot wire.Slot) []byte {
 
 // sendAhead sends a large command's parcel to the voters, if any of them is far. It returns nil if the command goes without one.
 func (r *Replica) sendAhead(command []byte) *wire.Digest {
-	isFar := func(p *peer) bool { return takesParcels(p) && !r.sameRegion(p) }
-	isFarByTCP := func(p *peer) bool { return isFar(p) && !p.route.HasDatagrams() }
-	isLarge := r.parcels.IsLarge(command) && slices.ContainsFunc(r.peers, isFar)
+	isFar := func(p *peers.Peer) bool { return takesParcels(p) && !r.peers.IsNeighbour(p) }
+	isFarByTCP := func(p *peers.Peer) bool { return isFar(p) && !p.Route.HasDatagrams() }
+	isLarge := r.parcels.IsLarge(command) && slices.ContainsFunc(r.peers.Others(), isFar)
 	isQuiet := int(r.pressure.received.bytes)+r.intake.bytes < route.MinCarried // A busy log keeps TCP's windows open.
-	isLargeForTCP := len(command) >= route.LargeWrite && slices.ContainsFunc(r.peers, isFarByTCP)
+	isLargeForTCP := len(command) >= route.LargeWrite && slices.ContainsFunc(r.peers.Others(), isFarByTCP)
 	isLargeForTCP = isLargeForTCP && r.parcels.JoinsBurst(r.awake, isQuiet)
 	if !isLarge && !isLargeForTCP {
 		return nil
@@ -57,18 +58,18 @@ func (r *Replica) sendAhead(command []byte) *wire.Digest {
 	if m == nil {
 		return nil
 	}
-	for _, p := range r.peers {
+	for _, p := range r.peers.Others() {
 		if takesParcels(p) {
 			r.send(p, m)
 		} else {
-			p.parcels.lostAt = r.awake
+			r.parcelWays.Of(p).lostAt = r.awake
 		}
 	}
 	return &digest
 }
 
 // takesParcels reports whether writes wait for a voter. One that is barred must not hold up the large ones either.
-func takesParcels(p *peer) bool { return p.member.Voter && !p.silent && p.standing.Admitted() }
+func takesParcels(p *peers.Peer) bool { return p.IsVoter() && !p.IsSilent() && p.Standing.Admitted() }
 
 // parcelWay is how parcels go to one peer. None is sent twice, so no write may wait for one that is lost.
 type parcelWay struct {
@@ -77,29 +78,29 @@ type parcelWay struct {
 }
 
 // watchParcels notices whatever may have cost a peer its parcels, or this node the word that it has them.
-func (r *Replica) watchParcels(p *peer) {
-	way := p.route.Way(wire.ControlLane)
-	isCut := way.IsDirect() && !p.report().Hears(r.self.Node)
-	if !takesParcels(p) || way != p.parcels.way || isCut {
-		p.parcels = parcelWay{way: way, lostAt: r.awake}
+func (r *Replica) watchParcels(p *peers.Peer) {
+	way := p.Route.Way(wire.ControlLane)
+	isCut := way.IsDirect() && !p.Report().Hears(r.self.Node)
+	if !takesParcels(p) || way != r.parcelWays.Of(p).way || isCut {
+		*r.parcelWays.Of(p) = parcelWay{way: way, lostAt: r.awake}
 	}
 }
 
 // wentAhead reports whether the voters have a large command's parcel, so that it is no load on the log's lane.
 func wentAhead(r *Replica, command []byte) bool {
-	lacks := func(p *peer) bool {
-		return p.member.Voter && !p.silent && !r.parcels.HoldsEndOf(r.awake, p.Incarnation, command)
+	lacks := func(p *peers.Peer) bool {
+		return p.IsVoter() && !p.IsSilent() && !r.parcels.HoldsEndOf(r.awake, p.Incarnation, command)
 	}
-	return len(command) >= route.LargeWrite && !slices.ContainsFunc(r.peers, lacks)
+	return len(command) >= route.LargeWrite && !slices.ContainsFunc(r.peers.Others(), lacks)
 }
 
-func (r *Replica) onParcel(from *peer, m *wire.Parcel) {
+func (r *Replica) onParcel(from *peers.Peer, m *wire.Parcel) {
 	held := r.parcels.Take(r.awake, from.Incarnation, m)
 	if held == nil {
 		return
 	}
-	for _, p := range r.peers {
-		if p == from || p.member.Voter {
+	for _, p := range r.peers.Others() {
+		if p == from || p.IsVoter() {
 			r.send(p, held)
 		}
 	}
@@ -109,8 +110,8 @@ func (t *ticket) awaitsParcel(r *Replica) bool {
 	if t.parcel == nil || r.now.Mono >= t.deadline-writeTimeout+parcelPatience {
 		return false
 	}
-	lacks := func(p *peer) bool {
-		return takesParcels(p) && p.parcels.lostAt < t.parcelAt && !r.parcels.Holds(r.awake, p.Incarnation, *t.parcel)
+	lacks := func(p *peers.Peer) bool {
+		return takesParcels(p) && r.parcelWays.Of(p).lostAt < t.parcelAt && !r.parcels.Holds(r.awake, p.Incarnation, *t.parcel)
 	}
-	return slices.ContainsFunc(r.peers, lacks)
+	return slices.ContainsFunc(r.peers.Others(), lacks)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -47,19 +48,19 @@ func (r *Replica) sendTraffic() {
 	if s.at = r.awake; !s.sends.Due(r.awake, planner.Interval) {
 		return
 	}
-	reads, writes := planner.Quota(r.chosen.view, r.self.member)
+	reads, writes := planner.Quota(r.chosen.view, r.self.Member())
 	t := &wire.Traffic{
 		Period: s.served, Writes: s.writes.Take(writes),
 		Local: r.cfg.Reads.Local.Take(reads), Forwarded: r.cfg.Reads.Forwarded.Take(reads),
 	}
 	if s.served = 0; r.hasLeader() {
-		r.send(r.peer(r.lead.Leader.Node), t)
+		r.send(r.peers.GetOrAdd(r.lead.Leader.Node), t)
 	}
 }
 
-func (r *Replica) onTraffic(from *peer, t *wire.Traffic) {
-	if r.leader != nil && from.member.Node != "" {
-		r.leader.planning.planner.Observe(r.awake, from.member, t)
+func (r *Replica) onTraffic(from *peers.Peer, t *wire.Traffic) {
+	if r.leader != nil && from.IsMember() {
+		r.leader.planning.planner.Observe(r.awake, from.Member(), t)
 	}
 }
 
@@ -75,9 +76,9 @@ func (r *Replica) plan() {
 	p.advice = p.planner.Plan(r.awake, planner.Cluster{
 		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
 		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(), CanAnnounce: suitsNotices(r) && allKeepTime(r),
-		Silent:    func(node wire.NodeID) bool { return r.byName[node].silent },
+		Silent:    func(node wire.NodeID) bool { return r.peers.Get(node).IsSilent() },
 		Lingering: r.longestLingering(),
-		Lends:     func(node wire.NodeID) bool { return r.byName[node].is(wire.Lends) },
+		Lends:     func(node wire.NodeID) bool { return r.peers.Get(node).Is(wire.Lends) },
 	})
 	for _, c := range p.advice.Changes {
 		r.cfg.Log.Info("changing the roster", "from", c.Start, "to", c.End, "responders", c.Responders)

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -151,7 +152,7 @@ func (r *Replica) weighPressure() {
 	}
 	r.reviewWriters()
 	r.noteSaves(r.self)
-	for _, peer := range r.peers {
+	for _, peer := range r.peers.Others() {
 		r.noteSaves(peer)
 	}
 	if r.outrunsADisk() {
@@ -171,8 +172,8 @@ func (r *Replica) weighPressure() {
 // seemsOverloaded reports whether writes are being held back, the log is heavy all the same,
 // and most voters are short of processor or disk.
 func (r *Replica) seemsOverloaded() bool {
-	refusing := r.awake < r.pressure.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
-	pressed := r.countVoters(func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) || p.is(wire.ApplierLags) })
+	refusing := r.awake < r.pressure.refusingUntil || slices.ContainsFunc(r.peers.Others(), peers.Saying(wire.Refusing))
+	pressed := r.peers.CountVoters(func(p *peers.Peer) bool { return p.Is(wire.Strained) || p.Is(wire.Burdened) || p.Is(wire.ApplierLags) })
 	return refusing && r.pressure.received.windows() >= heavyWindows && pressed >= r.chosen.view.Majority()
 }
 
@@ -185,9 +186,9 @@ func (r *Replica) overloaded() bool {
 // writeTime is the longest that distance and clocks can make one of this node's
 // writes take.
 func (r *Replica) writeTime() time.Duration {
-	d := r.farthest() + r.cfg.MaxClockOffset + 2*r.clockError()
-	if leader := r.byName[r.lead.Leader.Node]; leader != nil {
-		d += r.roundTrip(r.self, leader) / 2
+	d := r.peers.Farthest() + r.cfg.MaxClockOffset + 2*r.clockError()
+	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
+		d += r.peers.RoundTripTo(leader) / 2
 	}
 	return d
 }
@@ -246,7 +247,7 @@ func applierLag(r *Replica) time.Duration {
 // an overload one disk is always the slowest, and if it filled up the log would stand still.
 // At other times a slow disk is its own node's trouble.
 func (r *Replica) sparesPeer() bool {
-	return r.overloaded() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.silent && p.is(wire.Burdened|wire.Leased) })
+	return r.overloaded() && slices.ContainsFunc(r.peers.Others(), func(p *peers.Peer) bool { return !p.IsSilent() && p.Is(wire.Burdened|wire.Leased) })
 }
 
 // queueExcuse returns excuse while the log is heavy and near its best rate, or else zero.
@@ -271,7 +272,7 @@ func (r *Replica) leaseMargin() time.Duration {
 	stretch := min(2*r.pressure.stretch, longestStretch)
 	if r.awake < r.pressure.wideUntil {
 		// Any user can bring this about, so it may use only the time that distance leaves of a takeover's second.
-		stretch = max(stretch, longestStretch-r.farthest())
+		stretch = max(stretch, longestStretch-r.peers.Farthest())
 	}
 	return r.cfg.Tuning.LeaseMargin + stretch
 }

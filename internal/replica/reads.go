@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 const (
@@ -45,7 +46,7 @@ type read struct {
 	id      uint64
 	command []byte
 	done    machine.Done
-	to      *peer
+	to      *peers.Peer
 	since   time.Duration
 
 	hasMetOverdueKey bool
@@ -100,7 +101,7 @@ func (r *Replica) forward(command []byte, since time.Duration, done machine.Done
 }
 
 // responder returns the nearest peer that should be able to answer a read.
-func (r *Replica) responder(command []byte) *peer {
+func (r *Replica) responder(command []byte) *peers.Peer {
 	if r.empty() {
 		return nil
 	}
@@ -109,14 +110,14 @@ func (r *Replica) responder(command []byte) *peer {
 		return nil // It has overdue keys to end.
 	}
 	keys := footprint.Keys
-	responds := func(p *peer) bool {
-		return p.is(wire.Leased) &&
+	responds := func(p *peers.Peer) bool {
+		return p.Is(wire.Leased) &&
 			!slices.ContainsFunc(keys, func(key []byte) bool { return !r.chosen.view.Audience(key).Includes(p.Node) })
 	}
 	if len(keys) > 1 && responds(r.self) {
 		return nil // its keys were never all still here, and would not be there
 	}
-	return r.nearest(responds)
+	return r.peers.Nearest(responds)
 }
 
 // mostLogged bounds the reads that are on their way through the log. Each takes a slot.
@@ -166,16 +167,16 @@ func (r *Replica) readThroughLog(rd *read) {
 
 // onQuery answers a peer's read exactly as it would a client's, but from this
 // node's own state alone. If the read is held, the applier looks for it.
-func (r *Replica) onQuery(from *peer, q *wire.Query) {
+func (r *Replica) onQuery(from *peers.Peer, q *wire.Query) {
 	answer := &wire.Answer{Asker: from.Incarnation, ID: q.ID, Refused: true}
 	op := r.cfg.Machine.Parse(q.Command)
 	f := op.Footprint()
-	if f.Writes || len(f.Keys) == 0 || from.cluster != r.cluster {
+	if f.Writes || len(f.Keys) == 0 || from.Cluster() != r.cluster {
 		r.send(from, answer)
 		return
 	}
 	r.preloader.Await(r.now.Mono, op, func(isLoaded bool) {
-		if isLoaded && from.cluster == r.cluster {
+		if isLoaded && from.Cluster() == r.cluster {
 			answerQuery(r, from, op, answer)
 		} else {
 			r.send(from, answer)
@@ -184,7 +185,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 }
 
 // answerQuery takes an answer that is a refusal so far.
-func answerQuery(r *Replica, from *peer, op machine.Op, answer *wire.Answer) {
+func answerQuery(r *Replica, from *peers.Peer, op machine.Op, answer *wire.Answer) {
 	f := op.Footprint()
 	if len(f.Keys) > maxQueryDiskReads && r.cfg.Hints != nil && !r.cfg.Hints.InMemory(f.Keys, f.Hashes) {
 		r.send(from, answer) // through the log, its keys are loaded a few at a time
@@ -228,7 +229,7 @@ func (r *Replica) expireReads() {
 	for _, rd := range order {
 		switch {
 		case s.open[rd.id] == nil:
-		case rd.to.silent || r.now.Mono > rd.since+forwardTimeout:
+		case rd.to.IsSilent() || r.now.Mono > rd.since+forwardTimeout:
 			delete(s.open, rd.id)
 			r.readThroughLog(rd)
 		default:

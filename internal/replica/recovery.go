@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -56,7 +57,7 @@ func (r *Replica) Recover(seen Moment, order recovery.Order) error {
 }
 
 func (r *Replica) hearsJoinedMajority() bool {
-	return r.countVoters(saying(wire.HasJoined)) >= r.chosen.view.Majority()
+	return r.peers.HasMajority(peers.Saying(wire.HasJoined))
 }
 
 // recoveryHost is a replica as its recovery.Seal sees it.
@@ -70,7 +71,7 @@ func (h recoveryHost) Freeze() {
 	h.cfg.Log.Warn("sealed for a recovery, on an operator's command", "chosen", h.log.Chosen(), "highest", h.log.Highest())
 	h.leader = nil
 	h.life.needsSnapshot = 0
-	h.self.evidence.RestateRole(h.lead, h.flags())
+	h.self.Evidence.RestateRole(h.lead, h.flags())
 }
 
 func (h recoveryHost) Adopt(ballot wire.Ballot) {
@@ -99,7 +100,7 @@ func (h recoveryHost) Resume(joins []wire.Join, through wire.Slot) {
 	h.join()
 }
 
-func (h recoveryHost) Send(to wire.NodeID, body wire.Body) { h.send(h.peer(to), body) }
+func (h recoveryHost) Send(to wire.NodeID, body wire.Body) { h.send(h.peers.GetOrAdd(to), body) }
 
 func (h recoveryHost) Archived(from wire.Slot, bytes int) []wire.Entry {
 	return h.cfg.Archive.Entries(from, bytes)
@@ -109,11 +110,11 @@ func (h recoveryHost) Archived(from wire.Slot, bytes int) []wire.Entry {
 func (h recoveryHost) flushFrozen() {
 	if h.hasRoomForLog() {
 		if source, waited := h.seal.Fetch(h.awake); waited > route.Patience {
-			h.goRound(&h.peer(source).route) // R11
+			h.goRound(&h.peers.GetOrAdd(source).Route) // R11
 		}
 	}
 	// A majority may run without a lease, while it waits to compare its data with this node's (R21).
-	eraGoesOn := h.nearest(saying(wire.HasJoined|wire.Leased)) != nil || h.hearsJoinedMajority()
+	eraGoesOn := h.peers.Nearest(peers.Saying(wire.HasJoined|wire.Leased)) != nil || h.hearsJoinedMajority()
 	if h.seal.IsBypassed(eraGoesOn, h.awake) && h.out.Halt == nil {
 		h.out.Halt = fmt.Errorf("%w: a recovery sealed this node and failed, and the cluster has gone on", ErrStartOver)
 	}
@@ -122,14 +123,14 @@ func (h recoveryHost) flushFrozen() {
 func (h recoveryHost) snapshotSource() wire.NodeID {
 	present, _ := h.cfg.Fetched()
 	return h.seal.SnapshotSource(present, func(node wire.NodeID) bool {
-		p := h.byName[node]
-		if p == nil || p.silent || !p.route.IsDirect() {
+		p := h.peers.Get(node)
+		if p == nil || p.IsSilent() || !p.Route.IsDirect() {
 			return false
 		}
-		if p.apart != nil {
-			return p.apart.Report.Released > h.log.Chosen()
+		if p.Apart != nil {
+			return p.Apart.Report.Released > h.log.Chosen()
 		}
-		return p.report().Released > h.log.Chosen()
+		return p.Report().Released > h.log.Chosen()
 	})
 }
 
@@ -152,7 +153,7 @@ func (h recoveryHost) whyKeepData(c *wire.Checkpoint) error {
 		return nil
 	case h.seal.MustKeepData():
 		return errors.New("a recovery could not compare this data with the cluster's, and replaced it by a snapshot")
-	case h.tally.IsDisputed() || h.nearest(saying(wire.Disputed)) != nil:
+	case h.tally.IsDisputed() || h.peers.Nearest(peers.Saying(wire.Disputed)) != nil:
 		return errors.New("a recovery replaced this data by a snapshot while the voters' results differed")
 	}
 	return nil

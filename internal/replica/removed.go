@@ -5,6 +5,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/removal"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // This file joins package removal to the replica (R15).
@@ -87,9 +88,9 @@ func (r *Replica) tellOfRemoval(m *wire.Message) {
 
 // noteShutOut takes a report from a peer that shuts this node out. If that peer has later members, this node
 // has been removed. Otherwise an earlier release may have added it again, and the peer is the one that is behind.
-func (r *Replica) noteShutOut(from *peer, report *wire.Report) {
+func (r *Replica) noteShutOut(from *peers.Peer, report *wire.Report) {
 	l := &r.life
-	if side := (fork.Log{ChosenLog: from.log}).SideOf(r.kept); side != 0 && side != r.side() {
+	if side := (fork.Log{ChosenLog: from.Log}).SideOf(r.kept); side != 0 && side != r.side() {
 		return // An operator has overruled that side.
 	}
 	if !r.inEraOf(report.Lead.Ballot) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/agreement"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // This file joins package agreement to the replica (R21).
@@ -12,9 +13,9 @@ import (
 func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 	voters := func(voters []agreement.Voter) []agreement.Voter {
 		for _, v := range r.chosen.view.Voters {
-			p := r.byName[v.Node]
-			isEmpty := p.cluster == 0 && p.Incarnation != 0 && p != r.self
-			voters = append(voters, agreement.Voter{Node: p.Node, Heard: !p.silent, Empty: isEmpty, Flags: p.report().Flags})
+			p := r.peers.Get(v.Node)
+			isEmpty := p.Cluster() == 0 && p.Incarnation != 0 && p != r.self
+			voters = append(voters, agreement.Voter{Node: p.Node, Heard: !p.IsSilent(), Empty: isEmpty, Flags: p.Report().Flags})
 		}
 		return voters
 	}
@@ -28,10 +29,10 @@ func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 	}, disputes)
 }
 
-func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
+func (r *Replica) compareOutcomes(from *peers.Peer, g *wire.Grant) {
 	switch r.tally.Compare(from.Node, g, r.awake) {
 	case agreement.Outvoted:
-		if r.self.member.Node != "" { // One that was removed is about to stop, with its data in place.
+		if r.self.IsMember() { // One that was removed is about to stop, with its data in place.
 			r.stopForFork("they have another result from the same log")
 		}
 	case agreement.Confirmed:
@@ -43,7 +44,7 @@ func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
 // reviewResults runs once a beat.
 func (r *Replica) reviewResults() {
 	r.tally.Review()
-	if r.tally.WantsAudit(r.isVoter(), r.awake) && r.proposeQuietly(wire.Write{}) {
+	if r.tally.WantsAudit(r.self.IsVoter(), r.awake) && r.proposeQuietly(wire.Write{}) {
 		r.tally.AskedForAudit(r.awake)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // Every node keeps all the data, so disks of one size fill together. Each voter says in its reports
@@ -39,13 +40,13 @@ func (r *Replica) roomFlags() wire.Flags {
 // enough, a minority with small disks runs out and stops, as it would after any other failure.
 // Once the disks are filling together, the fullest decides, so that deletions take no voter out.
 func (r *Replica) clusterRoom() machine.Room {
-	scarce := r.countVoters(saying(wire.DiskScarce))
+	scarce := r.peers.CountVoters(peers.Saying(wire.DiskScarce))
 	switch {
-	case scarce == 0 || r.countVoters(saying(0))-scarce >= r.chosen.view.Majority():
+	case scarce == 0 || r.peers.CountVoters(peers.Any)-scarce >= r.chosen.view.Majority():
 		return machine.Ample
-	case r.countVoters(saying(wire.DiskExhausted)) > 0:
+	case r.peers.CountVoters(peers.Saying(wire.DiskExhausted)) > 0:
 		return machine.Exhausted
-	case r.countVoters(saying(wire.DiskLow)) > 0:
+	case r.peers.CountVoters(peers.Saying(wire.DiskLow)) > 0:
 		return machine.Low
 	}
 	return machine.Scarce
@@ -63,7 +64,7 @@ func disksAreFull(r *Replica) bool {
 		return false
 	}
 	view := r.chosen.view
-	return len(view.Voters)-r.countVoters(saying(wire.DiskScarce)) < view.Majority()
+	return len(view.Voters)-r.peers.CountVoters(peers.Saying(wire.DiskScarce)) < view.Majority()
 }
 
 // pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second

@@ -136,9 +136,9 @@ func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
 // of the log gets them again.
 func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.cluster = c.Cluster
-	for _, p := range r.peers {
-		if p.cluster != c.Cluster || !r.inEraOf(p.report().Lead.Ballot) { // an empty node listens to anyone
-			p.evidence.Forget()
+	for _, p := range r.peers.Others() {
+		if p.Cluster() != c.Cluster || !r.inEraOf(p.Report().Lead.Ballot) { // an empty node listens to anyone
+			p.Evidence.Forget()
 		}
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
@@ -158,9 +158,9 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 		r.mark(e, s, false)
 		r.slots = append(r.slots, s)
 	}
-	for _, p := range r.peers {
+	for _, p := range r.peers.Others() {
 		if r.shutsOut(p.Node) {
-			p.evidence.Forget()
+			p.Evidence.Forget()
 		}
 	}
 	r.viewChanged()

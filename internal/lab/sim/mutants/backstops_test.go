@@ -8,16 +8,16 @@ func init() {
 			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
 		}},
 		{"backstops/silent_feed", "replica.TestASilentVoterFeedsNoReader", unitTest, []patch{
-			{"replica.Replica.mayFeedReader", `p.silent || `, ``},
+			{"replica.Replica.mayFeedReader", `p.IsSilent() || `, ``},
 		}},
 		{"backstops/direct_feed", "replica.TestAReaderPrefersAFeedThatItHearsDirectly", unitTest, []patch{
-			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
+			{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`},
 		}},
 		{"backstops/lost_promise", "replica.TestOnlyAProbeThatFollowedAPromiseHasItRepeated", unitTest, []patch{
 			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
 		}},
 		{"backstops/far_leases", "replica.TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves", unitTest, []patch{
-			{"replica.Replica.leaseMargin", `longestStretch-r.farthest()`, `longestStretch`},
+			{"replica.Replica.leaseMargin", `longestStretch-r.peers.Farthest()`, `longestStretch`},
 		}},
 		{"backstops/parted_peer_is_answered", "replica.TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay", unitTest, []patch{
 			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},

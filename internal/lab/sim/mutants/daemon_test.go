@@ -115,10 +115,10 @@ func init() {
 			{"clocktrust.Judge.Compare", `own.Error + answer.Claim.Error`, `time.Hour`},
 		}},
 		{"R17/leader_without_a_bound_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_leader", timing, []patch{
-			{"replica.Replica.keepsTime", `p.survey.ClockError > 0 && `, ``},
+			{"replica.Replica.keepsTime", `p.Survey().ClockError > 0 && `, ``},
 		}},
 		{"R17/leader_with_a_poor_clock_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_leader", timing, []patch{
-			{"replica.Replica.keepsTime", ` && p.survey.ClockError <= 2*typical+poorClock`, ``},
+			{"replica.Replica.keepsTime", ` && p.Survey().ClockError <= 2*typical+poorClock`, ``},
 		}},
 		{"R17/plan_for_the_typical_clock", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_follower", timing, []patch{
 			{"replica.Replica.typicalError", `(len(errors)-1)/2`, `len(errors)-1`},

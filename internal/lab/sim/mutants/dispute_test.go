@@ -28,7 +28,7 @@ func init() {
 			{"agreement.Tally.isOver", `t.voters[i].Empty`, `false`},
 		}},
 		{"R21/removed_node_keeps_its_data", "sim.TestR21RemovingOneSideEndsADispute", fork, []patch{
-			{"replica.Replica.compareOutcomes", `r.self.member.Node != ""`, `true`},
+			{"replica.Replica.compareOutcomes", `r.self.IsMember()`, `true`},
 		}},
 		{"R21/outvoted_voter_stays_so", "sim.TestR21AVoterThatWasOutvotedStopsNobodyLater", noProgress, []patch{
 			{"agreement.Tally.open", `!v.isOutvoted`, `true`},

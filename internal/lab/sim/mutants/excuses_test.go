@@ -10,13 +10,13 @@ func init() {
 			{"leadership.Adviser.RankBackups", `n.is(wire.Narrow)`, `false`},
 		}},
 		{"excuses/narrow_voter_is_no_better_place", "sim.TestTheLeadIsNotHandedToAVoterThatCannotCarryTheLog", timing, []patch{
-			{"replica.Replica.hasProvedItself", `p.is(wire.Narrow)`, `false`},
+			{"replica.Replica.hasProvedItself", `p.Is(wire.Narrow)`, `false`},
 		}},
 		{"excuses/lost_parcel_is_not_awaited", "sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost/in_a_cut", timing, []patch{
-			{"replica.ticket.awaitsParcel", `p.parcels.lostAt < t.parcelAt`, `true`},
+			{"replica.ticket.awaitsParcel", `r.parcelWays.Of(p).lostAt < t.parcelAt`, `true`},
 		}},
 		{"excuses/far_holder_has_no_lease", "sim.TestLeaderPausesBesideAVeryFarBackup", timing, []patch{
-			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},
+			{"replica.Replica.lateness", `r.peers.SlowsTakeovers(p)`, `false`},
 		}},
 		{"excuses/far_node_is_ready", "sim.TestAVoterThatIsTooFarForALeaseIsReady", noProgress, []patch{
 			{"replica.Replica.isTooFarForALease", `othersAreWell &&`, `false && othersAreWell &&`},
@@ -25,7 +25,7 @@ func init() {
 			{"replica.Replica.isTooFarForALease", `r.current()`, `true`},
 		}},
 		{"excuses/far_node_needs_leased_voters", "sim.TestAFarVoterIsNotReadyWhileMostOthersHaveNoLease", timing, []patch{
-			{"replica.Replica.isTooFarForALease", `>= r.chosen.view.Majority()`, `>= 0`},
+			{"replica.Replica.isTooFarForALease", `r.peers.HasMajority(peers.Saying(wire.Leased))`, `true`},
 		}},
 		{"excuses/late_node_is_not_ready", "sim.TestAVoterThatIsLaterThanDistanceExplainsIsNotReady", timing, []patch{
 			{"leadership.MayOnlySlowTakeovers", `roundTrip <= tripBudget`, `true`},

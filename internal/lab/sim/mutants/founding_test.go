@@ -9,7 +9,7 @@ var founding = []mutant{
 		{"admin.charter.id", `slices.Values(c.Members)`, `slices.Values(c.Members[:0])`},
 	}},
 	{"founding/seeds/empty_node_is_choosy", "sim.TestOperatorSeeds", noProgress, []patch{
-		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ` && p.report().Released > 0`},
+		{"replica.Replica.isRunning", ` && p.Is(wire.Leased)`, ` && p.Report().Released > 0`},
 	}},
 
 	{"founding/all_founders", "sim.TestOfTwoInitsThatShareANodeOneFormsACluster", fork, []patch{
@@ -22,7 +22,7 @@ var founding = []mutant{
 		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
 	{"founding/not_from_a_running_cluster", "sim.TestInitDoesNotTakeANodeThatARunningClusterCalls", fork, []patch{
-		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `false`},
+		{"replica.Replica.mayFound", `r.awake < *r.callsUntil.Of(p)`, `false`},
 	}},
 	{"founding/not_from_a_cluster_without_leases", "sim.TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls", fork, []patch{
 		{"replica.Replica.noteCaller", `report.Lead.Ballot.Round > 0`, `report.Flags.Has(wire.Leased)`},
@@ -34,7 +34,7 @@ var founding = []mutant{
 		{"replica.Replica.noteCaller", `from != nil`, `from != nil && from.Peer == m.From`},
 	}},
 	{"founding/callers_are_remembered", "sim.TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled", fork, []patch{
-		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `!p.silent && r.awake < p.callsUntil`},
+		{"replica.Replica.mayFound", `r.awake < *r.callsUntil.Of(p)`, `!p.IsSilent() && r.awake < *r.callsUntil.Of(p)`},
 	}},
 	{"founding/listens_first", "sim.TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted", fork, []patch{
 		{"replica.Replica.CheckListened", `r.awake < r.life.started.Add(leastListening)`, `false`},
@@ -58,7 +58,7 @@ var founding = []mutant{
 		{"replica.New", `if !r.started() {`, `if false {`},
 	}},
 	{"founding/joins_only_a_running_cluster", "sim.TestAnEmptyNodeJoinsNoClusterThatHasStopped", wrongAnswer, []patch{
-		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ``},
+		{"replica.Replica.isRunning", ` && p.Is(wire.Leased)`, ``},
 	}},
 	{"founding/copies_only_from_its_file", "sim.TestAnEmptyNodeCopiesOnlyNodesInItsFile", wrongAnswer, []patch{
 		{"replica.Replica.mayCopy", ` && r.inFile(p)`, ``},

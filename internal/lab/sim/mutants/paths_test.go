@@ -10,7 +10,7 @@ func init() {
 			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`},
 		}},
 		{"stalls/parcels_are_smaller_over_TCP", "sim.TestLeaderPausesBehindAMiddlingValueOverTCP/400000", timing, []patch{
-			{"replica.Replica.sendAhead", `!p.route.HasDatagrams()`, `false`},
+			{"replica.Replica.sendAhead", `!p.Route.HasDatagrams()`, `false`},
 		}},
 		{"stalls/a_parcel_is_no_surge", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", timing, []patch{
 			{"replica.Replica.noteOrdered", `!wentAhead(r, w.Command)`, `true`},
@@ -19,7 +19,7 @@ func init() {
 			{"replica.Replica.stuckHop", `r.links.router.WasBusy(r.awake)`, `load.IsBusy()`},
 		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
-			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
+			{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`},
 			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // a second guard
 		}},
 		{"removed/is_no_second_relay", "sim.TestR15ARemovedNameIsNoSecondRelay/ballot", wrongAnswer, []patch{
@@ -93,7 +93,7 @@ func init() {
 			{"replica.Replica.stuckHop", `, r.life.deafAt`, ``},
 		}},
 		{"stalls/general_loss_bars_no_holder", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
-			{"replica.Replica.lags", `r.links.router.RepairDelay(&p.route)`, `0`},
+			{"replica.Replica.lags", `r.links.router.RepairDelay(&p.Route)`, `0`},
 		}},
 		{"stalls/relays_work_both_ways", "sim.TestADetourAvoidsASecondLinkThatIsCutOneWay", timing, []patch{
 			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`},

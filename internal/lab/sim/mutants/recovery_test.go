@@ -38,7 +38,7 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
 	{"R10/a_cut_is_no_freeze", "sim.TestTheGapsInALeakyCutAreNotCountedAsFreezes", noProgress, []patch{
-		{"replica.Replica.noteHearing", `wasCutOff(r.peers, began)`, `began < 0`},
+		{"replica.Replica.noteHearing", `wasCutOff(r.peers.Others(), began)`, `began < 0`},
 	}},
 	{"R21/recovery_warns_of_a_dispute", "sim.TestR21ARecoverySettlesNoDispute", wrongAnswer, []patch{
 		{"admin.Survey.doubts", `n.Disputed`, `false`},
@@ -59,7 +59,7 @@ var recoveryMutants = []mutant{
 		{"recovery.NewSeal", `vote.Sealed`, `false`},
 	}},
 	{"R14/sealed_folder_is_in_no_restart", "sim.TestR14RestartAfterAFailedRecoveryWaitsAndLosesNoWrite", wrongAnswer, []patch{
-		{"replica.Replica.hearsEnoughDisks", `r.countVoters(saying(wire.Sealed)) > 0`, `false`},
+		{"replica.Replica.hearsEnoughDisks", `r.peers.CountVoters(peers.Saying(wire.Sealed)) > 0`, `false`},
 	}},
 	{"R14/sealed_folder_promises_to_no_restart", "sim.TestR14SealedFolderKeepsOutOfARestartThatOthersBegin", wrongAnswer, []patch{
 		{"replica.Replica.promise", `r.seal.IsSealed()`, `false`},
@@ -166,7 +166,7 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.step", ` && s.saved.Promised.Compare(firstBallot(s.attempt)) >= 0`, ``},
 	}},
 	{"R14/start_is_learned", "sim.TestR14FounderLearnsOfTheStartFromAnother", noProgress, []patch{
-		{"replica.Replica.onReport", `r.seal.HearOf(from.log)`, ``},
+		{"replica.Replica.onReport", `r.seal.HearOf(from.Log)`, ``},
 	}},
 	{"R14/commit_is_no_start", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
 		{"recovery.Seal.HearOf", ` || !HasStarted(log)`, ``},
@@ -210,7 +210,7 @@ var recoveryMutants = []mutant{
 		{"replica.recoveryHost.whyKeepData", `h.seal.MustKeepData()`, `false`},
 	}},
 	{"R14/disputed_data_is_kept", "sim.TestR14FounderKeepsItsDataIfItsSourceIsInADispute", wrongAnswer, []patch{
-		{"replica.recoveryHost.whyKeepData", `h.nearest(saying(wire.Disputed)) != nil`, `false`},
+		{"replica.recoveryHost.whyKeepData", `h.peers.Nearest(peers.Saying(wire.Disputed)) != nil`, `false`},
 	}},
 	{"R14/incomparable_data_is_replaced", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
 		{"recovery.lackOf", `Compare(t.Log, keeper.Log) == Unknown`, `false`},
@@ -309,14 +309,14 @@ var recoveryMutants = []mutant{
 		{"recovery.Apart.Serves", `a.leased.outlastsALease()`, `true`},
 	}},
 	{"R14/lost_era_yields_to_its_voters", "sim.TestSalvageDoesNotGuessByRank", noProgress, []patch{
-		{"replica.Replica.isReplacedBy", `r.countVoters(servesNow) >=`, `r.countVoters(servesNow) > 100+`},
+		{"replica.Replica.isReplacedBy", `r.peers.HasMajority(servesNow)`, `false && r.peers.HasMajority(servesNow)`},
 	}},
 	{"R14/running_majority_outlives", "sim.TestR14RunningMajorityOutlivesARecoveryOfFormerVoters", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.hearsJoinedMajority()`, `false`},
 		{"replica.Replica.isReplacedBy", ` && r.lacksVoters()`, ``},
 	}},
 	{"R14/no_grant_across_eras", "sim.TestR14NodeOfAnotherEraGetsNoLease", wrongAnswer, []patch{
-		{"replica.Replica.mayGrant", `!r.inEraOf(holder.latest().Lead.Ballot)`, `false`},
+		{"replica.Replica.mayGrant", `!r.inEraOf(holder.ReportOfAnyEra().Lead.Ballot)`, `false`},
 	}},
 	{"R14/leftovers_after_crossing", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
 		{"paxos.Log.voidFrom", `slot <= l.highest`, `false`},
@@ -334,7 +334,7 @@ var recoveryMutants = []mutant{
 		{"replica.New", `!r.inEraOf(c.Ballot)`, `false`},
 	}},
 	{"R14/dead_process_is_not_heard", "sim.TestR14LateReportsOfADeadProcessDoNotHideItsSuccessor", noProgress, []patch{
-		{"replica.Replica.hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
+		{"peers.Table.Hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
 	}},
 
 	// Long tails in a restart.

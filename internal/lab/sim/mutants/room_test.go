@@ -52,13 +52,13 @@ func init() {
 			{"kv.squeeze.review", `s.squeezed || full`, `full || !full`},
 		}},
 		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
-			{"replica.disksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
+			{"replica.disksAreFull", `len(view.Voters)`, `r.peers.CountVoters(peers.Any)`},
 		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
-			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},
+			{"replica.Replica.clusterRoom", `r.peers.CountVoters(peers.Any)-scarce >= r.chosen.view.Majority()`, `false`},
 		}},
 		{"room/silent_voters_have_none", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", unbounded, []patch{
-			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))`, `len(r.chosen.view.Voters)`},
+			{"replica.Replica.clusterRoom", `r.peers.CountVoters(peers.Any)`, `len(r.chosen.view.Voters)`},
 		}},
 	}...)
 }

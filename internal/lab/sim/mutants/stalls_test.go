@@ -4,12 +4,12 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"stalls/lateness_is_no_distance", "sim.TestALateNodeIsNotOwedInAnIdleCluster", stall, []patch{
-			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
+			{"replica.Replica.lateness", `r.peers.IsTooFar(p)`, `false`},
 		}},
 		// Any of these three bars the node, so each has a mutant of its own too. Only together do they stop the writes.
 		{"stalls/late_node_under_load", "sim.TestALateNodeStopsNoWrites/reader", stall, []patch{
-			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
-			{"replica.Replica.lateness", `r.slowsTakeovers(p)`, `false`},
+			{"replica.Replica.lateness", `r.peers.IsTooFar(p)`, `false`},
+			{"replica.Replica.lateness", `r.peers.SlowsTakeovers(p)`, `false`},
 			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
 		}},
 		{"stalls/replaced_voters_come_last", "sim.TestTwoSickVotersDoNotKeepTheLead/their_log_is_lost", stall, []patch{
@@ -35,19 +35,19 @@ func init() {
 			{"replica.Replica.watchBacklog", `l.outrun = true`, `l.outrun = false`},
 		}},
 		{"stalls/slow_start_wins_no_lease", "sim.TestAWokenLeaderIsNotOwedUntilItHasCaughtUp", timing, []patch{
-			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
+			{"replica.Replica.lags", `p.Standing.Admitted()`, `true`},
 		}},
 		{"stalls/older_lag_counts", "sim.TestATakeoverReadmitsNoHolderThatIsFarBehind", timing, []patch{
-			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
+			{"replica.Replica.lags", `p.Standing.Admitted()`, `true`},
 		}},
 		{"stalls/lag_from_before_the_ballot", "sim.TestATakeoverReadmitsNoPardonedHolderThatIsBehind", timing, []patch{
-			{"replica.Replica.lags", `p.report().Received < r.adviser.ChosenBefore()`, `false`},
+			{"replica.Replica.lags", `p.Report().Received < r.adviser.ChosenBefore()`, `false`},
 		}},
 		{"stalls/near_feed_goes_on", "sim.TestANearFeedGoesOnUntilAFarOneCanBegin", timing, []patch{
-			{"replica.Replica.feeds", `r.turnedAfarInTakeover(p)`, `false`},
+			{"replica.Replica.shouldFeed", `r.turnedAfarInTakeover(p)`, `false`},
 		}},
 		{"stalls/overtaken_survey", "sim.TestAnOvertakenSurveyChangesNoRanking", timing, []patch{
-			{"replica.Replica.onSurvey", `s.Seq < from.survey.Seq`, `false`},
+			{"replica.Replica.onSurvey", `s.Seq < from.Survey().Seq`, `false`},
 		}},
 		{"stalls/stopped_backup_is_passed", "sim.TestAStoppedBackupIsPassedWithoutAskingTheOthers", timing, []patch{
 			{"leadership.Adviser.backupHasStopped", `!a.suspects`, `true`},
@@ -102,7 +102,7 @@ func init() {
 			{"replica.Replica.onGrant", `g.Sent >= r.life.wokeAt`, `true`},
 		}},
 		{"stalls/own_pause_is_no_general_delay", "sim.TestAWokenVoterSuspectsAStoppedLeaderPromptly", timing, []patch{
-			{"replica.Replica.describe", `max(p.answered, r.life.wokeAt)`, `p.answered`},
+			{"replica.Replica.describe", `max(p.AnsweredAt(), r.life.wokeAt)`, `p.AnsweredAt()`},
 		}},
 		{"stalls/deaf_leader_is_no_feed", "sim.TestReadersLeaveADeafLeader", stall, []patch{
 			{"replica.Replica.current", `r.hearsVoters()`, `true`},

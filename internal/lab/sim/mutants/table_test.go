@@ -71,7 +71,7 @@ var table = []mutant{
 		{"release.Evidence.vouched", `a.Includes(holder.Node)`, `false`},
 	}},
 	{"R5/slowest_of_the_gathered", "sim.TestGatheredReceiptIsTheSlowestReaders", wrongAnswer, []patch{
-		{"replica.Replica.gatheredThrough", `< through`, `> through`},
+		{"peers.Table.GatheredThrough", `< through`, `> through`},
 	}},
 	{"R5/majority_of_reports", "sim.TestR5OneVoterDoesNotSpeakForTheRest", wrongAnswer, []patch{
 		{"release.Evidence.Cleared", `len(a.Voters)/2+1`, `1`},
@@ -203,7 +203,7 @@ var table = []mutant{
 
 	// Takeover.
 	{"R10/bar", "sim.TestR10HolderThatStaysBehindLosesItsLease", noProgress, []patch{
-		{"replica.Replica.mayGrant", `holder.standing.Admitted()`, `true`},
+		{"replica.Replica.mayGrant", `holder.Standing.Admitted()`, `true`},
 	}},
 	{"R10/growing_delay", "sim.TestR10ProbationGrows", timing, []patch{
 		{"health.Standing.Bar", `2*s.probation`, `0`},
@@ -216,11 +216,11 @@ var table = []mutant{
 	}},
 	// A third node's word for what is released is a second way round, so both must go.
 	{"R11/other_detours", "sim.TestR11BothEndsLeaveADetourThatLeadsNowhere", noProgress, []patch{
-		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.route, r.awake.Sub(p.heard), sent)`, ``},
+		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.Route, r.awake.Sub(p.HeardAt()), sent)`, ``},
 	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { way = route.Detour{} }; m := `},
-		{"replica.Replica.release", `p.report().Released`, `0*p.report().Released`},
+		{"replica.Replica.release", `p.Report().Released`, `0*p.Report().Released`},
 	}},
 	{"R11/trickle", "sim.TestOneLinkTricklesAfterAnother", noProgress, []patch{
 		{"route.Router.Blame", `other == nil ||`, `true ||`},
@@ -256,8 +256,8 @@ var table = []mutant{
 		{"leadership.Adviser.isServed", `n.AnswerDelay <= v.GeneralDelay()+a.Silence`, `true`},
 	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
-		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
-		{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`}, // a second guard
+		{"replica.Replica.mayFeedReader", `p.IsSilent() || `, ``},
+		{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`}, // a second guard
 	}},
 	{"R12/distant_neighbour", "sim.TestReaderInTheWrongRegionGetsItsLeaseBack", noProgress, []patch{
 		{"replica.Replica.mayFeedReader", ` && !r.bringsLogFromAfar(p)`, ``},
@@ -327,13 +327,13 @@ var table = []mutant{
 		{"replica.Replica.newcomersToAsk", `!r.votesInRestart()`, `!r.votesInRestart() || r.lead.Leader != r.self.Peer`},
 	}},
 	{"R14/newcomer_is_empty_now", "sim.TestR14LateWordOfAnEmptyNewcomerDoesNotCount", fork, []patch{
-		{"replica.peer.isReporting", `p.aliveAt <= since`, `false`},
+		{"replica.isReporting", `p.AliveAt() <= since`, `false`},
 	}},
 	{"R14/file_may_be_one_behind", "sim.TestR14OldDisksWaitWithAFileThatIsOneVoterBehind", fork, []patch{
 		{"replica.Replica.newcomers", `2*forgetful > len(file)`, `2*forgetful >= len(file)`},
 	}},
 	{"R14/newcomers_at_one_instant", "sim.TestR14NewcomersThatAreEmptyInTurnDoNotCount", fork, []patch{
-		{"replica.peer.isReporting", `p.aliveAt <= since`, `p.aliveAt == 0`},
+		{"replica.isReporting", `p.AliveAt() <= since`, `p.AliveAt() == 0`},
 	}},
 	{"R14/outgrown_promises_nothing", "sim.TestR14OneVotersDoubtStopsARestart", fork, []patch{
 		{"replica.Replica.promise", `r.mayBeOutgrown()`, `false`},
@@ -412,7 +412,7 @@ var table = []mutant{
 		{"paxos.promise.speaksThrough", `if p.More`, `if false`},
 	}},
 	{"mended/removed_witness", "sim.TestRemovedVoterRestartsBeforeItsRemovalIsReleased", noProgress, []patch{
-		{"replica.Replica.mayWitness", `r.self.member.Node == ""`, `false`},
+		{"replica.Replica.mayWitness", `!r.self.IsMember()`, `false`},
 	}},
 	{"mended/removal_is_remembered", "sim.TestRestartFromBeforeARemovalDoesNotWaitForTheRemoved", noProgress, []patch{
 		{"replica.Replica.save", `, Released: d.membersAt`, ``},

@@ -13,7 +13,7 @@ func init() {
 			{"replica.ledger.setView", `l.levels = version.WithMembers`, `_ = version.WithMembers`},
 		}},
 		{"R29/no_raise_while_a_member_is_down", "sim.TestR29NoRaiseWhileAMemberIsDown", wrongAnswer, []patch{
-			{"replica.RaiseLevel", `p.silent`, `false`},
+			{"replica.RaiseLevel", `p.IsSilent()`, `false`},
 		}},
 		{"R29/a_late_order_is_void", "sim.TestR29ALateOrderRaisesNothing", wrongAnswer, []patch{
 			{"replica.RaiseLevel", `seen.isStale(r.self.Incarnation, r.now.Mono)`, `false`},

@@ -41,7 +41,7 @@ func init() {
 			{"vault.Vault.heldFrom", `> holdLife`, `> 100*holdLife`},
 		}},
 		{"upkeep/an_unread_voter_may_be_right", votersDown, unitTest, []patch{
-			{"replica.Replica.calendarPlay", `p.link.IsRead(r.now)`, `true`},
+			{"replica.Replica.calendarPlay", `p.Link.IsRead(r.now)`, `true`},
 		}},
 		{"upkeep/two_voters_have_no_median", votersDown, unitTest, []patch{
 			{"replica.Replica.calendarPlay", `voters%2 == 1`, `voters > 0`},

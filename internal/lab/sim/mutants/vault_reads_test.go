@@ -16,7 +16,7 @@ func init() {
 			{"rebuild.Request.readmitSuspects", `err == nil && isIntact`, `err == nil || isIntact`},
 		}},
 		{"vault/a_silent_node_may_date_late", "replica.TestTheSkewCoversTheDatesOfAReaderThatWakes", unitTest, []patch{
-			{"replica.Replica.measureSkew", `p.heard != 0`, `false`},
+			{"replica.Replica.measureSkew", `p.HeardAt() != 0`, `false`},
 		}},
 	}...)
 }

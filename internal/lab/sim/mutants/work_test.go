@@ -23,7 +23,7 @@ func init() {
 			{"replica.Replica.HoldsBack", `r.intake.accounts.IsLight(user)`, `false`},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `p.silent || !p.is(wire.DiskFilling)`, `true`},
+			{"replica.Replica.outrunsADisk", `p.IsSilent() || !p.Is(wire.DiskFilling)`, `true`},
 		}},
 		{"work/small_floods_spare_a_shared_disk", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `r.intake.shared`, `false`},
@@ -38,13 +38,13 @@ func init() {
 			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
 		}},
 		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
+			{"replica.Replica.outrunsADisk", `p.Is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
 			{"replica.intake.charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
-			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt.Add(diskHang)`, `false`},
+			{"replica.Replica.outrunsADisk", `r.awake > r.intake.disks.Of(p).savedAt.Add(diskHang)`, `false`},
 		}},
 		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
 			{"replica.Replica.leaseMargin", `r.awake < r.pressure.wideUntil`, `false`},
@@ -53,7 +53,7 @@ func init() {
 			{"replica.Replica.expectWide", `!r.intake.accounts.RunsWideQuickly(user)`, `true`},
 		}},
 		{"work/far_leases_are_lengthened_less", "sim.TestAWriteOfManyKeysDelaysNoTakeover", timing, []patch{
-			{"replica.Replica.leaseMargin", `longestStretch-r.farthest()`, `longestStretch`},
+			{"replica.Replica.leaseMargin", `longestStretch-r.peers.Farthest()`, `longestStretch`},
 			{"replica.limitStretch", `min(length, limit)`, `length`}, // a second guard
 		}},
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
