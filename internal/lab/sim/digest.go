@@ -24,7 +24,7 @@ type digest struct {
 var fullDigests bool
 
 // afterPlay is told of every run that ends. It may be called from many goroutines at once.
-var afterPlay = func(Options, Result) {}
+var afterPlay = func(Options, func(*World), Result) {}
 
 // mix adds a fact and the time to the run's digest.
 func (w *World) mix(fact uint64) {

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"reflect"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -20,10 +23,11 @@ func listDigests(path string) (write func()) {
 	var mu sync.Mutex
 	var lines []string
 	fullDigests = true
-	afterPlay = func(options Options, result Result) {
+	afterPlay = func(options Options, script func(*World), result Result) {
+		name := regexp.MustCompile(`sim\.\w+`).FindString(runtime.FuncForPC(reflect.ValueOf(script).Pointer()).Name())
 		mu.Lock()
 		defer mu.Unlock()
-		lines = append(lines, fmt.Sprintf("seed %d, %v: %016x\n", options.Seed, result.Elapsed, result.Digest))
+		lines = append(lines, fmt.Sprintf("%s, seed %d, %v: %016x\n", name, options.Seed, result.Elapsed, result.Digest))
 	}
 	return func() {
 		slices.Sort(lines)

@@ -32,7 +32,7 @@ func Play(options Options, script func(*World)) (result Result) {
 			result.Err = w.explain(cause)
 		}
 		result.Digest, result.Elapsed, result.Probes = w.digest.sum, w.now, w.probes
-		afterPlay(options, result)
+		afterPlay(options, script, result)
 		w.traceEnd(result.Err)
 		w.interruptCommands()
 		w.hangUp()
