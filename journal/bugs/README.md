@@ -50,7 +50,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
-- [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
@@ -203,6 +202,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Clocks and expiry
 
+- [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A key was read after its TTL had run out](expired-key-is-read.md)
 - [Full disks refused a `WATCH` of an expired key](full-disks-refuse-a-watch-of-an-expired-key.md)

@@ -1,6 +1,6 @@
 # A clock a little outside its bound gives stale reads, and nothing warns
 
-Status: fixed. [Two reads of a write in flight can still disagree](slightly-wrong-clock-lets-two-reads-disagree.md).
+Status: fixed. [Two reads of a write in flight could still disagree](slightly-wrong-clock-lets-two-reads-disagree.md).
 
 Found by a test of c38c3840 by someone who did not write it.
 

@@ -203,6 +203,22 @@ func TestR17ClockStepsBehindItsDaemon(t *testing.T) {
 	}
 }
 
+// The step leaves the clock too near to most others to be named, but it no longer meets the leader's interval.
+func TestR17ClockStepsUnnamed(t *testing.T) {
+	scenario(t, withDaemons, func(w *World) {
+		agreeClocks(w)
+		for _, n := range w.Nodes() {
+			n.setDaemon(30*ms, -26*ms)
+		}
+		w.Node("use-1").setDaemon(30*ms, 20*ms)
+		stray := w.Node("apn-1")
+		stray.Daemon.UpdateEvery = time.Second
+		settleDaemons(w)
+		stray.SetWallError(-21 * ms)
+		sweep(w, 3*time.Second)
+	})
+}
+
 // A daemon's source is wrong, or smears a leap second that the others do not.
 func TestR17DaemonThatIsWrongIsCaught(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"ahead": 80 * ms, "behind": -80 * ms, "hour_ahead": time.Hour} {

@@ -19,7 +19,6 @@ func TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, MaxClockOffset: c.bound}, func(w *World) {
-				w.clockRecord = newClockRecord(w) // Two reads of a write that is still in flight may disagree.
 				agreeClocks(w)
 				wrong := w.nodes[len(w.nodes)-1]
 				wrong.restartWith(c.bound, c.ahead)
@@ -29,6 +28,50 @@ func TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
 				}
 				if clock := w.nodes[0].Status().Clock; clock.Ahead != 0 {
 					w.Failf("the status names a good clock: %+v", clock)
+				}
+			})
+		})
+	}
+}
+
+// A node whose clock is named allows for its error, so even two reads of a write that is still in flight agree.
+func TestR9AClockWithinTheChecksMarginLetsNoTwoReadsDisagree(t *testing.T) {
+	t.Parallel()
+	for name, ahead := range map[string]time.Duration{"slow": -12 * ms, "fast": 12 * ms} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, MaxClockOffset: ms}, func(w *World) {
+				agreeClocks(w)
+				_, others := w.cast()
+				others[0].restartWith(ms, ahead)
+				readAfterEachRead(w)
+			})
+		})
+		t.Run(name+" daemon", func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, DaemonError: ms / 2}, func(w *World) {
+				_, others := w.cast()
+				others[0].restartWithDaemonAhead(ahead * 5 / 6)
+				readAfterEachRead(w)
+			})
+		})
+	}
+}
+
+// Each of the two clocks is within the bound of the third voter's, so neither is named.
+func TestR9TwoClocksJustApartHideNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for name, readers := range map[string]int{"slow voter": 0, "slow reader": 1} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Voters: 3, Readers: readers, RoundTrip: 260 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
+				w.clockRecord = newClockRecord(w) // Two reads of a write that is still in flight may disagree.
+				agreeClocks(w)
+				fast, slow := w.nodes[1], w.nodes[len(w.nodes)-1]
+				fast.restartWith(50*ms, 30*ms)
+				slow.restartWith(50*ms, -30*ms)
+				readAfterEachWrite(w, 6*time.Second)
+				for _, n := range w.nodes {
+					if clock := n.Status().Clock; clock.Ahead != 0 || clock.Fault != "" {
+						w.Failf("the script's wrong clocks were noticed at %s: %+v", n, clock)
+					}
 				}
 			})
 		})
@@ -52,13 +95,34 @@ func TestR9AReadersClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing
 func TestR17ADaemonWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
 	scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, DaemonError: ms / 2}, func(w *World) {
 		w.cast()
-		wrong := w.nodes[2]
-		wrong.Crash()
-		wrong.Daemon.Ahead = -10 * ms
-		wrong.Start()
-		w.Await("it serves again", recoverWithin, wrong.Serving)
+		w.nodes[2].restartWithDaemonAhead(-10 * ms)
 		readAfterEachWrite(w, 6*time.Second)
 	})
+}
+
+func (n *Node) restartWithDaemonAhead(ahead time.Duration) {
+	n.Crash()
+	n.Daemon.Ahead = ahead
+	n.Start()
+	n.world.Await("it serves again", recoverWithin, n.Serving)
+}
+
+// readAfterEachRead writes a key at the leader. Each read of it, at any node, is followed at once by one at every node.
+func readAfterEachRead(w *World) {
+	leader, _ := w.cast()
+	for end := w.Now() + 6*time.Second; w.Now() < end; {
+		leader.send("SET", "k", w.unique())
+		for range 20 {
+			for _, first := range w.nodes {
+				first.send("GET", "k").Then(func(*Request) {
+					for _, second := range w.nodes {
+						second.send("GET", "k")
+					}
+				})
+			}
+			w.Run(5 * ms)
+		}
+	}
 }
 
 // readAfterEachWrite increments a key at any node, and reads it at all of them as soon as that is acknowledged.

@@ -27,12 +27,14 @@ func (l *Load) inOrder(n *Node, rate float64, key func() string) {
 	next()
 }
 
+const measuredTime = 3 * time.Second
+
 // measureAfter lets a load settle, and returns the figures of its next few seconds.
 func (l *Load) measureAfter(settle time.Duration, nodes ...*Node) Figures {
 	w := l.world
 	w.Run(settle)
 	start := w.Now()
-	w.Run(3 * time.Second)
+	w.Run(measuredTime)
 	l.stopped = true
 	end := w.Now()
 	l.Stop()

@@ -96,21 +96,30 @@ func TestATightBoundServesRandomGeographies(t *testing.T) {
 		geography := geo.Random(number).Name
 		t.Run(geography, func(t *testing.T) {
 			t.Parallel()
-			playTightBound(t, geography)
+			playTightBound(t, geography, "")
 		})
 	}
 }
 
-// Replies wait for clocks that its lopsided links make seem slow.
+// Its lopsided links make one right clock seem 4 ms slow. Nobody can tell that from a clock that is, so replies
+// wait for it, and so do the reads of that one node.
 func TestATightBoundServesAVeryLopsidedGeography(t *testing.T) {
 	t.Parallel()
-	playTightBound(t, "random-9")
+	playTightBound(t, "random-9", "d-1")
 }
 
-func playTightBound(t *testing.T, geography string) {
+func playTightBound(t *testing.T, geography, seemsSlow string) {
 	playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
-		f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
-		c.atMost("read p99", f.ReadP99, 3*ms)
+		const settle = 5 * time.Second
+		load, start := c.startBusyKey(), c.Now()+settle
+		f := load.measureAfter(settle, c.nodes...)
+		for _, n := range c.nodes {
+			limit := 3 * ms
+			if n.String() == seemsSlow {
+				limit = 2*ms + n.Status().Clock.Wait
+			}
+			c.atMost("read p99 at "+n.String(), load.Measure(start, start+measuredTime, n).ReadP99, limit)
+		}
 		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+80*ms)
 		return f
 	})

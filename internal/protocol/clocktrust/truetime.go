@@ -49,7 +49,7 @@ func (j *Judge) IgnoreUntil(e *wire.Entry) time.Duration {
 	case e.TrueTime:
 		return math.MaxInt64
 	case j.Heeds(e.ClockBound):
-		return e.StopTime
+		return e.StopTime - j.lag()
 	}
 	return 0
 }
@@ -60,7 +60,9 @@ func (j *Judge) Ceiling() wire.Ceiling {
 	if j.daemon == nil || !j.trusted {
 		return wire.Ceiling{}
 	}
-	return j.daemon.ceiling()
+	ceiling := j.daemon.ceiling()
+	ceiling.Latest += j.lag()
+	return ceiling
 }
 
 // Vouch returns a time that true time has passed by this node's own interval, or zero.
@@ -69,7 +71,7 @@ func (j *Judge) Vouch() time.Duration {
 	if j.daemon == nil || !j.trusted {
 		return 0
 	}
-	return j.daemon.earliest(j.steps.last)
+	return j.daemon.earliest(j.steps.last) - j.lead()
 }
 
 // Hear takes what a peer vouched for in a report that has just arrived.
@@ -109,6 +111,7 @@ func (j *Judge) Status() Status {
 		s = Status{Source: DaemonSource, Error: i.Error, Wait: 2 * i.Error, Fault: j.daemon.fault(j.steps.last)}
 	}
 	s.Ahead = j.seemsOut()
+	s.Wait += j.lag() + j.lead()
 	switch {
 	case j.promisesNothing():
 		return Status{Source: NoSource, Fault: "its file sets neither clock_source nor max_clock_offset"}

@@ -9,7 +9,11 @@ import (
 )
 
 // The check accepts a clock that seems a little outside the bound, since a lopsided link makes a right one seem so.
-// This file is for the case that the clock really is wrong. Nothing in it makes a read wait.
+// This file is for the case that the clock really is wrong.
+//
+//   - If it seems out against most voters, its own node allows for the error. Reads stay linearizable.
+//   - If it seems out against only some, no node can tell whose error it is. Replies to writes wait for the slowest
+//     clock, so no read misses an acknowledged write. Two reads of a write in flight may disagree.
 
 // Tolerance returns the most by which the check lets two clocks seem to break the bound, over a round trip.
 func Tolerance(roundTrip time.Duration) time.Duration {
@@ -49,28 +53,62 @@ func (j *Judge) Slowest() (_ time.Duration, ok bool) {
 	return slowest, true
 }
 
-// seemsOut returns how far this clock seems ahead, if it is trusted although it seems to break the bound with most
-// of the other voters, all in one direction. Otherwise it returns zero.
-func (j *Judge) seemsOut() time.Duration {
-	if !j.trusted {
-		return 0
-	}
+// measureOut notes how far this clock seems ahead, if it seems to break the bound with most of the other voters, all
+// in one direction. While queues spoil most measurements, the last verdict stands.
+func (j *Judge) measureOut() {
 	var ahead, behind []time.Duration
+	measured := 0
 	for _, c := range j.comparisons {
 		s, ok := c.current(j.steps.last.Mono)
+		if !ok {
+			continue
+		}
+		measured++
 		s = c.straighten(s, c.bound)
 		switch limit := c.bound + s.errors + measurementNoise; {
-		case ok && s.offset < -limit:
+		case s.offset < -limit:
 			ahead = append(ahead, -s.offset)
-		case ok && s.offset > limit:
+		case s.offset > limit:
 			behind = append(behind, -s.offset)
 		}
 	}
 	switch most := len(j.comparisons)/2 + 1; {
 	case len(ahead) >= most:
-		return slices.Min(ahead)
+		j.out = slices.Min(ahead)
 	case len(behind) >= most:
-		return slices.Max(behind)
+		j.out = slices.Max(behind)
+	case measured >= most:
+		j.out = 0
+	}
+}
+
+// seemsOut returns how far this clock seems ahead, if it is trusted although it seems to break the bound. Otherwise it returns zero.
+func (j *Judge) seemsOut() time.Duration {
+	if !j.trusted {
+		return 0
+	}
+	return j.out
+}
+
+// lag returns how much earlier this node holds reads, because its clock seems slow. With that added, the
+// clock is no slower than one that is right, and so it is within the bound of all that are.
+func (j *Judge) lag() time.Duration {
+	if out := j.seemsOut(); out < 0 {
+		return measurementNoise - out
 	}
 	return 0
+}
+
+// lead is the like for a clock that seems fast: this node releases writes that much later.
+func (j *Judge) lead() time.Duration {
+	if out := j.seemsOut(); out > 0 {
+		return measurementNoise + out
+	}
+	return 0
+}
+
+// ForRelease returns the reading by which this node tells whether a stop time has passed.
+func (j *Judge) ForRelease(now wire.Time) wire.Time {
+	now.Wall -= j.lead()
+	return now
 }

@@ -108,7 +108,7 @@ func init() {
 		{"R17/unsynchronised_daemon", "sim.TestR17SourceThatFailsMeansNoBound/unsynchronised", wrongAnswer, []patch{
 			{"clocktrust.daemon.fault", `d.last.Fault != ""`, `false`},
 		}},
-		{"R17/daemon_measures_again_after_a_step", "sim.TestR17ClockStepsBehindItsDaemon/back", wrongAnswer, []patch{
+		{"R17/daemon_measures_again_after_a_step", "sim.TestR17ClockStepsUnnamed", wrongAnswer, []patch{
 			{"clocktrust.daemon.fault", `d.owed > 0`, `false`},
 		}},
 		{"R17/tripwire", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
