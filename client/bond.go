@@ -126,6 +126,14 @@ func (b *Bond) noteVerdict(addr string, err error) {
 	}
 }
 
+// noteRefusal is for a node that cannot be asked for its claim.
+func (b *Bond) noteRefusal(addr string, reason error) {
+	b.lock()
+	defer b.mu.Unlock()
+	b.choice.Lost(addr)
+	b.noteVerdict(addr, reason)
+}
+
 func (b *Bond) noteLost(addr string) {
 	b.lock()
 	defer b.mu.Unlock()

@@ -26,7 +26,9 @@ import (
 
 	"github.com/perchdb/perch/internal/data/cache"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/authority"
+	"github.com/perchdb/perch/internal/sys/proof"
 )
 
 // Options configure a Client. Only Addrs is required.
@@ -49,6 +51,11 @@ type Options struct {
 
 	// Username is "default" if only a Password is given.
 	Username, Password string
+	// SendPassword sends the password to the nodes under TLS, as a stock client does. It is off because a removed node
+	// keeps a valid certificate, so the client only proves that it has the password. That takes one or two more round
+	// trips for each connection. Set it while some node runs a24aee12 or earlier, or if a proxy or an edge ends
+	// the TLS connections (journal/proved-passwords.md).
+	SendPassword bool
 	// TLS needs RootCAs, with the cluster's ca.crt in them. It is off because a cluster has no TLS unless its file has
 	// certs; set it if it does. It gains privacy, and costs a node 6 or 7 µs of CPU a packet (journal/security.md).
 	// The cost to the client was not measured.
@@ -143,7 +150,8 @@ type Client struct {
 	cursors cursors
 	awaited awaitedKeys
 	vetting vetting
-	secured sync.Map // its keys are the open *tls.Conns: see trust.go
+	prover  *proof.Prover // nil unless the password is proved
+	secured sync.Map      // its keys are the open *tls.Conns: see trust.go
 
 	routes atomic.Pointer[routes]
 	turn   atomic.Uint64 // counts commands, to rotate over connections
@@ -179,6 +187,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 20*time.Millisecond)
 
 	c := &Client{opts: opts, region: opts.Region, sender: once.NewSender(once.RandomName)}
+	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.calls.New = func() any { return &call{client: c} }
 	for range opts.ConnsPerNode {

@@ -106,7 +106,7 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	replies := &replyReader{src: socket}
 	g := greeting{socket, replies}
-	if err := g.logIn(&cn.client.opts); err != nil {
+	if err := cn.logIn(ctx, g); err != nil {
 		return err
 	}
 	node, err := cn.awaitAdmission(ctx, g, refused)

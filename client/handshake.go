@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/protocol/logid"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/proof"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
@@ -65,19 +68,44 @@ func (g greeting) ask(commands ...*Command) (Reply, error) {
 }
 
 // logIn leaves a deadline on the socket.
-func (g greeting) logIn(opts *Options) error {
-	err := g.socket.SetDeadline(time.Now().Add(dialTimeout))
-	if err != nil || opts.Password == "" && !opts.RESP3 {
+func (cn *conn) logIn(ctx context.Context, g greeting) error {
+	opts := &cn.client.opts
+	if err := g.socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return err
 	}
 	hello := newCommand("HELLO", "2")
 	if opts.RESP3 {
 		hello = newCommand("HELLO", "3")
 	}
-	if opts.Password != "" {
-		hello.AddString("AUTH").AddString(cmp.Or(opts.Username, "default")).AddString(opts.Password)
+	sendsPassword := opts.Password != "" && cn.client.prover == nil
+	if sendsPassword {
+		hello.AddString("AUTH").AddString(cmp.Or(opts.Username, access.DefaultUser)).AddString(opts.Password)
 	}
-	_, err = g.ask(hello)
+	if err := cn.prove(ctx, g.socket); err != nil || !sendsPassword && !opts.RESP3 {
+		return err
+	}
+	_, err := g.ask(hello)
+	return err
+}
+
+func (cn *conn) prove(ctx context.Context, socket net.Conn) error {
+	if cn.client.prover == nil {
+		return nil
+	}
+	secured, ok := socket.(*tls.Conn)
+	if !ok {
+		return errors.New("CurrentTLS has returned nil")
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	err := cn.client.prover.LogInAtPort(ctx, secured)
+	if refusal, ok := errors.AsType[proof.Refusal](err); ok {
+		return ServerError(refusal)
+	}
+	if err == proof.ErrNotTaken {
+		cn.client.opts.Bond.noteRefusal(cn.addr, err)
+		return ServerError("ERR cannot log in to a node: " + err.Error())
+	}
 	return err
 }
 

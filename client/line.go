@@ -99,7 +99,7 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 	l.socket = socket
 	l.conn.mu.Unlock()
 	g := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}
-	if err := g.logIn(&l.conn.client.opts); err != nil {
+	if err := l.conn.logIn(ctx, g); err != nil {
 		return nil, err
 	}
 	if err := l.prepare(g); err != nil {

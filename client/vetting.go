@@ -19,7 +19,8 @@ const (
 	vettingGrace = 100 * time.Millisecond
 )
 
-// A vetting keeps the password from removed nodes that Options.Addrs still lists. Their certificates stay valid.
+// A vetting keeps a client from removed nodes that Options.Addrs still lists. Their certificates stay valid, and they
+// have the users' hashes, so they would pass its login and be sent its commands.
 type vetting struct {
 	mu    sync.Mutex
 	said  removal.Testimony

@@ -245,6 +245,7 @@ func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error)
 			return err
 		}
 		b.load.Client.Username, b.load.Client.Password, b.load.Client.TLS = login.User, login.Password, login.TLS
+		b.load.Client.SendPassword = login.SendPassword
 		return use()
 	}
 	if b.dev.Dir == "" {

@@ -68,6 +68,13 @@ func loadCluster(cmd *cobra.Command, path string) (*config.Cluster, error) {
 func declareLogin(root *cobra.Command) {
 	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else \"default\")")
 	root.PersistentFlags().String("password-file", "", "a `file` that holds the password (default: the password is $PERCH_PASSWORD)")
+	// For when to use it, see client.Options.SendPassword.
+	root.PersistentFlags().Bool("send-password", false, "send passwords to the nodes, in place of a proof: only while some run an earlier release")
+}
+
+func sendsPassword(cmd *cobra.Command) bool {
+	sends, _ := cmd.Flags().GetBool("send-password")
+	return sends
 }
 
 // logIn returns what the command needs to reach a cluster.
@@ -75,6 +82,7 @@ func logIn(cmd *cobra.Command, cluster *config.Cluster) (login access.Login, err
 	if login.TLS, err = certs.ForClient(cluster); err != nil || len(cluster.Users) == 0 {
 		return login, err
 	}
+	login.SendPassword = sendsPassword(cmd)
 	name, _ := cmd.Flags().GetString("user")
 	login.User, login.Password = cmp.Or(name, os.Getenv("PERCH_USER"), access.DefaultUser), os.Getenv("PERCH_PASSWORD")
 	if path, _ := cmd.Flags().GetString("password-file"); path != "" {

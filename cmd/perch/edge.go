@@ -86,6 +86,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 		}
 		e.RequirePassword = !config.IsLoopback(e.listen)
 	}
+	e.SendPassword = sendsPassword(cmd)
 	if err := e.load(); err != nil {
 		return err
 	}

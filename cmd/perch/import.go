@@ -102,6 +102,7 @@ last run. Then run it with --compare.`,
 // not hedge, as that would send a node's whole backlog to another.
 func connectPatiently(cmd *cobra.Command, cluster *config.Cluster, login access.Login, region string) (*client.Client, error) {
 	options := client.Options{Username: login.User, Password: login.Password, TLS: login.TLS, Region: region, Timeout: time.Minute, DisableHedging: true}
+	options.SendPassword = login.SendPassword
 	for _, n := range cluster.Nodes {
 		options.Addrs = append(options.Addrs, n.Client)
 	}

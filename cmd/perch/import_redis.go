@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -15,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 // redisFlags holds the part of perch import's command line that is for a running Redis.
@@ -113,11 +118,30 @@ func (r *redisFlags) conclude(cmd *cobra.Command, report *movein.Report, omissio
 func compareWithRegion(cmd *cobra.Command, cluster *config.Cluster, login access.Login, region string, source *movein.Server, report *movein.Report) (err error) {
 	for _, n := range slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n config.Node) bool { return n.Region != region }) {
 		var target *movein.Server
-		target, err = movein.Connect(cmd.Context(), &redis.Options{Addr: n.Client, Username: login.User, Password: login.Password, TLSConfig: login.TLS})
+		target, err = movein.Connect(cmd.Context(), optionsForNode(n, login))
 		if err == nil {
 			defer target.Close()
 			return movein.Compare(cmd.Context(), source, target, report)
 		}
 	}
 	return errors.Join(fmt.Errorf("no node of %s answers", region), err)
+}
+
+// optionsForNode has each connection logged in before go-redis gets it, since that could only send the password.
+func optionsForNode(n config.Node, login access.Login) *redis.Options {
+	prover := login.Prover()
+	if prover == nil {
+		return &redis.Options{Addr: n.Client, Username: login.User, Password: login.Password, TLSConfig: login.TLS}
+	}
+	return &redis.Options{Addr: n.Client, Dialer: func(ctx context.Context, _, address string) (net.Conn, error) {
+		const patience = 10 * time.Second
+		socket, err := tcp.Dialer{Timeout: patience, TLS: login.TLS}.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(socket.SetDeadline(time.Now().Add(patience)), prover.LogInAtPort(ctx, socket.(*tls.Conn))); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+		return socket, socket.SetDeadline(time.Time{})
+	}}
 }

@@ -23,7 +23,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
-- [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
 - [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
@@ -388,6 +387,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Users, security and overload
 
+- [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A user confined to one prefix could tell when another's key was written](collision-shows-writes.md)
 - [A user with a crafted key could stall other users' writes for seconds](collision-stalls-writes.md)
 - [Every user of the machine could read the data, if the data folder existed with mode 0755](data-files-readable-by-others.md)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,9 @@ const (
 	// securedSurveyTimeout adds a handshake, and a first look at the password.
 	securedSurveyTimeout = 2 * surveyTimeout
 
+	// provedSurveyTimeout adds the two or three round trips of a proof.
+	provedSurveyTimeout = 3 * surveyTimeout
+
 	longestAnswer = 30 * time.Second
 	pollInterval  = 50 * time.Millisecond
 	maxAnswerSize = 16 << 20
@@ -47,6 +51,7 @@ type Client struct {
 	cluster *config.Cluster
 	login   access.Login
 	http    *http.Client
+	proved  *http.Client // nil unless the password is proved: see login.go
 	notes   io.Writer
 	link    Link
 	vetting vetting
@@ -61,6 +66,9 @@ func NewClient(cluster *config.Cluster, login access.Login, notes io.Writer) *Cl
 	c := &Client{cluster: cluster, login: login, http: &http.Client{Transport: transport}, notes: notes}
 	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return tcp.Dialer{Via: c.Dial}.Dial(ctx, address)
+	}
+	if prover := login.Prover(); prover != nil {
+		c.proved = c.newProvingClient(prover)
 	}
 	c.link = httpLink{c}
 	return c
@@ -86,6 +94,10 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 	})
 	s := summarize(c.cluster.Name, nodes)
 	s.FileWarnings = fileWarnings(nodes, c.link.Now())
+	if names := usersWithOldHashes(c.cluster); names != "" {
+		s.FileWarnings = append(s.FileWarnings, "a removed node could still be sent the password of "+names+
+			", whose hash is of an earlier release: once all nodes are upgraded, rotate it with perch user --second-password")
+	}
 	return s
 }
 
@@ -93,7 +105,9 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any, status *NodeStatus) {
 	c.lookUp(ctx, n)
 	timeout := surveyTimeout
-	if c.login.TLS != nil || c.login.Password != "" {
+	if c.proved != nil {
+		timeout = provedSurveyTimeout
+	} else if c.login.TLS != nil || c.login.Password != "" {
 		timeout = securedSurveyTimeout
 	}
 	body, err := c.fetch(ctx, n, path, timeout)
@@ -177,9 +191,11 @@ func (c *Client) open(ctx context.Context, method string, n config.Node, path st
 		if err := c.vet(ctx, n); err != nil {
 			return nil, notYet{err}
 		}
-		request.SetBasicAuth(c.login.User, c.login.Password)
+		if c.proved == nil {
+			request.SetBasicAuth(c.login.User, c.login.Password)
+		}
 	}
-	response, err := c.roundTrip(request, n)
+	response, err := roundTrip(cmp.Or(c.proved, c.http), request, n)
 	if err != nil {
 		return nil, err
 	}
@@ -201,8 +217,11 @@ func (c *Client) newRequest(ctx context.Context, method string, n config.Node, p
 	return http.NewRequestWithContext(ctx, method, scheme+n.Admin+path, body)
 }
 
-func (c *Client) roundTrip(request *http.Request, n config.Node) (*http.Response, error) {
-	response, err := c.http.Do(request)
+func roundTrip(by *http.Client, request *http.Request, n config.Node) (*http.Response, error) {
+	response, err := by.Do(request)
+	if failure, ok := errors.AsType[loginFailure](err); ok {
+		return nil, failure.error
+	}
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return nil, pending("nothing listens on %s", n.Admin)

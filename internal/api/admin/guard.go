@@ -103,6 +103,9 @@ func (h handlers) logIn(r *http.Request) (*access.Pass, *access.User) {
 	if h.users == nil {
 		return nil, &access.User{Admin: []string{""}}
 	}
+	if c := callerOf(r); c != nil && c.pass != nil {
+		return c.pass, c.pass.User()
+	}
 	name, password, given := r.BasicAuth()
 	if !given {
 		return nil, nil
@@ -115,7 +118,7 @@ func allow(w http.ResponseWriter, r *http.Request, user *access.User, n need) bo
 	switch {
 	case user == nil:
 		w.Header().Set("WWW-Authenticate", `Basic realm="Perch", charset="UTF-8"`)
-		answer(w, http.StatusUnauthorized, "the user or the password is missing or wrong (perch takes them from --user and PERCH_PASSWORD)")
+		answer(w, http.StatusUnauthorized, wrongLogin)
 	case !n.met(user):
 		answer(w, http.StatusForbidden, fmt.Sprintf("user %s may not %s", user.Name, n.what))
 	default:
@@ -127,6 +130,9 @@ func allow(w http.ResponseWriter, r *http.Request, user *access.User, n need) bo
 
 // userOf names, for the log, the user of a request that has been allowed.
 func (h handlers) userOf(r *http.Request) string {
+	if c := callerOf(r); c != nil && c.pass != nil {
+		return c.pass.Name()
+	}
 	if name, _, _ := r.BasicAuth(); h.users != nil {
 		return name
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"embed"
@@ -37,6 +38,9 @@ type Page struct {
 
 	// Nodes, if set, returns the nodes to ask as things are now, in place of those of Cluster.
 	Nodes func() []config.Node
+
+	// HasOldNodes, if set, reports whether some node may take no proof of a password.
+	HasOldNodes func() bool
 
 	// Act, if set, gives the page buttons that harm nodes, and is what they do.
 	Act func(action, node string) error
@@ -97,6 +101,7 @@ func (p Page) events(w http.ResponseWriter, r *http.Request) {
 		login.TLS = p.TLS()
 	}
 	login.User, login.Password, _ = r.BasicAuth()
+	login.SendPassword = p.HasOldNodes != nil && p.HasOldNodes()
 	if p.Nodes != nil {
 		p.Cluster = new(*p.Cluster)
 		p.Cluster.Nodes = p.Nodes()
@@ -107,6 +112,7 @@ func (p Page) events(w http.ResponseWriter, r *http.Request) {
 	}
 	client := NewClient(p.Cluster, login, io.Discard)
 	defer client.http.CloseIdleConnections()
+	defer cmp.Or(client.proved, client.http).CloseIdleConnections()
 	ctx, stop := context.WithCancel(r.Context())
 	pulses := make(chan pulse)
 	var askers sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/lobby"
 )
@@ -62,9 +63,18 @@ type caller struct {
 	operators  *lobby.Lobby
 	asStranger *lobby.Guest
 	asOperator *lobby.Guest // nil until a request is allowed
+
+	exchange access.Exchange
+	pass     *access.Pass // nil unless that has ended well
 }
 
 type callerKey struct{}
+
+// callerOf returns nil for a request that has not come through a Port.
+func callerOf(r *http.Request) *caller {
+	c, _ := r.Context().Value(callerKey{}).(*caller)
+	return c
+}
 
 func (c *caller) close() {
 	c.asStranger.Close()
@@ -73,15 +83,15 @@ func (c *caller) close() {
 	}
 }
 
-// keepAlive lets a connection bring another request. It is only for one that has waited its
+// keepAlive lets a connection bring another request. It is only for a step of a login, and for one that has waited its
 // turn. A connection with a pipeline of requests that need no turn would never sleep, and a few
 // dozen of those keep the protocol from the processors until the lease lapses.
 func keepAlive(w http.ResponseWriter) { w.Header().Del("Connection") }
 
 // welcome is for a request that has been allowed. It puts the connection out of strangers' reach.
 func welcome(r *http.Request, user string) {
-	c, ok := r.Context().Value(callerKey{}).(*caller)
-	if !ok || c.asOperator != nil {
+	c := callerOf(r)
+	if c == nil || c.asOperator != nil {
 		return
 	}
 	c.asOperator = c.operators.EnterAs(context.Background(), c.conn, user)

@@ -12,6 +12,7 @@
 //	GET  /masters       each region's master, as JSON
 //	POST /masters/home  the same, after asking the node to hand back the regions of others
 //	POST /masters/leave the same, after asking it to give up all regions
+//	POST /login/STEP    see login.go
 //	POST /do/ORDER      see orders.go
 //
 // If the cluster has users, all but the first two need one's password.
@@ -120,6 +121,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, http.StatusOK, "ok") })
 	mux.HandleFunc("GET /readyz", h.ready)
 	mux.HandleFunc("GET /removed", h.removed)
+	mux.HandleFunc("POST /login/{step}", h.takeProof)
 	pages := page.Handler().ServeHTTP
 	mux.Handle("GET /{$}", h.guard(toMonitor, h.inTurn(pages)))
 	mux.Handle("GET /page/", h.guard(toMonitor, h.inTurn(pages)))

@@ -65,7 +65,7 @@ func (c *Client) removalsAt(ctx context.Context, n config.Node) (names []string,
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.roundTrip(request, n)
+	response, err := roundTrip(c.http, request, n)
 	if err != nil {
 		return nil, err
 	}

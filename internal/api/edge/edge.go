@@ -73,6 +73,9 @@ type Options struct {
 	NodeTLS func() *tls.Config // nil if the nodes have none
 	Dial    tcp.DialFunc       // reaches the nodes; nil means the system's sockets
 
+	// SendPassword is as in client.Options, for all applications' passwords.
+	SendPassword bool
+
 	// TLS, unless nil, is for the applications' connections.
 	TLS *tls.Config
 

@@ -271,6 +271,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 		CurrentTLS:   all.options.NodeTLS,
 		Username:     l.user,
 		Password:     l.password,
+		SendPassword: all.options.SendPassword,
 		RESP3:        l.version == resp.V3,
 		Timeout:      relay.Timeout,
 		HedgeAfter:   hedgeAfter,

@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/proof"
 )
 
 const (
@@ -28,8 +29,7 @@ const (
 
 // Redis's own texts, as far as clients match on them.
 var (
-	errNoAuth     = errors.New("NOAUTH Authentication required.")                               //nolint:staticcheck
-	errWrongPass  = errors.New("WRONGPASS invalid username-password pair or user is disabled.") //nolint:staticcheck
+	errNoAuth     = errors.New("NOAUTH Authentication required.") //nolint:staticcheck
 	errNoPassword = errors.New("ERR AUTH called without any password configured: connect without one")
 )
 
@@ -44,11 +44,12 @@ var keyless = []string{
 
 // A session is who is at the other end of a connection. It belongs to the receiver.
 type session struct {
-	user       *access.User // nil until a login
-	pass       *access.Pass // by which it was made
-	owner      kv.Owner     // of its ONCE tokens
-	firstOwner kv.Owner     // that of its first login
-	eviction   *time.Timer  // runs until then
+	user       *access.User     // nil until a login
+	pass       *access.Pass     // by which it was made
+	owner      kv.Owner         // of its ONCE tokens
+	firstOwner kv.Owner         // that of its first login
+	eviction   *time.Timer      // runs until then
+	exchange   *access.Exchange // nil unless it has begun a login by proof
 }
 
 // greet shakes hands if the port has TLS, and starts the wait for a login.
@@ -95,6 +96,9 @@ func (s *session) stopEviction() {
 // takes effect here, although its reply may have to wait its turn.
 func (c *conn) authorize(r *request) error {
 	if r.err == nil && r.local != nil {
+		if r.local.name == "AUTH" && isProof(r.args) {
+			return c.takeProof(r)
+		}
 		if name, password, given := credentials(r); given {
 			if err := c.refuseLogin(r); err != nil {
 				return err
@@ -221,11 +225,40 @@ func credentials(r *request) (name, password string, given bool) {
 
 // logIn leaves the session as it was if it fails, as Redis does.
 func (c *conn) logIn(name, password string) error {
-	pass, user := c.server.options.Users.Admit(c.loginContext(), c.socket.RemoteAddr().String(), name, password)
+	return c.become(c.server.options.Users.Admit(c.loginContext(), c.socket.RemoteAddr().String(), name, password))
+}
+
+// isProof reports whether the arguments of AUTH are a step of package proof.
+func isProof(args [][]byte) bool { return len(args) == 4 && resp.Is(args[1], proof.Word) }
+
+func (c *conn) takeProof(r *request) error {
+	if err := c.refuseLogin(r); err != nil {
+		return err
+	}
+	from := access.Caller{Address: c.socket.RemoteAddr().String()}
+	if secured, ok := c.socket.(*tls.Conn); ok {
+		from.TLS = new(secured.ConnectionState())
+	}
+	if c.exchange == nil {
+		c.exchange = new(access.Exchange)
+	}
+	reply, pass, err := c.exchange.Take(c.loginContext(), c.server.options.Users, from, proof.Step(r.args[2]), string(r.args[3]))
+	if err != nil {
+		return c.become(nil, nil)
+	}
+	r.status = string(resp.AppendStatus(nil, reply))
+	if pass == nil {
+		return nil
+	}
+	return c.become(pass, pass.User())
+}
+
+// become ends a login, which has failed if there is no user.
+func (c *conn) become(pass *access.Pass, user *access.User) error {
 	c.order.ForgetTime() // that may have taken a while
 	if user == nil {
 		c.ending = c.counters.failedLogins.Add(1) >= maxGuesses || c.loginContext().Err() != nil
-		return errWrongPass
+		return proof.ErrWrong
 	}
 	if err := c.takePlace(user.Name); err != nil {
 		c.ending = true
@@ -242,7 +275,7 @@ func (c *conn) logIn(name, password string) error {
 // auth only replies: see authorize.
 func auth(c *conn, args [][]byte) {
 	switch {
-	case len(args) > 3:
+	case len(args) > 3 && !isProof(args):
 		c.fail(kv.ErrSyntax)
 	case c.server.options.Users == nil:
 		c.fail(errNoPassword)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
@@ -104,7 +106,7 @@ func (c *conn) serve(ctx context.Context, ready func()) error {
 	defer context.AfterFunc(ctx, hangUp)()
 	socket := c.secure(spooled)
 	replies := client.NewReplyReader(socket)
-	if err := c.greet(socket, replies); err != nil {
+	if err := c.greet(ctx, socket, replies); err != nil {
 		return err
 	}
 	c.sending.Lock()
@@ -179,7 +181,14 @@ func (c *conn) secure(socket net.Conn) net.Conn {
 }
 
 // greet logs in, or else sends PING, to learn whether the node has room for the connection.
-func (c *conn) greet(socket net.Conn, replies *client.ReplyReader) error {
+func (c *conn) greet(ctx context.Context, socket net.Conn, replies *client.ReplyReader) error {
+	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
+		return err
+	}
+	login := access.Login{User: c.opts.Username, Password: c.opts.Password, TLS: c.opts.TLS, SendPassword: c.opts.SendPassword}
+	if prover := login.Prover(); prover != nil {
+		return cmp.Or(prover.LogInAtPort(ctx, socket.(*tls.Conn)), socket.SetDeadline(time.Time{}))
+	}
 	cmd := new(client.Command).Reset("PING")
 	if c.opts.Password != "" {
 		cmd.Reset("AUTH")
@@ -187,9 +196,6 @@ func (c *conn) greet(socket net.Conn, replies *client.ReplyReader) error {
 			cmd.AddString(c.opts.Username)
 		}
 		cmd.AddString(c.opts.Password)
-	}
-	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
-		return err
 	}
 	if _, err := socket.Write(cmd.AppendTo(nil)); err != nil {
 		return err

@@ -187,5 +187,6 @@ func (o *Options) addrs(region string) (addrs []string) {
 // patientClient returns options for clients that serve the measuring and are
 // not themselves measured.
 func (o *Options) patientClient(addrs ...string) client.Options {
-	return client.Options{Addrs: addrs, Username: o.Client.Username, Password: o.Client.Password, TLS: o.Client.TLS, Timeout: time.Minute, DisableHedging: true}
+	return client.Options{Addrs: addrs, Username: o.Client.Username, Password: o.Client.Password, SendPassword: o.Client.SendPassword,
+		TLS: o.Client.TLS, Timeout: time.Minute, DisableHedging: true}
 }

@@ -2,7 +2,9 @@ package verify
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -40,14 +42,17 @@ func dial(ctx context.Context, address string, login access.Login) (*conn, error
 		return nil, err
 	}
 	c := &conn{socket, bufio.NewReader(socket), context.AfterFunc(ctx, func() { _ = socket.Close() })}
-	if err := c.logIn(login); err != nil {
+	if err := c.logIn(ctx, login); err != nil {
 		c.close()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *conn) logIn(login access.Login) error {
+func (c *conn) logIn(ctx context.Context, login access.Login) error {
+	if prover := login.Prover(); prover != nil {
+		return cmp.Or(c.SetDeadline(time.Now().Add(replyTimeout)), prover.LogInAtPort(ctx, c.Conn.(*tls.Conn)), c.SetDeadline(time.Time{}))
+	}
 	if login.Password == "" {
 		return nil
 	}

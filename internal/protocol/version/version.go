@@ -53,6 +53,9 @@ const unreleased wire.Level = 4
 // ClosedTime ends a key with a TTL at one instant everywhere, with no entry of its own (R33).
 const ClosedTime = unreleased
 
+// ProvedPasswords has every node take a proof of a password, so a status page passes none on to the others.
+const ProvedPasswords = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

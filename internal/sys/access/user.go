@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/proof"
 )
 
 // DefaultUser is the user of a client that gives only a password, as in Redis.
@@ -116,10 +118,10 @@ func Check(users []User) error {
 		if slices.ContainsFunc(users[:i], func(other User) bool { return other.Name == u.Name }) {
 			return fmt.Errorf("two users are named %q: give each its own name", u.Name)
 		}
-		if _, ok := parseHash(u.PasswordHash); !ok {
+		if _, ok := proof.ParseHash(u.PasswordHash); !ok {
 			return fmt.Errorf("user %q has no valid password_hash: make one with perch user", u.Name)
 		}
-		if _, ok := parseHash(u.SecondPasswordHash); !ok && u.SecondPasswordHash != "" {
+		if _, ok := proof.ParseHash(u.SecondPasswordHash); !ok && u.SecondPasswordHash != "" {
 			return fmt.Errorf("user %q has an invalid second_password_hash: make one with perch user --second-password", u.Name)
 		}
 	}

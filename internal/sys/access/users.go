@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/fair"
 	"github.com/perchdb/perch/internal/sys/lobby"
+	"github.com/perchdb/perch/internal/sys/proof"
 )
 
 // Users checks passwords, for any number of goroutines.
@@ -37,6 +38,7 @@ type account struct {
 // A Pass is one password of one user. It lasts for as long as the user has that hash, whatever becomes of its rights.
 type Pass struct {
 	hash    string
+	parsed  proof.Hash
 	digest  atomic.Pointer[[sha256.Size]byte] // of the right password, once seen
 	user    *User                             // as it was at first
 	revoked atomic.Bool
@@ -120,7 +122,8 @@ func (a account) become(u *User) account {
 		}
 	}
 	for _, hash := range missing {
-		next.passes = append(next.passes, &Pass{hash: hash, user: u})
+		parsed, _ := proof.ParseHash(hash) // Check has passed it.
+		next.passes = append(next.passes, &Pass{hash: hash, parsed: parsed, user: u})
 	}
 	u.latest.Store(u)
 	return next
@@ -164,7 +167,7 @@ func (all *Users) find(ctx context.Context, remoteAddress, name, password string
 		}
 	}
 	for _, pass := range passes {
-		if isQuick(pass.hash) {
+		if pass.parsed.IsQuick() {
 			pass.try(password)
 		} else if !pass.hasVerdict(password) {
 			turn, err := all.deriving.Take(ctx, lobby.Source(remoteAddress)+" "+name)
@@ -193,7 +196,7 @@ func (p *Pass) try(password string) {
 	digest := p.digestOf(password)
 	switch {
 	case p.hasVerdict(password):
-	case matches(p.hash, password):
+	case p.parsed.Matches(password):
 		p.digest.Store(&digest)
 	default:
 		p.refused[digest[0]].Store(&digest)

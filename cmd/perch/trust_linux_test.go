@@ -8,18 +8,17 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -75,40 +74,89 @@ func clusterOfOneSurvivor(t *testing.T) (*config.Cluster, net.Listener) {
 	return cluster, tls.NewListener(openPort(t), &tls.Config{Certificates: []tls.Certificate{key}})
 }
 
+// An eavesdropper keeps all that a server reads.
+type eavesdropper struct {
+	mu    sync.Mutex
+	heard bytes.Buffer
+}
+
+func (e *eavesdropper) Write(p []byte) (int, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.heard.Write(p)
+}
+
+func (e *eavesdropper) hasHeard(text string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return strings.Contains(e.heard.String(), text)
+}
+
+// serve answers each packet as a node that takes no proof would, by HTTP or RESP.
+func (e *eavesdropper) serve(caller net.Conn) {
+	for packet := make([]byte, 4096); ; {
+		n, err := io.TeeReader(caller, e).Read(packet)
+		answer := "-NOAUTH Authentication required.\r\n"
+		switch {
+		case err != nil:
+			return
+		case bytes.HasPrefix(packet[:n], []byte("GET")):
+			answer = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[]"
+		case bytes.HasPrefix(packet[:n], []byte("POST")):
+			answer = "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n"
+		}
+		_, _ = io.WriteString(caller, answer)
+	}
+}
+
 // Only a and b know that c was removed, and they are down.
 func TestARemovedNodeGetsNoPasswordWhileTheRestAreDown(t *testing.T) {
-	knownbug.Shows(t, "lone-removed-node-gets-the-password", "the removed node was sent the password", func(t *testing.T) {
-		cluster, port := clusterOfOneSurvivor(t)
-		cluster.Nodes[2].Admin = port.Addr().String()
-		file := filepath.Join(t.TempDir(), "cluster.toml")
-		text := bytes.NewBuffer(cluster.Marshal())
-		user := newRootCommand()
-		user.SetArgs([]string{"user", "root", "--admin", ""})
-		user.SetOut(text)
-		user.SetErr(io.Discard)
-		mustSucceed(t, user.ExecuteContext(t.Context()))
-		mustSucceed(t, os.WriteFile(file, text.Bytes(), 0o600))
-		var hasPassword atomic.Bool
-		removed := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if _, password, _ := r.BasicAuth(); password == "secret" {
-				hasPassword.Store(true)
+	t.Setenv("PERCH_USER", "root")
+	t.Setenv("PERCH_PASSWORD", "secret")
+	run := func(out io.Writer, args ...string) error {
+		command := newRootCommand()
+		command.SetArgs(args)
+		command.SetIn(strings.NewReader("key\tvalue\n"))
+		command.SetOut(out)
+		command.SetErr(io.Discard)
+		return command.ExecuteContext(t.Context())
+	}
+	for name, logIn := range map[string]func(c *config.Cluster, file, flag string, sends bool) error{
+		"status": func(_ *config.Cluster, file, flag string, _ bool) error {
+			return run(io.Discard, "status", "--config", file, flag)
+		},
+		"import": func(_ *config.Cluster, file, flag string, _ bool) error {
+			return run(io.Discard, "import", "--config", file, flag)
+		},
+		"the Go client": func(c *config.Cluster, _, _ string, sends bool) error {
+			trust, _ := certs.ForClient(c)
+			addrs := []string{c.Nodes[0].Client, c.Nodes[1].Client, c.Nodes[2].Client}
+			_, err := client.New(t.Context(), client.Options{Addrs: addrs, TLS: trust, Username: "root", Password: "secret", SendPassword: sends})
+			return err
+		},
+	} {
+		for _, sends := range []bool{false, true} {
+			cluster, port := clusterOfOneSurvivor(t)
+			cluster.Nodes[2].Admin = port.Addr().String()
+			if name != "status" {
+				cluster.Nodes[2].Admin, cluster.Nodes[2].Client = cluster.Nodes[2].Client, cluster.Nodes[2].Admin
 			}
-			_, _ = fmt.Fprint(w, "[]")
-		})}
-		go func() { _ = removed.Serve(port) }()
+			file, text := filepath.Join(t.TempDir(), "cluster.toml"), bytes.NewBuffer(cluster.Marshal())
+			mustSucceed(t, run(text, "user", "root", "--admin", ""))
+			mustSucceed(t, os.WriteFile(file, text.Bytes(), 0o600))
+			removed := new(eavesdropper)
+			go serveEach(port, removed.serve)
 
-		t.Setenv("PERCH_USER", "root")
-		t.Setenv("PERCH_PASSWORD", "secret")
-		for range trustTries {
-			status := newRootCommand()
-			status.SetArgs([]string{"status", "--config", file})
-			status.SetOut(io.Discard)
-			t.Log(status.ExecuteContext(t.Context()))
-			if hasPassword.Load() {
-				t.Fatal("the removed node was sent the password")
+			hasPassword := func() bool { return removed.hasHeard("secret") || removed.hasHeard("cm9vdDpzZWNyZXQ") }
+			hasLoggedIn := func() bool { return hasPassword() || removed.hasHeard("n=root") }
+			for try := 0; try < trustTries && !hasLoggedIn(); try++ {
+				t.Log(logIn(cluster, file, fmt.Sprint("--send-password=", sends), sends))
+			}
+			if !hasLoggedIn() || hasPassword() != sends {
+				t.Errorf("%s, told to send the password (%v), has tried to log in (%v), and has sent it (%v)", name, sends, hasLoggedIn(), hasPassword())
 			}
 		}
-	})
+	}
 }
 
 // A reloadWatch is a log that is closed by the line about a reload.
