@@ -154,106 +154,113 @@ func (a *application) expect(beginnings ...string) {
 }
 
 func TestClientsThatDoNotReadAreBoundedAndStarveNobody(t *testing.T) {
-	const limit = 16 << 20
-	h := start(t, Options{MaxBuffered: limit})
-	value := strings.Repeat("v", kv.MaxValueSize)
-	victim := h.dial()
-	victim.send(1, "TAGGED", "t", "PING").expect("*2", "$1", "t", "+PONG")
-	victim.send(1, "SET", "large", value).expect("+OK")
-	for range 10 {
-		h.dial().send(200, "GET", "large")
-		h.dial().send(20, "TAGGED", "t", "GET", "large")
-	}
-	h.eventually("all have been taken", func() bool {
-		return h.lastClient() == 21 && h.count(func(c *conn) bool { return c.received == 0 }) == 0
-	})
-	h.eventually("each is disconnected, or has had its replies refused", func() bool {
-		if used := h.memory.used.Load(); used > 4*limit {
-			t.Fatalf("%d bytes are in use", used)
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 16 << 20
+		h := start(t, Options{MaxBuffered: limit})
+		value := strings.Repeat("v", kv.MaxValueSize)
+		victim := h.dial()
+		victim.send(1, "TAGGED", "t", "PING").expect("*2", "$1", "t", "+PONG")
+		victim.send(1, "SET", "large", value).expect("+OK")
+		for range 10 {
+			h.dial().send(200, "GET", "large")
+			h.dial().send(20, "TAGGED", "t", "GET", "large")
 		}
-		victim.send(1, "GET", "none").expect("$-1")
-		h.memory.hasRoom(limit) // as a large reply would ask
-		return h.count(func(c *conn) bool { return c.pending > 0 || c.out.size() > allowance }) == 0
+		h.eventually("all have been taken", func() bool {
+			return h.lastClient() == 21 && h.count(func(c *conn) bool { return c.received == 0 }) == 0
+		})
+		h.eventually("each is disconnected, or has had its replies refused", func() bool {
+			if used := h.memory.used.Load(); used > 4*limit {
+				t.Fatalf("%d bytes are in use", used)
+			}
+			victim.send(1, "GET", "none").expect("$-1")
+			h.memory.hasRoom(limit) // as a large reply would ask
+			return h.count(func(c *conn) bool { return c.pending > 0 || c.out.size() > allowance }) == 0
+		})
+		victim.send(1, "GET", "large").expect("$1048576", value)
 	})
-	victim.send(1, "GET", "large").expect("$1048576", value)
 }
 
 func TestAConnectionIsNotReadWhileTooMuchIsUnanswered(t *testing.T) {
-	h := start(t, Options{})
-	a := h.dial()
-	a.send(1, "PING").expect("+PONG")
-	answer := make(chan struct{})
-	h.hook(func(args []string, run func() string) string {
-		if args[0] == "XLEN" {
-			<-answer
-			return ":0\r\n"
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		a := h.dial()
+		a.send(1, "PING").expect("+PONG")
+		answer := make(chan struct{})
+		h.hook(func(args []string, run func() string) string {
+			if args[0] == "XLEN" {
+				<-answer
+				return ":0\r\n"
+			}
+			return run()
+		})
+		const commands = 4 * maxPending
+		go func() {
+			_, _ = a.Write(resp.AppendCommand(nil, "XLEN", kv.StreamKey))
+			a.send(commands, "GET", "none")
+		}()
+		h.eventually("the connection is full", func() bool { return h.memory.used.Load() >= maxPendingBytes })
+		time.Sleep(100 * time.Millisecond)
+		if used := h.memory.used.Load(); used > maxPendingBytes+1<<20 {
+			t.Errorf("%d bytes are in use", used)
 		}
-		return run()
+		close(answer)
+		a.expect(":0")
+		for range commands {
+			a.expect(fakeserver.Null)
+		}
+		a.say("PING").expect("+PONG")
 	})
-	const commands = 4 * maxPending
-	go func() {
-		_, _ = a.Write(resp.AppendCommand(nil, "XLEN", kv.StreamKey))
-		a.send(commands, "GET", "none")
-	}()
-	h.eventually("the connection is full", func() bool { return h.memory.used.Load() >= maxPendingBytes })
-	time.Sleep(100 * time.Millisecond)
-	if used := h.memory.used.Load(); used > maxPendingBytes+1<<20 {
-		t.Errorf("%d bytes are in use", used)
-	}
-	close(answer)
-	for range 1 + commands {
-		// On a busy machine, some will have waited longer than the edge tries a command.
-		got, err := a.in.ReadString('\n')
-		if got != ":0\r\n" && got != fakeserver.Null && !strings.HasPrefix(got, "-NOLEASE") {
-			t.Fatalf("got %q, %v", got, err)
-		}
-	}
-	a.say("PING").expect("+PONG")
 }
 
 func TestBadInput(t *testing.T) {
-	h := start(t, Options{MaxConnections: 1})
-	a := h.dial()
-	a.send(1, "SET", "k", strings.Repeat("v", 2*kv.MaxCommandSize)).expect("-ERR command is too large")
-	a.send(1, "TAGGED", "t", "MULTI").expect("*2", "$1", "t", "-ERR")
-	h.dial().expect("-ERR max number of clients")
-	_, err := a.Write([]byte("PING\r\n*x\r\nPING\r\n"))
-	check(t, err)
-	a.expect("+PONG", "-ERR Protocol error")
-	if _, err := a.in.ReadByte(); err != io.EOF {
-		t.Errorf("after a protocol error: %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{MaxConnections: 1})
+		a := h.dial()
+		a.send(1, "SET", "k", strings.Repeat("v", 2*kv.MaxCommandSize)).expect("-ERR command is too large")
+		a.send(1, "TAGGED", "t", "MULTI").expect("*2", "$1", "t", "-ERR")
+		h.dial().expect("-ERR max number of clients")
+		_, err := a.Write([]byte("PING\r\n*x\r\nPING\r\n"))
+		check(t, err)
+		a.expect("+PONG", "-ERR Protocol error")
+		if _, err := a.in.ReadByte(); err != io.EOF {
+			t.Errorf("after a protocol error: %v", err)
+		}
+	})
 }
 
 func TestAPipelineLeavesASilentNode(t *testing.T) {
-	h := start(t, Options{})
-	a := h.dial()
-	a.send(2, "GET", "none").expect("$-1", "$-1")
-	for _, n := range h.cluster.Nodes { // the line is at one, and then at the other
-		n.Pause()
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		a := h.dial()
 		a.send(2, "GET", "none").expect("$-1", "$-1")
-		n.Resume()
-	}
+		for _, n := range h.cluster.Nodes { // the line is at one, and then at the other
+			n.Pause()
+			a.send(2, "GET", "none").expect("$-1", "$-1")
+			n.Resume()
+		}
+	})
 }
 
 // A transaction's steps are kept after their replies, in case its line has to move.
 func TestOpenTransactionsAreBounded(t *testing.T) {
-	const limit = 1 << 20
-	h := start(t, Options{MaxBuffered: limit})
-	h.hook(func(args []string, run func() string) string {
-		if reply, ok := map[string]string{"MULTI": "+OK", "SET": "+QUEUED", "GET": "-ERR wrong number of arguments"}[args[0]]; ok {
-			return reply + "\r\n"
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 1 << 20
+		h := start(t, Options{MaxBuffered: limit})
+		h.hook(func(args []string, run func() string) string {
+			if reply, ok := map[string]string{"MULTI": "+OK", "SET": "+QUEUED", "GET": "-ERR wrong number of arguments"}[args[0]]; ok {
+				return reply + "\r\n"
+			}
+			return run()
+		})
+		a := h.dial()
+		a.send(1, "MULTI").expect("+OK")
+		for range 1000 {
+			a.send(1, "SET", "k", strings.Repeat("v", 4<<10)).expect("")
+			if used := h.memory.used.Load(); used > 2*limit {
+				t.Fatalf("%d bytes are in use", used)
+			}
 		}
-		return run()
 	})
-	a := h.dial()
-	a.send(1, "MULTI").expect("+OK")
-	for range 1000 {
-		a.send(1, "SET", "k", strings.Repeat("v", 4<<10)).expect("")
-		if used := h.memory.used.Load(); used > 2*limit {
-			t.Fatalf("%d bytes are in use", used)
-		}
-	}
 }
 
 func TestEveryKindOfCommandHasARoute(t *testing.T) {
@@ -266,16 +273,18 @@ func TestEveryKindOfCommandHasARoute(t *testing.T) {
 
 // The reply is larger than the socket's buffers.
 func TestALargeReplyToALoneCommandArrivesWhole(t *testing.T) {
-	h := start(t, Options{})
-	value := strings.Repeat("v", kv.MaxValueSize)
-	a := h.dial()
-	a.send(1, "SET", "k", value).expect("+OK")
-	for range 3 {
-		a.say("MGET k k k k k k k k").expect("*8")
-		for range 8 {
-			a.expect("$1048576", value+"\r\n")
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		value := strings.Repeat("v", kv.MaxValueSize)
+		a := h.dial()
+		a.send(1, "SET", "k", value).expect("+OK")
+		for range 3 {
+			a.say("MGET k k k k k k k k").expect("*8")
+			for range 8 {
+				a.expect("$1048576", value+"\r\n")
+			}
 		}
-	}
+	})
 }
 
 func TestARefusalIsWordedAsANodeWouldWordIt(t *testing.T) {
@@ -300,13 +309,15 @@ func TestARefusalIsWordedAsANodeWouldWordIt(t *testing.T) {
 
 func TestALoginThatTheNodesNoLongerAcceptEndsItsConnections(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	a := h.dial()
-	a.say("AUTH game old; PING").expect("+OK", "+PONG")
-	h.cluster.RefusesLogins.Store(true)
-	h.hook(func([]string, func() string) string { return fakeserver.HangUp })
-	if _, err := a.in.ReadByte(); err != io.EOF {
-		t.Errorf("the connection is not closed: %v", err)
-	}
-	h.dial().say("AUTH game old").expect("-WRONGPASS")
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		a := h.dial()
+		a.say("AUTH game old; PING").expect("+OK", "+PONG")
+		h.cluster.RefusesLogins.Store(true)
+		h.hook(func([]string, func() string) string { return fakeserver.HangUp })
+		if _, err := a.in.ReadByte(); err != io.EOF {
+			t.Errorf("the connection is not closed: %v", err)
+		}
+		h.dial().say("AUTH game old").expect("-WRONGPASS")
+	})
 }

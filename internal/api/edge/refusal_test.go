@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -44,13 +45,11 @@ func TestARefusalIsWordedSoThatNoClientResendsItsPipeline(t *testing.T) {
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
-			reply := refusedTransaction(t, refusal)
-
-			// On a busy machine the edge may leave the node before its refusal comes, and then cannot know.
-			leftEarly := refusal != "" && strings.HasPrefix(reply, "-UNKNOWN")
-			if !leftEarly && !strings.HasPrefix(reply, want) {
-				t.Errorf("got %q", reply)
-			}
+			bubble.Test(t, func(t *testing.T) {
+				if reply := refusedTransaction(t, refusal); !strings.HasPrefix(reply, want) {
+					t.Errorf("got %q", reply)
+				}
+			})
 		})
 	}
 }
