@@ -117,7 +117,7 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 	l.writes = inbox.New(clientShare.limit, l.bell)
 	l.readInbox = queue.NewFair[admission.User, read](clientShare.limit, l.bell)
 	l.tasks = queue.New[func()](maxTasks, l.bell)
-	l.disk = startDisk(s, r.Status().Saved, maxBacklog, l.bell, opts.Fatal)
+	l.disk = startDisk(saverOn(opts.Host, s), r.Status().Saved, maxBacklog, l.bell, opts.Fatal)
 	l.snapshots = newSnapshots(s, l.bell, opts.Log)
 	l.beginLeaving, l.noteLeft = sync.OnceFunc(r.Leave), sync.OnceFunc(func() { close(l.left) })
 	return l

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -12,12 +13,13 @@ import (
 	"github.com/perchdb/perch/internal/sys/udp"
 )
 
-// A Host stands in for the machine's network and boot clock. Package lab/bubble has one in memory.
+// A Host stands in for the machine's network, its boot clock and the speed of its disk. Package lab/bubble has one in memory.
 type Host interface {
 	Listen(address string) (poll.Listener, error) // The result must be a poll.Source.
 	ListenPackets(address string) (udp.Conn, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
 	BootTime() time.Duration
+	SyncTime() time.Duration // how long the disk takes for each batch of the log
 }
 
 // A system is what a node needs of its process and its machine, apart from the disk.
@@ -87,4 +89,23 @@ func (s sharedProcess) listen(self config.Node) (*ports, error) {
 	}
 	p.datagrams, p.noDatagrams = s.host.ListenPackets(self.Peer)
 	return p, nil
+}
+
+// saverOn makes a store as slow as the host's disk, if there is a host.
+// The file system cannot do that: Pebble syncs under mutexes, where a sleep would stop a simulated clock.
+func saverOn(host Host, store saver) saver {
+	if host == nil {
+		return store
+	}
+	return hostedSaver{store, host}
+}
+
+type hostedSaver struct {
+	saver
+	host Host
+}
+
+func (s hostedSaver) SaveLog(batch []*machine.Save) error {
+	time.Sleep(s.host.SyncTime())
+	return s.saver.SaveLog(batch)
 }

@@ -1,6 +1,7 @@
 package bubble
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -8,6 +9,9 @@ import (
 	"syscall"
 	"time"
 )
+
+// DefaultSyncTime is long enough for a power cut to find a write that is not yet on disk.
+const DefaultSyncTime = time.Millisecond
 
 const (
 	firstFreePort = 20000
@@ -37,6 +41,7 @@ type Host struct {
 
 	state    hostState
 	lastPort uint16
+	syncTime time.Duration
 }
 
 // Address returns the host's address with a port. Listen takes zero for any free port.
@@ -44,6 +49,16 @@ func (h *Host) Address(port uint16) string { return netip.AddrPortFrom(h.ip, por
 
 // BootTime returns the age of the bubble.
 func (h *Host) BootTime() time.Duration { return time.Since(h.network.began) }
+
+// SyncTime returns how long the host's disk takes to sync: DefaultSyncTime, unless it was set.
+func (h *Host) SyncTime() time.Duration {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	return cmp.Or(h.syncTime, DefaultSyncTime)
+}
+
+// SetSyncTime lasts until the next Restart. Zero means the default.
+func (h *Host) SetSyncTime(d time.Duration) { h.network.change(func() { h.syncTime = d }) }
 
 // Freeze looks like SIGSTOP from outside: the kernel still accepts connections and input, but the process
 // gets none of it, and what it writes waits for Thaw. Its goroutines and timers do go on.

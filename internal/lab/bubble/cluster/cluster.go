@@ -50,6 +50,9 @@ type Options struct {
 
 	// Login is the operator's.
 	Login access.Login
+
+	// SkipUpgrade leaves the cluster at feature level 0, where `perch init` would raise it.
+	SkipUpgrade bool
 }
 
 // A Cluster lasts until its test ends. If that has failed, it prints the end of its log.
@@ -74,6 +77,10 @@ func Start(t *testing.T, o Options) *Cluster {
 	}
 	time.Sleep(time.Second) // for the nodes to find each other
 	c.check(c.Operator.Init(t.Context()))
+	if !o.SkipUpgrade {
+		_, err := c.Operator.Upgrade(t.Context())
+		c.check(err)
+	}
 	c.AwaitHealth()
 	return c
 }
@@ -131,12 +138,12 @@ func (c *Cluster) Await(what string, holds func() bool) {
 	}
 }
 
-// AwaitHealth returns once there is a leader, and every node in the file has a lease.
+// AwaitHealth returns once there is a leader, and every node in the file is ready and has a lease.
 func (c *Cluster) AwaitHealth() {
 	c.t.Helper()
 	c.Await("every node has a lease", func() bool {
 		survey := c.Operator.Survey(c.t.Context())
-		return survey.Leader != "" && !slices.ContainsFunc(survey.Nodes, func(n admin.NodeStatus) bool { return !n.Lease })
+		return survey.Leader != "" && !slices.ContainsFunc(survey.Nodes, func(n admin.NodeStatus) bool { return !n.Lease || !n.Ready })
 	})
 }
 
@@ -165,7 +172,9 @@ func (c *Cluster) Redis(address string) *redis.Client {
 
 // RedisOn returns go-redis on some host.
 func (c *Cluster) RedisOn(host *bubble.Host, o *redis.Options) *redis.Client {
-	o.Dialer = host.DialContext
+	if o.Dialer == nil {
+		o.Dialer = host.DialContext
+	}
 	// A caller that finds the pool exhausted takes a timer from a global pool, and no timer may serve two bubbles.
 	o.PoolSize = cmp.Or(o.PoolSize, 1000)
 	app := redis.NewClient(o)
