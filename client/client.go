@@ -164,6 +164,8 @@ type Client struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
+	putBacks putBacks
+
 	mu     sync.Mutex // serializes the rebuilding of routes, and noteTick
 	region string     // fixed once New returns
 }
@@ -189,6 +191,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	c := &Client{opts: opts, region: opts.Region, sender: once.NewSender(once.RandomName)}
 	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
+	c.putBacks.turns = make(chan struct{}, maxPutBacks)
 	c.calls.New = func() any { return &call{client: c} }
 	for range opts.ConnsPerNode {
 		for _, addr := range opts.Addrs {
@@ -299,8 +302,9 @@ func (c *Client) Region() string { return c.region }
 func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 
 // Close ends the connections. Commands in flight fail with ErrClosed. It must
-// not be called from a Handler.
+// not be called from a Handler. If a pop has failed with ErrUnknown, it first waits up to 3 s for its elements to be put back.
 func (c *Client) Close() {
+	c.AwaitPutBacks(time.Now().Add(putBackPatience))
 	c.closed.Store(true)
 	c.stop()
 	c.tasks.Wait()

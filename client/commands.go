@@ -21,7 +21,7 @@ func (c *Client) Run(ctx context.Context, cmd *Command) (Reply, error) {
 	done := make(waiter, 1)
 	c.Send(ctx, cmd, done)
 	ended := ctx.Done()
-	if cmd.effect == pops {
+	if cmd.mayTakeElements() {
 		ended = nil // It ends by itself, once no element can be lost.
 	}
 	select {

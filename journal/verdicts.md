@@ -38,7 +38,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 10 | A blocking pop at an edge gets `UNKNOWN`, and its element is gone. | [Fixed](bugs/long-outage-loses-a-popped-element.md): `relay.TestAPopLosesNothingInAnOutageThatOutlastsIt`. |
 | | The same with `REPLYLOST`. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestAWriteWhoseReplyCannotBeKeptTakesNothing`. |
 | | The same across `perch recover` on good disks. | [Fixed](bugs/lossless-recovery-loses-popped-elements.md), from level 2. That page names its tests. |
-| | The same for a pop that is sent straight to a node, or whose client leaves. | **[Open](bugs/pop-in-doubt-loses-its-element.md)**. That page argues that every fix breaks another promise. |
+| | The same for a pop that is sent straight to a node, or whose client leaves. | [Fixed](bugs/pop-in-doubt-loses-its-element.md), unless the node or edge itself ends. |
 | row 11 | A backup from folders counts an emptied voter without a word. | [Fixed](bugs/backup-of-too-few-folders-is-silent.md): `node.TestABackupFromFoldersSaysIfItMayLackAcknowledgedWrites`. |
 | | `--skip-log` and `--salvage` can lack acknowledged writes. | [Impossible](bugs/backup-of-too-few-folders-is-silent.md). They are on no disk that those can read. |
 | row 12 | Most disks are rolled back together, and a reader's last copy of a write is set aside. | **[Open](bugs/rollback-of-the-voters-loses-a-readers-write.md)**. A restart would have to wait for every reader. |

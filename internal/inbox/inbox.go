@@ -55,17 +55,18 @@ func (w *Write) line() machine.User {
 	return w.user
 }
 
-// A refusable lets a write's connection refuse it for as long as the origin keeps it waiting too.
+// A refusable lets a write's connection refuse it for as long as the origin keeps it waiting too, and learn its outcome late.
 type refusable struct {
 	machine.Quote
-	refusal func() error
+	place *sequence.Place
 }
 
 func (r *refusable) Estimate(depth machine.Depth) machine.Estimate {
 	estimate := r.Quote.Estimate(depth)
 	if estimate.Refusal == nil {
-		estimate.Refusal = r.refusal()
+		estimate.Refusal = r.place.Refusal()
 	}
+	estimate.Late = r.place.Late
 	return estimate
 }
 
@@ -131,7 +132,7 @@ func (in *Inbox) Offer(writes ...Write) {
 		w.size = overhead + w.Quote.Size()
 		w.veto = w.Place.Veto()
 		if w.Place != nil && w.Place.Refusal != nil {
-			w.Quote = &refusable{w.Quote, w.Place.Refusal}
+			w.Quote = &refusable{w.Quote, w.Place}
 		}
 	}
 	taken := in.lines.OfferAll(writes, func(w Write) (machine.User, int) { return w.line(), w.size })

@@ -211,4 +211,7 @@ type Estimate struct {
 
 	// Refusal, unless nil, keeps the command out of the log. It wraps ErrTryAgain.
 	Refusal error
+
+	// Late, unless nil, gets the write's reply if that comes after its caller was told ErrUnknown.
+	Late Done
 }

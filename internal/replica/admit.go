@@ -121,6 +121,7 @@ type ticket struct {
 
 	read     bool // the gate refused it; otherwise it goes through the log
 	done     machine.Done
+	late     machine.Done // see machine.Estimate
 	arrived  time.Duration
 	deadline time.Duration // of a write
 
@@ -166,6 +167,7 @@ func (r *Replica) take(t *ticket) {
 		return
 	}
 	t.connection = estimate.Connection
+	t.late = estimate.Late
 	t.keys = estimate.Keys
 	r.expectWide(user, t.keys, wideMemory)
 	t.arrived = r.now.Mono
@@ -388,7 +390,7 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 		})
 		return
 	}
-	client := caller{done: t.done, deadline: t.deadline, claim: held, isClient: true}
+	client := caller{done: t.done, late: t.late, deadline: t.deadline, claim: held, isClient: true}
 	switch err := r.refusal(); {
 	case err != nil:
 		t.done(nil, err)

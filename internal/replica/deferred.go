@@ -41,7 +41,7 @@ func takeBackDeferred(r *Replica, p *proposal, applied *apply.Slot) {
 	for _, d := range applied.Deferred {
 		quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareAgain(commands[d.Command], d.Deferral))
 		l := lineForDeferred(r, quote.User(), d.Deferral)
-		done := p.Claim(d.Command)
+		done := p.claimInTime(d.Command)
 		switch s := l.suspension; {
 		case done == nil:
 			breakSuspension(r, l)
@@ -50,7 +50,7 @@ func takeBackDeferred(r *Replica, p *proposal, applied *apply.Slot) {
 		case d.IsInDoubt:
 			refuseReturned(r, l, done, machine.ErrDeadlineInDoubt)
 		default:
-			t := &ticket{quote: quote, connection: d.Connection, done: done, deadline: p.callers[d.Command].deadline}
+			t := &ticket{quote: quote, connection: d.Connection, done: done, late: p.callers[d.Command].late, deadline: p.callers[d.Command].deadline}
 			putBack(r, l, t)
 		}
 	}

@@ -28,11 +28,14 @@ type proposal struct {
 	size     int           // its commands' sizes, as if each were a write
 	finished bool
 	chore    bool
+
+	hasLateCaller bool
 }
 
 // A caller is whoever waits for one command.
 type caller struct {
 	done     machine.Done // nil once called
+	late     machine.Done // if set, it gets a reply that comes after that
 	deadline time.Duration
 	claim    claim // if it is a client's write
 	isClient bool  // so done may be called on any goroutine
@@ -99,6 +102,7 @@ func (o *origin) proposeAlone(w wire.Write, c caller, now time.Duration) *propos
 func (o *origin) enrol(p *proposal, c caller, size int) {
 	p.callers = append(p.callers, c)
 	p.unanswered++
+	p.hasLateCaller = p.hasLateCaller || c.late != nil
 	p.deadline = min(p.deadline, c.deadline)
 	p.size += size
 	o.count++
@@ -140,6 +144,14 @@ func (p *proposal) Claim(command int) machine.Done {
 	if command == 0 {
 		cpucache.FetchToWrite(p.callers)
 	}
+	if done := p.claimInTime(command); done != nil {
+		return done
+	}
+	return p.callers[command].late
+}
+
+// claimInTime returns nil unless a client still waits for the command.
+func (p *proposal) claimInTime(command int) machine.Done {
 	if !p.callers[command].isClient {
 		return nil
 	}

@@ -29,7 +29,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
-- [A pop whose outcome nobody learns loses its element](pop-in-doubt-loses-its-element.md)
 - [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
@@ -350,6 +349,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline of blocking pops lost its elements, with no fault](pipelined-blocking-pops-lose-elements.md)
 - [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
 - [A pop behind a refused write hung its connection to an edge](pop-behind-a-refusal-hangs-its-connection.md)
+- [A pop whose outcome nobody learned lost its element](pop-in-doubt-loses-its-element.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
 - [A pop or write that started late outlasted its client's time-out](late-pop-outlasts-its-pipeline.md)

@@ -13,5 +13,5 @@ To pass a reply on in parts would need no memory, but a node's failure would the
 
 **Tests.** Each of these has a mutant: `edge.TestAClientThatWouldRepeatItsWritesDoesNotWaitForMemory`, `TestAShortPipelineThatWouldBeRepeatedIsTakenAtOnce`, `TestAPipelineThatMustWaitForMemoryIsAnsweredBeforeItsClientRepeatsIt`, `TestEveryWaitForMemoryCutsAPipelineOff`, and `relay.TestACutOffEndsEvenTheCommandsWhoseTimeIsRenewed`. The simulator does not run this.
 
-**Cost.** That memory. Once it too is spent, a write whose reply waits gets `UNKNOWN`, and [a pop loses its element](pop-in-doubt-loses-its-element.md). A pipeline that has waited for memory is cut off even if its client has a longer time-out.
+**Cost.** That memory. Once it too is spent, a write whose reply waits gets `UNKNOWN`, and a pop's elements are [put back](../putting-back.md). A pipeline that has waited for memory is cut off even if its client has a longer time-out.
 A pipeline that is [slow without any wait](long-pipeline-outlasts-its-client.md) is another matter.

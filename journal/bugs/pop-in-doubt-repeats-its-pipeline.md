@@ -12,4 +12,4 @@ Found by a test of the clients on real processes, by someone who did not write t
 
 **Tests.** `edge.TestAPopInDoubtDoesNotLetItsClientRepeatAnotherWrite` and `TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut` each have a mutant. The simulator does not run this.
 
-**Cost.** Such a pop gets `UNKNOWN`, and [may lose its element](pop-in-doubt-loses-its-element.md), even if its client had a longer time-out.
+**Cost.** Such a pop gets `UNKNOWN`, even if its client had a longer time-out. It lost its element, until that was [put back](../putting-back.md).

@@ -156,7 +156,8 @@ type outbox struct {
 	data, spare  []byte
 	inFlight     int // bytes that are being written
 	writingSince time.Time
-	isUrged      bool // see flushUnlessUrged
+	held         []byte // comes behind data, but must wait; nil unless hold has been called
+	isUrged      bool   // see flushUnlessUrged
 }
 
 func newOutbox(memory *budget, socket io.Writer, fail func()) *outbox {
@@ -169,16 +170,40 @@ func newOutbox(memory *budget, socket io.Writer, fail func()) *outbox {
 func (o *outbox) add(parts ...[]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	to := &o.data
+	if o.held != nil {
+		to = &o.held
+	}
 	for _, part := range parts {
-		o.data = append(o.data, part...)
+		*to = append(*to, part...)
 		o.memory.add(len(part))
 	}
+}
+
+// hold keeps what is added from now on from the socket, until resume or dropHeld.
+func (o *outbox) hold() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.held = []byte{}
+}
+
+func (o *outbox) resume() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.data, o.held = append(o.data, o.held...), nil
+}
+
+func (o *outbox) dropHeld() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.memory.add(-len(o.held))
+	o.held = nil
 }
 
 func (o *outbox) size() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.data) + o.inFlight
+	return len(o.held) + len(o.data) + o.inFlight
 }
 
 // flush returns when all is written, or another caller is at it and little is left. So a

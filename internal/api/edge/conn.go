@@ -81,6 +81,9 @@ type conn struct {
 	listening *listening // usually nil
 
 	blockedBy *request // an untagged pop that is not over
+	takings   map[*taking]struct{}
+	probed    []*taking // those whose replies are held in the outbox: see probe
+	departure poll.Departure
 	pipeline  pipeline
 	resends   resends
 
@@ -359,6 +362,8 @@ func (c *conn) killOnceSettled() {
 func (c *conn) release() {
 	c.mu.Lock()
 	c.edge.memory.add(-c.pendingBytes)
+	c.abandonTakings()
+	c.out.dropHeld()
 	c.lane.release()
 	c.listening.close()
 	if c.unstarted > 0 { // Nothing would ever release their numbers.

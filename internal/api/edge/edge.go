@@ -139,6 +139,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer e.upstreams.close()
+	defer e.upstreams.awaitPutBacks()
 	defer running.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
@@ -108,7 +109,7 @@ func (c *conn) exec(w *words) {
 			c.lane.relay.AddFailedWatch(true)
 		}
 	}
-	isRepeat := len(w.once) > 0 && m.noteToken(string(kv.AppendToken(nil, w.once)))
+	isRepeat := len(w.once) > 0 && m.noteToken(string(once.AppendToken(nil, w.once)))
 	if isRepeat {
 		// EXEC ends a watch, so this copy would run without one. The node that had the first
 		// copy prevents that, but the line may have moved since.

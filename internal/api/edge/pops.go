@@ -270,6 +270,7 @@ func (r *request) attemptAgain() {
 }
 
 func (r *request) attempt() {
+	r.beginTaking()
 	r.limitAttempt()
 	if r.lane != nil {
 		r.lane.add(&r.relayed)

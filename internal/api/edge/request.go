@@ -8,6 +8,8 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/putback"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -62,6 +64,9 @@ type request struct {
 	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
 	logChanges uint64      // the count for the log that its attempt of a pop was sent to
 
+	mayBePutBack bool
+	taking       *taking // nil unless it is such a pop, and has or may have taken elements
+
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
 }
@@ -82,6 +87,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r := c.newRequest(w)
 	r.writes = command.Kind.Writes()
 	r.hasToken = len(w.once) > 0
+	r.mayBePutBack = command.Kind == relay.Write && !r.hasToken && putback.IsPop(w.args[0])
 	r.isScan = command.Slow && w.is("SCAN")
 	r.isTime = w.is("TIME")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
@@ -120,6 +126,7 @@ func (r *request) Start() {
 	}
 	r.conn.unstarted--
 	if !r.defersPop() {
+		r.beginTaking()
 		r.lane.add(&r.relayed)
 	}
 }
@@ -144,7 +151,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 		return
 	}
 	if r.header != nil {
-		r.releaseNumber(err)
+		defer r.releaseNumber(r.relayed.Number, err)
 	}
 	r.conn.visit(func() {
 		o := r.resultOf(reply, err)
@@ -176,12 +183,13 @@ func (r *request) isPopInDoubt(err error) bool {
 	return (timedOut || hasLostLog) && r.upstream.HasSameClusterAs(before)
 }
 
-// releaseNumber is for a tagged command, which no relay has.
-func (r *request) releaseNumber(err error) {
-	if last, _ := errors.AsType[client.ServerError](err); outcome.OfText(last) == outcome.BelowFloor {
-		r.relayed.Number.Abandon()
+// releaseNumber is for a tagged command, which no relay has. Nodes must keep the reply to a pop that its connection has not taken.
+func (r *request) releaseNumber(number once.Number, err error) {
+	last, _ := errors.AsType[client.ServerError](err)
+	if outcome.OfText(last) == outcome.BelowFloor || r.mayBePutBack && !r.conn.Alive() {
+		number.Abandon()
 	}
-	r.relayed.Number.Release()
+	number.Release()
 }
 
 // A result is how the Go client has ended a command.
@@ -246,6 +254,7 @@ func (r *request) Done(reply []byte, refused bool) {
 		r.held = bytes.Clone(reply)
 		return
 	}
+	r.endAttempt(reply)
 	if r.pop != nil && r.continuePop(reply) {
 		return
 	}
@@ -303,7 +312,11 @@ func (r *request) reword(refusal []byte) []byte {
 // Reply implements sequence.Command.
 func (r *request) Reply() {
 	c := r.conn
-	c.out.add(r.header, r.reply)
+	if r.taking != nil {
+		c.sendElements(r.taking, r.header, r.reply)
+	} else {
+		c.out.add(r.header, r.reply)
+	}
 	c.listening.land(r.flight, r.reply)
 	r.reply = nil
 	r.charge(-r.size)

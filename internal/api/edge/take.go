@@ -111,6 +111,7 @@ func (c *conn) takeTagged(w *words) {
 		r.upstream = tagging
 		r.isDelayed = c.arrivedAt.Before(c.taggingAt)
 		if !r.defersPop() {
+			r.beginTaking()
 			c.queue(r)
 		}
 		return

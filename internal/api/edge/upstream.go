@@ -325,7 +325,7 @@ func (all *upstreams) closeIfUnused(u *upstream) {
 	defer all.mu.Unlock()
 	switch {
 	case u.users > 0:
-	case len(all.byLogin) == 1 && all.byLogin[u.login] == u && u.Connected():
+	case len(all.byLogin) == 1 && all.byLogin[u.login] == u && u.Connected(), !u.AwaitPutBacks(time.Now()):
 		u.linger.Reset(upstreamLinger)
 	default:
 		all.forget(u)

@@ -73,6 +73,7 @@ func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
 }
 
 func (c *conn) deliver(p *parcel) {
+	c.endProbe()
 	c.beginWrite()
 	err := c.server.outgoing.deliver(p)
 	c.endWrite()

@@ -158,6 +158,7 @@ func (c *conn) run() {
 	c.finisher.Wait()
 	c.scouting.running.Wait()
 	c.releaseAllWatches()
+	c.abandonPops()
 	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
 	c.input.releaseWide()
@@ -251,6 +252,9 @@ func (c *conn) take(r *request) (taken bool) {
 	}
 	if r.err == nil && r.command != nil {
 		r.err = c.server.options.Machine.CheckLevel(r.command)
+	}
+	if r.err == nil && r.putsBack {
+		r.err = c.server.options.Machine.CheckPutBack()
 	}
 	if c.screened {
 		c.screen(r)
@@ -431,7 +435,7 @@ func (c *conn) flush() {
 }
 
 func (c *conn) write() {
-	if c.dead {
+	if c.holdsOutput() || c.dead {
 		return
 	}
 	c.written += len(c.out)

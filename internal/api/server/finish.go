@@ -13,6 +13,7 @@ import (
 // done is a machine.Done.
 func (p *pending) done(reply []byte, err error) {
 	p.reply, p.failure = reply, err
+	p.claim.Learn(reply)
 	p.End(p.outcome())
 	p.conn.mail.post(p)
 }
@@ -21,6 +22,8 @@ func (p *pending) done(reply []byte, err error) {
 func (p *pending) doneOnce(reply []byte, err error) {
 	if p.ended.CompareAndSwap(false, true) {
 		p.done(reply, err)
+	} else {
+		p.claim.Learn(reply)
 	}
 }
 
@@ -79,6 +82,7 @@ func (c *conn) sendReply(p *pending) {
 	switch {
 	case p.err != nil:
 		c.fail(p.err)
+	case p.claim.IsHolding() && c.sendElements(p):
 	case p.isTime():
 		tellTime(c, nil)
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):

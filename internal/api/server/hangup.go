@@ -24,6 +24,9 @@ type presence struct {
 
 	hasQuit bool // under mu: it has sent QUIT, and is owed the replies before that
 
+	departure poll.Departure // under mu
+	probe     *probe         // likewise; usually nil
+
 	stalledSince atomic.Pointer[time.Time] // nil unless the receiver waits for room
 }
 

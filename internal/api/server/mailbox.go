@@ -60,6 +60,7 @@ func (m *mailbox) post(p *pending) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
+		p.claim.Abandon()
 		return
 	}
 	switch size := len(p.reply); {

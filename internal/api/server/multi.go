@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	oncerule "github.com/perchdb/perch/internal/protocol/once"
 )
 
 const (
@@ -166,7 +167,7 @@ func (c *conn) exec(r *request) error {
 		r.once = true
 	}
 	if r.once {
-		c.guardRepeat(kv.AppendToken(nil, once))
+		c.guardRepeat(oncerule.AppendToken(nil, once))
 	}
 	r.unwatched = m.watches == nil
 	m.locals.others = m.steps.Len()

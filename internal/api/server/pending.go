@@ -11,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/profile"
@@ -77,15 +78,16 @@ type pending struct {
 	size    int
 	arrived time.Duration
 	date    dated
-	encoded []byte      // for the backend
-	metered []byte      // ends with that; nil once the backend has had it
-	query   *kv.Query   // for a StreamRead
-	scan    *kv.Scan    // for a KeyspaceRead
-	shapes  kv.Shapes   // of its reply
-	steps   int         // of a transaction under ONCE
-	pop     *blockedPop // nil unless it may take several attempts
-	inFull  bool        // see retryOutgrown
-	refusal error       // why it must not be started, if known on arrival
+	encoded []byte         // for the backend
+	metered []byte         // ends with that; nil once the backend has had it
+	query   *kv.Query      // for a StreamRead
+	scan    *kv.Scan       // for a KeyspaceRead
+	shapes  kv.Shapes      // of its reply
+	steps   int            // of a transaction under ONCE
+	pop     *blockedPop    // nil unless it may take several attempts
+	claim   *putback.Claim // nil unless it is a pop whose elements may be put back
+	inFull  bool           // see retryOutgrown
+	refusal error          // why it must not be started, if known on arrival
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
@@ -108,6 +110,7 @@ type pending struct {
 	arrivalTime  int64 // see endOverdueKeys
 	awaitsEnding bool  // likewise
 	metHungDisk  bool  // while its keys were fetched
+	isProbed     bool  // a probe has its reply
 	hasBlocked   bool  // it has waited for a later write
 }
 
@@ -193,6 +196,7 @@ func (c *conn) keep(r *request) *pending {
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking
+			c.claimPop(p, r)
 		}
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
@@ -276,6 +280,9 @@ func (p *pending) copyArgs(args [][]byte) {
 
 func (c *conn) discard(p *pending) {
 	c.endTrail(p)
+	if !p.isProbed {
+		p.claim.Abandon()
+	}
 	if p.mayBlock {
 		c.blocking--
 	}

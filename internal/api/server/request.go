@@ -66,6 +66,7 @@ type request struct {
 	borrows bool             // it is a LEND or a SUBLEASE
 	account *lending.Account // of its user, if it may borrow
 
+	putsBack  bool // it came with putback.Word
 	last      bool // the connection ends after it
 	heldMulti bool // its status has to wait for a hold
 
@@ -116,7 +117,7 @@ func (r *request) resolve() error {
 		r.borrows = r.local.name == sublease.RenewCommand
 		return kv.CheckArity(r.local.name, r.local.arity, len(args))
 	}
-	if r.cutNoLoop() {
+	if r.cutNoLoop() || r.cutPutBack() {
 		return r.resolve()
 	}
 	return kv.UnknownCommand(args)

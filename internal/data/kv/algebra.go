@@ -318,6 +318,7 @@ func (c *call) replace(i int, old value, s collection, deadline int64) error {
 // storeResult gives the first key a new collection, and replies with its size.
 func (c *call) storeResult(s collection, event *notice.Event) error {
 	old, n := c.head(0), c.count(s)
+	c.noteCleared(0)
 	if n == 0 {
 		event = eventDel
 	}

@@ -55,7 +55,7 @@ func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))
 		changes = append(changes, m.record(recordExtra, 0, extra))
 	}
-	return m.saveRetries(changes)
+	return m.saveRetries(m.savePops(changes))
 }
 
 // A batchOp is the machine.Op of a slot that holds several commands.

@@ -36,6 +36,9 @@ type item struct{ name, value []byte }
 func (c *call) collection(i int, kind byte) (collection, error) {
 	old := c.load(i)
 	s := collection{key: i, kind: kind, old: old, deadline: old.deadline}
+	if c.op != nil && !old.exists() {
+		s.deadline = c.op.restoredDeadline
+	}
 	switch {
 	case old.kind == kind|flagLarge:
 		s.trees = c.openForest(kind, old.summary().generation)

@@ -49,6 +49,7 @@ func copyKey(c *call) error {
 	if target.exists() { // Valkey deletes it first.
 		c.raise(1, eventNew)
 	}
+	c.noteCleared(1)
 	if !source.isLarge() {
 		c.store(1, target, source)
 	} else if err := c.replace(1, target, duplicate, source.deadline); err != nil {

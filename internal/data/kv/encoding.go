@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -111,7 +112,7 @@ func AppendDated(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte,
 		return nil, 0, errTooManyKeys
 	}
 	if token != nil {
-		token = AppendToken(make([]byte, 0, MaxTokenSize), prefix)
+		token = once.AppendToken(make([]byte, 0, MaxTokenSize), prefix)
 	}
 	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
 	for _, arg := range args {

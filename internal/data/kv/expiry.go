@@ -165,6 +165,7 @@ func (c *Command) Date(args [][]byte, dating calendar.Dating, now wire.Time) (wi
 func (c *call) storeUntil(old, v value, deadline int64, events ...*notice.Event) {
 	c.setsDeadline = true
 	if deadline <= c.now() {
+		c.noteCleared(0)
 		c.remove(0, old)
 		if old.exists() {
 			c.raise(0, eventExpired)

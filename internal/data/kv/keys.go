@@ -60,6 +60,7 @@ func del(c *call) error {
 func deleteKeys(c *call) error {
 	n := 0
 	for i := range c.keys {
+		c.noteCleared(i)
 		if old := c.head(i); old.exists() {
 			c.remove(i, old)
 			c.raise(i, eventDel)
@@ -100,6 +101,7 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 	if source.isLarge() {
 		c.setOwner(source.summary().generation, source.kind, c.keys[1])
 	}
+	c.noteCleared(1)
 	c.store(1, target, source)
 	c.remove(0, source)
 	c.raise(0, eventRenameFrom)
@@ -120,7 +122,7 @@ func flushAll(c *call) error {
 	o.machine.deadlines.keys.clear()
 	o.machine.largeHeaders.clear()
 	o.machine.watches.clear()
-	o.others = o.machine.watchTable.noteFlush(o.others, o.number)
+	o.others = o.machine.flushPops(o.machine.watchTable.noteFlush(o.others, o.number))
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
 	o.others = append(o.others, dropAllRecords(recordSuspect), dropAllRecords(recordGeneration))
 	return c.replyOK()

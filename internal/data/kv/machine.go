@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/policy/expiry"
@@ -97,6 +98,7 @@ type Machine struct {
 	hasStopped func() bool // set by a Limited, which may stop between a command and the expiry before it
 
 	watchTable *watchTable
+	pops       putback.History
 	fences     fences
 	suspended  suspensions
 	scripts    scripts
@@ -188,6 +190,7 @@ func (m *Machine) Reload() {
 	m.loadRetries(m.loadTicks())
 	m.watches = loadWatches(m.state, m.horizon)
 	m.watchTable = loadWatchTable(m.state)
+	m.pops = loadPops(m.state)
 	m.fences = loadFences(m.state)
 	m.suspended = loadSuspensions(m.state)
 	m.scripts.cache.load(m.state)

@@ -112,7 +112,10 @@ func (o *op) callOnce() []byte {
 		o.entry = nil
 		return refusal
 	}
+	mayRun, judging := o.judgePutBack()
+	o.stopped = o.stopped || !mayRun
 	reply := o.call()
+	o.work += judging
 	mayRunLater := o.outgrown() || o.retry.isUndone && o.hasToken()
 	if o.deferral != nil || mayRunLater && !o.retry.final {
 		return reply // the token stays unused, so that the write can be sent again

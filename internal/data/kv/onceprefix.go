@@ -108,15 +108,6 @@ func parseCount(word []byte) int64 {
 	return -1
 }
 
-// AppendToken appends what tells one ONCE write from all others, given the words that CutOnce took off.
-func AppendToken(dst []byte, prefix [][]byte) []byte {
-	dst = append(dst, prefix[1]...)
-	if len(prefix) == sessionPrefix {
-		dst = append(append(dst, ':'), prefix[5]...)
-	}
-	return dst
-}
-
 // appendTick starts the encoding of a ONCE write, given the same words.
 func appendTick(dst []byte, prefix [][]byte) []byte {
 	switch len(prefix) {
@@ -164,7 +155,7 @@ func (r *retry) cutTick(command []byte) []byte {
 	return rest
 }
 
-// cutNumber undoes AppendToken for a session's write. It accepts any bytes.
+// cutNumber undoes once.AppendToken for a session's write. It accepts any bytes.
 func cutNumber(token []byte) (session []byte, number uint64) {
 	colon := bytes.LastIndexByte(token, ':')
 	return token[:max(colon, 0)], uint64(max(parseCount(token[colon+1:]), 0))

@@ -24,7 +24,7 @@ type op struct {
 
 	body
 	watched []byte // the list of a command of formWatching
-	stopped bool   // by a watch: see guardedOp
+	stopped bool   // by a watch, or by judgePutBack
 	guarded bool   // it is part of a guardedOp
 	listed  bool   // it is part of a watchOp
 	isDated bool   // it is a WATCH that goes by the time: see DateWatch
@@ -71,6 +71,7 @@ type op struct {
 	work        int
 	overdrawn   bool // it ran out of allowance, and had no effect
 	deferral    *machine.Deferral
+	popNotes
 
 	lackedTime                  bool // a script needed the time, and was undone
 	runsScripts, flushesScripts bool
@@ -214,6 +215,7 @@ func (o *op) Run(wantReply bool) []byte {
 	case wantReply || o.runsEverywhere():
 		reply = o.call()
 	}
+	o.reply = reply
 	if o.keepsResult {
 		o.result = reply
 	}
@@ -322,6 +324,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
 	changes = append(changes, o.others...)
+	o.settlePops()
 	if o.opScripts != nil && !m.batch.isShared { // endBatch saves them once for a whole batch.
 		changes = m.scripts.cache.save(changes, m.isMended())
 	}

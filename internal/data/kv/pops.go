@@ -17,6 +17,7 @@ func (c *call) pop(s collection, taken span, at end, form itemForm) error {
 	if err := c.appendSpan(s, taken, at, form); err != nil || taken.len() == 0 {
 		return err
 	}
+	c.op.hasPopped = true
 	if s.kind == typeSortedSet {
 		c.removeRanks(&s, taken)
 		return c.saveRaising(s, at.pick(eventZpopMin, eventZpopMax))

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -22,7 +23,7 @@ func TestAnEarlyEstimateIsTheOneThatTheLoopWouldMake(t *testing.T) {
 		early++
 		got := q.Estimate(machine.Glance)
 		q.early = machine.Estimate{}
-		if want := q.Estimate(machine.Thorough); got != want {
+		if want := q.Estimate(machine.Thorough); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%.200q has the early estimate %+v, and the later one %+v", entry.command, got, want)
 		}
 	}

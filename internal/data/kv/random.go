@@ -161,6 +161,7 @@ func spop(c *call) error {
 		return err
 	}
 	c.take(&s, names)
+	c.op.hasPopped = true
 
 	// A consumer of the log cannot repeat the draw, so the entry has its effect.
 	c.args = append([][]byte{[]byte("SREM"), c.args[1]}, names...)

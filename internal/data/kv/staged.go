@@ -86,7 +86,7 @@ func (s single) run(result *machine.Result, wantReply bool) {
 		result.User = o.user
 		result.Keys = len(o.keys)
 		result.Deferral = o.deferral
-		if o.stopped && wantReply {
+		if o.stopped && o.guarded && wantReply {
 			result.Sequel = s.staged.(*guardedOp).sequel()
 		}
 	} else if memo, ok := s.staged.(memoOp); ok {

@@ -129,6 +129,15 @@ func (n Number) AppendPrefix(dst []byte, tick Tick) []byte {
 	return appendNumber(append(dst, "$5\r\nFLOOR\r\n"...), n.Floor)
 }
 
+// AppendToken appends what tells one ONCE write from all others, given the words of its prefix.
+func AppendToken(dst []byte, prefix [][]byte) []byte {
+	dst = append(dst, prefix[1]...)
+	if len(prefix) == PrefixWords {
+		dst = append(append(dst, ':'), prefix[5]...)
+	}
+	return dst
+}
+
 func appendNumber(dst []byte, n uint64) []byte {
 	var digits [20]byte
 	return appendWord(dst, strconv.AppendUint(digits[:0], n, 10))

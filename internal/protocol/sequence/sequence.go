@@ -116,6 +116,9 @@ type Place struct {
 	// accepts writes for the log asks it at the last moment, from any goroutine.
 	Refusal func() error
 
+	// Late, if set beside Refusal, gets the reply to a write that has timed out, from any goroutine.
+	Late func(reply []byte, _ error)
+
 	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 

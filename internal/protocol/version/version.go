@@ -56,6 +56,9 @@ const ClosedTime = unreleased
 // ProvedPasswords has every node take a proof of a password, so a status page passes none on to the others.
 const ProvedPasswords = unreleased
 
+// PutBack remembers recent pops, so that the elements which no client got can be returned: see package putback.
+const PutBack = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

@@ -19,7 +19,7 @@ func init() {
 			{"replica.origin.proposeAlone", `o.seal()`, ``},
 		}},
 		{"R26/each_caller_gets_its_reply", "sim.TestR26WritesOfOneRoundShareSlots", wrongAnswer, []patch{
-			{"replica.proposal.Claim", `takeDone(command)`, `takeDone(len(p.callers)-1-command)`},
+			{"replica.proposal.claimInTime", `takeDone(command)`, `takeDone(len(p.callers)-1-command)`},
 		}},
 		{"R26/one_audience_keeps_the_stop_time", "sim.TestR26ANarrowKeyCostsItsBatchNoStopTime", timing, []patch{
 			{"replica.Replica.apply", `!awaitsThisNode`, `(!awaitsThisNode || len(needs.Audiences) > 1)`},

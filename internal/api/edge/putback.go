@@ -1,0 +1,140 @@
+package edge
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/putback"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+// This file returns the elements of a pop whose client was told UNKNOWN, or has gone: see package putback.
+// All of it runs under the connection's lock, except where it says otherwise.
+
+// A taking is one attempt of a pop under the edge's own number, from when a node may have it until its client has its reply.
+type taking struct {
+	*putback.Claim
+	upstream *upstream
+	wire     []byte
+	number   once.Number
+
+	isAnswered bool
+}
+
+// beginTaking is for a write that is about to leave.
+func (r *request) beginTaking() {
+	if !r.mayBePutBack {
+		return
+	}
+	t := &taking{upstream: r.upstream, wire: r.relayed.Wire, number: r.relayed.Number}
+	t.Claim = putback.NewClaim(t.putBack)
+	r.taking = t
+	if r.conn.takings == nil {
+		r.conn.takings = map[*taking]struct{}{}
+	}
+	r.conn.takings[t] = struct{}{}
+}
+
+// putBack takes a nil reply if the outcome is not known.
+func (t *taking) putBack(reply []byte) {
+	words, _, _ := new(resp.Parser).Parse(t.wire, nil, len(t.wire))
+	prefix, pop := words[:once.PrefixWords], words[once.PrefixWords:]
+	if resp.Is(pop[0], notify.NoLoop) {
+		pop = pop[2:]
+	}
+	t.upstream.PutBack(prefix, pop, reply)
+}
+
+// abandon must come before the release of an unanswered attempt's number, since nodes would then forget its reply.
+func (t *taking) abandon() {
+	t.Abandon()
+	if !t.isAnswered {
+		t.number.Abandon()
+		t.putBack(nil)
+	}
+}
+
+// endAttempt takes what the client is to be told of a write.
+func (r *request) endAttempt(reply []byte) {
+	t := r.taking
+	if t == nil {
+		return
+	}
+	t.isAnswered = outcome.Of(reply) != outcome.Unknown
+	if putback.Took(reply) {
+		t.Learn(bytes.Clone(reply))
+		return
+	}
+	t.abandon()
+	delete(r.conn.takings, t)
+	r.taking = nil
+}
+
+// abandonTakings is for a connection that has ended.
+func (c *conn) abandonTakings() {
+	for t := range c.takings {
+		t.abandon()
+	}
+	c.takings = nil
+}
+
+// sendElements is for a pop that has taken some.
+func (c *conn) sendElements(t *taking, header, reply []byte) {
+	switch {
+	case c.isGone:
+	case c.probed != nil:
+		c.probed = append(c.probed, t)
+		c.out.add(header, reply)
+	case c.departure.IsSuspected(c.lender):
+		c.probed = []*taking{t}
+		c.pending++
+		c.out.add(header, reply[:1])
+		c.out.hold()
+		c.out.add(reply[1:])
+		go c.probe()
+	default:
+		c.deliver(t)
+		c.out.add(header, reply)
+	}
+}
+
+func (c *conn) deliver(t *taking) {
+	t.Deliver()
+	delete(c.takings, t)
+}
+
+// probe runs without the lock. It lets the replies that are held go, unless their client has closed its socket.
+func (c *conn) probe() {
+	c.out.drain()
+	hasGone := c.out.hasFailed.Load() || poll.AwaitReset(c.lender)
+	if hasGone {
+		c.kill()
+	}
+	c.visit(func() {
+		for _, t := range c.probed {
+			c.deliver(t)
+		}
+		c.probed = nil
+		c.departure.NoteReader()
+		c.pending--
+		c.out.resume()
+	})
+}
+
+// awaitPutBacks is for an edge that is stopping.
+func (all *upstreams) awaitPutBacks() {
+	deadline := time.Now().Add(relay.Timeout)
+	all.mu.Lock()
+	open := slices.Collect(maps.Keys(all.open))
+	all.mu.Unlock()
+	for _, u := range open {
+		u.AwaitPutBacks(deadline)
+	}
+}

@@ -1,0 +1,229 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	goclient "github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	levels "github.com/perchdb/perch/internal/protocol/version"
+)
+
+// beginOutage sends a pop, and returns once it is on its way to a log that stands still.
+func (n *node) beginOutage(c *client, pop string) call {
+	n.manual.Store(true)
+	c.send(pop)
+	return n.nextCall()
+}
+
+// endOutage carries out the call, and all that have come since.
+func (n *node) endOutage(first call) {
+	n.carryOut(first)
+	n.manual.Store(false)
+	for {
+		select {
+		case c := <-n.calls:
+			n.carryOut(c)
+		case <-n.t.Context().Done():
+			return
+		}
+	}
+}
+
+// timeOut answers a call as a replica does, and returns it with the one who is still to get its reply.
+func timeOut(c call) call {
+	c.done(nil, machine.ErrUnknown)
+	if c.done = c.place.Late; c.done == nil {
+		c.done = func([]byte, error) {}
+	}
+	return c
+}
+
+// expectPutBack returns once the stream has had a push, and checks that it has had only one, which has left the queue as given.
+func (n *node) expectPutBack(read, want string) {
+	n.t.Helper()
+	pushes := func() (count int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, e := range kv.Entries(n.state) {
+			if strings.HasPrefix(e.Token, "putback:") {
+				count++
+			}
+		}
+		return count
+	}
+	n.eventually("the elements were put back", func() bool { return pushes() > 0 })
+	n.dial().send(read).expect(want)
+	if count := pushes(); count != 1 {
+		n.t.Errorf("the elements came back %d times", count)
+	}
+}
+
+func startWithJobs(t *testing.T) (_ *node, dials map[string]func() *client) {
+	n, dialEdge := startWithEdge(t)
+	n.raiseTo(levels.PutBack)
+	n.dial().send("RPUSH jobs a b c").expect(":3")
+	return n, map[string]func() *client{"node": n.dial, "edge": dialEdge}
+}
+
+func TestAPopWhoseClientLeavesInAnOutageLosesNothing(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		for _, pop := range []string{"BLPOP jobs 0", "RPOP jobs 2", "TAGGED 1 LPOP jobs"} {
+			for how, linger := range map[string]int{"closed": -1, "reset": 0} {
+				t.Run(way+" "+pop+" "+how, func(t *testing.T) {
+					t.Parallel()
+					n, dials := startWithJobs(t)
+					c := dials[way]()
+					attempt := n.beginOutage(c, pop)
+					check(t, c.SetLinger(linger))
+					check(t, c.Close())
+					go n.endOutage(attempt)
+					n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+				})
+			}
+		}
+	}
+}
+
+func TestAPopThatGetsUnknownLosesNothing(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		for pop, unknown := range map[string]string{"LPOP jobs 2": "-UNKNOWN...", "TAGGED 1 RPOP jobs": "[1 -UNKNOWN..."} {
+			t.Run(way+" "+pop, func(t *testing.T) {
+				t.Parallel()
+				n, dials := startWithJobs(t)
+				c := dials[way]()
+				attempt := timeOut(n.beginOutage(c, pop))
+				c.expect(unknown)
+				go n.endOutage(attempt)
+				n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+			})
+		}
+	}
+}
+
+// The edge's question about the pop is slower than a later write, whose floor must not make the nodes forget the reply.
+func TestAnEdgeCanStillAskAboutAPopAfterLaterWrites(t *testing.T) {
+	t.Parallel()
+	n, dials := startWithJobs(t)
+	c := dials["edge"]()
+	attempt := n.beginOutage(c, "TAGGED 1 LPOP jobs")
+	c.expect("[1 -UNKNOWN...")
+	asked := n.nextCall()
+	for !bytes.Contains(asked.command, []byte("FORFEIT")) {
+		asked = n.nextCall()
+	}
+	n.manual.Store(false)
+	n.carryOut(attempt)
+	c.send("TAGGED 2 SET k v").expect("[2 +OK]")
+	go n.endOutage(asked)
+	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+}
+
+// The pop has waited for its turn, so the server's time is up before the backend's.
+func TestAPopThatTheServerGivesUpLosesNothing(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithJobs(t)
+	c := n.dial()
+	watch := n.beginOutage(c, "WATCH k; LPOP jobs")
+	c.sync()
+	n.mono.Add(int64(longestWait))
+	n.carryOut(watch)
+	attempt := n.nextCall()
+	c.expect("+OK", "-UNKNOWN...")
+	go n.endOutage(attempt)
+	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+}
+
+func TestAPopOfTheGoClientThatEndsInDoubtLosesNothing(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithJobs(t)
+	c, err := goclient.New(t.Context(), goclient.Options{Addrs: []string{n.address}})
+	check(t, err)
+	n.manual.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() {
+		_, err := c.Do(ctx, "LPOP", "jobs")
+		ended <- err
+	}()
+	attempt := n.nextCall()
+	cancel()
+	if err := <-ended; !errors.Is(err, goclient.ErrUnknown) {
+		t.Fatal(err)
+	}
+	asked := n.nextCall()
+	n.manual.Store(false)
+	n.carryOut(attempt)
+	_, err = c.Do(t.Context(), "SET", "k", "v") // It must not raise the floor of the pop's session.
+	check(t, err)
+	go n.endOutage(asked)
+	defer c.Close()
+	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+}
+
+func TestAClientThatHasOnlyStoppedSendingGetsItsElements(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			n, dials := startWithJobs(t)
+			c := dials[way]()
+			attempt := n.beginOutage(c, "LPOP jobs; PING; RPOP jobs")
+			check(t, c.CloseWrite())
+			go n.endOutage(attempt)
+			c.expect("a", "+PONG", "c", "EOF")
+			n.expectNoPutBack("[b]")
+		})
+	}
+}
+
+// expectNoPutBack gives a wrong one time to show.
+func (n *node) expectNoPutBack(jobs string) {
+	n.t.Helper()
+	time.Sleep(300 * time.Millisecond)
+	n.dial().send("LRANGE jobs 0 -1").expect(jobs)
+}
+
+func TestAnElementThatAClientHasGotIsNotPutBack(t *testing.T) {
+	t.Parallel()
+	n, dials := startWithJobs(t)
+	for _, dial := range dials {
+		c := dial().send("LPOP jobs")
+		c.reply()
+		check(t, c.Close())
+	}
+	n.expectNoPutBack("[c]")
+}
+
+func TestAPopUnderItsClientsOwnTokenIsNotPutBack(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			n, dials := startWithJobs(t)
+			c := dials[way]()
+			attempt := n.beginOutage(c, "ONCE t LPOP jobs")
+			check(t, c.Close())
+			go n.endOutage(attempt)
+			n.eventually("the pop ran", func() bool { return n.machine.Position() == 2 })
+			n.expectNoPutBack("[b c]")
+			n.dial().send("ONCE t LPOP jobs").expect("a")
+		})
+	}
+}
+
+func TestNothingIsPutBackBelowItsFeatureLevel(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, Options{}).raiseTo(levels.PutBack - 1)
+	c := n.dial()
+	c.send("RPUSH jobs a b").expect(":2")
+	c.send("ONCE putback:0000000000000000:x PUTBACK LPUSH jobs x").expect("-ERR unknown command 'PUTBACK'...")
+	attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
+	c.expect("-UNKNOWN...")
+	n.manual.Store(false)
+	n.carryOut(attempt)
+	n.expectNoPutBack("[b]")
+}

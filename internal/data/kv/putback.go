@@ -1,0 +1,107 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/perchdb/perch/internal/data/putback"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/version"
+)
+
+// This file keeps the putback.History, and judges by it the pushes that undo a pop.
+
+// recordPops is numbered by the last command of a slot, and has that slot's events.
+const recordPops byte = 'q'
+
+// workPerEvent is for each that a push has had to look at. It is billed, but no allowance need cover it.
+const workPerEvent = 4
+
+// popNotes is what an op has to do with the history.
+type popNotes struct {
+	hasPopped bool
+	reply     []byte   // valid until the next op runs
+	cleared   []uint64 // the hashes of those keys that the history follows
+
+	restoredDeadline int64 // for a key that a push creates
+}
+
+// CheckPutBack refuses a push that this cluster could not judge. Any goroutine may call it.
+func (m *Machine) CheckPutBack() error {
+	if m.Level() < version.PutBack {
+		return fmt.Errorf("ERR unknown command '%s': it needs feature level %d, which `perch upgrade` switches on", putback.Word, version.PutBack)
+	}
+	return nil
+}
+
+// judgePutBack reports whether the op may run, as any may that undoes no pop.
+func (o *op) judgePutBack() (mayRun bool, work int) {
+	receipt, isPush := putback.ReceiptIn(o.token)
+	if !isPush || len(o.hashes) != 1 || o.machine.Level() < version.PutBack {
+		return true, 0
+	}
+	verdict := o.machine.pops.Judge(o.hashes[0], receipt, max(o.clock, o.guessedTime()))
+	o.restoredDeadline = verdict.Deadline
+	return verdict.MayRun, workPerEvent * verdict.Steps
+}
+
+// noteCleared is for a key that a command deletes or replaces as a whole, even if it does not exist: a pop may have emptied it.
+func (c *call) noteCleared(i int) {
+	if c.op.machine.pops.Follows(c.hashes[i]) {
+		c.op.cleared = append(c.op.cleared, c.hashes[i])
+	}
+}
+
+// settlePops is for an op that has run. One without an entry or a change has been undone.
+func (o *op) settlePops() {
+	m := o.machine
+	if o.hasPopped && len(o.changes) > 0 && m.Level() >= version.PutBack {
+		if pop, isPop := putback.Parse(o.args); isPop {
+			key, receipt := pop.Receipt(o.token, o.reply)
+			m.pops.Popped(gate.Hash(key), receipt)
+		}
+	}
+	for i := range o.changes {
+		if ch := &o.changes[i]; ch.record == nil && ch.oldDeadline != 0 {
+			m.pops.Emptied(ch.hash, ch.oldDeadline)
+		}
+	}
+	if o.entry != nil || len(o.changes) > 0 {
+		for _, hash := range o.cleared {
+			m.pops.Cleared(hash)
+		}
+	}
+}
+
+// flushPops appends what a FLUSHALL must save.
+func (m *Machine) flushPops(changes []machine.Mutation) []machine.Mutation {
+	m.pops = putback.History{}
+	if m.Level() < version.PutBack {
+		return changes
+	}
+	return append(changes, dropAllRecords(recordPops))
+}
+
+// savePops ends a slot.
+func (m *Machine) savePops(changes []machine.Mutation) []machine.Mutation {
+	number := uint64(m.batch.current())
+	if record := m.pops.TakeRecord(number); len(record) > 0 {
+		changes = append(changes, m.record(recordPops, number, record))
+	}
+	if through := m.pops.Forget(uint64(m.horizon)); through != 0 {
+		changes = append(changes, dropRecords(recordPops, 0, through+1))
+	}
+	return changes
+}
+
+func loadPops(state machine.Scanner) (history putback.History) {
+	scanRecords(state, recordPops, 0, func(number uint64, record []byte) bool {
+		history.Load(number, record)
+		return true
+	})
+	return history
+}
+
+// LeavesTokenUnused reports whether the log has turned a push away for want of room, so that it may run if it is sent again.
+func LeavesTokenUnused(reply []byte) bool { return bytes.Equal(reply, replyTokensFull) }
