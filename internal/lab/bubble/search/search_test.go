@@ -1,0 +1,144 @@
+package search
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/bubble/cluster"
+	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+var (
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 24, "how many seeds to play; -short plays one")
+)
+
+const episodes = 6
+
+func TestSeeds(t *testing.T) {
+	logging.Disable()
+	count := *seeds
+	if testing.Short() {
+		count = 1
+	}
+	for seed := *first; seed < *first+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) { newRun(t, seed).play() })
+		})
+	}
+}
+
+// A run is one seed's cluster, with its applications.
+type run struct {
+	*cluster.Cluster
+	t      *testing.T
+	seed   uint64
+	random *rand.Rand // for the test's own goroutine
+	record *record
+
+	// go-redis repeats commands that get no reply, so the edge that it uses with its defaults only ever stops cleanly.
+	steadyEdge, fragileEdge *cluster.Edge
+
+	apps     []*app
+	appHosts []*bubble.Host // of the Go clients
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+func upTo(random *rand.Rand, most time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(most) + 1))
+}
+
+func newRun(t *testing.T, seed uint64) *run {
+	random := rand.New(rand.NewPCG(seed, 0))
+	r := &run{t: t, seed: seed, random: random, record: &record{began: time.Now()}}
+	bound := pick(random, 0, 2*time.Millisecond, 2*time.Millisecond)
+	options := cluster.Options{
+		Voters:    pick(random, []string{"a", "b", "c"}, []string{"a", "b", "c"}, []string{"a", "a", "b", "b", "c"}),
+		Readers:   pick(random, nil, []string{"a"}, []string{"a", "b"}),
+		RoundTrip: pick(random, 2*time.Millisecond, 40*time.Millisecond, 90*time.Millisecond, 160*time.Millisecond),
+		File:      func(file *config.Cluster) { file.MaxClockOffset = bound },
+		Node: func(o *node.Options) {
+			o.Skew = clock.Skew{Offset: upTo(rand.New(rand.NewPCG(seed, uint64(o.Name[len(o.Name)-1]))), bound/2)}
+		},
+	}
+	t.Logf("voters in %v and readers in %v, %v apart; clocks within %v", options.Voters, options.Readers, options.RoundTrip, bound)
+	r.Cluster = cluster.Start(t, options)
+	r.steadyEdge = r.StartEdge("a", edge.Options{Cache: client.NewCache(1 << 20)})
+	r.fragileEdge = r.StartEdge("b", edge.Options{Cache: client.NewCache(1 << 20)})
+	r.addApps()
+	return r
+}
+
+func (r *run) addApps() {
+	stock := r.RedisOn(r.Network.Local, &redis.Options{Addr: r.steadyEdge.Address, Dialer: r.dialImpatiently})
+	r.addGroup("go-redis at the steady edge", goRedis{stock})
+	r.addGroup("go-redis at the fragile edge", r.withoutRetries(r.fragileEdge.Address))
+	for _, n := range r.Nodes {
+		r.addApp("go-redis at "+n.Name, r.withoutRetries(n.Client), mixed)
+	}
+	for _, region := range []string{"a", "c"} {
+		host := r.Network.NewHost(region)
+		r.appHosts = append(r.appHosts, host)
+		r.addGroup("the Go client in "+region, goClient{r.Client(client.Options{Region: region, Dial: host.Dial, Cache: client.NewCache(1 << 20)})})
+	}
+}
+
+func (r *run) withoutRetries(address string) goRedis {
+	return goRedis{r.RedisOn(r.Network.Local, &redis.Options{Addr: address, MaxRetries: -1})}
+}
+
+func (r *run) addGroup(name string, through library) {
+	for _, kind := range []habit{mixed, mixed, polling} {
+		r.addApp(name, through, kind)
+	}
+}
+
+func (r *run) addApp(name string, through library, kind habit) {
+	id := len(r.apps) + 1
+	r.apps = append(r.apps, &app{id: id, name: name, library: through, habit: kind, record: r.record, random: rand.New(rand.NewPCG(r.seed, uint64(id)))})
+}
+
+func (r *run) play() {
+	ctx, stop := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for _, a := range r.apps {
+		running.Go(func() { a.run(ctx) })
+	}
+	for range episodes {
+		time.Sleep(upTo(r.random, 2*time.Second))
+		r.playEpisode()
+	}
+	r.AwaitHealth()
+	healedAt := r.record.now()
+	r.Await("every application has had an answer since the last fault", func() bool {
+		return !slices.ContainsFunc(r.apps, func(a *app) bool { return a.answeredAt.Load() <= healedAt })
+	})
+	stop()
+	running.Wait()
+	r.judge()
+}
+
+// note tells the test's output and the cluster's log, each on its own clock.
+func (r *run) note(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	r.t.Logf("%v: %s", time.Duration(r.record.now()).Round(time.Millisecond), text)
+	r.Log.Info("TEST: " + text)
+}
