@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 )
 
@@ -45,36 +46,40 @@ func nodesOfKeys(t *testing.T, c *Client) (nodes []string) {
 }
 
 func TestClientsAgreeOnAKeysNodeAndOnlyALostNodesKeysMove(t *testing.T) {
-	cluster := fakeserver.Start(t, "a", "a", "a", "b")
-	signReads(cluster)
-	before := nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true}))
+	bubble.Test(t, func(t *testing.T) {
+		cluster := fakeserver.Start(t, "a", "a", "a", "b")
+		signReads(cluster)
+		before := nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true}))
 
-	slices.Reverse(cluster.Nodes)
-	if !slices.Equal(before, nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true, ConnsPerNode: 2}))) {
-		t.Error("a client with its addresses in another order chose other nodes")
-	}
-
-	cluster.Nodes = cluster.Nodes[:3]
-	moves := map[string]int{}
-	for i, after := range nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true})) {
-		moves[before[i]+" to "+after]++
-	}
-	least := map[string]int{"a-0 to a-1": 70, "a-0 to a-2": 70, "a-1 to a-1": 160, "a-2 to a-2": 160}
-	for move, count := range least {
-		if moves[move] < count || len(moves) != len(least) {
-			t.Fatalf("the keys went %v", moves)
+		slices.Reverse(cluster.Nodes)
+		if !slices.Equal(before, nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true, ConnsPerNode: 2}))) {
+			t.Error("a client with its addresses in another order chose other nodes")
 		}
-	}
+
+		cluster.Nodes = cluster.Nodes[:3]
+		moves := map[string]int{}
+		for i, after := range nodesOfKeys(t, connect(t, cluster, Options{DisableHedging: true})) {
+			moves[before[i]+" to "+after]++
+		}
+		least := map[string]int{"a-0 to a-1": 70, "a-0 to a-2": 70, "a-1 to a-1": 160, "a-2 to a-2": 160}
+		for move, count := range least {
+			if moves[move] < count || len(moves) != len(least) {
+				t.Fatalf("the keys went %v", moves)
+			}
+		}
+	})
 }
 
 func TestAFrozenNodesKeysGoToItsNeighbour(t *testing.T) {
-	cluster := fakeserver.Start(t, "a", "a")
-	signReads(cluster)
-	c := connect(t, cluster, Options{})
-	cluster.Nodes[0].Pause()
-	defer cluster.Nodes[0].Resume()
-	name, _, err := c.Get(t.Context(), keyAt(c, 0))
-	expect(t, "a-1")(string(name), err)
+	bubble.Test(t, func(t *testing.T) {
+		cluster := fakeserver.Start(t, "a", "a")
+		signReads(cluster)
+		c := connect(t, cluster, Options{})
+		cluster.Nodes[0].Pause()
+		defer cluster.Nodes[0].Resume()
+		name, _, err := c.Get(t.Context(), keyAt(c, 0))
+		expect(t, "a-1")(string(name), err)
+	})
 }
 
 func TestACommandGoesByItsFirstKeysTag(t *testing.T) {

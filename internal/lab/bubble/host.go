@@ -126,7 +126,7 @@ func (h *Host) end(state hostState) {
 	}
 	for _, l := range n.listeners {
 		if l.host == h {
-			l.close()
+			l.unbind()
 		}
 	}
 	for _, m := range n.mailboxes {

@@ -82,16 +82,21 @@ func (l *listener) Close() error {
 }
 
 func (l *listener) close() {
-	if l.isClosed {
-		return
-	}
+	l.unbind()
 	l.isClosed = true
-	delete(l.host.network.listeners, l.address)
+	l.changed.Broadcast()
+}
+
+// unbind frees the port, but lets Accept wait on: a killed process must not take its death for a failure of its port.
+func (l *listener) unbind() {
+	if n := l.host.network; n.listeners[l.address] == l {
+		delete(n.listeners, l.address)
+	}
 	for _, c := range l.queue {
 		c.abort()
 		c.close()
 	}
-	l.changed.Broadcast()
+	l.queue = nil
 }
 
 func (l *listener) SetDeadline(t time.Time) error {

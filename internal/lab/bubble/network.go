@@ -125,6 +125,9 @@ func (n *Network) passes(from, to netip.Addr) bool {
 func (n *Network) shutDown() {
 	n.change(func() {
 		n.isOver = true
+		for _, l := range n.listeners {
+			l.close()
+		}
 		for _, h := range n.hosts {
 			h.end(off)
 		}

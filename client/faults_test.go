@@ -1,8 +1,9 @@
-package compat
+package client_test
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -11,36 +12,42 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
-	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/bubble/cluster"
 )
 
 // The client sits in use, which has a voter and a reader, as the other two regions do.
-func startWithClient(t *testing.T) (*devcluster.Cluster, *client.Client) {
-	cluster, addresses := startReaders(t, 1, 20, "use", "usw", "euw")
-	c, err := client.New(t.Context(), client.Options{Addrs: addresses, Region: "use", Timeout: time.Minute})
-	check(t, err)
-	t.Cleanup(c.Close)
-	return cluster, c
-}
+const voter, reader = "use-1", "use-4"
 
 func TestGoClient(t *testing.T) {
-	t.Parallel()
-	cluster, c := startWithClient(t)
-	t.Run("shares its work among its region's nodes", func(t *testing.T) { awaitUsers(t, c, "use-1", "use-2") })
-	t.Run("loses and repeats nothing", func(t *testing.T) { countThroughFaults(t, cluster, c) })
-	t.Run("honours contexts", func(t *testing.T) { giveUp(t, cluster, c) })
+	for name, play := range map[string]func(*testing.T, *cluster.Cluster, *client.Client){
+		"shares its work among its region's nodes": func(t *testing.T, _ *cluster.Cluster, c *client.Client) { awaitUsers(t, c, voter, reader) },
+		"loses and repeats nothing":                countThroughFaults,
+		"honours contexts":                         giveUp,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				regions := []string{"use", "usw", "euw"}
+				nodes := cluster.Start(t, cluster.Options{Voters: regions, Readers: regions, RoundTrip: 20 * time.Millisecond})
+				play(t, nodes, nodes.Client(client.Options{Region: "use", Timeout: time.Minute}))
+			})
+		})
+	}
 }
 
 // awaitUsers waits until a long run of commands goes to the given nodes and no others.
 func awaitUsers(t *testing.T, c *client.Client, nodes ...string) {
 	t.Helper()
 	var used map[string]int
-	for end := time.Now().Add(patience); time.Now().Before(end); {
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		used = map[string]int{}
 		const commands = 256
 		for range commands {
 			info, err := c.Info(t.Context())
-			check(t, err)
+			if err != nil {
+				t.Fatal(err)
+			}
 			used[info["perch_node"]]++
 		}
 		fair := len(used) == len(nodes)
@@ -80,7 +87,7 @@ func (n *counter) run(ctx context.Context, t *testing.T, c *client.Client, key s
 	}
 }
 
-func countThroughFaults(t *testing.T, cluster *devcluster.Cluster, c *client.Client) {
+func countThroughFaults(t *testing.T, nodes *cluster.Cluster, c *client.Client) {
 	counters := make([]counter, 16)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -99,36 +106,60 @@ func countThroughFaults(t *testing.T, cluster *devcluster.Cluster, c *client.Cli
 			}
 			write, read = max(write, n.slowestWrite.Swap(0)), max(read, n.slowestRead.Swap(0))
 		}
-		t.Logf("%s: the slowest write took %d ms, and the slowest read %d ms", what, write, read)
-	}
-	for _, f := range []struct {
-		begin, end devcluster.Kind
-		targets    string
-	}{
-		{devcluster.Pause, devcluster.Resume, "use-2 use-1 use"},
-		{devcluster.Kill, devcluster.Restart, "use-2 use"},
-		{devcluster.Terminate, devcluster.Restart, "use-2 use-1"},
-		{devcluster.Cut, devcluster.Heal, "use-2 use"},
-		{devcluster.Deafen, devcluster.Heal, "use-2"}, // its writes take effect, and it never hears so
-	} {
-		for target := range strings.FieldsSeq(f.targets) {
-			goOn("calm")
-			_, err := cluster.Apply(devcluster.Fault{Kind: f.begin, Target: target})
-			check(t, err)
-			goOn(string(f.begin) + " " + target)
-			if target == "use-2" {
-				awaitUsers(t, c, "use-1")
-			}
-			_, err = cluster.Apply(devcluster.Fault{Kind: f.end, Target: target})
-			check(t, errors.Join(err, cluster.WaitReady(t.Context())))
+		if t.Logf("%s: the slowest write took %d ms, and the slowest read %d ms", what, write, read); max(write, read) > 1000 {
+			t.Error("that is over a second")
 		}
 	}
-	awaitUsers(t, c, "use-1", "use-2")
+	restart := each((*cluster.Node).Start)
+	heal := func([]*cluster.Node) { nodes.Network.Heal() }
+	cutOff := func(cut func(from, to *bubble.Host)) func([]*cluster.Node) {
+		return func(side []*cluster.Node) {
+			for _, other := range nodes.Nodes {
+				if !slices.Contains(side, other) {
+					each(func(n *cluster.Node) { cut(other.Host, n.Host) })(side)
+				}
+			}
+		}
+	}
+	for _, f := range []struct {
+		name       string
+		begin, end func([]*cluster.Node)
+		targets    string
+	}{
+		{"freeze", each(func(n *cluster.Node) { n.Host.Freeze() }), each(func(n *cluster.Node) { n.Host.Thaw() }), "use-4 use-1 use"},
+		{"crash", each((*cluster.Node).Crash), restart, "use-4 use"},
+		{"stop", each((*cluster.Node).Stop), restart, "use-4 use-1"},
+		{"cut", cutOff(nodes.Network.Cut), heal, "use-4 use"},
+		{"deafen", cutOff(nodes.Network.CutOneWay), heal, "use-4"}, // its writes take effect, and it never hears so
+	} {
+		for target := range strings.FieldsSeq(f.targets) {
+			struck := slices.DeleteFunc(slices.Clone(nodes.Nodes), func(n *cluster.Node) bool { return n.Name != target && n.Region != target })
+			goOn("calm")
+			f.begin(struck)
+			goOn(f.name + " " + target)
+			if target == reader {
+				awaitUsers(t, c, voter)
+			}
+			f.end(struck)
+			nodes.AwaitHealth()
+		}
+	}
+	awaitUsers(t, c, voter, reader)
 }
 
-func giveUp(t *testing.T, cluster *devcluster.Cluster, c *client.Client) {
-	check(t, cluster.Pause("all"))
-	defer func() { check(t, cluster.Resume("all")) }()
+func each(do func(*cluster.Node)) func([]*cluster.Node) {
+	return func(nodes []*cluster.Node) {
+		for _, n := range nodes {
+			do(n)
+		}
+	}
+}
+
+func giveUp(t *testing.T, nodes *cluster.Cluster, c *client.Client) {
+	for _, n := range nodes.Nodes {
+		n.Host.Freeze()
+	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if err := c.Set(ctx, "late", nil); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, client.ErrUnknown) {
@@ -138,5 +169,8 @@ func giveUp(t *testing.T, cluster *devcluster.Cluster, c *client.Client) {
 	time.AfterFunc(100*time.Millisecond, cancel)
 	if _, _, err := c.Get(ctx, "late"); !errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnknown) {
 		t.Errorf("a cancelled read gave %v", err)
+	}
+	if took := time.Since(began); took != 200*time.Millisecond {
+		t.Errorf("the two took %v", took)
 	}
 }
