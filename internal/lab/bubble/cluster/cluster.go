@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/admin"
@@ -177,6 +178,8 @@ func (c *Cluster) RedisOn(host *bubble.Host, o *redis.Options) *redis.Client {
 	}
 	// A caller that finds the pool exhausted takes a timer from a global pool, and no timer may serve two bubbles.
 	o.PoolSize = cmp.Or(o.PoolSize, 1000)
+	// A new client offers these once, and Perch declines. It holds a mutex meanwhile, which would stop the clock.
+	o.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
 	app := redis.NewClient(o)
 	c.t.Cleanup(func() { _ = app.Close() })
 	return app

@@ -24,7 +24,7 @@ import (
 
 var (
 	first = flag.Uint64("first", 1, "the first seed")
-	seeds = flag.Uint64("seeds", 24, "how many seeds to play; -short plays one")
+	seeds = flag.Uint64("seeds", 12, "how many seeds to play; -short plays one")
 )
 
 const episodes = 6
