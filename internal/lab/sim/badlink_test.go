@@ -45,6 +45,7 @@ func crashAfterCasting(w *World) {
 
 // Every link is tried, since chance decides who owns a restart's ballot.
 func TestR11RestartGoesRoundALinkWithoutTheLog(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	crashes := map[string]func(*World){
 		"no_tail":     crashAfterCasting,

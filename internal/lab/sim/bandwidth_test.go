@@ -43,6 +43,7 @@ func (w *World) narrowing(links Links, rate int) Filter {
 // A burst that a link takes seconds to carry makes the leader seem slow, and each new
 // ballot sends all of it again.
 func TestBurstOnNarrowLinksPasses(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const rate, burst = 512 << 10, 2 << 20
 	value := strings.Repeat("v", 64<<10)
@@ -65,6 +66,7 @@ func TestBurstOnNarrowLinksPasses(t *testing.T) {
 // While the log's lane carries nothing, ballots fail and patience grows. A promise that
 // is lost meanwhile may be long, and so not due to be repeated for long either.
 func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	// Values of over 42 KiB keep the first ballot for longer, so only the smaller ones are sure to make a promise long.
 	for _, c := range []struct {

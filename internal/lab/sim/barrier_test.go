@@ -44,6 +44,7 @@ func TestABackupsBarrierCoversEveryAcknowledgedWrite(t *testing.T) {
 }
 
 func TestAFloodDoesNotKeepABackupsBarrierOut(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Voters: 3, RoundTrip: 100 * ms, Tuning: replica.Tuning{FlightBytes: 8 << 10}}, func(w *World) {
 		_, others := w.cast()
 		stop := flood(others[0])

@@ -40,6 +40,7 @@ func TestR26WritesOfOneRoundShareSlots(t *testing.T) {
 }
 
 func TestR26ABatchThatIsResentRunsOnce(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(w *World) {
 		leader, others := w.cast()
 		requests := increments(others[0], 40)

@@ -32,6 +32,7 @@ func (l *Link) paceWithPauses() {
 }
 
 func TestAVoterThatCatchesUpKeepsALinkThatPauses(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)

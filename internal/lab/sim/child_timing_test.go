@@ -72,6 +72,7 @@ func (c *trial) measureWrites(over time.Duration) Figures {
 
 // Caches cost writes the stop times that any reads do, and nothing more.
 func TestR25CachesDelayNoWrite(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, options := range map[string]Options{
 		"kestrel": {Geography: "kestrel", MaxClockOffset: ms},
@@ -126,6 +127,7 @@ func (c *trial) compareWritesWithAndWithoutCaches() Figures {
 
 // This is promise 5, with the limits of TestLeaderStops.
 func TestR25TheLeaderStopsWhileEveryKeyIsLent(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	onEachGeography(t, "paused", func(c *trial) Figures {
 		c.lendEveryKey()
@@ -140,6 +142,7 @@ func TestR25TheLeaderStopsWhileEveryKeyIsLent(t *testing.T) {
 
 // With one clock far ahead, notices (R30) would spare reads some waiting. But stop times would reach that node too late for its caches.
 func TestR25NoticesLeaveCachesTheirRoom(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel"}, 2, func(c *trial) Figures {
 		for name, ahead := range map[wire.NodeID]time.Duration{"use-1": 0, "usw-1": 0, "apn-1": 0, "sae-1": 20 * ms, "euw-1": 50 * ms} {
@@ -180,6 +183,7 @@ func TestR25NothingIsLentWhereWritesWouldWait(t *testing.T) {
 
 // One node gets the log just before its stop times. Its children must not go on delaying everyone's writes.
 func TestR25ANodeWhoseLogIsLateStopsLending(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel", MaxClockOffset: ms, Tuning: lenient}, func(c *trial) Figures {
 		c.lendEveryKey()
 		late := c.aResponder()

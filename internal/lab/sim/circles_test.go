@@ -31,6 +31,7 @@ func TestR9AWrongClockIsFoundAmongLopsidedLinks(t *testing.T) {
 }
 
 func TestGoodClocksAreNeverBlamedOnLopsidedLinks(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, options := range map[string]Options{
 		"readers":      {Geography: "random-3", MaxClockOffset: ms, Readers: 5},
@@ -54,6 +55,7 @@ func TestGoodClocksAreNeverBlamedOnLopsidedLinks(t *testing.T) {
 
 // Every way to c is slower than the way back, so every route puts its clock about 13 ms ahead.
 func TestGoodClocksAreTrustedWhereAllLinksLeanAlike(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	knownbug.Shows(t, "lopsided-links-pass-for-bad-clocks", "too slow: ", func(t *testing.T) {
 		playHot(t, Options{Geography: "random-85", MaxClockOffset: ms}, 1, func(c *trial) Figures {
@@ -64,6 +66,7 @@ func TestGoodClocksAreTrustedWhereAllLinksLeanAlike(t *testing.T) {
 
 // A leader that distrusts its clock sets no stop times, so it must hand over.
 func TestALeadersBadClockSlowsOnlyItsOwnReads(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 1, func(c *trial) Figures {
 		load := c.startBusyKey()

@@ -65,6 +65,7 @@ func mustNotGoOn(leader *Node, followers []*Node) {
 
 // No disk is old or lost, and one name has a second process.
 func TestR13StoppedVoterDoesNotUndoARecovery(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	eachKindOfStop(t, func(leader *Node, followers, rest []*Node, stop func(*Node)) {
 		w := leader.world
@@ -85,6 +86,7 @@ func TestR13StoppedVoterDoesNotUndoARecovery(t *testing.T) {
 
 // Only the followers ever have old disks, and they are a minority. One name has a second process, and nobody forces a recovery.
 func TestR13StoppedVoterDoesNotUndoARestart(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	eachKindOfStop(t, func(leader *Node, followers, rest []*Node, stop func(*Node)) {
 		w := leader.world
@@ -159,6 +161,7 @@ func TestRecoveryThatLostADiskHalfwayCanBeFinished(t *testing.T) {
 
 // TestCleanStopSeeds adds clean stops in a bare majority to the usual faults.
 func TestCleanStopSeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
@@ -253,6 +256,7 @@ func TestTwinsAfterACleanStopSeeds(t *testing.T) {
 // TestStoppedCopiesAfterAnOutage gets a cluster going by any means after a clean stop and the loss of another voter.
 // The disks of that stop are then put back, and meet only the voters that had stayed with them.
 func TestStoppedCopiesAfterAnOutage(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)

@@ -49,6 +49,7 @@ func (n *Node) restartWith(bound, ahead time.Duration) {
 }
 
 func TestR9FilesThatDiffer(t *testing.T) {
+	takesLong(t)
 	for name, c := range map[string]struct {
 		usual, odd time.Duration // the bound in most files, and in the odd node's
 		ahead      time.Duration // the odd node's clock
@@ -122,6 +123,7 @@ func stepWhileFrozen(by time.Duration, freeze func(*Node)) func(*Node) {
 }
 
 func TestR9ClockThatSteppedIsNotTrustedAgain(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		bound time.Duration

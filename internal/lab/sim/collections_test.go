@@ -9,6 +9,7 @@ import (
 // These are for R31. The audit at the end of each run finds wrong answers and forks.
 
 func TestCollectionSeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const usual = 24
 	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(4, usual, 80)), func(seed uint64, trace io.Writer) Result {

@@ -77,6 +77,7 @@ func TestR17IntervalsThatOnlyJustHold(t *testing.T) {
 
 // The poor clock is slow, so the node releases by its peers' word.
 func TestR17PoorClockSlowsOnlyItsOwnReads(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(*Node){
 		"poor":           func(n *Node) { n.setDaemon(300*ms, -300*ms) },
@@ -183,6 +184,7 @@ func TestR17SourceThatFailsMeansNoBound(t *testing.T) {
 
 // The daemon consults its sources once a second, and needs four updates to believe the step.
 func TestR17ClockStepsBehindItsDaemon(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, by := range map[string]time.Duration{"hour_ahead": time.Hour, "hour_back": -time.Hour, "ahead": 22 * ms, "back": -22 * ms} {
 		t.Run(name, func(t *testing.T) {
@@ -221,6 +223,7 @@ func TestR17ClockStepsUnnamed(t *testing.T) {
 
 // A daemon's source is wrong, or smears a leap second that the others do not.
 func TestR17DaemonThatIsWrongIsCaught(t *testing.T) {
+	takesLong(t)
 	for name, ahead := range map[string]time.Duration{"ahead": 80 * ms, "behind": -80 * ms, "hour_ahead": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, withDaemons, func(w *World) {
@@ -262,6 +265,7 @@ func TestR17DaemonSlewsTheClock(t *testing.T) {
 // Half way through a rolling change, three files have one kind of bound and two the other.
 // Wall clocks agree with each other, but are 60 ms from true time.
 func TestR17FilesOfBothKinds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, lead := range []wire.NodeID{"use-1", "usw-1"} {
 		for name, ahead := range map[string]time.Duration{"walls_ahead": 60 * ms, "walls_behind": -60 * ms} {

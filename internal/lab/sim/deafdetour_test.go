@@ -30,6 +30,7 @@ func TestADeafVoterOnADetourMakesNoMajorityForTheLeader(t *testing.T) {
 
 // The second voter is cut off from some others, and still hears one that hears a majority. Then the leader's links fail.
 func TestAVoterThatHearsOnlyARelayMakesNoMajorityForTheLeader(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name      string

@@ -15,6 +15,7 @@ import (
 
 // In these runs, pipelines at nodes and edges read keys that have lived for less than a write takes.
 func TestDeferralSeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const usual = 40
 	play := func(seed uint64, trace io.Writer, messages bool) Result {

@@ -27,6 +27,7 @@ func TestALeaderThatTurnsDeafBehindALargeWriteIsReplaced(t *testing.T) {
 }
 
 func TestALeaderThatTurnsDeafBehindABurstIsReplaced(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	threeTrials(t, func(c *trial) {
 		c.lighten(100 * ms)
@@ -43,6 +44,7 @@ func (c *trial) mustReplaceDeafLeader() {
 }
 
 func TestLeaderPausesBesideAStandbyThatCannotCarryTheLog(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	threeTrials(t, func(c *trial) {
 		standby, _ := c.narrowTheStandby()
@@ -61,6 +63,7 @@ func (c *trial) narrowTheStandby() (standby *Node, mend func()) {
 }
 
 func TestAStandbyRegainsItsPlaceWhenItsLinksAreMended(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		standby, mend := c.narrowTheStandby()
@@ -73,6 +76,7 @@ func TestAStandbyRegainsItsPlaceWhenItsLinksAreMended(t *testing.T) {
 
 // The voter has the best place, and follows well.
 func TestTheLeadIsNotHandedToAVoterThatCannotCarryTheLog(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		narrow, _ := c.narrowTheStandby()
@@ -95,6 +99,7 @@ func TestALargeWriteDoesNotWaitForAVoterThatWasSentNoParcel(t *testing.T) {
 }
 
 func TestALargeWriteDoesNotWaitForAParcelThatIsLost(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, lose := range map[string]func(c *trial, from, to *Node){
 		"in_a_cut": func(_ *trial, from, to *Node) { Links{from.Link(to)}.Cut(Drop) },

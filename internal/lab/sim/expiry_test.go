@@ -38,6 +38,7 @@ func banEnds(c *trial, at *Node) Figures {
 }
 
 func TestATimedBanEndsInTime(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, geography := range []string{"kestrel", "wide", "far"} {
 		t.Run(geography, func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestATimedBanEndsInTime(t *testing.T) {
 }
 
 func TestOneWrongClockMovesNoBan(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, victim := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "origin": (*trial).aResponder} {
 		for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
@@ -81,6 +83,7 @@ func restartSlow(w *World) *Node {
 }
 
 func TestARestartedNodeDatesNoBanByItsOwnClock(t *testing.T) {
+	takesLong(t)
 	t.Run("measures first", func(t *testing.T) { banAfterRestart(t, 0) })
 	t.Run("joins first", func(t *testing.T) { banAfterRestart(t, 700*ms) })
 }
@@ -116,6 +119,7 @@ func TestASlowClockDatesNoBanWhileItIsUncompared(t *testing.T) {
 
 // With one voter of three gone, two clocks that differ cannot tell which of them is right.
 func TestNoBanEndsEarlyWhileTheClocksCannotBeSettled(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, wrong := range map[string]time.Duration{"slow": -time.Minute, "fast": time.Hour} {
 		t.Run(name+"_origin", func(t *testing.T) {

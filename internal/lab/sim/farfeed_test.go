@@ -11,6 +11,7 @@ import (
 // The reader beside a paused leader turns to the near voter for the log, and then to the far one that has taken
 // over. The near one must go on feeding it until the far one has had time to begin.
 func TestAReaderTurnsToAFarFeedInATakeover(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, effort(1, 12, 12), func(seed uint64, trace io.Writer) Result {
 		options := Options{Geography: "testdata/pair.toml", Voters: 3, Readers: 3, Seed: seed, Trace: trace, Messages: *messagesFlag}

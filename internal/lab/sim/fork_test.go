@@ -288,6 +288,7 @@ func TestR21NodeWithAnotherValueStops(t *testing.T) {
 
 // One voter's answers come so late that the log has moved on by thousands of slots.
 func TestR21NodeStopsSoonUnderLoad(t *testing.T) {
+	takesLong(t)
 	apartAndInBatches(t, forkUnderLoad)
 }
 

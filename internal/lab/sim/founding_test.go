@@ -216,6 +216,7 @@ func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
 }
 
 func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
 		_, others := w.cast()

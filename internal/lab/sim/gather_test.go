@@ -21,6 +21,7 @@ func (w *World) readersBeside(voter *Node) []*Node {
 }
 
 func TestGatheredSeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	count := cmp.Or(*seedsFlag, effort(10, 60, 300))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result {
@@ -161,6 +162,7 @@ func TestASlowReaderIsNotGathered(t *testing.T) {
 
 // Readers of different regions hear each other too rarely to notice it by themselves.
 func TestReadsSoonGoRoundAFrozenRemoteReader(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Geography: "kestrel", Voters: 3, Readers: 47, Trace: trace}, func(w *World) {

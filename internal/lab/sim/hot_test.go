@@ -126,9 +126,7 @@ func TestHotKeys(t *testing.T) {
 
 // Of the 32 skews on wide, this is the only one that misses a limit without notices (R30).
 func TestHotKeysWithASkewThatFailed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it makes 300,000 requests")
-	}
+	takesLong(t) // It makes 300,000 requests.
 	t.Parallel()
 	playAll(t, 32, 1, func(seed uint64, trace io.Writer) Result {
 		options := Options{Geography: "wide", MaxClockOffset: 50 * ms, Buckets: 1 << 16, Seed: seed, Trace: trace}
@@ -165,6 +163,7 @@ func (c *trial) judgeHotKeys() Figures {
 
 // A key that is written this often always holds its reads for the whole of a stamp's wait.
 func TestBusiestKeysUnderAnySkew(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, bound := range []time.Duration{50 * ms, ms} {
 		playHot(t, Options{Geography: "kestrel", MaxClockOffset: bound}, 4, func(c *trial) Figures {
@@ -181,9 +180,7 @@ func TestBusiestKeysUnderAnySkew(t *testing.T) {
 // under the full load.
 func TestHotKeysAreFoundAmongMany(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("it makes half a million requests")
-	}
+	takesLong(t) // It makes half a million requests.
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: 50 * ms}, 1, func(c *trial) Figures {
 		hot, _ := c.measureHot(zipfLoad{keys: 200e6, reads: 50_000, writes: 5000, width: 1}, 5*time.Second)
 		c.atMost("read p99", hot.ReadP99, 55*ms)
@@ -192,6 +189,7 @@ func TestHotKeysAreFoundAmongMany(t *testing.T) {
 }
 
 func TestReadsOfSeveralHotKeysStayLocal(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: 50 * ms}, 2, func(c *trial) Figures {
 		hot, _ := c.measureHot(zipfLoad{keys: 20, reads: 1000, writes: 300, width: 4}, 2*time.Second)
@@ -275,6 +273,7 @@ func (c *trial) breakClock(broken *Node, wrong time.Duration) Figures {
 // Reads of several keys here meet all kinds of write at once: to two ranges with stop times, and with
 // none, since the keys of a third kind are soon replaced. The audit is the test.
 func TestReadsOfSeveralKeysMeetAllKindsOfWrite(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, bound := range []time.Duration{0, ms, 50 * ms} {
 		playHot(t, Options{Geography: "kestrel", MaxClockOffset: bound, NoClockBound: bound == 0}, 6, func(c *trial) Figures {
@@ -303,6 +302,7 @@ func TestReadsOfSeveralKeysMeetAllKindsOfWrite(t *testing.T) {
 }
 
 func TestHotKeysOutliveTheirLeader(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: 50 * ms}, 8, func(c *trial) Figures {
 		load := fewHotKeys.start(c.World)
@@ -326,6 +326,7 @@ func TestHotKeysOutliveTheirLeader(t *testing.T) {
 }
 
 func TestNothingIsStampedIfHoldingIsQuicker(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: 250 * ms}, 2, func(c *trial) Figures {
 		c.skew()

@@ -32,6 +32,7 @@ func TestImportSeeds(t *testing.T) {
 }
 
 func TestAnImportSeedReplaysExactly(t *testing.T) {
+	takesLong(t)
 	readsDigests(t)
 	playAll(t, 1, 4, func(seed uint64, _ io.Writer) Result {
 		if first, again := ImportChaos(seed, nil, false), ImportChaos(seed, nil, false); first.Digest != again.Digest {

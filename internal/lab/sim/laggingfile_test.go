@@ -19,6 +19,7 @@ func growToFive(w *World, first, listed []*Node, putBack func()) {
 
 // In each case two disks of five are old, and the files were true until after the disks were copied.
 func TestR14OldDisksWaitWithAFileThatIsTwoVotersBehind(t *testing.T) {
+	takesLong(t)
 	t.Run("a_dead_voter_was_replaced", func(t *testing.T) {
 		scenario(t, even(3, 0, lenient), func(w *World) {
 			w.cast()
@@ -65,6 +66,7 @@ func (n *Node) promoteAgain(removed *Node) {
 // Five voters become three, of which two are new. The files have all seven. One of today's voters and two
 // that were removed come back on old disks, and the two others were removed while they were down.
 func TestR14OldDisksOfRemovedVotersWait(t *testing.T) {
+	takesLong(t)
 	for name, founders := range map[string]int{"new_names": 5, "earlier_names": 7} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, even(founders, 0, lenient), func(w *World) {
@@ -102,6 +104,7 @@ func TestR14OldDisksOfRemovedVotersWait(t *testing.T) {
 // The files have the three voters of the old disks, and one that an earlier release removed. That looks
 // like a file that is merely stale, but the cluster has grown to five, and two disks of those are old.
 func TestR14OldDisksWaitForANameThatTheyTakeForRemoved(t *testing.T) {
+	takesLong(t)
 	for name, replace := range map[string]func(asked, dead, removed *Node){
 		"the_name_has_returned": func(asked, dead, removed *Node) {
 			asked.promoteAgain(removed)

@@ -14,6 +14,7 @@ import (
 // TestSeeds demands progress only once it has healed every fault. Here a minority falls ill and
 // stays so, and the other voters, which are healthy and connected, must go on writing meanwhile.
 func TestProgressWhileFaultsLast(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(10, 60, 200)), playLastingFaults)
 }
@@ -35,6 +36,7 @@ func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 
 // The leader's links from two of five voters turn narrow, and a third voter pauses 1.3 s later. They are 300 ms apart.
 func TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 28021646, 1, playLastingFaults)
 }

@@ -12,6 +12,7 @@ import (
 // Two of three voters promise a restart ballot, one after the other, and their promises are late. Each
 // then loses its disk and is rebuilt, the second only after the first is well. No message is changed.
 func TestR14LatePromisesOfRebuiltVotersCannotUndoAWrite(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	var reached atomic.Int32
 	playAll(t, 1, 16, func(seed uint64, trace io.Writer) Result {

@@ -25,6 +25,7 @@ func withThreeVotersToo(t *testing.T, name string, script func(*trial) Figures) 
 // The stock clients' tests demand this on real processes, where a busy machine can blur it.
 // A node's clients have gone before it leaves, so its own reads count only until then.
 func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	withThreeVotersToo(t, "in_turn", func(c *trial) (worst Figures) {
 		for _, n := range []*Node{c.leader, c.aResponder()} {
@@ -48,6 +49,7 @@ func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
 }
 
 func TestNoReadFailsInAShortFreeze(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	withThreeVotersToo(t, "responder", func(c *trial) Figures { return c.freezeFailsNoRead(c.aResponder()) })
 	withThreeVotersToo(t, "leader", func(c *trial) Figures { return c.freezeFailsNoRead(c.leader) })
@@ -95,19 +97,19 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 
 // These count as much as 100,000 short keys, and are quicker to play.
 func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	endTogether(t, 8000, 1000)
 }
 
 func TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	endTogether(t, 8000, 4000)
 }
 
 func TestTwelveTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it writes 100 MB")
-	}
+	takesLong(t) // It writes 100 MB.
 	t.Parallel()
 	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) { endTogether(t, 24_000, 4000) })
 }

@@ -13,6 +13,7 @@ import (
 // A recovery stops at some step. Its other founder, the pivot, goes on with the rest in a second recovery. It then comes
 // back on an old disk, and meets the first founders again. A third recovery may lose what the second wrote, but only in a new era.
 func TestR14OldDiskOfAFounderBeginsANewEra(t *testing.T) {
+	takesLong(t)
 	for _, voters := range []int{3, 5} {
 		for _, copied := range []string{"before", "during"} {
 			t.Run(fmt.Sprintf("%d_voters/copied_%s", voters, copied), func(t *testing.T) {

@@ -68,6 +68,7 @@ func TestAPipelineOfSmallCommandsDoesNotOutrunTheLoaders(t *testing.T) {
 }
 
 func TestAMassExpiryDoesNotOutrunTheLoaders(t *testing.T) {
+	takesLong(t)
 	hardlyNoticed(t, 400*ms, func(a *attack) { storeOnSlowDisks(a, "PX", "5000") }, func(a *attack) {
 		a.Await("all keys expire", 8*time.Second, func() bool {
 			return a.Nodes()[0].process.peek("EXISTS", "large:999") == ":0\r\n"
@@ -76,6 +77,7 @@ func TestAMassExpiryDoesNotOutrunTheLoaders(t *testing.T) {
 }
 
 func TestCostlyCommandsLeaveGapsForOtherUsers(t *testing.T) {
+	takesLong(t)
 	hardlyNoticed(t, 300*ms, storeLargeString, func(a *attack) {
 		a.pipeline(400, "APPEND", "big", "a")
 		a.expect("ok")
@@ -181,6 +183,7 @@ func TestAUsersFirstWriteOfManyKeysGoesAlone(t *testing.T) {
 
 // Every node has thousands of these in the log before the first has run.
 func TestDeepPipelinesOfEndlessScriptsAreCutShort(t *testing.T) {
+	takesLong(t)
 	const source = "for i = 1, ARGV[1] do end"
 	warm := func(a *attack) { a.pipeline(20, "EVAL", source, "0", "1") }
 	underAttack(t, warm, func(a *attack) {

@@ -23,6 +23,7 @@ func TestLongFaults(t *testing.T) {
 
 // In this seed a few messages get through a cut. One pause, minutes later, must not make that node sit out.
 func TestACutThatLeaksIsNoRecordOfFreezes(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 30, 1, func(seed uint64, trace io.Writer) Result {
 		return LongChaos(seed, longestTimer+time.Minute, trace, *messagesFlag)

@@ -12,6 +12,7 @@ import (
 
 // Every link takes 12 s for one voter's tail, which must reach the ballot's owner and come back.
 func TestR14LongTailCrossesEachLinkOnce(t *testing.T) {
+	takesLong(t)
 	const crossing = 12 * time.Second
 	for _, running := range []int{2, 3} { // With three, the voters restart by themselves.
 		for holder := range running {

@@ -323,6 +323,7 @@ func (n *Node) mustSay(words ...string) {
 // TestMinoritySeeds adds to the usual faults two that leave writes, or changes of members, on as
 // few disks as is allowed.
 func TestMinoritySeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const usual = 100
 	play := func(seed uint64, trace io.Writer) Result {

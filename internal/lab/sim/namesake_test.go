@@ -101,6 +101,7 @@ func (r *replacing) endTheOldProcess() {
 // A command is under way before the replacement joins, and has sealed the old process or not. When the owner
 // meets that process again, the command must stop and ask, however the owner knows of the Join.
 func TestR14RecoverDoesNotGoOnWithAVoterThatIsReplacedMeanwhile(t *testing.T) {
+	takesLong(t)
 	for _, old := range []string{"sealed", "not_sealed", "restarts"} {
 		for _, join := range []string{"chosen", "in_the_tail", "trimmed"} {
 			for _, operator := range []string{"unattended", "says_no"} {

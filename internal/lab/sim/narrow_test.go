@@ -55,6 +55,7 @@ func (w *World) queueLinks(links Links, rate int) (mend func()) {
 }
 
 func TestAPauseOnNarrowLinksCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 70)
 		paused := c.Node("sae-1")
@@ -68,6 +69,7 @@ func TestAPauseOnNarrowLinksCostsNoTakeover(t *testing.T) {
 }
 
 func TestNarrowLinksRecoverFromACutOfAll(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 80)
 		c.atMost("write stall after the links are mended", c.cutAllLinks(), 3*time.Second)
@@ -85,6 +87,7 @@ func (c *trial) cutAllLinks() time.Duration {
 }
 
 func TestLeaderPausesOnNarrowLinks(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 70)
 		c.leader.Pause()
@@ -95,6 +98,7 @@ func TestLeaderPausesOnNarrowLinks(t *testing.T) {
 
 // The writes that waited for the cut to end must all be sent at once, and the links have little room for them.
 func TestLinksThatAreNearlyFullAreCut(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 90)
 		c.atMost("write stall after the links are mended", c.cutAllLinks(), time.Second)
@@ -103,6 +107,7 @@ func TestLinksThatAreNearlyFullAreCut(t *testing.T) {
 
 // Only the leader's links are too narrow for the log, so a takeover mends it.
 func TestOnlyTheLeadersLinksAreTooNarrow(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
@@ -117,6 +122,7 @@ func TestOnlyTheLeadersLinksAreTooNarrow(t *testing.T) {
 // A log that is late, but comes at its full rate, looks like a backlog on a full link. The gap with which
 // the lateness begins would give it away, but the excuse for a large write covers that.
 func TestALateLeaderHasABusyLogOfLargeValues(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
@@ -132,6 +138,7 @@ func TestALateLeaderHasABusyLogOfLargeValues(t *testing.T) {
 
 // The link returns the ballast within 2 s, but the voter must not go back to it.
 func TestOneLinkCarriesMuchButLessThanTheLog(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
@@ -157,6 +164,7 @@ func newBulkTrial(w *World) *trial {
 
 // More is excused in a ballot's first seconds, but only if the next leader's links are no better.
 func TestANewLeadersLinksAreTooNarrow(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBulkTrial(w)
 		c.queueLinks(c.leader.Outbound(), 512<<10)
@@ -165,6 +173,7 @@ func TestANewLeadersLinksAreTooNarrow(t *testing.T) {
 }
 
 func TestABurstOnLinksThatAreAllNarrowCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 40)
 		for range 64 {
@@ -179,6 +188,7 @@ func TestABurstOnLinksThatAreAllNarrowCostsNoTakeover(t *testing.T) {
 
 // The link loses and reorders nothing, so it never looks like one that trickles.
 func TestAVoterGoesRoundALinkThatTheLogOutruns(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for rate, within := range map[int]time.Duration{512 << 10: 12 * time.Second, 720 << 10: 20 * time.Second} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
@@ -202,6 +212,7 @@ func TestAVoterGoesRoundALinkThatTheLogOutruns(t *testing.T) {
 
 // A detour would put all that the voter has missed ahead of a healthy voter's log.
 func TestAVoterBehindABurstKeepsItsLink(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBulkTrial(w)
 		c.Run(8 * time.Second) // No busy link is blamed in a ballot's first seconds.
@@ -232,6 +243,7 @@ func (w *World) queueUplinks(rate int) {
 
 // Any link but the leader's seems wide, since only the leader sends to all voters at once.
 func TestAPauseOnNarrowUplinksCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
@@ -257,11 +269,13 @@ func (c *trial) sendBurst() {
 
 // A real queue that overflows drops packets of every lane, and over TCP each lane stops until they are sent again.
 func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	overflowTheLinks(t, Links.blockUDP, 300*ms)
 }
 
 // The silence is the longest that datagram.TestABurstThatOverflowsALinkSilencesNoReports allows.
 func TestABurstOfDatagramsThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	overflowTheLinks(t, func(Links) {}, 135*ms)
 }
 
@@ -286,11 +300,13 @@ func overflowTheLinks(t *testing.T, arrange func(Links), silence time.Duration) 
 
 // A real link has one queue for all lanes, so a burst lengthens every round trip of the leader while it lasts.
 func TestABurstOnNarrowLinksMovesNoLeader(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, keepTheLeadThroughABurst)
 }
 
 // Only the first backup tests its links, and an earlier release does not at all. The leader's backlog must suffice.
 func TestABurstMovesNoLeaderThoughNoVoterSaysThatItsLinksAreNarrow(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
 			if report, ok := m.Body.(*wire.Report); ok {
@@ -319,6 +335,7 @@ func keepTheLeadThroughABurst(w *World) {
 // The burst overflows one link, whose lanes stop until the lost packets are sent again. A detour
 // would put the whole burst ahead of another voter's log, and the way back would send it a third time.
 func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		detoured := 0
 		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
@@ -342,6 +359,7 @@ func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
 
 // Once a wider link is known, a burst must not bring back the excuse for lost packets.
 func TestABurstExcusesNoLeaderWhoseLinksAreNarrowest(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	t.Run("TCP", func(t *testing.T) { burstOnTheNarrowestLinks(t, Links.blockUDP) })
 	t.Run("UDP", func(t *testing.T) { burstOnTheNarrowestLinks(t, func(Links) {}) })

@@ -157,10 +157,7 @@ func TestNoisyNodeSitsOut(t *testing.T) {
 	t.Parallel()
 	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
 		t.Run(role, func(t *testing.T) {
-			if testing.Short() && role != "voter" {
-				t.Skip("takes minutes of simulated time")
-			}
-			playLong(t, effort(1, 1, 4), func(c *trial) {
+			playLong(t, orAll(1, 4), func(c *trial) {
 				noisy := victims[role](c)
 				tolls := map[*Node]*toll{}
 				for _, n := range noisy {
@@ -250,7 +247,7 @@ func TestNobodySitsOutInVain(t *testing.T) {
 		"a drill of long pauses": func(c *trial) { c.aReader().Stutter(2*time.Second, 3*time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			playLong(t, effort(1, 1, 4), func(c *trial) {
+			playLong(t, orAll(1, 4), func(c *trial) {
 				begin(c)
 				c.neverSitOut(20*time.Second, c.nodes...)
 				c.load.Stop()
@@ -261,6 +258,7 @@ func TestNobodySitsOutInVain(t *testing.T) {
 
 // With no writes, a reader hears each peer about once a beat, and the few that are left may speak together.
 func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 4, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 5, Readers: 1, RoundTrip: 45 * ms, Trace: trace}, func(w *World) {
@@ -276,6 +274,7 @@ func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
 
 // Each write sets the beats of nearby peers in step, so a reader hears nothing for a whole beat.
 func TestSparseWritesDoNotKeepANodeOut(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 2, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 7, Readers: 1, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
@@ -293,7 +292,8 @@ func TestSparseWritesDoNotKeepANodeOut(t *testing.T) {
 
 // A second failure must not cost more than a first, even if the backup is the one that sits out.
 func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
-	playLong(t, effort(1, 1, 4), func(c *trial) {
+	takesLong(t)
+	playLong(t, orAll(1, 4), func(c *trial) {
 		backup := c.Node(c.leader.Status().Backups[0])
 		backup.Stutter(220*ms, 2500*ms)
 		c.Run(13 * time.Second)
@@ -312,7 +312,7 @@ func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
 
 func TestNodeThatSitsOutComesBack(t *testing.T) {
 	takesLong(t)
-	playLong(t, effort(1, 1, 4), func(c *trial) {
+	playLong(t, orAll(1, 4), func(c *trial) {
 		noisy := c.anotherVoter()
 		spell := func() {
 			noisy.Stutter(120*ms, 500*ms)
@@ -356,6 +356,7 @@ func TestNodeIsBackWithin75SecondsOfItsLastFreeze(t *testing.T) {
 
 // Every node takes an outage of the network for a freeze of its own.
 func TestOutagesThatAllSharedExcuseNoNode(t *testing.T) {
+	takesLong(t)
 	lightTrial(t, Options{Voters: 3, Readers: 6}, func(c *trial) {
 		for range 5 {
 			c.Links().Cut(Drop)

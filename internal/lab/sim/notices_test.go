@@ -160,6 +160,7 @@ func TestR30AWriteToAllKeysHasNoNotice(t *testing.T) {
 }
 
 func TestR30AConnectionKeepsItsOrder(t *testing.T) {
+	takesLong(t)
 	large := "SET near " + strings.Repeat("v", 5000)
 	alone := "MSET" + strings.Repeat(" near later", 100)
 	for name, send := range map[string]func(*Connection){
@@ -238,6 +239,7 @@ func TestR30ACrashedOriginHoldsReadsBriefly(t *testing.T) {
 
 // Promise 5 holds while notices are in use.
 func TestR30WritesResumeWithinASecond(t *testing.T) {
+	takesLong(t)
 	for _, name := range []wire.NodeID{"use-1", "apn-1"} {
 		t.Run(string(name), func(t *testing.T) {
 			scenario(t, Options{Geography: "kestrel"}, func(w *World) {
@@ -271,6 +273,7 @@ func withNotices(options Options) Options {
 }
 
 func TestSeedsWithNotices(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const usual = 60
 	play := func(seed uint64, trace io.Writer, messages bool) Result {

@@ -18,6 +18,7 @@ func (l *Link) cutWithItsAcknowledgements() {
 }
 
 func TestALinkThatIsCutOneWayIsLeftBothWays(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, link := range map[string]func(*trial) *Link{
 		"from the leader": func(c *trial) *Link { return c.leader.Link(c.aResponder()) },
@@ -36,6 +37,7 @@ func TestALinkThatIsCutOneWayIsLeftBothWays(t *testing.T) {
 
 // Each of the other voters is in turn a relay that passes only reports, on either hop and in either direction.
 func TestADetourAvoidsASecondLinkThatIsCutOneWay(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) {

@@ -16,15 +16,18 @@ import (
 
 // The lanes here start with small windows, as on a system without BBR. Package lab/takeover tests them with it.
 func TestLeaderPausesBehindALargeValue(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 1_000_000) })
 }
 
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playLosses(t, "kestrel", func(ls Links) { ls.lose(0.02) })
 }
 
 func TestFarLeaderPausesWhileFewPacketsAreLost(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playLosses(t, "far", func(ls Links) { ls.lose(0.003) })
 }
@@ -32,6 +35,7 @@ func TestFarLeaderPausesWhileFewPacketsAreLost(t *testing.T) {
 // The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
 // Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
 func TestLeaderPausesWhileTCPLosesPackets(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for geography, share := range map[string]float64{"kestrel": 0.02, "far": 0.003} {
 		t.Run(geography, func(t *testing.T) {
@@ -43,6 +47,7 @@ func TestLeaderPausesWhileTCPLosesPackets(t *testing.T) {
 }
 
 func TestLossesOnAllLinksUnseatNoLeaderOverTCP(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.Links().loseOverTCP(0.01)
@@ -132,6 +137,7 @@ func pauseLeadersAmidLosses(w *World, spoil func(Links)) {
 }
 
 func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
@@ -208,6 +214,7 @@ func TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow(t *testing.T) {
 }
 
 func TestLeaderPausesBehindABurstOnNarrowLinks(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, pauseLeaderBehindABurst)
 }
 
@@ -223,6 +230,7 @@ func TestLeaderPausesBehindABurstOverTCP(t *testing.T) {
 
 // The burst goes on arriving for 300 ms after the leader has stopped. One lost packet could explain a silence of 350.
 func TestAQueuedLogDelaysNoTakeoverOverTCP(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		w.Links().blockUDP()
 		c := newPauseBehindABurst(w)
@@ -269,6 +277,7 @@ func (c *trial) mustResume(stopped ...*Node) {
 // The links are between voters that do not lead. On wide, their shortest detours run through the leader.
 // On far, the detour's length leaves no time to spare.
 func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, cut := range []struct {
 		name, geography string
@@ -358,6 +367,7 @@ func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
 }
 
 func TestLeaderPausesBesideAVoterThatHasLongBeenFar(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for geography, eachWay := range map[string]time.Duration{"far": 100 * ms, "wide": 200 * ms} {
 		t.Run(geography, func(t *testing.T) {
@@ -378,6 +388,7 @@ func pauseLeaderBesideAFarVoter(w *World, place int, eachWay, lasting time.Durat
 
 // Over datagrams these values would get no parcel. The largest takes these connections six round trips.
 func TestLeaderPausesBehindAMiddlingValueOverTCP(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, size := range []int{40_000, 50_000, 150_000, 400_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

@@ -16,6 +16,7 @@ func TestOperatorSeeds(t *testing.T) {
 }
 
 func TestAnOperatorSeedReplaysExactly(t *testing.T) {
+	takesLong(t)
 	readsDigests(t)
 	playAll(t, 1, 6, func(seed uint64, _ io.Writer) Result {
 		if Operations(seed, nil, false).Digest != Operations(seed, io.Discard, false).Digest {

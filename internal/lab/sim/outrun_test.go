@@ -127,6 +127,7 @@ func (r *expiryRace) worst() time.Duration {
 
 // That is half as much again as rounds of chores alone can end.
 func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
+	takesLong(t)
 	playExpiryRace(t, 1, replica.Tuning{}, func(r *expiryRace) {
 		r.run(6<<20, 8*time.Second)
 		r.atMost("the delay in removing an idle lock", r.worst(), time.Second)
@@ -137,9 +138,7 @@ func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
 }
 
 func TestExpiryKeepsUpWithWritersThatOutrunItsLeastWindow(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it writes 200 MB")
-	}
+	takesLong(t) // It writes 200 MB.
 	playExpiryRace(t, 3, replica.Tuning{}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
 		r.drain()
@@ -152,9 +151,7 @@ func TestExpiryKeepsUpWithWritersThatOutrunItsLeastWindow(t *testing.T) {
 
 // That is more than the leader's least window of chores can end between regions.
 func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it writes 200 MB")
-	}
+	takesLong(t) // It writes 200 MB.
 	playExpiryRace(t, 3, replica.Tuning{FixedChoreWindow: true}, func(r *expiryRace) {
 		r.run(9<<20, 8*time.Second)
 		r.drain()

@@ -61,6 +61,7 @@ func TestANodePausesInAnOverload(t *testing.T) {
 }
 
 func TestAnOverloadExcusesTheHiccupsThatAreUsual(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, overloadOptions("kestrel"), 2, func(c *trial) Figures {
 		stop := c.overload(c.aResponder())

@@ -119,6 +119,7 @@ func modelDelays(r Roughness, size, count int, gap time.Duration) (delays []time
 }
 
 func TestTheModelIsNoKinderThanDatagrams(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, r := range map[string]Roughness{
 		"rough":  {Loss: 0.001, Late: 0.002, LateBy: 30 * ms},
@@ -150,6 +151,7 @@ func TestTheModelIsNoKinderThanDatagrams(t *testing.T) {
 }
 
 func TestARoughNetworkBringsNoTakeover(t *testing.T) {
+	takesLong(t)
 	playSeeds(t, 1, Options{Geography: "rough"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(200 * ms)

@@ -108,6 +108,7 @@ func TestTwoLargeValuesOfOneSizeAreNotMixedUp(t *testing.T) {
 
 // Every voter holds the tail, and none has saved it.
 func TestATakeoverDoesNotSendTheTailAgain(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.cast()
 		w.slowDisks(500*ms, w.Nodes()...)
@@ -127,6 +128,7 @@ func TestATakeoverDoesNotSendTheTailAgain(t *testing.T) {
 
 // The old leader holds other commands in the same slots. The new one is made to guess that it holds the chosen ones.
 func TestOmittedBytesAreNotTakenFromAnotherBallot(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		old, others := w.cast()
 		old.Links().Cut(Drop)
@@ -171,6 +173,7 @@ func TestSeedsWithParcels(t *testing.T) {
 }
 
 func TestWaitingWritesLeaveRoomForForwardedReads(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 512 << 10}), func(w *World) {
 		leader, others := w.cast()
 		leader.Pin("far:", string(leader.Name)).Must()

@@ -14,6 +14,7 @@ import (
 // time. The trials differ in the gap between pauses, and in whether the last leader has its
 // lease back by the next.
 func TestLeadersPauseInTurn(t *testing.T) {
+	takesLong(t)
 	for _, geography := range []string{"local", "kestrel", "wide", "far"} {
 		for _, voters := range []int{3, 5} {
 			t.Run(fmt.Sprint(geography, "/", voters), func(t *testing.T) {
@@ -69,6 +70,7 @@ func (w *World) pauseLeader() (resume time.Duration) {
 
 // Only probes show that a leader is deaf, and their patience must not have grown meanwhile.
 func TestPausesLeaveNoPatienceForADeafLeader(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 		w.cast()
 		for range 10 {

@@ -34,9 +34,7 @@ type workload struct {
 
 func playWorkload(t *testing.T, geography string, script func(*workload)) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("it takes a minute of simulated traffic")
-	}
+	takesLong(t) // It takes a minute of simulated traffic.
 	t.Parallel()
 	playAll(t, 1, max(*trialsFlag, 1), func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Geography: geography, Trace: trace}, func(w *World) {

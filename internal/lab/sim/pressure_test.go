@@ -13,6 +13,7 @@ import (
 )
 
 func TestOnlyOverdueWritesCloseTheWindow(t *testing.T) {
+	takesLong(t)
 	value := strings.Repeat("v", 64<<10)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		origin, sent := w.Node("use-1"), 0
@@ -70,6 +71,7 @@ func flood(n *Node) (stop func()) {
 }
 
 func TestFreezesAreExcusedOnlyWhenAllAreOverloaded(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, shared := range map[string]bool{"all are short of time": true, "one is": false} {
 		t.Run(name, func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestFreezesAreExcusedOnlyWhenAllAreOverloaded(t *testing.T) {
 }
 
 func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {
 		leader, others := w.cast()
 		expect := func(want history.Outcome, when string) {
@@ -121,6 +124,7 @@ func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
 
 // No write waits for a node that has lost its lease, so a load must be told of it.
 func TestANodeThatRunsFarBehindIsBacklogged(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		far := c.Node("apn-1")

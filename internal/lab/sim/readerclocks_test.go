@@ -10,6 +10,7 @@ import (
 
 // Two readers' clocks err in opposite ways. Each is within the bound of every voter's.
 func TestR9ReadersAreComparedWithEachOther(t *testing.T) {
+	takesLong(t)
 	for name, c := range map[string]struct {
 		bound, voters, fast, slow time.Duration
 		bad                       []wire.NodeID
@@ -87,6 +88,7 @@ func TestR9ReadersThatHearOtherVotersAreCompared(t *testing.T) {
 
 // The fast voter hears only one other, and drifts away from it. That one hears both, and has the third on its side.
 func TestR9VotersThatHearOtherVotersDoNotBothGoOn(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Voters: 3, RoundTrip: 200 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
 		leader, others := w.cast()
 		fast, unheard := others[0], others[1]

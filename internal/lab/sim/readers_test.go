@@ -9,10 +9,8 @@ import (
 // These tests give each region two readers besides its voter.
 
 func withReaders(t *testing.T, name string, script func(*trial) Figures) {
-	for _, geography := range []string{"kestrel", "wide", "far"} {
-		if geography == "kestrel" || !testing.Short() {
-			t.Run(name+"/"+geography, func(t *testing.T) { runTrials(t, Options{Geography: geography, Readers: 10}, script) })
-		}
+	for _, geography := range geographies() {
+		t.Run(name+"/"+geography, func(t *testing.T) { runTrials(t, Options{Geography: geography, Readers: 10}, script) })
 	}
 }
 
@@ -40,6 +38,7 @@ func TestOneNodeOfARegionStops(t *testing.T) {
 }
 
 func TestWholeRegionIsLost(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter} {
 		for how, lose := range map[string]func(region, rest []*Node){
@@ -64,6 +63,7 @@ func TestWholeRegionIsLost(t *testing.T) {
 
 // Nobody else may notice: no write waits for a lease to run out, and no read leaves its node.
 func TestReadersJoinAndLeave(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel", Readers: 10}, func(c *trial) Figures {
 		readers := shuffled(c.World, c.Others(c.Voters()...))
 		leaving, removed := readers[0], readers[1]

@@ -117,6 +117,7 @@ func pinRegionalPrefixes(w *World) {
 
 // Without notices, both kinds of write take 290 ms or more with good clocks, and 305 with poor ones.
 func TestR30RegionalWritesDoNotWaitForGlobalOnes(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name                   string
@@ -166,6 +167,7 @@ func TestR30NoticesEndWhileAClockIsBad(t *testing.T) {
 
 // Without the vote of usw, the far nodes see slots chosen much later.
 func TestR30StopTimesAllowForASilentVoter(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	options := announcing
 	options.Tuning.Lenient = false

@@ -92,6 +92,7 @@ func TestReaderInTheWrongRegionGetsItsLeaseBack(t *testing.T) {
 // The misplaced reader is only 80 ms away. The second reader keeps its lease although it takes the log from
 // there, and the third would be just as late if it took the log from the second.
 func TestReaderBehindOneInTheWrongRegionGetsItsLeaseBack(t *testing.T) {
+	takesLong(t)
 	playSeeds(t, 12, Options{Voters: 3, RoundTrip: 80 * ms}, func(w *World) {
 		leader, others := w.cast()
 		misplaced := w.NewNode(others[0].Region)

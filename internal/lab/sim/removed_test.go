@@ -262,6 +262,7 @@ func returnBesideAnOldDisk(w *World) (first *Node, disk *Disk, returned []*Node)
 
 // One disk of three is old, and so is its cluster file. Only the calls of the other two show that.
 func TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall(t *testing.T) {
+	takesLong(t)
 	withAndWithoutProofs(t, waitWhileReturnedNamesCall)
 }
 

@@ -53,6 +53,7 @@ func TestExpiryIsPacedWhileRoomIsScarce(t *testing.T) {
 }
 
 func TestExpiryLeavesTheLastRoomToDeletions(t *testing.T) {
+	takesLong(t)
 	playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.cast()
 		due := storeBriefKeys(leader)

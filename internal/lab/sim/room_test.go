@@ -76,6 +76,7 @@ func TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded(t *testing.T) {
 
 // Each of these commands is a few bytes, and has a value of 1 MiB written to the disks again.
 func TestRewritesSlowDownOnFullDisks(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		command []string

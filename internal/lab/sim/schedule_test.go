@@ -43,6 +43,7 @@ func (l *Load) measureAfter(settle time.Duration, nodes ...*Node) Figures {
 
 // No key here is hot, and yet without stop times read p99 is over 100 ms.
 func TestReadsInOrderDoNotQueueBehindColdKeys(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 1, func(c *trial) Figures {
 		c.load.Stop()
@@ -61,6 +62,7 @@ func TestReadsInOrderDoNotQueueBehindColdKeys(t *testing.T) {
 
 // Without a clock each read still waits for the writes in flight, but a queue of them waits only once.
 func TestReadsInOrderWaitTogetherWithoutAClock(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", NoClockBound: true}, 1, func(c *trial) Figures {
 		c.load.Stop()
@@ -78,6 +80,7 @@ func TestReadsInOrderWaitTogetherWithoutAClock(t *testing.T) {
 }
 
 func TestARangeThatIsHardlyReadPaysNothing(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, reads := range map[string]float64{"never": 0, "hardly": 0.5} {
 		t.Run(name, func(t *testing.T) {
@@ -100,6 +103,7 @@ func TestARangeThatIsHardlyReadPaysNothing(t *testing.T) {
 }
 
 func TestStopTimesReturnWithTheReads(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 1, func(c *trial) Figures {
 		c.load.Stop()
@@ -132,6 +136,7 @@ func TestAWriteWithoutKeysNeedsNoStopTime(t *testing.T) {
 // those (R5), and must lose no more than that. Once it stops they must not notice a pause in apn.
 // Their reads must notice neither.
 func TestANarrowRangeIsHeldUpOnlyByEarlierWrites(t *testing.T) {
+	takesLong(t)
 	for name, other := range map[string]func(*Node){
 		"pipeline":      func(n *Node) { n.Pipeline("SET all:x v", "SET near:other v") },
 		"MSET then SET": func(n *Node) { n.Send("MSET all:x v near:other v"); n.Send("SET near:other v") },
@@ -177,6 +182,7 @@ func TestANarrowRangeIsHeldUpOnlyByEarlierWrites(t *testing.T) {
 }
 
 func TestHotKeysOfTwoRangesOnOneConnection(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel"}, 2, func(c *trial) Figures {
 		c.load.Stop()
@@ -200,6 +206,7 @@ func TestHotKeysOfTwoRangesOnOneConnection(t *testing.T) {
 
 // One region does all the writing, and nothing fails. The leader should find its place and stay.
 func TestTheLeaderSettlesUnderStopTimes(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, keys := range []int{100_000, 5} {
 		t.Run(fmt.Sprint(keys), func(t *testing.T) {

@@ -20,27 +20,38 @@ import (
 
 var (
 	seedFlag  = flag.Uint64("seed", 0, "run only this seed or trial, and print its faults, logs and final status")
-	seedsFlag = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 40 with -short, or on under four cores without -timeout)")
+	seedsFlag = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 1 with -short; 40 on under four cores without -timeout)")
+	// It is off because those trials take half as long again as all else here (journal/ci.md). Pass it before a release,
+	// and after a change to takeovers, feeds or the judging of nodes.
+	allFlag   = flag.Bool("all", false, "play what the CI does, and the trials of timing tests that it leaves out")
 	firstFlag = flag.Uint64("first", 1, "the first seed")
 	// Output only, and long: pass it to trace one failing seed. Nothing was measured, and no journal entry covers it.
 	messagesFlag = flag.Bool("messages", false, "with -seed, also print every message and client request")
 )
 
-// effort chooses how many runs a test gets. The smaller numbers run the first of the
+// effort chooses how many runs a test gets: one with -short. The smaller numbers run the first of the
 // same seeds, against the same limits.
-func effort(short, usual, ci int) int {
+func effort(few, usual, ci int) int {
 	switch {
 	case testing.Short():
-		return short
-	case os.Getenv("CI") != "":
+		return 1
+	case os.Getenv("CI") != "" || *allFlag:
 		return ci
 	case hurried():
-		return short
+		return few
 	}
 	return usual
 }
 
-// takesLong leaves a test out of -short. It is for one that costs over about 5 s of CPU even with its fewest seeds.
+// orAll returns how many runs of a costly test the CI plays, unless -all asks for them all.
+func orAll(ci, all int) int {
+	if *allFlag {
+		return all
+	}
+	return ci
+}
+
+// takesLong leaves a test out of -short. It is for one that costs over about 1 s of CPU even with one seed.
 func takesLong(t *testing.T) {
 	t.Helper()
 	if testing.Short() {
@@ -61,7 +72,8 @@ func traceWriter(t *testing.T) io.Writer {
 }
 
 // cores has a token for each run in progress. Tests are parallel too, and a run for
-// each core in each of them would fill the memory.
+// each core in each of them would fill the memory. Tests take turns, a seed at a time. So with
+// a high -parallel, those with a few long seeds end early, and the sweeps keep all cores busy to the end.
 var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // playAll plays count seeds on all cores, or only the one given by -seed.
@@ -112,7 +124,7 @@ func TestSeeds(t *testing.T) {
 	sweepSeeds(t, effort(40, usual, 1000), usual, Chaos, rareSituations...)
 }
 
-// pastFailures has, by test, the seeds that have ever failed. sweepSeeds always plays them. A change to the
+// pastFailures has, by test, the seeds that have ever failed. sweepSeeds plays them, unless -short. A change to the
 // protocol moves a seed's draws, so each cause has a scenario too.
 var pastFailures = map[string][]uint64{
 	"TestOldSideSeeds":                                {187, 231},
@@ -133,7 +145,7 @@ var pastFailures = map[string][]uint64{
 // sweepSeeds plays seeds, and logs the probes that they hit. If it played enough, it demands some.
 func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
 	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, count), func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
-	if *seedFlag == 0 {
+	if *seedFlag == 0 && !testing.Short() {
 		for _, seed := range pastFailures[t.Name()] {
 			playAll(t, seed, 1, func(seed uint64, trace io.Writer) Result { return play(seed, trace, false) })
 		}
@@ -176,7 +188,7 @@ var rareSituations = []string{
 
 func TestASeedReplaysExactly(t *testing.T) {
 	readsDigests(t)
-	playAll(t, 1, 12, func(seed uint64, _ io.Writer) Result {
+	playAll(t, 1, effort(12, 12, 12), func(seed uint64, _ io.Writer) Result {
 		var first, second bytes.Buffer
 		quiet, traced := Chaos(seed, nil, false), Chaos(seed, &first, false)
 		if again := Chaos(seed, &second, false); again.Digest != traced.Digest || !bytes.Equal(first.Bytes(), second.Bytes()) {

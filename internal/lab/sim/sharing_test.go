@@ -69,6 +69,7 @@ func TestOneUsersManySlowWritesHoldUpNoKeysThatAreRead(t *testing.T) {
 }
 
 func TestR20WaitsForTwoUsersWritesOverlap(t *testing.T) {
+	takesLong(t)
 	const bound = 50 * ms
 	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
 		leader, _ := w.cast()

@@ -63,6 +63,7 @@ func TestOldSuspicionsUnseatNoNewLeader(t *testing.T) {
 
 // The first backup is heard without a break, but all that it says and hears is seconds old.
 func TestAVoterThatIsSecondsLateGetsNoTurn(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, lateFor := range map[string]time.Duration{"before_it_is_measured": 7 * time.Second, "afterwards": 12 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -84,6 +85,7 @@ func TestAVoterThatIsSecondsLateGetsNoTurn(t *testing.T) {
 
 // The backup falls silent while its messages are on their longer way, and is heard again just as the leader is missed.
 func TestLeaderPausesJustAfterItsBackupTurnedSlow(t *testing.T) {
+	takesLong(t)
 	playAll(t, 1, 6, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) {
 			c := newTrial(w, 0)
@@ -132,6 +134,7 @@ func TestABackupThatOnlySeemsSlowKeepsItsTurn(t *testing.T) {
 // The leader's last ranking reached only some voters. In one list each sick backup comes straight after
 // the other, and a voter that is down between them makes that ballot the higher one.
 func TestTwoRankingsDoNotKeepTheLeadBetweenSickVoters(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Voters: 9, RoundTrip: 40 * ms}, func(c *trial) Figures {
 		c.lighten(100 * ms)
 		others := c.Others(c.leader)
@@ -150,6 +153,7 @@ func TestTwoRankingsDoNotKeepTheLeadBetweenSickVoters(t *testing.T) {
 
 // This is seed 27020938: the leader becomes 6.8 s late just after the log's lane of another voter has died.
 func TestAVeryLateLeaderAndAVoterWithoutTheLog(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 		c.lighten(100 * ms)
 		mute := c.backup(0)

@@ -227,6 +227,7 @@ func TestR21AnOldDiskStopsBehindARelay(t *testing.T) {
 // The old side has had so many leaders that its lineage no longer reaches back to the cluster's last slot. Its log is the
 // longer, its ballot the higher, and only a snapshot could bring the true voters up to it.
 func TestR21AnOldSideThatHasRestartedOftenIsNotFollowed(t *testing.T) {
+	takesLong(t)
 	for name, changes := range map[string]int{"with_no_change": 0, "with_more_changes": 3} {
 		t.Run(name, func(t *testing.T) {
 			playSeeds(t, 2, even(1, 5, replica.Tuning{KeepEntries: 4}), func(w *World) {

@@ -51,6 +51,7 @@ func recoverEightTimes(w *World, left []*Node) {
 
 // A voter must catch up on 5 MB for the recovery, and two others are equally near. It must take one copy, from one of them.
 func TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result { // Half of the seeds showed a fault, so -short plays all.
 		options := even(5, 0, replica.Tuning{})

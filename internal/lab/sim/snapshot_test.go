@@ -176,6 +176,7 @@ func TestASnapshotEndsThoughEverySourceIsSlow(t *testing.T) {
 }
 
 func TestALongTransferOutlastsALull(t *testing.T) {
+	takesLong(t)
 	const rate = 2 << 20
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		empty, nearest := emptyAVoter(w)

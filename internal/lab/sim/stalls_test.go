@@ -44,6 +44,7 @@ func (c *trial) lighten(gap time.Duration) {
 }
 
 func TestALateNodeStopsNoWrites(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{
 		"leader": (*trial).theLeader,
@@ -87,6 +88,7 @@ func TestLeaderPausesWhileAVoterIsLate(t *testing.T) {
 
 // On this geography the leader and its first backup rank each other first.
 func TestTwoSickVotersDoNotKeepTheLead(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(*trial, *Node){
 		"their_log_is_lost": func(c *trial, n *Node) { c.dropLog(n.Outbound()) },
@@ -145,6 +147,7 @@ func TestALeaderThatReachesNoMajorityIsReplaced(t *testing.T) {
 
 // The leader goes on choosing the writes of the rest, so only some voters' own writes are at stake.
 func TestAHealthyVoterGetsPastASickLeader(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(c *trial) (sick []*Node){
 		"in_a_new_ballot": func(c *trial) []*Node {
@@ -205,6 +208,7 @@ func TestALinkThatIsSecondsLateIsNotGoneBackTo(t *testing.T) {
 }
 
 func TestWaysAreReadyWhenTheFirstBackupIsDown(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, earlier := range map[string]time.Duration{"long_before": 3 * time.Second, "together": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -224,6 +228,7 @@ func TestWaysAreReadyWhenTheFirstBackupIsDown(t *testing.T) {
 
 // The log reaches the old leader late, as it does over connections that start slowly.
 func TestAWokenLeaderIsNotOwedUntilItHasCaughtUp(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBusyTrial(w)
 		old := c.leader
@@ -238,6 +243,7 @@ func TestAWokenLeaderIsNotOwedUntilItHasCaughtUp(t *testing.T) {
 
 // A new ballot starts the measure of lag afresh, and so would hide one that is older.
 func TestATakeoverReadmitsNoHolderThatIsFarBehind(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBusyTrial(w)
 		behind := c.backup(3)
@@ -354,6 +360,7 @@ func TestAStreamOfLargeValuesKeepsNoSickLeader(t *testing.T) {
 }
 
 func TestAStreamOfLargeValuesUnseatsNoLeader(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newColdTrial(w)
 		c.keepSending(c.leader, 100<<10, 50*ms)
@@ -366,6 +373,7 @@ func TestAStreamOfLargeValuesUnseatsNoLeader(t *testing.T) {
 
 // Each voter has its turn, over connections that start slowly.
 func TestMovingTheLeaderUnderLoadFailsNoWrite(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBusyTrial(w)
 		for _, n := range c.Others(c.leader) {
@@ -414,6 +422,7 @@ func TestBackupPausesJustAfterTheLeader(t *testing.T) {
 
 // This is a trial of TestDelaysTriple that once failed. The next test is its scenario.
 func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 100, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Geography: "far", Trace: trace}, func(w *World) { newTrial(w, int(seed)).tripleDelays() })
@@ -422,6 +431,7 @@ func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
 
 // For 350 ms no message arrives anywhere. No other leader would be heard either.
 func TestAStepInAllDelaysCostsNoTakeover(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
 		c.Links().Slow(350 * ms)
 		if c.Until(3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots }) {
@@ -446,6 +456,7 @@ func TestASickNeighbourDoesNotDelayADetour(t *testing.T) {
 
 // Each leader that stops takes its own lease with it, so the second is counted anew.
 func TestWritesResumeWithinASecondOfTheBackupPausing(t *testing.T) {
+	takesLong(t)
 	for _, later := range []time.Duration{200 * ms, 300 * ms, 400 * ms, 500 * ms} {
 		t.Run(later.String(), func(t *testing.T) {
 			scenario(t, Options{Geography: "wide"}, func(w *World) {
@@ -505,6 +516,7 @@ func TestAWokenVoterSuspectsAStoppedLeaderPromptly(t *testing.T) {
 
 // A leader that hears nothing does not learn that it has been replaced, and its readers still hear it.
 func TestReadersLeaveADeafLeader(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel", Readers: 10}, func(c *trial) Figures {
 		deaf := c.leader
 		deaf.Inbound().Cut(Drop)
@@ -690,6 +702,7 @@ func TestNoDetourLeadsThroughANodeWhoseDiskIsFull(t *testing.T) {
 
 // A reader never says that it suspects the leader, so only its word about its disk keeps the detour away from it.
 func TestNoDetourLeadsThroughAReaderWhoseDiskIsFull(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel", Readers: 1}, func(c *trial) Figures {
 		voter, nearest := c.Node("euw-1"), c.Node("use-2")
 		nearest.DiskHangs = true
@@ -740,6 +753,7 @@ func TestALeaderTakesNoDetourThroughAVoterThatItMisses(t *testing.T) {
 
 // The first backup hears the writes of only one other voter. Two that it does not hear are too few to replace it.
 func TestANewLeaderThatServesNoMajorityGoesSoon(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
 		c.lighten(100 * ms)
 		backup := c.backup(0)

@@ -591,6 +591,7 @@ func outlastTheLineage(w *World, voters []*Node) {
 }
 
 func TestR14VoterStandsInAfterManyLeaders(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	t.Run("ahead", func(t *testing.T) {
 		playSeeds(t, 1, even(5, 0, lenient), func(w *World) {

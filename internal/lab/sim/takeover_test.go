@@ -51,6 +51,7 @@ func TestR11ReportsGoRoundADeadLink(t *testing.T) {
 }
 
 func TestR12ReadersOfAPausedLeaderFindAnotherFeed(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
 		c := newTrial(w, 0)
 		c.leader.Pause()
@@ -61,6 +62,7 @@ func TestR12ReadersOfAPausedLeaderFindAnotherFeed(t *testing.T) {
 
 // A promise carries 16 MiB, so this tail takes two.
 func TestTailLongerThanOnePromise(t *testing.T) {
+	takesLong(t)
 	scenario(t, even(5, 2, lenient), func(w *World) {
 		leader, others := w.cast()
 		leader.Pin("", leader.String()).Must()
@@ -127,6 +129,7 @@ func newBusyTrial(w *World) *trial {
 }
 
 func TestQuietWaysAreReadyForAFailure(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, victim := range map[string]func(*trial) *Node{
 		"leader": (*trial).theLeader,
@@ -147,6 +150,7 @@ func TestQuietWaysAreReadyForAFailure(t *testing.T) {
 }
 
 func TestASlowStartDoesNotUnseatALeader(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		w.Links().Set("shrunk", func(l *Link) { l.Shrunk = true })
 		c := newBusyTrial(w)

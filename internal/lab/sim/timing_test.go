@@ -52,6 +52,7 @@ func namesOf(nodes []*Node) (names []string) {
 }
 
 func TestResponderPauses(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	onEachGeography(t, "3s", func(c *trial) Figures {
 		paused := c.aResponder()
@@ -84,6 +85,7 @@ func TestResponderPauses(t *testing.T) {
 
 // A write waits for the responders of earlier writes, and for no other node.
 func TestANodePausesThatNoWriteNeeds(t *testing.T) {
+	takesLong(t)
 	onEachGeography(t, "3s", func(c *trial) Figures {
 		c.load.Stop()
 		paused := c.aResponder()
@@ -104,6 +106,7 @@ func TestANodePausesThatNoWriteNeeds(t *testing.T) {
 // Every write waits behind those to a range for which one sick node responds (R5). That must cost
 // the writes to other ranges no more than it would if that node responded for them too.
 func TestTheSickResponderOfOneRangeStallsOthersOnlyOnce(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	const (
 		oneLease = 750 * ms // with a write, as in judgeStop
@@ -145,6 +148,7 @@ func TestTheSickResponderOfOneRangeStallsOthersOnlyOnce(t *testing.T) {
 
 // The leader alone responds for one range, so after it stops, all writes wait for its lease.
 func TestALeaderStopsThatRespondsForOneRange(t *testing.T) {
+	takesLong(t)
 	onEachGeography(t, "paused", func(c *trial) Figures {
 		others := c.Others(c.leader)
 		c.leader.Pin("k:", namesOf(others)...).Must()
@@ -160,6 +164,7 @@ func TestALeaderStopsThatRespondsForOneRange(t *testing.T) {
 }
 
 func TestSlowNode(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, illness := range []struct {
 		name  string
@@ -210,6 +215,7 @@ func TestOneLinkCut(t *testing.T) {
 }
 
 func TestDistantLeaderIsReplaced(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 		c.leader.Links().Slow(100 * ms) // each way
 		c.Await("another node leads", 3*time.Second, func() bool { return c.Leader() != nil && c.Leader() != c.leader })
@@ -244,11 +250,15 @@ func (c *trial) keepsGoing() Figures {
 }
 
 func TestTinyPatience(t *testing.T) {
+	takesLong(t)
 	const tenth = 15 * ms // of the longest round trip from the best leader
 	runTrials(t, Options{Geography: "kestrel", Tuning: replica.Tuning{Patience: tenth}}, (*trial).keepsGoing)
 }
 
-func TestDelaysTriple(t *testing.T) { onEachGeography(t, "all", (*trial).tripleDelays) }
+func TestDelaysTriple(t *testing.T) {
+	takesLong(t)
+	onEachGeography(t, "all", (*trial).tripleDelays)
+}
 
 func (c *trial) tripleDelays() Figures {
 	c.Links().Set("delays triple", func(l *Link) {
@@ -260,6 +270,7 @@ func (c *trial) tripleDelays() Figures {
 }
 
 func TestRollingRestart(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) (worst Figures) {
 		const longestRoundTrip, inFlight = 260 * ms, 300 * ms
 		usual := c.Floor(c.Nodes()) + 10*ms // for jitter, batching and the disk
@@ -330,6 +341,7 @@ func (c *trial) spike() {
 
 // A node that has been ill must not go on blaming the leader and its peers for it.
 func TestIllnessesInTurnLeaveNoGrudge(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) (worst Figures) {
 		for _, ill := range shuffled(c.World, c.Others(c.leader)) {
 			start := c.Now()

@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +18,7 @@ import (
 // This file has the words in which tests of timing are written, as script_test.go has
 // those of scenarios.
 
-var trialsFlag = flag.Int("trials", 0, "trials of each timing test (default 4; 20 if CI is set; 2 with -short)")
+var trialsFlag = flag.Int("trials", 0, "trials of each timing test (default 4; up to 20 if CI is set; 20 with -all; 1 with -short)")
 
 // -stamped shows whether the limits on stalls hold under stop times, as all did. It is off because seven cases
 // then missed a limit of the floor plus 15 or 20 ms for ordinary writes, by the cost of the stop time
@@ -45,7 +47,7 @@ type trial struct {
 func runTrials(t *testing.T, options Options, script func(*trial) Figures) {
 	t.Helper()
 	t.Parallel()
-	count := cmp.Or(*trialsFlag, effort(2, 4, 20)) // Four trials go once round the responders.
+	count := cmp.Or(*trialsFlag, effort(2, 4, orAll(trialsInCI(t, options), allTrials)))
 	var mu sync.Mutex
 	var worst Figures
 	playAll(t, 1, count, func(seed uint64, trace io.Writer) Result {
@@ -62,6 +64,24 @@ func runTrials(t *testing.T, options Options, script func(*trial) Figures) {
 		t.Logf("worst of the trials that passed: %v", worst)
 	}
 }
+
+const allTrials = 20
+
+// trialsInCI spends fewer trials on larger clusters, where each costs five times as much.
+// Four trials go once round the other voters.
+func trialsInCI(t *testing.T, options Options) int {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	switch {
+	case slices.Contains(needAllTrials, test):
+		return allTrials
+	case options.Readers > 0:
+		return 4
+	}
+	return 10
+}
+
+// needAllTrials has the test of promise 5, and those in which a trial's number picks one of over ten cases.
+var needAllTrials = []string{"TestLeaderStops", "TestOneLinkCut"}
 
 func newTrial(w *World, number int) *trial {
 	w.Voters()[0].Pin("", wire.Everyone).Must()
@@ -154,10 +174,13 @@ func (c *trial) judgeStop(stopped ...*Node) Figures {
 }
 
 func onEachGeography(t *testing.T, name string, script func(*trial) Figures) {
-	for _, geography := range []string{"kestrel", "wide", "far"} {
+	for _, geography := range geographies() {
 		t.Run(name+"/"+geography, func(t *testing.T) { runTrials(t, Options{Geography: geography}, script) })
 	}
 }
+
+// geographies returns those on which the promises about time are tested.
+func geographies() []string { return []string{"kestrel", "wide", "far"}[:effort(3, 3, 3)] }
 
 // anotherVoter and aReader go round such nodes, from trial to trial.
 func (c *trial) anotherVoter() *Node {

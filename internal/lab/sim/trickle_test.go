@@ -67,7 +67,7 @@ func lightTrial(t *testing.T, options Options, script func(*trial)) {
 	t.Helper()
 	options.RoundTrip = 100 * ms
 	t.Parallel()
-	playAll(t, 1, cmp.Or(*trialsFlag, effort(1, 1, 4)), func(seed uint64, trace io.Writer) Result {
+	playAll(t, 1, cmp.Or(*trialsFlag, effort(1, 1, orAll(2, 4))), func(seed uint64, trace io.Writer) Result {
 		options := options
 		options.Seed, options.Trace, options.Messages = seed, trace, *messagesFlag
 		return Play(options, func(w *World) {
@@ -103,6 +103,7 @@ func TestVoterGoesRoundALinkThatTrickles(t *testing.T) {
 
 // With three voters, the detour round the second link needs the first.
 func TestOneLinkTricklesAfterAnother(t *testing.T) {
+	takesLong(t)
 	lightTrial(t, Options{Voters: 3}, func(c *trial) {
 		voter := c.anotherVoter()
 		third := c.Others(voter, c.leader)[0]
@@ -116,6 +117,7 @@ func TestOneLinkTricklesAfterAnother(t *testing.T) {
 
 // Neighbours often share a cable to the leader, and each is the other's shortest detour.
 func TestTwoVotersGoRoundWithoutEachOther(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 		c.Run(10 * time.Second)
 		c.mark()
@@ -202,6 +204,7 @@ func TestReaderGoesRoundALinkThatTrickles(t *testing.T) {
 
 // A detour sends again all that is in flight, and puts the log on another link twice.
 func TestNoDetourWhereItWouldNotHelp(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	burst := func(bytes, size int, nodes ...*Node) {
 		for _, n := range nodes {

@@ -207,6 +207,7 @@ func TestR4RemovedVoterThatStillRunsServesNothingStale(t *testing.T) {
 
 // TestTwinSeeds replaces a minority of running voters under their names, among faults of the network.
 func TestTwinSeeds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	names := []string{"pause", "stall", "cut", "partition", "delay", "late lane", "bad link", "leader move", "roster"}
 	play := func(seed uint64, trace io.Writer) Result {

@@ -62,6 +62,7 @@ func (c *trial) judgeStopTimes(f Figures) Figures {
 const jitterCost = 25 * ms
 
 func TestReadsDoNotWaitOnUnevenGeographies(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	bounds := map[string]time.Duration{"rough": ms, "wide": ms}
 	for number := range uint64(effort(1, 10, 10)) {
@@ -82,6 +83,7 @@ func TestReadsDoNotWaitOnUnevenGeographies(t *testing.T) {
 }
 
 func TestGoodClocksAreTrustedOnVeryLopsidedLinks(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "random-3", MaxClockOffset: ms}, 1, func(c *trial) Figures {
 		return c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
@@ -90,6 +92,7 @@ func TestGoodClocksAreTrustedOnVeryLopsidedLinks(t *testing.T) {
 
 // The way by the leader is so long a detour on the first few that only notices (R30) can keep both limits.
 func TestATightBoundServesRandomGeographies(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	numbers := []uint64{4, 77, 52, 34, 2, 6, 8, 10}
 	for _, number := range numbers[:effort(1, 4, len(numbers))] {
@@ -104,6 +107,7 @@ func TestATightBoundServesRandomGeographies(t *testing.T) {
 // Its lopsided links make one right clock seem 4 ms slow. Nobody can tell that from a clock that is, so replies
 // wait for it, and so do the reads of that one node.
 func TestATightBoundServesAVeryLopsidedGeography(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playTightBound(t, "random-9", "d-1")
 }
@@ -126,6 +130,7 @@ func playTightBound(t *testing.T, geography, seemsSlow string) {
 }
 
 func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, change := range map[string]func(*trial){
 		"a longer way there": func(c *trial) { Links{c.Node("apn-1").Link(c.Node("sae-1"))}.Slow(20 * ms) },
@@ -149,6 +154,7 @@ func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
 
 // Measurements alone would show the detour only after 1.4 s.
 func TestStopTimesAllowForADetourAtOnce(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 8, func(c *trial) Figures {
 		load := c.startBusyKey()
@@ -162,6 +168,7 @@ func TestStopTimesAllowForADetourAtOnce(t *testing.T) {
 
 // A voter that has not renewed a holder for a moment gives its next grant a new floor (R2).
 func TestAGrantThatNoLeaseNeedsHoldsNoRead(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
 		load := c.startBusyKey()
@@ -182,6 +189,7 @@ func TestAGrantThatNoLeaseNeedsHoldsNoRead(t *testing.T) {
 }
 
 func TestAHandoverToABetterLeaderHoldsNoRead(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
 		load := c.startBusyKey()
@@ -196,6 +204,7 @@ func TestAHandoverToABetterLeaderHoldsNoRead(t *testing.T) {
 }
 
 func TestAPauseDoesNotSlowTheWritesAfterIt(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 4, func(c *trial) Figures {
 		load := c.startBusyKey()

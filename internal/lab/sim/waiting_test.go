@@ -15,6 +15,7 @@ import (
 var narrowFlight = replica.Tuning{FlightBytes: 16 << 10}
 
 func TestABriefPauseAnywhereRefusesNoWrite(t *testing.T) {
+	takesLong(t)
 	scenario(t, Options{Voters: 3, RoundTrip: 20 * ms, Tuning: narrowFlight}, func(w *World) {
 		load := w.StartLoad("k", ms/2, w.Nodes())
 		start := w.Now()
@@ -110,6 +111,7 @@ func TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk(t *testing.T) {
 
 // The load needs about twice the least window.
 func TestWritesThatAreSlowWithoutAQueueAreNotRefused(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		options         Options

@@ -301,6 +301,7 @@ func TestAWriteOfManyKeysDelaysNoTakeover(t *testing.T) {
 
 // On these processors one write of 10,000 keys takes about 90 ms.
 func TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	write := widestWrite()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
@@ -370,6 +371,7 @@ func TestAFullDiskRefusesOnlyTheUserWhoFillsIt(t *testing.T) {
 
 // A majority saves the log with ease, so nothing is overdue until the third disk is full.
 func TestAFloodDoesNotOutrunTheSlowestDisk(t *testing.T) {
+	takesLong(t)
 	oneSlowerDisk := func(a *attack) {
 		slowest := a.Others(a.AwaitLeader())[1]
 		slowest.DiskRate = 50 << 20
@@ -405,6 +407,7 @@ func TestASmallerFloodDoesNotOutrunAVerySlowDisk(t *testing.T) {
 }
 
 func TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk(t *testing.T) {
+	takesLong(t)
 	underAttack(t, withOneSlowDisk(8<<20), func(a *attack) {
 		value := strings.Repeat("v", 3500)
 		for range 400 {
@@ -426,6 +429,7 @@ func TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk(t *testing.T) {
 
 // Ticks go through the log all the while, and must not pass for another user.
 func TestAUserWhoIsAloneIsNotHeldBackForASlowDisk(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {
@@ -447,6 +451,7 @@ func TestAUserWhoIsAloneIsNotHeldBackForASlowDisk(t *testing.T) {
 
 // To hold back two users of the same load would spare neither, and one sick disk would fail writes at every node.
 func TestEqualUsersAreNotHeldBackForASickDisk(t *testing.T) {
+	takesLong(t)
 	for name, sicken := range map[string]func(*Node){
 		"hung": func(n *Node) { n.DiskHangs = true },
 		"slow": func(n *Node) { n.DiskRate = 1500_000 },
@@ -476,6 +481,7 @@ func TestEqualUsersAreNotHeldBackForASickDisk(t *testing.T) {
 
 // One voter's broken disk is no reason to go on refusing anybody.
 func TestAHungDiskHoldsBackAHeavyUserOnlyBriefly(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {

@@ -10,7 +10,8 @@
 //
 //	go test ./internal/lab/sim -run TestSeeds -seeds 10000 -first 1
 //
-// With CI set in the environment, the tests run several times the seeds and trials.
+// With CI set in the environment, the tests run several times the seeds and trials, and with
+// -all yet more trials. With -short they play one seed each, and leave out the costly ones.
 package sim
 
 import (
