@@ -19,6 +19,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -170,6 +171,7 @@ func (w reloadWatch) Write(line []byte) (int, error) {
 }
 
 func TestAnEdgeLeavesTheNodesOfADroppedAuthority(t *testing.T) {
+	tool.SkipIfShort(t)
 	old, nodePort := clusterOfOneSurvivor(t)
 	node := fakeserver.Start(t, "c").Nodes[0]
 	go serveEach(nodePort, func(caller net.Conn) {

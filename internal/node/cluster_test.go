@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 func (c *cluster) get(name, path string) (code int, body string) {
@@ -30,6 +31,7 @@ func (c *cluster) contains(text, want string) {
 }
 
 func TestFormAndOperate(t *testing.T) {
+	tool.KeepInShort(t)
 	c := newCluster(t, "a", "b", "c")
 	c.refuses("no node", "status")
 	c.start("a", "b")

@@ -20,6 +20,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/chronytest"
 	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // victim is the node whose clock goes wrong. It has a chronyd to itself.
@@ -40,6 +41,7 @@ type timedCluster struct {
 }
 
 func startTimedCluster(t *testing.T) *timedCluster {
+	tool.SkipIfShort(t)
 	c := &timedCluster{T: t, server: chronytest.Start(t, chronytest.Serve...), waits: map[string][]time.Duration{}}
 	shared := chronytest.Start(t, chronytest.Follow(c.server.NTPPort)).Address
 	c.own = chronytest.Start(t, chronytest.Follow(c.server.NTPPort))

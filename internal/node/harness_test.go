@@ -19,6 +19,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/harness"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -52,6 +53,7 @@ func newCluster(t *testing.T, names ...string) *cluster {
 
 // emptyCluster is newCluster for a test that already has one.
 func emptyCluster(t *testing.T, names ...string) *cluster {
+	tool.SkipIfShort(t)
 	c := &cluster{T: t, dir: t.TempDir(), processes: map[string]*harness.Process{}, flags: map[string][]string{}}
 	c.file.Name = fmt.Sprint("test-", rand.Uint32())
 	for _, name := range names {

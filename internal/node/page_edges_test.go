@@ -12,10 +12,12 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 func TestStatusPageShowsEdgesAndTheirHits(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	b := openTab(t)
 	geography, err := geo.Load("kestrel")

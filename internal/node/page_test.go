@@ -95,6 +95,7 @@ func linger(d time.Duration) {
 }
 
 func TestStatusPageShowsATakeover(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	b := openTab(t)
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binary, Dir: t.TempDir(), MaxClockOffset: 50 * time.Millisecond, ServeArgs: []string{"--memory", "1GiB"}})

@@ -22,6 +22,7 @@ import (
 )
 
 func TestKillingAllUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
+	tool.KeepInShort(t)
 	c := formed(t, "a", "b", "c", "d", "e")
 	const writersPerNode = 4
 	key := func(writer int, n int64) string { return fmt.Sprint(writer, ":", n) }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAHungDiskHoldsNoLargeReadOfMemory(t *testing.T) {
+	t.Parallel()
 	n := startNode(t, Options{MaxBuilders: 1})
 	c, value := n.dial(), strings.Repeat("v", 2*ownRoom)
 	c.send("SET big "+value+"; GET big").expect("+OK", value)

@@ -24,6 +24,7 @@ func (n *node) awaitGoroutineIn(function string) {
 }
 
 func TestCommandsBehindABlockedOneEndWithTheirClient(t *testing.T) {
+	t.Parallel()
 	const read = "XREAD BLOCK 0 STREAMS perch:log $"
 	for _, first := range []string{"BLPOP jobs 0", "BLMOVE jobs taken LEFT LEFT 0", "BZPOPMIN none 0", "AWAITKEYS jobs 0", read} {
 		for _, how := range []string{"hangs up", "is killed"} {

@@ -146,6 +146,7 @@ func TestAHoldTreatsEachConnectionByItsName(t *testing.T) {
 }
 
 func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
+	t.Parallel()
 	n := startNode(t, Options{})
 	n.manual.Store(true)
 	plain := n.dial()

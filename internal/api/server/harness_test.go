@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"flag"
 	"io"
 	"math"
 	"net"
@@ -36,7 +37,10 @@ import (
 // patience only keeps a broken test from hanging.
 const patience = 30 * time.Second
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "8") // The parallel tests mostly sleep. The command line can still override it.
+	goleak.VerifyTestMain(m)
+}
 
 // A node is a server with a real gate and machine, and a test in place of the
 // protocol. It carries commands out at once, unless it is manual.

@@ -43,6 +43,7 @@ func TestScoutsBringInTheKeysOfALongInput(t *testing.T) {
 }
 
 func TestReadsAtAHungDiskAreGivenUp(t *testing.T) {
+	t.Parallel()
 	n := startNode(t, Options{})
 	ctx, stop := context.WithCancel(t.Context())
 	var watching sync.WaitGroup

@@ -252,6 +252,7 @@ func TestHalfClosedClientGetsItsReplies(t *testing.T) {
 }
 
 func TestShutdownSendsRepliesInFlight(t *testing.T) {
+	t.Parallel()
 	n := startNode(t, Options{})
 	n.manual.Store(true)
 	idle, busy := n.dial(), n.dial().send("SET a 1; GET a")
@@ -438,6 +439,7 @@ func TestAWriteHasNoTimeWhileThatIsInDoubt(t *testing.T) {
 }
 
 func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
+	t.Parallel()
 	n := startNode(t, Options{})
 	n.inDoubt.Store(true)
 	c := n.dial()

@@ -79,6 +79,7 @@ func threeUsersAnd(t *testing.T, idle int) *access.Users {
 }
 
 func TestTwoUsersCannotTakeAllMemory(t *testing.T) {
+	t.Parallel()
 	const limit = 4 << 20
 	n := startNode(t, Options{MaxBuffered: limit, Users: threeUsers(t)})
 	step := "SET k " + strings.Repeat("v", 15<<10)
@@ -134,6 +135,7 @@ func TestIdleUsersDoNotShrinkWhatOneUserLeavesAnother(t *testing.T) {
 }
 
 func TestIdleUsersDoNotShrinkTheMemoryThatOneUserLeavesAnother(t *testing.T) {
+	t.Parallel()
 	const limit = 4 << 20
 	n := startNode(t, Options{MaxBuffered: limit, Users: threeUsersAnd(t, 30)})
 	step := "SET k " + strings.Repeat("v", 15<<10)

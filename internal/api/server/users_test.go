@@ -39,6 +39,7 @@ func startReloadable(t *testing.T, o Options) *reloadable {
 func (n *reloadable) reload(users ...access.User) { n.UsersChanged(n.options.Users.Replace(users)) }
 
 func TestOpenConnectionsFollowTheirUsersRights(t *testing.T) {
+	t.Parallel()
 	n := startReloadable(t, Options{})
 	plain, transaction := n.as("game"), n.as("game")
 	transaction.send("MULTI; SET b 1").expect("+OK", "+QUEUED")
@@ -54,6 +55,7 @@ func TestOpenConnectionsFollowTheirUsersRights(t *testing.T) {
 }
 
 func TestAPasswordIsReplacedByWayOfASecond(t *testing.T) {
+	t.Parallel()
 	const next = "the-one-that-follows"
 	n := startReloadable(t, Options{})
 	old, missed := n.as("game"), n.as("game")

@@ -89,6 +89,7 @@ func TestAWatchedExecThatIsSentAgainNeverRunsUnwatched(t *testing.T) {
 
 // Each round takes a quarter of the account, so the test passes only if each is given back.
 func TestWatchesAreReleased(t *testing.T) {
+	t.Parallel()
 	watch := "WATCH"
 	for i := range 512 {
 		watch += fmt.Sprintf(" %04000d", i)

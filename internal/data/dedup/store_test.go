@@ -9,6 +9,7 @@ import (
 	"sort"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -123,6 +124,7 @@ func randomWrite(random *rand.Rand, step int) (w Write, name string) {
 
 // One store never restarts. The other often does, and has room for few tokens.
 func TestNoWriteRunsTwiceAndARestartChangesNothing(t *testing.T) {
+	tool.SkipIfShort(t)
 	type use struct {
 		tick  once.Tick
 		reply []byte
@@ -194,6 +196,7 @@ func liveHeap() int64 {
 
 // The quota bounds a node's memory only if no way of writing takes much more than it is charged.
 func TestMemoryStaysNearWhatIsCharged(t *testing.T) {
+	tool.SkipIfShort(t)
 	numbered := func(session, number, floor int) Write {
 		return Write{Owner: 1, Session: fmt.Appendf(nil, "%18d", session), Number: uint64(number), Floor: uint64(floor), ShortReply: shortReply}
 	}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -239,6 +241,7 @@ func repeated(args [][]byte, times int) [][]byte {
 
 // Every row of the table is tried, so a new command is too. With -v it shows the slowest.
 func TestNoCommandEscapesTheAccount(t *testing.T) {
+	tool.SkipIfShort(t)
 	state := &tally{records: hostileRecords(), filter: new(keyFilter)}
 	state.filter.add(gate.Hash([]byte("text")))
 	keys := append(slices.Sorted(maps.Keys(state.records)), "absent")
@@ -258,10 +261,7 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 			continue // it is served away from the loop
 		}
 		var costliest bill // of the short ones
-		for j, args := range hostileCommands(command, keysFor(command, keys)) {
-			if testing.Short() && j%7 != 0 {
-				continue
-			}
+		for _, args := range hostileCommands(command, keysFor(command, keys)) {
 			if b := try(args); len(args) < 100 && b.charged-b.size*workPerStringByte > costliest.charged-costliest.size*workPerStringByte {
 				costliest = b
 			}
@@ -276,7 +276,7 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 	}
 	slices.SortFunc(bills, func(a, b bill) int { return int(b.took - a.took) })
 	t.Logf("%d commands", len(bills))
-	if !testing.Verbose() || testing.Short() {
+	if !testing.Verbose() || os.Getenv("CI") != "" { // The rest only logs.
 		return
 	}
 	bills = bills[:60]

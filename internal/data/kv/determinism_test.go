@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -27,6 +28,7 @@ import (
 //
 // Comparing the work finds a charge that differs even where no command is near its limit.
 func TestOneLogHasOneResult(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(140) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -71,6 +72,7 @@ func TestSplittingBesideAHugeMemberTakesLittleMemoryAtAnyLevel(t *testing.T) {
 
 // Every row of the table is given huge and short members mixed, on collections that have such members too.
 func TestEveryCommandPaysForWhatItAllocatesAndKeeps(t *testing.T) {
+	tool.SkipIfShort(t)
 	const perWork, blocks = 3, 256 << 10
 	for _, members := range [][]string{staircase(), twins()} {
 		n := newMendedNode(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -47,6 +48,7 @@ func execOf(steps ...string) string {
 }
 
 func TestALimitUndoesTheTransactionOrScriptAroundIt(t *testing.T) {
+	tool.SkipIfShort(t)
 	n := newMendedNode(t)
 	n.send("SET full " + strings.Repeat("v", MaxValueSize))
 	for range 11 {

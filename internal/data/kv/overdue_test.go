@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -205,6 +206,7 @@ func TestARestoreKeepsNoTokenOfAScriptThatItLeavesOut(t *testing.T) {
 
 // This is TestOneLogHasOneResult for logs whose level is raised on the way, and whose reads then end keys.
 func TestOneLogHasOneResultAcrossARaise(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 2))

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -35,6 +36,7 @@ func (s *scratchFiles) open() (count int) {
 }
 
 func TestARestartWithLessMemoryKnowsEveryToken(t *testing.T) {
+	tool.SkipIfShort(t)
 	const tokens, memory = 20_000, 64 << 10
 	n := newNode(t)
 	n.tick(1)
@@ -65,6 +67,7 @@ func TestARestartWithLessMemoryKnowsEveryToken(t *testing.T) {
 
 // The small node saves late, restarts, and now and then cannot make a scratch file.
 func TestNoReplyDependsOnANodesMemory(t *testing.T) {
+	tool.SkipIfShort(t)
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		large, small := newNode(t), newNode(t)

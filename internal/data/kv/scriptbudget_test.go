@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func TestAUsersScriptsStopOnceTheyHaveHeldUpTheLog(t *testing.T) {
+	tool.SkipIfShort(t)
 	const start = 1000 * time.Hour
 	n := newNode(t)
 	isStopped := func(user Owner, date time.Duration, size string) bool {

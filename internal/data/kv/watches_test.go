@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -161,6 +162,7 @@ func TestEachUserHasAnAccountForWatches(t *testing.T) {
 
 // Keys are large here, so that the accounts fill up.
 func TestWatchesGiveOneResultAcrossRestarts(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(10) {

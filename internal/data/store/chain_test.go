@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -52,6 +53,7 @@ func (p past) check(t *testing.T, disk vfs.FS) (damaged bool) {
 }
 
 func TestAFileThatLostItsSyncedEndGivesNoWrongAnswer(t *testing.T) {
+	tool.SkipIfShort(t)
 	flush := func(d *driver) { must(t, errors.Join(d.log.db.Flush(), d.view.Load().state.db.Flush())) }
 	for name, live := range map[string]func(past, *driver){
 		"flushed once": func(p past, d *driver) {

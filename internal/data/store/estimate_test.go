@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -98,6 +99,7 @@ func TestKeysInMemoryAreCountedExactlyOrNotAtAll(t *testing.T) {
 
 // Each flush holds keys from all over the range, and compactions wait for more layers than these.
 func TestKeysInOverlappingFilesAreEstimated(t *testing.T) {
+	tool.SkipIfShort(t)
 	const layers, perLayer = 6, 800
 	for name, keys := range map[string]int{"new_keys": layers * perLayer, "each_twice": layers * perLayer / 2, "the_same_keys": perLayer} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -300,6 +301,7 @@ func TestAFailedSyncIsFatalButNotDamage(t *testing.T) {
 // The log is synced before the first checkpoint, so a crash can come between the two any
 // number of times. The node is then still empty, and may next found another cluster.
 func TestCrashesWhileFoundingLeaveANodeThatStarts(t *testing.T) {
+	tool.SkipIfShort(t)
 	found := func(disk *vfs.MemFS, seed uint64) []crash {
 		c := &crasher{MemFS: disk, random: rand.New(rand.NewPCG(seed, 2))}
 		d := start(t, testOptions(errorfs.Wrap(c, errorfs.InjectorFunc(c.record))))

@@ -24,6 +24,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -169,6 +170,7 @@ func TestGatheredSavesReadLikeAnyOthers(t *testing.T) {
 }
 
 func TestACrashAtAnyPointOfGatheringLosesNothing(t *testing.T) {
+	tool.SkipIfShort(t)
 	s := randomStory(1, 60, 2000)
 	run := func(disk *vfs.MemFS, work func(*driver, *crasher)) []crash {
 		c := &crasher{MemFS: disk, random: rand.New(rand.NewPCG(1, 2))}
@@ -223,6 +225,7 @@ func TestACrashAtAnyPointOfGatheringLosesNothing(t *testing.T) {
 }
 
 func TestAGatheredSetThatIsLostFromTheMiddleIsDamage(t *testing.T) {
+	tool.SkipIfShort(t)
 	p := past{map[wire.Slot]map[string]string{}, map[wire.Slot]string{}}
 	d := start(t, gatherOptions(vfs.NewMem()))
 	for range 3 {

@@ -6,9 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 func TestASetIsSealedBeforeItsRedoWouldReadTooMuch(t *testing.T) {
+	tool.SkipIfShort(t)
 	options := gatherOptions(vfs.NewMem())
 	options.isCopy = true // so that no cataloguer changes the table's limit
 	d := start(t, options).found()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // A disk is a Source, with the head of the forest whose pages it has.
@@ -173,6 +175,7 @@ func (r *trial) compare(t *testing.T) {
 }
 
 func TestTreesDoWhatSlicesDo(t *testing.T) {
+	tool.SkipIfShort(t)
 	for seed := range uint64(16) {
 		r := newTrial(seed)
 		for i := range 8000 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // forStockKinds runs a test for each stock kind, on a loaded cluster of its own.
@@ -62,6 +63,7 @@ func TestStockKindsPassOnAnHonestCluster(t *testing.T) {
 }
 
 func TestStockKindsCatchADishonestNode(t *testing.T) {
+	tool.SkipIfShort(t)
 	type lie = func(cache *sync.Map, args []string, run func() string) string
 	for name, tc := range map[string]struct {
 		command string

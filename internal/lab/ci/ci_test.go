@@ -2,10 +2,12 @@ package main
 
 import (
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/perchdb/perch/internal/lab/tool"
 )
@@ -36,7 +38,7 @@ func TestTheReportShowsOnlyWhatFailed(t *testing.T) {
 		END`),
 		script("tests", "good", "echo chatter"),
 	}
-	runAll(nil, nil, jobs)
+	runAll(1, nil, jobs)
 	var text strings.Builder
 	if report(&text, jobs, 0) {
 		t.Error("it passed")
@@ -54,15 +56,15 @@ func TestTheReportShowsOnlyWhatFailed(t *testing.T) {
 func TestAJobThatCannotStartFails(t *testing.T) {
 	inScratch(t)
 	jobs := []*job{{lane: "lint", name: "absent", command: []string{"./absent"}}}
-	runAll(nil, nil, jobs)
+	runAll(1, nil, jobs)
 	if report(&strings.Builder{}, jobs, 0) {
 		t.Error("it passed")
 	}
 }
 
-func TestEveryPackageWithTestsIsInTwoLanes(t *testing.T) {
+func TestEveryPackageWithTestsIsInItsLanes(t *testing.T) {
 	t.Chdir("../../..")
-	jobs, err := plan([]string{".", "blackbox", toolsModule})
+	jobs, err := plan([]string{".", "blackbox", toolsModule}, 32, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,13 +73,15 @@ func TestEveryPackageWithTestsIsInTwoLanes(t *testing.T) {
 		lanes[j.name] = append(lanes[j.name], j.lane)
 	}
 	for name, want := range map[string][]string{
-		"internal/lab/ci": {"tests", "race"},
-		"internal/node":   {"tests", "race"},
-		simulatorPackage:  {"race", "simulator"},
-		mutantsPackage:    {"mutants", "race"},
-		"blackbox":        {"tests"},
-		"vet blackbox":    {"lint"},
-		"golangci-lint .": {"lint"},
+		"internal/lab/ci":                    {"tests", "race"},
+		"internal/node":                      {"tests", "race"},
+		simulatorPackage:                     {"race", "simulator"},
+		"internal/data/tree":                 {"tests"},
+		mutantsPackage + " of the simulator": {"mutants"},
+		mutantsPackage + " of the rest":      {"mutants"},
+		"blackbox":                           {"tests"},
+		"vet blackbox":                       {"lint"},
+		"golangci-lint .":                    {"lint"},
 	} {
 		if !slices.Equal(lanes[name], want) {
 			t.Errorf("%s is in %v, want %v", name, lanes[name], want)
@@ -85,24 +89,64 @@ func TestEveryPackageWithTestsIsInTwoLanes(t *testing.T) {
 	}
 }
 
-func TestMovingAJobMovesItsChildren(t *testing.T) {
-	cores := usableCores()
-	if len(cores) < 2 {
-		t.Skip("it needs Linux and two cores")
-	}
-	tool.Need(t, "taskset")
+func TestOnlySpareWorkRunsAtIdlePriority(t *testing.T) {
+	tool.Need(t, "chrt")
 	inScratch(t)
-	j := script("simulator", "parent", `sh -c 'touch started; until [ -e moved ]; do sleep 0.01; done; nproc'; true`)
-	wait := j.start(cores[:1], false)
-	for _, err := os.Stat("started"); err != nil; _, err = os.Stat("started") {
-		time.Sleep(10 * time.Millisecond)
-	}
-	j.moveTo(cores[:2])
-	if err := os.WriteFile("moved", nil, 0o600); err != nil {
+	usual, spare := script("tests", "usual", "chrt -p $$"), script("lint", "spare", "chrt -p $$")
+	spare.cores = spareCores
+	runAll(8, nil, []*job{usual, spare})
+	own, err := output("chrt", "-p", strconv.Itoa(os.Getpid()))
+	if err != nil {
 		t.Fatal(err)
 	}
-	wait()
-	if got := j.transcript.unexplained; !slices.Equal(got, []string{"2"}) {
-		t.Errorf("the child counted %q cores, want 2", got)
+	isIdle := func(lines ...string) bool { return strings.Contains(strings.Join(lines, ""), "SCHED_IDLE") }
+	if !isIdle(spare.transcript.unexplained...) || isIdle(usual.transcript.unexplained...) != isIdle(string(own)) {
+		t.Errorf("the usual job has %q, and the spare one %q", usual.transcript.unexplained, spare.transcript.unexplained)
+	}
+}
+
+func TestOnlyTestsThatShortCannotChangeAreLeftToTheReadme(t *testing.T) {
+	for text, want := range map[string][]string{
+		`func TestA() {}; func TestB() { testing.Short() }`:                                     {"TestA"},
+		`func TestA() { c.start() }; func (c) start() { f() }; func f() { tool.SkipIfShort() }`: nil,
+		`func TestA() { count() }; var count = func() { testing.Short() }`:                      nil,
+		`func TestA() {}; func TestMain() { testing.Short() }`:                                  nil,
+		`func TestA() { f() }; func f() { f() }; func TestMain() {}`:                            {"TestA"},
+	} {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "a_test.go"), []byte("package a;"+text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := readSource(dir); err != nil || !slices.Equal(got.sameIfShort, want) {
+			t.Errorf("%s: got %v, %v; want %v", text, got.sameIfShort, err, want)
+		}
+	}
+
+	readme, tests := script("readme", "all", ""), script("tests", "a", "")
+	tests.repeats = []string{"TestA"}
+	if avoidRepeats([]*job{tests}); len(tests.command) != len(readme.command) {
+		t.Errorf("without the readme lane: %q", tests.command)
+	}
+	if avoidRepeats([]*job{readme, tests}); !slices.Contains(tests.command, "-skip=^(TestA)$") {
+		t.Errorf("with the readme lane: %q", tests.command)
+	}
+}
+
+// If a helper in another package asked, asksIfShort would miss it, and no lane would run its callers in full.
+func TestOnlyTestsAskIfShort(t *testing.T) {
+	t.Chdir("../../..")
+	allowed := []string{"internal/lab/tool/short.go", "internal/lab/knownbug/knownbug.go"} // The second only passes it on.
+	files, err := output("go", "list", "-f", `{{range .GoFiles}}{{$.ImportPath}}/{{.}} {{end}}`, "./...")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for file := range strings.FieldsSeq(strings.ReplaceAll(string(files), module, "")) {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if regexp.MustCompile(`testing\.Short\(|\.SkipIfShort\(`).Match(text) && !slices.Contains(allowed, file) {
+			t.Errorf("%s asks whether the tests are short: leave that to the tests", file)
+		}
 	}
 }

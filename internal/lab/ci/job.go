@@ -7,18 +7,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"sync/atomic"
+	"slices"
 	"time"
 )
 
 // A job is one command, and what came of it.
 type job struct {
 	lane, name string
-	cores      int // that it should have to itself
+	cores      int // that it may keep busy, or spareCores
 	command    []string
 	env        []string
+	repeats    []string // the tests that the readme lane runs just as this job would
 
-	pid        atomic.Int64 // 0 unless it runs
 	began      time.Time
 	took, cpu  time.Duration
 	err        error
@@ -31,17 +31,9 @@ func (j *job) logPath() string {
 	return filepath.Join(outputDir, regexp.MustCompile(`\W+`).ReplaceAllString(j.String(), "-")+".log")
 }
 
-func (j *job) run(cores []int, isolate bool) { j.start(cores, isolate)() }
-
-// start starts the job on some cores, or on all if none is given. The function that it returns waits for the end.
-func (j *job) start(cores []int, isolate bool) (wait func()) {
-	command := j.command
-	if isolate {
-		command = inOwnNetwork(command)
-	}
-	if len(cores) > 0 {
-		command = onCores(cores, command)
-	}
+// start starts the job's command behind some words. The function that it returns waits for the end.
+func (j *job) start(wrapper []string) (wait func()) {
+	command := slices.Concat(wrapper, j.command)
 	// With a file, unlike a pipe, a process that a test leaves behind cannot hold up the job.
 	file, err := os.Create(j.logPath())
 	must(err)
@@ -53,10 +45,8 @@ func (j *job) start(cores []int, isolate bool) (wait func()) {
 	if j.err = cmd.Start(); j.err != nil {
 		return func() {}
 	}
-	j.pid.Store(int64(cmd.Process.Pid))
 	return func() {
 		ended := cmd.Wait()
-		j.pid.Store(0)
 		j.took = time.Since(j.began)
 		j.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 		text, unread := os.ReadFile(j.logPath())
@@ -64,15 +54,4 @@ func (j *job) start(cores []int, isolate bool) (wait func()) {
 		j.err = errors.Join(ended, unread)
 		log.Printf("%s %-4s %4.0f s, %5.0f s of CPU  %s", time.Now().Format(time.TimeOnly), verdict(j.err == nil), j.took.Seconds(), j.cpu.Seconds(), j)
 	}
-}
-
-// moveTo changes the cores of a job that may be running.
-func (j *job) moveTo(cores []int) {
-	if pid := j.pid.Load(); pid != 0 {
-		moveTree(int(pid), cores)
-	}
-}
-
-func inOwnNetwork(command []string) []string {
-	return append([]string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}, command...)
 }

@@ -2,20 +2,21 @@
 //
 // The work is a list of jobs, each one command, in these lanes:
 //
-//	readme     the README's test command, on four cores
-//	tests      each package's tests in full, and those of the other modules
-//	race       each package's short tests, under the race detector
+//	readme     the README's test command
+//	tests      each package's tests in full, but for those with goroutines that readme runs in full
+//	race       the short tests of each package with goroutines, under the race detector
 //	mutants    the test of the tests
-//	simulator  every seed
+//	simulator  its seeds and trials
 //	lint       go vet and the linter, on every module
 //
-// Many tests go by real time, and fail if they wait long for a core. So each job gets cores of its
-// own, and a network of its own. The simulator, which could use any number of cores, starts with
-// a quarter of them, and gets the others as the last jobs end. A machine with under eight cores
-// runs one job at a time. See journal/ci.md.
+// Many tests go by real time, and fail if they wait long for a core. So only as many jobs run at once
+// as the cores can serve, each in a network of its own. The simulator, its mutants and the linter
+// run beside them at idle priority, and use whatever time they leave. A machine with under
+// eight cores runs one job at a time. See journal/ci.md.
 package main
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"log"
@@ -23,9 +24,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/lab/harness"
 )
@@ -36,15 +40,18 @@ const outputDir = "bin/ci-output"
 func main() {
 	log.SetFlags(0)
 	only := flag.String("only", "", "run only the jobs whose names match this regular `expression`")
+	every := flag.Bool("all", false, "also play the trials that the simulator leaves out of the CI")
 	flag.Parse()
 	start := time.Now()
 
 	modules, err := listModules()
 	must(err)
-	all, err := plan(modules)
+	cores := runtime.GOMAXPROCS(0)
+	all, err := plan(modules, cores, *every)
 	must(err)
 	jobs, err := choose(all, flag.Args(), *only)
 	must(err)
+	avoidRepeats(jobs)
 
 	programs, err := filepath.Abs(filepath.Join(outputDir, "programs"))
 	must(err)
@@ -54,7 +61,7 @@ func main() {
 	must(os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -count=1")) // No result comes from Go's cache.
 
 	setup := preparations(modules, programs, jobs)
-	runAll(usableCores(), setup, jobs)
+	runAll(cores, setup, jobs)
 	if !report(os.Stdout, slices.Concat(setup, jobs), time.Since(start)) {
 		os.Exit(1)
 	}
@@ -86,76 +93,66 @@ func choose(all []*job, lanes []string, only string) ([]*job, error) {
 
 // runAll runs the setup's jobs together, and then the others in their order, as cores come free.
 // The simulator needs no setup, so it starts at once.
-func runAll(cores []int, setup, jobs []*job) {
+func runAll(cores int, setup, jobs []*job) {
 	const minCores = 8
-	if len(cores) < minCores {
-		together(nil, setup)
-		isolate := canIsolate()
+	if cores < minCores {
+		together(setup)
+		isolate := wrapper(inOwnNetwork)
 		for _, j := range jobs {
-			j.run(nil, isolate)
+			j.start(isolate)()
 		}
 		return
 	}
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	var simulator *job
-	var itsCores []int
-	if i := slices.IndexFunc(jobs, func(j *job) bool { return j.lane == "simulator" }); i >= 0 {
-		simulator = jobs[i]
-		share := len(cores) / 4
-		simulator.env = []string{fmt.Sprint("GOMAXPROCS=", len(cores))}
-		itsCores, cores = slices.Clone(cores[:share]), cores[share:]
-		running.Go(simulator.start(itsCores, false))
+	idle := wrapper(atIdlePriority)
+	startIdle := func(beforeSetup bool) {
+		for _, j := range jobs {
+			if j.cores == spareCores && (j.lane == "simulator") == beforeSetup {
+				running.Go(j.start(idle))
+			}
+		}
 	}
+	startIdle(true)
+	together(setup)
+	startIdle(false)
 
-	together(cores, setup)
-	isolate := canIsolate()
-	free := make(chan int, len(cores))
-	release := func(cores []int) {
-		for _, core := range cores {
-			free <- core
-		}
-	}
-	release(cores)
+	isolate := wrapper(inOwnNetwork)
+	free := semaphore.NewWeighted(int64(cores))
 	for _, j := range jobs {
-		if j == simulator {
-			continue
-		}
-		var taken []int
-		for range min(j.cores, len(cores)) {
-			taken = append(taken, <-free)
-		}
-		running.Go(func() {
-			j.run(taken, isolate)
-			release(taken)
-		})
-	}
-	if simulator != nil {
-		for range cores {
-			itsCores = append(itsCores, <-free)
-			simulator.moveTo(itsCores)
+		if taken := int64(min(j.cores, cores)); taken != spareCores {
+			must(free.Acquire(context.Background(), taken))
+			running.Go(func() {
+				defer free.Release(taken)
+				j.start(isolate)()
+			})
 		}
 	}
 }
 
-func together(cores []int, jobs []*job) {
+func together(jobs []*job) {
 	var running sync.WaitGroup
 	for _, j := range jobs {
-		running.Go(j.start(cores, false))
+		running.Go(j.start(nil))
 	}
 	running.Wait()
 }
 
-// canIsolate reports whether a job can have a network of its own. Without one, tests still
-// reserve their ports from each other.
-func canIsolate() bool {
-	command := inOwnNetwork([]string{"true"})
-	err := exec.Command(command[0], command[1:]...).Run()
-	if err != nil {
-		log.Printf("the jobs share one network, since they cannot have a namespace: %v", err)
+// These go before a command. Without the first, tests still reserve their ports from each other.
+// Without the second, the simulator still takes the lowest of the ordinary priorities.
+var (
+	inOwnNetwork   = []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
+	atIdlePriority = []string{"chrt", "--idle", "0"}
+)
+
+// wrapper returns those words, or none if they do not work here.
+func wrapper(words []string) []string {
+	if err := exec.Command(words[0], slices.Concat(words[1:], []string{"true"})...).Run(); err != nil {
+		log.Printf("the jobs run without %s: %v", words[0], err)
+		return nil
 	}
-	return err == nil
+	return words
 }
 
 func must(err error) {

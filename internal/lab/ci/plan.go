@@ -10,9 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/perchdb/perch/internal/lab/harness"
@@ -27,16 +25,19 @@ const (
 	// toolsModule has the linter, so that its dependencies are not ours.
 	toolsModule = "tools"
 
-	usualCores = 4
+	// spareCores marks a job that nothing can starve. It runs at idle priority, on every core.
+	spareCores = 0
 
-	// clusterCores is for a package whose tests start clusters of real processes. Each such test
-	// keeps most of a core busy, and much more while its nodes start. So fewer run at once than there are cores.
-	clusterCores   = 6
-	clustersAtOnce = 4
+	// A package's tests run on usualThreads. Most of them sleep, or end in seconds, so they count for fewer cores.
+	usualThreads = 4
+	usualCores   = 3
+
+	// clusterThreads is for the nodes that tests start. Such a test keeps about 0.6 cores busy, and counts for one.
+	clusterThreads = 6
 )
 
-// plan returns all jobs. Those that take longest come first, so that none of them is left for the end.
-func plan(modules []string) ([]*job, error) {
+// plan returns all jobs for a machine. Those that take longest come first, so that none of them is left for the end.
+func plan(modules []string, cores int, allTrials bool) ([]*job, error) {
 	readme, err := readmeCommand()
 	if err != nil {
 		return nil, err
@@ -45,22 +46,42 @@ func plan(modules []string) ([]*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs := []*job{{
-		lane: "readme", name: readme, command: []string{"sh", "-c", readme},
-		// It runs several packages' clusters at once, so it leaves half of its cores to them.
-		cores: clusterCores, env: []string{"GOMAXPROCS=" + strconv.Itoa(usualCores)},
-	}}
+	threads := func(n int) []string { return []string{fmt.Sprint("GOMAXPROCS=", min(n, cores))} }
+	parallel := func(n int) string { return fmt.Sprint("-parallel=", n) }
+	few, many := min(usualThreads, cores), max(min(usualThreads, cores), cores/4)
+
+	jobs := []*job{{lane: "readme", name: readme, cores: few, env: threads(usualThreads), command: []string{"sh", "-c", readme}}}
 	for _, p := range packages {
+		add := func(lane string, cores int, env []string, flags ...string) *job {
+			command := goTest(".", append([]string{p.ImportPath}, flags...)...)
+			jobs = append(jobs, &job{lane: lane, name: p.path(), cores: cores, env: env, command: command})
+			return jobs[len(jobs)-1]
+		}
 		switch p.path() {
 		case simulatorPackage:
 			// A simulated run has one goroutine, so the race detector can only find what runs share.
 			// A few seeds show that.
-			jobs = append(jobs, p.test("race", "-race", "-short", "-run=TestSeeds|TestR9"))
-			jobs = append(jobs, p.test("simulator", "-timeout=5h"))
+			add("race", usualCores, threads(usualThreads), "-race", "-short", "-run=TestSeeds|TestR9")
+			// It limits its runs by itself, and orders them best if all its tests have begun.
+			add("simulator", spareCores, nil, "-timeout=5h", parallel(1<<16), fmt.Sprint("-all=", allTrials))
 		case mutantsPackage:
-			jobs = append(jobs, p.test("mutants"), p.test("race", "-race", "-short"))
+			// The other lanes run each mutant's test with its guard.
+			add("mutants", spareCores, nil, `-tests=^sim\.`, parallel(max(few, cores/2))).name += " of the simulator"
+			add("mutants", many, threads(many), `-except=^sim\.`, "-unbroken=false", parallel(many)).name += " of the rest"
 		default:
-			jobs = append(jobs, p.test("tests"), p.test("race", "-race", "-short"))
+			var tests *job
+			switch {
+			case !p.startsClusters():
+				tests = add("tests", usualCores, threads(usualThreads))
+			case p.testFiles() < 20:
+				tests = add("tests", few, threads(clusterThreads), parallel(few))
+			default:
+				tests = add("tests", many, threads(clusterThreads), parallel(many))
+			}
+			if p.hasGoroutines {
+				tests.repeats = p.sameIfShort
+				add("race", usualCores, threads(usualThreads), "-race", "-short")
+			}
 		}
 	}
 	for _, dir := range modules {
@@ -68,32 +89,43 @@ func plan(modules []string) ([]*job, error) {
 			continue
 		}
 		if dir != "." {
-			jobs = append(jobs, &job{lane: "tests", name: dir, cores: clusterCores, command: goTest(dir, "./...")})
+			jobs = append(jobs, &job{lane: "tests", name: dir, cores: few, env: threads(clusterThreads), command: goTest(dir, "./...")})
 		}
 		lint := `linter=$(go tool -n -modfile=tools/go.mod golangci-lint) && cd "$0" && "$linter" run`
 		jobs = append(jobs,
-			&job{lane: "lint", name: "golangci-lint " + dir, cores: usualCores, command: []string{"sh", "-c", lint, dir}},
-			&job{lane: "lint", name: "vet " + dir, cores: usualCores, command: []string{"go", "-C", dir, "vet", "./..."}},
+			&job{lane: "lint", name: "golangci-lint " + dir, cores: spareCores, env: threads(many), command: []string{"sh", "-c", lint, dir}},
+			&job{lane: "lint", name: "vet " + dir, cores: spareCores, env: threads(many), command: []string{"go", "-C", dir, "vet", "./..."}},
 		)
 	}
 	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(rank(a), rank(b)) })
 	return jobs, nil
 }
 
-// slowJobs take three minutes or more. The list affects only the order.
-var slowJobs = []string{"race: internal/data/kv", "race: internal/lab/sim", "race: internal/peer/datagram"}
+// slowJobs take two minutes or more, and start no clusters. The list affects only the order.
+var slowJobs = []string{"race: internal/data/store", "race: internal/api/server", "tests: internal/data/kv", "tests: internal/peer/datagram"}
 
+// rank puts the jobs with the most cores first: a larger one would hold up those behind it while it waited.
 func rank(j *job) int {
-	switch {
-	case j.lane == "readme" || slices.Contains(slowJobs, j.String()):
-		return 0
-	case j.cores == clusterCores:
-		return 1
+	if slices.Contains(slowJobs, j.String()) {
+		return -usualThreads
 	}
-	return 2
+	return -j.cores
 }
 
-// preparations fetch and compile what the jobs need. The jobs themselves have no network, and few cores.
+// avoidRepeats has the jobs skip what the readme lane runs, if that is among them.
+// Each run of a test that goes by real time is a chance for a busy machine to fail it.
+func avoidRepeats(jobs []*job) {
+	if !slices.ContainsFunc(jobs, func(j *job) bool { return j.lane == "readme" }) {
+		return
+	}
+	for _, j := range jobs {
+		if len(j.repeats) > 0 {
+			j.command = append(j.command, "-skip=^("+strings.Join(j.repeats, "|")+")$")
+		}
+	}
+}
+
+// preparations fetch and compile what the jobs need. The jobs themselves have no network, and few threads.
 func preparations(modules []string, programs string, jobs []*job) (setup []*job) {
 	add := func(name string, command ...string) {
 		setup = append(setup, &job{lane: "setup", name: name, command: command})
@@ -108,11 +140,17 @@ func preparations(modules []string, programs string, jobs []*job) (setup []*job)
 	}
 	if needed("readme", "tests", "race") {
 		add("install", "bash", ".ci/install")
-		add("programs", harness.BuildCommand(programs)...)
-		add("compile", "go", "list", "-export", "-test", "./...")
+		// Side by side, each would compile the same libraries.
+		add("compile", append([]string{"sh", "-c", `go list -export -test ./... >/dev/null && exec "$@"`, "sh"}, harness.BuildCommand(programs)...)...)
 	}
 	if needed("race") {
-		add("compile for races", "go", "list", "-race", "-export", "-test", "./...")
+		command := []string{"go", "list", "-race", "-export", "-test"}
+		for _, j := range jobs {
+			if j.lane == "race" {
+				command = append(command, module+j.name)
+			}
+		}
+		add("compile for races", command...)
 	}
 	if needed("lint") {
 		add("linter", "go", "tool", "-modfile=tools/go.mod", "golangci-lint", "version")
@@ -148,27 +186,24 @@ func listModules() (dirs []string, err error) {
 
 // A goPackage has the fields of `go list`.
 type goPackage struct {
-	ImportPath                string
+	ImportPath, Dir           string
 	TestGoFiles, XTestGoFiles []string
 	TestImports, XTestImports []string
+
+	source
 }
 
 func (p goPackage) path() string { return strings.TrimPrefix(p.ImportPath, module) }
 
 func (p goPackage) testFiles() int { return len(p.TestGoFiles) + len(p.XTestGoFiles) }
 
-func (p goPackage) test(lane string, flags ...string) *job {
-	j := &job{lane: lane, name: p.path(), cores: usualCores, command: goTest(".", append(flags, p.ImportPath)...)}
-	if slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+harnessPackage) {
-		j.cores = clusterCores
-		j.command = append(j.command, fmt.Sprint("-parallel=", min(clustersAtOnce, runtime.GOMAXPROCS(0))))
-	}
-	return j
+func (p goPackage) startsClusters() bool {
+	return slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+harnessPackage)
 }
 
 // listPackages returns the packages that have tests, those with the most files of tests first.
 func listPackages() (packages []goPackage, err error) {
-	out, err := output("go", "list", "-json=ImportPath,TestGoFiles,XTestGoFiles,TestImports,XTestImports", "./...")
+	out, err := output("go", "list", "-json=ImportPath,Dir,TestGoFiles,XTestGoFiles,TestImports,XTestImports", "./...")
 	if err != nil {
 		return nil, err
 	}
@@ -177,9 +212,13 @@ func listPackages() (packages []goPackage, err error) {
 		if err := decoder.Decode(&p); err != nil {
 			return nil, err
 		}
-		if p.testFiles() > 0 {
-			packages = append(packages, p)
+		if p.testFiles() == 0 {
+			continue
 		}
+		if p.source, err = readSource(p.Dir); err != nil {
+			return nil, err
+		}
+		packages = append(packages, p)
 	}
 	slices.SortStableFunc(packages, func(a, b goPackage) int { return cmp.Compare(b.testFiles(), a.testFiles()) })
 	return packages, nil

@@ -121,6 +121,7 @@ func TestYCSB(t *testing.T) {
 }
 
 func TestExamples(t *testing.T) {
+	tool.KeepInShort(t)
 	t.Parallel()
 	_, nodes := startCluster(t, 0, "use", "usw", "euw")
 	out := run(t, filepath.Join(programs, "kestrel"), "-here", nodes[0], "-there", nodes[2])

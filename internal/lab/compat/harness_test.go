@@ -18,6 +18,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/harness"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // patience is only there to end a test that hangs.
@@ -50,6 +51,7 @@ func startReaders(t *testing.T, readers, roundTripMS int, regions ...string) (_ 
 
 // startWithClocks is startReaders with a bound on the clocks, unless that is zero.
 func startWithClocks(t *testing.T, bound time.Duration, readers, roundTripMS int, regions ...string) (_ *devcluster.Cluster, addresses []string) {
+	tool.SkipIfShort(t)
 	file := filepath.Join(t.TempDir(), "geography.toml")
 	text := fmt.Sprintf("regions = [\"%s\"]\ndefault_round_trip_ms = %d\n", strings.Join(regions, `", "`), roundTripMS)
 	check(t, os.WriteFile(file, []byte(text), 0o644))

@@ -20,6 +20,7 @@ import (
 )
 
 func startMove(t *testing.T) (source *oldRedis, target session, config string) {
+	tool.SkipIfShort(t)
 	source = startOldRedis(t, tool.Redis7)
 	c, addresses := startCluster(t, 0, "use")
 	return source, connect(t, "tcp", addresses[0]), c.ConfigPath()
@@ -188,6 +189,7 @@ func TestAnImportThatIsHeldUpWritesEachKeyOnce(t *testing.T) {
 }
 
 func TestAnImportNeedsNoRightClock(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	source := startOldRedis(t, tool.Redis7)
 	file := filepath.Join(t.TempDir(), "geography.toml")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/harness"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
@@ -31,6 +32,7 @@ type secureCluster struct {
 }
 
 func startSecureCluster(t *testing.T) *secureCluster {
+	tool.SkipIfShort(t)
 	c := &secureCluster{t: t, dir: t.TempDir(), processes: map[string]*harness.Process{}}
 	hash, err := access.HashPassword(securePassword)
 	check(t, err)

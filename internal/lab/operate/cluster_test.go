@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/harness"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -72,10 +73,12 @@ func hashOf(t *testing.T, password string) string {
 
 // startNodes starts empty nodes. With users they also have root, and TLS.
 func startNodes(t *testing.T, count int, users ...access.User) *cluster {
+	tool.SkipIfShort(t) // before the program is built
 	return startNodesOf(t, harness.Perch(), count, users...)
 }
 
 func startNodesOf(t *testing.T, binary string, count int, users ...access.User) *cluster {
+	tool.SkipIfShort(t)
 	c := &cluster{t: t, dir: t.TempDir(), file: &config.Cluster{Name: "operate"}, processes: make([]*harness.Process, count)}
 	for i := range count {
 		c.file.Nodes = append(c.file.Nodes, config.Node{

@@ -1,4 +1,5 @@
-// Package tool is for tests that need a program which Go does not bring, such as redis-cli.
+// Package tool decides whether a test runs: it may need a program that Go does not bring, such as
+// redis-cli, or take too long for -short.
 package tool
 
 import (

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -48,6 +49,7 @@ func TestCorrectClusterPasses(t *testing.T) {
 }
 
 func TestEachBugBreaksItsPromise(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	for bug, p := range map[bug]promise{
 		staleReads: freshReads, lostWrites: durable, ignoredTokens: oneOrder,

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // A bbr is a bulk flow of TCP with the first BBR, which is the one that Linux has. It paces at the
@@ -106,6 +108,7 @@ func (b *bbr) noteTrip(trip time.Duration) {
 }
 
 func TestABacklogSharesALinkWithBBR(t *testing.T) {
+	tool.SkipIfShort(t)
 	const rate = 50e6 / 8
 	for _, queue := range []time.Duration{10 * ms, 25 * ms, 60 * ms, 250 * ms} {
 		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) {
@@ -124,6 +127,7 @@ func TestABacklogSharesALinkWithBBR(t *testing.T) {
 
 // A link that has become narrow must not be taken for a wide one that others fill.
 func TestALinkThatNarrowsIsNotFlooded(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, queue := range []time.Duration{10 * ms, 10 * time.Second} {
 		for _, rate := range []float64{5e6 / 8, 15e6 / 8} {
 			scenario(t, fmt.Sprint("a queue of ", queue, "/", rate*8/1e6, " Mbit"), func(w *world) {
@@ -142,6 +146,7 @@ func TestALinkThatNarrowsIsNotFlooded(t *testing.T) {
 }
 
 func TestALogIsCarriedBesideBBR(t *testing.T) {
+	tool.SkipIfShort(t)
 	const rate = 100e6 / 8
 	for _, queue := range []time.Duration{10 * ms, 60 * ms, 250 * ms} {
 		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) {

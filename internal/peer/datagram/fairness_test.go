@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // A cubic is a bulk flow of TCP with Linux's default congestion control (RFC 9438), which shares an
@@ -72,6 +74,7 @@ func (c *cubic) widen() {
 // Without rivals.go, TCP got 1 to 4% of a link whose queue held under 30 ms, and the log got 15 to
 // 20% of a far one whose queue held 250.
 func TestABacklogSharesALinkWithTCP(t *testing.T) {
+	tool.SkipIfShort(t)
 	const rate = 50e6 / 8
 	for _, queue := range []time.Duration{10 * ms, 25 * ms, 60 * ms, 250 * ms} {
 		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) {

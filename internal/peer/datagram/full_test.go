@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // This is the log of 3,500 writes a second on 10 Mbit/s, with a busy node's reports. TCP would fill 55% of the
 // link. The burst is the writes that waited for a follower while it was paused for 3 s, and is 245 ms of the whole link.
 func TestRepairsLeaveRoomOnALinkThatIsNearlyFull(t *testing.T) {
+	tool.SkipIfShort(t)
 	const rate, burst = 10e6 / 8, 300 << 10
 	for _, interval := range []time.Duration{ms, 2 * ms} {
 		scenario(t, fmt.Sprint("a batch every ", interval), func(w *world) {

@@ -3,6 +3,8 @@ package datagram
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // allowLarge also gives the log the window that it has between nodes.
@@ -17,6 +19,7 @@ func (w *world) allowLarge() {
 func (e *end) meanPacket() float64 { return float64(e.bytesSent) / float64(e.packetsSent) }
 
 func TestTheFullLogTakesLargePackets(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, c := range []struct {
 		name     string
 		spoil    func(*conditions)
@@ -85,6 +88,7 @@ func TestLargeProbesThatVanishCostNothing(t *testing.T) {
 }
 
 func TestABlackHoleForLargePacketsCostsOneResending(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, size := range map[string]int{"Ethernet": 1472, "one byte short": LargeSize - 1} {
 		scenario(t, name, func(w *world) {
 			const rate = 2 * bundlingRate

@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 var seedsFlag = flag.Int("seeds", 20, "how many seeds TestRandomFaults plays")
@@ -30,6 +32,7 @@ func scenario(t *testing.T, name string, script func(*world)) {
 }
 
 func TestALostPacketCostsMilliseconds(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, c := range []struct {
 		name      string
 		spoil     func(*conditions)
@@ -60,6 +63,7 @@ func TestALostPacketCostsMilliseconds(t *testing.T) {
 }
 
 func TestABusyHostCostsNoLateRepair(t *testing.T) {
+	tool.SkipIfShort(t)
 	scenario(t, "", func(w *world) {
 		w.both(func(c *conditions) { c.bursts = 0.01 })
 		w.a.stream(log, feedRate, 3*ms)
@@ -120,6 +124,7 @@ func TestTheRateGrowsBeyondTheFirst(t *testing.T) {
 }
 
 func TestALinkTooNarrowForTheLogIsFilledButNotFlooded(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, queue := range []time.Duration{10 * ms, 250 * ms, 10 * time.Second} {
 		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) {
 			const rate = 15e6 / 8
@@ -166,6 +171,7 @@ func TestAPoorPathIsSeldomTried(t *testing.T) {
 }
 
 func TestLateRepairsGiveWayOnAFullLink(t *testing.T) {
+	tool.SkipIfShort(t)
 	scenario(t, "", func(w *world) {
 		w.a.rate = 50e6 / 8
 		w.both(func(c *conditions) { c.bursts = 0.001 })
@@ -177,6 +183,7 @@ func TestLateRepairsGiveWayOnAFullLink(t *testing.T) {
 }
 
 func TestASnapshotTakesWhatTheLogLeaves(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, rate := range []float64{50e6 / 8, 200e6 / 8} {
 		for _, loss := range []float64{0, 0.001} {
 			scenario(t, fmt.Sprint(rate*8/1e6, " Mbit/loss ", loss), func(w *world) {
@@ -217,6 +224,7 @@ func TestRelayedTrafficWaitsForTheLog(t *testing.T) {
 }
 
 func TestOnlyAQueueIsTakenForCongestion(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, disturb := range map[string]func(*world){
 		"the receiver freezes": func(w *world) { w.b.freeze(time.Duration(w.rng.Int64N(int64(time.Second)))) },
 		"the sender freezes":   func(w *world) { w.a.freeze(time.Duration(w.rng.Int64N(int64(time.Second)))) },
@@ -280,6 +288,7 @@ func TestAReceiverThatTakesNothingHoldsOneWindow(t *testing.T) {
 }
 
 func TestABlockedPathIsDoubtedAndReturns(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, block := range map[string]func(w *world, on bool){
 		"outward":   func(w *world, on bool) { w.a.blocked = on },
 		"backward":  func(w *world, on bool) { w.b.blocked = on },
@@ -309,6 +318,7 @@ func TestABlockedPathIsDoubtedAndReturns(t *testing.T) {
 
 // Whatever happens, each lane delivers what was written, once and in order. The world checks that.
 func TestRandomFaults(t *testing.T) {
+	tool.SkipIfShort(t)
 	for seed := range uint64(*seedsFlag) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

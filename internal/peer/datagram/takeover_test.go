@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 func onThreeSeeds(t *testing.T, script func(*world)) {
@@ -55,6 +57,7 @@ func TestANewLeaderDoesNotFloodALinkThatWasNeverFull(t *testing.T) {
 
 // A node gives up a source that sends under 32 MiB in 30 s.
 func TestASnapshotUsesAWideLinkThatLosesPackets(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, loss := range []float64{0.05, 0.07, 0.1, 0.15, 0.2} {
 		onThreeSeeds(t, func(w *world) {
 			w.a.loss = loss
@@ -96,6 +99,7 @@ func TestANewLeaderFillsANarrowLinkAtOnce(t *testing.T) {
 }
 
 func TestAFaultThatHasEndedDoesNotThrottleANewLeader(t *testing.T) {
+	tool.SkipIfShort(t)
 	const rate = 8 * mb
 	for name, spoil := range map[string]func(*conditions){
 		"12% loss":      func(c *conditions) { c.loss = 0.12 },

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -164,6 +165,7 @@ func (r *rig) order(prefix string, c wire.RosterChange) {
 }
 
 func TestPrefixesAreFoundWhateverTheirSpelling(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, format := range map[string]string{
 		"first": "REGION/%d", "second": "match:REGION:%010d", "unmarked": "matchREGION%x", "binary": "\xff\x00REGION\xff%d",
 		"deep": "org.example|game|live|REGION|%d|state", "among others": "ent:000000000005REGION%d",
@@ -192,6 +194,7 @@ func TestPrefixesAreFoundWhateverTheirSpelling(t *testing.T) {
 }
 
 func TestRegionAfterAShard(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	for _, shards := range []int{8, 50} { // the second needs more ranges than there may be
 		r := newRig(t, "kestrel")
@@ -216,6 +219,7 @@ func TestRegionAfterAShard(t *testing.T) {
 }
 
 func TestNothingIsTakenFromItsReaders(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, traffic := range map[string]func(*rig){
 		"steady":             func(r *rig) { r.steady(10_000, 125) },
 		"as many writes":     func(r *rig) { r.steady(5000, 5000) },
@@ -291,6 +295,7 @@ func regional(t *testing.T, reads float64) (*rig, *flow) {
 }
 
 func TestReadersMove(t *testing.T) {
+	tool.SkipIfShort(t)
 	for _, reads := range []float64{10, 1000, 40_000} {
 		t.Run(fmt.Sprint(reads), func(t *testing.T) {
 			r, readers := regional(t, reads)
@@ -316,6 +321,7 @@ func TestANewLeaderChangesNothing(t *testing.T) {
 }
 
 func TestBurstsOfReadsAreSeldomForwarded(t *testing.T) {
+	tool.SkipIfShort(t)
 	r, _ := regional(t, 20)
 	forwarded := 0
 	for range 16 {

@@ -12,9 +12,10 @@ import (
 )
 
 var (
-	filesFlag = flag.String("files", "", "run only the mutants whose patch or test is in these files or folders, with commas between")
-	sinceFlag = flag.String("since", "", "run only the mutants whose patch, test or row is in a file that has changed since this `commit`")
-	testsFlag = flag.String("tests", "", "run only the mutants whose test, as package.TestName, matches this regular `expression`")
+	filesFlag  = flag.String("files", "", "run only the mutants whose patch or test is in these files or folders, with commas between")
+	sinceFlag  = flag.String("since", "", "run only the mutants whose patch, test or row is in a file that has changed since this `commit`")
+	testsFlag  = flag.String("tests", "", "run only the mutants whose test, as package.TestName, matches this regular `expression`")
+	exceptFlag = flag.String("except", "^$", "leave out the mutants whose test matches this regular `expression`")
 
 	// A test that always failed would kill every mutant. The CI turns this off, since its other lanes
 	// run the same tests. That halves the mutants' time outside the simulator: see journal/ci.md.
@@ -27,6 +28,8 @@ const repository = internal + "/.."
 func (tr *tree) choose(t *testing.T, all []mutant) []mutant {
 	tests, err := regexp.Compile(*testsFlag)
 	must(t, err)
+	except, err := regexp.Compile(*exceptFlag)
+	must(t, err)
 	paths := strings.FieldsFunc(*filesFlag, func(r rune) bool { return r == ',' })
 	for _, path := range paths {
 		_, err := os.Stat(filepath.Join(repository, path))
@@ -38,7 +41,7 @@ func (tr *tree) choose(t *testing.T, all []mutant) []mutant {
 	}
 	everywhere := *filesFlag == "" && *sinceFlag == ""
 	return slices.DeleteFunc(slices.Clone(all), func(m mutant) bool {
-		return !tests.MatchString(m.test) || !everywhere && !tr.touches(m, paths)
+		return !tests.MatchString(m.test) || except.MatchString(m.test) || !everywhere && !tr.touches(m, paths)
 	})
 }
 
