@@ -29,7 +29,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
-- [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
@@ -53,7 +52,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
-- [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)
 - [One client's TIME slows an edge's other reads](one-clients-time-slows-an-edges-other-reads.md)
 
 ## Recovery, old disks and forks
@@ -274,6 +272,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Clients and Sentinel
 
+- [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)
+- [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
 - [A clean stop made go-redis apply a write twice](clean-stop-repeats-pipeline.md)
 - [A node that is cut off sends the push that deadlocks rueidisaside](cut-off-node-hangs-rueidisaside.md)
 - [A node that came back from a cut named new masters for healthy regions](cut-off-sentinel-moves-a-healthy-master.md)

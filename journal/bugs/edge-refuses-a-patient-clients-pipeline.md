@@ -1,6 +1,6 @@
 # An edge refuses a patient client's pipeline
 
-Status: open. It is the price of two fixes, whose bugs repeated writes and lost elements.
+Status: fixed, by [one deadline for a pipeline](../pipeline-deadline.md). A client that states its time-out gets all of it, and no look-alike is refused: see the case "a stated time-out" of `edge.TestAPipelineThatHasWrittenIsAnsweredBeforeItsClientsTimeOut`. The rest of this page is about the design before it.
 
 Found by a test of those fixes on real processes, by someone who did not write them. Both cases ran at 918943ab.
 

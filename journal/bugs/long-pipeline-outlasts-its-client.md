@@ -1,6 +1,6 @@
 # A long pipeline outlasts its client's time-out, and runs again
 
-Status: partly fixed.
+Status: fixed, by [one deadline for a pipeline](../pipeline-deadline.md). `edge.TestGoRedisRepeatsNoPipeline` sends each copy to another edge. The rest of this page is about the design before it.
 
 Found by a test of the edge on real processes, by someone who did not write it.
 

@@ -8,12 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // allowance is what each of a connection's buffers may hold when the edge's memory is
 // spent, so that no connection can starve another.
 const allowance = 16 << 10
+
+// chunkSize is how much is written at a time, so that a slow reader can be told from one that does not read.
+const chunkSize = 128 << 10
 
 // A budget counts bytes of memory against a limit. Any goroutine may use it.
 type budget struct {
@@ -153,11 +157,13 @@ type outbox struct {
 
 	mu           sync.Mutex
 	written      sync.Cond
+	backlog      slowreader.Queue // comes before data
 	data, spare  []byte
-	inFlight     int // bytes that are being written
-	writingSince time.Time
-	held         []byte // comes behind data, but must wait; nil unless hold has been called
-	isUrged      bool   // see flushUnlessUrged
+	inFlight     int       // bytes that are being written
+	writingSince time.Time // of the present chunk
+	behindSince  time.Time // of the present batch, or of the first since it has had a backlog
+	isUrged      bool      // see flushUnlessUrged
+	held         []byte    // comes behind data, but must wait; nil unless hold has been called
 }
 
 func newOutbox(memory *budget, socket io.Writer, fail func()) *outbox {
@@ -200,10 +206,38 @@ func (o *outbox) dropHeld() {
 	o.held = nil
 }
 
+// addRead is add for a large reply to a read, which it keeps.
+func (o *outbox) addRead(header, reply []byte) {
+	o.mu.Lock()
+	if o.unsent()+o.inFlight <= allowance || o.held != nil {
+		o.mu.Unlock()
+		o.add(header, reply)
+		return
+	}
+	defer o.mu.Unlock()
+	o.backlog.Add(append(o.data, header...))
+	o.backlog.AddRead(reply)
+	o.data = nil
+	o.memory.add(len(header) + len(reply))
+}
+
+// shorten puts an error in place of the large replies to reads that have not begun to leave. It reports whether there were any.
+func (o *outbox) shorten(failure []byte) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	saved := o.backlog.Shorten(failure)
+	o.memory.add(-saved)
+	o.written.Broadcast()
+	return saved > 0
+}
+
+// unsent is for a holder of the lock. It leaves out what is being written.
+func (o *outbox) unsent() int { return o.backlog.Len() + len(o.data) }
+
 func (o *outbox) size() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.held) + len(o.data) + o.inFlight
+	return len(o.held) + o.unsent() + o.inFlight
 }
 
 // flush returns when all is written, or another caller is at it and little is left. So a
@@ -211,10 +245,10 @@ func (o *outbox) size() int {
 func (o *outbox) flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.inFlight > 0 && len(o.data) > allowance {
+	for o.inFlight > 0 && o.unsent() > allowance {
 		o.written.Wait()
 	}
-	for o.inFlight == 0 && len(o.data) > 0 {
+	for o.inFlight == 0 && o.unsent() > 0 {
 		o.write()
 	}
 }
@@ -223,7 +257,7 @@ func (o *outbox) flush() {
 func (o *outbox) flushAside() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && len(o.data) > 0 {
+	if o.inFlight == 0 && o.unsent() > 0 {
 		go o.flush()
 	}
 }
@@ -232,7 +266,11 @@ func (o *outbox) flushAside() {
 func (o *outbox) flushAtOnce() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight > 0 || len(o.data) == 0 {
+	if o.inFlight > 0 || o.unsent() == 0 {
+		return
+	}
+	if o.backlog.Len() > 0 {
+		go o.flush()
 		return
 	}
 	if n := poll.TryWrite(o.socket, o.data); n > 0 {
@@ -252,7 +290,7 @@ func (o *outbox) flushUnlessUrged() {
 	o.flushAtOnce()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !o.isUrged && o.inFlight+len(o.data) > allowance {
+	for !o.isUrged && o.inFlight+o.unsent() > allowance {
 		if o.inFlight == 0 {
 			go o.flush() // Another caller may have added them.
 		}
@@ -272,7 +310,7 @@ func (o *outbox) urge(isUrged bool) {
 func (o *outbox) flushHurried(socket poll.Lender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && len(o.data) > 0 && len(o.data) <= 2*allowance {
+	if o.inFlight == 0 && o.unsent() > 0 && o.unsent() <= 2*allowance {
 		socket.HurryWrites(true)
 		o.write()
 		socket.HurryWrites(false)
@@ -283,7 +321,7 @@ func (o *outbox) flushHurried(socket poll.Lender) {
 func (o *outbox) drain() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.inFlight+len(o.data) > 0 {
+	for o.inFlight+o.unsent() > 0 {
 		if o.inFlight > 0 {
 			o.written.Wait()
 		} else {
@@ -310,19 +348,30 @@ func (o *outbox) isSealed() bool {
 
 // write lets go of the lock meanwhile.
 func (o *outbox) write() {
-	batch := o.data
-	o.data = o.spare[:0]
-	o.spare = nil
-	o.inFlight = len(batch)
-	o.writingSince = time.Now()
-	o.mu.Unlock()
-	if _, err := o.socket.Write(batch); err != nil {
-		o.hasFailed.Store(true)
-		o.fail()
+	if o.behindSince.IsZero() {
+		o.behindSince = time.Now()
 	}
-	o.mu.Lock()
+	batch := o.data
+	if o.backlog.Len() > 0 {
+		batch = o.backlog.Take(chunkSize)
+	} else {
+		o.data, o.spare = o.spare[:0], nil
+	}
+	o.inFlight = len(batch)
+	for chunk := range slices.Chunk(batch, chunkSize) {
+		o.writingSince = time.Now()
+		o.mu.Unlock()
+		if _, err := o.socket.Write(chunk); err != nil {
+			o.hasFailed.Store(true)
+			o.fail()
+		}
+		o.mu.Lock()
+	}
 	o.memory.add(-len(batch))
 	o.inFlight = 0
+	if o.backlog.Len() == 0 {
+		o.behindSince = time.Time{}
+	}
 	if cap(batch) <= allowance {
 		o.spare = batch
 	}
@@ -336,10 +385,10 @@ func (o *outbox) isStuck(limit time.Duration) bool {
 	if o.inFlight == 0 {
 		return false
 	}
-	return o.inFlight+len(o.data) > allowance && time.Since(o.writingSince) > limit
+	return o.inFlight+o.unsent() > allowance && time.Since(o.behindSince) > limit
 }
 
-// isWritingFor reports whether one write to the socket has taken so long.
+// isWritingFor reports whether the socket has taken so long over one chunk.
 func (o *outbox) isWritingFor(limit time.Duration) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -85,9 +86,9 @@ type conn struct {
 	probed    []*taking // those whose replies are held in the outbox: see probe
 	departure poll.Departure
 	pipeline  pipeline
-	resends   resends
 
 	overflow overflow
+	reprieve slowreader.Reprieve
 	vouchers voucher.Book[tokenScope]
 
 	parting parting
@@ -110,7 +111,7 @@ func newConn(e *Edge, socket net.Conn, stay *lobby.Guest, id int64) *conn {
 	c.alive, c.kill = context.WithCancel(stay.Context())
 	c.out = newOutbox(&e.memory, socket, sync.OnceFunc(func() { go c.killOnceSettled() }))
 	c.order = sequence.New[*request](c, nil, nil)
-	c.order.Silence = func() time.Duration { return time.Since(c.inputAt) }
+	c.order.Silence = c.silence
 	c.lane = newLane(c)
 	return c
 }
@@ -129,7 +130,6 @@ func (c *conn) run(ctx context.Context) {
 	go c.killWhenOverdue(patience)
 	c.mu.Lock()
 	c.ending = true
-	c.leaveStraggler()
 	c.await(func() bool { return c.pending == 0 })
 	if words := c.lastWords(); words != "" && c.Alive() {
 		c.out.add([]byte(words))
@@ -182,6 +182,7 @@ func (c *conn) awaitIdle() bool {
 
 // noteOldInput follows each wait of the receiver for the nodes.
 func (c *conn) noteOldInput() {
+	c.pipeline.NoteBacklog(time.Now())
 	if c.lender != nil {
 		_, taken := poll.LastRead(c.socket)
 		c.backlog.note(taken, c.lender.Unread(), c.arrivedAt, time.Now())
@@ -192,6 +193,7 @@ func (c *conn) noteOldInput() {
 func (c *conn) renewInput() {
 	c.backlog.clear()
 	c.arrivedAt = time.Now()
+	c.pipeline.NoteBacklog(c.arrivedAt)
 }
 
 // visit does some work under the lock, unless the connection has ended. It waits for no socket.
@@ -334,6 +336,9 @@ func (c *conn) killWhenOverdue(patience time.Duration) {
 		isOverdue := time.Since(began) >= patience
 		if c.overflow.hasWritten.Load() {
 			isOverdue = delivery.IsOverdue(patience) && !c.out.isSealed() // The hang-up has its own bound.
+			if delivery.IsOverdue(patience / 2) {
+				c.shortenReplies()
+			}
 		}
 		if isOverdue {
 			c.kill()
@@ -373,6 +378,7 @@ func (c *conn) release() {
 	c.mu.Unlock()
 	c.out.drain()
 	c.in.release()
+	c.reprieve.End()
 }
 
 // Alive implements sequence.Connection.
@@ -386,7 +392,7 @@ func (c *conn) Input() (received int, more bool) {
 	case c.hasInput:
 		return c.received, true
 	}
-	return c.received, c.lender != nil && c.lender.Unread() > 0
+	return c.received, c.unreadBytes() > 0
 }
 
 // After implements sequence.Connection.

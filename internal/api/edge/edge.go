@@ -8,7 +8,6 @@
 //	receive.go   reading its commands
 //	backlog.go   when those arrived that it had no time to read
 //	patience.go  answering a pipeline before its client sends it again
-//	resends.go   not running one that it has sent again all the same
 //	route.go     what each command is
 //	take.go      where it goes
 //	once.go      the number or token, and the tick, of each write
@@ -99,15 +98,14 @@ type Options struct {
 
 // An Edge serves applications' connections.
 type Edge struct {
-	options    Options
-	upstreams  *upstreams
-	memory     budget
-	stragglers stragglers
-	courier    *notify.Courier
-	strangers  *lobby.Lobby // the connections that have never logged in
-	keyRoom    atomic.Int64 // see feedKeys
-	unmarked   atomic.Int64 // the bytes that all feeds hold
-	readsAway  atomic.Int64 // that the Go clients have yet to answer, apart from fetches
+	options   Options
+	upstreams *upstreams
+	memory    budget
+	courier   *notify.Courier
+	strangers *lobby.Lobby // the connections that have never logged in
+	keyRoom   atomic.Int64 // see feedKeys
+	unmarked  atomic.Int64 // the bytes that all feeds hold
+	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
@@ -206,11 +204,14 @@ func turnAway(socket net.Conn) {
 	_ = socket.Close()
 }
 
-func (e *Edge) tidyLines() {
+func (e *Edge) connections() []*conn {
 	e.mu.Lock()
-	conns := slices.Collect(maps.Keys(e.conns))
-	e.mu.Unlock()
-	for _, c := range conns {
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Keys(e.conns))
+}
+
+func (e *Edge) tidyLines() {
+	for _, c := range e.connections() {
 		c.visit(func() { c.lane.relay.Tidy() })
 	}
 }
@@ -221,13 +222,16 @@ func (e *Edge) evictSlowReaders(ctx context.Context) {
 		if !e.memory.short.Swap(false) {
 			continue
 		}
-		e.mu.Lock()
-		for c := range e.conns {
-			if c.out.isStuck(slowReader) && !c.getsLastChance() {
+		stuck := slices.DeleteFunc(e.connections(), func(c *conn) bool { return !c.out.isStuck(slowReader) })
+		hasHelped := false
+		for _, c := range stuck {
+			hasHelped = c.shortenReplies() || hasHelped
+		}
+		for _, c := range stuck {
+			if !hasHelped && !c.getsLastChance() {
 				e.options.Log.Warn("memory is short: disconnecting a client that does not read its replies", "client", c.socket.RemoteAddr())
 				c.kill()
 			}
 		}
-		e.mu.Unlock()
 	}
 }

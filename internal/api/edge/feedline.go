@@ -132,7 +132,7 @@ func (f *feed) takeFrame(words [][]byte, out *outbox) error {
 
 func readMore(ctx context.Context, in *inbox, socket net.Conn) error {
 	if in.isFull() {
-		if failure := makeRoom(ctx, in, func() {}); failure != "" {
+		if failure := makeRoom(ctx, in); failure != "" {
 			return errors.New(failure)
 		}
 	}

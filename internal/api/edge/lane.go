@@ -300,11 +300,15 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 	}
 	l.publish()
 	mustGoOn := l.relay.HasWrites() || c.hasInput
+	hasDeadline := c.wouldRepeat()
 	c.leave().sendToNodesAside()
 	if in.isGrown() && !c.edge.memory.hasRoom(0) {
 		in.shrink() // Its replies are in the outbox now, and the client may never read them.
 	}
 	l.flushReplies(ln, mustGoOn)
+	if hasDeadline {
+		c.awaitSlowReader()
+	}
 	return err == resp.ErrIncomplete
 }
 
@@ -326,12 +330,11 @@ func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 }
 
 // makeRoom grows an inbox for a large reply, or says why it cannot.
-func makeRoom(ctx context.Context, in *inbox, beforeWait func()) (failure string) {
+func makeRoom(ctx context.Context, in *inbox) (failure string) {
 	if len(in.buffer) == maxReply {
 		return "the reply is too large to pass through the edge: ask for fewer entries with COUNT"
 	}
 	for end := time.Now().Add(memoryWait); !in.grow(maxReply); {
-		beforeWait()
 		if time.Now().After(end) || !clock.Sleep(ctx, evictionPeriod/10) {
 			return "the edge has no memory to keep the reply"
 		}
@@ -345,23 +348,14 @@ func (l *lane) makeRoom(ctx context.Context, ln *line, in *inbox) (failure strin
 	l.visitFor(ln, func() {
 		isOfWrite = l.relay.AwaitsReplyToWrite()
 		wouldRepeat = l == l.conn.lane && l.conn.wouldRepeat()
-		if wouldRepeat && len(in.buffer) >= relay.LongPipelineBytes/2 {
-			l.conn.watchPipeline()
-		}
 	})
-	beforeWait := func() {
-		if wouldRepeat {
-			l.visitFor(ln, l.conn.noteWaitForMemory)
-		}
-	}
 	if !isOfWrite || len(in.buffer) == maxReply {
-		return makeRoom(ctx, in, beforeWait)
+		return makeRoom(ctx, in)
 	}
 	grows := func() bool {
 		return in.grow(maxReply) || wouldRepeat && in.drawOnReserve(maxReply) || in.overdraw(maxReply)
 	}
 	for ctx.Err() == nil && !grows() {
-		beforeWait()
 		ln.isCramped.Store(true)
 		clock.Sleep(ctx, evictionPeriod/10)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -67,17 +66,4 @@ func TestAPipelineThatMustWaitForMemoryIsAnsweredBeforeItsClientRepeatsIt(t *tes
 	t.Parallel()
 	h, _ := startCramped(t, 1)
 	h.dialAs("go-redis").say("SET a 1; LPOP jobs").expect("+OK", "-UNKNOWN")
-}
-
-func TestEveryWaitForMemoryCutsAPipelineOff(t *testing.T) {
-	t.Parallel()
-	for _, script := range []string{"SET a 1; GET jobs", strings.Repeat("SET a 1; ", 40) + "PING"} {
-		h, _ := startCramped(t, 1)
-		h.dialAs("go-redis").say(script)
-		h.eventually("it is cut off", func() bool {
-			return h.count(func(c *conn) bool {
-				return c.lane.relay.Deadline(c.pipeline.beganAt.Add(time.Second)).Sub(c.pipeline.beganAt) < 3*time.Second
-			}) == 1
-		})
-	}
 }

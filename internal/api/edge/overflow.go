@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -13,14 +12,15 @@ import (
 const (
 	standoffInterval = 100 * time.Millisecond
 	discardInterval  = 5 * time.Millisecond
-
-	// By default, go-redis 9 starts a pipeline again if it cannot send all of it in 5 s.
-	beforeResend = 3500 * time.Millisecond
 )
 
 // overflow ends a pipeline whose replies do not fit in the edge, if its client reads none until it has sent all of it.
 // Both would otherwise wait until the client timed out, and sent its writes again. So the rest is discarded, and gets an error.
 type overflow struct {
+	// These are under the connection's lock: see skip.
+	isLate  bool
+	skipped int
+
 	hasHappened    atomic.Bool
 	isGuestWaiting atomic.Bool // the receiver is sending what a guest has left, and so cannot read on
 	hasWritten     atomic.Bool // without a token
@@ -67,14 +67,10 @@ func (c *conn) watchForOverflow() (stop func()) {
 	}
 }
 
-// mustOverflow spares a client that only waits for the nodes, unless it is about to resend.
+// mustOverflow spares a client that only waits for the nodes.
 func (c *conn) mustOverflow() bool {
-	if !c.overflow.standoff.IsHopeless(c.lender, c.overflow.hasWritten.Load(), c.overflow.wouldResend.Load()) {
-		return false
-	}
-	hasLongReadNothing := c.overflow.standoff.Lasted() > beforeResend || c.out.isWritingFor(beforeResend)
-	isAboutToResend := hasLongReadNothing && c.parting.library.Resender() == profile.GoRedis
-	return isAboutToResend || c.overflow.isGuestWaiting.Load() || !c.mayRunAhead()
+	o := &c.overflow
+	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) && (o.isGuestWaiting.Load() || !c.mayRunAhead())
 }
 
 // BeginWait implements poll.Waiting.
@@ -94,6 +90,12 @@ func (c *conn) noteResendableWrite() {
 	if c.parting.library.Resender() != 0 && !c.overflow.wouldResend.Load() {
 		c.overflow.wouldResend.Store(true)
 	}
+}
+
+// shortenReplies comes before a slow reader loses its connection. It reports whether that may have helped.
+func (c *conn) shortenReplies() bool {
+	isNew := c.overflow.hasWritten.Load() && c.reprieve.Begin(c.lender)
+	return c.out.shorten(replyDropped) || isNew
 }
 
 // getsLastChance is for a slow reader that is about to be disconnected. That would make some resend, so they first get time for an error.

@@ -2,94 +2,179 @@ package edge
 
 import (
 	"context"
+	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// go-redis gives a pipeline 3 s, or 5 s in later versions, whatever the time-outs of its blocking pops. Then it
-// sends all of it again. This file has a pipeline answered by then, unless it is waiting for elements, or is long.
+// This file holds a connection to the deadline of its profile.Pipeline. The relay ends the commands that it has.
+// A timer ends the rest: a pop that waits for elements, input that has not been read, and replies that have not been sent.
 
-// A reply leaves so long before its client's time-out.
-const timeToReply = 250 * time.Millisecond
-
-// A client that has timed out may take this long to hang up.
-const timeToHangUp = 100 * time.Millisecond
-
-// A pipeline is the commands that have come since the client was last owed nothing.
 type pipeline struct {
-	beganAt time.Time
-	writes  int // that would run again
+	profile.Pipeline
 
-	waited time.Duration // for elements or entries
+	goesOn   bool // the socket had more of it when the edge last looked
+	isTimed  bool
+	endWaits context.CancelFunc // of the pop that blocks the connection
 }
 
-// noteFreshInput is for bytes that arrive when none are left over.
-func (c *conn) noteFreshInput() {
-	if c.order.Idle() {
-		c.pipeline = pipeline{beganAt: c.inputAt}
-		c.lane.relay.ForgetCutOffs()
-		c.noteHead(c.in.unused())
+// notePacket is for bytes that have just been read.
+func (c *conn) notePacket(bytes int) {
+	p, isNewCommand := &c.pipeline, len(c.in.unused()) == bytes && !c.parser.Skipping()
+	switch {
+	case !isNewCommand, p.goesOn, c.overflow.isLate:
+	case !c.order.Idle(), c.hasUnreadReplies():
+		p.NoteCaller(c.now, c.oldestArrival())
+	default:
+		p.Begin(c.now)
+		c.lane.relay.ForgetCutOff()
+	}
+	p.NoteInput()
+	p.goesOn = c.in.end == len(c.in.buffer) && c.unreadBytes() > 0
+	c.limitPipeline()
+	if !c.order.AwaitsMore && c.wouldRepeat() && p.MayBeHeldUp(c.now) {
+		c.awaitPause()
 	}
 }
 
-// wouldRepeat reports whether a write of the pipeline would run twice if its client timed out.
-func (c *conn) wouldRepeat() bool { return c.pipeline.writes > 0 && c.parting.library.MayTimeOut() }
-
-// noteWait is for the end of a wait for elements or entries.
-func (p *pipeline) noteWait(since time.Time) { p.waited += time.Since(since) }
-
-// timeOuts returns those that the client may have. The manual allows any from 3 s on. So that one counts, unless
-// waits have left too little of it for an attempt. Then it goes by the library's default.
-func (c *conn) timeOuts(now time.Time) []time.Duration {
-	const longWait, latest = 500 * time.Millisecond, relay.Timeout - relay.MinTakingTime - 50*time.Millisecond
-	if p := &c.pipeline; p.waited >= longWait && now.Sub(p.beganAt) >= latest {
-		return c.parting.library.TimeOuts()
+// awaitPause withholds the last reply while input keeps coming. Otherwise the rest would pass for a new pipeline, with all of its time ahead.
+func (c *conn) awaitPause() {
+	wait := profile.ReplyTime/2 - c.silence()
+	if c.order.AwaitsMore = wait > 0; c.order.AwaitsMore {
+		c.After(min(wait, sequence.LookInterval), c.awaitPause)
 	}
-	return new(profile.Profile).TimeOuts()
 }
 
-// lastCall returns when the pipeline's replies must leave, if its client was still there at some time.
-// One that has outlasted a time-out may have the next. If it has outlasted them all, there is no last call.
-func (c *conn) lastCall(wasThere time.Time, timeOuts []time.Duration) (_ time.Time, exists bool) {
-	if !c.wouldRepeat() {
-		return time.Time{}, false
+func (c *conn) oldestArrival() time.Time {
+	for r := range c.order.Started() {
+		return r.arrivedAt
 	}
-	for _, limit := range timeOuts {
-		if timeOut := c.pipeline.beganAt.Add(limit); wasThere.Before(timeOut) {
-			return timeOut.Add(-timeToReply), true
+	return c.now
+}
+
+// hasUnreadReplies is true of a client that is still sending a pipeline, whose earlier commands have all been answered.
+func (c *conn) hasUnreadReplies() bool {
+	return c.isPipelining() && c.lender != nil && c.lender.Unacknowledged() > allowance
+}
+
+func (c *conn) isPipelining() bool { return c.pipeline.HasSeveral() && c.parting.library.MayTimeOut() }
+
+func (c *conn) unreadBytes() int {
+	if c.lender == nil {
+		return 0
+	}
+	return c.lender.Unread()
+}
+
+// notePipelined is for an untagged command, before it reaches the relay.
+func (c *conn) notePipelined(r *request) {
+	if r.writes && !r.hasToken {
+		c.pipeline.NoteWrite()
+	}
+	if r.relayed.Blocks || r.pop != nil {
+		c.pipeline.NoteWait(len(c.in.unused()) == 0)
+	}
+	c.limitPipeline()
+}
+
+// noteReply comes before an untagged reply can reach the client. So input that is here by now is no new pipeline.
+func (c *conn) noteReply() {
+	if p := &c.pipeline; c.parting.library.MayTimeOut() {
+		p.NoteReply(&c.parting.library, c.lane.Now())
+		if c.pending == 1 && (c.wouldRepeat() || c.isPipelining()) {
+			p.goesOn = c.unreadBytes() > 0
 		}
-	}
-	return time.Time{}, false
-}
-
-// lastCallAfterWait leaves a moment if it can, since the wait may have ended just before the time-out.
-// A pipeline that an outage has brought to its time-out has no time left. One that only waited for that long has a patient client.
-func (c *conn) lastCallAfterWait() (_ time.Time, exists bool) {
-	const outage, doubt = time.Second, 500 * time.Millisecond
-	now := c.lane.Now()
-	wasThere := now
-	if now.Sub(c.pipeline.beganAt)-c.pipeline.waited > outage {
-		wasThere = now.Add(-doubt)
-	}
-	at, exists := c.lastCall(wasThere, c.timeOuts(now))
-	left := at.Sub(now)
-	return now.Add(max(left, min(left, 0)+timeToReply/2, 0)), exists
-}
-
-// noteWaitForMemory keeps other clients from making this one time out.
-func (c *conn) noteWaitForMemory() {
-	if at, exists := c.lastCall(time.Now(), c.parting.library.TimeOuts()); exists {
-		c.lane.relay.CutOff(at)
+		c.limitPipeline()
 	}
 }
 
-// hurryTheRest follows a blocking command. Those behind it get their time afresh, but not beyond the client's.
-func (c *conn) hurryTheRest() {
-	if at, exists := c.lastCallAfterWait(); exists {
-		c.lane.relay.Hurry(at)
+// deadline is zero unless the pipeline wouldRepeat.
+func (c *conn) deadline() time.Time { return c.pipeline.Deadline(&c.parting.library) }
+
+// wouldRepeat reports whether a write would run twice if the client timed out.
+func (c *conn) wouldRepeat() bool { return !c.deadline().IsZero() }
+
+// limitPipeline follows whatever may change the deadline.
+func (c *conn) limitPipeline() {
+	deadline := c.deadline()
+	c.lane.relay.CutOff(deadline)
+	if !deadline.IsZero() && !c.pipeline.isTimed {
+		c.lookAtPipelineIn(time.Until(deadline) - profile.WriteTime)
 	}
+}
+
+// lookAtPipelineIn looks at least once a second, since the next pipeline may have less time.
+func (c *conn) lookAtPipelineIn(wait time.Duration) {
+	c.pipeline.isTimed = true
+	c.After(min(wait, time.Second), c.lookAtPipeline)
+}
+
+func (c *conn) lookAtPipeline() {
+	c.pipeline.isTimed = false
+	isOver := c.order.Idle() && !c.hasInput && c.out.size() == 0
+	if !c.overflow.isLate && (isOver || !c.wouldRepeat()) {
+		return
+	}
+	left := time.Until(c.deadline())
+	if left > profile.WriteTime && !c.overflow.isLate { // Writes may still start.
+		c.limitPipeline()
+		return
+	}
+	if c.unreadBytes() >= allowance {
+		c.overflow.isLate = true
+	}
+	if c.overflow.isLate && left <= profile.WriteTime/2 {
+		c.overflow.hasHappened.Store(true)
+		_ = c.socket.SetReadDeadline(time.Now())
+	}
+	if left > 0 {
+		c.lookAtPipelineIn(min(left, profile.WriteTime/2))
+		return
+	}
+	if c.blockedBy != nil {
+		c.pipeline.endWaits()
+	}
+	c.out.shorten(relay.ReplyReadTooLate)
+}
+
+// skip takes the place of take once the pipeline is late, and too long to be refused command by command in the usual way.
+// To discard it unread would be quicker still, but go-redis would then fail the commands that have succeeded too.
+func (c *conn) skip(args [][]byte) {
+	const maxSkipped = 1 << 20
+	if _, _, isTagged := kv.CutTag(args); isTagged || c.overflow.skipped == maxSkipped {
+		c.overflow.hasHappened.Store(true)
+	} else {
+		c.overflow.skipped++
+	}
+}
+
+// lateWords are the replies to the commands that were skipped, and to any behind them.
+func (c *conn) lateWords() string {
+	const short = "-TRYAGAIN\ttoo late\r\n"
+	replies := strings.Repeat(short, c.overflow.skipped)
+	return strings.Replace(replies, "too late", profile.TooLate, 1) + c.parting.library.Overflow(profile.TooLate)
+}
+
+// awaitSlowReader is for a line's goroutine, without the lock. Replies that piled up for a client which is reading
+// could not reach it in time. If they stay at the node, the relay sees that, and starts fewer writes.
+func (c *conn) awaitSlowReader() {
+	const maxAhead = 512 << 10
+	for c.out.size() > maxAhead && !c.out.isWritingFor(standoffInterval) && clock.Sleep(c.alive, time.Millisecond/4) {
+		c.out.flushAside()
+	}
+}
+
+// silence returns for how long no input has come. At its deadline, a pipeline cannot wait for a pause any longer.
+func (c *conn) silence() time.Duration {
+	if c.wouldRepeat() && !time.Now().Before(c.deadline()) {
+		return c.pipeline.Age(time.Now())
+	}
+	return time.Since(c.inputAt)
 }
 
 // takes reports whether a write's reply may be the only copy of some data.
@@ -98,35 +183,5 @@ func (w *words) takes() bool {
 	return command != nil && command.MayTakeData(w.args)
 }
 
-// lastCall is for a pop. If its client timed out, the element would be lost all the same, and the pipeline's other writes would run twice.
-func (r *request) lastCall(now time.Time) (_ time.Time, exists bool) {
-	if r.header != nil || r.conn.pipeline.writes < 2 {
-		return time.Time{}, false
-	}
-	return r.conn.lastCall(now.Add(-timeToHangUp), r.conn.timeOuts(now))
-}
-
 // isTooLate reports whether a pop must make no attempt, since one node's failure would lose its element.
-func (r *request) isTooLate(now time.Time) bool {
-	at, exists := r.lastCall(now)
-	return exists && at.Sub(now) < relay.MinTakingTime
-}
-
-// limitAttempt is for an attempt of a pop that is about to reach its relay.
-func (r *request) limitAttempt() {
-	if at, exists := r.lastCall(time.Now()); exists {
-		r.lane.relay.Hurry(at) // An earlier pop's may have passed.
-		r.relayed.KeepsDeadline = true
-		r.relayed.Arrived = at.Add(-relay.Timeout)
-	} else if r.header == nil {
-		r.lane.relay.ForgetHurry()
-	}
-}
-
-// timeToLook bounds the read that stands for a pop's attempt.
-func (r *request) timeToLook() (context.Context, context.CancelFunc) {
-	if at, exists := r.conn.lastCallAfterWait(); exists && r.header == nil {
-		return context.WithDeadline(r.conn.alive, at)
-	}
-	return context.WithCancel(r.conn.alive)
-}
+func (r *request) isTooLate() bool { return r.header == nil && r.conn.lane.relay.IsTooLateToTake() }

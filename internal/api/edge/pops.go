@@ -38,6 +38,9 @@ type blockedPop struct {
 	deadline   time.Time
 	isDeferred bool // it has made no attempt, since others were waiting
 
+	// wanted ends when its pipeline must be answered.
+	wanted context.Context
+
 	// waiting is set at its first wait. It ends soon after the deadline, even if the node that was asked has frozen.
 	waiting context.Context
 	endWait context.CancelFunc
@@ -61,11 +64,13 @@ func (c *conn) notePop(r *request, w *words) {
 		keys:     cloneWords(pop.Keys),
 		waiter:   r.upstream.NewWaiter(cloneWords(w.args)),
 		deadline: time.Now().Add(pop.Timeout),
+		wanted:   c.alive,
 	}
 	r.relayed.IsPop = true
 	r.logChanges = r.upstream.LogChanges()
 	if w.tag == nil {
 		c.blockedBy = r
+		r.pop.wanted, c.pipeline.endWaits = context.WithCancel(c.alive)
 	}
 }
 
@@ -97,7 +102,7 @@ func (r *request) defersPop() bool {
 }
 
 // mustWaitFirst is for a pop that has made no attempt. One that is malformed takes nothing, and so may always make one.
-func (r *request) mustWaitFirst() bool { return r.isTooLate(time.Now()) && r.pop.waiter.GoesLater() }
+func (r *request) mustWaitFirst() bool { return r.isTooLate() && r.pop.waiter.GoesLater() }
 
 func (c *conn) hasBlockedRead() bool {
 	for r := range c.order.Started() {
@@ -111,7 +116,7 @@ func (c *conn) hasBlockedRead() bool {
 // askForLine runs without the lock. Clients may be waiting at the node, or by way of other edges and logins.
 func (r *request) askForLine() {
 	c := r.conn
-	hasLine, isAlive := r.pop.waiter.FindsLine(c.alive), false
+	hasLine, isAlive := r.pop.waiter.FindsLine(r.pop.wanted), false
 	c.visit(func() {
 		isAlive = true
 		switch {
@@ -153,20 +158,16 @@ func (r *request) awaitEarlierCommands() {
 
 // awaitTurn runs without the lock. It starts the next attempt, or ends the pop.
 func (r *request) awaitTurn(nothing []byte) {
-	began := time.Now()
 	called, err := r.awaitElements()
 	r.conn.visit(func() {
-		if r.header == nil {
-			r.conn.pipeline.noteWait(began)
-		}
 		r.hasWaited = true
 		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
-		isTooLate := r.isTooLate(time.Now())
+		isTooLate := r.isTooLate()
 		switch {
 		case r.isRefusedUntried():
 			r.endPop()
 			r.Done(replyBehindRefusal, true)
-		case called && isTooLate:
+		case isTooLate && (called || time.Now().Before(r.pop.deadline)):
 			r.endPop()
 			r.Done(relay.ReplyTooLate, true)
 		case (called || owesAttempt) && !isTooLate && r.conn.isPresent():
@@ -190,9 +191,8 @@ func (r *request) isRefusedUntried() bool { return r.pop.isDeferred && r.Vetoed(
 // endUntried is for a pop that has made no attempt, and must make none.
 func (r *request) endUntried(nothing []byte, isTooLate bool) {
 	exists := client.Spelled(resp.AppendCommand(nil, slices.Concat([][]byte{[]byte("EXISTS")}, r.pop.keys)...), true)
-	ctx, cancel := r.timeToLook()
+	ctx := r.pop.wanted
 	go func() {
-		defer cancel()
 		count, err := r.upstream.Run(ctx, &exists)
 		r.conn.visit(func() {
 			switch {
@@ -218,7 +218,7 @@ func (r *request) endPop() {
 // endIfGone takes a command that is over. If it blocked, and its client has gone meanwhile, no write behind it runs.
 func (r *request) endIfGone() {
 	hasBlocked := r.hasWaited || r.relayed.Blocks
-	if r.relayed.IsPop && r.conn.wouldRepeat() && time.Since(r.conn.pipeline.beganAt) > relay.Timeout { // Its attempt may have outwaited an outage, and its client.
+	if r.relayed.IsPop && r.conn.wouldRepeat() && r.conn.pipeline.Age(time.Now()) > relay.Timeout { // Its attempt may have outwaited an outage, and its client.
 		hasBlocked = true
 	}
 	if !hasBlocked || r.header != nil || !poll.HasHungUp(r.conn.lender) {
@@ -239,13 +239,13 @@ func (c *conn) isPresent() bool {
 func (r *request) awaitElements() (called bool, err error) {
 	c := r.conn
 	if r.pop.waiting == nil {
-		r.pop.waiting, r.pop.endWait = context.WithDeadline(c.alive, r.pop.deadline.Add(relay.LookInterval))
+		r.pop.waiting, r.pop.endWait = context.WithDeadline(r.pop.wanted, r.pop.deadline.Add(relay.LookInterval))
 	}
 	for heardAt := time.Now(); time.Since(heardAt) < popPatience; {
 		present := false
 		c.visit(func() { present = c.isPresent() && !r.isRefusedUntried() })
 		left := time.Until(r.pop.deadline)
-		if !present || left <= 0 {
+		if !present || left <= 0 || r.pop.wanted.Err() != nil {
 			return false, nil
 		}
 		called, err = r.pop.waiter.Await(r.pop.waiting, time.Now().Add(min(left, popCheck)))
@@ -255,7 +255,7 @@ func (r *request) awaitElements() (called bool, err error) {
 		case err == nil:
 			heardAt = time.Now()
 		default:
-			clock.Sleep(c.alive, popCheck/10)
+			clock.Sleep(r.pop.wanted, popCheck/10)
 		}
 	}
 	return false, err
@@ -271,7 +271,6 @@ func (r *request) attemptAgain() {
 
 func (r *request) attempt() {
 	r.beginTaking()
-	r.limitAttempt()
 	if r.lane != nil {
 		r.lane.add(&r.relayed)
 	} else {

@@ -51,7 +51,6 @@ func (c *conn) serve(n int) bool {
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	c.arrived(n)
-	c.judgeSuspects()
 	for c.awaitRoom(); c.isTaking() && c.takeNext(); {
 		c.awaitRoom()
 	}
@@ -67,10 +66,8 @@ func (c *conn) arrived(bytes int) {
 	}
 	c.now = time.Now()
 	c.inputAt = c.now
-	if len(c.in.unused()) == bytes {
-		c.noteFreshInput()
-	}
 	start, end := poll.LastRead(c.socket)
+	c.notePacket(bytes)
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.
 	case c.backlog.isEmpty():
@@ -83,22 +80,15 @@ func (c *conn) arrived(bytes int) {
 	c.lastReadEnd = end
 }
 
-// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox, but see hurryTheRest.
+// awaitRoom waits behind a blocking pop, or in a long pipeline. That time does not count for the commands in the inbox, but it does for their pipeline.
 func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
-		isBehindPop := c.blockedBy != nil
-		if !isBehindPop && c.mayUseReserve() { // That too is spent.
-			c.noteWaitForMemory()
-		}
 		c.out.urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
 		c.out.urge(false)
 		c.renewInput()
-		if isBehindPop {
-			c.hurryTheRest()
-		}
 	}
 }
 
@@ -120,7 +110,11 @@ func (c *conn) takeNext() bool {
 	if err == resp.ErrIncomplete {
 		return false
 	}
-	if len(args) > 0 || err != nil {
+	switch {
+	case len(args) == 0 && err == nil:
+	case c.overflow.isLate:
+		c.skip(args)
+	default:
 		w := split(args, err)
 		c.order.Expect(w.tag == nil)
 		c.take(&w)
@@ -156,7 +150,7 @@ func (c *conn) parse(limit int) ([][]byte, error) {
 // hasRoom reports whether the connection may take another command.
 func (c *conn) hasRoom() bool {
 	switch {
-	case c.order.WithholdsReply() && c.tagged == 0:
+	case c.overflow.isLate, c.order.WithholdsReply() && c.tagged == 0:
 		return true
 	case c.blockedBy != nil:
 		return len(c.in.unused()) == 0 // With nothing to take, it reads on, and so sees the client go.
@@ -182,7 +176,7 @@ func (g guest) Receive() bool {
 	if !g.mu.TryLock() {
 		return false
 	}
-	if !g.isOrdinary() || !g.read() || len(g.resends.suspects) > 0 || !g.takeQuickly() {
+	if !g.isOrdinary() || !g.read() || !g.takeQuickly() {
 		g.mu.Unlock() // The receiver sends what has been taken.
 		return false
 	}
@@ -201,7 +195,7 @@ func (g guest) Send() {
 // isOrdinary is false for a stranger, and for a client whose commands are large or who does not read.
 func (g guest) isOrdinary() bool {
 	switch {
-	case g.upstream == nil, !g.isTaking():
+	case g.upstream == nil, !g.isTaking(), g.overflow.isLate:
 		return false
 	case g.in.isGrown(), g.parser.Skipping():
 		return false

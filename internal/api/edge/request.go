@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
@@ -23,6 +25,8 @@ const (
 	// maxUnsent bounds the replies that wait for one client.
 	maxUnsent = 64 << 20
 )
+
+var replyDropped = resp.AppendError(nil, slowreader.Failure)
 
 var replyBehindRefusal = resp.AppendError(nil, "TRYAGAIN not started, because a command before it in its pipeline was refused")
 
@@ -41,6 +45,8 @@ type request struct {
 	next     *request // see conn.unqueued
 	header   []byte   // of its reply, if it is tagged
 	size     int      // as charged
+
+	arrivedAt time.Time
 
 	writes    bool
 	hasToken  bool // of the application's own, so it may have sent other copies
@@ -72,7 +78,7 @@ type request struct {
 }
 
 func (c *conn) newRequest(w *words) *request {
-	r := &request{conn: c, upstream: c.upstream, flight: c.listening.depart()}
+	r := &request{conn: c, upstream: c.upstream, arrivedAt: c.arrivedAt, flight: c.listening.depart()}
 	if w.tag != nil {
 		r.header = resp.AppendBulk(resp.AppendArray(nil, 2), w.tag)
 		c.tagged++
@@ -259,10 +265,6 @@ func (r *request) Done(reply []byte, refused bool) {
 		return
 	}
 	r.endIfGone()
-	if r.relayed.Blocks && r.header == nil {
-		r.conn.pipeline.noteWait(r.relayed.Arrived)
-		r.conn.hurryTheRest()
-	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}
@@ -312,20 +314,26 @@ func (r *request) reword(refusal []byte) []byte {
 // Reply implements sequence.Command.
 func (r *request) Reply() {
 	c := r.conn
-	if r.taking != nil {
+	if r.header == nil {
+		c.noteReply()
+	}
+	switch {
+	case r.taking != nil:
 		c.sendElements(r.taking, r.header, r.reply)
-	} else {
+	case r.writes, len(r.reply) <= slowreader.Small:
 		c.out.add(r.header, r.reply)
+	case c.reprieve.Shortens(c.lender):
+		c.out.add(r.header, replyDropped)
+	default:
+		c.out.addRead(r.header, r.reply)
 	}
 	c.listening.land(r.flight, r.reply)
 	r.reply = nil
 	r.charge(-r.size)
 	c.pending--
-	if s := c.resends.straggler; s != nil {
-		s.replies.Add(1)
-	}
 	if c.blockedBy == r {
 		c.blockedBy = nil
+		c.pipeline.endWaits()
 	}
 	if r.header == nil {
 		return

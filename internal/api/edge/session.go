@@ -177,6 +177,7 @@ func (c *conn) answerItself(w *words) {
 }
 
 func (c *conn) runOwn(w *words) ([]byte, error) {
+	defer c.heedName()
 	switch {
 	case w.is("QUIT"):
 		c.ending = true
@@ -195,6 +196,11 @@ func (c *conn) runOwn(w *words) ([]byte, error) {
 		return c.greet(w.args)
 	}
 	return c.client(w.args)
+}
+
+func (c *conn) heedName() {
+	c.parting.library.NoteName(c.hello.Name)
+	c.lane.relay.IsPatient = c.parting.library.HasStatedTimeOut()
 }
 
 func (c *conn) reset(args [][]byte) ([]byte, error) {

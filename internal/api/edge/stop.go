@@ -70,7 +70,6 @@ func (c *conn) notePipelining(r *request) {
 func (c *conn) noteWrite(r *request) {
 	if !r.hasToken {
 		c.noteResendableWrite()
-		c.pipeline.writes++
 	}
 	switch p := &c.parting; {
 	case r.hasToken:
@@ -96,10 +95,10 @@ func (c *conn) stopBetweenPipelines() {
 // lastWords returns what follows the connection's last reply, to keep a client whose pipeline is cut from resending it.
 func (c *conn) lastWords() string {
 	switch {
-	case c.resends.isResend:
-		return profile.Resent
+	case c.overflow.isLate:
+		return c.lateWords()
 	case c.overflow.hasHappened.Load():
-		return c.parting.library.Overflow()
+		return c.parting.library.Overflow(profile.TooLarge)
 	case c.parting.lull.IsSending() && c.parting.library.MayReadLast():
 		return c.parting.library.Farewell()
 	}

@@ -19,6 +19,7 @@ var errTaggedState = errors.New("ERR the edge needs this command in order with t
 
 // take handles the connection's next command.
 func (c *conn) take(w *words) {
+	c.pipeline.NoteCommand()
 	if c.takeHit(w) {
 		return
 	}
@@ -95,6 +96,7 @@ func (c *conn) addInOrder(r *request) {
 		r.Kind = sequence.Write
 		c.noteWrite(r)
 	}
+	c.notePipelined(r)
 	c.unstarted++
 	c.order.Add(r)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 // Replies are written out early once they come to flushSize.
@@ -60,7 +61,7 @@ type conn struct {
 	session
 	stay *lobby.Guest // nil if nobody has to log in
 
-	mu      sync.Mutex
+	mu      queue.Mutex
 	roomy   sync.Cond // signalled when pending commands have gone
 	out     []byte    // replies not yet written, in order
 	hurried bool      // a guest is at work, so nothing may wait

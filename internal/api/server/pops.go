@@ -51,7 +51,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.pop = &blockedPop{Pop: pop, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
-		c.order.ExpectPop(c.library.TimeOuts())
+		c.order.ExpectPop([]time.Duration{c.library.TimeOut()})
 	}
 }
 

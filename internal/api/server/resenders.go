@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -79,7 +80,7 @@ func (c *conn) noteLastReply() {
 	switch {
 	case c.dead || c.hungUp.Load():
 	case c.spool.hasOverflowed.Load():
-		c.lastWords = c.library.Overflow()
+		c.lastWords = c.library.Overflow(profile.TooLarge)
 	case c.leaving:
 		c.lastWords = c.farewell()
 	}

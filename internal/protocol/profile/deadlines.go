@@ -44,6 +44,3 @@ const (
 	// MaxStall is when a client with its library's default time-out has.
 	MaxStall = MaxDefaultTimeOut + 2*HangUpTime
 )
-
-// PipelineTime returns how long after its start a pipeline that has written must be answered in full. It is for a client that MayTimeOut.
-func (p *Profile) PipelineTime() time.Duration { return max(p.TimeOut()-Margin, AnswerBy) }

@@ -19,15 +19,16 @@ var goRedisFarewell = "-READONLY" + notRun + strings.Repeat("-"+cutShort, 63) + 
 // A client whose pipeline has stalled takes them for an error that it does not retry. An idle one discards the connection.
 func (p *Profile) Farewell() string { return p.traits().farewell }
 
-// Resent stands for all the replies to a pipeline that a client which MayTimeOut has sent again. Its second line works as cutShort does.
-const Resent = "-" + resent + resent
+// Why the rest of a pipeline has not run.
+const (
+	TooLarge = "the pipeline is too large, so read its replies sooner"
+	TooLate  = "the client's time-out for this pipeline is probably too near; if it is longer than its library's default, name the connection like timeout=30s"
+)
 
-const resent = "UNKNOWN the pipeline timed out, and may have run in part: raise the client's time-out\r\n"
-
-// Overflow returns the last bytes of a connection whose pipeline was too large, and has been discarded from some command on.
+// Overflow returns the last bytes of a connection whose pipeline has been discarded from some command on.
 // They stand for the replies to those commands. A library that would read on after an error, and then resend, also gets cutShort.
-func (p *Profile) Overflow() string {
-	const refusal = "-ERR this command and those behind it had no effect: the pipeline is too large, so read its replies sooner\r\n"
+func (p *Profile) Overflow(reason string) string {
+	refusal := "-ERR this command and those behind it had no effect: " + reason + "\r\n"
 	if p.MayReadLast() {
 		return refusal + cutShort
 	}

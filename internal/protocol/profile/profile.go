@@ -2,6 +2,7 @@
 //
 //	profile.go    the table of libraries, and how a connection is matched to a row
 //	deadlines.go  the times that follow from it, for nodes and edges
+//	pipeline.go   when a pipeline must be answered
 //	lastwords.go  what keeps a library from resending a pipeline whose connection ends
 package profile
 
@@ -174,14 +175,3 @@ func (p *Profile) MayTimeOut() bool { return p.TimeOut() != 0 }
 
 // HasStatedTimeOut reports whether TimeOut is the client's own word. Otherwise the client may have set as little as MinTimeOut.
 func (p *Profile) HasStatedTimeOut() bool { return p.hasStated }
-
-// TimesEachReply reports whether TimeOut starts again at each reply.
-func (p *Profile) TimesEachReply() bool { return p.traits().perReply }
-
-// TimeOuts returns the times that a client which MayTimeOut is likely to give a pipeline, shortest first.
-func (p *Profile) TimeOuts() []time.Duration {
-	if p.TimeOut() > MinTimeOut {
-		return []time.Duration{p.TimeOut()}
-	}
-	return []time.Duration{MinTimeOut, MaxDefaultTimeOut}
-}

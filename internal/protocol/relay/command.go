@@ -83,9 +83,6 @@ type Command struct {
 	// Takes is set for any other write whose reply may be the only copy of some data: see cutoff.go.
 	Takes bool
 
-	// KeepsDeadline is for a pop whose client would otherwise time out, and repeat another write.
-	KeepsDeadline bool
-
 	serial        uint64 // counts the client's commands
 	trafficBefore int    // the pipeline's, when it came
 	givenUpAt     time.Time
@@ -113,9 +110,6 @@ func (c *Command) finish(reply []byte, refused bool) {
 
 // isSettled reports whether nobody needs a node's reply to the command.
 func (c *Command) isSettled() bool { return c.done && !c.inDoubt }
-
-// awaitsOutcome reports whether the command has no deadline while it is in doubt.
-func (c *Command) awaitsOutcome() bool { return c.IsPop && !c.KeepsDeadline }
 
 // isQuickRead reports whether the command is a read that a node answers in a moment.
 func (c *Command) isQuickRead() bool { return c.Kind.reads() && !c.Slow }

@@ -1,78 +1,89 @@
 package relay
 
 import (
-	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
-// The host may know when its client will time out, and send the whole pipeline again. It then names a time by which
-// every command is to end. That does not hold for those that arrive well after it: their client has not timed out.
-
-// MinTakingTime is the least that a write gets if its reply may be the only copy of some data:
-// time for a takeover, and for a write to cross the world.
-const MinTakingTime = 1500 * time.Millisecond
+// The host may know when its client will time out, and send the whole pipeline again: see profile.Pipeline.
+// Every command then ends by the cut-off that it names, and no write is sent that would be in doubt at that time.
 
 // ReplyTooLate refuses such a write.
-var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: the client's time-out for this pipeline is probably too near\r\n")
+var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: " + profile.TooLate + "\r\n")
 
-// refuseIfTooLate is for a command that is about to be sent.
-func (r *Relay) refuseIfTooLate(index int) {
-	c := r.queue[index]
-	if !c.Kind.Writes() || c.done || c.inDoubt || r.cutOffs == (cutOffs{}) && !c.KeepsDeadline {
-		return
+// ReplyReadTooLate ends a read at the cut-off.
+var ReplyReadTooLate = []byte("-NOLEASE " + profile.TooLate + "\r\n")
+
+// A line has only as much work as its node is likely to do in half of the time that is left.
+const (
+	// A write counts as 1, and 1 more for each KiB. One that Takes may be a slow script, and must not be left in doubt.
+	takingWork = 32
+
+	// assumedWork counts as done in the second before a pipeline began.
+	assumedWork = 8 << 10
+)
+
+type cutOff struct {
+	at       time.Time // zero if there is none
+	since    time.Time
+	workDone int // since then
+}
+
+// CutOff ends all commands by a time, whatever would give them longer. A later call moves it.
+func (r *Relay) CutOff(at time.Time) {
+	if r.cutOff.at.IsZero() {
+		r.cutOff = cutOff{since: r.host.Now()}
 	}
-	enough := r.host.Now().Add(time.Millisecond)
-	if c.Takes || c.KeepsDeadline {
-		enough = r.host.Now().Add(MinTakingTime)
-	}
-	end := r.cutOffs.bound(c.Arrived, enough)
-	if c.KeepsDeadline {
-		end = r.Deadline(c.Arrived)
-	}
-	if end.Before(enough) {
-		r.refuseWrites(r.queue[index:], ReplyTooLate)
+	r.cutOff.at = at
+	if !at.IsZero() && at.Before(r.lookAt) {
+		r.lookBy(at)
 	}
 }
 
-// wouldStartLate reports whether a pop with a deadline would wait at its node behind a scan, where it could not be refused any more.
-func wouldStartLate(c *Command, onLine []*Command) bool {
-	return c.KeepsDeadline && !c.inDoubt && !c.done && slices.ContainsFunc(onLine, func(c *Command) bool { return c.Slow })
-}
+// ForgetCutOff is for a new pipeline.
+func (r *Relay) ForgetCutOff() { r.cutOff = cutOff{} }
 
-// Each is zero unless it is set.
-type cutOffs struct{ firm, hurry time.Time }
-
-func (c *cutOffs) bound(arrived, deadline time.Time) time.Time {
-	for _, at := range [...]time.Time{c.firm, c.hurry} {
-		if !at.IsZero() && at.Before(deadline) && arrived.Sub(at) < LookInterval {
-			deadline = at
-		}
+func (c *cutOff) bound(deadline time.Time) time.Time {
+	if !c.at.IsZero() && c.at.Before(deadline) {
+		return c.at
 	}
 	return deadline
 }
 
-// CutOff ends the commands by a time, whatever would give them longer.
-func (r *Relay) CutOff(at time.Time) {
-	r.cutOffs.firm = at
-	r.lookNoLaterThan(at)
+// IsTooLateToTake reports whether a write that Takes would be refused.
+func (r *Relay) IsTooLateToTake() bool { return r.hasLessThan(profile.TakingTime) }
+
+func (r *Relay) hasLessThan(needed time.Duration) bool {
+	return !r.cutOff.at.IsZero() && r.cutOff.at.Sub(r.host.Now()) < needed
 }
 
-// Hurry is CutOff, but it yields to a blocking read, and to all that gives commands their time afresh.
-func (r *Relay) Hurry(at time.Time) {
-	if !slices.ContainsFunc(r.queue, func(c *Command) bool { return c.Blocks && !c.done }) {
-		r.cutOffs.hurry = at
-		r.lookNoLaterThan(at)
+// isNewWrite reports whether a command is a write that can still be refused, if it is not on the line.
+func (c *Command) isNewWrite() bool { return c.Kind.Writes() && !c.done && !c.inDoubt }
+
+// refuseIfTooLate is for a command that is about to be sent.
+func (r *Relay) refuseIfTooLate(index int) {
+	c := r.queue[index]
+	if c.isNewWrite() && (r.hasLessThan(profile.WriteTime) || c.takes() && r.IsTooLateToTake()) {
+		r.refuseWrites(r.queue[index:], ReplyTooLate)
 	}
 }
 
-// ForgetHurry undoes Hurry.
-func (r *Relay) ForgetHurry() { r.cutOffs.hurry = time.Time{} }
-
-// ForgetCutOffs is for a new pipeline.
-func (r *Relay) ForgetCutOffs() { r.cutOffs = cutOffs{} }
-
-func (r *Relay) lookNoLaterThan(at time.Time) {
-	if at.Before(r.lookAt) {
-		r.lookBy(at)
+// wouldStartLate reports whether a write would wait for too long at its node, where it could not be refused any more.
+func (r *Relay) wouldStartLate(c *Command) bool {
+	if r.cutOff.at.IsZero() || !c.isNewWrite() {
+		return false
 	}
+	now := r.host.Now()
+	rate := float64(assumedWork+r.cutOff.workDone) / (now.Sub(r.cutOff.since) + time.Second).Seconds()
+	return r.line.slowReads > 0 || float64(r.line.work) > rate*r.cutOff.at.Sub(now).Seconds()/2
+}
+
+func (c *Command) takes() bool { return c.Takes || c.IsPop }
+
+func (c *Command) work() int {
+	if c.takes() {
+		return takingWork + len(c.Wire)>>10
+	}
+	return 1 + len(c.Wire)>>10
 }

@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 func TestACutOffEndsEvenTheCommandsWhoseTimeIsRenewed(t *testing.T) {
@@ -17,41 +20,16 @@ func TestACutOffEndsEvenTheCommandsWhoseTimeIsRenewed(t *testing.T) {
 	w.expect(write, "-")
 	w.run(time.Second)
 	w.outage = false
+	w.relay.ForgetCutOff()
 	later := w.set()
 	w.run(time.Second)
 	w.expect(later, "+OK")
 }
 
-func TestAHurryYieldsToRenewalsAndBlockingReads(t *testing.T) {
-	block := func(w *world) { w.sendSpecial(Command{Kind: Read, Wire: []byte("GET"), Slow: true, Blocks: true}) }
-	for name, test := range map[string]struct {
-		before, after func(*world)
-		holds         bool
-	}{
-		"nothing":         {holds: true},
-		"a renewal":       {after: func(w *world) { w.relay.renew() }},
-		"an earlier read": {before: block},
-		"a later read":    {after: block},
-	} {
-		w := pipelining(t)
-		w.outage = true
-		if test.before != nil {
-			test.before(w)
-		}
-		at := w.now.Add(time.Second)
-		if w.relay.Hurry(at); test.after != nil {
-			test.after(w)
-		}
-		if w.relay.Deadline(w.now).Equal(at) != test.holds {
-			t.Errorf("with %s, the deadline is in %v", name, w.relay.Deadline(w.now).Sub(w.now))
-		}
-	}
-}
-
 func TestAWriteThatTakesIsRefusedNearACutOffEvenIfItWouldGoAlone(t *testing.T) {
-	for left, reply := range map[time.Duration]string{MinTakingTime - ms: "-TRYAGAIN", MinTakingTime + ms: "+OK"} {
+	for left, reply := range map[time.Duration]string{profile.TakingTime - ms: "-TRYAGAIN", profile.TakingTime + ms: "+OK"} {
 		w := newWorld(t, 1)
-		w.relay.Hurry(w.now.Add(left))
+		w.relay.CutOff(w.now.Add(left))
 		write := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 9"), Taggable: true, Takes: true})
 		w.run(time.Second)
 		w.expect(write, reply)
@@ -62,14 +40,53 @@ func TestAPopThatQueuesBehindScansIsNotStartedLate(t *testing.T) {
 	for scans, reply := range map[int]string{2: "+OK", 9: "-TRYAGAIN"} {
 		w := pipelining(t)
 		w.pace = 200 * ms
+		w.relay.CutOff(w.now.Add(Timeout))
 		w.set()
 		for range scans {
 			w.sendSpecial(Command{Kind: Read, Wire: []byte("GET"), Slow: true})
 		}
-		pop := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 99"), IsPop: true, KeepsDeadline: true})
+		pop := w.sendSpecial(Command{Kind: Write, Wire: []byte("SET 99"), IsPop: true})
 		w.run(time.Minute)
 		if w.expect(pop, reply); slices.Contains(w.log, 99) != (reply == "+OK") {
 			t.Errorf("behind %d scans, the log has %v", scans, w.log)
 		}
+	}
+}
+
+// All but the last few would wait at the node, where they could not be refused any more.
+func TestALongPipelineLeavesNoWriteInDoubtAtItsCutOff(t *testing.T) {
+	w := pipelining(t)
+	end := w.now.Add(4500 * ms)
+	w.relay.CutOff(end)
+	before := len(w.log)
+	var writes []*sent
+	for i := range 8000 {
+		writes = append(writes, w.sendSpecial(Command{Kind: Write, Wire: fmt.Appendf(nil, "SET %d", i), Takes: true}))
+	}
+	w.run(end.Sub(w.now) + ms)
+	if len(w.log) < 1500 {
+		t.Fatalf("only %d have run", len(w.log))
+	}
+	for i, write := range writes {
+		if i < len(w.log)-before {
+			w.expect(write, "+OK")
+		} else {
+			w.expect(write, "-TRYAGAIN")
+		}
+	}
+}
+
+func TestAClientThatHasStatedItsTimeOutGetsMoreTimeForEachReply(t *testing.T) {
+	for isPatient, reply := range map[bool]string{true: "+OK", false: "-UNKNOWN"} {
+		w := pipelining(t)
+		w.pace = 500 * ms
+		w.relay.IsPatient = isPatient
+		w.excusedUntil = w.now.Add(time.Minute)
+		var last *sent
+		for range 10 {
+			last = w.set()
+		}
+		w.run(time.Minute)
+		w.expect(last, reply)
 	}
 }

@@ -13,9 +13,9 @@ import (
 //   - A long pipeline gets its time afresh with each reply.
 //   - A patient read takes as long as its node shows signs of life, and the time of the commands behind it starts
 //     when it ends. It is one that blocks, or a slow one in a pipeline that has no write to repeat.
-//   - An attempt of a blocking pop that may have taken an element waits for as long as its caller does, unless it KeepsDeadline.
+//   - An attempt of a blocking pop that may have taken an element waits for as long as its caller does.
 //
-// The time in which the client does not take its replies does not count. But see cutoff.go.
+// The time in which the client does not take its replies does not count. None of this outlasts a cut-off: see cutoff.go.
 //
 // A write whose time is up is answered UNKNOWN, and is then overdue. It must still take effect
 // before the connection's later writes, or never. So it stays in the queue, and is sent again
@@ -63,9 +63,6 @@ type pipeline struct {
 func (r *Relay) noteAdded(c *Command) {
 	p := &r.pipeline
 	p.writes = c.Kind.Writes() || p.writes && len(r.queue) > 1
-	if c.Blocks {
-		r.ForgetHurry()
-	}
 	c.trafficBefore = p.traffic
 	r.noteTraffic(len(c.Wire))
 	if len(r.queue) < LongPipeline {
@@ -90,7 +87,7 @@ func (r *Relay) isInLongPipeline(c *Command) bool {
 
 // Deadline returns when a command that arrived at a time must have its reply, as things stand.
 func (r *Relay) Deadline(arrived time.Time) time.Time {
-	return r.cutOffs.bound(arrived, later(arrived, r.renewedAt).Add(Timeout))
+	return r.cutOff.bound(later(arrived, r.renewedAt).Add(Timeout))
 }
 
 func later(a, b time.Time) time.Time {
@@ -101,22 +98,19 @@ func later(a, b time.Time) time.Time {
 }
 
 // renew gives all commands their time afresh.
-func (r *Relay) renew() {
-	r.renewedAt = r.host.Now()
-	r.ForgetHurry()
-}
+func (r *Relay) renew() { r.renewedAt = r.host.Now() }
 
 func (r *Relay) isPatient(c *Command) bool {
 	if c.done || c.isHurried {
 		return false
 	}
-	return c.Blocks || c.Slow && !r.pipeline.writes
+	return c.Blocks || c.Slow && (!r.pipeline.writes || r.IsPatient)
 }
 
 // noteProgress is for a reply to the first command, or a part of one.
 func (r *Relay) noteProgress(bytes int) {
 	r.noteTraffic(bytes)
-	if c := r.queue[0]; r.isPatient(c) || r.isInLongPipeline(c) {
+	if c := r.queue[0]; r.IsPatient && !c.done || r.isPatient(c) || r.isInLongPipeline(c) {
 		r.renew()
 	}
 }
@@ -132,8 +126,8 @@ func (r *Relay) mayTakeEffect(index int) bool {
 
 func (r *Relay) deadlineOf(index int) time.Time {
 	c := r.queue[index]
-	if c.awaitsOutcome() && r.mayTakeEffect(index) && !r.isBarred(index) {
-		return r.host.Now().Add(Timeout) // It never comes.
+	if c.IsPop && r.mayTakeEffect(index) && !r.isBarred(index) {
+		return r.cutOff.bound(r.host.Now().Add(Timeout)) // Only a cut-off ever comes.
 	}
 	return r.Deadline(c.Arrived)
 }
@@ -268,20 +262,24 @@ func (r *Relay) giveUpAll() {
 func (r *Relay) giveUp(index int) {
 	c := r.queue[index]
 	c.givenUpAt = r.host.Now()
+	refusal, failure := r.trouble.lastRefusal, replyNoNode
+	if r.hasLessThan(profile.HangUpTime) && c.givenUpAt.Before(later(c.Arrived, r.renewedAt).Add(Timeout)) {
+		refusal, failure = ReplyTooLate, ReplyReadTooLate
+	}
 	switch c.Kind {
 	case Write, ExecWrite:
 		if r.mayTakeEffect(index) {
 			r.trouble.hadOverdueWrite = true
 			c.finish(replyUnknown, false)
 		} else {
-			r.refuseWrites(r.queue[index:], r.trouble.lastRefusal)
+			r.refuseWrites(r.queue[index:], refusal)
 		}
 	case Step: // If the node objects, EXEC will say so.
 		c.finish(replyQueued, false)
 	case Multi, Discard, Unwatch:
 		c.finish(replyOK, false)
 	default:
-		c.finish(replyNoNode, false)
+		c.finish(failure, false)
 		if !r.isSent(index) {
 			c.disarm()
 		}

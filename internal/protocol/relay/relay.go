@@ -94,7 +94,9 @@ type line struct {
 	// These count among the commands that are on it.
 	writes     int
 	writeBytes int
+	work       int // of those writes: see cutoff.go
 	quickReads int
+	slowReads  int
 }
 
 // owed returns how many replies are to come.
@@ -106,9 +108,12 @@ func (l *line) count(c *Command, change int) {
 	if c.Kind.Writes() {
 		l.writes += change
 		l.writeBytes += change * len(c.Wire)
+		l.work += change * c.work()
 	}
 	if c.isQuickRead() {
 		l.quickReads += change
+	} else if c.Slow {
+		l.slowReads += change
 	}
 }
 
@@ -126,6 +131,9 @@ func (l *line) count(c *Command, change int) {
 // line without those before it. So the first copies reach the log in order, and the others
 // have no effect. move.go has what this means for reads.
 type Relay struct {
+	// IsPatient gives any pipeline the time of a long one, since the client has stated its time-out.
+	IsPatient bool
+
 	host Host
 
 	// queue has the commands that no node has answered, oldest first. Some may be done.
@@ -136,7 +144,7 @@ type Relay struct {
 
 	pipeline  pipeline
 	renewedAt time.Time // no command's time starts before this
-	cutOffs   cutOffs
+	cutOff    cutOff
 	lookAt    time.Time // zero unless a timer is set
 
 	added     uint64 // commands, ever
@@ -321,7 +329,7 @@ func (r *Relay) mustWait(c *Command) bool {
 		return !c.isForfeit
 	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
 		return true
-	case r.awaitsItsPlace(c), wouldStartLate(c, onLine):
+	case r.awaitsItsPlace(c), r.wouldStartLate(c):
 		return true
 	case c.isQuickRead() && r.line.writes > 0: // It will be kept, and so counts as a write.
 	case !c.Kind.Writes() || c.inDoubt:

@@ -120,6 +120,7 @@ func (r *Relay) answerFromLine(reply []byte) {
 	r.noteProgress(len(reply))
 	c := r.dequeue(reply)
 	r.line.count(c, -1)
+	r.cutOff.workDone += c.work()
 	if outcome.Of(reply) != outcome.Answered && (c.Kind.Writes() || c.Kind == Step) {
 		r.line.mayRefuse = true
 	}

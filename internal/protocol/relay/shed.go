@@ -20,7 +20,7 @@ func (r *Relay) shed() {
 	for end < len(r.queue) && r.queue[end].done {
 		end++
 	}
-	if first == 0 || end == first {
+	if first == 0 || end == first || !r.queue[first-1].done { // A move would only delay a write that is still awaited.
 		return
 	}
 	needed := gistOf(r.queue[first:end])

@@ -173,7 +173,7 @@ func (q *Queue[C]) hasLongSilence() bool {
 // WithholdsReply reports whether the queue's only command is waiting for the next, or for a
 // pause. The host must then take another, however short of memory it is.
 func (q *Queue[C]) WithholdsReply() bool {
-	return q.refusal.standing && len(q.commands) == 1 && !q.expects
+	return len(q.commands) == 1 && !q.expects && (q.refusal.standing || q.AwaitsMore && q.commands[0].place().finished)
 }
 
 // Expect says whether the host has a command in hand that may have to wait before it is added. No refusal ends meanwhile.

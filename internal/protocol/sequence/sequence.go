@@ -167,6 +167,9 @@ type Queue[C Command] struct {
 	// so a refusal at a command's deadline is not withheld beyond it.
 	Silence func() time.Duration
 
+	// AwaitsMore withholds the last reply as a refusal does. Advance must follow when the host clears it.
+	AwaitsMore bool
+
 	// MayBeLarge, if set, guesses whether a read's reply will be large.
 	MayBeLarge func(C) bool
 

@@ -37,9 +37,6 @@ func (s *Standoff) IsHopeless(socket Lender, hasWritten, isResender bool) bool {
 	return time.Since(s.since) >= readersPatience
 }
 
-// Lasted returns for how long the calls of IsHopeless have seen nothing move.
-func (s *Standoff) Lasted() time.Duration { return time.Since(s.since) }
-
 // Discard drops some input, and reports whether there was any. The socket's reads must be hurried.
 func Discard(socket net.Conn) bool {
 	giveUpInput(socket)

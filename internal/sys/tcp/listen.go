@@ -57,3 +57,15 @@ func setOption(l *net.TCPListener, level, option, value int) {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 	}
 }
+
+// LimitUnsent restores or lifts the limit of ListenForClients, for one connection.
+func LimitUnsent(conn interface{ Control(func(fd uintptr)) error }, isLimited bool) {
+	limit := maxUnsent
+	if !isLimited {
+		limit = 4 << 20 // about the most that Linux gives a socket
+	}
+	err := conn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit) })
+	if buffered, ok := conn.(interface{ SetWriteBuffer(int) error }); ok && err != nil { // It is in memory.
+		_ = buffered.SetWriteBuffer(limit)
+	}
+}

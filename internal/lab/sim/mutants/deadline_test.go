@@ -25,7 +25,7 @@ func init() {
 			{"relay.Relay.forbidsWriteInDoubt", ` && !c.isKept`, ``},
 		}},
 		{"relay/a_pop_awaits_its_outcome", "relay.TestAPopWaitsForTheOutcomeOfItsAttempt", unitTest, []patch{
-			{"relay.Relay.deadlineOf", `c.awaitsOutcome()`, `false`},
+			{"relay.Relay.deadlineOf", `c.IsPop`, `false`},
 		}},
 		{"edge/a_late_refusal_is_not_withheld", "sequence.TestASilenceBeforeARefusalCountsAsItsPause", unitTest, []patch{
 			{"sequence.Queue.lookForPause", ` || q.hasLongSilence()`, ``},

@@ -19,7 +19,7 @@ func init() {
 			{"sentinel.unnamedClients.gather", `u.anywhere |= profile.Resender(c.Unnamed)`, `_ = c`},
 		}},
 		{"R22/a_node_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool", unitTest, []patch{
-			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow()`, ``},
+			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow(profile.TooLarge)`, ``},
 		}},
 		{"edge/an_edge_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
 			{"edge.conn.lastWords", `c.overflow.hasHappened.Load()`, `false`},

@@ -1,0 +1,63 @@
+package slowreader
+
+import "slices"
+
+// A Queue holds replies that wait for their socket, and remembers which of them may be shortened. The zero value is empty.
+type Queue struct {
+	parts []part
+	bytes int
+}
+
+type part struct {
+	bytes  []byte
+	isRead bool
+}
+
+// Len returns how many bytes there are.
+func (q *Queue) Len() int { return q.bytes }
+
+// Add keeps bytes that must be sent as they are.
+func (q *Queue) Add(bytes []byte) { q.add(part{bytes: bytes}) }
+
+// AddRead keeps the whole reply to a read.
+func (q *Queue) AddRead(reply []byte) { q.add(part{reply, true}) }
+
+func (q *Queue) add(p part) {
+	if len(p.bytes) > 0 {
+		q.parts = append(q.parts, p)
+		q.bytes += len(p.bytes)
+	}
+}
+
+// Take returns the first parts, as many as fit in so many bytes, but at least one. The queue must not be empty.
+func (q *Queue) Take(limit int) []byte {
+	count, size := 1, len(q.parts[0].bytes)
+	for ; count < len(q.parts) && size+len(q.parts[count].bytes) <= limit; count++ {
+		size += len(q.parts[count].bytes)
+	}
+	batch := q.parts[0].bytes
+	if count > 1 {
+		batch = make([]byte, 0, size)
+		for _, p := range q.parts[:count] {
+			batch = append(batch, p.bytes...)
+		}
+	}
+	clear(q.parts[:count])
+	q.parts, q.bytes = q.parts[count:], q.bytes-size
+	if q.bytes == 0 {
+		q.parts = nil
+	}
+	return batch
+}
+
+// Shorten puts an error in place of each read's reply, and returns how many bytes that has saved.
+func (q *Queue) Shorten(failure []byte) (saved int) {
+	for i, p := range q.parts {
+		if p.isRead {
+			saved += len(p.bytes) - len(failure)
+			q.parts[i] = part{bytes: slices.Clip(failure)}
+		}
+	}
+	q.bytes -= saved
+	return saved
+}

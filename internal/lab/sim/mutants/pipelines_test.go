@@ -1,0 +1,122 @@
+package mutants
+
+// These are the guards of a pipeline's deadline, and of slow readers.
+func init() {
+	const cases = "edge.TestAPipelineThatHasWrittenIsAnsweredBeforeItsClientsTimeOut/"
+	table = append(table, []mutant{
+		{"pipeline_deadline/pops_use_up_its_time", "edge.TestWritesThatPopsHaveHeldUpAreRefusedOnlyIfTheirClientTimesOut", unitTest, []patch{
+			{"edge.conn.limitPipeline", `c.lane.relay.CutOff(deadline)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_write_sets_it", cases + "a_pop_that_waits", unitTest, []patch{
+			{"edge.conn.notePipelined", `c.pipeline.NoteWrite()`, `_ = c`},
+		}},
+		{"pipeline_deadline/it_ends_a_wait_for_elements", cases + "a_pop_that_ends_at_the_time-out", unitTest, []patch{
+			{"edge.conn.lookAtPipeline", `c.pipeline.endWaits()`, `_ = c`},
+		}},
+		{"pipeline_deadline/it_ends_a_round_at_a_frozen_node", "edge.TestAFrozenNodeDoesNotMakeAPopOutlastItsTimeOut", unitTest, []patch{
+			{"edge.request.awaitElements", `context.WithDeadline(r.pop.wanted,`, `context.WithDeadline(c.alive,`},
+		}},
+		{"pipeline_deadline/it_ends_a_pop_in_doubt", cases + "a_pop_in_doubt", unitTest, []patch{
+			{"relay.Relay.deadlineOf", `r.cutOff.bound(r.host.Now().Add(Timeout))`, `r.host.Now().Add(Timeout)`},
+		}},
+		{"pipeline_deadline/it_outranks_renewals", "relay.TestACutOffEndsEvenTheCommandsWhoseTimeIsRenewed", unitTest, []patch{
+			{"relay.cutOff.bound", `c.at.Before(deadline)`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_write_behind_a_pop", cases + "a_write_in_doubt_behind_a_pop", unitTest, []patch{
+			{"relay.cutOff.bound", `c.at.Before(deadline)`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_write_behind_a_read", cases + "a_write_in_doubt_behind_a_read", unitTest, []patch{
+			{"relay.cutOff.bound", `c.at.Before(deadline)`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_wait_for_memory", "edge.TestAPipelineThatMustWaitForMemoryIsAnsweredBeforeItsClientRepeatsIt", unitTest, []patch{
+			{"edge.conn.limitPipeline", `c.lane.relay.CutOff(deadline)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_pop_has_its_clients_time", cases + "a_pop_in_doubt_that_has_waited", unitTest, []patch{
+			{"profile.Pipeline.Deadline", `client.TimeOut()-Margin`, `0`},
+		}},
+		{"pipeline_deadline/it_leaves_a_margin", cases + "a_pop_that_waits", unitTest, []patch{
+			{"profile.Pipeline.Deadline", `-Margin`, ``},
+		}},
+		{"pipeline_deadline/a_pop_by_itself_has_none", cases + "a_pop_by_itself", unitTest, []patch{
+			{"profile.Pipeline.Deadline", ` || p.isLoneWait`, ``},
+		}},
+		{"pipeline_deadline/a_pop_behind_a_read_has_one", cases + "a_pop_behind_a_read", unitTest, []patch{
+			{"profile.Pipeline.NoteWait", `p.commands == 1 && `, ``},
+		}},
+		{"pipeline_deadline/a_pop_before_a_write_has_one", cases + "a_pop_before_a_write", unitTest, []patch{
+			{"profile.Pipeline.NoteWait", ` && isLastInput`, ``},
+		}},
+		{"pipeline_deadline/a_pop_with_a_late_packet_has_one", cases + "a_pop_with_a_late_packet", unitTest, []patch{
+			{"edge.conn.notePacket", `p.NoteInput()`, `_ = p`},
+		}},
+		{"pipeline_deadline/the_rest_of_an_answered_pipeline_has_one", cases + "reads_that_follow_an_answer", unitTest, []patch{
+			{"profile.Pipeline.Deadline", ` && !p.mayBeTheRest`, ``},
+		}},
+		{"pipeline_deadline/a_nameless_client_may_resend", cases + "go-redis_8", unitTest, []patch{
+			{"profile.Profile.traits", `case p.writesInLowerCase`, `case false`},
+		}},
+		{"pipeline_deadline/a_client_may_state_its_time-out", cases + "a_shorter_one", unitTest, []patch{
+			{"edge.conn.heedName", `c.parting.library.NoteName(c.hello.Name)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_stated_time-out_counts_for_short_pipelines", "relay.TestAClientThatHasStatedItsTimeOutGetsMoreTimeForEachReply", unitTest, []patch{
+			{"relay.Relay.noteProgress", `r.IsPatient && !c.done || `, ``},
+		}},
+		{"pipeline_deadline/a_late_pop_waits_first", cases + "a_late_pop_of_an_empty_list", unitTest, []patch{
+			{"edge.request.mustWaitFirst", `r.isTooLate()`, `false`},
+		}},
+		{"pipeline_deadline/a_late_call_is_refused", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
+			{"edge.request.awaitTurn", `called || time.Now().Before(r.pop.deadline)`, `false`},
+		}},
+		{"pipeline_deadline/an_attempt_outlasts_a_takeover", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
+			{"relay.Relay.IsTooLateToTake", `profile.TakingTime`, `profile.TakingTime - profile.ReplyTime`},
+		}},
+		{"pipeline_deadline/no_late_write_starts", cases + "a_write_that_starts_too_late", unitTest, []patch{
+			{"relay.Relay.refuseIfTooLate", `r.hasLessThan(profile.WriteTime) || `, ``},
+		}},
+		{"pipeline_deadline/no_late_write_takes_anything", cases + "a_move_behind_a_read", unitTest, []patch{
+			{"relay.Relay.send", `r.refuseIfTooLate(r.line.sent)`, `_ = r`},
+		}},
+		{"pipeline_deadline/a_pop_waits_for_scans_at_the_edge", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
+			{"relay.Relay.wouldStartLate", `r.line.slowReads > 0 || `, ``},
+		}},
+		{"pipeline_deadline/a_queued_pop_is_judged_when_sent", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
+			{"relay.Command.takes", ` || c.IsPop`, ``},
+		}},
+		{"pipeline_deadline/a_line_has_no_more_than_it_can_finish", "relay.TestALongPipelineLeavesNoWriteInDoubtAtItsCutOff", unitTest, []patch{
+			{"relay.Relay.wouldStartLate", `float64(r.line.work)`, `0`},
+		}},
+		{"pipeline_deadline/unread_commands_are_refused", "edge.TestEveryCommandOfAnEndlessPipelineIsAnsweredInTime", unitTest, []patch{
+			{"edge.conn.lookAtPipeline", `c.unreadBytes() >= allowance`, `false`},
+		}},
+		{"pipeline_deadline/input_that_was_held_up_is_awaited", "edge.TestTheRestOfAPipelineThatWasHeldUpIsNoNewOne", unitTest, []patch{
+			{"edge.conn.notePacket", `p.MayBeHeldUp(c.now)`, `false`},
+		}},
+		{"pipeline_deadline/replies_do_not_pile_up_for_a_slow_reader", "edge.TestLargeRepliesDoNotMakeAPipelineLate", unitTest, []patch{
+			{"edge.lane.pass", `c.awaitSlowReader()`, `_ = c`},
+		}},
+		{"pipeline_deadline/unsent_replies_are_shortened", "edge.TestAClientThatReadsLateGetsShortRepliesAtItsDeadline", unitTest, []patch{
+			{"edge.conn.lookAtPipeline", `c.out.shorten(relay.ReplyReadTooLate)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_shared_connection_moves_it", "edge.TestASharedConnectionHasNoDeadline", unitTest, []patch{
+			{"edge.conn.notePacket", `p.NoteCaller(c.now, c.oldestArrival())`, `_ = p`},
+		}},
+		{"pipeline_deadline/unread_input_does_not_move_it", "profile.TestOnlyAConnectionWhoseServerKeepsUpMovesItsDeadline", unitTest, []patch{
+			{"profile.Pipeline.NoteCaller", ` && now.Sub(p.backedUpAt) > ReplyTime`, ``},
+		}},
+		{"pipeline_deadline/a_slow_command_holds_it", "profile.TestOnlyAConnectionWhoseServerKeepsUpMovesItsDeadline", unitTest, []patch{
+			{"profile.Pipeline.NoteCaller", `oldest.Before(start)`, `false`},
+		}},
+		{"slow_reader/replies_are_shortened_before_an_eviction", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
+			{"edge.conn.shortenReplies", `c.out.shorten(replyDropped)`, `false`},
+		}},
+		{"slow_reader/replies_are_shortened_before_a_close", "edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies", unitTest, []patch{
+			{"edge.conn.killWhenOverdue", `c.shortenReplies()`, `_ = c`},
+		}},
+		{"slow_reader/the_kernel_takes_the_rest", "edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies", unitTest, []patch{
+			{"slowreader.Reprieve.Begin", `tcp.LimitUnsent(socket, false)`, `_ = socket`},
+		}},
+		{"slow_reader/a_reprieve_ends", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
+			{"slowreader.Reprieve.Shortens", `socket.Unacknowledged() == 0`, `false`},
+		}},
+	}...)
+}

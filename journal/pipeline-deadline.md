@@ -1,0 +1,1 @@
+# One deadline for a pipeline
