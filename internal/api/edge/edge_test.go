@@ -15,8 +15,6 @@ import (
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/sys/poll"
-	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 // Package compat tries the edge with real nodes and clients, and package relay has the tests of its order.
@@ -43,7 +41,7 @@ func start(t *testing.T, o Options) *harness {
 func startAt(t *testing.T, cluster *fakeserver.Cluster, o Options) *harness {
 	o.Nodes = cluster.Addrs()
 	o.Dial = cluster.Dial
-	listener := listen(t)
+	listener := bubble.Listen(t)
 	ctx, stop := context.WithCancel(context.Background())
 	h := &harness{New(o), t, cluster, listener.Addr().String(), stop}
 	served := make(chan error)
@@ -54,20 +52,6 @@ func startAt(t *testing.T, cluster *fakeserver.Cluster, o Options) *harness {
 		h.eventually("all memory is given back", func() bool { return h.memory.used.Load() == 0 })
 	})
 	return h
-}
-
-// listen is on the network of the test's bubble, if it has one.
-func listen(t *testing.T) poll.Listener {
-	if network := bubble.NetworkOf(t); network != nil {
-		listener, err := network.Local.Listen(network.Local.Address(0))
-		check(t, err)
-		return listener
-	}
-	port, err := tcp.ListenForClients("127.0.0.1:0")
-	check(t, err)
-	listener, err := poll.Listen(port)
-	check(t, err)
-	return listener
 }
 
 func check(t *testing.T, err error) {
@@ -119,7 +103,7 @@ type application struct {
 }
 
 func (h *harness) dial() *application {
-	socket, err := tcp.Dialer{Via: h.cluster.Dial}.Dial(h.t.Context(), h.address)
+	socket, err := bubble.Dialer(h.t)(h.t.Context(), h.address)
 	check(h.t, err)
 	check(h.t, socket.SetDeadline(time.Now().Add(patience)))
 	h.t.Cleanup(func() { _ = socket.Close() })

@@ -24,6 +24,7 @@ import (
 	"github.com/perchdb/perch/internal/data/loader"
 	"github.com/perchdb/perch/internal/data/loader/loadertest"
 	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -31,7 +32,6 @@ import (
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // patience only keeps a broken test from hanging.
@@ -73,7 +73,7 @@ type node struct {
 type state struct {
 	*kvtest.State
 	loadertest.Blocking
-	disk  sync.RWMutex
+	disk  bubble.RWMutex
 	reads atomic.Int64 // of the disk, begun
 }
 
@@ -152,11 +152,7 @@ func listen(t testing.TB) *net.TCPListener {
 	return listener.(*net.TCPListener)
 }
 
-func listenPolled(t testing.TB) net.Listener {
-	listener, err := poll.Listen(listen(t))
-	check(t, err)
-	return listener
-}
+func listenPolled(t testing.TB) net.Listener { return bubble.Listen(t) }
 
 func startNode(t testing.TB, o Options) *node { return startNodeOn(t, o, listenPolled(t)) }
 
@@ -276,17 +272,17 @@ func (n *node) eventually(what string, holds func() bool) {
 }
 
 type client struct {
-	*net.TCPConn
+	bubble.Socket
 	t  testing.TB
 	in *bufio.Reader
 }
 
 func (n *node) dial() *client {
-	socket, err := net.Dial("tcp", n.address)
+	socket, err := bubble.Dialer(n.t)(context.Background(), n.address)
 	check(n.t, err)
 	check(n.t, socket.SetDeadline(time.Now().Add(patience)))
 	n.t.Cleanup(func() { _ = socket.Close() })
-	return &client{socket.(*net.TCPConn), n.t, bufio.NewReader(socket)}
+	return &client{socket.(bubble.Socket), n.t, bufio.NewReader(socket)}
 }
 
 // packet encodes commands that are separated by "; ".

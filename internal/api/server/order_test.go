@@ -9,6 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -118,7 +119,7 @@ func TestGoRedisAppliesNoPipelinedWriteTwice(t *testing.T) {
 	for _, length := range []int64{2, 5000} {
 		var refusals atomic.Int32
 		n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
-		c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience})
+		c := bubble.Redis(t, &redis.Options{Addr: n.address, ReadTimeout: patience})
 		refusals.Store(1)
 		send := func() error {
 			pipeline := c.Pipeline()

@@ -7,6 +7,7 @@ import (
 
 	goclient "github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -24,7 +25,7 @@ func startWithEdgeOf(t *testing.T, buffers int64) (_ *node, dialEdge func() *cli
 	ctx, stop := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
-		served <- edge.New(edge.Options{Nodes: []string{n.address}, MaxBuffered: buffers}).Serve(ctx, listener)
+		served <- edge.New(edge.Options{Nodes: []string{n.address}, Dial: bubble.Dialer(t), MaxBuffered: buffers}).Serve(ctx, listener)
 	}()
 	t.Cleanup(func() {
 		stop()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -355,7 +356,7 @@ func TestGoRedis(t *testing.T) {
 	t.Cleanup(logging.Disable) // The logger is the whole process's, and must not outlive t.
 	n, ctx := startNode(t, Options{}), t.Context()
 	for _, protocol := range []int{2, 3} {
-		c := redis.NewClient(&redis.Options{Addr: n.address, Protocol: protocol, ClientName: "test"})
+		c := bubble.Redis(t, &redis.Options{Addr: n.address, Protocol: protocol, ClientName: "test"})
 		check(t, c.Set(ctx, "a", protocol, 0).Err())
 		values, info, commands := c.MGet(ctx, "a", "b").Val(), c.InfoMap(ctx).Val(), c.Command(ctx).Val()
 		entries := c.XRange(ctx, kv.StreamKey, "-", "+").Val()

@@ -421,7 +421,7 @@ func TestASilentFloodDoesNotEvictAClientThatHasBegunItsHandshake(t *testing.T) {
 		return nil
 	}
 	c := n.dial()
-	secured := tls.Client(c.TCPConn, trust)
+	secured := tls.Client(c.Socket, trust)
 	_, err = secured.Write(packet("AUTH modest " + password))
 	check(t, err)
 	c.in = bufio.NewReader(secured)

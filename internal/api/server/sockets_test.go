@@ -49,7 +49,7 @@ func TestACommandBeforeHalfAnAlertIsAnswered(t *testing.T) {
 	n, trust := startSecured(t)
 	trust.MaxVersion = tls.VersionTLS12
 	c := n.dial()
-	held := &heldBack{Conn: c.TCPConn}
+	held := &heldBack{Conn: c.Socket}
 	secured := tls.Client(held, trust)
 	check(t, secured.Handshake())
 	c.in = bufio.NewReader(secured)
@@ -87,7 +87,7 @@ func TestEachClientGetsItsOwnRepliesInOrder(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(id), 0))
 				for visit := range 10 {
 					c := port.dial()
-					socket := port.wrap(c.TCPConn)
+					socket := port.wrap(c.Socket)
 					c.t, c.in = t, bufio.NewReader(socket)
 					converse(c, socket, random, fmt.Sprint(id, "-", visit))
 					_, _ = socket.Write(packet("GET a; SET a b; GET cold")) // never read

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
 func TestAClientMaySendALargePipelineBeforeItReads(t *testing.T) {
@@ -53,7 +55,7 @@ func TestGoRedisResendsNoPipelineThatAnEdgeIsSlowToTake(t *testing.T) {
 }
 
 func (n *node) sendTooLargeAPipeline(t *testing.T, address string, commands ...[]any) {
-	c := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: patience, MaxRetries: 1})
+	c := bubble.Redis(t, &redis.Options{Addr: address, ReadTimeout: patience, MaxRetries: 1})
 	defer c.Close()
 	pipeline, text := c.Pipeline(), strings.Repeat("x", 8<<10)
 	pipeline.Incr(t.Context(), "coins")

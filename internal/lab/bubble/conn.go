@@ -202,13 +202,11 @@ func (c *Conn) Close() error { return c.update(c.close) }
 // CloseWrite ends the output.
 func (c *Conn) CloseWrite() error { return c.update(func() { c.wantsEnd = true }) }
 
-// Reset closes the connection and drops its output, as Close does after SetLinger(0).
-func (c *Conn) Reset() error {
-	return c.update(func() {
-		c.abort()
-		c.close()
-	})
-}
+// SetLinger with zero makes Close reset the connection, and drop its output.
+func (c *Conn) SetLinger(seconds int) error { return c.update(func() { c.isAbrupt = seconds == 0 }) }
+
+// Reset is SetLinger(0) and Close.
+func (c *Conn) Reset() error { return errors.Join(c.SetLinger(0), c.Close()) }
 
 // ShutDown implements poll.Metered.
 func (c *Conn) ShutDown() { _ = c.update(func() { c.wantsEnd, c.inputEnded = true, true }) }

@@ -13,12 +13,6 @@ import (
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
-// A socket is what both a real connection and one in memory have.
-type socket interface {
-	net.Conn
-	CloseWrite() error
-}
-
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -26,7 +20,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func connect(t *testing.T, l net.Listener, dial tcp.DialFunc) (client socket, server poll.Lender) {
+func connect(t *testing.T, l net.Listener, dial tcp.DialFunc) (client Socket, server poll.Lender) {
 	t.Cleanup(func() { _ = l.Close() })
 	dialled, err := tcp.Dialer{Via: dial}.Dial(t.Context(), l.Addr().String())
 	check(t, err)
@@ -36,10 +30,10 @@ func connect(t *testing.T, l net.Listener, dial tcp.DialFunc) (client socket, se
 	if server = poll.LenderOf(accepted); server == nil {
 		t.Skip("this system has no Lenders")
 	}
-	return dialled.(socket), server
+	return dialled.(Socket), server
 }
 
-func connectHosts(t *testing.T, from, to *Host) (client socket, server poll.Lender) {
+func connectHosts(t *testing.T, from, to *Host) (client Socket, server poll.Lender) {
 	l, err := to.Listen(to.Address(0))
 	check(t, err)
 	return connect(t, l, from.Dial)
@@ -67,8 +61,8 @@ func await(holds func() bool) {
 
 // Each case runs on this machine's TCP too.
 func TestAConnectionBehavesAsOnLinux(t *testing.T) {
-	for name, play := range map[string]func(*testing.T, socket, poll.Lender){
-		"a hang-up shows behind unread input": func(t *testing.T, client socket, server poll.Lender) {
+	for name, play := range map[string]func(*testing.T, Socket, poll.Lender){
+		"a hang-up shows behind unread input": func(t *testing.T, client Socket, server poll.Lender) {
 			say(t, client, "ask")
 			check(t, client.CloseWrite())
 			await(server.HasHungUp)
@@ -80,14 +74,14 @@ func TestAConnectionBehavesAsOnLinux(t *testing.T) {
 			check(t, server.Close())
 			expect(t, client, "answer", nil)
 		},
-		"to close with unread input resets": func(t *testing.T, client socket, server poll.Lender) {
+		"to close with unread input resets": func(t *testing.T, client Socket, server poll.Lender) {
 			say(t, client, "ask")
 			say(t, server, "answer")
 			await(func() bool { return server.Unread() > 0 && server.Unacknowledged() == 0 })
 			check(t, server.Close())
 			expect(t, client, "answer", syscall.ECONNRESET)
 		},
-		"a write to a closed peer draws a reset": func(t *testing.T, client socket, server poll.Lender) {
+		"a write to a closed peer draws a reset": func(t *testing.T, client Socket, server poll.Lender) {
 			check(t, client.Close())
 			await(server.HasHungUp)
 			say(t, server, "answer")
@@ -96,13 +90,13 @@ func TestAConnectionBehavesAsOnLinux(t *testing.T) {
 				t.Errorf("a later write gave %v", err)
 			}
 		},
-		"a peer that does not read stops a write": func(t *testing.T, _ socket, server poll.Lender) {
+		"a peer that does not read stops a write": func(t *testing.T, _ Socket, server poll.Lender) {
 			check(t, server.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
 			if n, err := server.Write(make([]byte, 8<<20)); n > 1<<20 || !errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Errorf("%d bytes were taken: %v", n, err)
 			}
 		},
-		"a hurried read does not wait": func(t *testing.T, _ socket, server poll.Lender) {
+		"a hurried read does not wait": func(t *testing.T, _ Socket, server poll.Lender) {
 			server.HurryReads(true)
 			expect(t, server, "", poll.ErrEmpty)
 		},

@@ -46,6 +46,7 @@ type Conn struct {
 	meter      poll.Meter
 
 	isClosed bool
+	isAbrupt bool  // see SetLinger
 	failure  error // why no more can be sent, after a reset
 
 	reads, writes direction
@@ -140,7 +141,7 @@ func (c *Conn) close() {
 	if c.listener != nil {
 		delete(c.listener.accepted, c)
 	}
-	if c.unread.Len() > 0 && c.failure == nil {
+	if (c.unread.Len() > 0 || c.isAbrupt) && c.failure == nil {
 		c.abort()
 	}
 	c.unread = bytes.Buffer{}

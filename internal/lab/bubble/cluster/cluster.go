@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/admin"
@@ -176,13 +175,7 @@ func (c *Cluster) RedisOn(host *bubble.Host, o *redis.Options) *redis.Client {
 	if o.Dialer == nil {
 		o.Dialer = host.DialContext
 	}
-	// A caller that finds the pool exhausted takes a timer from a global pool, and no timer may serve two bubbles.
-	o.PoolSize = cmp.Or(o.PoolSize, 1000)
-	// A new client offers these once, and Perch declines. It holds a mutex meanwhile, which would stop the clock.
-	o.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
-	app := redis.NewClient(o)
-	c.t.Cleanup(func() { _ = app.Close() })
-	return app
+	return bubble.Redis(c.t, o)
 }
 
 // Client returns Perch's Go client, on a new host in o.Region. It is given all nodes, unless o names some.
