@@ -104,6 +104,9 @@ type conn struct {
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, lender: poll.LenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
+	if s.options.SimulatedTime {
+		c.mu.AllowSimulatedTime()
+	}
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.order.MayBeLarge = (*pending).mayHaveLargeReply

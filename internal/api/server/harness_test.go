@@ -141,7 +141,7 @@ func newNode(t testing.TB, o Options) *node {
 	o.Backend, o.Gate, o.Machine, o.State, o.Node, o.Region = n, n.gate, n.machine, n.state, "use-1", "use"
 	loaders := loader.NewPool(n.state)
 	t.Cleanup(loaders.Close)
-	o.Loaders = loaders
+	o.Loaders, o.SimulatedTime = loaders, bubble.NetworkOf(t) != nil
 	n.Server = New(o)
 	return n
 }

@@ -33,8 +33,8 @@ var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 type outgoing struct {
 	limit int
 
-	door  sync.Mutex // held by the one reply that is looking for room
-	freed queue.Bell // rung when a parcel has gone
+	door  queue.Mutex // held by the one reply that is looking for room
+	freed queue.Bell  // rung when a parcel has gone
 
 	mu      sync.Mutex
 	bytes   int

@@ -111,6 +111,9 @@ type Options struct {
 	Node, Region string
 	Log          *slog.Logger
 
+	// SimulatedTime is for tests in a bubble: see queue.Mutex.
+	SimulatedTime bool
+
 	// Addresses are the client addresses in the cluster file. A client tells a stray node by them.
 	Addresses []string
 
@@ -247,6 +250,9 @@ func New(o Options) *Server {
 	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
+	if s.options.SimulatedTime {
+		s.outgoing.door.AllowSimulatedTime()
+	}
 	s.scripting = fair.NewTurns(scriptTurns())
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.paging = fair.NewTurns(max(o.MaxBuilders, 1))

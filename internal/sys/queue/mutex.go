@@ -1,33 +1,48 @@
 package queue
 
-import (
-	"runtime"
-	"sync"
-	"time"
-)
+import "sync"
 
-// A Mutex is a sync.Mutex that may be held while a socket is waited for.
-type Mutex struct{ sync.Mutex }
+// A Mutex is a sync.Mutex that may be held while time passes, even simulated time.
+// The clock of testing/synctest stands still while a goroutine waits for a sync.Mutex, but not for a channel.
+type Mutex struct {
+	plain sync.Mutex
+	held  chan struct{} // nil on real time; full while it is locked
+}
 
-// PollsMutexes is set at its start by a test on simulated time, whose clock stands still while a goroutine waits for a sync.Mutex.
-var PollsMutexes bool
+// AllowSimulatedTime comes before the first Lock. It makes a contended lock slower.
+func (m *Mutex) AllowSimulatedTime() { m.held = make(chan struct{}, 1) }
 
-// Lock is sync.Mutex's.
+// Lock is as for a sync.Mutex.
 func (m *Mutex) Lock() {
-	if PollsMutexes {
-		m.poll()
-	} else {
-		m.Mutex.Lock()
+	if m.held == nil {
+		m.plain.Lock()
+		return
+	}
+	m.held <- struct{}{}
+}
+
+// TryLock is as for a sync.Mutex.
+func (m *Mutex) TryLock() bool {
+	if m.held == nil {
+		return m.plain.TryLock()
+	}
+	select {
+	case m.held <- struct{}{}:
+		return true
+	default:
+		return false
 	}
 }
 
-func (m *Mutex) poll() {
-	const quickTries, rest = 100, 200 * time.Microsecond
-	for tries := 0; !m.TryLock(); tries++ {
-		if tries < quickTries {
-			runtime.Gosched()
-		} else {
-			time.Sleep(rest)
-		}
+// Unlock is as for a sync.Mutex.
+func (m *Mutex) Unlock() {
+	if m.held == nil {
+		m.plain.Unlock()
+		return
+	}
+	select {
+	case <-m.held:
+	default:
+		panic("unlock of an unlocked Mutex")
 	}
 }

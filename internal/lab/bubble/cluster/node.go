@@ -6,7 +6,6 @@ import (
 
 	"github.com/perchdb/perch/internal/node"
 	"github.com/perchdb/perch/internal/sys/config"
-	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 // A Node is a real one, with its disk in memory.
@@ -72,6 +71,3 @@ func (n *Node) Wipe() {
 	n.disk, err = newDisk(n.dir)
 	n.cluster.check(err)
 }
-
-// A node's connection holds its lock while it writes to a slow reader.
-func init() { queue.PollsMutexes = true }

@@ -99,7 +99,7 @@ func replyOf(cmd *redis.Cmd) string {
 		return encode(value)
 	case !isReply:
 		return noReply
-	case err == redis.TxFailedErr, strings.HasPrefix(err.Error(), "EXECABORT"):
+	case err == redis.TxFailedErr, redis.HasErrorPrefix(err, "EXECABORT"), redis.HasErrorPrefix(err, "READONLY"):
 		return refusal
 	}
 	return "-" + err.Error() + "\r\n"
