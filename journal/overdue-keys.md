@@ -1,5 +1,7 @@
 # Overdue keys
 
+From feature level 4, [closed time](closed-time.md) ends keys, and this design is only the way for a key that no closing ends. The sharing of entries and the times of queued reads have gone.
+
 ## The problem
 Only the leader's chore ended keys, every 250 ms. So [a key was read after its time](bugs/expired-key-is-read.md), and [scripts had another clock than keys](bugs/script-sees-key-expire-before-its-time.md).
 

@@ -170,7 +170,12 @@ func (r *race) query() {
 	least := r.shown.Load()
 	r.open.Add(1)
 	var reply []byte
-	r.gate.Hold(r.gate.Ticket(frozenClock(), keys), keys, func() { reply = op.Query().Reply }, func(bool) {
+	look := func(wire.Time) gate.Sight {
+		result, sight := op.Query()
+		reply = result.Reply
+		return sight
+	}
+	r.gate.Hold(r.gate.Ticket(frozenClock(), keys), keys, look, func(bool) {
 		r.Tell(func() {
 			r.check(reply, least)
 			r.open.Add(-1)
@@ -186,7 +191,10 @@ func (r *race) read(ended *atomic.Bool) {
 		least := r.shown.Load()
 		var reply []byte
 		var isAnswered atomic.Bool
-		look := func() { reply = reader.Read(nil, resp.V3, kv.Lookup(readBoth[0]), readBoth, hashes) }
+		look := func(wire.Time) gate.Sight {
+			reply = reader.Read(nil, resp.V3, kv.Lookup(readBoth[0]), readBoth, hashes)
+			return reader.Sight()
+		}
 		r.gate.Hold(r.gate.Ticket(frozenClock(), keys), keys, look, func(bool) {
 			r.check(reply, least)
 			isAnswered.Store(true)

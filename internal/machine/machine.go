@@ -3,13 +3,14 @@ package machine
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Machine is the replicated state machine.
 //
 // Two goroutines use it at once. The applier changes the state, by Op.Apply, and it alone may call
-// Chores, ExpiryChores, MoreChores and StreamHash. The protocol's loop parses and quotes commands, and may not
+// Chores, ExpiryChores, MoreChores, PlanClosings and StreamHash. The protocol's loop parses and quotes commands, and may not
 // look at anything that the applier changes, except through State.Get.
 type Machine interface {
 	// Parse reads a command, without looking at any state. It accepts any
@@ -44,6 +45,13 @@ type Machine interface {
 
 	// MoreChores goes on with what the last Chores left undone. The leader calls it when there is time to spare.
 	MoreChores(now wire.Time) [][]byte
+
+	// PlanClosings tells the machine the time of day, a few times a second on every node, so that Closing has its answers.
+	PlanClosings(now wire.Time)
+
+	// Closing returns the command that closes a time (R33), if a key falls due between the last time that the leader has
+	// closed and that one. Both are in milliseconds. If none does, it returns how soon one will, or zero if that is not soon.
+	Closing(closed, through int64, mono time.Duration) (command []byte, wait time.Duration)
 
 	// ChoreNeedsRoom returns how full the disks may be for a chore to be ordered.
 	ChoreNeedsRoom(chore []byte) Room
@@ -82,7 +90,7 @@ type Op interface {
 
 	// Query answers a read that a peer has forwarded, and changes nothing. It may be
 	// repeated. There is no reply if only the log can give one. Any goroutine may call it.
-	Query() Result
+	Query() (Result, gate.Sight)
 }
 
 // A Result is what came of one command.
@@ -120,6 +128,9 @@ type Footprint struct {
 
 	// Total says that it may change every key, and not only those that it names. It implies Writes.
 	Total bool
+
+	// Closes, unless zero, says that it ends every key whose deadline is at or before this time, in milliseconds (R33).
+	Closes int64
 
 	// Quick guesses that each command takes only microseconds if its keys are in memory.
 	Quick bool

@@ -76,6 +76,7 @@ func (r *Replica) doChores() {
 	if r.chores.isAsking || !r.life.chores.Due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
+	planClosings(r)
 	date := r.dating.Due(r.now)
 	find := r.cfg.Machine.Chores
 	switch passed := r.chores.lowerBound.Passed(r.now); {

@@ -35,7 +35,7 @@ func assertReportable(r *Replica) {
 // assertRunnable is called before a write goes to the applier, which reveals it.
 func assertRunnable(r *Replica, s *slot) {
 	assert(s.number <= r.log.Chosen(), "only a chosen write runs (R5)")
-	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
+	if s.footprint.Writes && len(s.footprint.Hashes) > 0 || s.footprint.Closes != 0 {
 		assert(s.mark != nil, "a write keeps its marks until it has run (R7)")
 	}
 	if s.footprint.Total && s.op != nil {

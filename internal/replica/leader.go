@@ -53,6 +53,7 @@ type leader struct {
 	placement placement
 	planning  planning
 	stamping  stamping
+	closer    closer
 }
 
 // startLeading begins to order writes after what has been received.
@@ -117,6 +118,9 @@ func (r *Replica) onSubmit(from *peers.Peer, s *wire.Submit) {
 func (r *Replica) orderAll(from *peers.Peer, s *wire.Submit) {
 	if r.disk.bytes > mostUnsavedBytes {
 		return // and with no echo, so that another node takes over
+	}
+	if len(s.Writes) > 0 {
+		closePassed(r)
 	}
 	for i := range s.Writes {
 		// Joins are exempt from the bound, as it may take one to choose the rest.

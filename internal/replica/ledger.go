@@ -67,7 +67,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 }
 
 // apply takes the next slot, and reports whether it is in its origin's sequence.
-// One that is not, a repeat or one that follows a loss, has no effect.
+// One that is not, a repeat or one that follows a loss, has no effect. A closing has no origin, and is always in sequence.
 func (l *ledger) apply(e *wire.Entry) bool {
 	l.slot++
 	l.lineage = l.lineage.Extend(l.slot, e.Author)
@@ -94,7 +94,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	} else if inSequence && w.Signature != nil {
 		l.signatures = l.signatures.With(w.Signature)
 	}
-	return inSequence
+	return inSequence || w.IsClosing()
 }
 
 // formerRegions brings a list of the regions without a member up to date with a change of view.

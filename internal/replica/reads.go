@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
@@ -193,7 +194,12 @@ func answerQuery(r *Replica, from *peers.Peer, op machine.Op, answer *wire.Answe
 	}
 	var reply []byte
 	ticket := r.cfg.Gate.Ticket(r.cfg.Clock(), f.Keys)
-	r.cfg.Gate.Hold(ticket, f.Keys, func() { reply = op.Query().Reply }, func(answered bool) {
+	look := func(wire.Time) gate.Sight { // It goes by the date of its arrival at its origin.
+		result, sight := op.Query()
+		reply = result.Reply
+		return sight
+	}
+	r.cfg.Gate.Hold(ticket, f.Keys, look, func(answered bool) {
 		if answered && reply != nil { // Otherwise it needs a script that this node lacks.
 			answer.Reply, answer.Refused = reply, false
 		}

@@ -38,8 +38,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
-- [A scan lists a key that fell due meanwhile, beside a later one](scan-lists-a-key-that-fell-due-meanwhile.md)
-- [A far node shows a key just past its deadline](far-node-shows-a-key-just-past-its-deadline.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
@@ -52,7 +50,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
-- [One client's TIME slows an edge's other reads](one-clients-time-slows-an-edges-other-reads.md)
 
 ## Recovery, old disks and forks
 
@@ -200,6 +197,9 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
+- [A far node showed a key just past its deadline](far-node-shows-a-key-just-past-its-deadline.md)
+- [A scan listed a key that fell due meanwhile, beside a later one](scan-lists-a-key-that-fell-due-meanwhile.md)
+- [One client's TIME slowed an edge's other reads](one-clients-time-slows-an-edges-other-reads.md)
 - [A key was read after its TTL had run out](expired-key-is-read.md)
 - [Full disks refused a `WATCH` of an expired key](full-disks-refuse-a-watch-of-an-expired-key.md)
 - [While a voter was being replaced, keys ended by the fastest clock](removing-a-voter-ends-keys-by-the-fastest-clock.md)

@@ -13,3 +13,5 @@ Found by a test of reads on real processes, by someone who did not write the des
 **Test.** `server.TestQueuedReadsWaitForTheirOverdueKeysTogether`.
 
 **Cost.** Replies keep their order, so the reads behind an overdue key still wait for it. In the case above, with regions up to 220 ms apart, the median `GET` took 288 ms. Tagged reads and pools wait only for their own keys.
+
+That cost ruined the main job for anyone with TTLs. [Closed time](../closed-time.md) removed it, together with this fix and its test.

@@ -1,6 +1,6 @@
-# One client's TIME slows an edge's other reads
+# One client's TIME slowed an edge's other reads
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 Found by a test of [the fix that caused it](time-shows-a-key-due-that-is-still-there.md), on real processes, by someone who did not write it. That fix mends a wrong answer, so it stays.
 
@@ -8,6 +8,6 @@ Found by a test of [the fix that caused it](time-shows-a-key-due-that-is-still-t
 
 **Cause.** The commands behind a `TIME` wait until the node can vouch for that time. The node cannot tell an edge's clients apart, since they share a connection.
 
-**A fix to try.** Only a command that names a key which is due by that time needs to wait.
+**Fix.** Nothing waits behind a `TIME` any more. Every command goes by the node's own clock, which `TIME` tells, and only one that meets a key due by that clock waits: see [closed time](../closed-time.md).
 
-**Test.** `server.TestATaggedTimeHoldsUpNoOtherRead` is expected to fail.
+**Test.** `server.TestATaggedTimeHoldsUpNoOtherRead`.

@@ -21,3 +21,5 @@ A `TIME` between writes is also dated by the same reading of the clock as they a
 **Tests.** `server.TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar` and the six after it, with mutants among `told/*`. The simulator does not run the server. The finders' three scripts were quiet, once each.
 
 **Cost.** At such a node, the commands right behind a `TIME`, or behind a read-only script that was held or forwarded, wait for that lag: about 60 ms with the voters 300 ms away, and nothing within 220 ms.
+
+[Closed time](../closed-time.md) has replaced this wait: only a command that meets a due key waits now.

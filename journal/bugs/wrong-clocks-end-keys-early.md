@@ -1,6 +1,6 @@
 # Wrong clocks end keys early
 
-Status: open.
+Status: open for a majority, and for an error that cannot be proved.
 
 Found by a review of the manual, which admits it. On real processes, a clock that was 240 ms slow ended one key of three 88 ms early.
 
@@ -11,6 +11,8 @@ Found by a review of the manual, which admits it. On real processes, a clock tha
 **What failed.** With that margin at zero, one slow clock ended no key early. But then a TTL counts from the latest possible time and ends by the earliest, so with right clocks every key [outlives its deadline](expired-key-is-read.md) by up to a round trip.
 `sim.TestNoReadSeesAKeyAfterItsTime` and `TestANodeThatLagsShowsNoKeyAfterItsTime` failed, and we undid it. A node cannot tell a clock that is out by less than a trip from a lopsided link, so it must risk one of the two.
 
+**What was mended.** A clock outside the interval that the voters' clocks allow is provably wrong, and is now clamped to it (`calendar.TimeOfDay.Best`). That never moves a right clock. So a minority costs no more than the width of that interval, which is about a round trip.
+
 No fix was tried for a wrong majority. To ignore a step that most clocks make would also ignore their correction. Neither argument has had a second reader.
 
-**Test.** `sim.TestNoWrongClockEndsAKeyEarly` is expected to fail, in both ways.
+**Tests.** `sim.TestAClockThatIsProvablySlowEndsNoKeyEarly` passes. `sim.TestMostClocksGoingAheadEndNoKeyEarly` is expected to fail.

@@ -5,13 +5,13 @@ The rare cases, thresholds and reasons behind [the manual's page](../../docs/com
 ## Expiry
 
 A key is ended by a command in the log, never by a reader's clock. So it ends everywhere at once: when any
-node has shown it gone, none shows it again. In a healthy cluster the leader orders that within a second of its time.
-A command that meets the key sooner [ends it itself](../overdue-keys.md). While no writes can be ordered, a read of it is refused.
+node has shown it gone, none shows it again. The leader orders that [ahead of its time](../closed-time.md).
+A command that meets a due key which no closing ends [ends it itself](../overdue-keys.md). While no writes can be ordered, a read of it is refused.
 
 While keys are over 1 s late, writes that set a TTL, and scripts that may write, are slowed to half the rate at which keys end. One that has waited 1 s gets `TRYAGAIN`.
 That spares light users, and about 1,000 single-key writes a second at each node, such as locks. A writer that outruns expiry is slowed in waves, during which keys [were up to 4.3 s late](../bugs/steady-writes-outrun-expiry.md).
 
-A lifetime counts from when the node took the command. Deadlines are wall-clock times, so they are as exact as the nodes'
+A lifetime counts from when the node took the command, or from the closed time of its slot if that is later. Deadlines are wall-clock times, so they are as exact as the nodes'
 clocks. A node whose clock is over 250 ms from the median of the voters', and over a round trip, goes by that median, which `TIME` shows.
 A minority of wrong clocks, however wrong, shortens a lifetime by at most 250 ms: half at the node that took the command, and half at one that meets the key.
 Clocks cannot be read at one instant, so one that has been mended counts as wrong for 1.5 s more.

@@ -74,6 +74,7 @@ func (s scrape) protocol(v View) {
 	s.counter("handovers_total", "Changes of leader within a ballot.", r.Counters.Handovers)
 	s.counter("lease_lapses_total", "Times that this node's lease ran out.", r.Counters.LeaseLapses)
 	s.counter("stamped_writes_total", "Writes given a stop time.", r.Counters.Stamped)
+	s.counter("closings_total", "Slots that this node ordered, as the leader, to end the keys that were due.", r.Counters.Closings)
 	s.counter("announced_writes_total", "Batches of writes announced before they were ordered.", r.Counters.Announced)
 	s.counter("queries_forwarded_total", "Read commands sent to another responder.", r.Counters.Forwarded)
 	s.counter("queries_logged_total", "Read commands sent through the log.", r.Counters.ReadsLogged)

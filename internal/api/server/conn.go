@@ -286,9 +286,6 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
-	if r.local != nil || r.locals != nil || c.unvouched != 0 {
-		c.noteTimeAsked(r)
-	}
 	answered := (r.tagged || c.order.Idle()) && c.answer(r)
 	switch {
 	case answered:
@@ -364,7 +361,7 @@ func (c *conn) answer(r *request) bool {
 	if !r.tagged && (r.is(kv.Write) || outcome.IsRefusal(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
-	if r.heldMulti || r.awaitsTime || r.isLogID() && c.provesLogByBarrier() {
+	if r.heldMulti || r.isLogID() && c.provesLogByBarrier() {
 		return false
 	}
 	if r.locals != nil && r.is(kv.Read) {
@@ -380,8 +377,9 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil && r.local.name == sublease.RenewCommand:
 		c.grantSubLease(r)
+	case r.isTime() && !r.tagged: // The reads behind it may have their tickets already.
+		c.tellTime(c.server.options.timeToTell(c.order.TimeInTurn()))
 	case r.local != nil:
-		c.lastTold = max(c.lastTold, r.askedAt)
 		r.local.run(c, r.args)
 	case r.command.Kind == kv.Write && c.shedsTaggedWrite():
 		c.counters.writesRefused.Add(1)

@@ -11,11 +11,13 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// This file keeps the dates of a connection's commands in step with what TIME tells it. It runs under the connection's lock.
+// This file keeps the dates of a connection's commands in step with what TIME tells it.
 //
-//   - A command is dated on arrival, and again when it leaves for the log, if it has waited.
+//   - TIME tells this node's clock, or the state's time if that is later. No later command finds a key that is due by either (R33).
+//   - A command is dated on arrival, and again when it leaves for the log or another node, if it has waited.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
 //   - In a transaction that waits for the log or for other nodes, TIME tells when that was started.
+//     In one that this node answers, it tells the time by which its keys were judged.
 //   - Under ONCE it tells the log's clock, which the log keeps for repeats: see kv/timestep.go.
 
 // dated is what a pending command knows of its date.
@@ -36,9 +38,8 @@ func (d *dated) note(date wire.Time, dating calendar.Dating, now wire.Time) {
 	}
 }
 
-// redate is for a command that is leaving for the log. A lifetime that it gives must not be shortened by its wait.
-func (c *conn) redate(p *pending, command []byte) []byte {
-	o, now := &c.server.options, c.now()
+// redate is for a command that is leaving this node. A lifetime that it gives must not be shortened by its wait.
+func (o *Options) redate(p *pending, command []byte, now wire.Time) []byte {
 	if p.isTime() || p.locals != nil {
 		p.date.toTell = o.timeToTell(now)
 	}
@@ -78,28 +79,35 @@ func (p *pending) timeToTell() time.Duration {
 	if p.failure == nil {
 		millis, _ = resp.ParseInt(bytes.Trim(p.reply, ":\r\n"))
 	}
-	return max(p.askedAt, p.date.toTell, time.Duration(millis)*time.Millisecond)
+	return max(p.date.toTell, time.Duration(millis)*time.Millisecond)
 }
 
-// timeToTell returns the time by which this node's commands end keys, and so the least that TIME tells.
-// Where the voters are far, that is behind its own clock: see timewait.go.
+// timeToTell returns the time by which a read that arrives now finds keys due.
 func (o *Options) timeToTell(now wire.Time) time.Duration {
-	date := o.Backend.Status().Suspect(now)
+	date := o.date(now)
 	return max(date.Wall, time.Duration(o.Machine.TimeAt(date))*time.Millisecond)
 }
 
-func tellTime(c *conn, _ [][]byte) {
-	o := &c.server.options
-	now := max(o.timeToTell(c.now()), min(c.lastTold, o.date(c.now()).Wall)) // It goes back only with the clock.
-	if c.tellsTime != 0 {                                                    // The log's may be ahead of this node's, which must not seem to go back.
-		now = min(now, max(c.tellsTime, c.lastTold))
+// answerTime is the local command TIME.
+func answerTime(c *conn, _ [][]byte) {
+	switch {
+	case c.keptTime != 0 && c.keptTime == c.lastTold.Truncate(time.Millisecond): // The log has only milliseconds.
+		c.appendTime(c.lastTold)
+	case c.keptTime != 0:
+		c.appendTime(c.keptTime)
+	case c.tellsTime != 0:
+		c.tellTime(c.tellsTime)
+	default:
+		c.tellTime(c.server.options.timeToTell(c.now()))
 	}
-	if c.keptTime != 0 {
-		now = c.keptTime
-		if now == c.lastTold.Truncate(time.Millisecond) { // The log has only milliseconds.
-			now = c.lastTold
-		}
-	}
+}
+
+// tellTime keeps a connection's TIME from going back, unless the clocks have.
+func (c *conn) tellTime(now time.Duration) {
+	c.appendTime(min(max(now, c.lastTold), c.server.options.timeToTell(c.now())))
+}
+
+func (c *conn) appendTime(now time.Duration) {
 	c.lastTold = now
 	c.out = resp.AppendCommand(c.out, fmt.Sprint(int64(now/time.Second)), fmt.Sprint((now % time.Second).Microseconds()))
 }

@@ -82,26 +82,25 @@ func TestATokensLookUpDoesNotMoveTheLogsClock(t *testing.T) {
 	}
 }
 
-// carryOutRead has a read end what is overdue by its date.
-func (n *node) carryOutRead(read call) {
-	read.command = n.machine.PrepareRead(read.command, true)
-	n.carryOut(read)
-}
-
 func TestAReadUnderOnceGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
 	queueBehindTheTime(t, "TIME", "ONCE token GET k").expect("$-1")
 }
 
 func TestATransactionOfReadsShowsNoKeyPastItsOwnTime(t *testing.T) {
-	n, c := startWithDueKey(t)
-	c.send("SET later v PX 300; MULTI; TIME; GET k; GET later; EXEC").sync()
-	write := n.nextCall()
-	n.wall.Add(int64(200 * time.Millisecond))
-	n.carryOut(write)
-	read := n.nextCall()
-	n.wall.Add(int64(200 * time.Millisecond))
-	n.carryOutRead(read)
-	c.expect("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[[1 200000] $-1 v]")
+	for _, hasLease := range []bool{true, false} {
+		n, c := startWithDueKey(t)
+		if !hasLease {
+			n.gate.Close()
+		}
+		c.send("SET later v PX 300; MULTI; TIME; GET k; GET later; EXEC").sync()
+		write := n.nextCall()
+		n.wall.Add(int64(200 * time.Millisecond))
+		n.carryOut(write)
+		read := n.nextCall()
+		n.wall.Add(int64(200 * time.Millisecond))
+		n.carryOut(read)
+		c.expect("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "[[1 200000] $-1 v]")
+	}
 }
 
 func TestWritesDoNotWaitForATimeThatHasNoDate(t *testing.T) {
@@ -136,11 +135,7 @@ func (n *node) catchUp(c *client) {
 		for {
 			select {
 			case next := <-n.calls:
-				if next.read {
-					n.carryOutRead(next)
-				} else {
-					n.carryOut(next)
-				}
+				n.carryOut(next)
 			case <-n.t.Context().Done():
 				return
 			}
@@ -157,11 +152,11 @@ func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
 			c.expect(reply)
 		}
 	}
-	for step, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK"} {
+	for step, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK"} { // These tell when they left.
 		n, c := startLagging(t)
 		c.send("MULTI; TIME; "+step+"; EXEC").expect("+OK", "+QUEUED", "+QUEUED")
 		n.catchUp(c)
-		c.expect("[[1 110000] " + reply + "]")
+		c.expect("[[1 170000] " + reply + "]")
 	}
 }
 
@@ -183,40 +178,13 @@ func TestTheCommandsBehindAForwardedScriptWaitForItsTime(t *testing.T) {
 	c.expect("$-1")
 }
 
-// If each told the time of its turn, it would hold up the next one again.
-func TestQueuedScriptsWaitForTheirTimeTogether(t *testing.T) {
-	const script = "EVAL_RO return(redis.call('TIME')) 1 other"
-	n, c := startLagging(t)
-	c.send(script + "; " + script + "; " + script).expect("[1 110000]")
-	c.sync()
-	n.wall.Add(int64(60 * time.Millisecond))
-	n.mono.Add(int64(60 * time.Millisecond))
-	c.expect("[1 110000]", "[1 110000]")
-}
-
-func TestTheReadsBehindATimeEndTheirKeysTogether(t *testing.T) {
-	n, c := startLagging(t)
-	c.send("SET j v PXAT 1105")
-	n.carryOut(n.nextCall())
-	c.expect("+OK")
-	c.send("TIME; GET k; GET j").expect("[1 110000]")
-	c.sync()
-	n.wall.Add(int64(60 * time.Millisecond))
-	n.mono.Add(int64(60 * time.Millisecond))
-	for {
-		if next := n.nextCall(); bytes.HasSuffix(next.command, []byte("j")) { // Nothing has been answered for k.
-			return
-		}
-	}
-}
-
 func TestTimeNeverFallsBehindAtANodeThatIsCutOff(t *testing.T) {
 	n, c := startLagging(t)
 	c.send("TIME").expect("[1 110000]")
 	n.earliest.Add(int64(-2 * time.Second))
-	c.send("TIME; SET other 1").expect("[1 110000]")
+	c.send("TIME; SET k w XX").expect("[1 110000]")
 	c.sync()
-	n.mono.Add(int64(maxTimeWait))
+	n.mono.Add(int64(maxVouchingWait))
 	n.carryOut(n.nextCall()) // The wait is bounded.
 	c.expect("+OK")
 }

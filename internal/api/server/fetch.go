@@ -152,10 +152,8 @@ func (c *conn) shedsColdRead(r *request) bool {
 func (c *conn) resume(p *pending) {
 	p.Unready = false
 	p.trail.await(diagnosis.Turn, c.now().Mono)
-	if p.awaitsTime {
-		c.endTimeWait(p)
-	} else if p.awaitsEnding {
-		c.noteEnding(p)
+	if p.awaitsVouching {
+		p.awaitsVouching = false
 	} else if !p.tagged {
 		c.fetching -= len(p.keys)
 	}
@@ -166,7 +164,7 @@ func (c *conn) resume(p *pending) {
 	p.checkRights()
 	switch {
 	case !p.tagged:
-	case c.answerPending(p):
+	case c.answer(&p.request):
 		c.discard(p)
 	default:
 		c.launchTagged(p)

@@ -77,14 +77,13 @@ func (c *conn) sendReply(p *pending) {
 	c.count(p)
 	c.beginReply(&p.request)
 	c.tellsTime = p.timeToTell()
-	c.lastTold = max(c.lastTold, p.askedAt)
 	defer func() { c.tellsTime = 0 }()
 	switch {
 	case p.err != nil:
 		c.fail(p.err)
 	case p.claim.IsHolding() && c.sendElements(p):
 	case p.isTime():
-		tellTime(c, nil)
+		answerTime(c, nil)
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):
 		c.fail(errReadTimedOut)
 	case p.isRefusedWatchedExec():

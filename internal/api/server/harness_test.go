@@ -235,6 +235,9 @@ func (n *node) carryOut(c call) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if c.read { // It ends what is overdue by its date.
+		c.command = n.machine.PrepareRead(c.command, true)
+	}
 	op := n.machine.Parse(c.command)
 	n.slot++
 	result, changes := op.Apply(n.slot, true, nil)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/roster"
 )
 
@@ -28,6 +27,12 @@ func lapseBehindARead(t *testing.T, reads string, delay time.Duration) (*node, *
 	n.carryOut(ending)
 	c.expect("$-1")
 	return n, c
+}
+
+// carryOutRead has a read that goes through the log end what is overdue by its date.
+func (n *node) carryOutRead(read call) {
+	read.read = true
+	n.carryOut(read)
 }
 
 func TestAQueuedReadShowsNoKeyBesideAValueFromAfterItsDeadline(t *testing.T) {
@@ -65,7 +70,6 @@ func TestOnlySoManyLargeRepliesGoWithALapsedRead(t *testing.T) {
 	}
 }
 
-// The scan's first try meets an overdue key, and the later write comes while the log ends that.
 // scanWhileAKeyLapses has a scan wait for one key's end. Meanwhile k falls due, and another client then sets later.
 func scanWhileAKeyLapses(t *testing.T, scan string) (*node, *client) {
 	n := startNode(t, Options{}).raiseToMended()
@@ -84,19 +88,20 @@ func scanWhileAKeyLapses(t *testing.T, scan string) (*node, *client) {
 	return n, c
 }
 
-// It shows a prefix of the log, in which k has not ended.
-func TestAScanAmongKeysThatKeepFallingDueTriesTwice(t *testing.T) {
-	for scan, want := range map[string]string{"KEYS *": "[k later]", "SCAN 0": "[0 [k later]]"} {
-		_, c := scanWhileAKeyLapses(t, scan)
-		c.expect(want)
-	}
-}
-
+// It leaves k out, and has the log end it before the reply. A third try could meet yet another key.
 func TestAScansSecondTryShowsNoKeyBesideOneFromAfterItsDeadline(t *testing.T) {
-	knownbug.Shows(t, "scan-lists-a-key-that-fell-due-meanwhile", `got "\[k later\]", want`, func(t *testing.T) {
-		_, c := scanWhileAKeyLapses(t, "KEYS *")
-		c.expect("[later]")
-	})
+	for scan, want := range map[string]string{"KEYS *": "[later]", "SCAN 0": "[0 [later]]"} {
+		n, c := scanWhileAKeyLapses(t, scan)
+		c.expect(want)
+		if n.has("k") {
+			t.Error("a slower node could still show the key")
+		}
+		const slots = 8 // the level, three writes, and a barrier and an ending for each try
+		if n.mu.Lock(); n.slot != slots {
+			t.Errorf("the log has %d slots", n.slot)
+		}
+		n.mu.Unlock()
+	}
 }
 
 func TestAKeyWhoseDeadlineHasStoppedATransactionIsNotShownAgain(t *testing.T) {

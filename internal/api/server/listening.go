@@ -328,7 +328,7 @@ func (r *request) resolveConfigSet() error {
 func (c *conn) eventsSetting() string {
 	o := &c.server.options
 	key := []byte(kv.EventsSetting)
-	if o.Gate.Try(c.now(), [][]byte{key}, func() {}) == gate.Held {
+	if o.Gate.Try(c.now(), [][]byte{key}, gate.NoLook) == gate.Held {
 		c.server.passBarrier(c.alive)
 		c.order.ForgetTime()
 	}

@@ -36,7 +36,7 @@ func init() {
 		{"EXEC", 1, nil},
 		{"DISCARD", 1, nil},
 		{"UNWATCH", 1, nil},
-		{"TIME", 1, tellTime},
+		{"TIME", 1, answerTime},
 		{"LASTTICK", 1, lastTick},
 		{"LOGID", 1, logID},
 		{"SELECT", 2, selectDB},

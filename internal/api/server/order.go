@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -66,11 +67,11 @@ func (p *pending) outcome() sequence.Outcome {
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {
 	p.checkRights()
-	if !p.conn.answerPending(p) {
+	if !p.conn.answer(&p.request) {
 		if p.cold {
 			p.conn.fetch(p)
 		}
-		p.HasLapsed = p.metLapsedKey
+		p.HasLapsed = p.verdict == gate.Lapsed
 		return false
 	}
 	if p.watches != nil { // an EXEC that could not be encoded

@@ -7,39 +7,23 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 )
 
-func TestQueuedReadsWaitForTheirOverdueKeysTogether(t *testing.T) {
+// The first goes alone, since nothing has arrived behind it yet.
+func TestQueuedReadsEndTheirOverdueKeysTogether(t *testing.T) {
 	n := startNode(t, Options{}).raiseToMended()
 	n.wall.Store(int64(time.Second))
 	c := n.dial()
-	c.send("SET a 1 PX 100; SET b 2 PX 100; SET c 3 PX 300").expect("+OK", "+OK", "+OK")
+	c.send("SET a 1 PX 100; SET b 2 PX 100; SET c 3 PX 300; SET d 4 PX 100").expect("+OK", "+OK", "+OK", "+OK")
 	n.wall.Add(int64(200 * time.Millisecond))
 	n.manual.Store(true)
 
-	c.send("GET a; GET c; GET b; GET b")
-	first, second := n.nextCall(), n.nextCall()
-	n.wall.Add(int64(200 * time.Millisecond)) // The read of c came before that key's time.
-	n.carryOut(second)
-	n.carryOut(first)
-	c.expect("$-1", "3", "$-1", "$-1")
-	n.noCall()
-}
-
-func TestReadsOfAnOverdueKeyShareOneEnding(t *testing.T) {
-	n := startNode(t, Options{}).raiseToMended()
-	n.wall.Store(int64(time.Second))
-	c := n.dial()
-	c.send("SET a 1 PX 100").expect("+OK")
-	n.wall.Add(int64(time.Second))
-	n.manual.Store(true)
-
-	const reads = "TAGGED t GET a; TAGGED t MGET b a; PING"
-	c.send(reads).expect("+PONG")
-	n.nextCall().done(nil, machine.ErrNoLease)
-	c.expect("[t -NOLEASE...", "[t -NOLEASE...")
-
-	c.send(reads).expect("+PONG")
+	c.send("GET a; GET b; GET c; GET d").sync()
 	n.carryOut(n.nextCall())
-	c.expect("[t $-1]", "[t [$-1 $-1]]")
+	reads := []call{n.nextCall(), n.nextCall(), n.nextCall()}
+	n.wall.Add(int64(200 * time.Millisecond)) // The read of c left before that key's time.
+	for _, read := range reads {
+		n.carryOutRead(read)
+	}
+	c.expect("$-1", "$-1", "3", "$-1")
 	n.noCall()
 }
 
@@ -73,11 +57,7 @@ func queueBehindTheTime(t *testing.T, teller, command string) *client {
 	n.wall.Add(int64(200 * time.Millisecond))
 	n.carryOut(write)
 	c.expect("+OK", "[1 200000]")
-	last := n.nextCall()
-	if last.read {
-		last.command = n.machine.PrepareRead(last.command, true) // It then ends what is overdue by its date.
-	}
-	n.carryOut(last)
+	n.carryOut(n.nextCall())
 	return c
 }
 

@@ -60,11 +60,7 @@ type backlog struct {
 	barrierRead *barrierRead // nil unless one is running
 	queuedPops  []*pending   // see atFront
 
-	readsAsOf int64 // see answerPending
-	told      toldTime
-
-	tellsTime, keptTime, lastTold time.Duration // see tellTime
-	unvouched                     time.Duration // see timewait.go
+	tellsTime, keptTime, lastTold time.Duration // see answerTime
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
@@ -107,11 +103,10 @@ type pending struct {
 	reply   []byte // in RESP3
 	failure error  // from the backend
 
-	arrivalTime  int64 // see endOverdueKeys
-	awaitsEnding bool  // likewise
-	metHungDisk  bool  // while its keys were fetched
-	isProbed     bool  // a probe has its reply
-	hasBlocked   bool  // it has waited for a later write
+	awaitsVouching bool // see overdue.go
+	metHungDisk    bool // while its keys were fetched
+	isProbed       bool // a probe has its reply
+	hasBlocked     bool // it has waited for a later write
 }
 
 // postpone copies a request, and starts it or puts it in the queue.
@@ -126,16 +121,11 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
-	if p.is(kv.Read) && p.command.RunsScript(p.args) {
-		p.askedAt = c.server.options.date(c.now()).Wall
-	}
-	if p.awaitsTime {
-		c.awaitTime(p)
-	} else if p.is(kv.Read) {
+	if !c.awaitVouching(p, r.args) && p.is(kv.Read) {
 		if p.cold = r.cold; !p.cold {
 			c.foreseeMisses(p)
 		}
-		c.endOverdueKeys(p)
+		p.HasLapsed = p.verdict == gate.Lapsed
 	}
 	if p.tagged {
 		c.launchTagged(p)
@@ -178,7 +168,9 @@ func (c *conn) keep(r *request) *pending {
 	p.user = r.user
 	p.warrant = warrant{c.pass, c.user}
 	p.locals = r.locals
-	p.askedAt, p.awaitsTime = r.askedAt, r.awaitsTime
+	if r.isTime() {
+		p.date.toTell = c.server.options.timeToTell(c.now())
+	}
 	p.borrows = r.borrows
 	p.account = r.account
 	p.flight = c.listening.depart()
@@ -226,7 +218,7 @@ func (c *conn) encode(p *pending, r *request) {
 	if p.tagged {
 		tie = 0
 	}
-	date := dating.Calendar.Correct(now) // a read makes do with a guess
+	date := dating.Date(now) // a read makes do with a guess
 	if p.is(kv.Write) {
 		var err error
 		if date, err = c.server.options.Machine.Date(p.command, r.args, dating, now); err != nil {
@@ -287,7 +279,6 @@ func (c *conn) discard(p *pending) {
 		c.blocking--
 	}
 	if !p.tagged {
-		c.noteToldTime(p)
 		c.lull.Answer()
 		c.advancePops()
 	}
@@ -308,7 +299,6 @@ func (c *conn) launch(p *pending) {
 	o := &c.server.options
 	p.checkRights()
 	c.demandWatch(&p.request)
-	c.redateRead(p)
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)
@@ -334,7 +324,7 @@ func (c *conn) launch(p *pending) {
 	case p.is(kv.Read) && p.verdict == gate.Held:
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
-		o.Backend.Read(p.meter(p.encoded), c.beforeNextWrite(p))
+		o.Backend.Read(o.redate(p, p.meter(p.encoded), c.now()), c.beforeNextWrite(p))
 	case p.watches != nil && p.is(kv.Write):
 		c.submit(p, p.watches.Guard(p.encoded))
 	case p.is(kv.Watch):
@@ -359,7 +349,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, nil)
 		return
 	}
-	command = c.redate(p, p.meter(command))
+	command = c.server.options.redate(p, p.meter(command), c.now())
 	waited := c.waitOf(p)
 	if waited > limit-timeToRun {
 		p.done(nil, errWaitedTooLong)

@@ -277,7 +277,7 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 // whenCurrent returns a channel that is closed once this node has applied the acknowledged writes to some keys, or has failed to.
 func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
 	o := &p.conn.server.options
-	if o.Gate.Try(o.Backend.Now(), keys, func() {}) != gate.Answered {
+	if o.Gate.Try(o.Backend.Now(), keys, gate.NoLook) != gate.Answered {
 		return p.joinBarrier().passed
 	}
 	now := make(chan struct{})

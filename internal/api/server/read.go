@@ -16,7 +16,6 @@ import (
 func (c *conn) readLocally(r *request, reader *localReader) bool {
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
 	c.nearby.reset()
-	reader.ArrivedAt(c.readsAsOf)
 	if r.tagged {
 		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, reader.look)
 	} else {
@@ -24,7 +23,6 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	}
 	c.out, reader.out = reader.out, nil
 	if r.verdict == gate.Answered && reader.Cramped() {
-		r.metLapsedKey = reader.HasLapsed()
 		return false
 	}
 	if !r.sampled {
@@ -32,9 +30,6 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	}
 	if r.verdict != gate.Answered {
 		return false
-	}
-	if told := reader.ToldTime(); told != 0 {
-		c.noteScriptsTime(r, told)
 	}
 	c.counters.local.Add(uint64(len(r.keys)))
 	return true
@@ -103,8 +98,9 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 // asks it to look.
 type localReader struct {
 	*kv.Reader
-	look func() // made once, since making it allocates
+	look gate.Look // made once, since making it allocates
 
+	arrival wire.Time // of the read, as the gate has it
 	request *request
 	version resp.Version
 
@@ -114,11 +110,11 @@ type localReader struct {
 }
 
 func (l *localReader) init(o *Options, room int) {
-	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.dateFor(l.request) })
-	l.EndKeysBy(o.suspect)
+	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.date(l.arrival) })
 	l.Confine(room)
-	l.look = func() {
+	l.look = func(arrival wire.Time) gate.Sight {
 		r := l.request
+		l.arrival = arrival
 		l.ActFor(r.user)
 		l.out = l.out[:l.start]
 		if r.account != nil {
@@ -129,13 +125,14 @@ func (l *localReader) init(o *Options, room int) {
 		if loanEnd > l.start && !l.limitLoan() {
 			l.out = slices.Delete(l.out, l.start, loanEnd)
 		}
+		return l.Sight()
 	}
 }
 
 // limitLoan sees that no cache serves the keys that were just read beyond their deadline. It fails if that is too near.
 func (l *localReader) limitLoan() bool {
-	at, expires := l.Expiry()
-	return !expires || l.request.account.EndLoan(l.request.keys, at)
+	deadline, at := l.Expiry()
+	return deadline == 0 || l.request.account.EndLoan(l.request.keys, deadline, at)
 }
 
 // hold leaves a read with the gate until the write that it met is released.
@@ -143,21 +140,25 @@ func (c *conn) hold(p *pending, done machine.Done) {
 	o, rate, now := &c.server.options, &c.share.held, c.now().Mono
 	if len(p.keys) > cheapHeldKeys && rate.exceeded(now) {
 		p.verdict = gate.Refused
-		o.Backend.Read(p.meter(p.encoded), done)
+		o.Backend.Read(o.redate(p, p.meter(p.encoded), c.now()), done)
 		return
 	}
 	rate.charge(now, workPerHeldKey*len(p.keys))
 	reader := &localReader{request: &p.request, version: resp.V3}
 	reader.init(o, 0)
-	reader.ArrivedAt(p.arrivalTime)
 	reader.KeepTo(o.State) // The loop must not wait for the disk.
-	look := func() {
+	look := func(arrival wire.Time) gate.Sight {
 		now := o.Backend.Now().Mono
 		if rate.exceeded(now) {
 			reader.Confine(cheapHeldRoom)
 		}
-		reader.look()
+		sight := reader.look(arrival)
 		rate.charge(now, reader.Work())
+		if p.locals != nil { // Its TIME must be no earlier than the keys that it hid, nor as late as one that it showed.
+			p.date.toTell = o.timeToTell(arrival)
+			sight = reader.Sight()
+		}
+		return sight
 	}
 	resumed := func(answered bool) {
 		if answered && !reader.Cramped() {
@@ -165,14 +166,11 @@ func (c *conn) hold(p *pending, done machine.Done) {
 			return
 		}
 		p.verdict = gate.Refused
-		o.Backend.Read(p.meter(p.encoded), done)
+		o.Backend.Read(o.redate(p, p.meter(p.encoded), o.Backend.Now()), done)
 	}
 	if p.tagged {
 		o.Gate.Hold(o.Gate.Ticket(c.now(), p.keys), p.keys, look, resumed)
 	} else {
-		c.order.Hold(func() bool {
-			look()
-			return !reader.Cramped()
-		}, resumed)
+		c.order.Hold(look, func() bool { return !reader.Cramped() }, resumed)
 	}
 }

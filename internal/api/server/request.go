@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
@@ -56,10 +55,6 @@ type request struct {
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
 
-	// See timewait.go.
-	askedAt    time.Duration // if it is a TIME, has one, or is a read-only script that has to wait
-	awaitsTime bool
-
 	tally *diagnosis.Tally
 	trail *trail // nil unless it is pending
 
@@ -77,8 +72,6 @@ type request struct {
 	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
 	fetches uint8
-
-	metLapsedKey bool // see kv.Reader.HasLapsed
 }
 
 func (r *request) is(kind kv.Kind) bool {

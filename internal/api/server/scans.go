@@ -44,19 +44,15 @@ func newScanTurns(divisor int) scanTurns {
 	return scanTurns{long: fair.NewTurns(maxLongScans / divisor), steps: fair.NewTurns(maxScanSteps / divisor)}
 }
 
-// scanKeys starts again if the scan has met overdue keys, once the log has ended them.
+// scanKeys has the log end the due keys that the scan has met. Its barrier follows their closing (R33), so there are usually none.
 func (p *pending) scanKeys() (reply []byte, failure error) {
 	o := &p.conn.server.options
-	now := o.overdue()
-	if now.Wall == 0 { // A guess can end no key.
-		p.scan.EndKeysBy(o.Machine, o.suspect())
-		return p.scanOnce()
-	}
-	p.scan.EndKeysBy(o.Machine, now)
+	dating, now := o.Backend.Status().Dating, o.Backend.Now()
+	p.scan.EndKeysBy(o.Machine, dating.Date(now))
 	for range maxScanAttempts {
 		reply, failure = p.scanOnce()
 		ending := p.scan.TakeEnding(p.owner)
-		if ending == nil || failure != nil {
+		if ending == nil || failure != nil || p.scan.IsRefused() && dating.InDoubt(now) { // A guess can end no key.
 			break
 		}
 		ended := make(chan error, 1)
@@ -68,6 +64,9 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 		}
 		if failure != nil {
 			return nil, failure
+		}
+		if !p.scan.IsRefused() {
+			break
 		}
 	}
 	return reply, failure

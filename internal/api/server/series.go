@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A series is several reads of a batch, all of one command, that pass the gate together.
@@ -16,7 +17,7 @@ import (
 type series struct {
 	reader *localReader
 	nearby *nearby
-	look   func() // made once, since making it allocates
+	look   gate.Look // made once, since making it allocates
 
 	requests []request
 
@@ -33,8 +34,9 @@ func (s *series) init(reader *localReader, nearby *nearby) {
 }
 
 // read stops before a read that is large or needs the disk, and once there is enough to send.
-func (s *series) read() {
+func (s *series) read(arrival wire.Time) (sight gate.Sight) {
 	out, reader := s.out[:s.start], s.reader
+	reader.arrival = arrival
 	s.replies = s.replies[:0]
 	for i := 0; i < len(s.requests) && len(out) < flushSize; i++ {
 		r, before := &s.requests[i], len(out)
@@ -47,8 +49,10 @@ func (s *series) read() {
 			break
 		}
 		s.replies = append(s.replies, reply)
+		sight = sight.Join(reader.Sight())
 	}
 	s.out = out
+	return sight
 }
 
 // isPlainRead reports whether a request only reads the keys that it names.

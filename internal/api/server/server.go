@@ -141,7 +141,7 @@ type Options struct {
 }
 
 // date returns the time as deadlines count it, which may not be this node's own.
-func (o *Options) date(now wire.Time) wire.Time { return o.Backend.Status().Calendar.Correct(now) }
+func (o *Options) date(now wire.Time) wire.Time { return o.Backend.Status().Date(now) }
 
 // A Server serves clients' connections.
 type Server struct {

@@ -28,7 +28,6 @@ type share struct {
 	scans    scanTurns
 	cursors  kv.Cursors // so that nobody can push out another's
 	barriers barriers
-	endings  endings
 	held     heldRate
 }
 

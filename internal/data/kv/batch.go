@@ -5,6 +5,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -146,4 +147,4 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 }
 
 // Query gives no reply, since no node forwards a batch.
-func (*batchOp) Query() machine.Result { return machine.Result{} }
+func (*batchOp) Query() (machine.Result, gate.Sight) { return machine.Result{}, gate.Sight{} }

@@ -29,10 +29,8 @@ type call struct {
 	hashes []uint64
 
 	// op collects the changes. It is nil for a local read, which has a clock instead.
-	op          *op
-	clock       func() wire.Time
-	earlyClock  func() wire.Time // see Reader.EndKeysBy
-	arrivalTime int64            // see Reader.ArrivedAt
+	op    *op
+	clock func() wire.Time
 
 	// staged lets a command see its own changes: see stage. It is usually nil.
 	staged map[string]change
@@ -93,10 +91,10 @@ func (c *call) now() int64 {
 	if c.scriptTime != 0 {
 		return c.scriptTime
 	}
-	if c.op != nil {
+	if c.isLogged() {
 		return c.op.now()
 	}
-	return c.clock().Wall.Milliseconds()
+	return c.readersNow()
 }
 
 // isOfEarlierRelease reports whether the command was logged before disk format 6, and must have the result that it had then.
@@ -339,8 +337,8 @@ type Reader struct {
 	allowance int
 }
 
-// NewReader returns a Reader for one goroutine at a time. The clock serves only to
-// say how long a key has left, never whether it exists.
+// NewReader returns a Reader for one goroutine at a time. The clock gives the date of
+// each read's arrival. It says how long a key has left and whether it is due, never whether it exists.
 func (m *Machine) NewReader(state machine.State, clock func() wire.Time) *Reader {
 	parts, _ := state.(machine.Parts)
 	return &Reader{call{state: state, parts: parts, clock: clock, scriptRoom: scriptRoom{scripts: &m.scripts}}, maxWork}
@@ -368,8 +366,8 @@ type Memory interface {
 // KeepTo confines reads to the state's memory. Nil lets them use the disk again.
 func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }
 
-// Cramped reports whether the last read needed more than it was confined to, a script that this node lacks, or
-// the log's word on a key that is overdue. Its reply then means nothing.
+// Cramped reports whether the last read needed more than it was confined to, or a script that this node lacks.
+// Its reply then means nothing.
 func (r *Reader) Cramped() bool { return r.call.cramped }
 
 // Work returns what the last read cost.

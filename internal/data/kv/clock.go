@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -32,27 +32,51 @@ const (
 // Scripts see it as TIME, keys end by it, and no lifetime counts from before it. Below version.Mended
 // it serves only for TIME, and only scripts move it.
 type logClock struct {
-	newest atomic.Int64 // local reads look at it too
-	saved  int64
+	// Local reads look at these too. Invariant: closed <= newest.
+	newest atomic.Int64
+	closed atomic.Int64 // see closing.go
+	saved  savedClock
 
 	isSteady atomic.Bool // no date sets it back, but only the chore
+
+	agenda expiry.Agenda // Nodes differ in it, and no result depends on it.
+}
+
+// A savedClock is on disk as follows. The closed time is left out while it is zero.
+//
+//	recordClock  ->  newest:64 | closed:64
+type savedClock struct{ newest, closed int64 }
+
+func parseClock(record []byte) (c savedClock) {
+	if len(record) >= 8 {
+		c.newest = int64(binary.BigEndian.Uint64(record))
+	}
+	if len(record) >= 16 {
+		c.closed = int64(binary.BigEndian.Uint64(record[8:]))
+	}
+	return c
 }
 
 func (c *logClock) load(state machine.Scanner) {
-	c.saved = 0
+	c.saved = savedClock{}
 	state.Scan(machine.Records, []byte{recordClock}, []byte{recordClock + 1}, func(_, record []byte) bool {
-		c.saved = int64(binary.BigEndian.Uint64(record))
+		c.saved = parseClock(record)
 		return false
 	})
-	c.newest.Store(c.saved)
+	c.newest.Store(c.saved.newest)
+	c.closed.Store(c.saved.closed)
 }
 
 func (c *logClock) save(changes []machine.Mutation, spare *spare) []machine.Mutation {
-	if c.saved == c.newest.Load() {
+	present := savedClock{c.newest.Load(), c.closed.Load()}
+	if c.saved == present {
 		return changes
 	}
-	c.saved = c.newest.Load()
-	record := appendNumber(spare.take(numberSize), recordClock, uint64(c.saved))
+	c.saved = present
+	record := appendNumber(spare.take(numberSize+8), recordClock, uint64(present.newest))
+	if present.closed != 0 {
+		record = binary.BigEndian.AppendUint64(record, uint64(present.closed))
+	}
 	return append(changes, machine.Mutation{Space: machine.Records, Key: record[:1:1], Value: record[1:]})
 }
 
@@ -78,6 +102,18 @@ func (o *op) earlyDate() int64 {
 		return 0
 	}
 	return max(o.time-o.doubt, 0)
+}
+
+// dueTime returns the time by which the op must not find a key alive on its first try.
+//
+// Where the voters are far, its date is later than what its origin vouches for. A key that is due between the two may be neither
+// ended nor shown. So the op comes again, and by then the leader has closed that time.
+func (o *op) dueTime() int64 {
+	clock := &o.machine.scripts.clock
+	if o.doubt != totalDoubt && o.machine.scripts.closesTime() {
+		return clock.at(o.time)
+	}
+	return clock.at(o.earlyDate())
 }
 
 // orderTime is Order's part.
@@ -118,44 +154,71 @@ func (o *op) redateEntry() {
 	}
 }
 
+// readersNow is the time of a read outside the log: its arrival, or the logClock if that is later.
+func (c *call) readersNow() int64 {
+	if c.op != nil { // Another node has forwarded it.
+		return c.scripts.clock.at(c.op.time)
+	}
+	return c.scripts.clock.at(c.clock().Wall.Milliseconds())
+}
+
 // toldTime returns what TIME says in a script, in milliseconds.
 func (c *call) toldTime() int64 {
 	if c.isLogged() {
 		return c.op.toldTime
 	}
 	if c.localTime == 0 {
-		c.localTime = c.scripts.clock.raise(c.now())
-		c.cramped = c.cramped || c.firstDeadline != 0 && c.needsTheLogsWord(c.firstDeadline)
+		c.localTime = c.readersNow()
 	}
 	return c.localTime
 }
 
-// ToldTime returns what TIME has said in the last read's scripts, or zero.
-func (r *Reader) ToldTime() time.Duration { return time.Duration(r.call.localTime) * time.Millisecond }
-
-// formSetClock | from:64 | to:64
+// The last field is there only if it is not zero.
+//
+//	formSetClock | from:64 | to:64 | cleared:64
 const (
 	formSetClock byte = 0x7d
 	setClockSize      = numberSize + 8
 )
 
-// chores sets the clock back once the voters' clocks have been.
-func (c *logClock) chores(now wire.Time) [][]byte {
-	from, to := c.newest.Load(), now.Wall.Milliseconds()
-	if to <= 0 || from-to <= maxClockLead {
+// chores sets the clock back once the voters' clocks have been. No key has a deadline before oldest.
+//
+// To set the closed time back would revive the closed keys. So it stays until all of them are cleared away.
+func (c *logClock) chores(now wire.Time, oldest int64) [][]byte {
+	from, to, closed := c.newest.Load(), now.Wall.Milliseconds(), c.closed.Load()
+	isCleared := closed != 0 && closed < oldest
+	if to <= 0 || from-to <= maxClockLead || from == closed && !isCleared {
 		return nil
 	}
-	return [][]byte{binary.BigEndian.AppendUint64(appendNumber(nil, formSetClock, uint64(from)), uint64(to))}
+	chore := binary.BigEndian.AppendUint64(appendNumber(nil, formSetClock, uint64(from)), uint64(to))
+	if isCleared {
+		chore = binary.BigEndian.AppendUint64(chore, uint64(closed))
+	}
+	return [][]byte{chore}
 }
 
 // A setClock is that chore. It does nothing if a date has moved the clock meanwhile.
 type setClock struct {
 	inert
-	clock   *logClock
-	command []byte
+	clock             *logClock
+	from, to, cleared int64
+}
+
+func (c *logClock) parseSetClock(command []byte) setClock {
+	s := setClock{clock: c, from: int64(numberOf(command)), to: int64(binary.BigEndian.Uint64(command[numberSize:]))}
+	if len(command) > setClockSize {
+		s.cleared = int64(binary.BigEndian.Uint64(command[setClockSize:]))
+	}
+	return s
 }
 
 func (s setClock) Order(number) {
-	to := int64(binary.BigEndian.Uint64(s.command[numberSize:]))
-	s.clock.newest.CompareAndSwap(int64(numberOf(s.command)), to)
+	c := s.clock
+	if c.newest.Load() != s.from {
+		return
+	}
+	if c.closed.Load() == s.cleared {
+		c.closed.Store(min(s.cleared, s.to))
+	}
+	c.newest.Store(max(s.to, c.closed.Load()))
 }

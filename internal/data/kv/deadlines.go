@@ -190,8 +190,24 @@ func (d *deadlines) start() []byte {
 
 func indexAt(deadline int64) []byte { return appendNumber(nil, recordDeadline, uint64(deadline)) }
 
-// due returns chores for the keys whose deadline is at or before now.
-func (d *deadlines) due(state machine.State, now int64, limit reapLimit) (chores [][]byte) {
+// first returns the earliest saved deadline in (after, through], or zero.
+func (d *deadlines) first(state machine.State, after, through int64) (deadline int64) {
+	if d.from > through || after >= through {
+		return 0
+	}
+	start := d.start()
+	if after >= d.from {
+		start = indexAt(after + 1)
+	}
+	state.Scan(machine.Records, start, indexAt(through+1), func(entry, _ []byte) bool {
+		deadline = int64(numberOf(entry))
+		return false
+	})
+	return deadline
+}
+
+// due returns chores of some form for the keys whose deadline is at or before now.
+func (d *deadlines) due(state machine.State, form byte, now int64, limit reapLimit) (chores [][]byte) {
 	from := d.resume
 	d.resume = nil
 	if d.from > now {
@@ -209,7 +225,7 @@ func (d *deadlines) due(state machine.State, now int64, limit reapLimit) (chores
 		}
 		start := entry[:numberSize]
 		if count%keysPerReap == 0 {
-			chores = append(chores, appendBody([]byte{formReap}, nil, now, reapCommand.Name, nil))
+			chores = append(chores, appendBody([]byte{form}, nil, now, reapCommand.Name, nil))
 		} else if numberOf(entry) == previous {
 			start = nil
 		}
@@ -238,6 +254,9 @@ func reap(c *call) error {
 			entry = stated
 		}
 		if len(entry) != numberSize {
+			continue
+		}
+		if c.op.isClear && int64(numberOf(entry)) > c.op.machine.ClosedTime() { // It has no marks, and time has been set back.
 			continue
 		}
 		if deadline, old := int64(numberOf(entry)), c.head(i); old.deadline == deadline && deadline != 0 {

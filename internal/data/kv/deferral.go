@@ -15,6 +15,7 @@ import (
 //
 //   - A command that passes its allowance comes again with the largest.
 //   - A read or a WATCH that meets an overdue key comes again with its keys marked, so that it may end them.
+//   - A write that meets a key which only may be due comes again as it is: see dueTime.
 const (
 	// formResent stands in place of formMetered before a write that was deferred. Its origin has set
 	// aside all of a script's allowance, so the log's own account neither lowers that nor pays for it.
@@ -54,7 +55,7 @@ func (o *op) deferralBeforeRun() *machine.Deferral {
 		return nil
 	}
 	_, follows := o.machine.suspended[o.connection]
-	if !follows && !o.meetsUnmarkedOverdueKey() {
+	if !follows && !o.meetsKeyThatItMayNotEnd() {
 		return nil
 	}
 	return &machine.Deferral{Connection: o.connection, Follows: follows}

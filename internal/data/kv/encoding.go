@@ -40,9 +40,10 @@ const (
 	formWatching
 	formOwned
 	formReap
+	formClear // formReap for keys that are closed: see closing.go
 )
 
-func isReap(form byte) bool { return form == formReap || form == formReapMute }
+func isReap(form byte) bool { return form == formReap || form == formReapMute || form == formClear }
 
 // These forms are for watches, and are described at WatchList.
 const (

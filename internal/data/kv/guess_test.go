@@ -56,7 +56,8 @@ func TestNoNodeAnswersAReadThatMeetsAKeyWhichSeemsOverdue(t *testing.T) {
 			t.Fatal(err)
 		}
 		read = n.PrepareRead(ForScripts(read, nil, n.Doubt(wallAt(guess), calendar.Dating{}, wallAt(guess))), false)
-		expectStart(t, oneLine(n.Parse(read).Query().Reply), want)
+		forwarded, _ := n.Parse(read).Query()
+		expectStart(t, oneLine(forwarded.Reply), want)
 		logged, _ := n.applySlot(read)
 		expectStart(t, logged, want)
 	}

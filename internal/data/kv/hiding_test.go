@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // readOnFullDisks fails unless the read marks its keys, and saves only the time.
@@ -31,14 +30,8 @@ func TestAKeyThatFullDisksHideStaysAbsent(t *testing.T) {
 		n.expectAt(due-100, "SET bull:k 5 PX 100", "+OK")
 		expectStart(t, n.readOnFullDisks(n.dated(due, 0, line)), "_")
 
-		slowClock := func() wire.Time { return wallAt(due - 50) }
-		reader := n.NewReader(n.state, slowClock)
-		reader.EndKeysBy(slowClock)
-		for _, arrival := range []int64{0, due - 50} {
-			reader.ArrivedAt(arrival)
-			if _, isLocal := readLocally(reader, "GET bull:k"); isLocal {
-				t.Error("a node with a slow clock shows the key")
-			}
+		if n.answersLocally(due-50, "GET bull:k") {
+			t.Error("a node with a slow clock shows the key")
 		}
 		n.restart()
 		n.expectAt(1000, "PERSIST bull:k", ":0")

@@ -33,6 +33,9 @@ func (m *Machine) isRevised() bool { return m.Level() >= version.Revised }
 
 func (c *call) isRevised() bool { return wire.Level(c.scripts.level.Load()) >= version.Revised }
 
+// closesTime is isMended for version.ClosedTime.
+func (s *scripts) closesTime() bool { return wire.Level(s.level.Load()) >= version.ClosedTime }
+
 // LevelCommand returns the command that brings the machine to a level, or nil if it is there. Any goroutine may call it.
 func (m *Machine) LevelCommand(level wire.Level) []byte {
 	if level <= m.Level() {

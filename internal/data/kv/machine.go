@@ -201,6 +201,7 @@ func (m *Machine) Reload() {
 	m.masters.load(m.state)
 	m.loadLevel()
 	m.deadlines = loadDeadlines(m.state)
+	m.scripts.clock.agenda.Forget()
 	m.largeHeaders.clear()
 	m.orphans = orphanSearch{}
 	m.stream = loadStream(m.state)
@@ -264,8 +265,10 @@ func (p *parser) parse(command []byte) staged {
 		return levelOp{machine: m, level: wire.Level(numberOf(command))}
 	case form == formResume && size == numberSize:
 		return resumeOp{machine: m, connection: numberOf(command)}
-	case form == formSetClock && size == setClockSize:
-		return setClock{clock: &m.scripts.clock, command: command}
+	case form == formSetClock && (size == setClockSize || size == setClockSize+8):
+		return m.scripts.clock.parseSetClock(command)
+	case form == formClose && size == numberSize:
+		return closing{clock: &m.scripts.clock, time: int64(numberOf(command))}
 	case form == formTrim && size == numberSize:
 		return trim{stream: &m.stream, before: numberOf(command)}
 	}
@@ -285,7 +288,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}
 	if m.isMended() {
-		chores = append(chores, m.scripts.clock.chores(now)...)
+		chores = append(chores, m.scripts.clock.chores(now, m.deadlines.from)...)
 	}
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
 		chores = append(chores, m.nextTick())

@@ -62,7 +62,10 @@ func (m *Machine) Masters() *master.Record { return m.masters.Load() }
 
 // TryMasters is a linearizable read of the record, if the gate allows one at once. Any goroutine may call it.
 func (m *Machine) TryMasters(g *gate.Gate, now wire.Time) (record *master.Record, answered bool) {
-	verdict := g.Try(now, mastersKeys, func() { record = m.Masters() })
+	verdict := g.Try(now, mastersKeys, func(wire.Time) gate.Sight {
+		record = m.Masters()
+		return gate.Sight{}
+	})
 	return record, verdict == gate.Answered
 }
 

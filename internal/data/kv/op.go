@@ -29,6 +29,7 @@ type op struct {
 	listed  bool   // it is part of a watchOp
 	isDated bool   // it is a WATCH that goes by the time: see DateWatch
 	isReap  bool   // its command is reapCommand
+	isClear bool   // it is such a chore of formClear
 	retry   retry  // if it is a ONCE write
 
 	keys   [][]byte
@@ -130,7 +131,8 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 	}
 	if isReap(form) {
 		o.isReap = true
-		o.keepsResult = form == formReap
+		o.isClear = form == formClear
+		o.keepsResult = form != formReapMute
 		o.command, err = &reapCommand, reapCommand.Check(o.args)
 	} else {
 		o.command, err = Resolve(o.args)

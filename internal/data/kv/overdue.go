@@ -7,11 +7,13 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// This file keeps commands from seeing a key after its deadline, from version.Mended on.
+// This file keeps commands from seeing a key after its deadline, from version.Mended on. From version.ClosedTime
+// on, a closing has nearly always come first (see closing.go), and a read goes this way only if none comes.
 //
 // Only the log ends a key. If a node hid one by its own clock, a PERSIST that is on its way could bring it back.
 //
@@ -31,7 +33,7 @@ const (
 )
 
 // marksKeys reports whether no node can read the op's keys without it, once it has run anywhere.
-func (o *op) marksKeys() bool { return o.mayEndKeys() || o.meter == formHidingRead }
+func (o *op) marksKeys() bool { return o.mayEndKeys() && !o.isClear || o.meter == formHidingRead }
 
 // mayEndKeys reports whether the op may change its keys.
 func (o *op) mayEndKeys() bool { return o.command.Kind == Write || o.meter == formEndingRead }
@@ -66,11 +68,7 @@ func (q *quote) setMeter(form byte) {
 	q.command[0] = form
 }
 
-// EndingRead returns a read that ends those of some keys that are overdue by now, which comes from TimeAt.
-func EndingRead(owner Owner, keys [][]byte, now int64) []byte {
-	return endingRead(owner.User(), keys, now)
-}
-
+// endingRead returns a read that ends those of some keys that are overdue by now.
 func endingRead(user admission.User, keys [][]byte, now int64) []byte {
 	read := meterFor(user, appendBody([]byte{formClient}, nil, now, "EXISTS", keys))
 	read[0] = formEndingRead
@@ -86,10 +84,22 @@ func (m *Machine) TimeAt(now wire.Time) int64 {
 	return m.scripts.clock.at(now.Wall.Milliseconds())
 }
 
-// IsOverdue reports whether a key is in memory, and overdue by what TimeAt has returned.
-func IsOverdue(memory Memory, key []byte, hash uint64, now int64) bool {
+// isOverdueIn reports whether a key is in memory, and overdue by what TimeAt has returned.
+func isOverdueIn(memory Memory, key []byte, hash uint64, now int64) bool {
 	header, _, _ := memory.GetFromMemory(nil, key, hash, maxRecordHeader)
 	return isOverdue(header, now)
+}
+
+// LastDeadline returns the latest deadline up to a time among those of some keys that are in memory, or zero.
+func LastDeadline(memory Memory, keys [][]byte, through time.Duration) time.Duration {
+	var last int64
+	for _, key := range keys {
+		header, _, _ := memory.GetFromMemory(nil, key, gate.Hash(key), maxRecordHeader)
+		if isOverdue(header, through.Milliseconds()) {
+			last = max(last, deadlineIn(header))
+		}
+	}
+	return time.Duration(last) * time.Millisecond
 }
 
 // foresight is about the most by which other nodes' dates move the logClock while a command is on its way, in milliseconds.
@@ -99,10 +109,13 @@ const foresight = 300
 // or below version.Revised show the key. So a key that cannot be looked at counts as overdue, as does one that soon will be.
 func (e *estimator) expectsOverdueKeys() bool {
 	o, m := e.quote.op, e.quote.machine
-	hasOneTry := o.meter != formWaryRead
+	closesTime := m.scripts.clock.expectsClosings()
+	hasOneTry := o.meter != formWaryRead && !closesTime
 	now := m.scripts.clock.at(o.earlyDate())
 	if hasOneTry {
 		now += foresight
+	} else if closesTime { // Other keys will be closed before it arrives.
+		now -= gate.ClosingPatience.Milliseconds()
 	}
 	memory := rationedDisk{m, 0}
 	var room [maxRecordHeader]byte
@@ -115,7 +128,7 @@ func (e *estimator) expectsOverdueKeys() bool {
 		}
 		e.Effort += workPerLookup
 		header, _, isKnown := memory.GetFromMemory(room[:0], key, o.hashes[i], maxRecordHeader)
-		if isOverdue(header, now) || hasOneTry && !isKnown {
+		if isOverdue(header, now) && !isOverdue(header, m.ClosedTime()) || hasOneTry && !isKnown {
 			return true
 		}
 	}
@@ -128,7 +141,7 @@ func (q *quote) SeemsOverdue(guess wire.Time) bool {
 	known, now := m.TimeAt(wire.Time{}), m.TimeAt(guess)
 	for i, key := range q.op.keys {
 		hash, memory := q.op.hashes[i], &rationedDisk{m, 0}
-		if m.deadlines.keys.mayHave(hash) && IsOverdue(memory, key, hash, now) && !IsOverdue(memory, key, hash, known) {
+		if m.deadlines.keys.mayHave(hash) && isOverdueIn(memory, key, hash, now) && !isOverdueIn(memory, key, hash, known) {
 			return true
 		}
 	}
@@ -139,15 +152,21 @@ func (m *Machine) looksForOverdueKeys(o *op) bool {
 	return o.isDated || o.command.Kind == Read && m.isMended()
 }
 
-// meetsUnmarkedOverdueKey reports whether the op names a key that is overdue, and that it may not end.
-func (o *op) meetsUnmarkedOverdueKey() bool {
+// meetsKeyThatItMayNotEnd reports whether the op names a key that is due, and that it would find alive.
+func (o *op) meetsKeyThatItMayNotEnd() bool {
 	m := o.machine
-	if o.marksKeys() || !m.looksForOverdueKeys(o) {
+	var ended int64
+	switch {
+	case !o.marksKeys() && m.looksForOverdueKeys(o):
+		ended = m.ClosedTime()
+	case o.command.Kind == Write && o.meter == formMetered && o.doubt > 0 && !o.blind():
+		ended = m.scripts.clock.at(o.earlyDate())
+	default:
 		return false
 	}
-	now := m.scripts.clock.at(o.earlyDate())
+	due := o.dueTime()
 	for i, key := range o.keys {
-		if m.passedDeadline(key, o.hashes[i], now) != 0 {
+		if due > ended && m.passedDeadline(key, o.hashes[i], due) > ended {
 			return true
 		}
 	}
@@ -178,14 +197,16 @@ func (m *Machine) passedDeadline(key []byte, hash uint64, now int64) int64 {
 // endOverdueKeys applies the chore for those of some keys that are overdue. That has its own
 // entry in the stream, before the op's. So the keys stay ended whatever becomes of the op.
 func (o *op) endOverdueKeys(changes []machine.Mutation, keys [][]byte, hashes []uint64) (_ []machine.Mutation, work int) {
-	m := o.machine
-	if o.clock == 0 || !o.mayEndKeys() || o.isReap {
+	m, now := o.machine, o.clock
+	if !o.mayEndKeys() && o.isDated { // The end of a closed key must not count as a change to the WATCH.
+		now = m.ClosedTime()
+	} else if !o.mayEndKeys() || o.isReap {
 		return changes, 0
 	}
 	var operands [][]byte
 	var listed map[string]bool
 	for i, key := range keys {
-		deadline := m.passedDeadline(key, hashes[i], o.clock)
+		deadline := m.passedDeadline(key, hashes[i], now)
 		if deadline == 0 || listed[string(key)] {
 			continue
 		}
@@ -204,7 +225,7 @@ func (o *op) endOverdueKeys(changes []machine.Mutation, keys [][]byte, hashes []
 	chore.command = &reapCommand
 	chore.isReap = true
 	chore.keepsResult = true
-	chore.body = body{time: o.clock, args: append([][]byte{[]byte(reapCommand.Name)}, operands...)}
+	chore.body = body{time: now, args: append([][]byte{[]byte(reapCommand.Name)}, operands...)}
 	chore.findFootprint(0)
 	chore.Order(o.number)
 	chore.Run(false)
@@ -267,15 +288,16 @@ func (c *call) unlessOverdue(i int, record []byte) []byte {
 	return record
 }
 
-// hides reports whether the call will end a key, and so finds it absent. A call that may not is given up instead.
+// hides reports whether the call finds a key absent, because the key is closed or the call will end it.
 func (c *call) hides(i int, deadline int64) bool {
-	if o := c.op; o != nil && o.clock < deadline && deadline <= o.guessedTime() {
+	o, isClosed := c.op, deadline <= c.scripts.clock.closed.Load()
+	if o != nil && !isClosed && o.clock < deadline && deadline <= o.guessedTime() {
 		c.metDoubtfulKey = true
 	}
-	if o := c.op; o != nil && o.meter == formHidingRead {
+	if o != nil && o.meter == formHidingRead {
 		return deadline <= o.clock
 	}
-	if o := c.op; o != nil && o.mayEndKeys() {
+	if o != nil && o.mayEndKeys() {
 		if deadline > o.clock || o.isReap {
 			return false
 		}
@@ -284,41 +306,14 @@ func (c *call) hides(i int, deadline int64) bool {
 		hidden.hashes = append(hidden.hashes, c.hashes[i])
 		return true
 	}
+	if isClosed {
+		return true
+	}
 	if c.firstDeadline == 0 || deadline < c.firstDeadline {
 		c.firstDeadline = deadline
-		c.cramped = c.cramped || c.needsTheLogsWord(deadline)
+		c.cramped = c.cramped || c.isLogged() && o.meter == formWaryRead && c.isMended() && deadline <= o.dueTime()
 	}
 	return false
-}
-
-func (c *call) needsTheLogsWord(deadline int64) bool {
-	var date int64
-	switch {
-	case c.paging.isRehearsal, !c.isMended(), c.isLogged() && c.op.meter != formWaryRead:
-		return false
-	case deadline <= c.localTime: // A script has been told so.
-		return true
-	case c.op != nil:
-		date = c.op.earlyDate()
-	case c.arrivalTime != 0:
-		return deadline <= max(c.arrivalTime, c.scripts.clock.newest.Load())
-	case c.earlyClock != nil:
-		date = c.earlyClock().Wall.Milliseconds()
-	}
-	return deadline <= c.scripts.clock.at(date)
-}
-
-// EndKeysBy gives the Reader the time by which a key is overdue, as calendar.Dating.Suspect has it.
-func (r *Reader) EndKeysBy(clock func() wire.Time) { r.call.earlyClock = clock }
-
-// ArrivedAt has the next reads go by some earlier time, which comes from TimeAt, in place of the present, which is zero.
-// They still go by the logClock if that is later, since the state may have values from then.
-func (r *Reader) ArrivedAt(time int64) { r.call.arrivalTime = time }
-
-// HasLapsed reports whether the last read is Cramped by a key that the logClock has passed since its arrival.
-func (r *Reader) HasLapsed() bool {
-	c := &r.call
-	return c.arrivalTime != 0 && c.firstDeadline > c.arrivalTime && c.cramped && c.needsTheLogsWord(c.firstDeadline)
 }
 
 // HoldsLittle reports whether some keys are in memory, and have less than so many bytes in all.
@@ -334,14 +329,14 @@ func HoldsLittle(memory Memory, keys [][]byte, hashes []uint64, bytes int) bool 
 	return true
 }
 
-// Expiry returns when the first of the last read's keys ends, on the monotonic clock, if any does.
-func (r *Reader) Expiry() (at time.Duration, expires bool) {
+// Expiry returns the first deadline of the last read's keys, or zero, and when that comes on the monotonic clock.
+func (r *Reader) Expiry() (deadline int64, at time.Duration) {
 	const century = 100 * 365 * 24 * time.Hour // A Duration holds less than a deadline does.
 	c := &r.call
 	if c.firstDeadline == 0 {
-		return 0, false
+		return 0, 0
 	}
 	now := c.clock()
 	left := min(c.firstDeadline-c.scripts.clock.at(now.Wall.Milliseconds()), century.Milliseconds())
-	return now.Mono + time.Duration(left-1)*time.Millisecond, true // now is up to a millisecond into the first
+	return c.firstDeadline, now.Mono + time.Duration(left-1)*time.Millisecond // now is up to a millisecond into the first
 }

@@ -14,8 +14,17 @@ func (m *Machine) ExpiryChores(now wire.Time) [][]byte {
 	if now.Wall == 0 {
 		return nil
 	}
-	m.brake.Review(m.deadlines.review(m.state, now.Wall.Milliseconds(), m.stream.last))
-	return m.deadlines.due(m.state, now.Wall.Milliseconds(), roundLimit)
+	m.brake.Review(m.deadlines.review(m.state, max(now.Wall.Milliseconds(), m.ClosedTime()), m.stream.last))
+	return m.reapChores(now, roundLimit)
+}
+
+// reapChores clears closed keys away. Where there are no closings, it ends the keys that are due.
+func (m *Machine) reapChores(now wire.Time, limit reapLimit) [][]byte {
+	closed := m.ClosedTime()
+	if !m.scripts.clock.expectsClosings() && closed < now.Wall.Milliseconds() {
+		return m.deadlines.due(m.state, formReap, now.Wall.Milliseconds(), limit)
+	}
+	return m.deadlines.due(m.state, formClear, closed, limit)
 }
 
 // MoreChores implements machine.Machine.
@@ -23,11 +32,14 @@ func (m *Machine) MoreChores(now wire.Time) [][]byte {
 	if now.Wall == 0 || m.deadlines.resume == nil {
 		return nil
 	}
-	return m.deadlines.due(m.state, now.Wall.Milliseconds(), stepLimit)
+	return m.reapChores(now, stepLimit)
 }
 
-// noteLifetime tells the brake of a change that is settled.
+// noteLifetime tells the agenda and the brake of a change that is settled.
 func (m *Machine) noteLifetime(ch *change) {
+	if deadline := deadlineIn(ch.record); deadline != 0 {
+		m.scripts.clock.agenda.Note(deadline)
+	}
 	if !m.brake.IsOn() {
 		return
 	}

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -102,9 +101,14 @@ type Scan struct {
 	counting bool // DBSIZE
 	cursor   uint64
 
-	now     int64    // by which keys are overdue, or zero
-	overdue [][]byte // those that the last Run would have shown
-	through []byte   // the last key that this step can end, or nil
+	now int64 // by which keys are overdue, or zero
+
+	// The last Run has left these keys out, although no closing has ended them (R33). The log must end them before the reply is given.
+	overdue   [][]byte
+	overdueBy int64
+
+	// isRefused says that the reply would not stand even then: a write on its way may keep one alive, or there are too many.
+	isRefused bool
 
 	ended map[string]bool // by TakeEnding; full disks still have them
 }
@@ -132,10 +136,13 @@ func (s *Scan) Prefix() []byte { return s.pattern.prefix() }
 // Unbounded reports whether the scan may visit every key.
 func (s *Scan) Unbounded() bool { return !s.stepwise }
 
-// EndKeysBy has Run refuse to show a key that is overdue by now, which is as for a Reader.
+// EndKeysBy has Run show no key that is due by the date of the scan's arrival, or by the time of the state that it shows.
 func (s *Scan) EndKeysBy(m *Machine, now wire.Time) { s.now = m.TimeAt(now) }
 
-// TakeEnding returns a read that ends the keys for which Run has refused, or nil. Once that is answered, the scan can start again.
+// IsRefused reports whether the scan must start again, once the read from TakeEnding is answered.
+func (s *Scan) IsRefused() bool { return s.isRefused }
+
+// TakeEnding returns a read that ends the keys which Run has left out, or nil. It must be answered before the reply is given.
 func (s *Scan) TakeEnding(owner Owner) []byte {
 	if s.overdue == nil {
 		return nil
@@ -146,7 +153,7 @@ func (s *Scan) TakeEnding(owner Owner) []byte {
 	for _, key := range s.overdue {
 		s.ended[string(key)] = true
 	}
-	read := EndingRead(owner, s.overdue, s.now)
+	read := endingRead(owner.User(), s.overdue, s.overdueBy)
 	s.overdue = nil
 	return read
 }
@@ -167,7 +174,7 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 	}
 	var reply []byte
 	switch keys, count, next := s.collect(ctx, state, from); {
-	case s.overdue != nil:
+	case s.isRefused:
 		return machine.ReplyOverdue
 	case s.stepwise:
 		reply = appendCursor(nil, cursors.add(next))
@@ -187,55 +194,50 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	s.overdue = nil
-	overdueBytes, mayEndMore := 0, true
-	s.scanDated(state, from, func(key, record []byte, clock int64) bool {
+	s.overdue, s.overdueBy, s.isRefused = nil, s.now, false
+	overdueBytes := 0
+	s.scanDated(state, from, func(key, record []byte, clock savedClock) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
 		}
-		if s.ended == nil { // Later tries keep that time, or each could meet newly due keys.
-			s.now = max(s.now, clock)
-		}
-		isBeyond := s.through != nil && bytes.Compare(key, s.through) > 0
-		if left--; left < 0 || len(keys) > limit || isBeyond {
+		hasTooManyToEnd := len(s.overdue) == MaxWrittenKeys || overdueBytes >= scanBytes
+		if left--; left < 0 || len(keys) > limit || hasTooManyToEnd {
 			next = bytes.Clone(key)
+			s.isRefused = s.isRefused || hasTooManyToEnd && !s.stepwise
 			return false
 		}
 		budget := legacyLimit // more than any key needs
-		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
-			if !isOverdue(record, s.now) {
-				keys, count = resp.AppendBulk(keys, key), count+1
-			} else if !s.ended[string(key)] {
-				s.overdue = append(s.overdue, bytes.Clone(key))
-				overdueBytes += len(key)
-			}
+		if !s.pattern.matches(key, &budget) || s.typeName != nil && !bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName())) {
+			return true
 		}
-		mayEndMore = len(s.overdue) < MaxWrittenKeys && overdueBytes < scanBytes
-		return mayEndMore
+		switch {
+		case !isOverdue(record, max(s.now, clock.newest)):
+			keys, count = resp.AppendBulk(keys, key), count+1
+		case !isOverdue(record, clock.closed) && !s.ended[string(key)]:
+			s.overdue = append(s.overdue, bytes.Clone(key))
+			s.overdueBy = max(s.overdueBy, deadlineIn(record))
+			s.isRefused = s.isRefused || !isOverdue(record, clock.newest)
+			overdueBytes += len(key)
+		}
+		return true
 	})
-	hasMoreKeys := next != nil || !mayEndMore
-	if s.stepwise && s.overdue != nil && hasMoreKeys { // Its next try goes no further, or each could meet more.
-		s.through = s.overdue[len(s.overdue)-1]
-	}
 	return keys, count, next
 }
 
 // scanDated is scanKeys, but also gives the logClock of the moment that it shows, or zero if no key can be overdue.
-func (s *Scan) scanDated(state machine.Scanner, from []byte, visit func(key, record []byte, clock int64) bool) {
+func (s *Scan) scanDated(state machine.Scanner, from []byte, visit func(key, record []byte, clock savedClock) bool) {
 	if s.now == 0 {
-		scanKeys(state, from, func(key, record []byte) bool { return visit(key, record, 0) })
+		scanKeys(state, from, func(key, record []byte) bool { return visit(key, record, savedClock{}) })
 		return
 	}
 	gap := machine.Gap{From: []byte(PagePrefix), To: []byte(PagesEnd), Stamp: []byte{recordClock}}
-	var clock int64
+	var clock savedClock
 	isFirst := true
 	machine.ScanAround(state, from, gap, func(key, record []byte) bool {
 		if !isFirst {
 			return visit(key, record, clock)
 		}
-		if isFirst = false; record != nil {
-			clock = int64(binary.BigEndian.Uint64(record))
-		}
+		isFirst, clock = false, parseClock(record)
 		return true
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAStepOfAScanEndsOverdueKeysOnlyOnce(t *testing.T) {
+func TestAStepOfAScanStartsAgainOnlyOnce(t *testing.T) {
 	n := newMendedNode(t)
 	for i := range MaxWrittenKeys + 10 {
 		n.expectAt(1000, fmt.Sprintf("SET k%05d v PX 100", i), "+OK")
@@ -21,12 +21,15 @@ func TestAStepOfAScanEndsOverdueKeysOnlyOnce(t *testing.T) {
 		}
 		scan.EndKeysBy(n.Machine, wallAt(2000))
 		reply := scan.Run(t.Context(), n.state, &cursors)
-		if ending := scan.TakeEnding(0); ending != nil {
-			n.applySlot(ending)
+		if scan.IsRefused() {
+			n.applySlot(scan.TakeEnding(0))
 			reply = scan.Run(t.Context(), n.state, &cursors)
 		}
-		if scan.TakeEnding(0) != nil || bytes.Contains(reply, []byte("k0")) {
-			t.Fatalf("step %d met more overdue keys at its second try: %.80q", steps, reply)
+		if ending := scan.TakeEnding(0); ending != nil {
+			n.applySlot(ending)
+		}
+		if scan.IsRefused() || bytes.Contains(reply, []byte("k0")) {
+			t.Fatalf("step %d has no reply at its second try, or a wrong one: %.80q", steps, reply)
 		}
 		found += bytes.Count(reply, []byte("lasting"))
 		cursor = string(bytes.Fields(reply)[2])
@@ -34,4 +37,17 @@ func TestAStepOfAScanEndsOverdueKeysOnlyOnce(t *testing.T) {
 	if found != 1 {
 		t.Errorf("the scan showed the key that is left %d times", found)
 	}
+}
+
+func TestAScanHidesNoKeyThatAWriteOnItsWayKeeps(t *testing.T) {
+	n := newMendedNode(t)
+	n.expectAt(1000, "SET k v PX 100", "+OK")
+	scan, _ := ParseScan(words("KEYS *"))
+	scan.EndKeysBy(n.Machine, wallAt(1100))
+	reply := scan.Run(t.Context(), n.state, new(Cursors))
+	n.expectAt(1099, "PERSIST k", ":1")
+	if n.applySlot(scan.TakeEnding(0)); scan.IsRefused() {
+		reply = scan.Run(t.Context(), n.state, new(Cursors))
+	}
+	expectStart(t, oneLine(reply), "*1 $1 k")
 }

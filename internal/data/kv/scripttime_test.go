@@ -1,10 +1,6 @@
 package kv
 
-import (
-	"testing"
-
-	"github.com/perchdb/perch/internal/protocol/wire"
-)
+import "testing"
 
 func TestALocalScriptShowsNoKeyPastItsOwnTime(t *testing.T) {
 	const tell, get = "redis.call('TIME')", "redis.call('GET',KEYS[1])"
@@ -13,9 +9,7 @@ func TestALocalScriptShowsNoKeyPastItsOwnTime(t *testing.T) {
 		n.send("SCRIPT LOAD " + source)
 		n.expectAt(1000, "SET k 5 PX 100", "+OK")
 		for _, told := range []int64{1100, 1099} {
-			reader := n.NewReader(&partedState{State: n.state, partsLeft: 9}, func() wire.Time { return wallAt(told) })
-			reader.EndKeysBy(func() wire.Time { return wallAt(1099) })
-			if _, isLocal := readLocally(reader, "EVAL_RO "+source+" 1 k"); isLocal != (told < 1100) {
+			if isLocal := n.answersLocally(told, "EVAL_RO "+source+" 1 k"); isLocal != (told < 1100) {
 				t.Errorf("%s, told %d: answered locally: %v", source, told, isLocal)
 			}
 		}

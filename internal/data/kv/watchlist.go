@@ -207,6 +207,9 @@ func (o *guardedOp) sequel() []byte {
 	if o.overdue == nil || o.deadline > o.clock { // A guess ends no key.
 		return nil
 	}
+	if o.deadline <= o.machine.ClosedTime() {
+		return nil
+	}
 	return endingRead(o.user, [][]byte{o.overdue}, o.deadline)
 }
 

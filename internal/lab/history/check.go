@@ -19,6 +19,10 @@ type Options struct {
 	// is stricter, and leaves next to nothing to search.
 	Log []Entry
 
+	// EarliestEnd, if set, returns the first time on the operations' clock at which a key with some deadline may
+	// be absent, or Never. A deadline is in milliseconds since 1970. Without it, the log must have every EXPIRED.
+	EarliestEnd func(deadline int64) int64
+
 	// Budget bounds the states tried for one group of keys, beyond one for each
 	// operation. It is a count and not a time, so that results repeat. Zero means
 	// DefaultBudget.
@@ -28,7 +32,7 @@ type Options struct {
 // Check decides whether the operations are linearizable, given that all their
 // keys start out absent. It leaves listings to [Prefixes].
 func Check(ops []Op, options Options) Result {
-	ops, log, result := complete(ops, options.Log)
+	ops, log, result := complete(ops, options.Log, options.EarliestEnd)
 	if !result.OK() {
 		return result
 	}

@@ -10,11 +10,11 @@ import (
 // entry was sent by somebody. The indexes of the operations stay as they were.
 //
 //   - A FLUSHALL gets every key that anything may have stored.
-//   - An EXPIRED, which the cluster orders by itself, gets an operation that may have
-//     taken effect at any time. Whether it was due is for a Consumer to say.
+//   - An EXPIRED, which the cluster orders by itself, gets operations: see addExpiries.
+//     Whether it was due by the log's own time is for a Consumer to say.
 //   - An XADD's reply is checked against its position, and then counts as OK.
-func complete(ops []Op, log []Entry) ([]Op, []Entry, Result) {
-	ops, log = slices.Clone(ops), slices.Clone(log)
+func complete(ops []Op, log []Entry, earliestEnd func(int64) int64) ([]Op, []Entry, Result) {
+	ops, log = addExpiries(slices.Clone(ops), slices.Clone(log), earliestEnd)
 	var stored []string
 	spell := func(args []string) []string {
 		if _, command := splitOnce(args); len(command) != 1 || command[0] != "FLUSHALL" {
@@ -30,9 +30,6 @@ func complete(ops []Op, log []Entry) ([]Op, []Entry, Result) {
 		e := &log[i]
 		switch e.Args = spell(e.Args); {
 		case len(e.Args) == 0:
-		case e.Args[0] == "EXPIRED":
-			e.Token = fmt.Sprint("expiry at ", e.Position)
-			ops = append(ops, Op{Node: "the leader", Args: slices.Concat([]string{"ONCE", e.Token}, e.Args), Outcome: Unknown})
 		case e.Args[0] == "XADD":
 			id := bulk(fmt.Sprint(e.Position, "-0"))
 			appended[id] = identity(e.Token, e.Args)

@@ -244,7 +244,7 @@ func (t *twins) place(ops []Op) Result {
 
 func checkOrder(ops []Op, actions []*action) Result {
 	placed := slices.DeleteFunc(slices.Clone(actions), func(a *action) bool { return a.position == 0 })
-	slices.SortFunc(placed, func(a, b *action) int { return cmp.Compare(a.position, b.position) })
+	slices.SortFunc(placed, inLogOrder)
 	inverted := func(first, second *action, why string) Result {
 		return violation(BrokenLog, ops, opsOf(first, second), "#%d %s #%d, but the log has them at %d and %d:",
 			first.ops[0], why, second.ops[0], first.position, second.position)

@@ -11,7 +11,8 @@ import (
 
 // Prefixes holds a run to promise 2 across all keys: each read shows the state after some
 // prefix of the log, and no operation stands at an earlier position than one that had ended
-// before it began. [Check] demands that only of operations that share a key.
+// before it began. [Check] demands that only of operations that share a key. A read may also miss
+// all the keys that are due by some time, if none of them is found alive again: their EXPIRED may come later.
 //
 // It also judges listings, which Check leaves out: "KEYS prefix*", "SCAN 0 MATCH prefix*"
 // and DBSIZE.
@@ -77,7 +78,7 @@ func IsListing(args []string) bool {
 //
 // It is meant for a record that has passed the function [Check], and stops at the first violation.
 func (p *Prefixes) Check(ops []Op, log []Entry) Result {
-	ops, log, result := complete(ops, log)
+	ops, log, result := complete(ops, log, nil)
 	if !result.OK() {
 		return result
 	}
@@ -184,11 +185,13 @@ func (p *Prefixes) blame(ops []Op, actions []*action, a *action, floor uint64, w
 // A past is every state that a few keys have had.
 type past struct {
 	entries []replayed
-	states  []Store // states[i] is from just before entries[i], and the last from after them all
+	states  []Store    // states[i] is from just before entries[i], and the last from after them all
+	endings [][]ending // of each state
 }
 
 func newPast(log []Entry) *past {
 	p := &past{states: []Store{{}}}
+	var known []Entry
 	for _, entry := range log {
 		c, err := parse(entry.Args)
 		if err != nil {
@@ -197,7 +200,9 @@ func newPast(log []Entry) *past {
 		state := maps.Clone(p.states[len(p.states)-1])
 		p.entries = append(p.entries, replayed{Entry: entry, reply: state.run(c)})
 		p.states = append(p.states, state)
+		known = append(known, entry)
 	}
+	p.endings = endingsOf(known)
 	return p
 }
 
@@ -209,7 +214,7 @@ func (p *past) after(position uint64) int {
 // firstFit returns the lowest position, from floor on, whose state fits.
 func (p *past) firstFit(floor uint64, fits func(Store) bool) (uint64, bool) {
 	position := floor
-	for i := p.after(floor); !fits(p.states[i]); i++ {
+	for i := p.after(floor); !fits(p.states[i]) && !fitsOnceKeysEnd(p.states[i], p.endings[i], fits); i++ {
 		if i == len(p.entries) {
 			return 0, false
 		}

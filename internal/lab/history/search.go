@@ -167,7 +167,7 @@ func (s *search) link() {
 			order(byOp[earlier.ops[0]], &s.moves[i])
 		}
 	}
-	slices.SortFunc(logged, func(a, b *move) int { return cmp.Compare(a.position, b.position) })
+	slices.SortFunc(logged, func(a, b *move) int { return inLogOrder(a.action, b.action) })
 	last := make([]*move, s.keys)
 	for _, m := range logged {
 		for _, slot := range m.slots {

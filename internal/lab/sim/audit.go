@@ -171,7 +171,7 @@ func (w *World) audit() {
 		w.checkBesideUnrecorded(ops, log)
 		return
 	}
-	w.checkRecord(ops, history.Options{Log: log})
+	w.checkRecord(ops, history.Options{Log: log, EarliestEnd: w.earliestEnd})
 	w.checkSeenBeforeSent(log)
 	w.checkReadsSeeAPrefix(ops, log)
 	w.checkConsumer(members[0], log)

@@ -237,8 +237,8 @@ func (c *Child) miss(r *Request) {
 		if command.IsLendable() {
 			fill.beforeLook = func(keys [][]byte) { loan, lent = a.Lend(keys) }
 			fill.afterLook = func(keys [][]byte) {
-				if at, expires := p.reader.Expiry(); lent && expires {
-					lent = a.EndLoan(keys, at)
+				if deadline, at := p.reader.Expiry(); lent && deadline != 0 {
+					lent = a.EndLoan(keys, deadline, at)
 				}
 			}
 		}

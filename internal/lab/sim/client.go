@@ -204,6 +204,9 @@ func (p *process) date(words []string) (wire.Time, error) {
 	if err != nil {
 		return wire.Time{}, err
 	}
+	if command.Kind != kv.Write {
+		return p.replica.Dating().Date(p.clock()), nil
+	}
 	return p.machine.Date(command, args, p.replica.Dating(), p.clock())
 }
 
@@ -219,15 +222,17 @@ func (p *process) read(r *Request, command *kv.Command) {
 	hashes := hashesOf(keys)
 	var reply []byte
 	var needsLog bool
-	look := func() {
+	look := func(arrival wire.Time) gate.Sight {
 		if r.beforeLook != nil {
 			r.beforeLook(keys)
 		}
+		p.arrival = arrival
 		reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes)
 		needsLog = p.reader.Cramped()
 		if r.afterLook != nil {
 			r.afterLook(keys)
 		}
+		return p.reader.Sight()
 	}
 	forward := func() {
 		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
@@ -241,7 +246,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 	case gate.Answered:
 		r.Path = Local
 		r.answer(reply, nil)
-	case gate.Refused:
+	case gate.Refused, gate.Lapsed:
 		forward()
 	case gate.Held:
 		answered := p.expect(r)

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A Connection is a client's untagged connection to one process. It stands in for package
@@ -116,7 +117,6 @@ func (c *Connection) serve() {
 	for _, r := range packet {
 		q := c.parse(r)
 		if !c.queue.Idle() || !q.Answer() {
-			q.noteArrival()
 			c.queue.Add(q)
 		}
 		c.inHand--
@@ -175,8 +175,12 @@ func (c *Connection) lurk(q *queued) {
 	if !c.Lurks || c.fiber == nil || !c.world.chance(c.Dawdle) {
 		return
 	}
-	before := q.look()
-	for end := c.world.now + c.LongestDawdle; c.world.now < end && bytes.Equal(q.look(), before); {
+	look := func() []byte {
+		reply, _ := q.look(c.process.clock())
+		return reply
+	}
+	before := look()
+	for end := c.world.now + c.LongestDawdle; c.world.now < end && bytes.Equal(look(), before); {
 		c.sleep(2 * time.Millisecond)
 	}
 }
@@ -212,8 +216,7 @@ type queued struct {
 	failure error
 	ended   bool
 
-	arrivalTime int64 // see kv.Reader.ArrivedAt
-	needsLog    bool  // by its last look
+	needsLog bool // by its last look
 }
 
 func (c *Connection) parse(r *Request) *queued {
@@ -228,22 +231,12 @@ func (c *Connection) parse(r *Request) *queued {
 	return q
 }
 
-// noteArrival is for a command that has to wait.
-func (q *queued) noteArrival() {
+func (q *queued) look(arrival wire.Time) ([]byte, gate.Sight) {
 	p := q.connection.process
-	if date := p.replica.Dating().Overdue(p.clock()); date.Wall != 0 && q.Kind == sequence.Read && !q.command.RunsScript(q.args) {
-		q.arrivalTime = p.machine.TimeAt(date)
-	}
-}
-
-func (q *queued) look() []byte {
-	reader := q.connection.process.reader
-	reader.ArrivedAt(q.arrivalTime)
-	defer reader.ArrivedAt(0)
-	reply := reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
-	q.needsLog = reader.Cramped()
-	q.HasLapsed = reader.HasLapsed()
-	return reply
+	p.arrival = arrival
+	reply := p.reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
+	q.needsLog = p.reader.Cramped()
+	return reply, p.reader.Sight()
 }
 
 func (q *queued) Answer() bool {
@@ -252,10 +245,12 @@ func (q *queued) Answer() bool {
 	}
 	c, p := q.connection, q.connection.process
 	c.dawdle()
-	q.verdict = c.queue.Try(q.Keys, func() {
+	q.verdict = c.queue.Try(q.Keys, func(arrival wire.Time) (sight gate.Sight) {
 		c.lurk(q)
-		q.reply = q.look()
+		q.reply, sight = q.look(arrival)
+		return sight
 	})
+	q.HasLapsed = q.verdict == gate.Lapsed
 	p.reads.Note(&p.dice, q.Keys, q.verdict == gate.Refused)
 	if q.verdict != gate.Answered || q.needsLog {
 		return false
@@ -301,11 +296,11 @@ func (q *queued) hold() {
 	}
 	var reply []byte
 	resumed := p.expect(q.request)
-	look := func() bool {
-		reply = q.look()
-		return !q.needsLog
+	look := func(arrival wire.Time) (sight gate.Sight) {
+		reply, sight = q.look(arrival)
+		return sight
 	}
-	c.queue.Hold(look, func(answered bool) {
+	c.queue.Hold(look, func() bool { return !q.needsLog }, func(answered bool) {
 		resumed()
 		if !answered {
 			p.after(0, q.forward) // The loop cannot be entered from within.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	levels "github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -22,6 +23,9 @@ func TestDeferralSeeds(t *testing.T) {
 		options := newest(drawOptions(seed))
 		if seed%4 == 0 {
 			options = withNotices(options)
+		}
+		if seed%2 == 1 { // Closings leave few reads to be deferred.
+			options.Build = Build{Newest: levels.Timed}
 		}
 		options.BriefKeys = true
 		options.Edge = seed%3 != 0

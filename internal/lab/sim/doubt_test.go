@@ -83,7 +83,7 @@ func TestAWokenNodeFindsNoOverdueKeyThatItHasNotApplied(t *testing.T) {
 func TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem(t *testing.T) {
 	for name, wrong := range map[string]time.Duration{"slow": -5 * time.Second, "fast": time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+			withAndWithoutClosings(t, even(3, 0, replica.Tuning{}), func(w *World) {
 				leader, others := w.cast()
 				leader.Send("SET ban cheating PX 20000").Wait()
 				others[1].Crash()

@@ -145,7 +145,7 @@ func TestATransactionWithBothKindsOfExpiryWaitsOnlyForANearDeadline(t *testing.T
 				w.Failf("no progress: with a deadline %v ahead: %v", ahead, err)
 			}
 		}
-		if date(10*ms) == nil {
+		if date(130*ms) == nil { // Up to 100 ms ahead of that clock, a deadline has provably passed.
 			w.Failf("wrong answer: a deadline between the two estimates was taken for passed")
 		}
 	})
@@ -170,4 +170,20 @@ func TestAClockThatGoesWrongAgainEndsNoBan(t *testing.T) {
 		w.Run(3 * time.Second)
 		leader.mustSeeBan(true)
 	})
+}
+
+// banOutlastsWrongClocks looks at a ban so long before its time.
+func banOutlastsWrongClocks(t *testing.T, early time.Duration, spoil func(origin *Node, others []*Node)) {
+	scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.castWithExactClocks()
+		spoil(others[0], w.Others(others[0]))
+		w.Run(3900 * ms)
+		others[0].send("SET", "ban", "cheating", "PX", "3000")
+		w.Run(3*time.Second - early)
+		leader.mustSeeBan(true)
+	})
+}
+
+func TestAClockThatIsProvablySlowEndsNoKeyEarly(t *testing.T) {
+	banOutlastsWrongClocks(t, 70*ms, func(origin *Node, _ []*Node) { origin.SetWallError(-240 * ms) })
 }

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"sort"
 	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // assignment is a key and the value that a SET gives it.
@@ -75,4 +78,45 @@ func soleSets(log []history.Entry) (sets []history.Entry) {
 		a, _ := assignmentOf(e.Args)
 		return count[a] == 1
 	})
+}
+
+// A stateTime says when the state's time first reached a value, on any node.
+type stateTime struct {
+	millis int64
+	at     time.Duration
+}
+
+// A closing has ended the keys that were due by a time, after some position of the stream (R33).
+type closing struct {
+	after uint64
+	time  int64
+}
+
+// noteStateTime follows each command that a node runs.
+func (n *Node) noteStateTime(slot wire.Slot, op machine.Op) {
+	w, p := n.world, n.process
+	if p == nil {
+		return
+	}
+	if closes := op.Footprint().Closes; closes != 0 {
+		if w.closings == nil {
+			w.closings = map[wire.Slot]closing{}
+		}
+		w.closings[slot] = closing{p.machine.Position(), closes}
+	}
+	if millis := p.machine.TimeAt(wire.Time{}); len(w.stateTimes) == 0 || millis > w.stateTimes[len(w.stateTimes)-1].millis {
+		w.stateTimes = append(w.stateTimes, stateTime{millis, w.now})
+	}
+}
+
+// earliestEnd is history.Options.EarliestEnd. No key may be absent before the log has passed its deadline, whatever the clocks say.
+func (w *World) earliestEnd(deadline int64) int64 {
+	if !w.options.Newest { // Level 0 has no such time.
+		return 0
+	}
+	i := sort.Search(len(w.stateTimes), func(i int) bool { return w.stateTimes[i].millis >= deadline })
+	if i == len(w.stateTimes) {
+		return history.Never
+	}
+	return int64(w.stateTimes[i].at)
 }

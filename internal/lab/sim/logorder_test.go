@@ -170,7 +170,7 @@ func fenceBehindAWrite(t *testing.T, arrange func(*World)) {
 func mustShowAtOnce(w *World, nodes []*Node, key string) {
 	for _, n := range nodes {
 		p := n.process
-		verdict := p.gate.Try(p.clock(), [][]byte{[]byte(key)}, func() {})
+		verdict := p.gate.Try(p.clock(), [][]byte{[]byte(key)}, gate.NoLook)
 		if verdict == gate.Answered && p.peek("EXISTS", key) == ":0\r\n" {
 			w.Failf("wrong answer: %s would answer that %s is absent", n, key)
 		}

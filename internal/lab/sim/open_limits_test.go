@@ -9,34 +9,16 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-func TestNoWrongClockEndsAKeyEarly(t *testing.T) {
-	const length = 3 * time.Second
-	for name, test := range map[string]struct {
-		spoil func(origin *Node, others []*Node)
-		early time.Duration
-	}{
-		"one_is_slow": {func(origin *Node, _ []*Node) { origin.SetWallError(-240 * ms) }, 70 * ms},
-		"most_go_ahead": {func(origin *Node, others []*Node) {
+func TestMostClocksGoingAheadEndNoKeyEarly(t *testing.T) {
+	knownbug.Shows(t, "wrong-clocks-end-keys-early", "the ban should be there", func(t *testing.T) {
+		banOutlastsWrongClocks(t, 500*ms, func(origin *Node, others []*Node) {
 			origin.world.After(4*time.Second, func() {
 				for _, n := range others {
 					n.SetWallError(time.Hour)
 				}
 			})
-		}, 500 * ms},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Shows(t, "wrong-clocks-end-keys-early", "the ban should be there", func(t *testing.T) {
-				scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
-					leader, others := w.castWithExactClocks()
-					test.spoil(others[0], w.Others(others[0]))
-					w.Run(3900 * ms)
-					others[0].send("SET", "ban", "cheating", "PX", "3000")
-					w.Run(length - test.early)
-					leader.mustSeeBan(true)
-				})
-			})
 		})
-	}
+	})
 }
 
 func TestAValueThatWasAlteredWithItsChecksumsIsNotServed(t *testing.T) {

@@ -63,16 +63,13 @@ func (r *expiryRace) run(bytesPerSecond int, length time.Duration) {
 }
 
 func (r *expiryRace) takeLocks() {
-	const clockBound = 50 * ms
 	idle, read, wanted := fmt.Sprint("idle:", r.keys), fmt.Sprint("read:", r.keys), fmt.Sprint("wanted:", r.keys)
 	due := r.Now() + time.Second
 	r.lock(r.writers[0], idle, func() { r.locks[idle] = due })
-	r.lock(r.writers[0], read, func() {})
-	r.lock(r.writers[0], wanted, func() {})
 
 	r.open += 1 + len(r.Nodes())
-	r.After(time.Second+clockBound, func() {
-		r.lock(pick(r.World, r.Nodes()...), wanted, func() { r.open-- })
+	r.lockAndAwaitItsEnd(wanted, func() { r.lock(pick(r.World, r.Nodes()...), wanted, func() { r.open-- }) })
+	r.lockAndAwaitItsEnd(read, func() {
 		for _, n := range r.Nodes() {
 			n.send("EXISTS", read).Then(func(request *Request) {
 				r.open--
@@ -81,6 +78,22 @@ func (r *expiryRace) takeLocks() {
 				}
 			})
 		}
+	})
+}
+
+// lockAndAwaitItsEnd goes by the lock's own deadline. Its second must count from between its sending and its reply.
+func (r *expiryRace) lockAndAwaitItsEnd(key string, then func()) {
+	const clockBound = 50 * ms
+	asked := r.Now()
+	r.lock(r.writers[0], key, func() {
+		granted := r.Now()
+		r.After(0, func() {
+			due := r.writers[0].dueOf(key)
+			if due < asked+time.Second-clockBound/2 || due > granted+time.Second+clockBound/2 {
+				r.Failf("wrong answer: a lock of 1 s was asked for at %v, granted at %v, and ends at %v", asked, granted, due)
+			}
+			r.After(due+clockBound/2+ms-r.Now(), then) // Every clock has passed it then.
+		})
 	})
 }
 

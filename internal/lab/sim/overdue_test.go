@@ -12,8 +12,9 @@ import (
 
 func TestSeedsAtTheNewestLevel(t *testing.T) { sweepSeedsAt(t, levels.Build) }
 
-// Clusters stay at this level until they are raised, and the next can hide a broken guard of it.
+// Clusters stay at these levels until they are raised, and the next can hide a broken guard of theirs.
 func TestSeedsAtLevel2(t *testing.T) { sweepSeedsAt(t, Build{Newest: levels.Revised}) }
+func TestSeedsAtLevel3(t *testing.T) { sweepSeedsAt(t, Build{Newest: levels.Timed}) }
 
 // In these runs keys fall due while PERSIST, PEXPIRE and scripts race with reads at other nodes, in pipelines and in caches.
 func sweepSeedsAt(t *testing.T, build Build) {
@@ -66,7 +67,7 @@ func mustEndAt(due time.Duration) func(*Request) {
 }
 
 func TestNoReadSeesAKeyAfterItsTime(t *testing.T) {
-	scenario(t, newest(even(3, 1, alwaysLends)), func(w *World) {
+	withAndWithoutClosings(t, even(3, 1, alwaysLends), func(w *World) {
 		leader, others := w.castWithExactClocks()
 		for _, n := range w.nodes {
 			due := w.setExpiring(leader)
@@ -96,7 +97,7 @@ func TestANodeThatLagsShowsNoKeyAfterItsTime(t *testing.T) {
 
 // The audit finds a key that one read has missed and a later one has seen.
 func TestAPersistInFlightBringsBackNoKey(t *testing.T) {
-	scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+	withAndWithoutClosings(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.castWithExactClocks()
 		outcomes := map[bool]int{}
 		for ahead := ms; ahead < 30*ms; ahead += 3 * ms {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -12,10 +13,12 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file holds reads to promise 2 across keys. Every read must show the data as of one position
 // of the log, and that may be no earlier than any that was shown or acknowledged before it began.
+// Closings (R33) are not in the stream, so here they get positions of their own between those of its entries.
 
 // Scan sends "KEYS *", "SCAN 0" or "DBSIZE", and does what the server does: it passes a barrier
 // through the log, waits until that is saved, and reads the saved keys. Package history knows no
@@ -46,7 +49,14 @@ func (p *process) scanOnceSaved(op *history.Op, bounds kv.Bounds) {
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", op.Args, err)
 	}
-	op.Reply = string(scan.Run(context.Background(), p.store, new(kv.Cursors)))
+	if p.machine.ClosedTime() != 0 {
+		scan.EndKeysBy(p.machine, wire.Time{})
+	}
+	reply := scan.Run(context.Background(), p.store, new(kv.Cursors))
+	if scan.TakeEnding(0) != nil { // The server would go on, and this client gives up.
+		return
+	}
+	op.Reply = string(reply)
 	op.Return = int64(p.world.now)
 	op.Outcome = history.Done
 	p.world.probes["keys scanned"]++
@@ -71,19 +81,30 @@ func (t *traffic) readAll(n *Node) {
 type past struct {
 	versions map[string][]version // oldest first
 	last     uint64
+	ofEntry  map[uint64]uint64 // the position here of each entry of the stream
 }
 
 type version struct {
 	from  uint64 // the position that wrote it
 	value string // empty if the key is absent
+
+	isClosed bool // so only DBSIZE counts it
 }
 
 // pastOf replays the entries that matter.
-func pastOf(log []history.Entry, matters func(history.Entry) bool) (*past, error) {
-	p := &past{versions: map[string][]version{}}
+func pastOf(log []history.Entry, closings []closing, matters func(history.Entry) bool) (*past, error) {
+	p := &past{versions: map[string][]version{}, ofEntry: map[uint64]uint64{}}
 	var consumer history.Consumer
+	closeBefore := func(position uint64) {
+		for ; len(closings) > 0 && closings[0].after < position; closings = closings[1:] {
+			p.close(&consumer, closings[0].time)
+		}
+	}
+	defer closeBefore(math.MaxUint64)
 	for _, e := range log {
-		p.last = e.Position
+		closeBefore(e.Position)
+		p.last++
+		p.ofEntry[e.Position] = p.last
 		changed := e.Args[1:]
 		if e.Args[0] == "FLUSHALL" {
 			changed = slices.Collect(maps.Keys(consumer.Store))
@@ -100,21 +121,32 @@ func pastOf(log []history.Entry, matters func(history.Entry) bool) (*past, error
 			return nil, err
 		}
 		for _, key := range changed {
-			if value := consumer.Store[key]; value != p.valueAt(key, e.Position) {
-				p.versions[key] = append(p.versions[key], version{e.Position, value})
+			if value := consumer.Store[key]; value != p.versionAt(key, p.last).value {
+				p.versions[key] = append(p.versions[key], version{from: p.last, value: value})
 			}
 		}
 	}
 	return p, nil
 }
 
-func (p *past) valueAt(key string, position uint64) string {
+// close gives a closing a position, if it ends a key.
+func (p *past) close(state *history.Consumer, time int64) {
+	position := p.last + 1
+	for key, deadline := range state.Deadlines {
+		if v := p.versionAt(key, p.last); deadline <= time && !v.isClosed {
+			p.versions[key] = append(p.versions[key], version{from: position, value: v.value, isClosed: true})
+			p.last = position
+		}
+	}
+}
+
+func (p *past) versionAt(key string, position uint64) version {
 	versions := p.versions[key]
 	newer := sort.Search(len(versions), func(i int) bool { return versions[i].from > position })
 	if newer == 0 {
-		return ""
+		return version{}
 	}
-	return versions[newer-1].value
+	return versions[newer-1]
 }
 
 // replyAt returns what a read would show at a position.
@@ -126,8 +158,8 @@ func (p *past) replyAt(args []string, position uint64) (string, error) {
 	}
 	store := history.Store{}
 	for _, key := range keys {
-		if value := p.valueAt(key, position); value != "" {
-			store[key] = value
+		if v := p.versionAt(key, position); v.value != "" && (!v.isClosed || args[0] == "DBSIZE") {
+			store[key] = v.value
 		}
 	}
 	if isScan {
@@ -171,11 +203,18 @@ func (w *World) checkReadsSeeAPrefix(ops []history.Op, log []history.Entry) {
 			ops = append(ops, *scan)
 		}
 	}
-	p, err := pastOf(log, matters)
+	var closings []closing
+	for _, slot := range slices.Sorted(maps.Keys(w.closings)) {
+		closings = append(closings, w.closings[slot])
+	}
+	p, err := pastOf(log, closings, matters)
 	if err != nil {
 		w.Failf("a consumer cannot follow the log: %v", err)
 	}
 	byCall := glimpsesOf(ops, log)
+	for _, s := range byCall {
+		s.position = p.ofEntry[s.position]
+	}
 	byReturn := slices.Clone(byCall)
 	slices.SortStableFunc(byCall, func(a, b *glimpse) int { return cmp.Compare(a.Call, b.Call) })
 	slices.SortStableFunc(byReturn, func(a, b *glimpse) int { return cmp.Compare(a.Return, b.Return) })

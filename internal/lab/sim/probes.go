@@ -30,7 +30,9 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(e.Notice != nil && e.Notice.Author != e.Author, "announced write ordered by a later ballot")
 	w.probeIf(e.Sweep, "sweep chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
-	w.probeIf(e.Origin == 0 && e.Join == nil, "no-op chosen")
+	w.probeIf(e.Origin == 0 && e.Join == nil && !e.IsClosing(), "no-op chosen")
+	w.probeIf(e.IsClosing(), "closing chosen")
+	w.probeIf(e.IsClosing() && e.StopTime != 0, "stamped closing chosen")
 }
 
 func (w *World) probeVoters(before, after *wire.Checkpoint) {

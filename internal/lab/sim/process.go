@@ -44,6 +44,7 @@ type process struct {
 
 	leftoverCalledAt time.Duration // like calledAt, of the node that is left over from a lost cluster
 	reader           *kv.Reader
+	arrival          wire.Time // of the read that is looking
 	reads            sample.Reads
 	dice             sample.Dice
 	socket           socket
@@ -121,8 +122,8 @@ func newProcess(n *Node) *process {
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
 	p.lender = lending.New(p.gate, p.incarnation)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
-	p.reader, p.onTimer = p.machine.NewReader(p.store, p.clock), p.flushIfDue
-	p.reader.EndKeysBy(func() wire.Time { return p.replica.Dating().Suspect(p.clock()) })
+	p.reader = p.machine.NewReader(p.store, func() wire.Time { return p.replica.Dating().Date(p.arrival) })
+	p.onTimer = p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()

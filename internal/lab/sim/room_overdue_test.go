@@ -31,7 +31,7 @@ func readBriefKeysOnFullDisks(w *World) (leader *Node, refused int) {
 
 func TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions(t *testing.T) {
 	takesLong(t)
-	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, readsMustLeaveTheLastRoom)
+	withAndWithoutClosings(t, Options{Voters: 3, RoundTrip: 20 * ms}, readsMustLeaveTheLastRoom)
 }
 
 func TestReadsOfOverdueKeysNeedRoomAtLevelOne(t *testing.T) {
@@ -54,7 +54,7 @@ func readsMustLeaveTheLastRoom(w *World) {
 
 func TestFullDisksAnswerReadsOfOverdueKeys(t *testing.T) {
 	takesLong(t)
-	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 20 * ms, Newest: true}, func(w *World) {
+	withAndWithoutClosings(t, Options{Voters: 3, RoundTrip: 20 * ms}, func(w *World) {
 		if _, refused := readBriefKeysOnFullDisks(w); refused > 0 {
 			w.Failf("no progress: %d reads were refused", refused)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -99,6 +100,7 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 	}
 	result, changes := o.Op.Apply(slot, wantReply, changes)
 	o.node.spend(result.Work)
+	o.node.noteStateTime(slot, o.Op)
 	if d := result.Deferral; d != nil {
 		o.node.world.probes["a command was deferred"]++
 		o.node.world.probeIf(d.Follows, "a command was deferred behind another")
@@ -106,10 +108,10 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 	return result, changes
 }
 
-func (o *watchedOp) Query() machine.Result {
-	result := o.Op.Query()
+func (o *watchedOp) Query() (machine.Result, gate.Sight) {
+	result, sight := o.Op.Query()
 	o.node.spend(result.Work)
-	return result
+	return result, sight
 }
 
 // spend charges the node's process for some work.

@@ -127,9 +127,11 @@ type World struct {
 	connections  []*Connection
 	children     []*Child
 	requests     []*Request
-	scans        []*history.Op // see Scan
-	acknowledged int           // writes, other than those that may be repeats
-	words        int           // counts calls of unique
+	stateTimes   []stateTime
+	closings     map[wire.Slot]closing // that some node has applied
+	scans        []*history.Op         // see Scan
+	acknowledged int                   // writes, other than those that may be repeats
+	words        int                   // counts calls of unique
 	ledger       ledger
 	clockRecord  *clockRecord     // nil unless the run may break the promise about clocks unnoticed
 	probes       map[string]int   // how often the run has reached each rare situation
@@ -356,6 +358,7 @@ func addCounters(sum *replica.Counters, c replica.Counters) {
 	sum.LeaseLapses += c.LeaseLapses
 	sum.Stamped += c.Stamped
 	sum.Announced += c.Announced
+	sum.Closings += c.Closings
 	sum.Planned += c.Planned
 	sum.Forwarded += c.Forwarded
 	sum.ReadsLogged += c.ReadsLogged

@@ -41,7 +41,7 @@ func (b *Board) takeAt(ballot wire.Ballot, e *wire.Entry) {
 	b.Take(now.Mono, ballot, origin, &wire.Announced{Notice: *e.Notice, Keys: keys}, gate.Stamp{})
 }
 
-func (b *Board) holdsReads() bool { return b.gate.Try(now, keys, func() {}) == gate.Held }
+func (b *Board) holdsReads() bool { return b.gate.Try(now, keys, gate.NoLook) == gate.Held }
 
 func TestANoticeCountsOnlyUnderAStampThatOutlastsIt(t *testing.T) {
 	if !newBoard().Counts(entry(first), first) {

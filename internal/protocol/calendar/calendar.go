@@ -134,10 +134,19 @@ func (k *Confirmer) Confirms(c Calendar, now wire.Time, links []*Link, voter boo
 // Forget follows a reading that NewCalendar is not sure of. A calendar must hold throughout its wait.
 func (k *Confirmer) Forget() { k.proposed = 0 }
 
+// Best returns this node's own time, as far as that can be right. Outside [Earliest, Latest] it is provably wrong.
+func (t TimeOfDay) Best(now wire.Time) wire.Time {
+	now = t.Calendar.Correct(now)
+	if t.Latest != 0 && t.Earliest <= t.Latest {
+		now.Wall = min(max(now.Wall, now.Mono+time.Duration(t.Earliest)), now.Mono+time.Duration(t.Latest))
+	}
+	return now
+}
+
 // NotTooEarly returns the time from which a lifetime counts. That is the best guess, unless the
 // right time may be over dateSlack later.
 func (t TimeOfDay) NotTooEarly(now wire.Time) wire.Time {
-	now = t.Calendar.Correct(now)
+	now = t.Best(now)
 	if t.Latest != 0 {
 		now.Wall = max(now.Wall, now.Mono+time.Duration(t.Latest)-dateSlack)
 	}
@@ -146,7 +155,7 @@ func (t TimeOfDay) NotTooEarly(now wire.Time) wire.Time {
 
 // NotTooLate is its counterpart, for a command that deletes its key if a stated deadline has passed.
 func (t TimeOfDay) NotTooLate(now wire.Time) wire.Time {
-	now = t.Calendar.Correct(now)
+	now = t.Best(now)
 	if t.Earliest != 0 {
 		now.Wall = min(now.Wall, now.Mono+time.Duration(t.Earliest)+dateSlack)
 	}

@@ -39,3 +39,12 @@ func (d Dating) Suspect(now wire.Time) wire.Time {
 	}
 	return d.NotTooLate(now)
 }
+
+// Date returns the time by which a read may not show a key, and which TIME tells. While the time is in doubt it is a guess.
+// No key ends by it: a read waits for the log's word.
+func (d Dating) Date(now wire.Time) wire.Time {
+	if d.InDoubt(now) {
+		return d.Calendar.Correct(now)
+	}
+	return d.Best(now)
+}

@@ -44,7 +44,7 @@ func TestATicketFollowsItsWritesIntoTheirSlots(t *testing.T) {
 	n := newNode(1)
 	first, second := n.MarkEarly(split("a"), Stamp{}), n.MarkEarly(split("a"), Stamp{})
 	answered := false
-	n.Hold(n.Ticket(n.now, split("a")), split("a"), func() {}, func(ok bool) { answered = ok })
+	n.Hold(n.Ticket(n.now, split("a")), split("a"), NoLook, func(ok bool) { answered = ok })
 	n.mark(1, "a")
 	n.Place(second, 1)
 	n.apply(1)

@@ -4,6 +4,7 @@
 //	gate.go   the permit, which says until when and for which keys the node may answer
 //	marks.go  which keys have a write in flight, and from when it holds reads (R7, R9, R17)
 //	early.go  the same for writes that are announced, and have no slot yet (R30)
+//	closing.go  the same for slots that end all keys which are due (R33)
 //	read.go   the rule for every read, and why it is right (R20)
 //	hold.go   reads that wait for a write
 //	index.go  how a key's marks are found without a lock
@@ -54,8 +55,9 @@ type Gate struct {
 	applied atomicSlot // the data has all of this slot and those before it
 	_       [cacheLine]byte
 
-	early earlyMarks
-	_     [cacheLine]byte
+	early    earlyMarks
+	closings closings
+	_        [cacheLine]byte
 
 	holds holds
 }
@@ -78,6 +80,7 @@ func New(clock func() wire.Time, buckets int) *Gate {
 	g.index.init(buckets)
 	g.permit.Store(&permit{})
 	g.trueTime.Store(&wire.Ceiling{})
+	g.closings.list.Store(&closingList{})
 	return g
 }
 

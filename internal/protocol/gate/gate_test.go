@@ -66,7 +66,15 @@ func (n *node) write(letters string) {
 func (n *node) later() wire.Time { return From(n.now, n.now.Wall+100*ms, 500*ms) }
 
 func (n *node) try(letters string, look func()) Verdict {
-	return n.Try(n.now, split(letters), look)
+	return n.Try(n.now, split(letters), blind(look))
+}
+
+// blind returns a Look that meets no deadline.
+func blind(look func()) Look {
+	return func(wire.Time) Sight {
+		look()
+		return Sight{}
+	}
 }
 
 var verdicts = map[Verdict]string{Answered: "answered", Held: "held", Refused: "refused"}
@@ -184,7 +192,7 @@ func readPaths() map[string]func() {
 		n.mark(1, "m")
 		n.stamp(2, "s", n.later())
 		keys := split(letters)
-		paths[name] = func() { n.Try(n.now, keys, func() {}) }
+		paths[name] = func() { n.Try(n.now, keys, NoLook) }
 	}
 	return paths
 }

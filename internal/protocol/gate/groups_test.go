@@ -14,14 +14,14 @@ func TestAReadStartsAfreshIfAnyKeyOfItsGroupChanges(t *testing.T) {
 	declared := [][]byte{[]byte("bull:q"), []byte("bull:")}
 	undeclared := []byte("bull:job")
 	looks := 0
-	verdict := g.Try(g.clock(), declared, func() {
+	verdict := g.Try(g.clock(), declared, blind(func() {
 		looks++
 		if looks == 1 {
 			g.Mark(1, [][]byte{undeclared}, Stamp{})
 			g.Start(1)
 			g.Finish(1)
 		}
-	})
+	}))
 	if verdict != Answered || looks != 2 {
 		t.Errorf("the verdict is %v after %d looks", verdict, looks)
 	}
@@ -40,7 +40,7 @@ func TestAReadOfNoKeysNeedsAPermit(t *testing.T) {
 		{time.Hour, nil, Refused}, // as while a flush is in flight
 	} {
 		g.Open(c.until, c.keys)
-		if got := g.Try(now, nil, func() {}); got != c.want {
+		if got := g.Try(now, nil, NoLook); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

@@ -39,28 +39,34 @@ type wait struct {
 
 type hold struct {
 	ticket Ticket
+	due    dueKey // by its last look
 	keys   [][]byte
-	look   func()
+	look   Look
 	done   func(answered bool)
 	since  time.Duration
 }
 
 // Hold is Redeem for a read that may wait. It keeps its arguments, and calls look and then done. It does so
 // at once, or else the applier or the loop does, so they must not block. A read that is not answered must go elsewhere.
-func (g *Gate) Hold(t Ticket, keys [][]byte, look func(), done func(answered bool)) {
-	verdict := g.Redeem(t, keys, look)
+func (g *Gate) Hold(t Ticket, keys [][]byte, look Look, done func(answered bool)) {
+	verdict, due := g.redeem(&t, keys, look)
 	if verdict == Held {
-		h := &hold{ticket: t, keys: keys, look: look, done: done, since: g.clock().Mono}
+		h := &hold{ticket: t, due: due, keys: keys, look: look, done: done, since: g.clock().Mono}
 		if g.park(h, false) {
 			return
 		}
 		// The slot has just finished, and the applier may have gone idle.
-		if verdict = g.Redeem(t, keys, look); verdict == Held {
+		if verdict = g.lookAgain(h); verdict == Held {
 			g.park(h, true) // The keys have changed again, so it is not idle for long.
 			return
 		}
 	}
 	done(verdict == Answered)
+}
+
+func (g *Gate) lookAgain(h *hold) (verdict Verdict) {
+	verdict, h.due = g.redeem(&h.ticket, h.keys, h.look)
+	return verdict
 }
 
 // park leaves a read for the applier. Unless it is forced to, it does so only if a call of Finish is sure to come.
@@ -69,6 +75,9 @@ func (g *Gate) park(h *hold, force bool) (parked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	slot := max(h.ticket.awaited(), g.started.load()) // under the lock, or Place might miss the read
+	if h.due.deadline != 0 {
+		slot = max(slot, g.closingOf(h.due)) // likewise for MarkClosing
+	}
 	if slot <= g.applied.load() && !force {
 		return false
 	}
@@ -118,7 +127,7 @@ func (g *Gate) resumeFreed() {
 		h := s.freed[0]
 		s.freed[0] = nil
 		s.freed = s.freed[1:]
-		if verdict := g.Redeem(h.ticket, h.keys, h.look); verdict == Held {
+		if verdict := g.lookAgain(h); verdict == Held {
 			g.park(h, true)
 		} else {
 			h.done(verdict == Answered)

@@ -24,7 +24,7 @@ func (n *node) holdWith(t Ticket, letters string, look func()) *read {
 		r.looks++
 		look()
 	}
-	n.Hold(t, split(letters), counted, func(answered bool) {
+	n.Hold(t, split(letters), blind(counted), func(answered bool) {
 		r.dones++
 		if r.verdict = Refused; answered {
 			r.verdict = Answered
@@ -66,7 +66,7 @@ func TestSlowReadsAreResumedOverSeveralRounds(t *testing.T) {
 	n, answered := newNode(1024), 0
 	n.mark(1, "a")
 	for range 5 {
-		n.Hold(n.ticket("a"), split("a"), func() { n.now.Mono += longestResume / 2 }, func(bool) { answered++ })
+		n.Hold(n.ticket("a"), split("a"), blind(func() { n.now.Mono += longestResume / 2 }), func(bool) { answered++ })
 	}
 	n.apply(1)
 	for _, want := range []int{2, 4, 5} {
@@ -176,7 +176,7 @@ func TestExpireRefusesOldReadsInOrder(t *testing.T) {
 	n.mark(1, letters)
 	var expired []byte
 	for _, letter := range []byte(letters) {
-		n.Hold(n.ticket(string(letter)), split(string(letter)), func() { t.Error("an expired read looked") }, func(answered bool) {
+		n.Hold(n.ticket(string(letter)), split(string(letter)), blind(func() { t.Error("an expired read looked") }), func(answered bool) {
 			if !answered {
 				expired = append(expired, letter)
 			}

@@ -185,7 +185,7 @@ func BenchmarkMarkAndApply(b *testing.B) {
 func BenchmarkReadInAFlood(b *testing.B) {
 	n, keys, _ := flood(250)
 	for i := 0; b.Loop(); i++ {
-		n.Try(n.now, keys[i%len(keys):][:1], func() {})
+		n.Try(n.now, keys[i%len(keys):][:1], NoLook)
 	}
 }
 
@@ -201,8 +201,8 @@ func BenchmarkHotKey(b *testing.B) {
 			n.apply(wire.Slot(max(slot-250, 0)))
 			n.Resume()
 		}
-		if n.Try(n.now, keys, func() {}) == Held {
-			n.Hold(n.Ticket(n.now, keys), keys, func() {}, func(bool) {})
+		if n.Try(n.now, keys, NoLook) == Held {
+			n.Hold(n.Ticket(n.now, keys), keys, NoLook, func(bool) {})
 		}
 	}
 }

@@ -72,6 +72,7 @@ type Mark struct {
 	span // of this mark alone
 
 	first, count uint64 // its entries in the index, one for each key that it was given
+	closes       int64  // the time that it closes in place of those, or zero
 	exposed      bool
 	met          atomic.Bool // one of its entries is
 }
@@ -106,6 +107,10 @@ func (g *Gate) Expose(m *Mark) {
 		return
 	}
 	m.exposed = true
+	if m.closes != 0 {
+		g.MarkClosing(m.highest, m.closes, Stamp{})
+		return
+	}
 	again := g.newMark(m.highest, Stamp{})
 	for _, e := range g.index.entriesOf(m) {
 		g.index.add(e.id, again)

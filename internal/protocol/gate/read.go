@@ -13,6 +13,7 @@ import (
 //  2. It waits until that slot is applied.
 //  3. It looks at the data, and then checks that no slot wrote its keys meanwhile. If one did, it looks
 //     again, and in the end the applier looks for it between two slots.
+//  4. If it has shown a key that is due, it waits for the slot that ends the key, and goes back to step 3: see closing.go.
 //
 // Why that suffices. Say that a write happens when the first node releases it. Writes happen in log
 // order (R5). By step 3, the read shows its keys as of one applied prefix of the log. Those are their
@@ -35,6 +36,7 @@ const (
 	Answered Verdict = iota // this node's value is the right one
 	Held                    // a write to a key is in flight; see Hold
 	Refused                 // this node cannot prove that it is current
+	Lapsed                  // a key is due, and no closing is to be expected: the read must end it by way of the log
 )
 
 // maxLooks is how often one call looks at keys that keep changing.
@@ -45,10 +47,17 @@ type Ticket struct {
 	valid bool
 	slot  wire.Slot  // zero if there is nothing to wait for
 	early *earlyList // it waits for their slots too (R30)
+
+	// These decide which keys are due for it (R33).
+	arrival  wire.Time
+	closings *closingList
 }
 
 // Valid is false if the permit did not allow the read.
 func (t Ticket) Valid() bool { return t.valid }
+
+// Arrival returns the time at which the ticket was taken.
+func (t Ticket) Arrival() wire.Time { return t.arrival }
 
 // Ticket starts the wait of a read. now must have been read after the read arrived. For an untagged read,
 // it must also be after the end of each earlier command of its connection that this gate did not answer.
@@ -57,37 +66,51 @@ func (g *Gate) Ticket(now wire.Time, keys [][]byte) Ticket {
 		return Ticket{}
 	}
 	early := g.earlyInEffect(now, keys) // first, since a slot gets its mark before the early one ends
-	return Ticket{valid: true, early: early, slot: g.newest(now, keys, g.appliedPrefix())}
+	slot := g.newest(now, keys, g.appliedPrefix())
+	return Ticket{valid: true, early: early, slot: slot, arrival: now, closings: g.closings.list.Load()}
 }
 
 // Try decides a read without waiting, and calls look to read the values of its keys. now is as for Ticket.
 // It may call look several times. What the last call saw counts only if the verdict is Answered.
-func (g *Gate) Try(now wire.Time, keys [][]byte, look func()) Verdict {
+func (g *Gate) Try(now wire.Time, keys [][]byte, look Look) Verdict {
 	return g.Redeem(g.Ticket(now, keys), keys, look)
 }
 
 // Redeem is Try for a read that has taken its ticket.
-func (g *Gate) Redeem(t Ticket, keys [][]byte, look func()) Verdict {
+func (g *Gate) Redeem(t Ticket, keys [][]byte, look Look) Verdict {
+	verdict, _ := g.redeem(&t, keys, look)
+	return verdict
+}
+
+// redeem also returns the key whose closing a held read waits for, if any.
+func (g *Gate) redeem(t *Ticket, keys [][]byte, look Look) (Verdict, dueKey) {
 	if !t.valid {
-		return Refused
+		return Refused, dueKey{}
 	}
-	t.slot = t.awaited()
+	awaited, due := t.awaited(), dueKey{}
 	for range maxLooks {
 		p := g.permit.Load()
 		if len(p.keys) == 0 { // The data may be changing without marks: see Close.
-			return Refused
+			return Refused, dueKey{}
 		}
 		shown := g.appliedPrefix()
-		if shown.last < t.slot {
-			return Held
+		if shown.last < awaited {
+			break
 		}
-		look()
-		t.slot = g.overlapped(keys, shown)
-		if t.slot == 0 && g.permit.Load().epoch == p.epoch {
-			return Answered
+		sight := look(t.arrival)
+		awaited, due = g.overlapped(keys, shown), dueKey{}
+		if awaited != 0 || g.permit.Load().epoch != p.epoch {
+			continue
+		}
+		due = dueKey{sight.Deadline, shown.last}
+		if sight.Deadline == 0 || sight.Deadline > sight.Now && !g.isClosing(t, due) {
+			return Answered, dueKey{}
+		}
+		if awaited = g.closingOf(due); awaited == unclosed && sight.IsLapsed() {
+			return Lapsed, dueKey{}
 		}
 	}
-	return Held
+	return Held, due
 }
 
 // longAgo is a time at which no stamp is reached. The only marks in effect then are those of slots that have started.

@@ -92,7 +92,7 @@ func TestATicketNamesOnlyTheMarksThenInEffect(t *testing.T) { // R20
 	n.mark(3, "b")
 	for _, want := range []Verdict{Held, Answered} {
 		n.apply(n.applied.load() + 1)
-		if got := n.Redeem(ticket, split("b"), func() {}); got != want {
+		if got := n.Redeem(ticket, split("b"), NoLook); got != want {
 			t.Errorf("after slot %d the read is %s, want %s", n.applied.load(), verdicts[got], verdicts[want])
 		}
 	}

@@ -149,12 +149,12 @@ func (r *race) pipeline(t *testing.T, dice *rand.Rand, shown wire.Slot) wire.Slo
 func (r *race) read(ticket Ticket, letters string) (seen []wire.Slot, answered bool) {
 	seen = make([]wire.Slot, len(letters))
 	done := make(chan bool, 1)
-	r.Hold(ticket, split(letters), func() {
+	r.Hold(ticket, split(letters), blind(func() {
 		for i, letter := range letters {
 			seen[i] = r.data[letter-'a'].load()
 			dawdle()
 		}
-	}, func(answered bool) { done <- answered })
+	}), func(answered bool) { done <- answered })
 	return seen, <-done // This hangs if a held read is never resumed.
 }
 

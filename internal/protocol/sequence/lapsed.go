@@ -1,8 +1,8 @@
 package sequence
 
-// A read has lapsed if one of its keys was alive on its arrival, but the state has since taken a write from after
-// that key's deadline. Only the log can answer it. Among many keys with TTLs, more reads would lapse while it was
-// away, and the queue would move by one of them for each write's time. So all the reads behind it go with it.
+// A read has lapsed if it meets a due key that no closing ends, as below feature level 4 (R33). Only the log can
+// answer it. Among many keys with TTLs, more reads would lapse while it was away, and the queue would move by
+// one of them for each write's time. So all the reads behind it go with it.
 
 // maxLapsedTogether bounds the small replies that come back at once. Large ones count toward maxTogether as well.
 const maxLapsedTogether = 8192

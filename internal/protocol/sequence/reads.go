@@ -34,7 +34,7 @@ func (q *Queue[C]) Now() wire.Time {
 func (q *Queue[C]) ForgetTime() { q.reads.now = wire.Time{} }
 
 // Try is the gate's Try, for an untagged read whose turn has come.
-func (q *Queue[C]) Try(keys [][]byte, look func()) gate.Verdict {
+func (q *Queue[C]) Try(keys [][]byte, look gate.Look) gate.Verdict {
 	return q.gate.Redeem(q.ticketInTurn(keys), keys, look)
 }
 
@@ -46,17 +46,24 @@ func (q *Queue[C]) ticketInTurn(keys [][]byte) gate.Ticket {
 	return q.gate.Ticket(q.Now(), keys)
 }
 
+// TimeInTurn returns the time by which the read whose turn has come is judged. No read behind it goes by an earlier one.
+func (q *Queue[C]) TimeInTurn() wire.Time {
+	if q.reads.ticketed > 0 {
+		return q.commands[0].place().ticket.Arrival()
+	}
+	return q.Now()
+}
+
 // Hold is the gate's Hold, for the read at the front of the queue.
 //
-// look reports whether it made the reply. If not, the read counts as one that the gate
+// hasReply reports whether the last look made the reply. If not, the read counts as one that the gate
 // refused, since it will be answered elsewhere.
-func (q *Queue[C]) Hold(look func() bool, done func(answered bool)) {
+func (q *Queue[C]) Hold(look gate.Look, hasReply func() bool, done func(answered bool)) {
 	front := q.commands[0].place()
 	q.reads.holding = true
 	q.issueTickets()
-	replied := false
-	q.gate.Hold(front.ticket, front.Keys, func() { replied = look() }, func(answered bool) {
-		front.redeemed = answered && replied
+	q.gate.Hold(front.ticket, front.Keys, look, func(answered bool) {
+		front.redeemed = answered && hasReply()
 		done(front.redeemed)
 	})
 }

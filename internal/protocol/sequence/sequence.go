@@ -4,7 +4,7 @@
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
 //	far.go       reads that are forwarded together
-//	lapsed.go    reads whose keys fall due while they wait
+//	lapsed.go    reads of due keys that only the log can end
 //	refusal.go   why a refused write takes the rest of its pipeline with it
 //	delay.go     writes that blocking pops have held up for too long
 //	strict.go    connections on which a refusal never ends

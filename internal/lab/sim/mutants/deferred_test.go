@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"deferred/a_read_shows_no_overdue_key", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
-			{"kv.op.deferralBeforeRun", `!o.meetsUnmarkedOverdueKey()`, `true`},
+			{"kv.op.deferralBeforeRun", `!o.meetsKeyThatItMayNotEnd()`, `true`},
 		}},
 		{"deferred/nothing_passes_in_the_log", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
 			{"kv.Machine.suspend", `d.Follows`, `true`},

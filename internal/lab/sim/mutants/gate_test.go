@@ -38,7 +38,7 @@ func init() {
 			{"gate.Gate.newest", `range keys`, `range keys[:min(len(keys), 1)]`},
 		}},
 		{"R20/waits_for_its_ticket", "sim.TestR7ReceivedWriteHoldsReads", wrongAnswer, []patch{
-			{"gate.Gate.Redeem", `shown.last < t.slot`, `false`},
+			{"gate.Gate.redeem", `shown.last < awaited`, `false`},
 		}},
 		{"R20/a_queued_read_keeps_its_ticket", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.ticketInTurn", `q.commands[0].place().ticket`, `q.gate.Ticket(q.Now(), nil)`},
@@ -47,17 +47,17 @@ func init() {
 			{"gate.Gate.resumeFreed", `h := s.freed[0]`, `h := s.freed[0]; h.ticket = g.Ticket(g.clock(), h.keys)`},
 		}},
 		{"R20/check_after_the_look", raced, unitTest, []patch{
-			{"gate.Gate.Redeem", `g.overlapped(keys, shown)`, `0`},
+			{"gate.Gate.redeem", `g.overlapped(keys, shown)`, `0`},
 		}},
 		{"R20/check_of_one_key_too", "gate.TestAReadIsCheckedAfterItsLook", unitTest, []patch{
 			{"gate.Gate.overlapped", `started <= shown.last`, `started <= shown.last || len(keys) == 1`},
 			{"gate.span.isInEffect", `s.lowest <= at.started`, `false`},
 		}},
 		{"R20/check_of_the_epoch", checked, unitTest, []patch{
-			{"gate.Gate.Redeem", `g.permit.Load().epoch == p.epoch`, `true`},
+			{"gate.Gate.redeem", `g.permit.Load().epoch != p.epoch`, `false`},
 		}},
 		{"R20/no_look_while_closed", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-			{"gate.Gate.Redeem", `len(p.keys) == 0`, `false`},
+			{"gate.Gate.redeem", `len(p.keys) == 0`, `false`},
 		}},
 		{"R20/check_of_what_is_swept", checked, unitTest, []patch{
 			{"gate.Gate.overlapped", `g.index.hasSwept(shown.live)`, `false`},

@@ -40,9 +40,6 @@ func init() {
 		{"overdue/a_restore_keeps_no_later_token", "kv.TestARestoreKeepsNoTokenOfAScriptThatItLeavesOut", unitTest, []patch{
 			{"kv.op.endHiddenKeys", `new(machine.Deferral)`, `nil`},
 		}},
-		{"overdue/reads_share_an_ending", "server.TestReadsOfAnOverdueKeyShareOneEnding", unitTest, []patch{
-			{"server.endings.join", `return !isBegun`, `return true`},
-		}},
 		{"overdue/keys_end_by_the_slowest_clock", "sim.TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem", wrongAnswer, []patch{
 			{"replica.Replica.doChores", `passed.Wall != 0`, `passed.Wall < 0`},
 		}},

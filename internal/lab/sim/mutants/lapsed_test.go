@@ -4,14 +4,14 @@ package mutants
 func init() {
 	const stopped = "sim.TestAKeyWhoseDeadlineHasStoppedATransactionIsNotShownAgain"
 	table = append(table, []mutant{
-		{"lapsed/a_queued_read_goes_by_the_state", "sim.TestAQueuedReadShowsNoKeyBesideAValueFromAfterItsDeadline", wrongAnswer, []patch{
-			{"kv.call.needsTheLogsWord", `max(c.arrivalTime, c.scripts.clock.newest.Load())`, `c.arrivalTime`},
+		{"lapsed/a_read_goes_by_the_state", "server.TestTimeIsNotBehindAWriteThatHasEndedAKey", unitTest, []patch{
+			{"kv.call.sight", `c.readersNow()`, `func() int64 { if c.op != nil { return c.op.time }; return c.clock().Wall.Milliseconds() }()`},
 		}},
 		{"lapsed/reads_go_together", "sim.TestReadsThatLapseInAQueueTravelTogether", timing, []patch{
 			{"sequence.Queue.planRead", `q.lastToJoinLapsed()`, `0`},
 		}},
 		{"lapsed/the_server_tells_its_queue", "server.TestOnlySoManyLargeRepliesGoWithALapsedRead", unitTest, []patch{
-			{"server.pending.Answer", `p.metLapsedKey`, `false`},
+			{"server.pending.Answer", `p.verdict == gate.Lapsed`, `p.verdict == gate.Refused`},
 		}},
 		{"lapsed/large_replies_are_bounded", "server.TestOnlySoManyLargeRepliesGoWithALapsedRead", unitTest, []patch{
 			{"sequence.Queue.lastToJoinLapsed", ` || large == maxTogether`, ``},
@@ -20,10 +20,13 @@ func init() {
 			{"server.conn.waitOf", `!c.order.JoinsLapsed(p)`, `true`},
 		}},
 		{"lapsed/a_scan_goes_by_its_moment", "sim.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", wrongAnswer, []patch{
-			{"kv.Scan.collect", `max(s.now, clock)`, `min(s.now, s.now+clock)`},
+			{"kv.Scan.collect", `max(s.now, clock.newest)`, `s.now`},
 		}},
-		{"lapsed/a_scan_starts_again_only_once", "server.TestAScanAmongKeysThatKeepFallingDueTriesTwice", unitTest, []patch{
-			{"kv.Scan.collect", `s.ended == nil`, `true`},
+		{"lapsed/a_scan_starts_again_only_once", "server.TestAScansSecondTryShowsNoKeyBesideOneFromAfterItsDeadline", unitTest, []patch{
+			{"kv.Scan.collect", `!isOverdue(record, clock.newest)`, `true`},
+		}},
+		{"lapsed/a_scan_hides_no_key_that_a_write_may_keep", "kv.TestAScanHidesNoKeyThatAWriteOnItsWayKeeps", unitTest, []patch{
+			{"kv.Scan.collect", `!isOverdue(record, clock.newest)`, `false`},
 		}},
 		{"lapsed/a_stopped_transaction_ends_its_key", stopped, wrongAnswer, []patch{
 			{"kv.guardedOp.sequel", `o.overdue == nil`, `true`},

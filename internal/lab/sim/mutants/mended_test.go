@@ -21,10 +21,10 @@ func init() {
 
 		// Overdue keys.
 		{"expiry/a_read_is_given_up", "sim.TestNoReadSeesAKeyAfterItsTime", wrongAnswer, []patch{
-			{"kv.call.hides", `c.needsTheLogsWord(deadline)`, `false`},
+			{"kv.call.sight", `c.firstDeadline == 0`, `true`},
 		}},
 		{"expiry/a_cache_is_told", "sim.TestNoReadSeesAKeyAfterItsTime", wrongAnswer, []patch{
-			{"lending.Account.recallExpiring", `a.recall(r, now, first.tag)`, ``},
+			{"lending.Account.recallDue", `a.recall(r, now, first.tag)`, ``},
 		}},
 		{"expiry/no_loan_near_a_deadline", "server.TestAKeyIsNotLentBeyondItsDeadline", unitTest, []patch{
 			{"lending.Account.EndLoan", ` || at <= a.debt`, ``},
@@ -36,7 +36,7 @@ func init() {
 			{"kv.op.Footprint", `o.marksKeys()`, `o.command.Kind == Write`},
 		}},
 		{"expiry/a_write_ends_its_keys", "kv.TestAWriteEndsTheOverdueKeysThatItNames", unitTest, []patch{
-			{"kv.op.endOverdueKeys", `!o.mayEndKeys()`, `true`},
+			{"kv.op.endOverdueKeys", `!o.mayEndKeys() || o.isReap`, `true`},
 		}},
 		{"expiry/undeclared_keys_end", "kv.TestAScriptEndsAnOverdueKeyThatItDoesNotDeclare", unitTest, []patch{
 			{"kv.call.hides", `deadline > o.clock`, `true`},

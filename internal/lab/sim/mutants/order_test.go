@@ -10,7 +10,7 @@ func init() {
 			{"sequence.Queue.noteFinished", `q.reads.ticketed = 0`, ``},
 		}},
 		{"R20/new_tickets_after_a_costly_held_read", "server.TestAHeldReadThatIsSentElsewhereVoidsTheTicketsBehindIt", unitTest, []patch{
-			{"sequence.Queue.Hold", `answered && replied`, `answered && (replied || true)`},
+			{"sequence.Queue.Hold", `answered && hasReply()`, `answered`},
 		}},
 		{"R20/no_ticket_behind_a_write", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.issueTickets", `case Write, Barrier:`, `case Barrier:`},

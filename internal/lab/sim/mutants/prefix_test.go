@@ -3,11 +3,12 @@ package mutants
 // These show that the scenarios of what a reader sees can fail. Some of the guards have a unit test too.
 func init() {
 	releaseEarly := patch{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`}
-	ignoreTicket := patch{"gate.Gate.Redeem", `shown.last < t.slot`, `false`}
-	skipCheck := patch{"gate.Gate.Redeem", `g.overlapped(keys, shown)`, `0 * shown.last`}
+	ignoreTicket := patch{"gate.Gate.redeem", `shown.last < awaited`, `false`}
+	skipCheck := patch{"gate.Gate.redeem", `g.overlapped(keys, shown)`, `0 * shown.last`}
 	// Only a barrier is as short as a command of one byte.
 	skipBarrier := patch{"replica.Replica.Submit", `r.sampleWrite(quote)`, `if m := r.cfg.Machine; quote.Size() == m.Quote([]byte{0}).Size() {
-		done(m.Parse(quote.Bytes()).Query().Reply, nil)
+		result, _ := m.Parse(quote.Bytes()).Query()
+		done(result.Reply, nil)
 		return
 	}`}
 	table = append(table, []mutant{

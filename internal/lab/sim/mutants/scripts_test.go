@@ -52,7 +52,7 @@ func init() {
 			{"kv.logClock.raise", `date < newest`, `false`},
 		}},
 		{"R23/time_is_saved", "kv.TestOneLogHasOneResult", unitTest, []patch{
-			{"kv.logClock.load", `int64(binary.BigEndian.Uint64(record))`, `0`},
+			{"kv.logClock.load", `c.newest.Store(c.saved.newest)`, `c.newest.Store(0)`},
 		}},
 		{"R23/chance_comes_from_the_entry", "kv.TestOneLogHasOneResult", unitTest, []patch{
 			{"kv.call.seed", `!c.isLogged()`, `true`},
