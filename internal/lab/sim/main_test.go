@@ -25,6 +25,7 @@ func TestMain(m *testing.M) {
 	const garbagePerCore = 128 << 20
 	ballast := make([]byte, garbagePerCore*runtime.GOMAXPROCS(0))
 	defer runtime.KeepAlive(ballast)
+	preferHugePages(3 * len(ballast))
 
 	if testing.Short() { // A few runs keep over a gigabyte, and their garbage would double that.
 		const memoryPerCore = 1 << 30

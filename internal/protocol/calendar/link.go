@@ -1,6 +1,8 @@
 package calendar
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -16,8 +18,9 @@ const burst = time.Millisecond
 // packets only ever add to a round trip, so a sick peer does not come to look
 // merely distant, while a real change of distance shows within half a second.
 type Link struct {
-	samples [10]sample
+	best    sample // the first of the quickest samples
 	count   int
+	samples [10]sample
 }
 
 type sample struct {
@@ -31,30 +34,18 @@ type sample struct {
 // read wall.
 func (l *Link) Observe(now wire.Time, roundTrip, wall time.Duration) {
 	s := sample{now.Mono, roundTrip, wall - (now.Wall - roundTrip/2), Calendar(wall - (now.Mono - roundTrip/2))}
-	if l.count > 0 {
-		last := &l.samples[(l.count-1)%len(l.samples)]
-		if s.at-last.at < burst && s.roundTrip < last.roundTrip {
-			*last = s
-			return
-		}
+	last := &l.samples[max(l.count-1, 0)%len(l.samples)]
+	if l.count > 0 && s.at-last.at < burst && s.roundTrip < last.roundTrip {
+		*last = s
+	} else {
+		l.samples[l.count%len(l.samples)] = s
+		l.count++
 	}
-	l.samples[l.count%len(l.samples)] = s
-	l.count++
+	l.best = slices.MinFunc(l.samples[:min(l.count, len(l.samples))], func(a, b sample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 }
 
 // Best returns the round trip and how far the peer's wall clock seems to be
 // ahead, or false if nothing has been measured.
 func (l *Link) Best() (roundTrip, offset time.Duration, ok bool) {
-	best := l.best()
-	return best.roundTrip, best.offset, l.count > 0
-}
-
-func (l *Link) best() sample {
-	best := l.samples[0]
-	for _, s := range l.samples[:min(l.count, len(l.samples))] {
-		if s.roundTrip < best.roundTrip {
-			best = s
-		}
-	}
-	return best
+	return l.best.roundTrip, l.best.offset, l.count > 0
 }

@@ -124,8 +124,8 @@ func (t *Table) NearestMajority(delay func(voter *Peer) time.Duration) time.Dura
 		return 0
 	}
 	delays := make([]time.Duration, 0, 16)
-	for _, v := range t.view.Voters {
-		delays = append(delays, delay(t.byName[v.Node]))
+	for _, p := range t.voters {
+		delays = append(delays, delay(p))
 	}
 	slices.Sort(delays)
 	return delays[t.view.Majority()-1]

@@ -36,6 +36,7 @@ type Table struct {
 	self   *Peer
 	others []*Peer // sorted by name; replaced and never changed, since a caller may be walking it
 	byName map[wire.NodeID]*Peer
+	voters []*Peer // those of view, in its order
 
 	// Each peer has its own index below indexes: see Each.
 	indexes     int
@@ -99,6 +100,10 @@ func (t *Table) SetView(cluster uint64, view *roster.View) {
 		p.member, _ = view.Member(p.Node)
 	}
 	t.self.member, _ = view.Member(t.self.Node)
+	t.voters = make([]*Peer, len(view.Voters))
+	for i, v := range view.Voters {
+		t.voters[i] = t.byName[v.Node]
+	}
 }
 
 // ForgetStrangers drops the strangers that have long been silent, and returns their names.
@@ -127,8 +132,8 @@ func Any(*Peer) bool { return true }
 
 // CountVoters returns how many voters meet a condition. It counts this node, and no silent one.
 func (t *Table) CountVoters(meets func(*Peer) bool) (n int) {
-	for _, v := range t.view.Voters {
-		if p := t.byName[v.Node]; !p.silent && meets(p) {
+	for _, p := range t.voters {
+		if !p.silent && meets(p) {
 			n++
 		}
 	}
@@ -142,9 +147,9 @@ func (t *Table) HasMajority(meets func(*Peer) bool) bool {
 
 // Voters returns the names of the voters that meet a condition, silent or not.
 func (t *Table) Voters(meets func(*Peer) bool) (names []wire.NodeID) {
-	for _, v := range t.view.Voters {
-		if meets(t.byName[v.Node]) {
-			names = append(names, v.Node)
+	for _, p := range t.voters {
+		if meets(p) {
+			names = append(names, p.Node)
 		}
 	}
 	return names
