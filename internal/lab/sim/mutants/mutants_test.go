@@ -150,6 +150,9 @@ func (tr *tree) run(binaries, test, chosen string, flags ...string) (output stri
 	}
 	command.Dir = tr.folders[pkg]
 	command.Env = append(os.Environ(), chosenMutant+"="+chosen, "GOMAXPROCS=1")
+	if (mutant{test: test}).simulated() {
+		command.Env = append(command.Env, "CI=true") // Some mutants fail only in a seed that the CI adds.
+	}
 	out, err := command.CombinedOutput()
 	return string(out), err
 }
