@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,9 @@ func memberCommand(verb, short string, change func(*admin.Client, context.Contex
 		if err := change(c, ctx, name); err != nil {
 			return err
 		}
+		if verb == "remove" {
+			warnOfUnaware(cmd, c.UnawareOfRemoval(ctx, name), name)
+		}
 		if warning := c.Survey(ctx).Warning; warning != "" {
 			cmd.PrintErrf("Warning: %s.\n", warning)
 		}
@@ -39,6 +43,13 @@ func memberCommand(verb, short string, change func(*admin.Client, context.Contex
 	// For when to use it, see admin.Client.AllowRegionMajority.
 	cmd.Flags().BoolVar(&allow, "allow-region-majority", false, "go on although one region would hold most of the voters, and could take acknowledged writes with it")
 	return cmd
+}
+
+func warnOfUnaware(cmd *cobra.Command, unaware []string, removed string) {
+	if len(unaware) > 0 {
+		cmd.PrintErrf("Warning: not known to have seen the removal: %s. Until they have caught up, they take the key of %s for a member's. "+
+			"If it may be stolen, keep them off the network, or replace the authority.\n", strings.Join(unaware, ", "), removed)
+	}
 }
 
 // nodeCommand returns a command that does something to one node, and says so.

@@ -254,7 +254,12 @@ func (c *cluster) refuses(why string, args ...string) {
 // recoverOnOldDisk checks that the command names the voter and that --yes is not enough. It then answers yes.
 func (c *cluster) recoverOnOldDisk(voter string) {
 	c.Helper()
-	warning := "another process has run under the name of " + voter + ","
+	c.recoverDespite("another process has run under the name of " + voter + ",")
+}
+
+// recoverDespite expects a warning, which --yes must not pass.
+func (c *cluster) recoverDespite(warning string) {
+	c.Helper()
 	c.refuses(warning, "recover", "--yes")
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()

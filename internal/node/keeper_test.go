@@ -351,8 +351,8 @@ func TestScheduledBackupsKeepBothSidesOfARecovery(t *testing.T) {
 		c.check(os.Rename(c.path(name+"-old"), c.path(name)))
 	}
 	c.start("b", "c")
-	c.await(func(n admin.NodeStatus) bool { return n.Waiting != "" }, "b", "c")
-	c.must("recover", "--yes")
+	c.await(func(n admin.NodeStatus) bool { return n.Waiting != "" && n.BackedUp > 0 }, "b", "c")
+	c.recoverDespite("the scheduled backups have writes that none of these voters has")
 	c.expect("b", "OK", "SET", "side", "2")
 	c.awaitBackups()
 	cluster := c.survey().Nodes[1].ClusterID

@@ -58,6 +58,22 @@ func TestARemovedNodesKeyGetsNoData(t *testing.T) {
 	steal("after a restart")
 }
 
+func TestARemovalNamesTheNodesThatHaveNotSeenIt(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "away", "leaving")
+	c.file.Nodes[3].Voter, c.file.Nodes[4].Voter = false, false
+	c.writeFile()
+	c.form()
+	c.kill("away")
+	if out := c.must("member", "remove", "leaving"); !strings.Contains(out, "not known to have seen the removal: away.") {
+		t.Error(out)
+	}
+	c.start("away")
+	c.await(ready, "away")
+	if out := c.must("member", "remove", "leaving"); strings.Contains(out, "not known") {
+		t.Error(out)
+	}
+}
+
 // The files still call the removed node a voter.
 func TestARestartGoesOnBesideARemovedVoter(t *testing.T) {
 	c := formed(t, "a", "b", "c")

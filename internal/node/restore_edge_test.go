@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ func (c *cluster) expectRefusals(app *redis.Client) {
 
 // rollBack gives a node a copy of its folder from when this was called.
 func (c *cluster) rollBack(name string) (later func()) {
+	c.check(os.RemoveAll(filepath.Join(c.path(name), "RESERVE")))
 	c.check(os.CopyFS(c.path(name+"-old"), os.DirFS(c.path(name))))
 	return func() {
 		c.check(os.RemoveAll(c.path(name)))

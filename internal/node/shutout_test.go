@@ -46,3 +46,18 @@ func TestARemovalEndsATransferOfASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatMayMissRemovalsBeginsNoTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &loop{snapshots: newSnapshots(nil, nil, nil)}
+		l.snapshots.sending <- struct{}{}
+		l.status.Store(&replica.Status{MayMissRemovals: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		conn, _ := net.Pipe()
+		l.serveSnapshot(ctx, "stolen", conn)
+		if ctx.Err() != nil {
+			t.Error("the transfer waited for its turn")
+		}
+	})
+}

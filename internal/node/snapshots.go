@@ -49,9 +49,10 @@ func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshot
 }
 
 // serveSnapshot sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
+// It begins no transfer while some name may have been removed without its knowledge.
 func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn) {
 	isWelcome := func() bool { return l.Status() != nil && !l.shutsOut(to) }
-	if !isWelcome() {
+	if !isWelcome() || l.Status().MayMissRemovals {
 		return
 	}
 	ctx, hangUp := context.WithCancel(ctx)

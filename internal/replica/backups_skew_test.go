@@ -13,6 +13,8 @@ type notedSkew struct{ calendar.Skew }
 
 func (*notedSkew) MayHaveLocation() bool { return true }
 
+func (*notedSkew) KeptLog() (wire.Slot, wire.Tag, bool) { return 0, 0, true }
+
 func (n *notedSkew) NoteSkew(_ time.Duration, skew calendar.Skew) { n.Skew = n.Union(skew) }
 
 func trueTimeAfter(d time.Duration) wire.Time {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,7 +121,8 @@ func (r *Replica) findSnapshot() {
 	// A broken transfer can go on only from the same peer, even if another now seems nearer.
 	source := r.peers.Get(c.source)
 	if !c.resumable || source == nil || !fit(source) {
-		source = r.peers.Nearest(fit)
+		// One that the log is not reaching may be unsure of the members, and refuse (R15).
+		source = cmp.Or(r.peers.Nearest(func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), r.peers.Nearest(fit))
 	}
 	if source != nil {
 		r.out.Snapshot, c.resumable = source.Node, true

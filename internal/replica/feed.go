@@ -72,12 +72,13 @@ func (s *subscription) acknowledge(received wire.Slot) {
 
 func (r *Replica) feed() {
 	r.lastFed = nil
+	mayGive := !r.mayMissRemovals()
 	for _, p := range r.peers.Others() {
 		if p.Report().Feed == r.self.Node {
 			r.feeds.Of(p).namedAt = r.awake
 		}
 		if r.shouldFeed(p) {
-			r.feedPeer(p)
+			r.feedPeer(p, mayGive)
 		} else {
 			r.feeds.Of(p).active = false
 		}
@@ -111,7 +112,7 @@ func (r *Replica) turnedAfarInTakeover(p *peers.Peer) bool {
 	return r.peers.RoundTrip(p, feed) > r.peers.RoundTrip(p, r.self)+clearlyFarther
 }
 
-func (r *Replica) feedPeer(p *peers.Peer) {
+func (r *Replica) feedPeer(p *peers.Peer, mayGive bool) {
 	has := p.Report().Chosen
 	if p.Report().Lead.Ballot == r.lead.Ballot {
 		has = p.Report().Received
@@ -123,7 +124,7 @@ func (r *Replica) feedPeer(p *peers.Peer) {
 	s.acknowledge(has)
 	heartbeat := s.beats.Due(r.awake, beat)
 	window := min(max(int(r.pressure.received.bytes), minFeedWindow), maxFeedWindow)
-	for n := 0; n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
+	for n := 0; mayGive && n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
 		if s.sent < r.log.Base() && (p.IsSilent() || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
 		}

@@ -17,8 +17,8 @@ import (
 //	on the old disk   a
 //	today             a  b  c      b and c have gone on, and a would restart alone
 //
-// Nothing on the disk shows that. Three things outside it can: what a peer has said is chosen, the voter's own
-// signature, and the cluster file. While any gives a voter cause for doubt, it takes no part in a restart, and
+// Nothing on the disk shows that. Four things outside it can: what a peer has said is chosen, the voter's own
+// signature, the backups' heartbeat, and the cluster file. While any gives a voter cause for doubt, it takes no part in a restart, and
 // says so in its reports. `perch recover` can still go on, in a new era.
 //
 // A name that the disk knows to be retired gives no cause for doubt: see package removal.
@@ -28,7 +28,7 @@ func (r *Replica) mayBeOutgrown() bool {
 	if !r.self.IsVoter() {
 		return false
 	}
-	return r.lacksChosenSlots() || r.lacksClaimedSlots() || r.lacksSignedSlots() || len(r.awaitedNewcomers()) > 0
+	return r.lacksChosenSlots() || r.lacksClaimedSlots() || r.lacksSignedSlots() || r.mayLackBackedUpSlots() || len(r.awaitedNewcomers()) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
@@ -41,6 +41,18 @@ func (r *Replica) lacksClaimedSlots() bool {
 
 func (r *Replica) lacksSignedSlots() bool {
 	return !r.life.joined && r.signer.IsOld(r.ownLog(), r.isOutOfReach)
+}
+
+func (r *Replica) mayLackBackedUpSlots() bool {
+	return !r.life.joined && (r.awaitsBackups() || r.isLostToARestart(r.backedUp()))
+}
+
+// isLostToARestart is stricter than isOutOfReach. A restart takes a reader's slots only if that knows them to be chosen.
+func (r *Replica) isLostToARestart(known wire.Slot) bool {
+	holds := func(p *peers.Peer) bool {
+		return p.Report().Chosen >= known || p.IsVoter() && p.Report().Highest >= known
+	}
+	return known > r.log.Highest() && r.peers.Nearest(holds) == nil
 }
 
 func (r *Replica) isOutOfReach(known wire.Slot) bool {
@@ -181,6 +193,13 @@ func (r *Replica) whyOutgrown() string {
 	}
 	if r.lacksSignedSlots() {
 		return "its data may be an old copy, since a peer has shown it a change of members that it once signed and now lacks: if that peer's side is gone for good or not wanted, see `perch recover`; otherwise " + fork.Advice
+	}
+	if r.awaitsBackups() {
+		return "it is asking the backups' location whether its data is an old copy"
+	}
+	if r.mayLackBackedUpSlots() {
+		return "its data is an old copy, since the scheduled backups have more of the log than any node in reach: " +
+			"bring back the voters that have it, or see `perch restore`; to go on without those writes, see `perch recover`"
 	}
 	if why := r.whyRemovedNewcomer(); why != "" {
 		return why

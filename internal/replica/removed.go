@@ -24,6 +24,17 @@ func (r *Replica) updateDoor() {
 
 func (r *Replica) shutsOut(node wire.NodeID) bool { return r.door.ShutsOut(node) }
 
+// mayMissRemovals reports whether this node must give nobody its log or a snapshot. A recovery is an operator's order to.
+func (r *Replica) mayMissRemovals() bool {
+	members, vouchers := r.newestMembers(), 0
+	for _, v := range r.chosen.view.Voters {
+		if p := r.peers.Get(v.Node); p == r.self || removal.Vouches(p.AnsweredAt(), p.MembersVersion(), members, r.now.Mono) {
+			vouchers++
+		}
+	}
+	return vouchers < r.chosen.view.Majority() && !r.seal.IsFrozen()
+}
+
 // turnsAway reports whether a message must be dropped, because a name that is shut out has sent it or passed it on.
 func (r *Replica) turnsAway(m *wire.Message) bool {
 	if !r.shutsOut(m.From.Node) {

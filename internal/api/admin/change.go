@@ -222,3 +222,21 @@ func (c *Client) handOver(ctx context.Context, leader NodeStatus) (err error) {
 	}
 	return notYet{err}
 }
+
+// UnawareOfRemoval returns the members that are not known to have seen a removal, after a moment for those that run.
+func (c *Client) UnawareOfRemoval(ctx context.Context, name string) (unaware []string) {
+	const moment = 2 * time.Second
+	_ = c.pursue(ctx, moment, func(s *Survey) (err error) { // The list says what has failed.
+		unaware = nil
+		for _, m := range s.Members {
+			if n := s.node(m.Name); !slices.Contains(n.Retired, wire.NodeID(name)) {
+				unaware = append(unaware, m.Name)
+				if n.Error == "" {
+					err = pending("%s has yet to see it", m.Name)
+				}
+			}
+		}
+		return err
+	})
+	return unaware
+}

@@ -24,6 +24,7 @@ const (
 	cutLog   doubtKind = iota // the voter has found that its log lost writes
 	stranger                  // a process ran under the voter's name, and its disk does not remember it
 	rival                     // the node has another log, from a recovery that has a higher number than any of the voters knows, or went on from theirs
+	backedUp                  // the node has found more of the log in the scheduled backups than any of the voters has
 	disputed                  // the voter's data differs from another's, and a founder that is far behind may be given a copy of it
 )
 
@@ -34,6 +35,9 @@ func (s *Survey) doubts(voters []string) (doubts []doubt) {
 		if tail := s.node(n.Name).Recovery.Tail; tail != nil {
 			logs = append(logs, tail)
 		}
+	}
+	if node := s.witnessOfLaterLog(voters); node != "" {
+		doubts = append(doubts, doubt{kind: backedUp, node: node})
 	}
 	latest := s.latestEra(voters)
 	for _, log := range logs {
@@ -67,6 +71,20 @@ func (s *Survey) doubts(voters []string) (doubts []doubt) {
 	return doubts
 }
 
+// witnessOfLaterLog returns a node that has seen the backups reach further than the logs of some voters, or "".
+func (s *Survey) witnessOfLaterLog(voters []string) string {
+	var highest wire.Slot
+	for _, voter := range voters {
+		highest = max(highest, s.node(voter).Highest)
+	}
+	for _, voter := range voters {
+		if n := s.node(voter); n.BackedUp > highest && n.Era == s.latestEra(voters) {
+			return voter
+		}
+	}
+	return ""
+}
+
 func (n NodeStatus) history() machine.History {
 	h := machine.History{Since: n.ProcessesSince}
 	for _, name := range n.Processes {
@@ -87,6 +105,10 @@ func describeDoubts(doubts []doubt) error {
 	if rivals := nodes[rival]; len(rivals) > 0 {
 		warnings = append(warnings, "the log of "+strings.Join(rivals, ", ")+" is from another recovery, which may be the later one. "+
 			"Answer yes only if you accept the loss of what that side wrote. Otherwise see perch backup folder")
+	}
+	if len(nodes[backedUp]) > 0 {
+		warnings = append(warnings, "the scheduled backups have writes that none of these voters has, so their disks are old, and the cluster may be running elsewhere. "+
+			"Find its voters, or see perch restore. Answer yes only if you accept the loss of those writes")
 	}
 	if cut := nodes[cutLog]; len(cut) > 0 {
 		warnings = append(warnings, "the log of "+strings.Join(cut, ", ")+" has lost writes that were synced. "+

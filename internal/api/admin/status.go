@@ -51,6 +51,9 @@ type NodeStatus struct {
 	Processes      []string  `json:"processes,omitempty"`
 	ProcessesSince wire.Slot `json:"processes_since,omitempty"`
 
+	// BackedUp is a slot that the scheduled backups show to have been chosen, as far as the node has read them.
+	BackedUp wire.Slot `json:"backed_up,omitempty"`
+
 	// LogIsCut says that its log has lost writes that were synced, and that it has not joined since.
 	LogIsCut bool `json:"log_is_cut,omitempty"`
 
@@ -206,6 +209,7 @@ func describe(v View) NodeStatus {
 	s.Lineage = r.Lineage
 	s.Processes = processNames(r.History.Processes)
 	s.ProcessesSince = r.History.Since
+	s.BackedUp = r.BackedUp
 	s.LogIsCut = r.History.LogIsCut
 	s.Started = r.Started
 	s.Caution = r.Caution

@@ -264,7 +264,7 @@ func (s *store) fetchSnapshot(from *Node) {
 		}
 		return from.Up() && from.process.state != paused && from.Link(p.node).cut == 0 && p.node.Link(from).cut == 0
 	}
-	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
+	if s.fetching != nil || !reachable() || from.Status().MayMissRemovals || from.disk.checkpoint() == nil {
 		return
 	}
 	snapshot, end := from.disk.clone(), s.fetched+cmp.Or(from.SnapshotSize, slowSnapshot)

@@ -40,6 +40,9 @@ type Node struct {
 
 	Hardware
 
+	// Backups, if set, stands for the node's scheduled backups from its next start.
+	Backups replica.Backups
+
 	// DiskLags has the node believe that its disk has a long backlog.
 	DiskLags bool
 

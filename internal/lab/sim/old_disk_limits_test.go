@@ -35,3 +35,44 @@ func TestARemovedVoterAndAnOldDiskServeUntilTheyMeetTheCluster(t *testing.T) {
 		w.mustKeepWhatWasAcknowledged(running)
 	})
 }
+
+// The old side hears only what a removed key could forge, so it may go on. It cannot change what the cluster has.
+func TestAnOldSideThatHasRemovedTheClusterTakesNothingFromIt(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		heir, promoted := handOverTheOldSide(w)
+		heir.disown(promoted)
+		heir.set("k", "only on the old side")
+		w.Links().Mend()
+		heir.Link(promoted[0]).send(reportOf(heir, promoted[0]))
+		w.Run(10 * time.Second)
+		for _, n := range promoted {
+			if n.readsValue("old side") || n.readsValue("outdated") {
+				w.Failf("wrong answer: %s answers from the old side's data", n)
+			}
+		}
+		heir.Crash()
+		if promoted[0].hasStopped() {
+			w.perchKeep(FileOf(w.Others(heir), nil), promoted[0]).Must()
+		}
+		w.awaitServing(promoted...)
+		if !promoted[0].readsValue("new") {
+			w.Failf("wrong answer: the cluster has lost its write")
+		}
+	})
+}
+
+// Nothing tells the voters that their disks are old. The reader that has more sets that aside, and all agree again.
+func TestARollbackOfAllVotersLosesOnlyTheLaterWrites(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		reader := rollBackAllVoters(w, func() {})
+		w.awaitServing(w.Voters()...)
+		reader.Start()
+		w.Run(5 * time.Second)
+		w.awaitServing(reader)
+		for _, n := range w.Nodes() {
+			if !n.readsValue("outdated") {
+				w.Failf("wrong answer: %s does not have the state of the disks' day", n)
+			}
+		}
+	})
+}

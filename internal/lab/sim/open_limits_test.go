@@ -57,33 +57,3 @@ func TestAPauseThatTheHostHidesGivesNoStaleRead(t *testing.T) {
 	})
 }
 
-func TestARollbackOfAllVotersKeepsAWriteThatAReaderHas(t *testing.T) {
-	knownbug.Shows(t, "rollback-of-the-voters-loses-a-readers-write", "only the reader had the write", func(t *testing.T) {
-		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-			leader, _ := w.cast()
-			leader.set("k", "old")
-			w.Run(time.Second)
-			voters := w.Voters()
-			var disks []*Disk
-			for _, n := range voters {
-				disks = append(disks, n.CopyDisk())
-			}
-			leader.set("k", "new")
-			w.Run(time.Second)
-			w.expectFork(w.Nodes()[3])
-			for i, n := range voters {
-				n.SwapDisk(disks[i])
-			}
-			w.Nodes()[3].Crash()
-			for _, n := range voters {
-				n.Start()
-			}
-			w.awaitServing(voters...)
-			w.Nodes()[3].Start()
-			w.Run(5 * time.Second)
-			if r := leader.get("k"); strings.Contains(r.Reply, "old") {
-				w.Failf("wrong answer: only the reader had the write, and it is lost: %v", r)
-			}
-		})
-	})
-}

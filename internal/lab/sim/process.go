@@ -141,6 +141,7 @@ func newProcess(n *Node) *process {
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
 		Applier:        p.applier.Applier,
+		Backups:        n.Backups,
 		DiskLags:       func() bool { return n.DiskLags || p.store.backlogReaches(2) },
 		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },

@@ -9,6 +9,7 @@
 //	scrub.go    finding what it has damaged
 //	clock.go    dating
 //	chore.go    running those beside the log
+//	witness.go  what a restart can learn from it
 //	status.go   what operators see
 package keeper
 
@@ -114,6 +115,7 @@ type Keeper struct {
 	lastScrub scrub
 
 	report atomic.Pointer[report]
+	kept   atomic.Pointer[keptLog] // nil until the first look at the location
 }
 
 // New checks the settings, and touches neither the vault nor the node. The keeper has one small file in the node's folder.
@@ -183,6 +185,7 @@ func (k *Keeper) listen(ctx context.Context, role Role) error {
 	beat, err := k.vault.ReadHeartbeat(ctx, role.Cluster)
 	if err != nil {
 		k.location.noteFailure()
+		k.kept.CompareAndSwap(nil, new(keptLog))
 		return err
 	}
 	if k.isReplacedBy(beat, role) {
@@ -212,6 +215,7 @@ func (k *Keeper) note(beat vault.Heartbeat, role Role) {
 		k.yielding = 0
 	}
 	k.beat = beat
+	k.kept.Store(&keptLog{beat.Slot, beat.Era})
 	k.noteLocation(beat, role)
 	k.skews.forget(beat.LogTime)
 	if cmp.Or(cmp.Compare(beat.Timeline.Number, k.furthest.Timeline.Number), cmp.Compare(beat.Slot, k.furthest.Slot)) > 0 {

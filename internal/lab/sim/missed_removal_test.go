@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// missRemoval cuts off a voter, and removes a reader.
+func missRemoval(w *World) (voter, thief *Node) {
+	leader, others := w.cast()
+	thief, voter = others[2], others[0]
+	leader.set("secret", "1")
+	split([]*Node{voter}, []*Node{leader, others[1], thief})
+	w.Run(5 * time.Second)
+	expel(leader, thief)
+	return voter, thief
+}
+
+func (n *Node) wouldSendSnapshotTo(other *Node) bool {
+	return !n.Status().MayMissRemovals && !slices.Contains(n.Status().ShutOut, other.Name)
+}
+
+func TestR15ANodeThatMissedARemovalSendsNoSnapshot(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		voter, thief := missRemoval(w)
+		watch := func(when string) {
+			for range 1000 {
+				w.Run(5 * ms)
+				if voter.wouldSendSnapshotTo(thief) {
+					w.Failf("wrong answer: %s, %s would send a snapshot to %s, which was removed", when, voter, thief)
+				}
+			}
+		}
+		watch("while it is cut off")
+		voter.Crash()
+		voter.Start()
+		watch("after a restart")
+
+		// It hears the voters again, and does not yet get their log.
+		defer withhold(voter, is[*wire.Append])()
+		w.Links().Mend()
+		watch("while it is behind")
+	})
+}
+
+// The thief runs Perch on a copy of the removed node's disk, and only the voter is in its reach.
+func TestR15ANodeThatMissedARemovalSendsNoLog(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		disk := w.Nodes()[3].CopyDisk()
+		voter, thief := missRemoval(w)
+		w.Links().Mend()
+		split([]*Node{voter, thief}, w.Others(voter, thief))
+		isAsked := false
+		defer w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			if a, isLog := m.Body.(*wire.Append); isLog && to == thief {
+				isAsked = true
+				if len(a.Entries) > 0 {
+					w.Failf("wrong answer: %s sent its log to %s, which was removed", from, thief)
+				}
+			}
+			return false, 0
+		})()
+		thief.restartOn(disk)
+		w.Run(10 * time.Second)
+		if !isAsked {
+			w.Failf("the script has missed its case")
+		}
+	})
+}
+
+// The cluster cannot restart, but the disk that has the write must not stay the only one.
+func TestR15VotersThatWaitForARestartStillShareTheirLog(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		others[0].Crash()
+		leader.set("k", "v")
+		written := leader.Status().Chosen
+		w.Run(time.Second)
+		leader.crashAfterSync()
+		others[1].Crash()
+		leader.Start()
+		w.Run(10 * time.Second)
+		others[0].Start()
+		w.Await("it has the log", recoverWithin, func() bool { return others[0].Status().Chosen >= written })
+	})
+}

@@ -1,0 +1,41 @@
+package mutants
+
+// These are the guards that use the backups against old disks, and keep data from a name whose removal a node may have missed.
+func init() {
+	const (
+		oldFile    = "sim.TestR14TheBackupsStopAnOldDiskWithAnOldFile"
+		noSnapshot = "sim.TestR15ANodeThatMissedARemovalSendsNoSnapshot"
+	)
+	table = append(table, []mutant{
+		{"witness/the_heartbeat_stops_a_restart", oldFile + "/prompt", wrongAnswer, []patch{
+			{"replica.Replica.mayLackBackedUpSlots", `r.isLostToARestart(r.backedUp())`, `false`},
+		}},
+		{"witness/a_restart_waits_for_the_first_look", oldFile + "/slow", wrongAnswer, []patch{
+			{"replica.Replica.awaitsBackups", `return !hasLooked`, `return hasLooked && false`},
+		}},
+		{"witness/a_readers_tail_is_not_enough", "sim.TestR14TheBackupsStopARollbackOfAllVoters", wrongAnswer, []patch{
+			{"replica.Replica.isLostToARestart", `p.IsVoter() && `, ``},
+		}},
+		{"witness/the_heartbeat_stops_a_recovery", "sim.TestR14TheBackupsStopARecoveryOfAnOldDiskAndARemovedVoter", wrongAnswer, []patch{
+			{"admin.Survey.witnessOfLaterLog", `n.BackedUp > highest`, `false`},
+		}},
+		{"witness/a_hung_location_is_given_up", "sim.TestTheBackupsHoldUpNoRestartFromGoodDisks/hung", noProgress, []patch{
+			{"replica.Replica.awaitsBackups", `lookPatience`, `time.Hour`},
+		}},
+		{"witness/an_earlier_era_says_nothing", "sim.TestAHeartbeatFromBeforeARecoveryHoldsUpNoRestart", noProgress, []patch{
+			{"replica.Replica.backedUp", `own != 0 && `, `false && `},
+		}},
+		{"R15/an_old_word_does_not_vouch", noSnapshot, wrongAnswer, []patch{
+			{"removal.Vouches", `now < askedAt+wordLasts`, `true`},
+		}},
+		{"R15/later_members_do_not_vouch", noSnapshot, wrongAnswer, []patch{
+			{"removal.Vouches", `itsMembers <= ownMembers`, `true`},
+		}},
+		{"R15/no_snapshot_without_a_majoritys_word", "node.TestANodeThatMayMissRemovalsBeginsNoTransfer", unitTest, []patch{
+			{"node.loop.serveSnapshot", ` || l.Status().MayMissRemovals`, ``},
+		}},
+		{"R15/no_log_without_a_majoritys_word", "sim.TestR15ANodeThatMissedARemovalSendsNoLog", wrongAnswer, []patch{
+			{"replica.Replica.feed", `!r.mayMissRemovals()`, `true`},
+		}},
+	}...)
+}
