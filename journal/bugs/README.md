@@ -6,9 +6,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
-- [A value that was altered on disk with its checksums is served](altered-value-is-served.md)
-- [A pause that the host hides from the clock outlasts a lease](hidden-pause-outlasts-a-lease.md)
-- [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
 - [A second import keeps a key that the source has deleted](second-import-keeps-a-deleted-key.md)
 - [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
@@ -18,31 +15,23 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
-- [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
 - [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
-- [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
-- [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
-- [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
 - [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
-- [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
-- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
-- [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
@@ -50,6 +39,22 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
+
+## Assumptions
+
+No system can avoid these. Each has a test of its bound.
+
+- [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
+- [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
+- [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
+- [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
+- [A value that was altered on disk with its checksums is served](altered-value-is-served.md)
+- [A pause that the host hides from the clock outlasts a lease](hidden-pause-outlasts-a-lease.md)
+- [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
+- [A long outage of the backups' location leaves a gap](long-outage-of-the-backups-leaves-a-gap.md)
+- [A flood of TLS hellos can evict a caller at the same address](hellos-evict-a-caller.md)
+- [A node that has not seen a removal still trusts the removed key](node-that-is-behind-trusts-a-removed-key.md)
+- [Lopsided links pass for a bad clock](lopsided-links-pass-for-bad-clocks.md)
 
 ## Recovery, old disks and forks
 

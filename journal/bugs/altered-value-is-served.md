@@ -1,6 +1,6 @@
 # A value that was altered on disk with its checksums is served
 
-Status: open.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a review of the manual, which admits it. It has shown on real processes.
 
@@ -11,4 +11,4 @@ Found by a review of the manual, which admits it. It has shown on real processes
 **What was considered.** Nothing was built. An audit at each start would find it, but the node would have to read all its data, and have its peers do so, before it served. That would not cover a change under a running node.
 A keyed checksum would not help, since the key is on the same machine. To ask other nodes at each read would end local reads.
 
-**Test.** `sim.TestAValueThatWasAlteredWithItsChecksumsIsNotServed` is expected to fail.
+**Test.** `sim.TestAnAlteredValueStaysAtItsNodeUntilAWriteDependsOnIt` holds the bound.

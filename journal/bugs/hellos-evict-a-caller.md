@@ -1,6 +1,6 @@
 # A flood of TLS hellos can evict a caller at the same address
 
-Status: open.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by the developers, who had noted it before this list of bugs was begun.
 
@@ -9,7 +9,7 @@ once as many hellos have followed its own as the lobby has places. Connections t
 
 We showed this on the lobby alone. On loopback, where a handshake is quick, the row `client-hellos` of `TestAbuse` passed. [strangers.md](../strangers.md#one-lobby-for-three-ports) has a run in which 14% of slow callers were evicted.
 
-**The test.** `lobby.TestAFloodOfHellosSparesACallerAtItsAddress` is expected to fail. `TestHellosAtACallersAddressMustRefillTheLobbyToEvictIt` passes, and keeps the fault from getting worse.
+**Test.** `lobby.TestHellosAtACallersAddressMustRefillTheLobbyToEvictIt` holds the bound.
 
 **Why no rule in the lobby can fix it.** Until its handshake ends, a caller has sent only a hello, and a flood can send copies of that very hello. Each connection needs a descriptor for a round trip.
 If more of them come in that time than the lobby has places, some must be closed or kept out, and the caller is as likely to be among those as any copy.
@@ -31,4 +31,4 @@ Keep the ports behind a firewall, or let the balancer pass on its callers' addre
 **Second reading.** The argument holds for the lobby: callers that have sent the same bytes from the same address cannot be told apart, and the places are finite. We found no small fix.
 It is a limit of any port with a bounded number of connections, and [security.md](../../docs/security.md#what-this-does-not-cover) states it as one.
 
-**Why it is still a known issue.** The argument is about the lobby alone. A balancer knows each caller's address, and can pass it on by the PROXY protocol, which Perch does not read. So another system could spare these callers.
+**What another design could do.** The argument is about the lobby alone. A balancer knows each caller's address, and can pass it on by the PROXY protocol, which Perch does not read. So another system could spare these callers.

@@ -1,6 +1,6 @@
 # A pause that the host hides from the clock outlasts a lease
 
-Status: open.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a review of the manual, which states it as an assumption. It was shown in the simulator, and not on a real host.
 
@@ -10,4 +10,4 @@ Found by a review of the manual, which states it as an assumption. It was shown 
 
 **What was considered.** Nothing was built. Such a node sees exactly what it would have seen without the pause, so only a message could tell it, and a local read waits for none. That argument has had no second reader.
 
-**Test.** `sim.TestAPauseThatTheHostHidesGivesNoStaleRead` is expected to fail.
+**Test.** `sim.TestAPauseThatTheHostHidesGivesOldReadsOnlyForTheRestOfALease` holds the bound.

@@ -1,6 +1,6 @@
 # A long outage of the backups' location leaves a gap
 
-Status: open, as a limit.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a test of the backups on real processes, by someone who did not write them.
 
@@ -10,6 +10,6 @@ Found by a test of the backups on real processes, by someone who did not write t
 
 **Fix.** The gap stays: the only other way is to refuse writes because backups fail. But the status and an alert warn from four times the headroom, and the log is dropped at twice. The keeper stores all that a voter still has, takes a full backup at once, and warns of the gap.
 
-**Tests.** `keeper.TestAGapIsForetoldAndNoWiderThanItMustBe`. `keeper.TestEveryPositionOfALongOutageCanBeRestored` is expected to fail. Its disks are fakes, so a fix that refuses writes must also teach them to.
+**Test.** `keeper.TestAGapIsForetoldAndNoWiderThanItMustBe` and `TestALongOutageLosesOnlyTheLogThatNoDiskHadRoomFor` hold the bound. Their disks are fakes.
 
 **Cost.** None.

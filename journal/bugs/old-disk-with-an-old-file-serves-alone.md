@@ -1,6 +1,6 @@
 # An old disk with an old cluster file serves alone
 
-Status: open. It is an assumption, for the reason below.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
@@ -12,4 +12,4 @@ The disk, the file and the messages are the same in both. X may last any time, s
 To refuse in both, every start of a sole voter would need an operator, or a witness that cannot be rolled back with the machine. To wait for its readers does not help, since the later voters may have been added after the copy.
 The same holds for any number of voters, if all of one day come back on that day's disks and files.
 
-**Test.** `sim.TestAnOldDiskWithAnOldFileServesUntilItMeetsTheCluster` shows it, and that it ends at contact. `sim.TestR21AnOldDiskWithAnOldFileRefusesClients` demands a refusal, and is expected to fail.
+**Test.** `sim.TestAnOldDiskWithAnOldFileServesUntilItMeetsTheCluster` holds the bound. Two witnesses narrow it: [the backups](../missed-removals.md#the-backups-as-a-witness), in `sim.TestR14TheBackupsStopAnOldDiskWithAnOldFile`, and [a client's memory](../client-witnesses.md#old-sides).

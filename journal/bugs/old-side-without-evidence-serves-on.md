@@ -1,6 +1,6 @@
 # An old side that can check no signature may serve on after it meets the cluster
 
-Status: open. It is what [the rule for two sides](../two-sides.md#what-stays) leaves.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by the developers while they built that rule, and by a test of it by someone who did not write it.
 
@@ -8,4 +8,4 @@ Found by the developers while they built that rule, and by a test of it by someo
 
 **Cause.** In the first case it hears only what a removed key could forge. In the second it lacks the rule.
 
-**Test.** `sim.TestR21AnOldSideThatHasRemovedTheClusterStops` is expected to fail.
+**Test.** `sim.TestAnOldSideThatHasRemovedTheClusterTakesNothingFromIt` holds the bound.

@@ -1,6 +1,6 @@
 # An old disk and a removed voter pass for a majority
 
-Status: open. It is an assumption, for the reason below.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a check of old disks and recoveries on real processes, by someone who did not write that code.
 
@@ -13,4 +13,4 @@ The command, b and c see the same disks, files and messages in both. Two good di
 Only a record of the members outside these nodes would differ. Today's cluster file is one. To make a removal wait for the removed voter would forbid replacing a dead one.
 The nodes never go on by themselves here, and the command states the risk before it asks.
 
-**Test.** `sim.TestARemovedVoterAndAnOldDiskServeUntilTheyMeetTheCluster` shows it, and that it ends at contact. `sim.TestR14AnOldDiskAndARemovedVoterAreNoMajority` demands a refusal, and is expected to fail.
+**Test.** `sim.TestARemovedVoterAndAnOldDiskServeUntilTheyMeetTheCluster` holds the bound. With [backups or an edge](../missed-removals.md#the-backups-as-a-witness), see `sim.TestR14TheBackupsStopARecoveryOfAnOldDiskAndARemovedVoter` and `node.TestAnEdgeUsesNoOldSide`.

@@ -1,6 +1,6 @@
 # A rollback of the voters' disks loses a write that a reader still has
 
-Status: open.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it.
 
 Found by a review of the journal, which admits it. It was shown in the simulator, and not on real processes.
 
@@ -10,4 +10,4 @@ Found by a review of the journal, which admits it. It was shown in the simulator
 
 **What was considered.** Nothing was built. Every restart would have to wait for every reader, so one that is down would keep the cluster down.
 
-**Test.** `sim.TestARollbackOfAllVotersKeepsAWriteThatAReaderHas` is expected to fail.
+**Test.** `sim.TestARollbackOfAllVotersLosesOnlyTheLaterWrites` holds the bound. With [backups or an edge](../missed-removals.md#the-backups-as-a-witness), see `sim.TestR14TheBackupsStopARollbackOfAllVoters` and `node.TestAnEdgeUsesNoOldSide`.

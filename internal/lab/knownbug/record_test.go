@@ -49,7 +49,12 @@ func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
 			continue
 		}
 		bug := strings.TrimSuffix(file, ".md")
-		open := !strings.Contains(read(t, page), "\nStatus: fixed.")
+		text := read(t, page)
+		isAssumed := strings.Contains(text, "\nStatus: an assumption.") // in docs/guarantees.md
+		open := !isAssumed && !regexp.MustCompile(`\nStatus: fixed[.,]`).MatchString(text)
+		if isAssumed && !regexp.MustCompile(`\*\*Tests?\.\*\*.*Test[A-Z]`).MatchString(text) {
+			t.Errorf("%s: it names no test of its bound", bug)
+		}
 		if listed := strings.Contains(issues, "bugs/"+file); listed != open {
 			t.Errorf("%s: open is %v, but listed under Known issues is %v", bug, open, listed)
 		}

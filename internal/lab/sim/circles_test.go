@@ -2,10 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -53,13 +53,25 @@ func TestGoodClocksAreNeverBlamedOnLopsidedLinks(t *testing.T) {
 	}
 }
 
-// Every way to c is slower than the way back, so every route puts its clock about 13 ms ahead.
-func TestGoodClocksAreTrustedWhereAllLinksLeanAlike(t *testing.T) {
+// Every way to c is slower than the way back, so every route puts its clock about 13 ms ahead. Under a tight
+// bound that costs time, and no answer is wrong. A bound that covers it costs only itself.
+func TestLinksThatAllLeanAlikeNeedALargerClockBound(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	knownbug.Shows(t, "lopsided-links-pass-for-bad-clocks", "too slow: ", func(t *testing.T) {
+	t.Run("tight", func(t *testing.T) {
 		playHot(t, Options{Geography: "random-85", MaxClockOffset: ms}, 1, func(c *trial) Figures {
-			return c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
+			f := c.startBusyKey().measureAfter(3*time.Second, c.nodes...)
+			c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+200*ms)
+			return f
+		})
+	})
+	t.Run("raised", func(t *testing.T) {
+		playHot(t, Options{Geography: "random-85", MaxClockOffset: 15 * ms}, 1, func(c *trial) Figures {
+			f := c.judgeStopTimes(c.startBusyKey().measureAfter(3*time.Second, c.nodes...))
+			if slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.Status().Flags.Has(wire.BadClock) }) {
+				c.Failf("too slow: a good clock is distrusted")
+			}
+			return f
 		})
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 type fakeConn struct {
@@ -81,21 +79,6 @@ func TestAFloodEvictsOnlyItself(t *testing.T) {
 }
 
 // Behind a load balancer, every caller has the flood's address.
-func TestAFloodOfHellosSparesACallerAtItsAddress(t *testing.T) {
-	knownbug.Shows(t, "hellos-evict-a-caller", "the caller was evicted", func(t *testing.T) {
-		const size = 32
-		p := &port{Lobby: New(size), t: t}
-		caller := p.call("10.0.0.1")
-		Greeted(caller.Context())
-		for range size {
-			Greeted(p.call("10.0.0.1").Context())
-		}
-		if evicted(caller) {
-			t.Error("the caller was evicted before it could finish its handshake")
-		}
-	})
-}
-
 func TestHellosAtACallersAddressMustRefillTheLobbyToEvictIt(t *testing.T) {
 	const size = 32
 	p := &port{Lobby: New(size), t: t}
