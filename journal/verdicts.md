@@ -111,7 +111,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | [Fixed](bugs/restart-loads-every-reply-of-sessions.md): `kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk`. |
 | row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |
-| | The same by separate bind mounts, or if another program fills the disk. | **[Open](bugs/nodes-behind-bind-mounts-fill-their-disk.md)**. A limit. Nothing is lost. |
+| | The same by separate bind mounts, or if another program fills the disk once. | [Fixed](bugs/nodes-behind-bind-mounts-fill-their-disk.md): `store.TestStoresFinishTheirWritesOnADiskThatOthersHaveFilled`. No node can outlast a program that keeps writing. |
 | row 45 | A rollback during `perch upgrade` stops all nodes. | **[Open](bugs/rollback-during-an-upgrade-stops-all-nodes.md)**. It showed in four of five runs with c49dba51, which refuses a log that it cannot run. The new build then started with the data each time. |
 | | A filter of system calls kills a node. | [Fixed](bugs/filter-of-system-calls-kills-a-node.md): `priority.TestAFilterOfSystemCallsCostsAtMostTheBoost`. |
 | | No build had ever raised the level. | Fixed in 3b53c622: `operate.TestNoNodeForksAsTheLevelIsRaisedUnderEveryChangedCommand`. |

@@ -21,7 +21,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
-- [Nodes behind separate bind mounts fill their disk, and exit](nodes-behind-bind-mounts-fill-their-disk.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
@@ -134,6 +133,7 @@ No system can avoid these. Each has a test of its bound.
 - [A user who could only read filled every disk](kept-reads-fill-every-disk.md)
 - [A user's key made a manifest that a full disk had cut short count as damaged](key-makes-a-torn-manifest-damage.md)
 - [A sorted file that was overwritten by another gave wrong values](misplaced-block-gives-wrong-values.md)
+- [Nodes behind separate bind mounts filled their disk, and exited](nodes-behind-bind-mounts-fill-their-disk.md)
 - [Going back to an older release dropped writes without a word](older-release-opens-newer-folder.md)
 - [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
 - [The scrub skipped the manifests and the write-ahead logs](scrub-skips-the-manifest.md)

@@ -22,4 +22,4 @@ At first it made none then, as in the table, and so could not start on a full di
 
 **Cost.** Such nodes refuse writes sooner: after 2,500 in place of 3,022 in the second row. They pace writes once less than 512 MiB is free for each, so `perch dev` is slower on a nearly full disk.
 
-**What is left.** Nodes do not see each other through separate bind mounts, across machines, or off Linux. No more than 16 count. Any local user can take such locks, and so raise the headroom to 1 GiB. A node still exits if another program fills its disk.
+**Since replaced.** Nodes did not see each other through separate bind mounts. [Each now owns a cushion](nodes-behind-bind-mounts-fill-their-disk.md), and the counting is gone with its tests.

@@ -10,13 +10,13 @@ Another value made a good folder count as damaged. It showed in six runs of six,
 **Cause.** Pebble writes a new write-ahead log over an old one. A crash leaves no sign of where the new contents end, so the next start reads on into the old ones, in the middle of a value.
 Pebble stops at a chunk with another file's number, but its oldest kind of chunk has no number, and it still accepts that. Such chunks in a value were replayed as a batch, in the state or in the log.
 
-**Fix.** No write-ahead file is reused (`freshFS` in `store/wal.go`), so nothing follows the true end.
+**Fix.** No write-ahead file is reused (`freshCleaner` in `store/wal.go`), so nothing follows the true end.
 
 **Test.** `store.TestNoCrashReplaysAUsersOldValueAsABatch` fails without the fix, for both databases, and has a mutant. The tester's script then showed no harm in 60 kills of a sole voter, and 25 among three.
 
 **Cost.** Each sync of the log now also saves the file's length. [Three runs against 580e070](../runs/cost-of-the-fixes.md#with-no-write-ahead-file-reused) showed no change in write p99 on `kestrel`, at up to 25,000 writes a second. A disk that is slow to save metadata may show one.
 
-**A fault of the first fix.** If the old file could not be removed, the node panicked. A second tester found that, and it now stops as for any failed write (`TestAFailedRemovalOfAnOldWALIsFatal`).
+**A fault of the first fix.** It removed the old file when Pebble asked to reuse it, and the node panicked if that failed. A second tester found that. Pebble now deletes the file after its flush, and only logs a failure.
 
 **What the fix does not reach.** A file that an earlier release reused still has its old contents. So stop a node cleanly to upgrade it: the first start after a crash of that release has the same risk as any of its own.
 

@@ -304,7 +304,7 @@ The metrics are `perch_disk_free_bytes` and `perch_disk_headroom_bytes`.
 - Otherwise the stream stays, also after a `FLUSHALL`. If you would rather lose its old entries than wait for space, lower `log_max_size` and restart the voters one at a time.
   Do that only while all of them are up: with one of three down, [restarting another stops the cluster](#before-you-restart-another-voter).
 - Each deletion adds to the stream. So if one voter then has under a quarter of its headroom left, it cuts its log short, `WATCH` is refused, and `FLUSHALL` is the only write that is taken.
-- Another program can still fill the disk, and the node then exits. So can other nodes on the same file system. The file `RESERVE` in its folder holds room for one start, and the node removes it when it needs that. It makes the file again once there is room.
+- Another program can still fill the disk, and so can other nodes on the same file system. The node then writes into [its cushion](../bugs/nodes-behind-bind-mounts-fill-their-disk.md), and exits once that is gone. The file `RESERVE` in its folder holds room for one start, and the node removes it when it needs that. It makes the file again once there is room.
   The file has no length, but `du` counts it. It works only on Linux, and a folder that an earlier release filled has none.
 
 ## When nodes differ

@@ -38,10 +38,6 @@ func (f failFastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return f.watch(f.FS.Create(name, category))
 }
 
-func (f failFastFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.watch(f.FS.ReuseForWrite(old, name, category))
-}
-
 // OpenDir may fail for a folder that is missing, which is for Open to diagnose.
 func (f failFastFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := f.FS.OpenDir(name)

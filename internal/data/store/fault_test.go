@@ -175,7 +175,7 @@ func (f folder) largestFile(t *testing.T, database string) string {
 }
 
 func flip(t *testing.T, f folder, path string, at int) {
-	content, err := f.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
+	content, err := vfs.Root(f.fs).(*vfs.MemFS).UnsafeGetFileDataBuffer(path)
 	must(t, err)
 	content[at] ^= 1
 }

@@ -54,6 +54,7 @@ const (
 //
 //	LOCK
 //	RESERVE         room for a start on a full disk
+//	RESERVE.N       room for the last writes on a full disk: see package cushion
 //	data/IDENTITY   format, cluster and node, then a line with their checksum
 //	data/DAMAGED    if damage was found while running: what it was
 //	data/UNREADABLE a line for each run that failed to read a file, since the last whole scrub
@@ -106,7 +107,7 @@ func (f folder) lock() (io.Closer, error) {
 // keepPrivate closes the data, and any that was set aside, to other users. The folder around them
 // may have been there before, with a mode that its owner chose. Pebble's own files are open to all.
 func (f folder) keepPrivate() error {
-	if f.fs != vfs.Default {
+	if vfs.Root(f.fs) != vfs.Default {
 		return nil // Only a real file system has modes.
 	}
 	if err := os.MkdirAll(f.path(), 0o700); err != nil {

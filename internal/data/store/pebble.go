@@ -76,12 +76,13 @@ func (o Options) fenceWidth() int64 { return max(o.layerSize()/16, 2<<20) }
 func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
 // summedFS is the one through which sorted files must be written and read.
-func (s *Store) summedFS() pagesum.FS { return pagesum.FS{FS: s.options.FS} }
+func (s *Store) summedFS() pagesum.FS { return pagesum.FS{FS: s.folder.fs} }
 
 func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 	disk := watchedFS{s.summedFS(), &s.reads}
 	o := &pebble.Options{
-		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{freshFS{manifestFS{disk, &s.manifests}}, s}, s}, s}}},
+		FS:                          orderedFS{bufferedFS{restingFS{sparingFS{failFastFS{growingFS{manifestFS{disk, &s.manifests}}, s}, s}, s}}},
+		Cleaner:                     freshCleaner{},
 		Cache:                       s.cache,
 		ErrorIfNotExists:            mustExist,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

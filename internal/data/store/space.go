@@ -12,6 +12,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/cushion"
 )
 
 // A failed write ends the node, and even a deletion is a write. So the store keeps some of the
@@ -24,11 +25,8 @@ import (
 //	a quarter of it    deletions are refused too, and the log is cut short
 //	an eighth of it    compactions give up, and leave the rest to the log and the write buffers
 //
-// Nodes that share a file system all see the same free space, and all write at once. So they keep
-// more of it, slow down sooner, and each flush their buffers within a part of it.
-//
-// Another program may fill the disk all the same. A start needs room too, so the file RESERVE
-// holds some, and a start that needs it removes the file.
+// Other nodes and programs may use up the headroom all the same. So the store also owns some space:
+// a cushion for the writes that are under way by then, and the file RESERVE for a start.
 const (
 	logShare        = 8
 	lowShare        = 2
@@ -41,8 +39,10 @@ const (
 	// maxOvershoot is about the most that is written between a disk becoming full and the writes stopping.
 	maxOvershoot = 512 << 20
 
-	spaceInterval = 100 * time.Millisecond
-	reserveName   = "RESERVE"
+	// The writes that start before a full disk is noticed must fit in it. So a tight one is measured more often.
+	spaceInterval, tightInterval = 100 * time.Millisecond, 20 * time.Millisecond
+
+	reserveName = "RESERVE"
 )
 
 // errNoRoom ends a compaction, which Pebble then tries again. It is no failure of the disk.
@@ -58,6 +58,7 @@ type space struct {
 	bufferRoom     atomic.Int64 // the most that a write buffer should hold
 	logRoom        atomic.Int64 // the most that the log may keep, or zero while there is plenty free
 	streamRoom     atomic.Int64
+	reserved       int64 // what this run has put in RESERVE; belongs to watchSpace
 }
 
 // Room says how full the disk is. Any goroutine may call it.
@@ -98,11 +99,9 @@ func (s *Store) diskUsage() (free, total int64) {
 	return int64(usage.AvailBytes), int64(usage.TotalBytes)
 }
 
-func (s *Store) sharers() int64 {
-	if s.options.Sharers == nil {
-		return 1
-	}
-	return int64(s.options.Sharers())
+// available is the size of the disk for this store. A large one that other programs have nearly filled counts as a small one.
+func (s *Store) available(free int64) int64 {
+	return free + s.space.used.Load() + s.space.logged.Load()
 }
 
 // measureSpace returns the size of the disk, or zero.
@@ -111,13 +110,8 @@ func (s *Store) measureSpace() (total int64) {
 	// That is for the writes in flight, for the write buffers and their compaction, and for
 	// compactions further down, which grow with the data.
 	wanted := 256<<20 + 16*s.options.memtableSize() + s.space.used.Load()/10
-	// A large disk that other programs have nearly filled counts as a small one, of the size that they leave.
-	available := free + s.space.used.Load() + s.space.logged.Load()
+	available := s.available(free)
 	headroom := min(wanted, max(available/3, minHeadroom), total/3)
-	sharers, buffers := s.sharers(), 2*queuedMemtables*s.options.memtableSize()
-	if sharers > 1 {
-		headroom = max(headroom, min(sharers*min(buffers, minHeadroom/2), total/2))
-	}
 	was, room := s.Room(), machine.Ample
 	switch {
 	case free < headroom/exhaustedShare:
@@ -129,14 +123,20 @@ func (s *Store) measureSpace() (total int64) {
 	case was != machine.Ample && free < headroom+headroom/16: // so that it does not flap
 		room = machine.Scarce
 	}
-	s.space.tight.Store(total > 0 && free/sharers < min(wanted, maxOvershoot))
-	s.space.bufferRoom.Store(min(headroom, max(headroom, free/3)/sharers) / (2 * compactionShare))
+	s.space.tight.Store(total > 0 && free < min(wanted, maxOvershoot))
+	bufferRoom := headroom / (2 * compactionShare)
+	if s.IsTight() { // The cushion must then hold the flushes, beside the writes in flight.
+		bufferRoom = min(bufferRoom, s.options.cushionSize(total)/8)
+	}
+	s.space.bufferRoom.Store(bufferRoom)
 	var logRoom int64
 	if free < 2*headroom {
 		logRoom = available / logShare
 	}
 	s.space.logRoom.Store(logRoom)
-	others := min(wanted, total/3) + s.options.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
+	buffers := 2 * queuedMemtables * s.options.memtableSize()
+	owned := s.options.reserveSize(total) + s.options.cushionSize(total)
+	others := min(wanted, total/3) + owned + buffers + min(s.options.LogRetention, total/logShare)
 	s.space.streamRoom.Store(max(total-others, 0))
 	s.space.free.Store(free)
 	s.space.headroom.Store(headroom)
@@ -148,29 +148,53 @@ func (s *Store) measureSpace() (total int64) {
 }
 
 func (s *Store) watchSpace() {
-	reserved := false
-	for clock.Sleep(s.ctx, spaceInterval) {
+	for isOwning := true; clock.Sleep(s.ctx, s.measuringInterval()); {
 		total := s.measureSpace()
 		s.must(s.limitBuffers())
-		if size := s.affordableReserve(total); !reserved && size > 0 {
-			reserved = true
-			if err := s.folder.makeReserve(size); err != nil {
-				s.options.Log.Warn("could not reserve room for a start on a full disk", "error", err)
+		if isOwning && total > 0 {
+			if err := s.ownSpace(total); err != nil && !cushion.IsFull(err) {
+				isOwning = false
+				s.options.Log.Warn("could not reserve room for a full disk", "error", err)
 			}
 		}
 	}
 }
 
-// affordableReserve is zero if a reserve would bring writes near to being refused. Nodes that
-// share a disk make theirs at the same time, so each takes a part of what is spare, down to a quarter of its size.
-func (s *Store) affordableReserve(total int64) int64 {
-	size, sharers := s.options.reserveSize(total), s.sharers()
-	part := (s.space.free.Load() - s.space.headroom.Load()) / (1 + sharers)
-	if part <= size/min(sharers, 4) {
-		return 0
+func (s *Store) measuringInterval() time.Duration {
+	if s.IsTight() {
+		return tightInterval
 	}
-	return min(size, part)
+	return spaceInterval
 }
+
+// ownSpace takes one step towards a whole cushion, and then towards a whole reserve.
+// Small steps let nodes that start together on one disk see what the others have taken.
+func (s *Store) ownSpace(total int64) error {
+	free, headroom := s.space.free.Load(), s.space.headroom.Load()
+	if !s.cushion.IsWhole() {
+		// The cushion comes before new writes, since those are refused below the whole headroom.
+		piece := s.options.cushionSize(s.available(free)) / cushion.Pieces
+		if free-piece < headroom/lowShare {
+			return nil
+		}
+		return s.cushion.Grow(piece)
+	}
+	// The reserve comes after them: it is never more than half of the space that is left for them.
+	const steps = 8
+	size := s.options.reserveSize(total)
+	step := min(size/steps+1, size-s.space.reserved)
+	if step <= 0 || s.space.reserved+step > (free-step-headroom)/2 {
+		return nil
+	}
+	if err := s.folder.makeReserve(s.space.reserved + step); err != nil {
+		return err
+	}
+	s.space.reserved += step
+	return nil
+}
+
+// cushionSize allows for a flush of both databases, and for the writes in flight, each of which is saved three times.
+func (o Options) cushionSize(disk int64) int64 { return min(2*o.memtableSize()+64<<20, disk/12) }
 
 // limitBuffers flushes write buffers early once other programs have taken the space that they were sized for.
 // A flush takes a buffer's size again, which must fit in what compactions leave.
@@ -199,13 +223,8 @@ func (o Options) reserveSize(total int64) int64 {
 	return min(buffers+sets+16<<20, total/16)
 }
 
-// makeReserve takes blocks for the file but leaves its length zero, so a copy of the folder is no larger.
 func (f folder) makeReserve(size int64) error {
-	file, err := f.fs.OpenReadWrite(f.fs.PathJoin(f.dir, reserveName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Preallocate(0, size), file.Close())
+	return cushion.Preallocate(f.fs, f.fs.PathJoin(f.dir, reserveName), size)
 }
 
 // makeRoomToStart gives up the reserve if the disk is all but full.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cushion"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -40,9 +41,6 @@ type Options struct {
 	// LogRetention is about how many bytes of log are kept for peers that fall
 	// behind. The default is 1 GiB.
 	LogRetention int64
-
-	// Sharers, if set, returns how many nodes now use the folder's file system, this one included.
-	Sharers func() int
 
 	// KeepsLog says that KeepLogAfter will be called. Until then, it applies to the whole log.
 	KeepsLog bool
@@ -92,6 +90,7 @@ func (o Options) withDefaults() Options {
 type Store struct {
 	options Options
 	folder  folder
+	cushion *cushion.FS // the folder's file system
 	lock    io.Closer
 	cache   *pebble.Cache
 	log     *logDB
@@ -170,7 +169,8 @@ func Open(dir string, options Options) (*Store, error) {
 // openIdle is Open without the background work, which reads more than a caller may need.
 func openIdle(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
-	s := &Store{options: options, folder: folder{options.FS, dir}}
+	disk := cushion.New(options.FS, options.FS.PathJoin(dir, reserveName))
+	s := &Store{options: options, folder: folder{disk, dir}, cushion: disk}
 	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
 	s.refiled = queue.NewBell()
 	var err error

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -33,28 +34,24 @@ const (
 	markOffset = 14 // in its batch: behind Pebble's header, a kind and a length
 )
 
-// freshFS gives each write-ahead log a new file. Pebble would write over an old one, whose syncs are cheaper. But after
-// a crash it reads on past the true end, into users' old values, and replays any that looks like a batch.
-type freshFS struct{ vfs.FS }
-
-func (f freshFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Every vote waits for this. To free the old file's pages takes 10 ms, and is put off for as long as it is open.
-	held, err := f.Open(old)
-	if err != nil {
-		return nil, err
-	}
-	err = f.Remove(old)
-	go func() { _ = held.Close() }() // It was not even read.
-	if err != nil {
-		return nil, err
-	}
-	return f.Create(name, category)
+// freshCleaner deletes old files, and keeps Pebble from writing over an old write-ahead log. That would make syncs cheaper. But after
+// a crash Pebble reads on past the true end, into users' old values, and replays any that looks like a batch. A flush would also free no space.
+//
+// Pebble has no option for this. It reuses no file if its cleaner has the hidden method of an archive.
+type freshCleaner struct {
+	pebble.DeleteCleaner
+	likeAnArchive
 }
+
+type likeAnArchive struct{ pebble.ArchiveCleaner }
+
+// growingFS has write-ahead logs take their space in steps.
+type growingFS struct{ vfs.FS }
 
 // walWrites is what Pebble calls its write-ahead logs.
 const walWrites vfs.DiskWriteCategory = "pebble-wal"
 
-func (f freshFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f growingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
 	if err != nil || category != walWrites {
 		return file, err
@@ -86,7 +83,7 @@ func (f *growingFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
-func (f freshFS) Unwrap() vfs.FS { return f.FS }
+func (f growingFS) Unwrap() vfs.FS { return f.FS }
 
 // drawMark is for a log that has just been opened, and so has an empty write-ahead log.
 func (f folder) drawMark() ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -247,14 +248,25 @@ func TestNoCrashReplaysAUsersOldValueAsABatch(t *testing.T) {
 }
 
 // Pebble panics if it is told that it has no next write-ahead file.
-func TestAFailedRemovalOfAnOldWALIsFatal(t *testing.T) {
+func TestAFailureToMakeTheNextWALIsFatal(t *testing.T) {
 	s := &Store{options: testOptions(vfs.NewMem()).withDefaults()}
 	s.folder = folder{s.options.FS, testDir}
 	failures := trap(&s.options)
-	apart(func() {
-		_, _ = s.pebbleOptions(false).FS.ReuseForWrite("absent.log", "next.log", vfs.WriteCategoryUnspecified)
-	})
+	apart(func() { _, _ = s.pebbleOptions(false).FS.Create("absent/next.log", walWrites) })
 	if len(failures) == 0 {
 		t.Error("the store went on")
 	}
+}
+
+func TestAFlushFreesItsWriteAheadLog(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	for i := range 3 {
+		d.put(keyOf(i), randomValue(10<<10))
+		d.save()
+		must(t, d.log.db.Flush())
+	}
+	eventually(t, "the old ones to go", func() bool {
+		names, err := d.folder.fs.List(d.folder.path(logName))
+		return err == nil && len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })) == 1
+	})
 }

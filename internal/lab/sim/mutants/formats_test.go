@@ -25,7 +25,7 @@ func init() {
 			{"store.Store.checkChains", `s.log.noteLoss`, `s.log.forget`},
 		}},
 		{"disk/no_file_is_reused", "store.TestNoCrashReplaysAUsersOldValueAsABatch", unitTest, []patch{
-			{"store.freshFS.ReuseForWrite", `held, err :=`, `if true { return f.FS.ReuseForWrite(old, name, category) }; held, err :=`},
+			{"store.Store.pebbleOptions", `freshCleaner{}`, `pebble.DeleteCleaner{}`},
 		}},
 		{"disk/a_split_mark_counts", "store.TestDamageIsFoundWhereverTheLastBatchBegins", unitTest, []patch{
 			{"store.walWalk.findsLaterBatch", `w.hasSplitMark(block)`, `false`},

@@ -4,11 +4,17 @@ package mutants
 func init() {
 	const votersDown = "replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown"
 	table = append(table, []mutant{
-		{"upkeep/sharers_keep_more_headroom", "store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers", unitTest, []patch{
-			{"store.Store.measureSpace", `sharers > 1`, `false`},
+		{"upkeep/a_store_owns_a_cushion", "store.TestStoresThatCannotSeeEachOtherLeaveRoomForAllTheirBuffers", unitTest, []patch{
+			{"store.Store.ownSpace", `s.cushion.Grow(piece)`, `s.cushion.Grow(0)`},
 		}},
-		{"upkeep/sharers_flush_sooner", "store.TestTheFlushesOfAllSharersFitInWhatCompactionsLeave", unitTest, []patch{
-			{"store.Store.measureSpace", `max(headroom, free/3)/sharers`, `headroom`},
+		{"upkeep/the_cushion_holds_the_flushes", "store.TestTheFlushesOfAllStoresFitInWhatCompactionsLeave", unitTest, []patch{
+			{"store.Options.cushionSize", `disk/12`, `disk/128`},
+		}},
+		{"upkeep/reserves_leave_room_for_writes", "store.TestWhatStoresOwnLeavesRoomForWrites", unitTest, []patch{
+			{"store.Store.ownSpace", `s.space.reserved+step > (free-step-headroom)/2`, `step > free-headroom`},
+		}},
+		{"upkeep/a_write_goes_on_where_it_stopped", "cushion.TestAWriteGoesOnInThePiecesThatItNeeds", unitTest, []patch{
+			{"cushion.file.Write", `p[written:]`, `p`},
 		}},
 		{"upkeep/the_scrub_goes_on", "store.TestShortRunsScrubEveryFileInTurn", unitTest, []patch{
 			{"store.Store.scrubOnce", `s.inScrubOrder(files)`, `files`},
