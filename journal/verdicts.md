@@ -93,7 +93,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
 | row 34 | An import stores headers, and merges keys of broken UTF-16. | [Fixed](bugs/import-stores-headers-and-merges-keys.md): `bulk.TestAFirstRowThatCouldBeAHeaderIsRefused`, `bulk.TestBrokenUTF16IsRefusedWithItsLine`. |
 | | It takes swapped columns, or a header that looks like data. | [Impossible](bugs/import-misreads-files.md). |
-| | A second `--from` leaves a key that the source has deleted. | **[Open](bugs/second-import-keeps-a-deleted-key.md)**. Nothing marks a key as imported, so to delete it might lose a client's write. |
+| | A second `--from` leaves a key that the source has deleted. | [Fixed](bugs/second-import-keeps-a-deleted-key.md): `compat.TestASecondImportIsNoSuccessWhileItKeepsADeletedKey`. |
 | row 35 | A stopped or repeated `SCRIPT FLUSH` takes effect. | [Fixed](bugs/script-flush-runs-when-it-should-not.md): `kv.TestACommandThatIsStoppedNeitherLoadsNorFlushesScripts`. |
 | row 36 | Unread differences from Valkey may be wrong answers. | [Tried, did not show](runs/testing-applications.md). Each kind in 810,000 replies was read. The small differences stay. |
 | | Scripts differ from Valkey's in ways that no page lists. | [Fixed](bugs/lua-differs-from-valkey-unlisted.md): `script.TestTheMendedLanguageIsValkeys`. |

@@ -38,8 +38,9 @@ side each need a --lane of their own.
 
 With --from, it copies a running Redis or Valkey, with types and lifetimes, and
 replaces each key in one step. It names whatever it could not copy, and then
-fails. Writes to the source meanwhile may be missed, so stop them before the
-last run. Then run it with --compare.`,
+fails. It also fails if Perch has keys that the source lacks, unless --mirror
+deletes them or --merge keeps them. Writes to the source meanwhile may be
+missed, so stop them before the last run. Then run it with --compare.`,
 		Example: `  perch import --config cluster.toml bans.tsv
   perch import --config cluster.toml --header bans.csv
   zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place

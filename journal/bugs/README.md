@@ -6,7 +6,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
-- [A second import keeps a key that the source has deleted](second-import-keeps-a-deleted-key.md)
 - [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
@@ -489,6 +488,7 @@ No system can avoid these. Each has a test of its bound.
 - [Pruning deleted what a long restore was about to read](pruning-deletes-what-a-restore-needs.md)
 - [A restore to a time took an unmeasured skew for none](restore-to-a-time-trusts-dates-after-a-keepers-restart.md)
 - [`perch backup --salvage` could copy the side that a forced recovery had left out](salvage-ignores-eras.md)
+- [A second import kept a key that the source had deleted](second-import-keeps-a-deleted-key.md)
 - [`perch backup folder --skip-log` dropped the good logs with the damaged one](skip-log-drops-good-logs.md)
 - [`perch backup folder --skip-log` refused a good state beside a snapshot that had just begun](skip-log-refuses-a-good-state.md)
 - [A slow import put the source's TTL on a value that was written after it](slow-import-puts-a-ttl-on-a-later-write.md)

@@ -10,31 +10,31 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
+// ErrExtra is the trouble with a key that the source lacks.
+var ErrExtra = errors.New("only Perch has it")
+
 var (
 	errOnlyInSource = errors.New("only the source has it")
-	errOnlyInTarget = errors.New("only Perch has it")
 	errContents     = errors.New("its contents differ")
 )
 
 // Compare reports each key that differs in its type, content or lifetime, or that only one side has.
-func Compare(ctx context.Context, source, target *Server, report *Report) error {
-	err := source.eachPage(ctx, func(keys []string) error { return comparePage(ctx, source, target, keys, report) })
+// It searches for the keys that only Perch has under the nodes' prefixes.
+func Compare(ctx context.Context, source *Server, nodes Nodes, report *Report) (err error) {
+	var target *Server
+	for _, options := range nodes.Options {
+		if target, err = Connect(ctx, options); err == nil {
+			break
+		}
+	}
 	if err != nil {
+		return fmt.Errorf("no node answers: %w", err)
+	}
+	defer target.Close()
+	if err := source.eachPage(ctx, "", func(keys []string) error { return comparePage(ctx, source, target, keys, report) }); err != nil {
 		return err
 	}
-	return target.eachPage(ctx, func(keys []string) error {
-		commands := make([][]any, len(keys))
-		for i, key := range keys {
-			commands[i] = []any{"EXISTS", key}
-		}
-		replies, err := source.exec(ctx, commands...)
-		for i, reply := range replies {
-			if exists, err := reply.Bool(); !exists {
-				report.note(keys[i], cmp.Or(err, errOnlyInTarget))
-			}
-		}
-		return err
-	})
+	return eachLastingExtra(ctx, source, target, nodes.Prefixes, func(key string) { report.note(key, ErrExtra) })
 }
 
 func comparePage(ctx context.Context, source, target *Server, keys []string, report *Report) error {

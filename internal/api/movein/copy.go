@@ -64,14 +64,17 @@ type whole struct {
 	words []string
 }
 
+// Copied is a copy that has ended.
+type Copied struct{ run *bulk.Run }
+
 // Copy replaces each of the source's keys in the target, each in one step with its lifetime. It goes on
 // past a key that the target will never take, and stops at any other failure. It can be run again.
-func Copy(ctx context.Context, source *Server, target Target, report *Report) error {
+func Copy(ctx context.Context, source *Server, target Target, report *Report) (*Copied, error) {
 	spares := kv.SpareKeys(target.User, target.Lane)
 	deleteSpares := append([]string{"DEL"}, spares...)
 	run, err := bulk.Begin(ctx, target.Link, target.Lane, deleteSpares) // A run that was killed may have left some.
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := &copier{run: run, report: report, room: semaphore.NewWeighted(maxInFlight), spares: make(chan string, len(spares))}
 	c.dateSpare = spares[0]
@@ -79,20 +82,20 @@ func Copy(ctx context.Context, source *Server, target Target, report *Report) er
 		c.spares <- spare
 	}
 	if err = c.copyAll(ctx, source); err == nil {
-		return run.Finish(ctx)
+		return &Copied{run}, run.Finish(ctx)
 	}
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyTime)
 	defer stop()
 	if run.Finish(ctx) == nil { // Otherwise a late write might fill one again.
 		_, _ = run.Write(ctx, deleteSpares) // If this fails, the next run does it.
 	}
-	return err
+	return nil, err
 }
 
 func (c *copier) copyAll(ctx context.Context, source *Server) error {
 	ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
-	if err := source.eachPage(ctx, func(keys []string) error { return c.copyPage(ctx, source, keys) }); err != nil {
+	if err := source.eachPage(ctx, "", func(keys []string) error { return c.copyPage(ctx, source, keys) }); err != nil {
 		c.fail(err)
 	}
 	c.writers.Wait()

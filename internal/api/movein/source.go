@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	keysPerPerchScan = 5000 // Each takes as long as a write.
+	keysPerPerchScan = 50_000 // Each takes as long as a write.
 	keysPerPage      = 512
 	keysPerFirstScan = 16
 
@@ -183,14 +183,22 @@ func (s *Server) send(ctx context.Context, commands [][]any) ([]*redis.Cmd, erro
 	return replies, nil
 }
 
-// eachPage visits all keys. One may come twice.
-func (s *Server) eachPage(ctx context.Context, visit func(keys []string) error) error {
+func patternFor(prefix string) string {
+	return strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`).Replace(prefix) + "*"
+}
+
+// eachPage visits all keys with a prefix. One may come twice.
+func (s *Server) eachPage(ctx context.Context, prefix string, visit func(keys []string) error) error {
 	count := keysPerFirstScan
 	for cursor := uint64(0); ; {
 		if s.isPerch() {
 			count = keysPerPerchScan
 		}
-		replies, err := s.exec(ctx, []any{"SCAN", cursor, "COUNT", count})
+		scan := []any{"SCAN", cursor, "COUNT", count}
+		if prefix != "" {
+			scan = append(scan, "MATCH", patternFor(prefix))
+		}
+		replies, err := s.exec(ctx, scan)
 		if err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func TestAnImportThatFailsLeavesEachKeyWhole(t *testing.T) {
 		t.Fatalf("after a kill, there are %d keys, and the list is %.60q", len(got), got["history"].content)
 	}
 	source.must("FLUSHALL")
-	run(from, true, "copied 0 keys")
+	run(from+" --merge", true, "copied 0 keys")
 	demandCopies(t, old, target.storedKeys())
 }
 
