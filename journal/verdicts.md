@@ -162,7 +162,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 75 | A start takes over 10 s. A flood of 2,000 connections takes over 20 s to clear. | **Open, not tried**. |
 | | **Known: security** | |
 | row 76 | A restore takes a forged backup. | [Fixed](bugs/restore-takes-a-forged-backup.md): `operate.TestAKeyFileWithTheAuthorityRefusesAForgedBackup`. That needs `ca.crt` in the key file. |
-| | The same without it. Whoever writes there can also delete. | **[Open](bugs/restore-takes-a-forged-backup.md)**. |
+| | The same without it. Whoever writes there can also delete. | [Fixed](bugs/restore-takes-a-forged-backup.md): `operate.TestAnyKeyFileRefusesAForgedBackup`. Only the location can prevent a deletion. |
 | row 77 | A node that is behind, old or empty trusts a removed key. | **[Open](bugs/node-that-is-behind-trusts-a-removed-key.md)**. |
 | | Commands send a removed node their password. | [Fixed](bugs/status-sends-password-to-a-removed-node.md): `node.TestARemovedNodeGetsNoOperatorsPassword`. |
 | | The same if no other node answers. | **[Open](bugs/lone-removed-node-gets-the-password.md)**. |

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -11,38 +13,16 @@ import (
 	"strings"
 	"time"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/vault"
 	"github.com/perchdb/perch/internal/vault/rebuild"
 	"github.com/perchdb/perch/internal/vault/scratch"
 )
 
 var errNoScratch = errors.New("cannot make a file to work in")
-
-func newBackupKeyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "key FILE",
-		Short: "Make a private key for scheduled backups, and print its public key",
-		Long: `Make a private key for scheduled backups, and print its public key.
-Append the cluster's ca.crt to the file. A restore then takes only what a node has signed.`,
-		Example: "  perch backup key backup.key && cat certs/ca.crt >> backup.key",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := age.GenerateHybridIdentity()
-			if err != nil {
-				return err
-			}
-			err = admin.CreateBackup(args[0], func(file *os.File) error {
-				_, err := fmt.Fprintf(file, "# public key: %s\n%s\n", key.Recipient(), key)
-				return err
-			})
-			return announce(cmd, err, "public_keys = [%q]", key.Recipient())
-		},
-	}
-}
 
 func newBackupListCommand() *cobra.Command {
 	return &cobra.Command{
@@ -99,6 +79,8 @@ func openVault(location string) (_ vault.Vault, err error) {
 type extraction struct {
 	keyPath, timeline, time string
 	position                uint64
+	unsigned                bool
+	roots                   *x509.CertPool // of the cluster that is restored into; they count if the key file names no authority
 }
 
 func (e *extraction) declare(cmd *cobra.Command) {
@@ -106,6 +88,9 @@ func (e *extraction) declare(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&e.position, "position", 0, "the `position` of the last write to keep (default: the end of the kept log)")
 	cmd.Flags().StringVar(&e.time, "time", "", "keep the writes up to this `time`, such as 2027-01-08T14:30:00Z")
 	cmd.Flags().StringVar(&e.timeline, "timeline", "", "the `name` of the log to follow, if perch backup list shows several")
+	// --unsigned is off because whoever can write to the location could then choose what is restored; there is no gain to measure.
+	// Pass it for a cluster without TLS, whose nodes sign nothing. See journal/bugs/restore-takes-a-forged-backup.md.
+	cmd.Flags().BoolVar(&e.unsigned, "unsigned", false, "take scheduled backups without checking that a node wrote them, as those of a cluster without TLS")
 	cmd.MarkFlagsMutuallyExclusive("position", "time")
 }
 
@@ -114,7 +99,7 @@ func namesVault(cmd *cobra.Command, source string) bool {
 	if info, err := os.Stat(source); err == nil && info.IsDir() {
 		return true
 	}
-	return strings.Contains(source, "://") || slices.ContainsFunc([]string{"key", "position", "time", "timeline"}, cmd.Flags().Changed)
+	return strings.Contains(source, "://") || slices.ContainsFunc([]string{"key", "position", "time", "timeline", "unsigned"}, cmd.Flags().Changed)
 }
 
 func (e *extraction) request(cmd *cobra.Command, location string) (r rebuild.Request, err error) {
@@ -130,13 +115,19 @@ func (e *extraction) request(cmd *cobra.Command, location string) (r rebuild.Req
 	if e.keyPath == "" {
 		return r, errors.New("scheduled backups are encrypted: name the private key's file with --key")
 	}
-	var verifier vault.Verifier
-	if r.Keys, verifier, err = readKeyFile(e.keyPath); err != nil {
+	var roots *x509.CertPool
+	if r.Keys, roots, err = readKeyFile(e.keyPath); err != nil {
 		return r, err
 	}
-	r.Vault, err = openVault(location)
-	r.Vault.Verifier = verifier
-	return r, err
+	if r.Vault, err = openVault(location); err != nil || e.unsigned {
+		return r, err
+	}
+	if roots = cmp.Or(roots, e.roots); roots == nil {
+		return r, fmt.Errorf("%s has no certificate, so nothing would show that a node wrote these backups: append the cluster's ca.crt to it; "+
+			"or, if the cluster had no TLS and you trust all who can write to the location, pass --unsigned", e.keyPath)
+	}
+	r.Vault.Verifier = certs.Authorities{Roots: roots}
+	return r, nil
 }
 
 // extract returns a backup in a file with no name, on the disk that has the given folder. It works in that folder.

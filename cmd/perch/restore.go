@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -28,7 +29,14 @@ Those need --key, and can be restored to any --position or --time that they cove
 	var from extraction
 	from.declare(cmd)
 	scratch := cmd.Flags().String("scratch", ".", "a `folder` with room for twice the data, in which to work on scheduled backups")
-	return withAdmin(cmd, func(c *admin.Client, args []string) error {
+	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
+		login, err := logIn(cmd, cluster)
+		if err != nil {
+			return err
+		}
+		if login.TLS != nil {
+			from.roots = login.TLS.RootCAs
+		}
 		path := args[0]
 		if namesVault(cmd, path) {
 			file, err := from.extract(cmd, path, *scratch)
@@ -41,7 +49,7 @@ Those need --key, and can be restored to any --position or --time that they cove
 			defer func() { _ = file.Close() }() // That removes it.
 			path = file.Path()
 		}
-		r, err := c.Restore(cmd.Context(), path)
+		r, err := admin.NewClient(cluster, login, cmd.ErrOrStderr()).Restore(cmd.Context(), path)
 		return describeBackup(cmd, r, err, "The cluster is restored, and takes writes.")
 	})
 }

@@ -53,7 +53,7 @@ func TestARestoreThatStopsInsideAForkIsRefused(t *testing.T) {
 	c.check(err)
 	author := lineage.AuthorOf(wire.Ballot{Round: 99})
 	extract := func(position int) (string, error) {
-		out, err := c.offline("backup", "extract", to, filepath.Join(t.TempDir(), "file"), "--key", key, "--position", fmt.Sprint(position))
+		out, err := c.offline("backup", "extract", to, filepath.Join(t.TempDir(), "file"), "--unsigned", "--key", key, "--position", fmt.Sprint(position))
 		return string(out), err
 	}
 	for name, fork := range map[string]struct {

@@ -67,7 +67,7 @@ func TestNoEndOfARestoreLeavesPlainData(t *testing.T) {
 			{"restore", "--config", c.path("cluster.toml"), to, "--scratch", scratch},
 			{"backup", "extract", to, filepath.Join(scratch, "file")},
 		} {
-			cmd := exec.CommandContext(ctx, binary, append(args, "--key", key)...)
+			cmd := exec.CommandContext(ctx, binary, append(args, "--unsigned", "--key", key)...)
 			cmd.Env = []string{"AWS_ACCESS_KEY_ID=tester", "AWS_SECRET_ACCESS_KEY=not-a-secret"}
 			c.check(cmd.Start())
 			select {

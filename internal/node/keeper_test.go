@@ -205,7 +205,7 @@ func restoreToAnyPoint(c *cluster, to string) {
 		{total - pipeline/3, false, []string{"--position", fmt.Sprint(total - pipeline/3)}},
 	} {
 		next := c.successor()
-		out, err := next.run(append([]string{"restore", to, "--key", key, "--scratch", c.dir}, point.flags...)...)
+		out, err := next.run(append([]string{"restore", to, "--unsigned", "--key", key, "--scratch", c.dir}, point.flags...)...)
 		if point.mayRefuse && strings.Contains(out, "give a --position from") {
 			c.contains(out, fmt.Sprint(" to ", total))
 			continue
@@ -271,7 +271,7 @@ func TestBadScheduledBackupsRestoreNothing(t *testing.T) {
 	c.kill("a")
 
 	next, scratch := c.successor(), t.TempDir()
-	restore := []string{"restore", to, "--key", key, "--scratch", scratch}
+	restore := []string{"restore", to, "--unsigned", "--key", key, "--scratch", scratch}
 	refuses := func(why string, flags ...string) { t.Helper(); next.refuses(why, slices.Concat(restore, flags)...) }
 	c.mustOffline("backup", "key", c.path("other"))
 	refuses("wrong key", "--key", c.path("other"))
@@ -324,7 +324,7 @@ func TestBadScheduledBackupsRestoreNothing(t *testing.T) {
 	next.kill("new")
 	refuses("choose one with --timeline")
 	timeline, _, _ := strings.Cut(filepath.Base(segment), "-log-")
-	c.contains(c.mustOffline("backup", "extract", to, c.path("file"), "--key", key, "--timeline", timeline, "--position", "2"), "position  2\n")
+	c.contains(c.mustOffline("backup", "extract", to, c.path("file"), "--unsigned", "--key", key, "--timeline", timeline, "--position", "2"), "position  2\n")
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("decrypted data is left in %v", left)
 	}
@@ -359,7 +359,7 @@ func TestScheduledBackupsKeepBothSidesOfARecovery(t *testing.T) {
 
 	for _, side := range []string{"1", "2"} {
 		next := c.successor()
-		restore := []string{"restore", to, "--key", key, "--scratch", c.dir}
+		restore := []string{"restore", to, "--unsigned", "--key", key, "--scratch", c.dir}
 		next.refuses("choose one with --timeline", restore...)
 		next.must(append(restore, "--timeline", fmt.Sprintf("%016x-%s", cluster, side))...)
 		next.expect("new", side, "GET", "side")

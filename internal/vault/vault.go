@@ -64,7 +64,7 @@ func (v Vault) Read(ctx context.Context, o Object, keys []age.Identity, use func
 	content, err := age.Decrypt(encrypted, v.verifying(o, keys)...)
 	if errors.Is(err, ErrNotSigned) {
 		return fmt.Errorf("%s is refused, since %w; if an earlier authority signed it, append that ca.crt to the key file too; "+
-			"if an earlier release wrote it and you trust the location, use a copy of the key file without certificates", o.Name(), err)
+			"if it is from before the cluster had TLS or signed its backups, and you trust the location, pass --unsigned", o.Name(), err)
 	}
 	if _, isWrong := errors.AsType[*age.NoIdentityMatchError](err); isWrong {
 		return fmt.Errorf("wrong key: %s was encrypted for another, or its start is damaged", o.Name())

@@ -31,7 +31,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
-- [A restore takes a forged scheduled backup, unless its key file has the authority](restore-takes-a-forged-backup.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
@@ -477,6 +476,7 @@ No system can avoid these. Each has a test of its bound.
 - [A restore could take emptied members of a cluster that holds no leases just then](restore-beside-a-cluster-without-leases.md)
 - [A restore kept the token of a script that it left out](restore-keeps-the-token-of-a-script-it-left-out.md)
 - [`perch restore` failed if the cluster file had more than about 200 nodes](restore-refuses-large-cluster.md)
+- [A restore took a forged scheduled backup](restore-takes-a-forged-backup.md)
 - [A restore to a time dropped a write that the keeper took as it woke](restore-to-a-time-drops-a-woken-keepers-write.md)
 - [A restore to a time dropped a write that was acknowledged before it](restore-to-a-time-drops-earlier-writes.md)
 - [A restore to a time dropped acknowledged writes just after a node's pause](restore-to-a-time-drops-writes-after-a-pause.md)

@@ -74,7 +74,7 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 		return err
 	}
 	if r.Vault.Verifier == nil {
-		r.Note("The key file has no ca.crt, so nothing checks who wrote these backups.")
+		r.Note("With --unsigned, nothing checks who wrote these backups.")
 	}
 	r.readmitSuspects(ctx, &c)
 	for _, full := range slices.Backward(c.Fulls) {
