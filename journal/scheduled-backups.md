@@ -116,7 +116,7 @@ Then 150 seeds passed.
 
 - A full backup begins again if its upload or its node fails.
 - Every full backup has all the data. A restore needs room for twice that, fetches one segment at a time, and does not load cold keys side by side as the redo does.
-- Damage to an object of over 8 MiB that comes after it was read back, and leaves its size and date, shows only in an `extract`.
+- Later damage to a large object shows only at its turn: within `every` for the newest full backup, and within a week for the others at the defaults. To reread them all daily would cost four times the traffic.
 - If the last segments are lost with their receipts and the heartbeat, and the cluster too, nothing shows it. So a restore to the end always prints the time that it reached.
 - Old timelines are never pruned.
 - The keeper does not run in the simulator, so no seed plays it together with the protocol.

@@ -32,7 +32,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same, with a skew under a round trip. | **Open, not tried**. A limit, which the manual states. |
 | row 8 | A damaged or lost backup object raises no alert. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup`. |
 | | A restore ends short once the last segments are lost. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestARestoreNoticesThatTheLastSegmentAndTheHeartbeatAreLost`. |
-| | Later damage to an object over 8 MiB, and segments that are lost with their receipts. | **[Open](scheduled-backups.md#open)**. |
+| | Later damage to an object over 8 MiB. | [Fixed](scheduled-backups.md#open): `keeper.TestLaterDamageToALargeObjectIsFound`. |
+| | Segments that are lost with their receipts. | **[Open](scheduled-backups.md#open)**. |
 | row 9 | A long outage of the backups' location leaves a gap. | **[Open](bugs/long-outage-of-the-backups-leaves-a-gap.md)**. An alert now comes first. |
 | | A late segment of a lost log blocks restores. | [Fixed](bugs/late-segment-blocks-every-restore.md): `keeper.TestALateObjectOfALostLogIsSetApart`. |
 | row 10 | A blocking pop at an edge gets `UNKNOWN`, and its element is gone. | [Fixed](bugs/long-outage-loses-a-popped-element.md): `relay.TestAPopLosesNothingInAnOutageThatOutlastsIt`. |

@@ -462,6 +462,7 @@ No system can avoid these. Each has a test of its bound.
 - [An import succeeded with elements missing from the middle of a list](import-tears-a-list-of-steady-length.md)
 - [An import from a cut-off replica reported success](import-trusts-a-cut-off-replica.md)
 - [An import from a machine with a slow clock dropped keys](import-with-a-slow-clock-drops-keys.md)
+- [Large uploads failed at Google's endpoint, and a cut one passed for whole](large-uploads-fail-or-are-cut.md)
 - [One late segment blocked restores from every later full backup](late-segment-blocks-every-restore.md)
 - [Many takeovers during an outage of the backups left a gap](leader-changes-in-an-outage-leave-a-gap.md)
 - [A log beside a damaged snapshot passed for all that its node had](log-passes-for-a-damaged-snapshot.md)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -90,19 +92,69 @@ func parseEndpoint(text string) (*url.URL, error) {
 	return u, nil
 }
 
-// Put holds one part in memory at a time. A small object takes a single request.
+// Put holds one part in memory at a time. An object of less than a part takes a single request.
+//
+// It cuts the parts itself. Given a stream, minio-go takes io.ErrUnexpectedEOF for the end of the content,
+// and so stores a cut object. At Google's endpoint it also sends a stream in one request, which has no checksum.
 func (s *s3) Put(ctx context.Context, name string, content io.Reader, estimate int64) error {
-	size := int64(-1)
-	if estimate < minPartSize {
-		whole, err := io.ReadAll(content)
+	parts := &parts{content: content, size: max(minPartSize, estimate/plannedParts)}
+	parts.buffer.Grow(int(min(estimate, parts.size)) + bytes.MinRead)
+	first, err := parts.next()
+	if err != nil {
+		return err
+	}
+	name = s.prefix + name
+	if parts.hasEnded {
+		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+		_, err := s.client.Client.PutObject(ctx, s.bucket, name, bytes.NewReader(first), int64(len(first)), options)
+		return err
+	}
+	upload, err := s.client.NewMultipartUpload(ctx, s.bucket, name, minio.PutObjectOptions{})
+	if err != nil {
+		return err
+	}
+	if err = s.putParts(ctx, name, upload, first, parts); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
+		defer cancel()
+		_ = s.client.AbortMultipartUpload(ctx, s.bucket, name, upload) // Otherwise the bucket must expire it, as after a crash.
+	}
+	return err
+}
+
+func (s *s3) putParts(ctx context.Context, name, upload string, part []byte, rest *parts) error {
+	var stored []minio.CompletePart
+	for number := 1; len(part) > 0; number++ {
+		sum := md5.Sum(part) // It is the one checksum that every such store takes.
+		options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:])}
+		receipt, err := s.client.PutObjectPart(ctx, s.bucket, name, upload, number, bytes.NewReader(part), int64(len(part)), options)
 		if err != nil {
 			return err
 		}
-		content, size = bytes.NewReader(whole), int64(len(whole))
+		stored = append(stored, minio.CompletePart{PartNumber: number, ETag: receipt.ETag})
+		if part, err = rest.next(); err != nil {
+			return err
+		}
 	}
-	options := minio.PutObjectOptions{PartSize: uint64(max(minPartSize, estimate/plannedParts)), SendContentMd5: true}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, content, size, options)
+	_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, name, upload, stored, minio.PutObjectOptions{})
 	return err
+}
+
+// parts cuts content into pieces of one size. Only io.EOF ends it.
+type parts struct {
+	content  io.Reader
+	size     int64
+	buffer   bytes.Buffer
+	hasEnded bool
+}
+
+// next returns a part that is valid until the next call. It is empty once all have been returned.
+func (p *parts) next() ([]byte, error) {
+	if p.buffer.Reset(); p.hasEnded {
+		return nil, nil
+	}
+	n, err := p.buffer.ReadFrom(io.LimitReader(p.content, p.size))
+	p.hasEnded = n < p.size
+	return p.buffer.Bytes(), err
 }
 
 func (s *s3) Get(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -28,16 +29,17 @@ import (
 // A world is three keepers with a real vault, a made-up log and a clock of its own.
 type world struct {
 	*testing.T
-	mu      sync.Mutex // for the log, which a full backup uses beside its round
-	dir     string
-	now     time.Time
-	slot    wire.Slot
-	author  wire.Author
-	authors map[wire.Slot]wire.Author
-	lineage lineage.Lineage
-	leader  wire.NodeID
-	nodes   map[wire.NodeID]*fakeNode
-	isFull  bool // The vault takes no writes.
+	mu       sync.Mutex // for the log, which a full backup uses beside its round
+	dir      string
+	now      time.Time
+	slot     wire.Slot
+	author   wire.Author
+	authors  map[wire.Slot]wire.Author
+	lineage  lineage.Lineage
+	leader   wire.NodeID
+	nodes    map[wire.NodeID]*fakeNode
+	isFull   bool // The vault takes no writes.
+	fullSize int
 }
 
 type fakeNode struct {
@@ -98,7 +100,12 @@ func (n *fakeNode) WriteBackup(_ context.Context, out io.Writer, _ time.Duration
 	if err != nil || n.fullErr != nil {
 		return errors.Join(err, n.fullErr)
 	}
-	return w.Finish()
+	if n.fullSize > 0 {
+		noise := make([]byte, n.fullSize)
+		_, _ = rand.Read(noise) // It never fails.
+		err = w.Add(noise)
+	}
+	return errors.Join(err, w.Finish())
 }
 
 type fillableBucket struct {

@@ -18,6 +18,10 @@ const (
 	rereadObjects = 32
 	rereadBytes   = 8 << 20
 
+	// Larger objects take turns, and get as many bytes again. If it is more, they get so many times the largest
+	// of them from one full backup to the next. That bounds what the location may charge for it.
+	largeRereads = 2
+
 	// An object counts as damaged once so many scrubs in a row have failed to read it. A store with checksums reports damage that way.
 	maxReadFailures = 3
 
@@ -32,6 +36,10 @@ type scrub struct {
 	seen     map[string]sighting // by name
 	hasFound bool                // some damage
 	err      error               // with an object that it then passed over
+
+	began  time.Time
+	credit int64 // the bytes that have been saved up for rereading a large object
+	turn   int   // how many large objects have been reread
 }
 
 type sighting struct {
@@ -45,9 +53,11 @@ func (k *Keeper) scrubIfIdle(ctx context.Context, c vault.Catalog) {
 	if s.scrubbing.isRunning() {
 		return
 	}
-	next := &scrub{number: last.number + 1, seen: map[string]sighting{}}
+	next := &scrub{number: last.number + 1, seen: map[string]sighting{}, began: k.now()}
 	s.scrub = next
-	s.scrubbing.start(ctx, func(ctx context.Context) error { return k.readBack(ctx, next, c, next.choose(c, last)) })
+	s.scrubbing.start(ctx, func(ctx context.Context) error {
+		return k.readBack(ctx, next, c, next.choose(c, last, k.schedule.Every))
+	})
 }
 
 func (k *Keeper) readBack(ctx context.Context, s *scrub, c vault.Catalog, chosen []vault.Object) error {
@@ -89,12 +99,17 @@ func (k *Keeper) readBack(ctx context.Context, s *scrub, c vault.Catalog, chosen
 	return nil
 }
 
-func (s *scrub) choose(c vault.Catalog, last scrub) (chosen []vault.Object) {
-	type candidate struct {
-		vault.Object
-		readIn int
-	}
-	var rest []candidate
+// A candidate is an object that may be reread.
+type candidate struct {
+	vault.Object
+	readIn   int
+	isNeeded bool // by a restore to the end
+}
+
+func unreadForLonger(a, b candidate) int { return cmp.Compare(a.readIn, b.readIn) }
+
+func (s *scrub) choose(c vault.Catalog, last scrub, every time.Duration) (chosen []vault.Object) {
+	var rest, large []candidate
 	for _, o := range append(c.Objects(), c.Suspects...) {
 		if !o.HasReceipt() {
 			continue
@@ -107,17 +122,42 @@ func (s *scrub) choose(c vault.Catalog, last scrub) (chosen []vault.Object) {
 		if hasChanged || before.failures > 0 || isNeeded && before.readIn == 0 {
 			chosen = append(chosen, o)
 		} else if o.Receipt.Size <= rereadBytes {
-			rest = append(rest, candidate{o, before.readIn})
+			rest = append(rest, candidate{o, before.readIn, isNeeded})
+		} else {
+			large = append(large, candidate{o, before.readIn, isNeeded})
 		}
 	}
-	slices.SortStableFunc(rest, func(a, b candidate) int { return cmp.Compare(a.readIn, b.readIn) })
+	slices.SortStableFunc(rest, unreadForLonger)
 	var bytes int64
 	for _, o := range rest[:min(len(rest), rereadObjects)] {
 		if bytes += o.Receipt.Size; bytes <= rereadBytes {
 			chosen = append(chosen, o.Object)
 		}
 	}
-	return chosen
+	return append(chosen, s.chooseLarge(large, last, every)...)
+}
+
+// chooseLarge returns the object whose turn it is, once there is credit for it. Every other turn goes to what a restore to the end needs.
+func (s *scrub) chooseLarge(large []candidate, last scrub, every time.Duration) []vault.Object {
+	s.credit, s.turn = last.credit, last.turn
+	if len(large) == 0 {
+		return nil
+	}
+	largest := slices.MaxFunc(large, func(a, b candidate) int { return cmp.Compare(a.Receipt.Size, b.Receipt.Size) }).Receipt.Size
+	passed := min(s.began.Sub(last.began), every).Seconds() / every.Seconds()
+	s.credit = min(s.credit+max(rereadBytes, int64(largeRereads*passed*float64(largest))), largest)
+
+	needed := slices.DeleteFunc(slices.Clone(large), func(c candidate) bool { return !c.isNeeded })
+	if s.turn%2 == 1 && len(needed) > 0 {
+		large = needed
+	}
+	next := slices.MinFunc(large, unreadForLonger)
+	if next.Receipt.Size > s.credit {
+		return nil
+	}
+	s.credit -= next.Receipt.Size
+	s.turn++
+	return []vault.Object{next.Object}
 }
 
 // A pacer takes so many bytes a second.

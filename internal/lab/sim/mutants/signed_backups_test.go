@@ -13,5 +13,14 @@ func init() {
 		{"vault/a_signature_covers_the_content", test, unitTest, []patch{
 			{"vault.signedMessage", `o.Name(), fileKey`, `o.Name(), fileKey[:0]`},
 		}},
+		{"vault/a_cut_upload_fails", "bucket.TestAnUploadThatFailsLeavesNothing", unitTest, []patch{
+			{"bucket.parts.next", `p.buffer.Bytes(), err`, `p.buffer.Bytes(), func(error) error { return nil }(err)`},
+		}},
+		{"vault/large_objects_are_reread", "keeper.TestLaterDamageToALargeObjectIsFound", unitTest, []patch{
+			{"keeper.scrub.chooseLarge", `len(large) == 0`, `true`},
+		}},
+		{"vault/rereads_have_a_budget", "keeper.TestLargeObjectsAreRereadInTurnAndWithinTheirBudget", unitTest, []patch{
+			{"keeper.scrub.chooseLarge", `next.Receipt.Size > s.credit`, `false`},
+		}},
 	}...)
 }
