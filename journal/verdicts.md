@@ -107,8 +107,9 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Known: crashes** | |
 | row 40 | An empty node panics when a cache reaches it. | [Fixed](bugs/empty-node-panics-on-cache-renewal.md): `sim.TestAnEmptyNodeRejoinsWhileACacheRenewsAtIt`. |
 | row 41 | A panic in a command would end every node. | [Tried, did not show](bugs/reused-token-crashes-a-majority.md). 1.5 million random commands caused none, once a panic in shaping replies was fixed. Nothing contains one, since to go on could fork the data. |
-| row 42 | A node passes `--memory` after a crash and a restart with less. | **[Open](bugs/restart-loads-every-token.md)**. Two fixes were tried, and neither was kept. |
-| | It passes that by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **[Open](bugs/small-node-passes-its-memory.md)**. A node of 128 MiB reached 163 under writes beyond its memory. About 47 of those are pages of the executable. No fix was tried. |
+| row 42 | A node passes `--memory` after a crash and a restart with less. | [Fixed](bugs/restart-loads-every-token.md): `node.TestAStartThatWouldPassItsMemorySaysHowMuchItNeeds`. |
+| | The smallest node passes that under plain writes. | [Fixed](bugs/small-node-passes-its-memory.md): `node.TestTheSmallestNodeStaysWithinItsMemoryUnderWrites`. |
+| | A large one passes it by 2% at full load, and its shares add up to more. An edge passes its flags by 150 MiB. | **[Open](edge-costs.md#memory)**. The manual says how much room to leave. |
 | row 43 | An edge holds unmarked messages without bound. | [Fixed](bugs/edge-holds-unmarked-messages-without-bound.md): `edge.TestTheUnmarkedMessagesOfAllFeedsAreBounded`. |
 | | A restart with less memory loads every kept reply of sessions. | [Fixed](bugs/restart-loads-every-reply-of-sessions.md): `kv.TestARestartWithLessMemoryLeavesASessionsRepliesOnDisk`. |
 | row 44 | A node exits on a full disk, and nodes that share one fill it. | [Fixed](bugs/nodes-on-one-disk-share-one-headroom.md) for nodes that share a mount: `store.TestStoresThatShareADiskLeaveRoomForAllTheirBuffers`. |

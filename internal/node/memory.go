@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -9,11 +12,31 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// MinMemory is the least in which a node can run.
-const MinMemory = 128 << 20
+// MinMemory is the least within which a node stays. The executable alone takes about 50 MiB.
+const MinMemory = 256 << 20
+
+// startMemory is what a start takes besides the write buffers that the last run left.
+const startMemory = 112 << 20
+
+// chooseBound returns the bound on a process that was given one, or zero, on a machine or container of some size.
+func chooseBound(given, machine int64) (int64, error) {
+	if given == 0 && machine < MinMemory {
+		return 0, fmt.Errorf("this machine or container has %d MiB of memory, and a node needs %d", machine>>20, MinMemory>>20)
+	}
+	return cmp.Or(given, max(machine/4*3, MinMemory)), nil
+}
+
+// explainReplay tells an operator how to get past a start that would exceed the bound.
+func explainReplay(err error) error {
+	if tooLong, ok := errors.AsType[store.ReplayError](err); ok {
+		return fmt.Errorf("%w: start it once with --memory %dMiB or more, and stop it with SIGTERM before you lower that", err, (tooLong.Bytes+startMemory)>>20+1)
+	}
+	return err
+}
 
 // hugeHeap is the least heap that gets huge pages. A smaller one gets none, as their
 // rounding might take it past its bound.
@@ -46,9 +69,6 @@ type memory struct {
 // shareMemory divides a bound on the process between the store and Go's heap. The data
 // is outside the heap, which holds only work in flight and ONCE tokens.
 func shareMemory(total int64) memory {
-	if total == 0 {
-		total = machineMemory() / 4 * 3
-	}
 	bound := total
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste

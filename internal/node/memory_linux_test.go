@@ -1,15 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/node"
 )
 
 // Each of these commands is a few bytes of log, and makes a megabyte to be saved.
@@ -43,16 +45,14 @@ func TestARestartWithLessMemoryStaysWithinIt(t *testing.T) {
 	c.form()
 	value := strings.Repeat("v", 1<<20)
 	c.expect("a", "OK", "SET", "large", value)
-	for token := range 130 {
+	for token := range 260 {
 		c.expect("a", value, "ONCE", token, "GETEX", "large")
 	}
 	c.terminate("a")
-	c.flags["a"] = []string{"--memory", "128MiB"}
+	c.flags["a"] = leastMemory
 	c.start("a")
 	c.await(ready, "a")
-	if peak := c.peakKiB("a"); peak > 128<<10 {
-		t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
-	}
+	c.demandLeastMemory("a")
 }
 
 // The store's write buffers grow with the memory, and a start reads all that they held.
@@ -60,41 +60,61 @@ func TestACleanStopLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several hundred megabytes")
 	}
-	shrinkAfterWrites(t, (*cluster).terminate)
+	if peak := shrinkAfterWrites(t, (*cluster).terminate).peakKiB("a"); peak > 128<<10 {
+		t.Errorf("a start with nothing to replay took %d MiB", peak>>10)
+	}
 }
 
 func TestACrashLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several hundred megabytes")
 	}
-	knownbug.Shows(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
-		shrinkAfterWrites(t, func(c *cluster, name string) {
-			c.fillWriteBuffer(name)
-			c.kill(name)
-		})
+	shrinkAfterWrites(t, func(c *cluster, name string) {
+		c.fillWriteBuffer(name)
+		c.kill(name)
 	})
+}
+
+// Only a stalled disk leaves several buffers full. A longer file stands in for them.
+func TestAStartThatWouldPassItsMemorySaysHowMuchItNeeds(t *testing.T) {
+	c := formed(t, "a")
+	c.expect("a", "OK", "SET", "k", "v")
+	c.kill("a")
+	files, err := filepath.Glob(filepath.Join(c.path("a"), "data", "log", "*.log"))
+	c.check(err)
+	c.check(os.Truncate(files[len(files)-1], 4*64<<20))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	out, err := c.command(ctx, append(c.serveArgs("a"), leastMemory...)...).CombinedOutput()
+	advice := regexp.MustCompile(`start it once with (--memory \d+MiB)`).FindSubmatch(out)
+	if err == nil || advice == nil {
+		t.Fatalf("the start gave %v: %s", err, out)
+	}
+	c.flags["a"] = strings.Fields(string(advice[1]))
+	c.start("a")
+	c.await(ready, "a")
+	c.terminate("a")
+	c.flags["a"] = leastMemory
+	c.start("a")
+	c.expect("a", "v", "GET", "k")
 }
 
 func TestTheSmallestNodeStaysWithinItsMemoryUnderWrites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it writes several hundred megabytes")
 	}
-	knownbug.Shows(t, "small-node-passes-its-memory", "with --memory 128MiB", func(t *testing.T) {
-		c := newCluster(t, "a")
-		c.flags["a"] = []string{"--memory", "128MiB"}
-		c.form()
-		client, value := c.redis("a"), strings.Repeat("v", 8000)
-		for round := range 400 {
-			pipeline := client.Pipeline()
-			for i := range 250 {
-				pipeline.Set(t.Context(), fmt.Sprint(round, ":", i), value, 0)
-			}
-			_, _ = pipeline.Exec(t.Context()) // some may be refused, or time out
-			if peak := c.peakKiB("a"); peak > 128<<10 {
-				t.Fatalf("with --memory 128MiB, it took %d MiB", peak>>10)
-			}
+	c := newCluster(t, "a")
+	c.flags["a"] = leastMemory
+	c.form()
+	client, value := c.redis("a"), strings.Repeat("v", 8000)
+	for round := range 400 {
+		pipeline := client.Pipeline()
+		for i := range 250 {
+			pipeline.Set(t.Context(), fmt.Sprint(round, ":", i), value, 0)
 		}
-	})
+		_, _ = pipeline.Exec(t.Context()) // some may be refused, or time out
+		c.demandLeastMemory("a")
+	}
 }
 
 // fillWriteBuffer writes until one write buffer of the log is nearly full, which the size of its file shows.
@@ -115,7 +135,7 @@ func (c *cluster) fillWriteBuffer(name string) {
 	c.Skip("this disk is too small for write buffers of the full size")
 }
 
-func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) {
+func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) *cluster {
 	c := newCluster(t, "a")
 	c.flags["a"] = []string{"--memory", "12GiB"}
 	c.form()
@@ -123,11 +143,19 @@ func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) {
 		c.expect("a", "OK", "SET", key%5, strings.Repeat("v", 1<<20))
 	}
 	stop(c, "a")
-	c.flags["a"] = []string{"--memory", "128MiB"}
+	c.flags["a"] = leastMemory
 	c.start("a")
 	c.await(ready, "a")
-	if peak := c.peakKiB("a"); peak > 128<<10 {
-		t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
+	c.demandLeastMemory("a")
+	return c
+}
+
+var leastMemory = []string{"--memory", fmt.Sprint(node.MinMemory>>20, "MiB")}
+
+func (c *cluster) demandLeastMemory(name string) {
+	c.Helper()
+	if peak := c.peakKiB(name); peak > node.MinMemory>>10 {
+		c.Fatalf("with %v, it took %d MiB", leastMemory, peak>>10)
 	}
 }
 

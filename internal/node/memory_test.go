@@ -12,3 +12,11 @@ func TestHeapGrowsLessTheMoreOfItIsTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDefaultBoundIsBelowTheLeast(t *testing.T) {
+	for _, c := range []struct{ given, machine, want int64 }{{0, 4096, 3072}, {0, 300, 256}, {0, 200, 0}, {256, 200, 256}} {
+		if got, err := chooseBound(c.given<<20, c.machine<<20); got != c.want<<20 || (err != nil) != (c.want == 0) {
+			t.Errorf("%+v: got %d MiB and %v", c, got>>20, err)
+		}
+	}
+}

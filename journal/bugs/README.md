@@ -23,14 +23,12 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
-- [A small node passes its `--memory` under plain writes](small-node-passes-its-memory.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
 - [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
@@ -134,12 +132,14 @@ No system can avoid these. Each has a test of its bound.
 - [Nodes behind separate bind mounts filled their disk, and exited](nodes-behind-bind-mounts-fill-their-disk.md)
 - [Going back to an older release dropped writes without a word](older-release-opens-newer-folder.md)
 - [Reads of overdue keys used up the last room on every disk](reads-of-expired-keys-fill-every-disk.md)
+- [A node that restarts with less memory loaded every token](restart-loads-every-token.md)
 - [The scrub skipped the manifests and the write-ahead logs](scrub-skips-the-manifest.md)
 - [Nodes that shared a file system each counted its headroom as their own](nodes-on-one-disk-share-one-headroom.md)
 - [A node that restarted often never scrubbed its last files](scrub-starts-over.md)
 - [An I/O error late in a start ended in a panic](failed-listing-panics-at-a-start.md)
 - [After `DBSIZE`, long keys took memory that nothing bounded by size](counts-keep-long-keys.md)
 - [A node that restarted with less memory loaded every kept reply of sessions](restart-loads-every-reply-of-sessions.md)
+- [A small node passed its `--memory` under plain writes](small-node-passes-its-memory.md)
 - [A small table stayed over its limit after a burst](small-table-keeps-spare-pages.md)
 - [After a start, the stream could stay far above `log_max_size`](stream-passes-its-limit-after-a-start.md)
 - [A filter of system calls killed every command](filter-of-system-calls-kills-a-node.md)

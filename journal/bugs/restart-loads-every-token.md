@@ -1,6 +1,6 @@
 # A node that restarts with less memory loaded every token
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the developers, who had noted it before this list of bugs was begun.
 
@@ -21,9 +21,10 @@ In the simulator, every other node now has room for only a few tokens.
 **Cost.** While tokens are on the disk, each `ONCE` write reads the scratch files, and a repeat reads the store, on the loop. Those 30,000 repeats took 1.2 s, against 0.5 s from memory.
 A clean stop has up to two write buffers more to write. A node that cannot read its scratch file, or finds it damaged, exits.
 
-**Still open.** If the node crashed, or stopped on a nearly full disk, the next start still reads its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB.
-`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. It kills the node only once one buffer of the log holds 56 MiB. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. Stop a node cleanly before you lower its memory.
-We tried two ways round that, and kept neither.
+**A third cause.** If the node crashed, or stopped on a nearly full disk, the next start still read its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB. Pebble holds the whole of its write-ahead log in memory before it writes any of it out.
+That now fits in [the least `--memory`](small-node-passes-its-memory.md) (`node.TestACrashLeavesNoWriteBuffersForASmallerNode`). If the files' sizes show that it would not, the node does not start, and says how much memory it needs once (`store/replay.go`, `node.TestAStartThatWouldPassItsMemorySaysHowMuchItNeeds`).
+A node's own buffers are under a tenth of its memory, so a restart with the same setting is never refused.
+Before that we tried two ways round it, and kept neither.
 - Giving memory back to the system after each of the two databases has opened. The start still took 162 to 178 MiB in three runs.
 - Write buffers of at most 16 MiB, in place of 64. The start then took 91 to 110 MiB, and `BenchmarkStore` with 5 million keys was no slower, in two runs of each on a busy machine.
   But a crash under load can leave four full buffers in each database. And the buffers are what carries a node through a stall of its disk, and they set the sizes of all levels.
@@ -36,5 +37,5 @@ We did not measure look-ups when the kernel has no room to cache the scratch fil
 
 **Third reading, of the checksums.** By reading, we found no fault. Every search reads whole blocks, also the short one at the end of a file, and the sums are taken from memory and not from the disk.
 
-**Another look at what is open.** Pebble 2.1.7 schedules its first flush only after `replayWAL` has read the last log, and has no option for that.
+**Why not replay in pieces.** Pebble 2.1.7 schedules its first flush only after `replayWAL` has read the last log, and has no option for that.
 To hide the later logs from it, or to replay them ourselves, would put new code between a crash and acknowledged writes. We did not think that some tens of MiB were worth it.

@@ -1,6 +1,6 @@
-# A small node passes its `--memory` under plain writes
+# A small node passed its `--memory` under plain writes
 
-Status: open.
+Status: fixed.
 
 Found by the review that listed the bugs of c38c3840, and shown on a real process.
 
@@ -9,7 +9,7 @@ Found by the review that listed the bugs of c38c3840, and shown on a real proces
 
 **Cause.** `shareMemory` leaves a quarter of so small a bound, 32 MiB, for the executable, compactions and the allocators' waste. The executable alone takes more. `leaveHeadroom` also lifts the heap's limit, on purpose, once what is live comes near it.
 
-**Test.** `node.TestTheSmallestNodeStaysWithinItsMemoryUnderWrites` is expected to fail.
+**Fix.** The least `--memory` is 256 MiB. The store had only 41 MiB of the 128, so the excess could not come out of that, and a smaller heap traps a node that has fallen behind in its collector.
+The default is no less either, and a node does not start by default in a container that is smaller. We had held back because this stops nodes that run today. But their flag promised what they could not keep.
 
-**Why it is open.** No fix was built. The store has only 41 MiB of the 128, so the excess cannot come out of that. A smaller heap traps a node that has fallen behind in its collector, and holds fewer tokens.
-To raise the least `--memory` would stop nodes that run today.
+**Test.** `node.TestTheSmallestNodeStaysWithinItsMemoryUnderWrites`, which was expected to fail. It goes by the least setting.

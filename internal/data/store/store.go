@@ -38,6 +38,10 @@ type Options struct {
 	// the process needs its own share. The default is 4 GiB.
 	Memory int64
 
+	// MaxReplay, unless zero, is the most that Open may read back into write buffers. Only a run
+	// with much more Memory that did not call EmptyBuffers leaves more. See ReplayError.
+	MaxReplay int64
+
 	// LogRetention is about how many bytes of log are kept for peers that fall
 	// behind. The default is 1 GiB.
 	LogRetention int64
@@ -211,6 +215,9 @@ func (s *Store) load() (*stateDB, error) {
 	owner := identity{Format, s.options.Cluster, s.options.Node}
 	format, err := s.folder.check(owner)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.checkReplay(); err != nil {
 		return nil, err
 	}
 	if err := s.retryUnreadable(); err != nil {

@@ -141,8 +141,8 @@ func TestAnImportAsksForFewBytesAtOnce(t *testing.T) {
 	} {
 		source.must("FLUSHALL")
 		source.must("EVAL", "local large = string.rep('x', 100000) "+fill, "0")
-		for _, flags := range [][]string{nil, {"--compare"}} {
-			if w := source.watchImport(config, nil, nil, flags...); w.mostAtOnce > 3<<20 || flags == nil && !w.succeeded {
+		for _, flags := range [][]string{{"--mirror"}, {"--compare"}} {
+			if w := source.watchImport(config, nil, nil, flags...); w.mostAtOnce > 3<<20 || !w.succeeded {
 				t.Errorf("%s %v: it asked for %d bytes at once, and says %.200q", name, flags, w.mostAtOnce, w.output)
 			}
 		}

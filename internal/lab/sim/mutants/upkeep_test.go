@@ -16,6 +16,9 @@ func init() {
 		{"upkeep/a_write_goes_on_where_it_stopped", "cushion.TestAWriteGoesOnInThePiecesThatItNeeds", unitTest, []patch{
 			{"cushion.file.Write", `p[written:]`, `p`},
 		}},
+		{"upkeep/a_start_keeps_to_its_memory", "store.TestAStartThatWouldReplayTooMuchIsRefusedAndHarmsNothing", unitTest, []patch{
+			{"store.Store.checkReplay", `bytes > s.options.MaxReplay`, `false`},
+		}},
 		{"upkeep/the_scrub_goes_on", "store.TestShortRunsScrubEveryFileInTurn", unitTest, []patch{
 			{"store.Store.scrubOnce", `s.inScrubOrder(files)`, `files`},
 		}},
