@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/agreement"
@@ -20,12 +21,13 @@ func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 		return voters
 	}
 	return agreement.New(agreement.Config{
-		Self:    r.self.Node,
-		Voters:  voters,
-		Digest:  func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
-		Source:  func() wire.NodeID { return r.settled.source },
-		Audited: r.cfg.Audited,
-		Log:     r.cfg.Log,
+		Self:     r.self.Node,
+		Voters:   voters,
+		Digest:   func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
+		Source:   func() wire.NodeID { return r.settled.source },
+		Audited:  r.cfg.Audited,
+		Interval: cmp.Or(r.cfg.Tuning.AuditInterval, agreement.RoutineInterval),
+		Log:      r.cfg.Log,
 	}, disputes)
 }
 

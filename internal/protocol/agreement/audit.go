@@ -8,14 +8,27 @@ import (
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-// This file decides when a state that came by a snapshot counts as a source of its own.
+// This file decides when all the data is compared, and when a state that came by a snapshot counts as a source of its own.
 //
 // Outcomes cover only what writes have stored. A copy of a value that was altered on its source's disk would
 // agree with everyone until a write met that value, and the two would then outvote a healthy voter. So the
-// copy asks for an audit, by a write that has nothing in it. Every voter saves a checkpoint at exactly
+// copy asks for an audit, by a write that has nothing in it. Every node saves a checkpoint at exactly
 // that slot, and its host hashes all keys and values as of then. Grants carry the result.
 //
-// A reader asks for none unless it is in a dispute. But it takes part in the voters' audits until its own copy is confirmed.
+// Any node would also serve such a value for as long as no write met it. So the voters ask for a routine
+// audit as well. A reader asks for none unless it is in a dispute, but takes part in all.
+
+// RoutineInterval is the usual Config.Interval.
+const RoutineInterval = 24 * time.Hour
+
+const (
+	// A voter that has started asks after such a part of the interval, since its folder may have been altered
+	// meanwhile. That is late enough for one audit to follow a rolling restart.
+	shareAfterStart = 24
+
+	// An audit that has not ended has so many intervals before a routine one replaces it.
+	maxIntervals = 7
+)
 
 // auditPatience is how long a node waits before it asks again. That doubles each time, since
 // a new audit ends the last, and a large store may take hours.
@@ -28,6 +41,9 @@ type audits struct {
 
 	asked    int // how many this node has asked for
 	repeatAt awake.Time
+
+	beganAt   awake.Time // the latest
+	routineAt awake.Time // zero until WantsAudit has seen the time
 }
 
 func (a *audits) hurry() {
@@ -46,6 +62,12 @@ func IsAudit(w *wire.Write) bool {
 
 // WantsAudit reports whether this node should ask for an audit now.
 func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
+	if t.audits.routineAt == 0 {
+		t.audits.routineAt = now.Add(t.cfg.Interval / shareAfterStart)
+	}
+	if isVoter && t.isRoutineDue(now) {
+		return true
+	}
 	if now < t.audits.repeatAt {
 		return false
 	}
@@ -53,6 +75,14 @@ func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
 		return true
 	}
 	return isVoter && t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
+}
+
+func (t *Tally) isRoutineDue(now awake.Time) bool {
+	if now < t.audits.routineAt {
+		return false
+	}
+	ended, _ := t.cfg.Audited()
+	return t.audits.slot == 0 || t.audits.slot == ended || now.Sub(t.audits.beganAt) >= maxIntervals*t.cfg.Interval
 }
 
 // lacksAudit reports whether a dispute rests on an audit whose result one of its sides has lost in a restart.
@@ -66,18 +96,19 @@ func (t *Tally) lacksAudit(d wire.Dispute) bool {
 
 // AskedForAudit notes that the write is on its way.
 func (t *Tally) AskedForAudit(now awake.Time) {
+	if t.isRoutineDue(now) { // It must not lengthen the wait for one that a dispute needs.
+		t.audits.routineAt = now.Add(auditPatience)
+		return
+	}
 	t.audits.repeatAt = now.Add(auditPatience << t.audits.asked)
 	t.audits.asked++
 }
 
-// BeginAudit follows the Note of an audit's slot, and reports whether this node takes part.
-func (t *Tally) BeginAudit(isVoter bool, slot wire.Slot) bool {
-	if !isVoter && !t.isCopy() && !t.IsDisputed() {
-		return false
-	}
+// BeginAudit follows the Note of an audit's slot.
+func (t *Tally) BeginAudit(slot wire.Slot, now awake.Time) {
 	t.audits.slot = slot
 	t.audits.result, _ = t.results.at(slot)
-	return true
+	t.audits.beganAt, t.audits.routineAt = now, now.Add(t.cfg.Interval)
 }
 
 // Audited returns the result of the latest audit, or zero while there is none. It covers the outcome at that slot too.

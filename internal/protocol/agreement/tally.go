@@ -54,6 +54,9 @@ type Config struct {
 	// Audited returns the latest hash of all keys and values, and the slot as of which it was taken.
 	Audited func() (wire.Slot, uint64)
 
+	// Interval is the time from any audit to the next routine one.
+	Interval time.Duration
+
 	Log *slog.Logger
 }
 

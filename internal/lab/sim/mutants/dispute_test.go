@@ -46,7 +46,16 @@ func init() {
 			{"agreement.Tally.compareAudits", `v.audit == theirs`, `false`},
 		}},
 		{"R21/reader_audits_its_copy", "sim.TestR21AReaderThatCopiedAnAlteredVoterIsMendedWithIt", wrongAnswer, []patch{
-			{"agreement.Tally.BeginAudit", ` && !t.isCopy()`, ``},
+			{"replica.Replica.settle", `agreement.IsAudit(&e.Write)`, `agreement.IsAudit(&e.Write) && r.self.IsVoter()`},
+		}},
+		{"R21/audits_are_routine", "sim.TestR21AnAlteredReaderIsMendedWithinADay", wrongAnswer, []patch{
+			{"agreement.Tally.BeginAudit", `now.Add(t.cfg.Interval)`, `now.Add(100 * t.cfg.Interval)`},
+		}},
+		{"R21/a_start_brings_an_audit", "sim.TestR21AVoterThatWasAlteredWhileDownIsMendedWithinAnHour", wrongAnswer, []patch{
+			{"agreement.Tally.WantsAudit", `t.cfg.Interval / shareAfterStart`, `t.cfg.Interval`},
+		}},
+		{"R21/a_slow_audit_may_end", "agreement.TestRoutineAuditsComeDailyAndLetASlowOneEnd", unitTest, []patch{
+			{"agreement.Tally.isRoutineDue", `maxIntervals*t.cfg.Interval`, `t.cfg.Interval`},
 		}},
 	}...)
 }
