@@ -31,7 +31,7 @@ func newRosterCommand() *cobra.Command {
 		Short: "Choose the nodes or regions that respond for a prefix",
 		Long: `Choose the nodes or regions that answer reads of the keys with a prefix. Other nodes
 forward their reads. Writes to those keys wait for these responders, and for the
-writes that come before them in the log.`,
+writes that come before them in the log. Longer prefixes keep their pins and budgets.`,
 		Example: "  perch roster pin match:euw: euw use-1 --config cluster.toml",
 		Args:    cobra.MinimumNArgs(2),
 	}
@@ -41,8 +41,13 @@ writes that come before them in the log.`,
 	})
 
 	unpin := &cobra.Command{Use: "unpin PREFIX", Short: "End a prefix's pin or strict budget, and leave it to the planner", Args: cobra.ExactArgs(1)}
+	all := unpin.Flags().Bool("all", false, "end the pins and strict budgets of longer prefixes too")
 	withAdmin(unpin, func(c *admin.Client, args []string) error {
-		return announce(unpin, c.Unpin(unpin.Context(), args[0]), "Keys that begin with %q are left to the planner.", args[0])
+		done := "Keys that begin with %q are left to the planner, unless a longer prefix has a pin or a strict budget."
+		if *all {
+			done = "Keys that begin with %q are left to the planner."
+		}
+		return announce(unpin, c.Unpin(unpin.Context(), args[0], *all), done, args[0])
 	})
 	return group("roster", "Show or change which nodes answer reads of which keys", show, pin, newStrictCommand(), unpin)
 }
@@ -56,7 +61,8 @@ func newStrictCommand() *cobra.Command {
 		Short: "Let only regions within a write budget respond for a prefix, even if its reads must travel",
 		Long: `Give the writes to a prefix a budget, by default the cluster file's write_budget.
 A region that would hold them up for longer stops responding for those keys,
-however much it reads them. This replaces any pin of the prefix.
+however much it reads them. This replaces any pin of the prefix itself.
+Longer prefixes keep their pins and budgets.
 
 Writes take effect in log order, so these still wait behind earlier writes to
 other keys. The budget holds only while those are within it too. To bound all

@@ -65,6 +65,31 @@ func TestFormAndOperate(t *testing.T) {
 	c.refuses("nothing to recover", "recover", "--yes")
 }
 
+func TestAnOrderForAllKeysKeepsNarrowerPins(t *testing.T) {
+	c := formed(t, "a")
+	demand := func(pins, budgets int, order ...string) {
+		t.Helper()
+		c.must(append([]string{"roster"}, order...)...)
+		for _, r := range c.survey().Roster {
+			if r.Pinned {
+				pins--
+			}
+			if r.StrictBudgetMS > 0 {
+				budgets--
+			}
+		}
+		if pins != 0 || budgets != 0 {
+			t.Fatalf("after %q the roster is\n%s", order, c.must("roster", "show"))
+		}
+	}
+	demand(1, 0, "pin", "ban:", "*")
+	demand(2, 0, "pin", "match:euw:", "a")
+	demand(2, 3, "strict", "", "300ms")
+	demand(2, 3, "strict", "", "200ms")
+	demand(2, 0, "unpin", "")
+	demand(0, 0, "unpin", "--all", "")
+}
+
 func TestFiveNodesSurviveKillsAndRollingRestart(t *testing.T) {
 	c := formed(t, "a", "b", "c", "d", "e")
 	c.must("leader", "move", "a")

@@ -47,7 +47,9 @@ Over budget, from the start up to the end: writes from aps take 322 ms, over the
 A strict budget limits the responders of its own keys, and no others. If [earlier writes](#writes-wait-for-earlier-writes) to another range break it, `perch status` lists it as over budget and names that range.
 Give that range a strict budget as well, or all keys with `perch roster strict ""`.
 
-Each replaces any earlier order for those keys. `perch roster pin "" '*'` turns the planning of ranges off.
+Each replaces the earlier order for that prefix, and keeps those of longer ones. They used to go too, so `strict ""` silently erased every pin.
+The leader now cuts the narrower orders out, and logs one change for each piece that is left (`roster/narrower.go`). That needs no feature level. Keeping the prefixes in the roster would need one, and a new format of checkpoints.
+It would mend two limits: an order that equals the wider one merges with it, and one that is given within a write's time of the wider one may be replaced. `perch roster pin "" '*'` turns the planning of ranges off.
 
 ## Limits
 - Forwarded reads on one untagged connection go one at a time, and each delays the reads behind it. When readers move to a region that does not respond for their keys,
@@ -56,7 +58,7 @@ Each replaces any earlier order for those keys. `perch roster pin "" '*'` turns 
   `match:euw:17` and `game:3:euw:17` can be told apart, and `match:17:euw` cannot: such keys stay local everywhere, and their writes wait for every region.
 - Orders may grow the roster to 256 KiB, and the part under the prefix that one user administers to 32 KiB. A range counts as 64 bytes, its first key and its responders' names,
   and each prefix takes up to two. So one such user has room for about 200 short prefixes. An order that would pass a bound is refused, unless it does not enlarge the roster.
-  A prefix has at most 4 KiB, as a key does. To remove a longer one that an earlier release accepted, unpin the start of it.
+  A prefix has at most 4 KiB, as a key does. To remove a longer one that an earlier release accepted, unpin the start of it with `--all`.
 - The planner keeps the roster to 256 ranges, most written first. Each prefix takes up to two.
 - A region that reads nothing at all for 30 s, while others do, is dropped from the ranges whose writes it slows. When its clients
   return, their reads of those ranges are forwarded for about a second. Pin a prefix if that will not do.

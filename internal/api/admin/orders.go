@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -57,6 +58,7 @@ type order struct {
 	Prefix     []byte        `json:"prefix,omitempty"`
 	Responders []string      `json:"responders,omitempty"`
 	Budget     time.Duration `json:"budget,omitempty"`
+	All        bool          `json:"all,omitempty"` // The orders for longer prefixes end too.
 	Level      wire.Level    `json:"level,omitempty"`
 
 	// share is the prefix that the order's user administers. The node sets it.
@@ -152,6 +154,36 @@ func (o order) changeRoster(responders []string, pinned bool) (Operation, error)
 	}
 	responders = slices.Compact(slices.Sorted(slices.Values(responders)))
 	change := wire.RosterChange{Responders: responders, Pinned: pinned, Budget: o.Budget, Share: o.share}
-	change.Start, change.End = roster.Interval(string(o.Prefix))
-	return func(r *replica.Replica, done machine.Done) { r.ChangeRoster(change, done) }, nil
+	return func(r *replica.Replica, done machine.Done) {
+		ranges := r.Status().Roster
+		if o.All || len(ranges) == 0 {
+			ranges = roster.Default()
+		}
+		// The first span shows which order is the prefix's own. It changes last, so an order that fails halfway can be repeated.
+		spans := roster.Governed(ranges, string(o.Prefix))
+		changeSpans(r, change, spans[1:], func(_ []byte, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			changeSpans(r, change, spans[:1], done)
+		})
+	}, nil
+}
+
+// changeSpans makes one change for each span, all at once. It reports the first failure when all have ended.
+func changeSpans(r *replica.Replica, change wire.RosterChange, spans roster.Keys, done machine.Done) {
+	var failure error
+	left := len(spans) + 1
+	ended := func(_ []byte, err error) {
+		failure = cmp.Or(failure, err)
+		if left--; left == 0 {
+			done(nil, failure)
+		}
+	}
+	for _, span := range spans {
+		change.Start, change.End = span.Start, span.End
+		r.ChangeRoster(change, ended)
+	}
+	ended(nil, nil)
 }

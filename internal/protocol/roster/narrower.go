@@ -1,0 +1,44 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// An order is what an operator has set for a range: a pin, a strict budget or, if it is zero, neither.
+type order struct {
+	pinned []string
+	budget time.Duration
+}
+
+func orderOf(r wire.Range) order {
+	if r.Pinned {
+		return order{r.Responders, r.Budget}
+	}
+	return order{budget: r.Budget}
+}
+
+func (o order) equals(other order) bool {
+	return o.budget == other.budget && slices.Equal(o.pinned, other.pinned)
+}
+
+// Governed returns the keys that an order for a prefix changes: those with the prefix, less those with an order for a longer one.
+// The first span begins with the prefix itself.
+//
+// A roster keeps no prefixes. But no longer prefix covers the key that equals this one, so that key has the prefix's
+// own order, and any other order within is a narrower one. With "" strict and "ban:" pinned, "" governs all but "ban:".
+// A narrower order that is the same as the prefix's own cannot be told from it.
+func Governed(ranges []wire.Range, prefix string) Keys {
+	start, end := Interval(prefix)
+	v := View{Ranges: ranges}
+	own := orderOf(ranges[v.RangeOf([]byte(prefix))])
+	keys := Keys{{start, end}}
+	for i, r := range ranges {
+		if o := orderOf(r); !o.equals(own) && !o.equals(order{}) {
+			keys = keys.Without(v.Span(i))
+		}
+	}
+	return keys
+}
