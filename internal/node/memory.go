@@ -71,8 +71,8 @@ type memory struct {
 func shareMemory(total int64) memory {
 	bound := total
 	heap := total/10 + min(total/3, 1<<30)
-	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
-	const perBuilder = 128 << 20   // several times the largest reply
+	total -= min(max(total/4, 96<<20), 256<<20) // the executable, compactions, and what allocators waste
+	const perBuilder = 128 << 20                // several times the largest reply
 	return memory{
 		bound: bound,
 		store: total - heap, buffers: min(heap/4, 256<<20), tokens: heap / 2,

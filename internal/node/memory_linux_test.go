@@ -60,9 +60,16 @@ func TestACleanStopLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several hundred megabytes")
 	}
-	if peak := shrinkAfterWrites(t, (*cluster).terminate).peakKiB("a"); peak > 128<<10 {
-		t.Errorf("a start with nothing to replay took %d MiB", peak>>10)
-	}
+	shrinkAfterWrites(t, func(c *cluster, name string) {
+		c.terminate(name)
+		files, err := filepath.Glob(filepath.Join(c.path(name), "data", "*", "*.log"))
+		c.check(err)
+		for _, file := range files {
+			if info, err := os.Stat(file); err != nil || info.Size() > 8<<20 {
+				t.Errorf("%s is left for the next start: %v", file, err)
+			}
+		}
+	})
 }
 
 func TestACrashLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
@@ -135,7 +142,7 @@ func (c *cluster) fillWriteBuffer(name string) {
 	c.Skip("this disk is too small for write buffers of the full size")
 }
 
-func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) *cluster {
+func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) {
 	c := newCluster(t, "a")
 	c.flags["a"] = []string{"--memory", "12GiB"}
 	c.form()
@@ -147,7 +154,6 @@ func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) *cluste
 	c.start("a")
 	c.await(ready, "a")
 	c.demandLeastMemory("a")
-	return c
 }
 
 var leastMemory = []string{"--memory", fmt.Sprint(node.MinMemory>>20, "MiB")}
