@@ -103,7 +103,8 @@ func TestAProcessCanUseThePiecesThatTheLastOneLeft(t *testing.T) {
 func TestWritersThatMeetAFullDiskTogetherReleaseOnePiece(t *testing.T) {
 	c, disk := withPiecesOf3(t, 0)
 	seen := c.releases.Load()
-	if !c.release(seen) || !c.release(seen) || len(disk.taken) != Pieces-1 {
+	first, second := c.release(seen), c.release(seen)
+	if !first || !second || len(disk.taken) != Pieces-1 {
 		t.Errorf("%d pieces are left", len(disk.taken))
 	}
 }
