@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -28,19 +29,21 @@ func (n *node) as(user string) *client {
 }
 
 func TestLoggingIn(t *testing.T) {
-	n := startGuarded(t)
-	c := n.dial()
-	c.send("GET a; TAGGED t SET a 1; ONCE o SET a 1; PING; INFO; HELLO 3; AUTHH "+password).
-		expect("-NOAUTH ...", "[t -NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH Authentication required.")
-	c.send("AUTH wrong; HELLO 3 AUTH nobody "+password+"; GET a").expect("-WRONGPASS ...", "-WRONGPASS ...", "-NOAUTH ...")
-	c.send("HELLO 3 SETNAME AUTH AUTH game "+password+"; GET ent:1; CLIENT GETNAME; GET a").expect("%[server perch ...", "_", "AUTH", "-NOPERM ...")
-	c.send("AUTH "+password+"; GET a").expect("+OK", "_")
-	c.send("RESET; GET a").expect("+RESET", "-NOAUTH ...")
-	if failed := n.Stats().FailedLogins; failed != 2 {
-		t.Error("failed logins:", failed)
-	}
-	n.dial().send("QUIT").expect("+OK", "EOF")
-	n.dial().send("SET a " + strings.Repeat("x", 2*inputSize)).expect("EOF")
+	bubble.Test(t, func(t *testing.T) {
+		n := startGuarded(t)
+		c := n.dial()
+		c.send("GET a; TAGGED t SET a 1; ONCE o SET a 1; PING; INFO; HELLO 3; AUTHH "+password).
+			expect("-NOAUTH ...", "[t -NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH Authentication required.")
+		c.send("AUTH wrong; HELLO 3 AUTH nobody "+password+"; GET a").expect("-WRONGPASS ...", "-WRONGPASS ...", "-NOAUTH ...")
+		c.send("HELLO 3 SETNAME AUTH AUTH game "+password+"; GET ent:1; CLIENT GETNAME; GET a").expect("%[server perch ...", "_", "AUTH", "-NOPERM ...")
+		c.send("AUTH "+password+"; GET a").expect("+OK", "_")
+		c.send("RESET; GET a").expect("+RESET", "-NOAUTH ...")
+		if failed := n.Stats().FailedLogins; failed != 2 {
+			t.Error("failed logins:", failed)
+		}
+		n.dial().send("QUIT").expect("+OK", "EOF")
+		n.dial().send("SET a " + strings.Repeat("x", 2*inputSize)).expect("EOF")
+	})
 }
 
 func TestALoginThatIsRefusedChangesNothing(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -155,13 +156,15 @@ func TestClientsAreListedAndKilled(t *testing.T) {
 
 func TestAClientThatDoesNotReadIsListedAndKilled(t *testing.T) {
 	t.Parallel()
-	n := startNode(t, Options{})
-	operator, deaf := n.dial(), n.dial()
-	deaf.send("CLIENT SETNAME deaf; SET k "+strings.Repeat("v", ownRoom/2)).expect("+OK", "+OK")
-	deaf.send("GET k" + strings.Repeat("; GET k", 3000))
-	operator.match("CLIENT LIST", "name=deaf ")
-	operator.send("CLIENT KILL " + deaf.LocalAddr().String()).expect("+OK")
-	n.eventually("it has gone", func() bool { return n.Stats().Connections == 1 })
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		operator, deaf := n.dial(), n.dial()
+		deaf.send("CLIENT SETNAME deaf; SET k "+strings.Repeat("v", ownRoom/2)).expect("+OK", "+OK")
+		deaf.send("GET k" + strings.Repeat("; GET k", 3000))
+		operator.match("CLIENT LIST", "name=deaf ")
+		operator.send("CLIENT KILL " + deaf.LocalAddr().String()).expect("+OK")
+		n.eventually("it has gone", func() bool { return n.Stats().Connections == 1 })
+	})
 }
 
 func TestCommandsAreCountedOnceAndOutlastTheirConnection(t *testing.T) {

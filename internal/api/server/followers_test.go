@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -47,38 +48,40 @@ func TestAUserFollowsAPrefixAndLearnsNothingOfOtherKeys(t *testing.T) {
 }
 
 func TestFollowersOfPrefixesGetEachOfTheirEntriesOnce(t *testing.T) {
-	const writes = 6000
-	n := startNode(t, Options{})
-	steps := []int{2, 30, 1500}
-	followers := map[int]*client{}
-	for _, step := range steps {
-		followers[step] = n.dial().send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: 0", step))
-	}
-	writer := n.dial()
-	for position := 1; position <= writes; position++ {
-		command := "MSET other x"
+	bubble.Test(t, func(t *testing.T) {
+		const writes = 6000
+		n := startNode(t, Options{})
+		steps := []int{2, 30, 1500}
+		followers := map[int]*client{}
 		for _, step := range steps {
-			if position%step == 0 {
-				command += fmt.Sprintf(" %d:%d x", step, position)
-			}
+			followers[step] = n.dial().send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: 0", step))
 		}
-		writer.send(command).expect("+OK")
-	}
-	for step, c := range followers {
-		for last := 0; last < writes; {
-			found := regexp.MustCompile(`\[(\d+)-0 \[keys (\S+) `).FindAllStringSubmatch(plainEntries(c.reply()), -1)
-			if len(found) == 0 {
-				t.Fatalf("nothing after %d for step %d", last, step)
-			}
-			for _, entry := range found {
-				last += step
-				if entry[1] != fmt.Sprint(last) || entry[2] != fmt.Sprintf("%d:%d", step, last) {
-					t.Fatalf("got %q in place of entry %d for step %d", entry[0], last, step)
+		writer := n.dial()
+		for position := 1; position <= writes; position++ {
+			command := "MSET other x"
+			for _, step := range steps {
+				if position%step == 0 {
+					command += fmt.Sprintf(" %d:%d x", step, position)
 				}
 			}
-			c.send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: %d", step, last))
+			writer.send(command).expect("+OK")
 		}
-	}
+		for step, c := range followers {
+			for last := 0; last < writes; {
+				found := regexp.MustCompile(`\[(\d+)-0 \[keys (\S+) `).FindAllStringSubmatch(plainEntries(c.reply()), -1)
+				if len(found) == 0 {
+					t.Fatalf("nothing after %d for step %d", last, step)
+				}
+				for _, entry := range found {
+					last += step
+					if entry[1] != fmt.Sprint(last) || entry[2] != fmt.Sprintf("%d:%d", step, last) {
+						t.Fatalf("got %q in place of entry %d for step %d", entry[0], last, step)
+					}
+				}
+				c.send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: %d", step, last))
+			}
+		}
+	})
 }
 
 func TestReadsShareOnlyABarrierThatFollowsThemAll(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -147,19 +148,21 @@ func TestAHoldTreatsEachConnectionByItsName(t *testing.T) {
 
 func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
 	t.Parallel()
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	plain := n.dial()
-	stray := n.dial().send("HELLO 2 SETNAME region=usw; INCR a")
-	stray.expect("[server perch...")
-	inFlight := n.nextCall()
-	isStray := func(c Client) bool { return c.Region == "usw" }
-	n.DismissStrays(isStray, 2)
-	stray.sync()
-	n.DismissStrays(isStray, 2)
-	n.carryOut(inFlight)
-	stray.expect(":1", "EOF")
-	plain.sync()
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		plain := n.dial()
+		stray := n.dial().send("HELLO 2 SETNAME region=usw; INCR a")
+		stray.expect("[server perch...")
+		inFlight := n.nextCall()
+		isStray := func(c Client) bool { return c.Region == "usw" }
+		n.DismissStrays(isStray, 2)
+		stray.sync()
+		n.DismissStrays(isStray, 2)
+		n.carryOut(inFlight)
+		stray.expect(":1", "EOF")
+		plain.sync()
+	})
 }
 
 // The client may have gone elsewhere, and left its writes in the socket or its connections in a pool.

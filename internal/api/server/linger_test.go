@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
 // As with ioredis, other callers send while the client reads, and an error in sending would lose the unread replies.
@@ -21,26 +23,28 @@ func TestAClientThatHasWrittenMayReadItsLastRepliesLate(t *testing.T) {
 		for _, server := range []string{"node", "edge"} {
 			t.Run(server+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				n, dial := startWithEdge(t)
-				if server == "node" {
-					dial = n.dial
-				}
-				c, text := dial(), strings.Repeat("x", 16<<10)
-				check(t, c.SetReadBuffer(64<<10))
-				c.send("CLIENT SETINFO LIB-NAME "+scenario.library+"; SET large "+text).expect("+OK", "+OK")
-				c.send(strings.Repeat("GET large; ", scenario.gets) + "INCR n; QUIT")
-				if scenario.sends {
-					c.send("ECHO " + strings.Repeat(text, 16)) // more than one read takes
-				}
-				time.Sleep(500 * time.Millisecond)
-				for range 3 {
-					c.send("PING")
-					time.Sleep(10 * time.Millisecond)
-				}
-				for range scenario.gets {
-					c.expect(text)
-				}
-				c.expect(":1", "+OK", "EOF")
+				bubble.Test(t, func(t *testing.T) {
+					n, dial := startWithEdge(t)
+					if server == "node" {
+						dial = n.dial
+					}
+					c, text := dial(), strings.Repeat("x", 16<<10)
+					check(t, c.SetReadBuffer(64<<10))
+					c.send("CLIENT SETINFO LIB-NAME "+scenario.library+"; SET large "+text).expect("+OK", "+OK")
+					c.send(strings.Repeat("GET large; ", scenario.gets) + "INCR n; QUIT")
+					if scenario.sends {
+						c.send("ECHO " + strings.Repeat(text, 16)) // more than one read takes
+					}
+					time.Sleep(500 * time.Millisecond)
+					for range 3 {
+						c.send("PING")
+						time.Sleep(10 * time.Millisecond)
+					}
+					for range scenario.gets {
+						c.expect(text)
+					}
+					c.expect(":1", "+OK", "EOF")
+				})
 			})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -23,13 +24,15 @@ func (n *node) nextCallWith(word string) call {
 }
 
 func TestATrackedCommandThatFailsHasItsKeysInvalidated(t *testing.T) {
-	for code, failure := range map[string]error{"-TRYAGAIN...": machine.ErrTryAgain, "-UNKNOWN...": machine.ErrUnknown} {
-		n := startNode(t, Options{})
-		c := n.tracker("")
-		n.stopVigil() // It would invalidate all keys while the backend is manual.
-		n.manual.Store(true)
-		c.send("EVAL return(redis.call('INCR',KEYS[1])) 1 lock")
-		n.nextCallWith("lock").done(nil, failure)
-		c.expect(code, ">[invalidate [lock]]")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for code, failure := range map[string]error{"-TRYAGAIN...": machine.ErrTryAgain, "-UNKNOWN...": machine.ErrUnknown} {
+			n := startNode(t, Options{})
+			c := n.tracker("")
+			n.stopVigil() // It would invalidate all keys while the backend is manual.
+			n.manual.Store(true)
+			c.send("EVAL return(redis.call('INCR',KEYS[1])) 1 lock")
+			n.nextCallWith("lock").done(nil, failure)
+			c.expect(code, ">[invalidate [lock]]")
+		}
+	})
 }

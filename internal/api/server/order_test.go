@@ -45,19 +45,21 @@ func (n *node) set(key, value string) {
 // While the first read waits for the disk, the stop time of a write to both keys passes, and the write
 // comes as far as that read's key. If that read showed it, the second could not go by the packet's time.
 func TestReadsOfOnePacketTakeEffectInOrder(t *testing.T) {
-	n := startNode(t, Options{})
-	stop := wire.Time{Mono: time.Millisecond, Wall: time.Millisecond}
-	n.gate.Mark(1, [][]byte{[]byte("cold-second"), []byte("first")}, gate.Stamp{From: stop})
-	c := n.dial()
-	resume := n.stopDisk(func() { c.send("GET cold-second; GET first") })
-	n.mono.Store(int64(stop.Mono))
-	n.gate.Start(1)
-	n.set("cold-second", "new")
-	resume()
-	c.sync()
-	n.set("first", "new")
-	n.gate.Finish(1)
-	c.expect("new", "new")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		stop := wire.Time{Mono: time.Millisecond, Wall: time.Millisecond}
+		n.gate.Mark(1, [][]byte{[]byte("cold-second"), []byte("first")}, gate.Stamp{From: stop})
+		c := n.dial()
+		resume := n.stopDisk(func() { c.send("GET cold-second; GET first") })
+		n.mono.Store(int64(stop.Mono))
+		n.gate.Start(1)
+		n.set("cold-second", "new")
+		resume()
+		c.sync()
+		n.set("first", "new")
+		n.gate.Finish(1)
+		c.expect("new", "new")
+	})
 }
 
 func TestQueuedReadsTakeEffectInOrder(t *testing.T) { // R20
@@ -96,46 +98,50 @@ func TestQueuedReadsTakeEffectInOrder(t *testing.T) { // R20
 }
 
 func TestARefusedWriteTakesItsPipelineWithIt(t *testing.T) {
-	n := startNode(t, Options{MaxBuffered: 100 << 10})
-	c := n.dial()
-	n.inDoubt.Store(true)
-	c.send("INCR before; SET a 1 EX 5; INCR n; GET n; MULTI; INCR n; EXEC")
-	c.expect(":1", "-TRYAGAIN ...", "-TRYAGAIN ...", "$-1", "+OK", "+QUEUED", "-TRYAGAIN ...")
-	c.send("SET k "+strings.Repeat("v", 200<<10)+"; INCR n").expect("-TRYAGAIN ...", "-TRYAGAIN ...")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{MaxBuffered: 100 << 10})
+		c := n.dial()
+		n.inDoubt.Store(true)
+		c.send("INCR before; SET a 1 EX 5; INCR n; GET n; MULTI; INCR n; EXEC")
+		c.expect(":1", "-TRYAGAIN ...", "-TRYAGAIN ...", "$-1", "+OK", "+QUEUED", "-TRYAGAIN ...")
+		c.send("SET k "+strings.Repeat("v", 200<<10)+"; INCR n").expect("-TRYAGAIN ...", "-TRYAGAIN ...")
 
-	// The second write has left the connection by the time that the first is refused.
-	n.manual.Store(true)
-	c.send("SET a 1; INCR n")
-	first, second := n.nextCall(), n.nextCall()
-	first.done(nil, machine.ErrLoading)
-	n.carryOut(second)
-	c.expect("-TRYAGAIN this node is not ready", "-TRYAGAIN ...")
-	n.manual.Store(false)
-	c.send("INCR n").expect(":1")
+		// The second write has left the connection by the time that the first is refused.
+		n.manual.Store(true)
+		c.send("SET a 1; INCR n")
+		first, second := n.nextCall(), n.nextCall()
+		first.done(nil, machine.ErrLoading)
+		n.carryOut(second)
+		c.expect("-TRYAGAIN this node is not ready", "-TRYAGAIN ...")
+		n.manual.Store(false)
+		c.send("INCR n").expect(":1")
+	})
 }
 
 // An application may send a whole pipeline again if its first reply is TRYAGAIN. The long one takes many packets.
 func TestGoRedisAppliesNoPipelinedWriteTwice(t *testing.T) {
-	for _, length := range []int64{2, 5000} {
-		var refusals atomic.Int32
-		n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
-		c := bubble.Redis(t, &redis.Options{Addr: n.address, ReadTimeout: patience})
-		refusals.Store(1)
-		send := func() error {
-			pipeline := c.Pipeline()
-			for range length {
-				pipeline.Incr(t.Context(), "coins")
+	bubble.Test(t, func(t *testing.T) {
+		for _, length := range []int64{2, 5000} {
+			var refusals atomic.Int32
+			n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
+			c := bubble.Redis(t, &redis.Options{Addr: n.address, ReadTimeout: patience})
+			refusals.Store(1)
+			send := func() error {
+				pipeline := c.Pipeline()
+				for range length {
+					pipeline.Incr(t.Context(), "coins")
+				}
+				_, err := pipeline.Exec(t.Context())
+				return err
 			}
-			_, err := pipeline.Exec(t.Context())
-			return err
+			if err := send(); !redis.HasErrorPrefix(err, "TRYAGAIN") {
+				t.Fatalf("the first try ended in %v", err)
+			}
+			check(t, send())
+			if coins, err := c.Get(t.Context(), "coins").Int64(); coins != length {
+				t.Errorf("%d increments made %d (error: %v)", length, coins, err)
+			}
+			check(t, c.Close())
 		}
-		if err := send(); !redis.HasErrorPrefix(err, "TRYAGAIN") {
-			t.Fatalf("the first try ended in %v", err)
-		}
-		check(t, send())
-		if coins, err := c.Get(t.Context(), "coins").Int64(); coins != length {
-			t.Errorf("%d increments made %d (error: %v)", length, coins, err)
-		}
-		check(t, c.Close())
-	}
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -67,20 +68,22 @@ func TestLargeRepliesAreBuiltAFewAtATime(t *testing.T) {
 }
 
 func TestRepliesNeverPassTheirLimitByMoreThanOne(t *testing.T) {
-	const limit = 8 << 20
-	n := startNode(t, Options{MaxBuffered: limit})
-	n.watchLargeReads(func() {
-		if got := n.buffered.used.Load(); got > limit/2+2*kv.MaxValueSize+chunkSize {
-			t.Errorf("replies hold %d MiB", got>>20)
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 8 << 20
+		n := startNode(t, Options{MaxBuffered: limit})
+		n.watchLargeReads(func() {
+			if got := n.buffered.used.Load(); got > limit/2+2*kv.MaxValueSize+chunkSize {
+				t.Errorf("replies hold %d MiB", got>>20)
+			}
+		})
+		n.dial().send("SET big " + strings.Repeat("v", kv.MaxValueSize)).expect("+OK")
+		for range 30 {
+			n.dial().send("PING" + strings.Repeat("; MGET big big", 100))
 		}
-	})
-	n.dial().send("SET big " + strings.Repeat("v", kv.MaxValueSize)).expect("+OK")
-	for range 30 {
-		n.dial().send("PING" + strings.Repeat("; MGET big big", 100))
-	}
-	n.eventually("most are dropped", func() bool {
-		stats := n.Stats()
-		return stats.ReadsLocal >= 60 && stats.Connections < 10
+		n.eventually("most are dropped", func() bool {
+			stats := n.Stats()
+			return stats.ReadsLocal >= 60 && stats.Connections < 10
+		})
 	})
 }
 

@@ -108,29 +108,31 @@ func TestReadsThatTheGateGivesUpOn(t *testing.T) {
 }
 
 func TestFailures(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	c := n.dial()
-	for failure, want := range map[error]string{machine.ErrTryAgain: "-TRYAGAIN ...", machine.ErrLoading: "-TRYAGAIN reason: this node is not ready", machine.ErrUnknown: "-UNKNOWN ...", errors.New("other"): "-UNKNOWN ..."} {
-		c.send("SET a 1")
-		n.nextCall().done(nil, fmt.Errorf("reason: %w", failure))
-		c.expect(want)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		c := n.dial()
+		for failure, want := range map[error]string{machine.ErrTryAgain: "-TRYAGAIN ...", machine.ErrLoading: "-TRYAGAIN reason: this node is not ready", machine.ErrUnknown: "-UNKNOWN ...", errors.New("other"): "-UNKNOWN ..."} {
+			c.send("SET a 1")
+			n.nextCall().done(nil, fmt.Errorf("reason: %w", failure))
+			c.expect(want)
+		}
 
-	// Commands behind a time-out do not each wait for one of their own.
-	n.gate.Close()
-	c.send("SET a 1; CLIENT SETNAME x; GET a; PING; SET a 2; GET a").sync()
-	n.nextCall().done(nil, machine.ErrUnknown)
-	c.expect("-UNKNOWN ...", "+OK", "-NOLEASE ...", "+PONG", "-TRYAGAIN ...", "-NOLEASE ...")
-
-	// Nor do those behind a read that went through the log with its writes.
-	c.send("SET a 1; GET a; SET a 2; CLIENT SETNAME x; SET a 3; GET a").sync()
-	for range 3 {
+		// Commands behind a time-out do not each wait for one of their own.
+		n.gate.Close()
+		c.send("SET a 1; CLIENT SETNAME x; GET a; PING; SET a 2; GET a").sync()
 		n.nextCall().done(nil, machine.ErrUnknown)
-	}
-	c.expect("-UNKNOWN ...", "-NOLEASE ...", "-UNKNOWN ...", "+OK", "-TRYAGAIN ...", "-NOLEASE ...")
-	n.manual.Store(false)
-	c.send("SET a 3; GET a").expect("+OK", "3")
+		c.expect("-UNKNOWN ...", "+OK", "-NOLEASE ...", "+PONG", "-TRYAGAIN ...", "-NOLEASE ...")
+
+		// Nor do those behind a read that went through the log with its writes.
+		c.send("SET a 1; GET a; SET a 2; CLIENT SETNAME x; SET a 3; GET a").sync()
+		for range 3 {
+			n.nextCall().done(nil, machine.ErrUnknown)
+		}
+		c.expect("-UNKNOWN ...", "-NOLEASE ...", "-UNKNOWN ...", "+OK", "-TRYAGAIN ...", "-NOLEASE ...")
+		n.manual.Store(false)
+		c.send("SET a 3; GET a").expect("+OK", "3")
+	})
 }
 
 func TestStreamReads(t *testing.T) {
@@ -172,52 +174,58 @@ func TestServerWideLimits(t *testing.T) {
 }
 
 func TestBackpressure(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	c := n.dial()
-	const total = maxPending + 500
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() { _, _ = c.Write(slices.Repeat(packet("INCR n"), total)) })
-	n.eventually("the connection is full", func() bool { return len(n.calls) >= maxPending })
-	n.dial().sync()
-	if len(n.calls) != maxPending {
-		t.Fatalf("%d commands are in flight", len(n.calls))
-	}
-	for i := range total {
-		n.carryOut(n.nextCall())
-		c.expect(fmt.Sprintf(":%d", i+1))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		c := n.dial()
+		const total = maxPending + 500
+		var sender sync.WaitGroup
+		defer sender.Wait()
+		sender.Go(func() { _, _ = c.Write(slices.Repeat(packet("INCR n"), total)) })
+		n.eventually("the connection is full", func() bool { return len(n.calls) >= maxPending })
+		n.dial().sync()
+		if len(n.calls) != maxPending {
+			t.Fatalf("%d commands are in flight", len(n.calls))
+		}
+		for i := range total {
+			n.carryOut(n.nextCall())
+			c.expect(fmt.Sprintf(":%d", i+1))
+		}
+	})
 }
 
 func TestClientThatDoesNotReadBlocksNobody(t *testing.T) {
-	n := startNode(t, Options{})
-	other := n.dial()
-	other.send("SET big " + strings.Repeat("v", kv.MaxValueSize)).expect("+OK")
-	n.manual.Store(true)
-	n.dial().send("TAGGED 1 INCR n" + strings.Repeat("; GET big", 500))
-	write := n.nextCall()
-	n.eventually("a large reply is being written", func() bool { return n.Stats().Buffered > kv.MaxValueSize })
-	n.carryOut(write)
-	other.send("GET n").expect("1")
-	if stats := n.Stats(); stats.ReadsLocal > 100 || stats.Buffered > 4*kv.MaxValueSize {
-		t.Errorf("%+v", stats)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		other := n.dial()
+		other.send("SET big " + strings.Repeat("v", kv.MaxValueSize)).expect("+OK")
+		n.manual.Store(true)
+		n.dial().send("TAGGED 1 INCR n" + strings.Repeat("; GET big", 500))
+		write := n.nextCall()
+		n.eventually("a large reply is being written", func() bool { return n.Stats().Buffered > kv.MaxValueSize })
+		n.carryOut(write)
+		other.send("GET n").expect("1")
+		if stats := n.Stats(); stats.ReadsLocal > 100 || stats.Buffered > 4*kv.MaxValueSize {
+			t.Errorf("%+v", stats)
+		}
+	})
 }
 
 func TestClientsThatDoNotReadAreDroppedWhenMemoryIsShort(t *testing.T) {
-	const limit = 8 << 20
-	n := startNode(t, Options{MaxBuffered: limit})
-	value, reader := strings.Repeat("v", kv.MaxValueSize), n.dial()
-	reader.send("SET big " + value).expect("+OK")
-	for range 30 {
-		n.dial().send("PING" + strings.Repeat("; GET big", 100))
-	}
-	n.eventually("most are dropped", func() bool {
-		stats := n.Stats()
-		return stats.ReadsLocal >= 30 && stats.Connections < 10 && stats.Buffered < limit
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 8 << 20
+		n := startNode(t, Options{MaxBuffered: limit})
+		value, reader := strings.Repeat("v", kv.MaxValueSize), n.dial()
+		reader.send("SET big " + value).expect("+OK")
+		for range 30 {
+			n.dial().send("PING" + strings.Repeat("; GET big", 100))
+		}
+		n.eventually("most are dropped", func() bool {
+			stats := n.Stats()
+			return stats.ReadsLocal >= 30 && stats.Connections < 10 && stats.Buffered < limit
+		})
+		reader.send("GET big; SET big "+value).expect(value, "+OK")
 	})
-	reader.send("GET big; SET big "+value).expect(value, "+OK")
 }
 
 func TestIdleConnectionsKeepNoLargeBuffer(t *testing.T) {
@@ -254,17 +262,19 @@ func TestHalfClosedClientGetsItsReplies(t *testing.T) {
 
 func TestShutdownSendsRepliesInFlight(t *testing.T) {
 	t.Parallel()
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	idle, busy := n.dial(), n.dial().send("SET a 1; GET a")
-	idle.sync()
-	write := n.nextCall()
-	stopped := make(chan error)
-	go func() { stopped <- n.Shutdown(context.Background()) }()
-	idle.expect("EOF")
-	n.carryOut(write)
-	busy.expect("+OK", "1", "EOF")
-	check(t, <-stopped)
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		idle, busy := n.dial(), n.dial().send("SET a 1; GET a")
+		idle.sync()
+		write := n.nextCall()
+		stopped := make(chan error)
+		go func() { stopped <- n.Shutdown(context.Background()) }()
+		idle.expect("EOF")
+		n.carryOut(write)
+		busy.expect("+OK", "1", "EOF")
+		check(t, <-stopped)
+	})
 }
 
 func TestShutdownGivesUpOnACongestedConnection(t *testing.T) {
@@ -379,34 +389,38 @@ func TestRedisTools(t *testing.T) {
 }
 
 func TestAWriteThatWaitedItsTurnIsStillAnsweredInTime(t *testing.T) {
-	for waited, want := range map[time.Duration]string{2700 * time.Millisecond: "-UNKNOWN ...", 3 * time.Second: "-TRYAGAIN ..."} {
-		n := startNode(t, Options{})
-		n.manual.Store(true) // so the write is never carried out
-		mark := n.mark("a")
-		c := n.dial().send("GET a; SET b 1")
-		c.sync()
-		n.mono.Add(int64(waited))
-		n.gate.Finish(mark)
-		c.expect("$-1", want)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for waited, want := range map[time.Duration]string{2700 * time.Millisecond: "-UNKNOWN ...", 3 * time.Second: "-TRYAGAIN ..."} {
+			n := startNode(t, Options{})
+			n.manual.Store(true) // so the write is never carried out
+			mark := n.mark("a")
+			c := n.dial().send("GET a; SET b 1")
+			c.sync()
+			n.mono.Add(int64(waited))
+			n.gate.Finish(mark)
+			c.expect("$-1", want)
+		}
+	})
 }
 
 func TestSlowReadsGiveWayToTheWriteBehindThem(t *testing.T) {
-	for _, held := range []bool{true, false} {
-		n := startNode(t, Options{})
-		n.manual.Store(true) // so nothing answers the second read
-		n.gate.Open(time.Minute, roster.Keys{{}})
-		mark := n.mark("a")
-		n.mark("b")
-		c := n.dial().send("GET a; GET b; SET c 1")
-		c.sync()
-		n.mono.Add(int64(3100 * time.Millisecond))
-		if !held {
-			n.gate.Open(time.Minute, roster.Keys{{End: "b"}})
+	bubble.Test(t, func(t *testing.T) {
+		for _, held := range []bool{true, false} {
+			n := startNode(t, Options{})
+			n.manual.Store(true) // so nothing answers the second read
+			n.gate.Open(time.Minute, roster.Keys{{}})
+			mark := n.mark("a")
+			n.mark("b")
+			c := n.dial().send("GET a; GET b; SET c 1")
+			c.sync()
+			n.mono.Add(int64(3100 * time.Millisecond))
+			if !held {
+				n.gate.Open(time.Minute, roster.Keys{{End: "b"}})
+			}
+			n.gate.Finish(mark)
+			c.expect("$-1", "-NOLEASE ...", "-TRYAGAIN ...")
 		}
-		n.gate.Finish(mark)
-		c.expect("$-1", "-NOLEASE ...", "-TRYAGAIN ...")
-	}
+	})
 }
 
 // As behind a blocked XREAD: to refuse the read would not bring the write's reply in time.
@@ -441,16 +455,18 @@ func TestAWriteHasNoTimeWhileThatIsInDoubt(t *testing.T) {
 
 func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 	t.Parallel()
-	n := startNode(t, Options{})
-	n.inDoubt.Store(true)
-	c := n.dial()
-	for _, command := range []string{
-		"SET a 1 EX 30", "SET a 1 NX PX 5", "ONCE t SETEX a 5 1", "PSETEX a 5 1", "GETEX a EXAT 5",
-		"PEXPIRE a 5", "EXPIREAT a 5", "PEXPIREAT a 5",
-	} {
-		c.send(command).expect("-TRYAGAIN ...")
-	}
-	c.send("WATCH a; MULTI; SETEX a 5 1; ONCE u EXEC").expect("+OK", "+OK", "+QUEUED", "*-1")
-	c.send("MULTI; SET a 1; EXPIRE a 5; EXEC; GET a").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...", "$-1")
-	c.send("SET a EX; SET a 2 IFEQ EX KEEPTTL; GETEX a PERSIST; TTL a").expect("+OK", "+OK", "2", ":-1")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.inDoubt.Store(true)
+		c := n.dial()
+		for _, command := range []string{
+			"SET a 1 EX 30", "SET a 1 NX PX 5", "ONCE t SETEX a 5 1", "PSETEX a 5 1", "GETEX a EXAT 5",
+			"PEXPIRE a 5", "EXPIREAT a 5", "PEXPIREAT a 5",
+		} {
+			c.send(command).expect("-TRYAGAIN ...")
+		}
+		c.send("WATCH a; MULTI; SETEX a 5 1; ONCE u EXEC").expect("+OK", "+OK", "+QUEUED", "*-1")
+		c.send("MULTI; SET a 1; EXPIRE a 5; EXEC; GET a").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...", "$-1")
+		c.send("SET a EX; SET a 2 IFEQ EX KEEPTTL; GETEX a PERSIST; TTL a").expect("+OK", "+OK", "2", ":-1")
+	})
 }

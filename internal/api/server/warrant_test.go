@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
 // losses are the ways in which the user game loses its right to the keys that begin with b.
@@ -57,34 +59,36 @@ func TestNothingThatWaitsOutlivesItsRight(t *testing.T) {
 	} {
 		for _, name := range []string{"keeps its rights", "is removed", "loses a prefix", "loses its password"} {
 			t.Run(commands+" "+name, func(t *testing.T) {
-				n := startReloadable(t, Options{})
-				n.game.Admin = []string{""}
-				n.reload(n.root, n.game)
-				root := n.as("default")
-				root.send("SET a " + strings.Repeat("#", 4*flushSize)).expect("+OK")
-				first, second := n.mark("a"), n.mark("b:held")
-				socket, c := n.dialSlow()
-				go func() { _, _ = socket.Write(packet(commands + "; TAGGED taken ECHO @")) }()
-				c.readUntil("@")
-				n.gate.Finish(first)
-				c.readUntil("#")
+				bubble.Test(t, func(t *testing.T) {
+					n := startReloadable(t, Options{})
+					n.game.Admin = []string{""}
+					n.reload(n.root, n.game)
+					root := n.as("default")
+					root.send("SET a " + strings.Repeat("#", 4*flushSize)).expect("+OK")
+					first, second := n.mark("a"), n.mark("b:held")
+					socket, c := n.dialSlow()
+					go func() { _, _ = socket.Write(packet(commands + "; TAGGED taken ECHO @")) }()
+					c.readUntil("@")
+					n.gate.Finish(first)
+					c.readUntil("#")
 
-				lose := losses[name]
-				if lose != nil {
-					lose(n)
-				}
-				root.send("MSET b secret b:secret 1 b:held secret; RPUSH b:list secret; PUBLISH b secret; CLIENT SETNAME secret").expect("+OK", ":1", ":...", "+OK")
-				n.gate.Finish(second)
-				if lose == nil {
-					c.readUntil("secret")
-					return
-				}
-				go func() { _, _ = socket.Write(packet("QUIT")) }()
-				rest, _ := io.ReadAll(c.in)
-				if shown := strings.ReplaceAll(string(rest), "#", ""); strings.Contains(shown, "secret") {
-					t.Errorf("the user was shown %q", shown)
-				}
-				root.send("EXISTS b b:list").expect(":2")
+					lose := losses[name]
+					if lose != nil {
+						lose(n)
+					}
+					root.send("MSET b secret b:secret 1 b:held secret; RPUSH b:list secret; PUBLISH b secret; CLIENT SETNAME secret").expect("+OK", ":1", ":...", "+OK")
+					n.gate.Finish(second)
+					if lose == nil {
+						c.readUntil("secret")
+						return
+					}
+					go func() { _, _ = socket.Write(packet("QUIT")) }()
+					rest, _ := io.ReadAll(c.in)
+					if shown := strings.ReplaceAll(string(rest), "#", ""); strings.Contains(shown, "secret") {
+						t.Errorf("the user was shown %q", shown)
+					}
+					root.send("EXISTS b b:list").expect(":2")
+				})
 			})
 		}
 	}
@@ -102,17 +106,19 @@ func TestAQueuedCommandOutlivesTheLossOfAnotherRight(t *testing.T) {
 
 // Simulated time stands still while a goroutine waits for the connection's lock.
 func TestARemovedUserThatDoesNotReadIsClosed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes 5 s")
-	}
-	n := startReloadable(t, Options{})
-	socket, _ := n.dialSlow()
-	_, err := socket.Write(packet("PING"))
-	check(t, err)
-	_, err = socket.Read(make([]byte, 1))
-	check(t, err)
-	n.reload(n.root)
-	n.eventually("it is closed", func() bool { return n.Stats().Connections == 0 })
+	bubble.Test(t, func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("takes 5 s")
+		}
+		n := startReloadable(t, Options{})
+		socket, _ := n.dialSlow()
+		_, err := socket.Write(packet("PING"))
+		check(t, err)
+		_, err = socket.Read(make([]byte, 1))
+		check(t, err)
+		n.reload(n.root)
+		n.eventually("it is closed", func() bool { return n.Stats().Connections == 0 })
+	})
 }
 
 // Package relay knows a denial by these words. Others would hide from a client that its write may have run at another node.
