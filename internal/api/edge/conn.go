@@ -228,14 +228,16 @@ func (c *conn) unlockAndFlush() {
 	}
 	if !usesTags && c.mayRunAhead() {
 		c.out.flushAtOnce()
-	} else if isSlow(c.awaitClient) {
+	} else if isSlow(func() { c.awaitClient(usesTags) }) {
 		c.mu.Lock()
 		c.renewInput() // The client has not been waiting for replies.
 		c.mu.Unlock()
 	}
 }
 
-func (c *conn) awaitClient() {
+func (c *conn) awaitClient(usesTags bool) {
+	c.overflow.isReceiverSending.Store(!usesTags)
+	defer c.overflow.isReceiverSending.Store(false)
 	defer c.watchForOverflow()()
 	c.out.flush()
 }

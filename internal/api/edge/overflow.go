@@ -21,10 +21,10 @@ type overflow struct {
 	isLate  bool
 	skipped int
 
-	hasHappened    atomic.Bool
-	isGuestWaiting atomic.Bool // the receiver is sending what a guest has left, and so cannot read on
-	hasWritten     atomic.Bool // without a token
-	wouldResend    atomic.Bool // it has written, and its library resends pipelines
+	hasHappened       atomic.Bool
+	isReceiverSending atomic.Bool // It cannot read on until the client reads, even if memory comes free.
+	hasWritten        atomic.Bool // without a token
+	wouldResend       atomic.Bool // it has written, and its library resends pipelines
 
 	// These belong to the receiver.
 	isWatched    bool
@@ -70,19 +70,19 @@ func (c *conn) watchForOverflow() (stop func()) {
 // mustOverflow spares a client that only waits for the nodes.
 func (c *conn) mustOverflow() bool {
 	o := &c.overflow
-	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) && (o.isGuestWaiting.Load() || !c.mayRunAhead())
+	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) && (o.isReceiverSending.Load() || !c.mayRunAhead())
 }
 
 // BeginWait implements poll.Waiting.
 func (g guest) BeginWait() {
-	g.overflow.isGuestWaiting.Store(true)
+	g.overflow.isReceiverSending.Store(true)
 	g.overflow.endGuestWait = g.watchForOverflow()
 }
 
 // EndWait implements poll.Waiting.
 func (g guest) EndWait() {
 	g.overflow.endGuestWait()
-	g.overflow.isGuestWaiting.Store(false)
+	g.overflow.isReceiverSending.Store(false)
 }
 
 func (c *conn) noteResendableWrite() {

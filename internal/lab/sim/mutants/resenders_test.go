@@ -21,6 +21,9 @@ func init() {
 		{"R22/a_node_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeToSpool", unitTest, []patch{
 			{"server.conn.noteLastReply", `c.lastWords = c.library.Overflow(profile.TooLarge)`, ``},
 		}},
+		{"edge/a_standoff_outlasts_a_shortage", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
+			{"edge.conn.awaitClient", `!usesTags`, `usesTags && false`},
+		}},
 		{"edge/an_edge_ends_a_standoff", "server.TestGoRedisResendsNoPipelineThatIsTooLargeForAnEdge", unitTest, []patch{
 			{"edge.conn.lastWords", `c.overflow.hasHappened.Load()`, `false`},
 		}},
