@@ -158,6 +158,7 @@ After [the design](../docs/design.md), in this order:
 | [What a client knows of its cluster](client-witnesses.md) | It chooses on evidence, never goes back in the log, and follows a restore only when told. |
 | [Putting back](putting-back.md) | The only holder of a pop's reply returns its elements, and the log judges that push. |
 | [A pipeline's deadline](pipeline-deadline.md) | Prevent the copy of a pipeline, in place of recognising it. |
+| [Lost watches](lost-watches.md) | A watch outlives its connection, and a token says that it is watched. |
 | [What an edge costs](edge-costs.md) | Fewer hand-offs for a miss, and idle connections to nodes close. |
 | [A key's node](key-routing.md) | Rendezvous hashing makes a region's memory add up. |
 | [Hedging](client-hedging.md) | Why a percentile cannot tell the Go client when to ask another node. |

@@ -77,7 +77,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | An edge ignores `only-watched`. | [Fixed](bugs/edge-ignores-only-watched.md): `compat.TestAnEdgeHeedsOnlyWatchedAsANodeDoes`. |
 | row 27 | Stock clients resend writes when a node crashes or freezes, or a sentinel's answer is late. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | So does an unnamed client that follows a hand-back after 0.9 s. | [Fixed](bugs/one-rule-for-closing-costs-some-clients.md): `sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow`. That is for go-redis and node-redis. Others fall under the argument above. |
-| row 28 | After a crash or a stop, ioredis and node-redis run a transaction unwatched. | **[Open](bugs/ioredis-loses-its-watch-in-a-crash.md)**. Three attempts failed, and a partial fix is unbuilt. See [below](#two-arguments-that-were-checked). |
+| row 28 | After a crash or a stop, ioredis and node-redis run a transaction unwatched. | [Fixed](bugs/ioredis-loses-its-watch-in-a-crash.md), at the price of [some refusals](lost-watches.md). |
 | | After a crash, redis-py runs a transaction twice. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | `only-watched` misses its own pipeline. | [Fixed](bugs/only-watched-misses-its-own-pipeline.md): `server.TestANameGuardsTheRestOfItsPipeline`. |
 | row 29 | Tracking misses a script's undeclared keys. | [Fixed](bugs/tracking-misses-a-scripts-undeclared-keys.md): `server.TestAScriptsUndeclaredKeysAreTracked`. |
@@ -89,7 +89,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | A recovery can settle a dispute for the altered side. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | row 32 | A plain token applies twice after 2 minutes. | Tried, did not show. Copies were held for 172 s in 18 ways. A client that itself resends so late is still not covered. |
 | | A token is lost with the write that a restore or recovery lost. | **Open, not tried**. A limit. |
-| | A watched `EXEC` that is resent elsewhere under `ONCE` runs unwatched. | **[Open](bugs/once-resends-a-watched-exec-unwatched.md)**. Two attempts failed. See [below](#two-arguments-that-were-checked). |
+| | A watched `EXEC` that is resent elsewhere under `ONCE` runs unwatched. | [Fixed](bugs/once-resends-a-watched-exec-unwatched.md), at the price of [some refusals](lost-watches.md). |
 | row 33 | Commands behind a waiting `SUBSCRIBE` do not see it. | [Fixed](bugs/subscribe-behind-a-write-comes-late.md): `server.TestCommandsBehindASubscriptionThatWaitsSeeIt`. |
 | | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
 | row 34 | An import stores headers, and merges keys of broken UTF-16. | [Fixed](bugs/import-stores-headers-and-merges-keys.md): `bulk.TestAFirstRowThatCouldBeAHeaderIsRefused`, `bulk.TestBrokenUTF16IsRefusedWithItsLine`. |

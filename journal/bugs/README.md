@@ -14,7 +14,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
-- [After a node's crash, ioredis runs its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
@@ -24,7 +23,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
-- [A watched EXEC that is resent under ONCE runs unwatched](once-resends-a-watched-exec-unwatched.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
@@ -352,6 +350,8 @@ No system can avoid these. Each has a test of its bound.
 - [A pipeline of blocking pops lost its elements, with no fault](pipelined-blocking-pops-lose-elements.md)
 - [A pipeline of pops lost its elements on a healthy cluster](pipelined-pops-lose-their-elements.md)
 - [A pop behind a refused write hung its connection to an edge](pop-behind-a-refusal-hangs-its-connection.md)
+- [After a node's crash, ioredis ran its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
+- [A watched EXEC that was resent under ONCE ran unwatched](once-resends-a-watched-exec-unwatched.md)
 - [A pop whose outcome nobody learned lost its element](pop-in-doubt-loses-its-element.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)

@@ -1,6 +1,6 @@
-# After a node's crash, ioredis runs its transaction unwatched
+# After a node's crash, ioredis ran its transaction unwatched
 
-Status: open.
+Status: fixed, at feature level 4.
 
 Found by the review that listed the bugs of c38c3840, on real processes.
 
@@ -8,7 +8,9 @@ Found by the review that listed the bugs of c38c3840, on real processes.
 
 **Cause.** ioredis reconnects without telling its caller, and does not send `WATCH` again.
 
-**Test.** `server.TestATransactionDoesNotOutliveTheConnectionOfItsWatch` sends what the library does, and is expected to fail.
+**Fix.** [A lost watch guards the first transaction](../lost-watches.md) of each later connection of its user from its address.
+
+**Test.** `cluster.TestATransactionDoesNotOutliveTheConnectionOfItsWatch` sends what the library does, after a close, a reset, a crash and a silent cut.
 
 **What the libraries send.** After a reconnect ioredis 6.2 sends its usual greeting: `HELLO`, `CLIENT SETNAME`, two `CLIENT SETINFO`, `CLIENT MAINT_NOTIFICATIONS` and `INFO`.
 By its source, it carries over only its options and what the program itself asked for, such as a database, subscriptions and unanswered commands. We found nothing that a server can plant for it to send back.
@@ -22,14 +24,10 @@ node-redis 6.4 does notice a lost watch. But it forgets the watch as it sends `E
 | Stop an unwatched `EXEC` that names a changed key of a watch which the log still holds. | stopped after a crash; **runs** after a reset | **runs** | **stopped** after a crash |
 | Refuse `WATCH` from ioredis, unless the connection is named `only-watched`. | **no `WATCH` works** | the same | not reached |
 
-**Why no server can mend all of it.** Take two runs that are the same up to the change of the key. In one, the watcher reconnects and sends its transaction, which must not run.
+**Why any fix must refuse some innocent transactions.** Take two runs that are the same up to the change of the key. In one, the watcher reconnects and sends its transaction, which must not run.
 In the other, the watcher has given up, and a new client sends an ordinary transaction, which must run. We recorded both: the new connection sent the same 340 bytes.
 The cluster's whole past is the same too, so nothing that it remembers can tell them apart. To stop the first is to stop the second.
 A watch may guard a transaction on any keys, and a client may come back at any time. So after one lost watch, a complete fix must refuse the first ordinary transaction of each of that user's later connections of these libraries.
 It would break programs that never watch, if they share a user with one that does.
-
-**What could still be narrowed.** The second attempt could be limited to watches that these libraries made without the name `only-watched`, at a process that has since ended, and to a connection's first `EXEC`.
-That would stop the case above for as long as the log holds the watch, which is under three minutes. It would still refuse the ordinary twin, and would miss resets, crashes of an edge and transactions on other keys.
-It needs new forms of `WATCH` and `EXEC` in the log, and was not built.
 
 A connection [named `only-watched`](../../docs/clients.md#watched-transactions) says what the server cannot know, and has its transaction refused in all these cases.

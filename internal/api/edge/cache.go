@@ -44,7 +44,7 @@ func (c *conn) isPlainRead(w *words) bool {
 	switch {
 	case w.route != read, w.err != nil, w.tag != nil, len(w.once) > 0:
 		return false
-	case c.upstream == nil, c.multi.open:
+	case c.upstream == nil, c.multi.IsOpen():
 		return false
 	case c.listening == nil:
 		return true

@@ -137,7 +137,7 @@ func (f *feed) Remove(kind notify.Kind, names [][]byte) {
 	_ = f.call(notify.RequestRemove, kind, names, func(name []byte) { delete(f.interests[kind], string(name)) })
 }
 
-// CatchUp implements notify.Source. One call serves all commands that had arrived by then.
+// CatchUp implements notify.Source. One call serves all commands that had arrived by then, up to the next that goes to a node.
 func (f *feed) CatchUp() error {
 	if f.caughtUpAt == f.conn.received {
 		return nil

@@ -66,6 +66,7 @@ var (
 func newLane(c *conn) *lane {
 	l := &lane{conn: c}
 	l.relay = relay.New(l)
+	l.relay.Introduce = c.introduce
 	return l
 }
 

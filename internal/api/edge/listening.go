@@ -58,7 +58,7 @@ func (c *conn) heed(w *words) (answered bool) {
 	case w.err != nil, verb == nil && subcommand == nil:
 	case w.tag != nil:
 		w.err = notify.ErrTagged
-	case c.multi.open:
+	case c.multi.IsOpen():
 		w.err = kv.ErrNotQueueable
 	case verb != nil:
 		w.err = c.runVerb(verb, w.args[1:])
@@ -107,7 +107,7 @@ func (l *listening) track(w *words) {
 	}
 	command := w.command()
 	var keys [][]byte
-	if open := l.conn.multi.open; open && w.tag != nil {
+	if open := l.conn.multi.IsOpen(); open && w.tag != nil {
 		keys = l.session.ArriveAside(command, w.args)
 	} else {
 		keys = l.session.Arrive(command, w.args, open)
@@ -160,6 +160,13 @@ func (l *listening) marked(w *words) *words {
 }
 
 // depart hands the flight to its request.
+// noteRelayed is for a command that goes to a node. It may publish a message, or show that one has been.
+func (l *listening) noteRelayed() {
+	if l != nil && l.feed != nil {
+		l.feed.caughtUpAt = 0
+	}
+}
+
 func (l *listening) depart() (flight *notify.Flight) {
 	if l != nil {
 		flight, l.flight = l.flight, nil

@@ -1,86 +1,76 @@
 package edge
 
 import (
-	"bytes"
 	"errors"
-	"slices"
+	"net/netip"
+	"strconv"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
-// keptWatchTokens is how many watched transactions a connection recognises if they are sent again.
-const keptWatchTokens = 16
+var errTooManyOwnSteps = errors.New("ERR the CLIENT and HELLO commands of this transaction are too large: send them outside it")
 
-var (
-	errTwoTokens       = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
-	errTooManyOwnSteps = errors.New("ERR the CLIENT and HELLO commands of this transaction are too large: send them outside it")
-)
-
-// multi follows a connection's transaction as its commands arrive, just as a node will. The
-// node checks the steps. The edge only needs to know where they end, and whether any writes.
+// multi is a connection's transaction. The node checks the steps. The edge only needs to know where they end, and whether any writes.
 type multi struct {
-	open     bool
-	refused  bool // its MULTI was
+	redisconn.Txn
 	writes   bool
-	watching bool
-	steps    int // that will have a reply in the EXEC's
-	own      []ownStep
+	own      []redisconn.LocalStep
 	ownBytes int
-	once     [][]byte // the prefix of "ONCE token MULTI", which is moved to the EXEC
-
-	// watchTokens are the application's own tokens for its last few watched transactions.
-	watchTokens []string
 }
-
-func (m *multi) end() { *m = multi{watchTokens: m.watchTokens} }
 
 // transact takes a command that is inside a transaction, or has to do with one.
 func (c *conn) transact(w *words) {
 	m := &c.multi
+	if err := c.checkStep(w); err != nil {
+		c.reject(w, err)
+		return
+	}
 	kind := relay.Keyless // The node will say what is wrong with it.
-	switch {
-	case m.open && w.isExactly("EXEC"):
-		c.exec(w)
-		return
-	case m.open && w.isExactly("DISCARD"):
-		kind = relay.Discard
-		m.end()
-	case m.open && w.is("EXEC"):
-		c.reject(w, kv.WrongArity("EXEC"))
-		return
-	case m.refused:
-		c.reject(w, kv.ErrMultiRefused)
-		return
-	case m.open && !c.hasRoomForStep():
-		c.reject(w, errNoRoom)
-		return
-	case m.open:
+	action, err := m.Take(w.once, w.args)
+	switch action {
+	case redisconn.Open:
+		kind, w.once = relay.Multi, nil
+	case redisconn.Queue:
 		kind = relay.Step
 		m.writes = m.writes || w.route.mayWrite()
-		if !w.is("MULTI") && !w.is("WATCH") { // A node rejects those, and goes on.
-			m.steps++
-		}
-	case w.isExactly("MULTI"):
-		kind = relay.Multi
-		m.open = true
-		for _, word := range w.once {
-			m.once = append(m.once, bytes.Clone(word))
-		}
-		w.once = nil
-	case w.isExactly("WATCH"): // A node would take it for the edge's word that a watch was lost.
-		c.reply(w, resp.AppendError(nil, kv.WrongArity("WATCH").Error()))
+		c.noteOwnStep(w)
+	case redisconn.Execute:
+		c.exec(w)
 		return
-	case w.is("WATCH"):
+	case redisconn.Discard:
+		kind, *m = relay.Discard, multi{}
+	case redisconn.Watch:
 		kind = relay.Watch
-		m.watching = true
-	case w.isExactly("UNWATCH"):
+	case redisconn.FailWatch:
+		c.lane.relay.AddFailedWatch(true)
+	case redisconn.Unwatch:
 		kind = relay.Unwatch
-		m.watching = false
+	}
+	if err != nil {
+		c.reply(w, resp.AppendError(nil, err.Error()))
+		return
 	}
 	c.addInOrder(c.newRelayed(w, relay.Command{Kind: kind}))
+}
+
+// checkStep finds what the edge must not leave to a node.
+func (c *conn) checkStep(w *words) error {
+	switch {
+	case w.isExactly("WATCH"): // A node would take it for the edge's word that a watch was lost.
+		return kv.WrongArity("WATCH")
+	case !c.multi.IsOpen(), w.isExactly("EXEC"), w.isExactly("DISCARD"):
+	case w.is("EXEC"): // It would end the transaction there.
+		return kv.WrongArity("EXEC")
+	case !c.hasRoomForStep():
+		return errNoRoom
+	case w.mayBeOwnStep():
+		return c.checkOwnStep(w)
+	}
+	return nil
 }
 
 // hasRoomForStep bounds the steps that relays keep after they are answered. To refuse one
@@ -90,43 +80,31 @@ func (c *conn) hasRoomForStep() bool {
 }
 
 func (c *conn) exec(w *words) {
-	m := &c.multi
-	defer m.end()
-	if m.once != nil {
-		if len(w.once) > 0 && !slices.EqualFunc(w.once[1:], m.once[1:], bytes.Equal) {
-			c.rejectExec(w, errTwoTokens)
-			return
-		}
-		w.once = m.once
-	}
-	if c.mustConfirmWatch() {
-		switch isIdle := c.awaitIdle(); {
-		case !c.Alive():
-			return
-		case isIdle:
-			m.watching = c.lane.relay.IsWatching()
-		default:
-			c.lane.relay.AddFailedWatch(true)
-		}
-	}
-	isRepeat := len(w.once) > 0 && m.noteToken(string(once.AppendToken(nil, w.once)))
-	if isRepeat {
-		// EXEC ends a watch, so this copy would run without one. The node that had the first
-		// copy prevents that, but the line may have moved since.
-		c.lane.relay.AddFailedWatch(true)
-	}
-	if !m.watching && !isRepeat && resp.IsOnlyWatched(c.hello.Name) {
-		c.rejectExec(w, resp.ErrUnwatched)
+	if c.mustConfirmWatch() && !c.confirmWatch() {
 		return
+	}
+	m := c.multi
+	c.multi = multi{}
+	prefix, guard, err := m.Exec(w.once, false)
+	if err == nil && guard == redisconn.Unwatched {
+		err = redisconn.CheckUnwatched(c.hello.Name)
+	}
+	if err != nil {
+		c.reply(w, resp.AppendError(nil, err.Error()))
+		c.lane.relay.AddDiscard()
+		return
+	}
+	if guard == redisconn.Resent {
+		c.lane.relay.AddFailedWatch(true)
 	}
 	kind := relay.ExecRead
 	if m.writes {
 		kind = relay.ExecWrite
 	}
+	w.once = prefix
 	r := c.newRelayed(w, relay.Command{Kind: kind})
-	r.isWatched = m.watching && !isRepeat
+	r.isWatched = guard == redisconn.Watched && !r.hasToken
 	if len(m.own) > 0 {
-		m.open = false
 		c.execWithOwnSteps(r, m.own)
 		return
 	}
@@ -134,22 +112,44 @@ func (c *conn) exec(w *words) {
 }
 
 // mustConfirmWatch reports whether an EXEC has to wait for the reply to its WATCH, which a node may forbid and forget.
-func (c *conn) mustConfirmWatch() bool { return c.multi.watching && resp.IsOnlyWatched(c.hello.Name) }
-
-func (c *conn) rejectExec(w *words, err error) {
-	c.multi.open = false
-	c.reject(w, err)
-	c.lane.relay.AddDiscard()
+func (c *conn) mustConfirmWatch() bool {
+	return c.multi.IsWatching() && redisconn.CheckUnwatched(c.hello.Name) != nil
 }
 
-// noteToken takes the application's own token for an EXEC, and reports whether a watched transaction had it before.
-func (m *multi) noteToken(token string) bool {
-	if slices.Contains(m.watchTokens, token) {
-		return true
+// confirmWatch reports whether the connection is still alive.
+func (c *conn) confirmWatch() bool {
+	switch isIdle := c.awaitIdle(); {
+	case !c.Alive():
+		return false
+	case isIdle:
+		c.multi.SetWatching(c.lane.relay.IsWatching())
+	default:
+		c.lane.relay.AddFailedWatch(true)
 	}
-	if m.watching {
-		m.watchTokens = append(m.watchTokens, token)
-		m.watchTokens = m.watchTokens[max(len(m.watchTokens)-keptWatchTokens, 0):]
+	return true
+}
+
+// endWatch is for a QUIT or a RESET. A line that just closed would leave the watch to the client's next connections.
+func (c *conn) endWatch() {
+	switch {
+	case c.multi.IsOpen():
+		c.lane.relay.AddDiscard()
+	case c.multi.IsWatching():
+		c.lane.relay.AddUnwatch()
 	}
-	return false
+	c.multi = multi{}
+}
+
+// introduce is the relay's Introduce. An application on the edge's own machine has the address that nodes see anyway.
+func (c *conn) introduce(isHeir bool) []byte {
+	from, _ := netip.ParseAddrPort(c.socket.RemoteAddr().String())
+	to, _ := netip.ParseAddrPort(c.socket.LocalAddr().String())
+	address, age := "", int64(-1)
+	if from.Addr() != to.Addr() {
+		address = from.Addr().String()
+	}
+	if isHeir {
+		age = time.Since(c.parting.openedAt).Microseconds()
+	}
+	return resp.AppendCommand(nil, "CLIENT", "FOR", address, strconv.FormatInt(age, 10))
 }

@@ -5,37 +5,26 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 )
 
-// An ownStep is a CLIENT or a HELLO inside a transaction. Those are about the application's connection,
-// so the edge runs them itself once the transaction has run, and puts their replies in their places.
+// A CLIENT or a HELLO inside a transaction is about the application's connection, so it is a redisconn.LocalStep.
 //
 // The node gets a PING in place of a CLIENT. It gets a HELLO as it is, since that may change
 // the protocol of the replies behind it. The line is then of no more use.
-type ownStep struct {
-	index int // among all the steps
-	args  [][]byte
-}
 
 var ping = [][]byte{[]byte("PING")}
 
 func (w *words) mayBeOwnStep() bool { return w.tag == nil && (w.is("CLIENT") || w.is("HELLO")) }
 
-func (c *conn) queueOwnStep(w *words) {
-	if err := c.checkOwnStep(w); err != nil {
-		c.reject(w, err)
-		return
+// noteOwnStep is for each step that is queued.
+func (c *conn) noteOwnStep(w *words) {
+	if w.mayBeOwnStep() {
+		c.multi.own = append(c.multi.own, c.multi.Local(w.args))
 	}
-	m := &c.multi
-	step := ownStep{index: m.steps}
-	for _, word := range w.args {
-		step.args = append(step.args, bytes.Clone(word))
-	}
-	m.own = append(m.own, step)
 	if w.is("CLIENT") {
 		w.args = ping
 	}
-	c.transact(w)
 }
 
 // checkOwnStep also counts the step's memory.
@@ -55,7 +44,7 @@ func (c *conn) checkOwnStep(w *words) error {
 }
 
 // execWithOwnSteps waits for the EXEC's reply, because the commands behind it depend on those steps.
-func (c *conn) execWithOwnSteps(r *request, steps []ownStep) {
+func (c *conn) execWithOwnSteps(r *request, steps []redisconn.LocalStep) {
 	r.isHeld = true
 	c.addInOrder(r)
 	if !c.awaitIdle() || !c.Alive() {
@@ -72,18 +61,15 @@ func (c *conn) execWithOwnSteps(r *request, steps []ownStep) {
 // hasRun reports whether an EXEC's reply is that of its steps.
 func hasRun(reply []byte) bool { return reply[0] == '*' && reply[1] != '-' }
 
-func (c *conn) runOwnSteps(steps []ownStep, array []byte) []byte {
+func (c *conn) runOwnSteps(steps []redisconn.LocalStep, array []byte) []byte {
 	header := bytes.IndexByte(array, '\n') + 1
 	joined := bytes.Clone(array[:header])
-	for index, rest := 0, array[header:]; len(rest) > 0; index++ {
-		var reply []byte
-		reply, rest = resp.CutReply(rest)
-		if len(steps) > 0 && steps[0].index == index {
+	for own, reply := range redisconn.Splice(steps, array[header:], true) {
+		if own >= 0 {
 			var err error
-			if reply, err = c.runOwn(&words{args: steps[0].args}); err != nil {
+			if reply, err = c.runOwn(&words{args: steps[own].Args}); err != nil {
 				reply = resp.AppendError(nil, err.Error())
 			}
-			steps = steps[1:]
 		}
 		joined = append(joined, reply...)
 	}

@@ -91,6 +91,7 @@ func (c *conn) newRequest(w *words) *request {
 // newRelayed is for a command that goes to a node.
 func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r := c.newRequest(w)
+	c.listening.noteRelayed()
 	r.writes = command.Kind.Writes()
 	r.hasToken = len(w.once) > 0
 	r.mayBePutBack = command.Kind == relay.Write && !r.hasToken && putback.IsPop(w.args[0])

@@ -180,6 +180,7 @@ func (c *conn) runOwn(w *words) ([]byte, error) {
 	defer c.heedName()
 	switch {
 	case w.is("QUIT"):
+		c.endWatch()
 		c.ending = true
 		return replyOK, nil
 	case w.tag != nil && w.is("CLIENT"):
@@ -188,7 +189,7 @@ func (c *conn) runOwn(w *words) ([]byte, error) {
 		return nil, errTaggedState
 	case w.is("RESET"):
 		return c.reset(w.args)
-	case c.multi.open:
+	case c.multi.IsOpen():
 		return nil, kv.ErrNotQueueable
 	case w.is("AUTH"):
 		return c.auth(w.args)
@@ -207,12 +208,12 @@ func (c *conn) reset(args [][]byte) ([]byte, error) {
 	if len(args) != 1 {
 		return nil, kv.WrongArity("RESET")
 	}
+	c.endWatch()
 	if err := c.awaitAnswers(); err != nil {
 		return nil, err
 	}
 	c.lane.release()
 	c.lane = newLane(c)
-	c.multi.end()
 	c.logOut()
 	c.hello = resp.Hello{Version: resp.V2}
 	c.eviction.Reset(loginTime)

@@ -125,7 +125,7 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
 		sight.MayResend = (p.pipelines || p.library.Resender() != 0) && !p.held[0].isWatched
 	} else if waited < cmp.Or(c.edge.options.transactionPatience, transactionPatience) {
-		sight.InTransaction = c.multi.open || c.multi.watching
+		sight.InTransaction = c.multi.IsOpen() || c.multi.IsWatching()
 	}
 	// The rest of the pipeline has been waiting for the edge, and perhaps for long. So its time starts afresh.
 	isUnread := sight.More && !c.hasRoom()

@@ -42,7 +42,7 @@ func TestASteadyWriterDoesNotHoldUpAStop(t *testing.T) {
 // firstOfStalledPipeline returns the reply to a write that comes during a stop, with nothing behind it yet.
 func firstOfStalledPipeline(h *harness, a *application) string {
 	h.count(func(c *conn) bool { // No stall of the test may close the connection before the write has come.
-		c.multi.watching = true
+		c.multi.SetWatching(true)
 		return true
 	})
 	h.beginStop()

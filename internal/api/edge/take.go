@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -37,17 +38,17 @@ func (c *conn) take(w *words) {
 	case (c.listening != nil || w.route == ownCommand) && c.heed(w):
 	case w.err != nil:
 		c.reject(w, w.err)
-	case c.multi.open && w.mayBeOwnStep():
-		c.queueOwnStep(w)
+	case c.multi.IsOpen() && w.mayBeOwnStep():
+		c.transact(w)
 	case w.route == ownCommand:
 		c.answerItself(w)
-	case !c.multi.open && w.asksForSubLease():
+	case !c.multi.IsOpen() && w.asksForSubLease():
 		c.reply(w, replyNoSubLease)
 	case c.isUnwatchedWrite(w):
-		c.reject(w, resp.ErrUnwatched)
+		c.reject(w, redisconn.CheckUnwatched(c.hello.Name))
 	case w.tag != nil:
 		c.takeTagged(w)
-	case c.multi.open, w.route == transaction:
+	case c.multi.IsOpen(), w.route == transaction:
 		c.transact(w)
 	default:
 		c.addInOrder(c.newRelayed(w, c.describe(w)))
@@ -57,10 +58,10 @@ func (c *conn) take(w *words) {
 // isUnwatchedWrite is for a write outside a transaction, which may be a step whose MULTI was lost.
 // A node says what is wrong with one that is malformed.
 func (c *conn) isUnwatchedWrite(w *words) bool {
-	if isStep := c.multi.open && w.tag == nil; isStep || w.route != write {
+	if isStep := c.multi.IsOpen() && w.tag == nil; isStep || w.route != write {
 		return false
 	}
-	return resp.IsOnlyWatched(c.hello.Name) && (w.command() != nil || kv.IsConfigSet(w.args))
+	return redisconn.CheckUnwatched(c.hello.Name) != nil && (w.command() != nil || kv.IsConfigSet(w.args))
 }
 
 // describe is for a command that is no part of a transaction.
@@ -142,24 +143,24 @@ func (c *conn) reply(w *words, reply []byte) {
 
 // reject answers a command with an error, which does to a transaction what it would on a node.
 func (c *conn) reject(w *words, err error) {
-	if c.multi.open && w.tag == nil && !c.ending && kv.Spells(w.args, "EXEC") {
-		c.rejectExec(w, kv.ExecRefusal(err))
-		c.multi.end()
-		return
+	m, r := &c.multi, c.lane.relay
+	action, wasOpen := redisconn.Ignore, m.IsOpen()
+	failsWatch := !c.ending && m.RejectWatch(w.args, err)
+	if !c.ending && w.tag == nil {
+		action, err = m.Reject(w.args, err, c.upstream == nil)
 	}
 	c.reply(w, resp.AppendError(nil, err.Error()))
-	if c.ending {
-		return
+	if failsWatch {
+		r.AddFailedWatch(wasOpen)
 	}
-	if !c.multi.open && w.tag == nil && c.upstream != nil && kv.SpellsOnceMulti(w.args) {
-		c.multi.open, c.multi.refused = true, true
-		c.lane.relay.AddMulti()
-	}
-	if kv.Spells(w.args, "WATCH") && !isNoAuth(err) {
-		c.multi.watching = true
-		c.lane.relay.AddFailedWatch(c.multi.open)
-	}
-	if c.multi.open && w.tag == nil {
-		c.lane.relay.AddBadStep()
+	switch action {
+	case redisconn.Open:
+		r.AddMulti()
+		r.AddBadStep()
+	case redisconn.Spoil:
+		r.AddBadStep()
+	case redisconn.Discard:
+		*m = multi{}
+		r.AddDiscard()
 	}
 }

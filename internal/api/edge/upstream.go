@@ -120,11 +120,6 @@ func isFromNode(err error) bool {
 	return is
 }
 
-func isNoAuth(err error) bool {
-	refusal, _ := errors.AsType[client.ServerError](err)
-	return refusal.Code() == errNoAuth.Code()
-}
-
 // knownTick returns the latest tick that any client has been given.
 func (all *upstreams) knownTick() (latest once.Tick) {
 	all.mu.Lock()

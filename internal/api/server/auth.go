@@ -196,7 +196,7 @@ func (c *conn) permitEverywhere(right access.Right, command string) error {
 // refuseLogin returns the error that a login would be answered with, whatever its password.
 // A login that is refused must not change the user, so this comes first.
 func (c *conn) refuseLogin(r *request) error {
-	if c.multi.open && !r.tagged {
+	if c.multi.IsOpen() && !r.tagged {
 		return kv.ErrNotQueueable
 	}
 	if r.local.name != "HELLO" {

@@ -152,9 +152,9 @@ func TestTokensAreTheirUsersOwn(t *testing.T) {
 		n.as("game").send(once + " INCR ent:1").expect(":1")
 		n.as("default").send(once + " INCR secret").expect(":42")
 	}
-	n.as("default").send("MULTI; INCR secret; ONCE x EXEC").expect("+OK", "+QUEUED", "[:43]")
+	n.as("default").send("WATCH secret; MULTI; INCR secret; ONCE w:x EXEC").expect("+OK", "+OK", "+QUEUED", "[:43]")
 	for range 2 {
-		n.as("game").send("WATCH ban:1; MULTI; INCR ent:1; ONCE x EXEC").expect("+OK", "+OK", "+QUEUED", "[:2]")
+		n.as("game").send("WATCH ban:1; MULTI; INCR ent:1; ONCE w:x EXEC").expect("+OK", "+OK", "+QUEUED", "[:2]")
 	}
 	if entries := kv.Entries(n.state); len(entries) != 5 || entries[2].Token != token {
 		t.Fatal(entries)

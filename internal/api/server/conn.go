@@ -78,7 +78,6 @@ type conn struct {
 	outbox    outbox
 	blockedBy *pending // an untagged pop, a change of subscriptions, or a transaction that may change the name, which is not over
 	watcher   watcher
-	mustWatch bool // its name has the part onlyWatched
 
 	listening *listening // may be nil
 	listens   bool       // it has subscribed, or turned tracking on
@@ -149,6 +148,7 @@ func (c *conn) run() {
 
 	c.mu.Lock()
 	c.stopTaking()
+	c.loseWatches()
 	c.endTransaction()
 	for c.pending > 0 && !c.dead {
 		c.roomy.Wait()
@@ -277,7 +277,7 @@ func (c *conn) take(r *request) (taken bool) {
 	if (c.listens || r.local != nil) && !c.heed(r) {
 		return false
 	}
-	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
+	if c.multi.IsOpen() || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)
 	}
 	if r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.

@@ -46,7 +46,7 @@ func (c *conn) accept(p *pending) {
 		c.resume(p)
 		return
 	}
-	if c.retryOutgrown(p) {
+	if c.retryOutgrown(p) || p.EndsRun && c.retryContested(p) {
 		return
 	}
 	if p.pop != nil && c.continuePop(p) {
@@ -165,10 +165,9 @@ func (p *pending) withCode(failure error) error {
 }
 
 // isOutOfSpace reports whether a write gets OOM, which clients do not retry by themselves. OOM also says
-// that no earlier copy of the write has run. That is not known here of one with a token, or of a repeated EXEC.
+// that no earlier copy of the write has run. That is not known here of one with a token.
 func (p *pending) isOutOfSpace() bool {
-	mayBeRepeat := p.once || (p.watches != nil && p.watches.repeat)
-	return errors.Is(p.failure, machine.ErrDisksFull) && !mayBeRepeat
+	return errors.Is(p.failure, machine.ErrDisksFull) && !p.once
 }
 
 func (c *conn) count(p *pending) {

@@ -21,6 +21,8 @@ type script struct {
 	replies bytes.Buffer
 }
 
+func (*script) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
 func (s *script) Read(b []byte) (int, error) {
 	if len(s.input) == 0 {
 		return 0, io.EOF

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
@@ -34,7 +33,6 @@ func (c *conn) setName(name string) {
 	c.badge.name.set(name)
 	c.library.NoteName(name)
 	c.region.Store(nil)
-	c.mustWatch = resp.IsOnlyWatched(name)
 	for part := range strings.SplitSeq(name, ",") {
 		if region, ok := strings.CutPrefix(part, "region="); ok {
 			c.region.Store(&region)

@@ -57,7 +57,7 @@ func (r *request) resolveLend() error {
 func (c *conn) noteBorrower(r *request) {
 	switch {
 	case r.err != nil:
-	case c.multi.open && !r.tagged:
+	case c.multi.IsOpen() && !r.tagged:
 		r.err = errLendInMulti
 	case r.command == nil || r.command.IsLendable():
 		r.account = c.borrower.accountOf(c.server.options.Lender, c.user)

@@ -101,10 +101,10 @@ func (l *listening) arrive(r *request) {
 	if r.err != nil {
 		command = nil
 	}
-	if r.tagged && c.multi.open { // It is no step, and runs at once.
+	if r.tagged && c.multi.IsOpen() { // It is no step, and runs at once.
 		l.tracked = l.session.ArriveAside(command, r.args)
 	} else {
-		l.tracked = l.session.Arrive(command, r.args, c.multi.open)
+		l.tracked = l.session.Arrive(command, r.args, c.multi.IsOpen())
 	}
 	if len(l.tracked) > 0 {
 		l.session.Track(l.tracked)
@@ -122,7 +122,7 @@ func (c *conn) heedLocal(r *request) {
 	case subcommand == nil && !isFromEdge && notify.LookupVerb(r.args[0]) == nil:
 	case r.tagged:
 		r.err = notify.ErrTagged
-	case c.multi.open:
+	case c.multi.IsOpen():
 		r.err = kv.ErrNotQueueable
 	case subcommand != nil:
 		var reply []byte

@@ -53,6 +53,7 @@ func init() {
 			{"READABLE", 2, clientReadable},
 			{"REMOVED", 2, clientRemoved},
 			{"STRICT", 2, clientStrict},
+			{"FOR", 4, clientFor},
 			{"EDGE", 7, clientEdge},
 			{"SETINFO", 4, clientSetInfo},
 			{"INFO", 2, clientInfo},

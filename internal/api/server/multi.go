@@ -1,13 +1,12 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	oncerule "github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 )
 
 const (
@@ -16,132 +15,103 @@ const (
 	noReplies    = "*0\r\n"
 )
 
-// Redis's own texts, but for the last two.
-var (
-	errNestedMulti  = errors.New("ERR MULTI calls can not be nested")
-	errLoneExec     = errors.New("ERR EXEC without MULTI")
-	errLoneDiscard  = errors.New("ERR DISCARD without MULTI")
-	errWatchInMulti = errors.New("ERR WATCH inside MULTI is not allowed")
-	errExecAbort    = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck
+var errTaggedMulti = errors.New("ERR a transaction needs its commands in order: send them without TAGGED")
 
-	errTaggedMulti = errors.New("ERR a transaction needs its commands in order: send them without TAGGED")
-	errOnceInMulti = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
-)
-
-// multi is a connection's transaction while it is being spelled out.
+// multi is a connection's transaction while it is being spelled out. It belongs to the receiver.
 //
-// It follows requests as they arrive, and not as their turn comes, so it belongs to the
-// receiver. Each request becomes a status that only has to wait for its place among the
+// Each request becomes a status that only has to wait for its place among the
 // replies, and EXEC becomes one ordinary read or write. So a transaction costs what a
 // single command does, and a pipeline of them travels together.
 type multi struct {
-	open    bool
-	spoiled bool // a command was refused, so EXEC will be
-	refused bool // that command was the MULTI
+	redisconn.Txn
 	steps   kv.Transaction
 	locals  localSteps
 	charged int // to the server's budget
 
-	once    [][]byte   // the prefix of "ONCE token MULTI", which is kept for the EXEC
-	watches *watchList // nil if no WATCH has come
+	watches *watchList // nil unless it IsWatching
 	renewed time.Time  // by the last MULTI, or WATCH that succeeded
 }
 
 // transact turns a request into what it means at this point of a transaction.
 func (c *conn) transact(r *request) {
-	m := &c.multi
-	if r.err != nil && m.open && !r.tagged {
-		m.spoiled = true
+	isReset := r.local != nil && r.local.name == "RESET"
+	if r.err == nil && r.tagged && (isReset || r.is(kv.Watch) || r.local != nil && r.local.run == nil) {
+		r.err = errTaggedMulti
 	}
 	switch {
-	case r.spellsWatch():
-		r.err = c.watch(r)
 	case r.err != nil:
-		c.heedRefusal(r)
-	case r.tagged && r.local != nil && (r.local.run == nil || r.local.name == "RESET"):
-		r.err = errTaggedMulti
+		c.reject(r)
 	case r.tagged || r.last:
-	case r.local != nil && r.local.name == "RESET":
+	case isReset:
+		c.watcher.disclaim()
 		c.endTransaction()
-	case r.local != nil && r.local.name == "UNWATCH" && m.open:
-		r.local = &queuedUnwatch
-		c.queue(r)
-	case r.local != nil && r.local.run == nil:
-		name := r.local.name
-		r.local = nil
-		r.err = c.control(r, name)
-	case m.open:
-		c.queue(r)
+	default:
+		c.follow(r)
 	}
 }
 
-// heedRefusal lets a MULTI or an EXEC that is refused still mark the start or the end of its steps.
-func (c *conn) heedRefusal(r *request) {
-	switch m := &c.multi; {
-	case r.tagged || r.last:
-	case m.open && kv.Spells(r.all, "EXEC"):
-		r.err = kv.ExecRefusal(r.err)
-		c.endTransaction()
-	case !m.open && kv.SpellsOnceMulti(r.all) && !c.isStranger():
-		m.open, m.spoiled, m.refused = true, true, true
+func (c *conn) reject(r *request) {
+	if c.isLostWatchOfEdge(r) || c.multi.RejectWatch(r.all, r.err) {
+		c.multi.SetWatching(true)
+		c.watchList().Expect()
 	}
-}
-
-func (c *conn) queue(r *request) {
-	r.err = c.enqueue(r)
-	if r.err != nil {
-		c.multi.spoiled = true
+	if r.tagged || r.last {
 		return
 	}
-	r.command = nil
-	r.local = nil
-	r.status = statusQueued
-}
-
-func (c *conn) control(r *request, name string) error {
-	switch m := &c.multi; {
-	case name == "MULTI" && m.open:
-		return errNestedMulti
-	case name == "MULTI":
-		m.open = true
-		m.renewed = time.Now()
-		c.noteSpelling(r.args[0])
-		r.heldMulti = c.isLoneMultiHeld()
-		for _, word := range r.oncePrefix() {
-			m.once = append(m.once, bytes.Clone(word))
-		}
-	case name == "UNWATCH":
-		c.unwatch()
-	case name == "EXEC" && !m.open:
-		return errLoneExec
-	case name == "EXEC":
-		return c.exec(r)
-	case !m.open:
-		return errLoneDiscard
-	default:
+	var action redisconn.Action
+	if action, r.err = c.multi.Reject(r.all, r.err, c.isStranger()); action == redisconn.Discard {
 		c.endTransaction()
 	}
-	r.status = statusOK
-	return nil
 }
+
+func (c *conn) follow(r *request) {
+	var action redisconn.Action
+	switch action, r.err = c.multi.Take(r.oncePrefix(), r.args); action {
+	case redisconn.Open:
+		c.multi.renewed = time.Now()
+		c.noteSpelling(r.args[0])
+		r.heldMulti = c.isLoneMultiHeld()
+		r.becomes(statusOK)
+	case redisconn.Queue:
+		if r.err = c.enqueue(r); r.err != nil {
+			c.multi.Spoil()
+			return
+		}
+		r.becomes(statusQueued)
+	case redisconn.Execute:
+		r.local = nil
+		r.err = c.exec(r)
+	case redisconn.Discard:
+		c.endTransaction()
+		r.becomes(statusOK)
+	case redisconn.Watch:
+		r.err = c.watch(r)
+	case redisconn.FailWatch:
+		c.watchList().Expect()
+	case redisconn.Unwatch:
+		c.watcher.disclaim()
+		c.unwatch()
+		r.becomes(statusOK)
+	}
+}
+
+func (r *request) becomes(status string) { r.command, r.local, r.status = nil, nil, status }
 
 func (c *conn) enqueue(r *request) error {
 	m := &c.multi
 	switch {
-	case m.refused:
-		return kv.ErrMultiRefused
 	case r.command != nil && !r.command.Queueable():
 		return kv.ErrNotQueueable
 	case r.once:
-		return errOnceInMulti
-	case m.spoiled:
+		return redisconn.ErrOnceInMulti
+	case m.IsSpoiled():
 		return nil
 	}
 	var err error
 	if r.command != nil {
 		err = m.steps.Add(r.command, r.args)
 	} else {
-		err = m.locals.add(m.steps.Len(), r)
+		err = m.locals.add(m.Local(r.args), r)
 	}
 	memory := m.steps.Memory() + m.locals.memory
 	c.share.buffered.add(memory - m.charged)
@@ -155,33 +125,25 @@ func (c *conn) enqueue(r *request) error {
 func (c *conn) exec(r *request) error {
 	defer c.endTransaction()
 	m := &c.multi
-	if m.spoiled {
-		return errExecAbort
+	once, guard, err := m.Exec(r.oncePrefix(), c.order.IsStrict())
+	if err != nil {
+		return err
 	}
-	once := r.oncePrefix()
-	if m.once != nil {
-		if r.once && !slices.EqualFunc(once[1:], m.once[1:], bytes.Equal) {
-			return errOnceInMulti
-		}
-		once = m.once
-		r.once = true
-	}
-	if r.once {
-		c.guardRepeat(oncerule.AppendToken(nil, once))
-	}
-	r.unwatched = m.watches == nil
+	r.once = len(once) > 0
+	r.unwatched = guard == redisconn.Unwatched
 	m.locals.others = m.steps.Len()
-	r.command, r.args = m.steps.Command(m.watches != nil)
+	r.command, r.args = m.steps.Command(!r.unwatched)
 	if m.locals.hasTime && r.once && (r.is(kv.Write) || c.keepsRead(r.command, once)) {
 		c.server.options.Machine.KeepTime(&m.steps)
-		r.command, r.args = m.steps.Command(m.watches != nil)
+		r.command, r.args = m.steps.Command(!r.unwatched)
 	}
 	r.all = slices.Concat(once, r.args)
+	r.mayInherit = r.is(kv.Write) && c.watcher.heirship == heir
 	if m.charged > allowance {
 		c.batch.isHeavy = true
 	}
-	if m.watches != nil {
-		m.watches.attach(r)
+	if !r.unwatched { // A list that has had no WATCH counts as failed.
+		c.watchList().attach(r)
 	}
 	r.user = c.user
 	if len(m.locals.steps) > 0 {

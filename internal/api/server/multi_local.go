@@ -1,18 +1,15 @@
 package server
 
 import (
-	"bytes"
-
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 )
 
 // localSteps are the commands of a transaction that the connection answers itself, such as PING.
-//
-// They touch no key, so they stay out of the log. They run when the transaction's reply is sent, and
-// their replies go between those of its other steps. If the transaction does not run, neither do they.
 type localSteps struct {
-	steps     []localStep
+	steps     []redisconn.LocalStep
+	runs      []func(*conn, [][]byte) // one for each
 	memory    int
 	mayRename bool // the connection
 	hasTime   bool
@@ -20,20 +17,16 @@ type localSteps struct {
 	others int // how many steps the client has sent besides; set by its EXEC
 }
 
-type localStep struct {
-	after int // so many of the other steps
-	run   func(*conn, [][]byte)
-	args  [][]byte
-}
-
-func (l *localSteps) add(after int, r *request) error {
-	step := localStep{after: after, run: r.local.run}
-	for _, arg := range r.args {
-		step.args = append(step.args, bytes.Clone(arg))
+func (l *localSteps) add(step redisconn.LocalStep, r *request) error {
+	for _, arg := range step.Args {
 		l.mayRename = l.mayRename || resp.Is(arg, "SETNAME")
 		l.memory += argOverhead + len(arg)
 	}
-	l.steps = append(l.steps, step)
+	run := r.local.run
+	if run == nil { // UNWATCH does nothing here, since the EXEC ends the watches anyway.
+		run = replyOK
+	}
+	l.steps, l.runs = append(l.steps, step), append(l.runs, run)
 	l.hasTime = l.hasTime || r.isTime()
 	if l.memory > kv.MaxCommandSize {
 		return kv.ErrTooLarge
@@ -41,41 +34,37 @@ func (l *localSteps) add(after int, r *request) error {
 	return nil
 }
 
-// queuedUnwatch does nothing, since the EXEC ends the watches anyway.
-var queuedUnwatch = localCommand{"UNWATCH", 1, replyOK}
-
 // hasKeptTime reports whether a transaction's reply ends with the time: see kv.Machine.KeepTime. It goes by the
 // reply, since the first copy of a transaction may have been sent at another feature level than a repeat.
-func (l *localSteps) hasKeptTime(reply []byte) bool {
+func (l *localSteps) hasKeptTime(c *conn, reply []byte) bool {
 	if l == nil || !l.hasTime {
 		return false
 	}
-	count, _ := resp.CutArray(reply)
-	return count == l.others+1
+	count, replies := resp.CutArray(reply)
+	_, _, found := c.server.options.Machine.CutKeptTime(replies)
+	return count == l.others+1 && found
 }
 
 // replyAmong sends the array with which a transaction's other steps have replied, and runs the local ones in their places.
 func (l *localSteps) replyAmong(c *conn, array []byte, shapes kv.Shapes) {
 	others, replies := resp.CutArray(array)
-	if l.hasKeptTime(array) {
+	if l.hasKeptTime(c, array) {
 		others--
-		replies, c.keptTime = kv.CutKeptTime(replies)
+		replies, c.keptTime, _ = c.server.options.Machine.CutKeptTime(replies)
 		defer func() { c.keptTime = 0 }()
 	}
 	c.out = resp.AppendArray(c.out, others+len(l.steps))
-	steps := l.steps
-	for sent := 0; !c.dead; sent++ {
-		for len(steps) > 0 && steps[0].after == sent {
-			steps[0].run(c, steps[0].args)
-			steps = steps[1:]
-			c.endReply()
-		}
-		if len(replies) == 0 {
+	sent := 0
+	for local, reply := range redisconn.Splice(l.steps, replies, false) {
+		switch {
+		case c.dead:
 			return
+		case local >= 0:
+			l.runs[local](c, l.steps[local].Args)
+		default:
+			c.appendReply(reply, shapes.At(sent))
+			sent++
 		}
-		var reply []byte
-		reply, replies = resp.CutReply(replies)
-		c.appendReply(reply, shapes.At(sent))
 		c.endReply()
 	}
 }

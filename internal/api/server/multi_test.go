@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 func TestATransactionOfReadsIsLocal(t *testing.T) {
@@ -102,4 +103,28 @@ func TestBlockedStreamReads(t *testing.T) {
 	n.mono.Store(int64(time.Hour)) // the lease lapses
 	n.nextCall().done(nil, machine.ErrTryAgain)
 	c.expect("-NOLEASE ...")
+}
+
+func TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction(t *testing.T) {
+	n := startNode(t, Options{}).raiseTo(version.MarkedTime - 1)
+	n.wall.Store(int64(1_800_000_000 * time.Second))
+	c := n.dial()
+	timed := func(token, want string) {
+		c.send("MULTI; TIME; INCR n; ONCE "+token+" EXEC").expect("+OK", "+QUEUED", "+QUEUED", want)
+	}
+	plain := func(token, want string) {
+		c.send("MULTI; INCR a; INCR b; ONCE "+token+" EXEC").expect("+OK", "+QUEUED", "+QUEUED", want)
+	}
+	timed("old", "[[1800000000 0] :1]")
+	n.raiseTo(version.MarkedTime)
+	n.wall.Add(int64(time.Second))
+	timed("old", "[[1800000000 0] :1]")
+
+	const refusal = "-ERR the transaction had no effect..."
+	plain("t", "[:1 :1]")
+	timed("t", refusal)
+	timed("u", "[[1800000001 0] :2]")
+	plain("u", refusal)
+	n.wall.Add(int64(time.Second))
+	timed("u", "[[1800000001 0] :2]")
 }

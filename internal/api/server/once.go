@@ -24,7 +24,7 @@ func (p *pending) hasReplyOfAnother() bool {
 	if !p.isOnceTransaction() || string(p.reply) == ":0\r\n" {
 		return false
 	}
-	return !kv.FitsTransaction(p.reply, p.steps) && !p.locals.hasKeptTime(p.reply)
+	return !kv.FitsTransaction(p.reply, p.steps) && !p.locals.hasKeptTime(p.conn, p.reply)
 }
 
 // claimOnce gives an encoded ONCE write its owner and its tick (R16).

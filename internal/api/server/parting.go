@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -29,8 +29,8 @@ const (
 
 // demandWatch is for a command whose turn has come. One before it may have changed the connection's name since it arrived.
 func (c *conn) demandWatch(r *request) {
-	if r.unwatched && c.mustWatch && r.err == nil {
-		r.err = resp.ErrUnwatched
+	if r.unwatched && r.err == nil {
+		r.err = redisconn.CheckUnwatched(c.name)
 	}
 }
 
@@ -45,7 +45,7 @@ func (c *conn) isInTransaction() bool {
 	case !c.urgentSince.IsZero() && time.Since(m.renewed) > transactionPatience:
 		return false
 	}
-	return m.open || m.watches != nil && m.watches.trusted
+	return m.IsOpen() || m.watches != nil && m.watches.trusted
 }
 
 // noteUrgency starts the time for transactions afresh in each hold.

@@ -68,22 +68,23 @@ type pending struct {
 	request
 	sequence.Place // unless it is tagged
 
-	conn    *conn
-	owner   kv.Owner // as of its arrival
-	warrant warrant
-	size    int
-	arrived time.Duration
-	date    dated
-	encoded []byte         // for the backend
-	metered []byte         // ends with that; nil once the backend has had it
-	query   *kv.Query      // for a StreamRead
-	scan    *kv.Scan       // for a KeyspaceRead
-	shapes  kv.Shapes      // of its reply
-	steps   int            // of a transaction under ONCE
-	pop     *blockedPop    // nil unless it may take several attempts
-	claim   *putback.Claim // nil unless it is a pop whose elements may be put back
-	inFull  bool           // see retryOutgrown
-	refusal error          // why it must not be started, if known on arrival
+	conn        *conn
+	owner       kv.Owner // as of its arrival
+	warrant     warrant
+	size        int
+	arrived     time.Duration
+	date        dated
+	encoded     []byte         // for the backend
+	metered     []byte         // ends with that; nil once the backend has had it
+	query       *kv.Query      // for a StreamRead
+	scan        *kv.Scan       // for a KeyspaceRead
+	shapes      kv.Shapes      // of its reply
+	steps       int            // of a transaction under ONCE
+	pop         *blockedPop    // nil unless it may take several attempts
+	claim       *putback.Claim // nil unless it is a pop whose elements may be put back
+	contestedAt time.Time      // see retryContested
+	inFull      bool           // see retryOutgrown
+	refusal     error          // why it must not be started, if known on arrival
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
@@ -163,7 +164,7 @@ func (c *conn) postpone(r *request) {
 func (c *conn) keep(r *request) *pending {
 	p := &pending{conn: c, owner: c.owner, request: request{
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
-		status: r.status, watches: r.watches, unwatched: r.unwatched, heldMulti: r.heldMulti,
+		status: r.status, watches: r.watches, unwatched: r.unwatched, mayInherit: r.mayInherit, heldMulti: r.heldMulti,
 	}}
 	p.user = r.user
 	p.warrant = warrant{c.pass, c.user}
@@ -254,7 +255,7 @@ func (c *conn) encode(p *pending, r *request) {
 		p.encoded = c.server.options.Machine.WithUserName(p.encoded, p.owner, c.user)
 	}
 	if p.is(kv.Watch) {
-		p.encoded = p.watches.Watch(c.owner, p.encoded)
+		p.encoded = p.watches.From(c.watchSource(), p.watches.Watch(c.owner, p.encoded))
 	}
 	p.size += len(p.encoded)
 	p.metered = p.owner.Meter(p.encoded)
@@ -325,13 +326,11 @@ func (c *conn) launch(p *pending) {
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
 		o.Backend.Read(o.redate(p, p.meter(p.encoded), c.now()), c.beforeNextWrite(p))
-	case p.watches != nil && p.is(kv.Write):
-		c.submit(p, p.watches.Guard(p.encoded))
 	case p.is(kv.Watch):
 		p.watches.sent = true
 		c.submit(p, p.encoded)
 	default:
-		c.submit(p, p.encoded)
+		c.submit(p, c.guarded(p))
 	}
 }
 

@@ -188,7 +188,7 @@ func (g guest) takeQuickly() bool {
 
 func (g guest) isQuick(r *request) bool {
 	switch {
-	case g.multi.open:
+	case g.multi.IsOpen():
 		return false
 	case g.port == SentinelPort: // its answers may wait
 		return false

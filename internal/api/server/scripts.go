@@ -106,7 +106,7 @@ func (c *conn) retryOutgrown(p *pending) (retried bool) {
 	}
 	p.reply = nil
 	p.inFull = true
-	c.submit(p, p.encoded)
+	c.submit(p, c.guarded(p))
 	return true
 }
 

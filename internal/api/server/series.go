@@ -90,7 +90,7 @@ func (c *conn) takeSeries(first *request) {
 }
 
 func (c *conn) mayLeadSeries(r *request) bool {
-	if c.ending || c.listens || c.multi.open {
+	if c.ending || c.listens || c.multi.IsOpen() {
 		return false
 	}
 	if !c.order.Idle() || c.blockedBy != nil || c.lag.large {

@@ -465,7 +465,8 @@ func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 		} {
 			c.send(command).expect("-TRYAGAIN ...")
 		}
-		c.send("WATCH a; MULTI; SETEX a 5 1; ONCE u EXEC").expect("+OK", "+OK", "+QUEUED", "*-1")
+		c.send("WATCH a; MULTI; SETEX a 5 1; EXEC").expect("+OK", "+OK", "+QUEUED", "*-1")
+		c.send("WATCH a; MULTI; SETEX a 5 1; ONCE w:u EXEC").expect("+OK", "+OK", "+QUEUED", "-TRYAGAIN ...")
 		c.send("MULTI; SET a 1; EXPIRE a 5; EXEC; GET a").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...", "$-1")
 		c.send("SET a EX; SET a 2 IFEQ EX KEEPTTL; GETEX a PERSIST; TTL a").expect("+OK", "+OK", "2", ":-1")
 	})

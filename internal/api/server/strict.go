@@ -8,6 +8,7 @@ import "github.com/perchdb/perch/internal/data/kv"
 
 func clientStrict(c *conn, args [][]byte) {
 	c.order.MakeStrict()
+	c.watcher.isAnonymous = true // until CLIENT FOR
 	replyOK(c, args)
 }
 
@@ -18,7 +19,7 @@ func (c *conn) noteScreened(r *request) {
 	if r.err == nil || r.tagged || !c.order.IsStrict() {
 		return
 	}
-	if r.once || c.multi.open {
+	if r.once || c.multi.IsOpen() {
 		c.order.RefuseLaterWrites()
 	}
 }

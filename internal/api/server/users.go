@@ -16,8 +16,8 @@ func (c *conn) followUser() (isLoggedIn bool) {
 		c.ending = true
 		return false
 	}
-	if user != c.user && c.multi.open && !user.HasRightsOf(c.user) {
-		c.multi.spoiled = true // Its steps were allowed by the old rights.
+	if user != c.user && c.multi.IsOpen() && !user.HasRightsOf(c.user) {
+		c.multi.Spoil() // Its steps were allowed by the old rights.
 	}
 	c.user = user
 	return true

@@ -4,18 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 )
 
 const (
 	maxWatched = 4096
-
-	// keptWatchTokens is how many watched transactions a connection recognises if they are sent again.
-	keptWatchTokens = 16
 
 	// While the node refuses writes, the wait between tries to release a list doubles from
 	// firstUnwatchWait to lastUnwatchWait. After that the list is left to expire.
@@ -27,10 +25,6 @@ var errTooManyWatched = fmt.Errorf("ERR a transaction can watch at most %d keys"
 
 // A watcher is a connection's WATCHes.
 //
-// From the moment that a client has sent WATCH, its next EXEC is conditional, whatever became
-// of that WATCH. If the WATCH failed, on arrival or later, the EXEC replies null.
-// Only a refusal that Redis also gives is forgotten, as it is there.
-//
 // Every node holds the watched keys, at the user's expense, until a command in the log releases
 // them. Usually that is the EXEC. Otherwise the watcher sends an UNWATCH, once the client has left
 // the list and none of the list's commands is still to be answered.
@@ -38,8 +32,7 @@ type watcher struct {
 	begun      uint64       // how many lists
 	unreleased []*watchList // oldest first
 
-	// tokens are those of the last few watched transactions: see guardRepeat.
-	tokens []string
+	inheritance
 }
 
 // A watchList is filled in as its WATCH commands finish. They join no run of writes,
@@ -53,28 +46,12 @@ type watchList struct {
 	sent       bool // one of its WATCHes has left the connection's queue; otherwise the log cannot hold it
 	held       bool // the log may hold it, by the outcomes so far
 	trusted    bool // its last WATCH was answered with OK
-	repeat     bool // its EXEC was sent before
+	isLost     bool // its connection has ended first: see heir.go
 }
 
-// spellsWatch reports whether the request is a WATCH, even one that is too wrong to resolve.
-func (r *request) spellsWatch() bool {
-	if r.err == nil {
-		return r.is(kv.Watch)
-	}
-	return kv.Spells(r.all, "WATCH")
-}
-
-// forgetsWatch reports whether a WATCH is refused as Redis would refuse it. An edge
-// sends one without keys on purpose, when it has lost its client's watch.
-func (c *conn) forgetsWatch(r *request) bool {
-	if r.err == nil {
-		return false
-	}
-	if len(r.args) == 1 {
-		return !c.order.IsStrict()
-	}
-	code, _, _ := strings.Cut(r.err.Error(), " ")
-	return code == "NOPERM" || code == "NOAUTH"
+// isLostWatchOfEdge takes a request that is refused. An edge sends a WATCH without keys on purpose, when it has lost its client's watch.
+func (c *conn) isLostWatchOfEdge(r *request) bool {
+	return c.order.IsStrict() && len(r.all) == 1 && resp.Is(r.all[0], "WATCH")
 }
 
 // watchList returns the list for the next EXEC, and begins it if there is none.
@@ -91,20 +68,10 @@ func (c *conn) watchList() *watchList {
 
 // watch takes a WATCH on its arrival, and returns the error that it is refused with, if any.
 func (c *conn) watch(r *request) error {
-	if c.forgetsWatch(r) {
-		return r.err
-	}
 	list := c.watchList()
 	list.Expect()
-	switch {
-	case r.err != nil:
-		return r.err
-	case r.tagged:
-		return errTaggedMulti
-	case r.once:
-		return errOnceInMulti
-	case c.multi.open:
-		return errWatchInMulti
+	if r.once {
+		return redisconn.ErrOnceInMulti
 	}
 	keys := r.command.Keys.Of(r.args)
 	if list.keys+len(keys) > maxWatched {
@@ -123,23 +90,8 @@ func (l *watchList) attach(r *request) {
 	r.watches = l
 }
 
-// guardRepeat is for an EXEC that has a token. EXEC ends a watch, so a client that sends a watched
-// transaction again from its MULTI would have it run unconditionally, if the first copy has not run. Here
-// such a copy gets a watch that has failed: its reply is that of the first copy, or else null.
-func (c *conn) guardRepeat(token []byte) {
-	w := &c.watcher
-	watched := c.multi.watches != nil
-	switch {
-	case slices.Contains(w.tokens, string(token)):
-		c.watchList().repeat = true
-	case watched:
-		w.tokens = append(w.tokens, string(token))
-		w.tokens = w.tokens[max(len(w.tokens)-keptWatchTokens, 0):]
-	}
-}
-
 // isRefusedWatchedExec reports whether to reply null in place of TRYAGAIN or LOADING. Every client
-// then starts again from WATCH. A repeat gets the error, since its first copy may have taken effect.
+// then starts again from WATCH. One with a token gets the error, since an earlier copy may have taken effect.
 func (p *pending) isRefusedWatchedExec() bool {
 	if p.conn.order.IsStrict() {
 		return false // The client may have sent a copy to another node.
@@ -147,7 +99,7 @@ func (p *pending) isRefusedWatchedExec() bool {
 	if errors.Is(p.failure, machine.ErrDisksFull) {
 		return false // The client would start again for ever, and never learn why.
 	}
-	return p.watches != nil && p.is(kv.Write) && !p.watches.repeat && hadNoEffect(p.failure)
+	return p.watches != nil && p.is(kv.Write) && !p.once && hadNoEffect(p.failure)
 }
 
 func hadNoEffect(failure error) bool {
@@ -190,7 +142,7 @@ func (c *conn) releaseIfIdle(list *watchList) {
 	i := slices.Index(w.unreleased, list)
 	w.unreleased = slices.Delete(w.unreleased, i, i+1)
 	if list.sent && list.held {
-		c.server.submitUnwatch(list.Unwatch(), firstUnwatchWait)
+		c.server.submitUnwatch(list.release(), firstUnwatchWait)
 	}
 }
 
@@ -204,7 +156,7 @@ func (c *conn) releaseAllWatches() {
 		if !list.sent {
 			continue
 		}
-		command := list.Unwatch()
+		command := list.release()
 		server.submitUnwatch(command, firstUnwatchWait)
 		if list.unanswered > 0 {
 			time.AfterFunc(promised, func() { server.submitUnwatch(command, firstUnwatchWait) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 func TestAWatchRefusedOnArrivalStopsItsTransaction(t *testing.T) {
@@ -73,17 +74,22 @@ func TestAWatchedExecThatIsSentAgainNeverRunsUnwatched(t *testing.T) {
 	for ran, want := range map[bool]string{false: "*-1", true: "[:1]"} {
 		n := startNode(t, Options{})
 		c := n.dial()
-		n.failExec(c, "ONCE t EXEC", machine.ErrUnknown, ran)
+		n.failExec(c, "ONCE w:t EXEC", machine.ErrUnknown, ran)
 		c.expect("-UNKNOWN ...")
 
 		// Null would say that the first copy had no effect either.
 		n.manual.Store(true)
-		c.send("MULTI; INCR a; ONCE t EXEC").expect("+OK", "+QUEUED")
+		c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED")
 		n.nextCall().done(nil, machine.ErrTryAgain)
 		c.expect("-TRYAGAIN ...")
-
 		n.manual.Store(false)
-		c.send("MULTI; INCR a; ONCE t EXEC").expect("+OK", "+QUEUED", want)
+		other := n.dial()
+		n.failExec(other, "ONCE w:t EXEC", machine.ErrTryAgain, false)
+		other.expect("-TRYAGAIN ...")
+
+		for _, c := range []*client{n.dial(), c} {
+			c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED", want)
+		}
 	}
 }
 
@@ -112,7 +118,7 @@ func TestWatchesAreReleased(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNode(t, Options{})
+			n := startNode(t, Options{}).raiseTo(version.LostWatches)
 			n.tick(1, 1<<10)
 			for range 5 {
 				c := n.dial()

@@ -200,7 +200,7 @@ func (w *logWriter) step() {
 	case n < 8:
 		w.watch(owner, conn)
 	case n < 9 && w.watching[conn] != nil:
-		w.append(owner.Meter(w.watching[conn].Unwatch()))
+		w.append(owner.Meter(w.watching[conn].Lose()))
 		w.watching[conn] = nil
 	case n < 18:
 		w.append(w.meter(owner, w.encode(owner, conn, w.draw(randomLoners...))))
@@ -223,7 +223,12 @@ func (w *logWriter) watch(owner Owner, conn int) {
 		command = w.DateWatch(command, 0)
 	}
 	list.Expect()
-	list.Confirm(args[1:], w.append(w.meter(owner, list.Watch(owner, command))))
+	list.Confirm(args[1:], w.append(w.meter(owner, list.From(w.source(owner), list.Watch(owner, command)))))
+}
+
+// source has no label below version.LostWatches.
+func (w *logWriter) source(owner Owner) WatchSource {
+	return WatchSource{w.Label(owner, home), w.now().Wall}
 }
 
 func (w *logWriter) transact(owner Owner, conn int) {
@@ -242,6 +247,9 @@ func (w *logWriter) transact(owner Owner, conn int) {
 	if list := w.watching[conn]; list != nil {
 		command = list.Guard(command)
 		w.watching[conn] = nil
+	}
+	if source := w.source(owner); source.Label != 0 && w.chance(4) {
+		command = Inherit(command, source, w.chance(2))
 	}
 	w.append(w.meter(owner, command))
 }

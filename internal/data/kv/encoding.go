@@ -50,6 +50,9 @@ const (
 	formWatch byte = iota + 0x30
 	formGuarded
 	formUnwatch
+	formLabelled // these three are described in heirs.go
+	formLose
+	formHeir
 )
 
 // These forms are for R16.

@@ -245,6 +245,10 @@ func (p *parser) parse(command []byte) staged {
 		return o
 	case form == formWatch, form == formGuarded, form == formUnwatch:
 		return p.parseWatchOp(command)
+	case form == formLabelled, form == formHeir:
+		return p.parseSourced(command)
+	case form == formLose && size == numberSize:
+		return &loseOp{machine: m, id: numberOf(command)}
 	case isMetered(command):
 		return p.parseMetered(command)
 	case form == formReadMasters, form == formChangeMasters:

@@ -117,7 +117,7 @@ func (o *op) callOnce() []byte {
 	reply := o.call()
 	o.work += judging
 	mayRunLater := o.outgrown() || o.retry.isUndone && o.hasToken()
-	if o.deferral != nil || mayRunLater && !o.retry.final {
+	if o.deferral != nil || o.isContested() || mayRunLater && !o.retry.final {
 		return reply // the token stays unused, so that the write can be sent again
 	}
 	w.Borrows = o.retry.borrows

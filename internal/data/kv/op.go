@@ -32,6 +32,8 @@ type op struct {
 	isClear bool   // it is such a chore of formClear
 	retry   retry  // if it is a ONCE write
 
+	heir *heirsClaim // nil unless it is the first EXEC of a connection
+
 	keys   [][]byte
 	hashes []uint64
 
@@ -236,6 +238,9 @@ func (o *op) Work() int {
 	if o.opScripts != nil {
 		work += o.compiling
 	}
+	if o.heir != nil {
+		work += o.heir.work
+	}
 	return work
 }
 
@@ -244,6 +249,12 @@ func (o *op) call() []byte {
 	if o.stopped || len(o.watched) > 0 && !o.unchanged() {
 		o.entry = nil
 		return resp.V3.AppendNull(nil)
+	}
+	if o.heir != nil {
+		if refusal := o.judgeHeir(); refusal != nil {
+			o.entry = nil
+			return refusal
+		}
 	}
 	if o.namesDoubtfulKey() {
 		o.refuseInDoubt()

@@ -27,8 +27,10 @@ func newQueueNode(t *testing.T) *queueNode {
 	return n
 }
 
+func (n *queueNode) time() wire.Time { return wire.Time{Wall: time.Duration(n.now) * time.Second} }
+
 func (n *queueNode) runWords(args [][]byte) string {
-	command, err := Encode(args, 0, wire.Time{Wall: time.Duration(n.now) * time.Second})
+	command, err := Encode(args, 0, n.time())
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -48,7 +50,7 @@ func (n *queueNode) run(lines string) (reply string) {
 func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 	token, args, _ := CutOnce(words(line))
 	pop, _ := putback.Parse(args)
-	command, _ := Encode(words(line), 0, wire.Time{Wall: time.Duration(n.now) * time.Second})
+	command, _ := Encode(words(line), 0, n.time())
 	n.slot++
 	result, changes := n.Parse(Owner(0).MeterInFull(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)

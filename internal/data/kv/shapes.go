@@ -107,8 +107,8 @@ func CountSteps(args [][]byte) (count int) {
 // FitsTransaction reports whether a transaction of so many steps could have given a reply. Clients
 // read one element for each step, so any other would shift their later replies.
 func FitsTransaction(reply []byte, steps int) bool {
-	count, _ := resp.CutArray(reply)
-	return count == steps || bytes.HasPrefix(reply, []byte("-")) || string(reply) == "_\r\n"
+	count, replies := resp.CutArray(reply)
+	return count == steps && !endsWithMarkedTime(replies) || bytes.HasPrefix(reply, []byte("-")) || string(reply) == "_\r\n"
 }
 
 // AppendRESP2 appends the machine's reply to some words, as a client of RESP2 gets it.

@@ -39,12 +39,14 @@ const (
 // The records on disk are
 //
 //	recordWatchList | slot:64  ->  list:64 | owner:64 | (size | key)…   for each WATCH held
+//	recordSource    | slot:64  ->  label:64 | date:64                   for each of those that has a label
 //	recordChanged   | key      ->  slot:64                              for each such key that has changed
 //	recordFlushed   | 0:64     ->  slot:64                              for the last FLUSHALL
 type watchTable struct {
 	lists    map[uint64]*heldList
 	byAge    list.List // of *heldList, oldest first
 	accounts map[Owner]int
+	byLabel  map[Label]map[*heldList]struct{}
 
 	keys    map[string]*watchedKey
 	flushed wire.Slot
@@ -58,11 +60,12 @@ type heldList struct {
 
 // A heldWatch is one WATCH command.
 type heldWatch struct {
-	slot  wire.Slot
-	owner Owner
-	cost  int
-	keys  []*watchedKey
-	date  int64 // zero after a restart, so no result may depend on it
+	slot   wire.Slot
+	owner  Owner
+	source WatchSource
+	cost   int
+	keys   []*watchedKey
+	date   int64 // zero after a restart, so no result may depend on it
 }
 
 type watchedKey struct {
@@ -78,6 +81,8 @@ type watchedKey struct {
 
 func loadWatchTable(state machine.Scanner) *watchTable {
 	t := &watchTable{lists: map[uint64]*heldList{}, accounts: map[Owner]int{}, keys: map[string]*watchedKey{}}
+	t.byLabel = map[Label]map[*heldList]struct{}{}
+	sources := loadSources(state)
 	scanRecords(state, recordWatchList, 0, func(slot uint64, value []byte) bool {
 		id := binary.BigEndian.Uint64(value)
 		owner := Owner(binary.BigEndian.Uint64(value[8:]))
@@ -87,7 +92,7 @@ func loadWatchTable(state machine.Scanner) *watchTable {
 			key, rest, _ = cutField(rest)
 			keys = append(keys, key)
 		}
-		for _, k := range t.hold(id, owner, wire.Slot(slot), keys).keys {
+		for _, k := range t.hold(id, owner, sources[slot], wire.Slot(slot), keys).keys {
 			k.savedHolders++
 		}
 		return true
@@ -119,8 +124,8 @@ func (t *watchTable) hasRoom(owner Owner, keys [][]byte) bool {
 }
 
 // hold adds a WATCH to a list. It is for Order.
-func (t *watchTable) hold(id uint64, owner Owner, slot wire.Slot, keys [][]byte) *heldWatch {
-	w := &heldWatch{slot: slot, owner: owner, cost: costOfWatch(keys), keys: make([]*watchedKey, len(keys))}
+func (t *watchTable) hold(id uint64, owner Owner, source WatchSource, slot wire.Slot, keys [][]byte) *heldWatch {
+	w := &heldWatch{slot: slot, owner: owner, source: source, cost: costOfWatch(keys), keys: make([]*watchedKey, len(keys))}
 	t.accounts[owner] += w.cost
 	for i, key := range keys {
 		k := t.keys[string(key)]
@@ -136,6 +141,7 @@ func (t *watchTable) hold(id uint64, owner Owner, slot wire.Slot, keys [][]byte)
 		l = &heldList{id: id}
 		l.place = t.byAge.PushBack(l)
 		t.lists[id] = l
+		t.addLabel(l, source.Label)
 	}
 	l.watches = append(l.watches, w)
 	return w
@@ -157,6 +163,7 @@ func (t *watchTable) release(id uint64) []*heldWatch {
 	}
 	delete(t.lists, id)
 	t.byAge.Remove(l.place)
+	t.removeLabel(l)
 	for _, w := range l.watches {
 		t.accounts[w.owner] -= w.cost
 	}
@@ -221,6 +228,7 @@ func (w *heldWatch) save(changes []machine.Mutation, id uint64) []machine.Mutati
 		k.savedHolders++
 		value = appendField(value, k.key)
 	}
+	changes = w.saveSource(changes, w.source.append(0)[1:])
 	return append(changes, machine.Mutation{Space: machine.Records, Key: w.recordKey(), Value: value})
 }
 
@@ -237,7 +245,7 @@ func (t *watchTable) saveChange(changes []machine.Mutation, key []byte, slot wir
 // free is for the Settle of the command that released the WATCHes.
 func (t *watchTable) free(changes []machine.Mutation, watches []*heldWatch) []machine.Mutation {
 	for _, w := range watches {
-		changes = append(changes, machine.Mutation{Space: machine.Records, Key: w.recordKey()})
+		changes = append(w.saveSource(changes, nil), machine.Mutation{Space: machine.Records, Key: w.recordKey()})
 		for _, k := range w.keys {
 			k.savedHolders--
 			if k.savedHolders == 0 && k.changeSaved {

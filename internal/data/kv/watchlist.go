@@ -31,6 +31,7 @@ type WatchList struct {
 	id          uint64
 	hashes      []byte
 	unconfirmed int
+	isLabelled  bool
 }
 
 // NewWatchList returns an empty list. The id is not zero, and no other list in the cluster has it.
@@ -126,6 +127,7 @@ type watchOp struct {
 	*op
 	id      uint64
 	account Owner
+	source  WatchSource
 
 	held    *heldWatch // nil if the account had no room
 	expired []*heldWatch
@@ -136,7 +138,7 @@ func (o *watchOp) Order(slot wire.Slot) {
 	table := o.machine.watchTable
 	o.expired = table.expire(o.horizon)
 	if table.hasRoom(o.account, o.keys) {
-		o.held = table.hold(o.id, o.account, slot, o.keys)
+		o.held = table.hold(o.id, o.account, o.source, slot, o.keys)
 		o.held.date = o.time
 	}
 }
@@ -216,7 +218,7 @@ func (o *guardedOp) sequel() []byte {
 func (o *guardedOp) Settle(changes []machine.Mutation) []machine.Mutation {
 	table := o.machine.watchTable
 	changes = table.free(changes, o.expired)
-	if o.deferral == nil {
+	if o.deferral == nil && !o.isContested() {
 		changes = table.free(changes, table.release(o.id))
 	}
 	return o.op.Settle(changes)

@@ -15,9 +15,11 @@ func TestAnEdgeAnswersPipelinesAsANodeDoes(t *testing.T) {
 	node, relayed := connect(t, "tcp", alone[0]), connect(t, "tcp", startEdge(t, behind))
 	menu := strings.Split(`MULTI; MULTI; EXEC; EXEC; DISCARD; WATCH n; UNWATCH; RESET; INCR n; INCR n; GET n; PING; ECHO x;
 		RPUSH list x; BLPOP list 0.001; LLEN list; XREAD BLOCK 1 STREAMS perch:log $; CLIENT SETNAME me; CLIENT GETNAME;
-		ONCE TOKEN INCR n; ONCE TOKEN GET n; ONCE TOKEN MULTI; ONCE TOKEN EXEC; INCR; INCR list; NONSENSE; WATCH; ONCE`, ";")
-	// Of a transaction with two tokens and a bad step, the edge names the one fault and a node the other.
-	alike := strings.NewReplacer("ERR a transaction has one token: put ONCE before its EXEC", "EXECABORT Transaction discarded because of previous errors.")
+		ONCE TOKEN INCR n; ONCE TOKEN GET n; ONCE TOKEN MULTI; ONCE TOKEN EXEC; ONCE w:TOKEN EXEC; INCR; INCR list; NONSENSE; WATCH; ONCE`, ";")
+	// Of a transaction with a wrong token and a bad step, the edge names the one fault and a node the other.
+	const badStep = "EXECABORT Transaction discarded because of previous errors."
+	alike := strings.NewReplacer("ERR a transaction has one token: put ONCE before its EXEC", badStep,
+		"EXECABORT Transaction discarded because of: the token of a watched transaction must begin with w:, so that no copy of it runs without its WATCH", badStep)
 	replies := func(s session, commands [][]string) string { return alike.Replace(fmt.Sprint(s.all(commands...))) }
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	for round := range 300 {

@@ -87,7 +87,7 @@ func TestAnEdgeHeedsOnlyWatchedAsANodeDoes(t *testing.T) {
 		"MULTI; INCR n; EXEC; EXEC; MULTI; GET n; EXEC; GET n",
 		"WATCH n; MULTI; INCR n; EXEC; MULTI; INCR n; EXEC; GET n",
 		"WATCH n; INCR n; UNWATCH; MULTI; INCR n; EXEC; GET n",
-		"WATCH n; MULTI; INCR n; ONCE b EXEC; MULTI; INCR n; ONCE b EXEC; GET n",
+		"WATCH n; MULTI; INCR n; ONCE w:b EXEC; MULTI; INCR n; ONCE w:b EXEC; GET n",
 		"CLIENT SETNAME not-only-watched; INCR n",
 		"CLIENT SETNAME region=use,only-watched; INCR n; RESET; INCR n",
 	} {

@@ -134,6 +134,10 @@ type Relay struct {
 	// IsPatient gives any pipeline the time of a long one, since the client has stated its time-out.
 	IsPatient bool
 
+	// Introduce, if set, returns the first command of each line, which tells its node whose it is. The client is
+	// an heir, and may count on a watch of an earlier connection, until it has sent UNWATCH or an EXEC has been answered.
+	Introduce func(isHeir bool) []byte
+
 	host Host
 
 	// queue has the commands that no node has answered, oldest first. Some may be done.
@@ -396,7 +400,7 @@ func (r *Relay) Opened() {
 	r.line.state = open
 	r.line.fresh = true
 	r.line.noteLife(r.host.Now())
-	for _, wire := range r.transaction.replay() {
+	for _, wire := range r.preamble() {
 		r.line.replayed++
 		r.host.Write(wire)
 	}

@@ -1,11 +1,18 @@
 package relay
 
+import (
+	"bytes"
+
+	"github.com/perchdb/perch/internal/protocol/outcome"
+)
+
 // maxStepBytes is more than a node takes in one transaction.
 const maxStepBytes = 8 << 20
 
 var (
 	wirePing    = []byte("*1\r\n$4\r\nPING\r\n")
 	wireMulti   = []byte("*1\r\n$5\r\nMULTI\r\n")
+	wireUnwatch = []byte("*1\r\n$7\r\nUNWATCH\r\n")
 	wireDiscard = []byte("*1\r\n$7\r\nDISCARD\r\n")
 
 	// A node rejects a GET without a key, and then the transaction that it is a step of.
@@ -28,6 +35,7 @@ var (
 // node that woke to the whole pipeline would start to watch after another had run a part of it.
 type transaction struct {
 	watching bool
+	isNoHeir bool // see Relay.Introduce
 
 	steps   [][]byte // from MULTI on, or nil
 	bytes   int
@@ -38,15 +46,15 @@ type transaction struct {
 func (t *transaction) note(c *Command, reply []byte) {
 	switch c.Kind {
 	case Watch:
-		t.watching = t.watching || !isError(reply, "NOPERM") // A node forgets that one.
+		t.watching = t.watching || outcome.Of(reply) != outcome.Forbidden // A node forgets that one.
 	case Unwatch:
-		t.watching = false
+		t.watching, t.isNoHeir = false, true
 	case Multi:
 		t.steps = [][]byte{c.Wire}
 	case Step:
 		t.addStep(c.Wire, reply)
 	case ExecRead, ExecWrite, Discard:
-		*t = transaction{}
+		*t = transaction{isNoHeir: t.isNoHeir || c.Kind == ExecWrite && !c.isKept}
 	}
 }
 
@@ -56,10 +64,9 @@ func (t *transaction) addStep(wire, reply []byte) {
 	}
 	t.steps = append(t.steps, wire)
 	t.bytes += len(wire)
-	harmless := isError(reply, "ERR MULTI calls can not be nested", "ERR WATCH inside MULTI")
-	rejected := isError(reply, "") && !harmless
+	rejected := outcome.Of(reply) != outcome.Answered && !bytes.Equal(wire, wireWatchStep)
 	if rejected || t.bytes > maxStepBytes {
-		*t = transaction{watching: t.watching, steps: [][]byte{t.steps[0], wireBadStep}, spoiled: true}
+		*t = transaction{watching: t.watching, isNoHeir: t.isNoHeir, steps: [][]byte{t.steps[0], wireBadStep}, spoiled: true}
 	}
 }
 
@@ -71,13 +78,20 @@ func (t *transaction) replay() [][]byte {
 	return t.steps
 }
 
+func (r *Relay) preamble() [][]byte {
+	if r.Introduce == nil {
+		return r.transaction.replay()
+	}
+	return append([][]byte{r.Introduce(!r.transaction.isNoHeir)}, r.transaction.replay()...)
+}
+
 // TransactionBytes returns the memory that is kept for an open transaction.
 func (r *Relay) TransactionBytes() int { return r.transaction.bytes }
 
 // IsWatching reports whether the commands that have been answered make the next EXEC conditional.
 func (r *Relay) IsWatching() bool { return r.transaction.watching }
 
-// The next four take the place of a command that the host has rejected, and has replied to.
+// The next five take the place of a command that the host has rejected, and has replied to.
 // They do to the transaction what a node's rejection would.
 
 // AddMulti opens a transaction.
@@ -97,3 +111,6 @@ func (r *Relay) AddFailedWatch(inMulti bool) {
 
 // AddDiscard ends the open transaction.
 func (r *Relay) AddDiscard() { r.Add(&Command{Kind: Discard, Wire: wireDiscard, done: true}) }
+
+// AddUnwatch ends the watch.
+func (r *Relay) AddUnwatch() { r.Add(&Command{Kind: Unwatch, Wire: wireUnwatch, done: true}) }

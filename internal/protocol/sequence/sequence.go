@@ -119,6 +119,9 @@ type Place struct {
 	// Late, if set beside Refusal, gets the reply to a write that has timed out, from any goroutine.
 	Late func(reply []byte, _ error)
 
+	// EndsRun may be set by Start, for a write that the host may have to start again. Nothing behind it starts meanwhile.
+	EndsRun bool
+
 	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 
@@ -286,6 +289,9 @@ func (q *Queue[C]) startNext() bool {
 func (q *Queue[C]) joinsRun(next *Place) bool {
 	front := q.commands[0].place()
 	if front.Kind != Write && front.Kind != Relayed && !front.between {
+		return false
+	}
+	if q.commands[q.started-1].place().EndsRun {
 		return false
 	}
 	switch next.Kind {

@@ -59,6 +59,12 @@ const ProvedPasswords = unreleased
 // PutBack remembers recent pops, so that the elements which no client got can be returned: see package putback.
 const PutBack = unreleased
 
+// LostWatches keeps a watch whose connection has ended, and holds it against its client's next connections.
+const LostWatches = unreleased
+
+// MarkedTime tells the time that a transaction keeps under its token from the reply to one of its own steps.
+const MarkedTime = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

@@ -50,7 +50,7 @@ func init() {
 			{"edge.conn.takeHit", ` || !c.hasTurn()`, ``},
 		}},
 		{"cache/a_step_is_no_hit", "edge.TestAStepOfATransactionIsNoHit", unitTest, []patch{
-			{"edge.conn.isPlainRead", `, c.multi.open`, ``},
+			{"edge.conn.isPlainRead", `, c.multi.IsOpen()`, ``},
 		}},
 	}...)
 }

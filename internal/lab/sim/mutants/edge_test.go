@@ -13,7 +13,7 @@ func init() {
 			{"edge.conn.noteWrite", `p.lull.Start(p.taken, c.age())`, ``},
 		}},
 		{"edge/a_stop_waits_for_a_transaction", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
-			{"edge.conn.lookForLull", `c.multi.open || `, ``},
+			{"edge.conn.lookForLull", `c.multi.IsOpen() || `, ``},
 		}},
 		{"R27/a_stalled_client_holds_no_floor_down", "relay.TestASlowClientHoldsNoFloorDown", unitTest, []patch{
 			{"relay.Relay.look", `r.abandonSessions()`, ``},

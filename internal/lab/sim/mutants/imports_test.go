@@ -47,7 +47,7 @@ func init() {
 			{"kv.WatchList.Guard", `l.unconfirmed > 0`, `false`},
 		}},
 		{"watch/repeat_is_never_unwatched", "server.TestAWatchedExecThatIsSentAgainNeverRunsUnwatched", unitTest, []patch{
-			{"server.conn.guardRepeat", `c.watchList().repeat = true`, ``},
+			{"redisconn.guardOf", `return Resent, nil`, `return Unwatched, nil`},
 		}},
 	}...)
 }

@@ -36,13 +36,13 @@ func init() {
 			{"server.pending.withCode", `p.tagged && `, ``},
 		}},
 		{"transaction/multi_is_held", "server.TestNoPartingComesBetweenAMultiAndItsExec/handover", unitTest, []patch{
-			{"server.conn.control", `c.isLoneMultiHeld()`, `false`},
+			{"server.conn.follow", `c.isLoneMultiHeld()`, `false`},
 		}},
 		{"transaction/held_multi_never_fails", "server.TestAHeldMultiIsAnsweredWithOK", unitTest, []patch{
 			{"server.pending.Reply", `p.failure = nil`, ``},
 		}},
 		{"transaction/only_watched_exec", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
-			{"server.conn.exec", `r.unwatched = m.watches == nil`, ``},
+			{"server.conn.exec", `r.unwatched = guard == redisconn.Unwatched`, `r.unwatched = guard == redisconn.Unwatched; defer func() { r.unwatched = false }()`},
 		}},
 		{"transaction/only_watched_step", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
 			{"server.conn.take", `r.unwatched = true`, ``},

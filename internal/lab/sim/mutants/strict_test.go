@@ -13,7 +13,7 @@ func init() {
 			{"server.conn.noteScreened", `r.once || `, ``},
 		}},
 		{"strict/a_forbidden_step_is_a_refusal", "server.TestAStrictConnectionTakesNoWriteAfterAForbiddenOne", unitTest, []patch{
-			{"server.conn.noteScreened", ` || c.multi.open`, ``},
+			{"server.conn.noteScreened", ` || c.multi.IsOpen()`, ``},
 		}},
 		{"strict/an_outgrown_write_uses_its_token", "server.TestAStrictWriteThatOutgrewItsAllowanceNeverRunsLater", unitTest, []patch{
 			{"kv.op.callOnce", ` && !o.retry.final`, ``},

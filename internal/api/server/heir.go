@@ -1,0 +1,135 @@
+package server
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+)
+
+// This file has a connection's first EXEC checked against the watches that its client may have lost: see kv/heirs.go.
+// All of it runs under the connection's lock.
+
+const (
+	// An EXEC waits for contestTime for a changed watch that may still have its connection. Its client then usually ends it.
+	contestTime = 750 * time.Millisecond
+
+	minContestRest = 5 * time.Millisecond
+)
+
+type heirship uint8
+
+const (
+	heir       heirship = iota // its client may count on a WATCH of an earlier connection
+	disclaimed                 // it has since sent UNWATCH or RESET, but an EXEC before that may still be waiting
+	judged                     // the log has answered an EXEC
+)
+
+// An inheritance is what a connection knows of its client's earlier ones.
+type inheritance struct {
+	heirship heirship
+
+	// These are for an edge's line, which stands for the connection of the edge's client.
+	isAnonymous bool          // an edge of an earlier release does not say for whom
+	address     netip.Addr    // zero if the client is on the edge's machine
+	extraAge    time.Duration // by how much that connection is older
+}
+
+func (i *inheritance) disclaim() { i.heirship = max(i.heirship, disclaimed) }
+
+// clientFor is "CLIENT FOR address age". The address may be empty. The age is in microseconds, and is negative unless the client is an heir.
+func clientFor(c *conn, args [][]byte) {
+	w := &c.watcher
+	age, isNumber := resp.ParseInt(args[3])
+	if !isNumber || !c.order.IsStrict() || w.address.UnmarshalText(args[2]) != nil {
+		c.fail(kv.ErrSyntax)
+		return
+	}
+	w.isAnonymous, w.extraAge = false, time.Duration(age)*time.Microsecond-c.age()
+	if age < 0 {
+		w.disclaim()
+	}
+	replyOK(c, args)
+}
+
+// label is zero if the connection neither leaves nor inherits watches.
+func (c *conn) label() kv.Label {
+	if c.watcher.isAnonymous {
+		return 0
+	}
+	address := c.watcher.address
+	if !address.IsValid() {
+		remote, _ := netip.ParseAddrPort(c.socket.RemoteAddr().String())
+		address = remote.Addr()
+	}
+	return c.server.options.Machine.Label(c.owner, address)
+}
+
+// watchSource dates a WATCH no later than it came.
+func (c *conn) watchSource() kv.WatchSource {
+	return kv.WatchSource{Label: c.label(), Date: c.server.options.Backend.Status().Due(c.now()).Wall}
+}
+
+// latestOpening dates the client's connection no earlier than it was opened. It returns zero if the clocks are in doubt.
+func (c *conn) latestOpening() time.Duration {
+	o := &c.server.options
+	age, dating, now := c.age()+c.watcher.extraAge, o.Backend.Status().Dating, o.Backend.Now()
+	if dating.InDoubt(now) || dating.Latest == 0 {
+		return 0
+	}
+	return max(dating.Calendar.Correct(now).Wall, now.Mono+time.Duration(dating.Latest)) - age
+}
+
+// guarded returns a command as it goes to the log, with all that it depends on.
+func (c *conn) guarded(p *pending) []byte {
+	command := p.encoded
+	if p.watches != nil && p.is(kv.Write) {
+		command = p.watches.Guard(command)
+	}
+	if !p.mayInherit || c.watcher.heirship == judged {
+		return command
+	}
+	label := c.label()
+	if p.EndsRun = label != 0; !p.EndsRun {
+		return command
+	}
+	isLastTry := !p.contestedAt.IsZero() && time.Since(p.contestedAt) >= contestTime
+	return kv.Inherit(command, kv.WatchSource{Label: label, Date: c.latestOpening()}, isLastTry)
+}
+
+// retryContested takes an heir's EXEC that has finished, and reports whether it will be sent again.
+func (c *conn) retryContested(p *pending) bool {
+	if !kv.IsContested(p.reply) {
+		if p.failure == nil && p.err == nil {
+			c.watcher.heirship = judged
+		}
+		return false
+	}
+	if p.contestedAt.IsZero() {
+		p.contestedAt = time.Now()
+	}
+	p.reply = nil
+	waited := time.Since(p.contestedAt)
+	c.After(min(max(waited, minContestRest), contestTime-waited), func() {
+		if !c.dead {
+			c.launch(p)
+		}
+	})
+	return true
+}
+
+// loseWatches is for a connection that takes no more commands. Unless its client has said QUIT, that may go on at another.
+func (c *conn) loseWatches() {
+	for _, list := range c.watcher.unreleased {
+		list.isLost = !c.hasQuit
+	}
+}
+
+// release returns the command that tells the log of the list's end.
+func (l *watchList) release() []byte {
+	if l.isLost {
+		return l.Lose()
+	}
+	return l.Unwatch()
+}

@@ -1,0 +1,258 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Some libraries reconnect between WATCH and MULTI without a word to their caller, and send the transaction unwatched.
+// No byte tells that from an innocent one. So, from version.LostWatches on, each connection is the heir to all watches
+// that its user made from its address before it was opened, and that have not been ended.
+//
+// The heir's first EXEC that writes is stopped if a key of such a watch has changed, unless it watches that key itself.
+// A watch may still have its own connection, whose EXEC is about to end it. So the heir is at first only told to try again.
+//
+//	formLabelled | label:64 | date:64 | a command of formWatch
+//	formLose     | list:64                                       its connection has ended
+//	formHeir     | label:64 | date:64 | is last try:8 | an EXEC, guarded or not
+//
+// A lost list ends with a heldWatch that has no keys. If that is all it has, it counts as changed: see loseOp.
+
+const recordSource byte = 'L'
+
+const sourceSize = numberSize + 8
+
+// A Label stands for a user at an address. Zero is none.
+type Label uint64
+
+// Label returns zero while some node could not follow labels. Any goroutine may call it.
+func (m *Machine) Label(owner Owner, address netip.Addr) Label {
+	if m.Level() < version.LostWatches {
+		return 0
+	}
+	if address = address.Unmap(); address == netip.IPv6Loopback() { // A client of "localhost" may try either.
+		address = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return Label(gate.Hash(binary.BigEndian.AppendUint64(address.AsSlice(), uint64(owner))) | 1)
+}
+
+// A WatchSource says whose a WATCH is, and no later than when it came. For an heir, the date is no
+// earlier than when its connection was opened. A date of zero is unknown, and spares nobody.
+type WatchSource struct {
+	Label Label
+	Date  time.Duration
+}
+
+func (s WatchSource) append(form byte) []byte {
+	return binary.BigEndian.AppendUint64(appendNumber(nil, form, uint64(s.Label)), uint64(s.Date))
+}
+
+func parseSource(b []byte) WatchSource {
+	return WatchSource{Label(binary.BigEndian.Uint64(b)), time.Duration(binary.BigEndian.Uint64(b[8:]))}
+}
+
+// From says whose a command of Watch is.
+func (l *WatchList) From(source WatchSource, command []byte) []byte {
+	if source.Label == 0 {
+		return command
+	}
+	l.isLabelled = true
+	return append(source.append(formLabelled), command...)
+}
+
+// Lose takes the place of Unwatch if the list's connection has ended. A client that has had no OK counts on no watch.
+func (l *WatchList) Lose() []byte {
+	if !l.isLabelled || len(l.hashes) == 0 {
+		return l.Unwatch()
+	}
+	return appendNumber(nil, formLose, l.id)
+}
+
+// Inherit makes an EXEC depend on the watches that its client may have lost. It comes after Guard.
+func Inherit(command []byte, heir WatchSource, isLastTry bool) []byte {
+	form := append(heir.append(formHeir), 0)
+	if isLastTry {
+		form[sourceSize] = 1
+	}
+	return append(form, command...)
+}
+
+var (
+	// replyContested is for the EXEC's origin. The token and the EXEC's own watch are as they were.
+	replyContested = resp.AppendError(nil, "TRYAGAIN the transaction had no effect: a watch from its address is about to end")
+
+	// Null would be lost on a program that has watched nothing, and TRYAGAIN would invite the one that has to send it again as it is.
+	replyLostWatch = resp.AppendError(nil, "EXECABORT Transaction discarded because of: an earlier connection of this user "+
+		"from this address has left a WATCH whose key has changed; start again, from WATCH if there was one")
+)
+
+// IsContested reports whether an heir's EXEC must be sent again a little later.
+func IsContested(reply []byte) bool { return bytes.Equal(reply, replyContested) }
+
+// An heirsClaim is the part of an op that comes from formHeir.
+type heirsClaim struct {
+	WatchSource
+	isLastTry bool
+	own       *guardedOp // nil if it is unwatched
+
+	// Set by judgeHeir.
+	isContested bool
+	work        int
+}
+
+func (o *op) isContested() bool { return o.heir != nil && o.heir.isContested }
+
+func (p *parser) parseSourced(command []byte) staged {
+	if len(command) <= sourceSize+1 {
+		return unreadable{err: errUnreadable}
+	}
+	source, rest := parseSource(command[1:]), command[sourceSize:]
+	if command[0] == formLabelled && rest[0] == formWatch {
+		parsed := p.parseWatchOp(rest)
+		if o, isWatch := parsed.(*watchOp); isWatch {
+			o.source = source
+		}
+		return parsed
+	}
+	if form := rest[1]; command[0] != formHeir || form == formHeir || form == formLabelled || isMeter(form) {
+		return unreadable{err: errUnreadable}
+	}
+	parsed := p.parse(rest[1:])
+	if o := opOf(parsed); o != nil && o.command.Kind == Write {
+		o.heir = &heirsClaim{WatchSource: source, isLastTry: rest[0] != 0}
+		o.heir.own, _ = parsed.(*guardedOp)
+	}
+	return parsed
+}
+
+// judgeHeir returns the reply in place of running, or nil. It looks at every list, so that their order decides nothing.
+func (o *op) judgeHeir() (refusal []byte) {
+	h := o.heir
+	var isStopped, isInUse bool
+	watchedAgain := map[*watchedKey]bool{}
+	if h.own != nil {
+		for _, w := range h.own.watches {
+			for _, k := range w.keys {
+				watchedAgain[k] = true
+			}
+		}
+	}
+	for l := range o.machine.watchTable.byLabel[h.Label] {
+		first := l.watches[0]
+		h.work += workPerComparison
+		isYounger := h.Date != 0 && first.source.Date > h.Date
+		if isYounger || first.slot <= o.horizon || !o.hasChanged(l, watchedAgain) {
+			continue
+		}
+		isStopped = isStopped || l.isLost() || h.isLastTry
+		isInUse = true
+	}
+	switch {
+	case isStopped && h.own != nil:
+		return resp.V3.AppendNull(nil)
+	case isStopped:
+		return replyLostWatch
+	case isInUse:
+		h.isContested = true
+		return replyContested
+	}
+	return nil
+}
+
+func (o *op) hasChanged(l *heldList, exempt map[*watchedKey]bool) bool {
+	m, hasChanged := o.machine, len(l.watches[0].keys) == 0
+	for _, w := range l.watches {
+		o.heir.work += workPerLookup * len(w.keys)
+		hasChanged = hasChanged || slices.ContainsFunc(w.keys, func(k *watchedKey) bool {
+			key := []byte(k.key)
+			isWritten := max(k.changed, m.watchTable.flushed) > w.slot
+			return !exempt[k] && (isWritten || m.passedDeadline(key, gate.Hash(key), max(o.clock, o.guessedTime())) != 0)
+		})
+	}
+	return hasChanged
+}
+
+func (l *heldList) isLost() bool { return len(l.watches[len(l.watches)-1].keys) == 0 }
+
+// A loseOp marks a list as lost. Lost lists must not use up their user's account. So if that is half full,
+// all those of the label are replaced by one without keys, which stops every heir until it expires.
+type loseOp struct {
+	inert
+	machine *Machine
+	id      uint64
+
+	mark     *heldWatch // nil if there is nothing to do
+	released []*heldWatch
+}
+
+func (o *loseOp) Order(slot wire.Slot) {
+	table := o.machine.watchTable
+	lost := table.lists[o.id]
+	if lost == nil || lost.isLost() {
+		return
+	}
+	first := lost.watches[0]
+	source := first.source
+	if table.accounts[first.owner] > MaxWatchBytes/2 {
+		source.Date = 0
+		o.released = table.release(o.id)
+		for l := range table.byLabel[source.Label] {
+			if l.isLost() {
+				o.released = append(o.released, table.release(l.id)...)
+			}
+		}
+		slices.SortFunc(o.released, func(a, b *heldWatch) int { return cmp.Compare(a.slot, b.slot) })
+	}
+	o.mark = table.hold(o.id, first.owner, source, slot, nil)
+}
+
+func (o *loseOp) Settle(changes []machine.Mutation) []machine.Mutation {
+	if o.mark == nil {
+		return changes
+	}
+	return o.mark.save(o.machine.watchTable.free(changes, o.released), o.id)
+}
+
+func (t *watchTable) addLabel(l *heldList, label Label) {
+	if label == 0 {
+		return
+	}
+	if t.byLabel[label] == nil {
+		t.byLabel[label] = map[*heldList]struct{}{}
+	}
+	t.byLabel[label][l] = struct{}{}
+}
+
+func (t *watchTable) removeLabel(l *heldList) {
+	label := l.watches[0].source.Label
+	if delete(t.byLabel[label], l); len(t.byLabel[label]) == 0 {
+		delete(t.byLabel, label)
+	}
+}
+
+// saveSource deletes the record if the value is nil.
+func (w *heldWatch) saveSource(changes []machine.Mutation, value []byte) []machine.Mutation {
+	if w.source.Label == 0 {
+		return changes
+	}
+	return append(changes, machine.Mutation{Space: machine.Records, Key: appendNumber(nil, recordSource, uint64(w.slot)), Value: value})
+}
+
+func loadSources(state machine.Scanner) map[uint64]WatchSource {
+	sources := map[uint64]WatchSource{}
+	scanRecords(state, recordSource, 0, func(slot uint64, value []byte) bool {
+		sources[slot] = parseSource(value)
+		return true
+	})
+	return sources
+}

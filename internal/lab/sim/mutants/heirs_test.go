@@ -1,0 +1,49 @@
+package mutants
+
+// These are the guards that keep a transaction from running without its watch, and that spare the innocent.
+func init() {
+	const (
+		outlives = "cluster.TestATransactionDoesNotOutliveTheConnectionOfItsWatch"
+		onlyOne  = "cluster.TestALostWatchStopsOnlyTheFirstTransactionOfALaterConnection"
+		ended    = "cluster.TestAWatchThatHasEndedOrNotChangedStopsNobody"
+		waits    = "cluster.TestANewConnectionsTransactionWaitsForAWatchThatIsInUse/node"
+		resent   = "cluster.TestAWatchedExecThatIsSentAgainElsewhereNeverRunsUnwatched"
+		judged   = "kv.TestAnHeirIsJudgedAlikeAfterARestart"
+		flood    = "kv.TestLostWatchesDoNotUseUpTheAccountAndStillStopTheirHeirs"
+		keptTime = "server.TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction"
+	)
+	for _, m := range []struct {
+		name, test string
+		patch      patch
+	}{
+		{"a_hang-up_leaves_the_watch", outlives + "/close/node", patch{"server.conn.loseWatches", `!c.hasQuit`, `false`}},
+		{"the_last_try_stops_an_heir", judged, patch{"kv.op.judgeHeir", ` || h.isLastTry`, ``}},
+		{"a_later_UNWATCH_spares_no_EXEC", outlives + "/close/node", patch{"server.inheritance.disclaim", `max(i.heirship, disclaimed)`, `judged`}},
+		{"an_edge_says_whose_a_line_is", outlives + "/crash/edge", patch{"edge.newLane", `l.relay.Introduce = c.introduce`, ``}},
+		{"an_edge_gives_the_address", onlyOne + "/edge", patch{"edge.conn.introduce", `from.Addr() != to.Addr()`, `from == to`}},
+		{"an_edge_gives_the_age", onlyOne + "/edge", patch{"server.conn.latestOpening", `+c.watcher.extraAge`, ``}},
+		{"only_an_edges_first_EXEC_inherits", onlyOne + "/edge", patch{"relay.transaction.note", `c.Kind == ExecWrite && !c.isKept`, `false`}},
+		{"only_a_nodes_first_EXEC_inherits", onlyOne + "/node", patch{"server.conn.retryContested", `c.watcher.heirship = judged`, ``}},
+		{"an_older_connection_is_no_heir", judged, patch{"kv.op.judgeHeir", `first.source.Date > h.Date`, `false`}},
+		{"an_unknown_date_spares_nobody", judged, patch{"kv.op.judgeHeir", `h.Date != 0 && `, ``}},
+		{"a_flush_is_a_change", judged, patch{"kv.op.hasChanged", `max(k.changed, m.watchTable.flushed)`, `k.changed`}},
+		{"expiry_is_a_change", judged, patch{"kv.op.hasChanged", `max(o.clock, o.guessedTime())`, `0`}},
+		{"the_label_is_saved", judged, patch{"kv.loadWatchTable", `sources[slot]`, `sources[0]`}},
+		{"QUIT_ends_a_watch", ended + "/node", patch{"server.conn.loseWatches", `!c.hasQuit`, `true`}},
+		{"QUIT_ends_a_watch_at_an_edge", ended + "/edge", patch{"edge.conn.endWatch", `c.lane.relay.AddUnwatch()`, ``}},
+		{"nothing_passes_a_contested_EXEC", waits, patch{"sequence.Queue.joinsRun", `q.commands[q.started-1].place().EndsRun`, `false`}},
+		{"a_contested_EXEC_keeps_its_token", waits, patch{"kv.op.callOnce", ` || o.isContested()`, ``}},
+		{"a_contested_EXEC_keeps_its_watch", waits, patch{"kv.guardedOp.Settle", ` && !o.isContested()`, ``}},
+		{"lost_watches_are_merged", flood, patch{"kv.loseOp.Order", `table.accounts[first.owner] > MaxWatchBytes/2`, `false`}},
+		{"merged_watches_count_as_changed", flood, patch{"kv.op.hasChanged", `len(l.watches[0].keys) == 0`, `false`}},
+		{"labels_need_the_level", "kv.TestNoWatchHasALabelBelowItsFeatureLevel", patch{"kv.Machine.Label", `m.Level() < version.LostWatches`, `version.LostWatches == 0`}},
+		{"a_watched_token_is_marked", resent + "/node", patch{"redisconn.guardOf", `return Unwatched, errPlainToken`, `return Watched, nil`}},
+		{"a_refused_copy_is_not_null", "server.TestAWatchedExecThatIsSentAgainNeverRunsUnwatched", patch{"server.pending.isRefusedWatchedExec", `!p.once && `, ``}},
+		{"a_step_is_no_kept_time", keptTime, patch{"server.localSteps.hasKeptTime", ` && found`, ` && (found || count > 0)`}},
+		{"a_kept_time_is_no_step", keptTime, patch{"kv.FitsTransaction", `!endsWithMarkedTime(replies)`, `len(replies) >= 0`}},
+	} {
+		table = append(table, mutant{"watch/" + m.name, m.test, unitTest, []patch{m.patch}})
+	}
+	table = append(table, mutant{"edge/an_unsubscribe_catches_up_with_its_packet", "cluster.TestAnUnsubscribeAtAnEdgeDeliversWhatItsOwnPacketHasPublished",
+		unitTest, []patch{{"edge.listening.noteRelayed", `l.feed.caughtUpAt = 0`, ``}}})
+}
