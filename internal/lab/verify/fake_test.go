@@ -151,6 +151,8 @@ func (f *fake) do(node string, args []string) string {
 	switch {
 	case args[0] == "INFO":
 		return bulk(fmt.Sprintf("perch_position:%d\r\n", len(f.log)))
+	case args[0] == "TIME":
+		return bulks("0", "0")
 	case slices.Contains(args, ballast):
 		return ":1\r\n"
 	case !healthy && (read || args[0] == "XRANGE"):

@@ -29,6 +29,7 @@ const (
 // window, and finish.
 type judge struct {
 	loadEnded time.Duration // when the clients stopped sending
+	startedBy int64         // the cluster's time just after the record's clock was zero, in milliseconds since 1970
 
 	nodes   []config.Node
 	regions map[string]string // by node
@@ -114,14 +115,14 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 	if !j.report.Passed() {
 		budget = quickBudget
 	}
-	result := history.Check(ops, history.Options{Log: log, Budget: budget})
+	result := j.check(ops, log, budget)
 	if result.OK() {
 		j.order(path, ops, log)
 	}
 	if result.Verdict == history.Violation {
 		// If the window is better off without its pipelines, they are to blame.
 		apart := withoutPipelines(ops)
-		rest := history.Check(apart, history.Options{Log: log, Budget: budget})
+		rest := j.check(apart, log, budget)
 		if rest.OK() || result.Kind == history.BrokenPipeline {
 			j.find(pipelines, Violated, path+": "+result.Explanation)
 			ops = apart
@@ -131,7 +132,7 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 	if p, ok := map[history.Kind]promise{history.LostWrite: durable, history.BrokenLog: oneOrder}[result.Kind]; ok {
 		j.find(p, Violated, path+": "+result.Explanation)
 		unfinished("the check of the log stopped at the first violation", durable, oneOrder)
-		result = history.Check(ops, history.Options{Budget: quickBudget}) // The replies can still speak for themselves.
+		result = j.check(ops, nil, quickBudget) // The replies can still speak for themselves.
 	}
 	evidence := path + ": " + result.Explanation
 	switch result.Verdict {
@@ -141,6 +142,9 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 		j.find(freshReads, Violated, evidence)
 		unfinished("the check of the replies stopped at the first violation", durable, refusesWhenCutOff, pipelines)
 		for _, i := range result.Ops {
+			if i >= len(ops) { // It is a key's end, which the check has added.
+				continue
+			}
 			if e, ok := j.isolationOf(ops[i]); ok && isRead(ops[i]) {
 				j.find(refusesWhenCutOff, Violated, fmt.Sprintf("during %v: %s", e, evidence))
 			}

@@ -136,8 +136,8 @@ func (l *ledger) compare(voter *config.Node, from uint64, entries []history.Entr
 		}
 		l.sights = append(l.sights, this)
 		l.prefixes.Count(entry)
-		if window, ok := l.keys.windowOf(entry.Args); ok {
-			l.recorder.add(window, line{Entry: &entry})
+		for window, part := range l.keys.byWindow(entry) {
+			l.recorder.add(window, line{Entry: part})
 		}
 	}
 	return nil
@@ -177,5 +177,6 @@ func parseEntry(item reply) (entry history.Entry, ok bool) {
 	position, idErr := strconv.ParseUint(strings.TrimSuffix(item.items[0].text, "-0"), 10, 64)
 	command, err := readReply(bufio.NewReaderSize(strings.NewReader(fields["command"]), 16))
 	entry = history.Entry{Position: position, Hash: fields["hash"], Args: command.texts(), Token: fields["token"], Result: fields["result"]}
+	entry.Time, _ = strconv.ParseInt(fields["time"], 10, 64) // An entry that sets no TTL may have none.
 	return entry, idErr == nil && err == nil && entry.Hash != ""
 }

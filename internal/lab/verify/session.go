@@ -16,7 +16,7 @@ const (
 	// impatience is how long a session's owner waits before it goes on without the answer.
 	impatience = time.Second
 	// farLifetime, in milliseconds, is ten years. A node that is unsure of the time
-	// refuses it like any other lifetime, but no key ends during a run.
+	// refuses it like any other lifetime, but its key does not end during a run.
 	farLifetime = "315360000000"
 )
 

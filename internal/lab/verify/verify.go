@@ -127,6 +127,10 @@ func prepare(ctx context.Context, options Options) (*run, error) {
 	}
 	r.judge.prefixes.First = r.ledger.first
 	r.recorder.start = time.Now()
+	var err error
+	if r.judge.startedBy, err = askTime(ctx, r.Nodes[voter], &options); err != nil {
+		return nil, fmt.Errorf("ask %s for the time: %w", r.Nodes[voter].Name, err)
+	}
 	return r, os.MkdirAll(r.recorder.dir, 0o755)
 }
 

@@ -195,6 +195,8 @@ func (w *workload) writeCommand(win *window) []string {
 		{"SET", key, value, "NX"}, {"SET", key, value, "XX"},
 		{"SET", key, value, "IFEQ", seen}, {"SET", key, value, "IFEQ", seen},
 		{"MSET", key, value, other, value}, {"MSET", key, value, other, value},
+		{"SET", key, value, "PX", w.lifetime()}, {"SET", key, value, "NX", "PX", w.lifetime()},
+		{"PEXPIRE", key, w.lifetime()}, {"GETEX", key, "PERSIST"},
 		{"DEL", key}, {"DELIFEQ", key, seen},
 		{"INCR", counter}, {"INCRBY", counter, strconv.Itoa(w.serial)},
 	})
