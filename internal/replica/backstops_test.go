@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/replica/phase"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -28,10 +29,14 @@ func beside(roundTrip time.Duration) (r *Replica, a, b *peers.Peer) {
 	return r, a, b
 }
 
-// among returns a replica that knows of some members, and has yet to hear them.
+// among returns a replica that has joined, knows of some members, and has yet to hear them.
 func among(members ...wire.Member) *Replica {
 	r := &Replica{awake: awake.Start, peers: peers.New(wire.Peer{Node: "self"}, 0)}
 	r.self = r.peers.Self()
+	r.phase = phase.New(func() bool { return false })
+	r.phase.NoteData()
+	r.phase.NoteJoinChosen(1)
+	r.phase.NoteSaved(1)
 	r.peers.SetView(0, roster.New(0, members, roster.Default()))
 	return r
 }

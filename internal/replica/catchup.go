@@ -58,7 +58,7 @@ func (c *catchUp) patience() time.Duration {
 }
 
 func (r *Replica) lacksSnapshot() bool {
-	return r.empty() || r.life.needsSnapshot > r.log.Received()
+	return r.phase.IsEmpty() || r.life.needsSnapshot > r.log.Received()
 }
 
 // watchSource gives up on a source that is heard, but sends next to nothing.
@@ -86,7 +86,7 @@ func (r *Replica) watchSource() {
 // findSnapshot names a peer that has what this node lacks, if the log cannot supply it:
 // the nearest of those that have failed it least.
 func (r *Replica) findSnapshot() {
-	if r.seal.IsFrozen() {
+	if r.phase.IsFrozen() {
 		source, _ := r.cfg.Fetched()
 		r.out.Snapshot = recoveryHost{r}.snapshotSource()
 		r.out.HangUp = r.out.Snapshot != "" && !r.seal.MayCopy(source)
@@ -96,7 +96,7 @@ func (r *Replica) findSnapshot() {
 	if !r.lacksSnapshot() {
 		return
 	}
-	if r.empty() {
+	if r.phase.IsEmpty() {
 		cluster := r.clusterToJoin()
 		if cluster == 0 {
 			return
@@ -109,10 +109,10 @@ func (r *Replica) findSnapshot() {
 		}
 		// An empty node knows no regions. The first peer that it hears may be the farthest.
 		_, _, measured := p.Link.Best()
-		if r.empty() && r.leftBehind(p) {
+		if r.phase.IsEmpty() && r.leftBehind(p) {
 			return false
 		}
-		return !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received() && (measured || !r.empty())
+		return !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received() && (measured || !r.phase.IsEmpty())
 	}
 	c := &r.catchUp
 	fit := func(p *peers.Peer) bool {

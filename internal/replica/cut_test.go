@@ -13,7 +13,6 @@ func lostInACut(peers int) time.Duration { return lostInGaps(peers, &wire.Report
 // lostInGaps is lostInACut, with the report of the peer that is heard.
 func lostInGaps(peers int, report *wire.Report) time.Duration {
 	r := among()
-	r.life.joined = true
 	for i := range peers {
 		r.peers.GetOrAdd(wire.NodeID('a' + rune(i)))
 	}

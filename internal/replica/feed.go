@@ -163,7 +163,7 @@ func (r *Replica) entriesAfter(slot wire.Slot) []wire.Entry {
 }
 
 func (r *Replica) onAppend(from *peers.Peer, a *wire.Append) {
-	if r.empty() || from.Cluster() != r.cluster {
+	if r.phase.IsEmpty() || from.Cluster() != r.cluster {
 		return
 	}
 	r.follow(a.Lead)
@@ -209,7 +209,7 @@ func (r *Replica) onRewind(from *peers.Peer, w *wire.Rewind) {
 
 // pickFeed returns the peer from which this node wants the log.
 func (r *Replica) pickFeed() wire.NodeID {
-	if r.empty() || r.leader != nil || r.seal.IsFrozen() {
+	if r.phase.IsEmpty() || r.leader != nil || r.phase.IsFrozen() {
 		return ""
 	}
 	if p := r.sequel(); p != nil {

@@ -74,7 +74,7 @@ func (r *Replica) stopForFork(why string) {
 
 // sign runs once a beat.
 func (r *Replica) sign() {
-	if r.self.IsVoter() && r.life.joined {
+	if r.self.IsVoter() && r.phase.HasJoined() {
 		r.signer.Sign(r.cluster, r.ownLog(), r.chosen.signatures, r.proposeQuietly)
 	}
 }
@@ -82,7 +82,7 @@ func (r *Replica) sign() {
 // checkSignatures takes the messages that count whatever their sender's log or era. A Proof does so even if
 // its sender is shut out. It reports whether nothing else is to be done with the message.
 func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
-	if r.empty() || m.Cluster != r.cluster || m.To != r.self.Node {
+	if r.phase.IsEmpty() || m.Cluster != r.cluster || m.To != r.self.Node {
 		return false
 	}
 	switch b := m.Body.(type) {
@@ -101,7 +101,7 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 			}
 		}
 	case *wire.Proof:
-		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt, r.shutsOut))
+		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.phase.JoinSlot(), r.shutsOut))
 		r.contest(m, b)
 		return true
 	case *wire.Stop:
@@ -136,14 +136,14 @@ func (r *Replica) contest(m *wire.Message, proof *wire.Proof) {
 
 // stopServing does nothing if there is no Stop, or the node has stopped already.
 func (r *Replica) stopServing(stop *wire.Stop) {
-	if stop == nil || r.stopped() {
+	if stop == nil || r.phase.IsStopped() {
 		return
 	}
 	if r.kept.Settles(stop.Undecided) { // This node has seen for itself that the other side still serves.
 		stop.Undecided.Round = r.kept.Round + 1
 	}
 	r.cfg.Log.Error("this node serves no more: " + fork.WhyStopped(stop))
-	r.stop = stop
+	r.phase.Stop(stop)
 	r.updatePermit()
 }
 
@@ -154,35 +154,31 @@ func (r *Replica) Keep(seen Moment) error {
 	if seen.isStale(r.self.Incarnation, r.now.Mono) {
 		return errors.New("the order to keep this side came too late, or was meant for an earlier process")
 	}
-	if !r.stopped() || r.stop.Undecided == nil {
+	if !r.phase.IsStopped() || r.phase.WhyStopped().Undecided == nil {
 		return errors.New("this node waits for no choice between the sides of a fork")
 	}
-	r.kept = r.stop.Undecided
+	r.kept = r.phase.WhyStopped().Undecided
 	return nil
 }
 
 // lastingStop returns the Stop that holds for the next process too, if any.
 func (r *Replica) lastingStop() *wire.Stop {
-	if r.stopped() && r.kept.Settles(r.stop.Undecided) {
+	if r.phase.IsStopped() && r.kept.Settles(r.phase.WhyStopped().Undecided) {
 		return nil
 	}
-	return r.stop
+	return r.phase.WhyStopped()
 }
 
 // side names this node's side in a fork that an operator must settle, or has settled. It is zero if there is none.
 func (r *Replica) side() uint64 {
-	if r.stopped() {
-		return r.ownLog().SideOf(r.stop.Undecided)
+	if r.phase.IsStopped() {
+		return r.ownLog().SideOf(r.phase.WhyStopped().Undecided)
 	}
 	return r.ownLog().SideOf(r.kept)
 }
 
-// stopped reports whether this process must never serve again. The node then hears nothing, changes
-// nothing and answers no client. It stays up to say why, to its operator and to its peers.
-func (r *Replica) stopped() bool { return r.stop != nil }
-
 // answers reports whether this node may answer clients from its own data.
-func (r *Replica) answers() bool { return r.tally.Answers() && !r.stopped() }
+func (r *Replica) answers() bool { return r.phase.MayAnswer() && r.tally.Answers() }
 
 // keepStopped is all that Flush does for the log of such a node.
 func (r *Replica) keepStopped() {
@@ -197,15 +193,15 @@ func (r *Replica) keepStopped() {
 
 // answerStopped is all that Step does at such a node. The other side's nodes may be no members here.
 func (r *Replica) answerStopped(m *wire.Message) {
-	if _, isReport := m.Body.(*wire.Report); isReport && m.To == r.self.Node && r.stop.Undecided != nil {
-		r.answer(m, r.stop)
+	if _, isReport := m.Body.(*wire.Report); isReport && m.To == r.self.Node && r.phase.WhyStopped().Undecided != nil {
+		r.answer(m, r.phase.WhyStopped())
 	}
 }
 
 func (r *Replica) tellOfStop() {
 	for _, m := range r.chosen.view.Members {
 		if m.Node != r.self.Node {
-			r.out.Messages = append(r.out.Messages, r.message(m.Node, route.Detour{}, r.stop))
+			r.out.Messages = append(r.out.Messages, r.message(m.Node, route.Detour{}, r.phase.WhyStopped()))
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (r *Replica) isFounded(p *peers.Peer) bool {
 // The caller need not show that its cluster runs. The last node of a lost cluster looks just
 // like the first one that is back after a power cut, and only the operator knows which it is.
 func (r *Replica) mayFound() error {
-	if !r.empty() {
+	if !r.phase.IsEmpty() {
 		return errors.New("this node already belongs to a cluster")
 	}
 	var callers []string
@@ -146,7 +146,7 @@ func (r *Replica) clusterToJoin() (cluster uint64) {
 
 // mayCopy reports whether this node may fetch a snapshot from a peer.
 func (r *Replica) mayCopy(p *peers.Peer) bool {
-	if !r.empty() {
+	if !r.phase.IsEmpty() {
 		return p.Cluster() == r.cluster
 	}
 	return p.Cluster() == r.catchUp.cluster && r.inFile(p)
@@ -154,7 +154,7 @@ func (r *Replica) mayCopy(p *peers.Peer) bool {
 
 // expects reports whether a snapshot that has arrived is of the right cluster.
 func (r *Replica) expects(c *wire.Checkpoint) bool {
-	if !r.empty() {
+	if !r.phase.IsEmpty() {
 		return c.Cluster == r.cluster
 	}
 	// A checkpoint from before the first ballot would make it pass for a founder.

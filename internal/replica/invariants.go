@@ -19,10 +19,14 @@ func assert(holds bool, invariant string) {
 
 // assertReportable is called before this node's report is used, by itself or by its peers.
 func assertReportable(r *Replica) {
-	if r.empty() {
+	assert(r.phase.MayAnswer() || r.permit.until == 0, "the gate is closed at a node that may not answer (R21)")
+	assert(!r.phase.IsFrozen() || r.leader == nil, "a frozen process does not lead (R14)")
+	if r.phase.IsEmpty() {
 		return
 	}
 	log := r.log
+	assert(r.phase.JoinSlot() <= log.Chosen(), "a process counts on no Join that is not chosen (R13)")
+	assert(r.peers.View() == r.chosen.view, "voters are counted by the view of the last chosen slot (R15)")
 	assert(log.Ballot() == r.lead.Ballot, "a receipt is for the ballot that its report names (R6)")
 	assert(log.Accepted() <= log.Received(), "a vote is for a slot that was received")
 	assert(log.Chosen() == r.chosen.slot, "the view is that of the last chosen slot (R8, R15)")

@@ -97,7 +97,7 @@ func (l *leader) isNext(w *wire.Write) bool { return w.Seq == l.ordered[w.Origin
 
 func (r *Replica) onSubmit(from *peers.Peer, s *wire.Submit) {
 	switch {
-	case r.empty():
+	case r.phase.IsEmpty():
 	case r.leader != nil && len(r.takeover.early) > 0: // an origin's writes must keep their order
 		r.takeover.keepEarly(from, s)
 	case r.leader != nil:

@@ -60,7 +60,7 @@ func (r *Replica) logLoad() route.Load {
 		KeepsPace: p.fromLeader.windows()/linkMemory.Seconds() >= p.best/2,
 		Received:  r.log.Received(),
 	}
-	if !r.empty() {
+	if !r.phase.IsEmpty() {
 		load.Voters = len(r.chosen.view.Voters)
 	}
 	return load

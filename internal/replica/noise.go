@@ -32,7 +32,7 @@ func (r *Replica) noteHearing() {
 	began := l.heardAwake
 	l.heardAt = r.now.Mono
 	l.heardAwake = r.awake
-	if gap <= harmlessFreeze || !l.joined || r.overloaded() {
+	if gap <= harmlessFreeze || !r.phase.HasJoined() || r.overloaded() {
 		return
 	}
 	if gap <= beat && r.pressure.received.writes < fewWrites {

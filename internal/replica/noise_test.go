@@ -10,7 +10,6 @@ import (
 // Whether the peers' beats fall into step in the simulator is a matter of chance. Here they are.
 func TestAQuietBeatIsNoFreezeWhileWritesAreFew(t *testing.T) {
 	r := among()
-	r.life.joined = true
 	for _, name := range "abcdefg" {
 		hearFrom(r, r.peers.GetOrAdd(wire.NodeID(name)))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/replica/phase"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -137,10 +138,10 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done
 // refusal says why this node takes no write now, or is nil.
 func (r *Replica) refusal() error {
 	switch {
-	case r.life.joinedAt == 0 || r.stopped():
-		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
-	case r.seal.IsFrozen():
+	case r.phase.Current() == phase.Frozen && r.phase.JoinSlot() != 0:
 		return errFrozen
+	case !r.phase.MayPropose():
+		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving
 	case r.life.cutOff:

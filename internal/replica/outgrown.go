@@ -36,15 +36,15 @@ func (r *Replica) lacksChosenSlots() bool { return r.isOutOfReach(r.takeover.kno
 
 // lacksClaimedSlots is lacksChosenSlots for the word of the names that are shut out.
 func (r *Replica) lacksClaimedSlots() bool {
-	return !r.life.joined && r.isOutOfReach(r.door.Claim(r.lead.Ballot.Era).Chosen)
+	return !r.phase.HasJoined() && r.isOutOfReach(r.door.Claim(r.lead.Ballot.Era).Chosen)
 }
 
 func (r *Replica) lacksSignedSlots() bool {
-	return !r.life.joined && r.signer.IsOld(r.ownLog(), r.isOutOfReach)
+	return !r.phase.HasJoined() && r.signer.IsOld(r.ownLog(), r.isOutOfReach)
 }
 
 func (r *Replica) mayLackBackedUpSlots() bool {
-	return !r.life.joined && (r.awaitsBackups() || r.isLostToARestart(r.backedUp()))
+	return !r.phase.HasJoined() && (r.awaitsBackups() || r.isLostToARestart(r.backedUp()))
 }
 
 // isLostToARestart is stricter than isOutOfReach. A restart takes a reader's slots only if that knows them to be chosen.
@@ -88,7 +88,7 @@ func (r *Replica) newcomers() []wire.NodeID {
 
 // unknownVoters returns the nodes that the cluster file calls voters and a disk that may be old does not.
 func (r *Replica) unknownVoters() (nodes []wire.NodeID) {
-	if !r.life.fromDisk || r.life.joined {
+	if !r.life.fromDisk || r.phase.HasJoined() {
 		return nil
 	}
 	for _, node := range r.cfg.FileVoters {

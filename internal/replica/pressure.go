@@ -158,7 +158,7 @@ func (r *Replica) weighPressure() {
 	if r.outrunsADisk() {
 		p.floodUntil = r.awake.Add(pressureMemory)
 	}
-	if !r.empty() && r.seemsOverloaded() {
+	if !r.phase.IsEmpty() && r.seemsOverloaded() {
 		if r.awake > p.seemedAt.Add(pressureMemory) {
 			p.seemingSince = r.awake
 		}

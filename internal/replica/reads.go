@@ -103,7 +103,7 @@ func (r *Replica) forward(command []byte, since time.Duration, done machine.Done
 
 // responder returns the nearest peer that should be able to answer a read.
 func (r *Replica) responder(command []byte) *peers.Peer {
-	if r.empty() {
+	if r.phase.IsEmpty() {
 		return nil
 	}
 	footprint := r.cfg.Machine.Parse(command).Footprint()

@@ -40,10 +40,10 @@ func (r *Replica) Recover(seen Moment, order recovery.Order) error {
 	if seen.isStale(r.self.Incarnation, r.now.Mono) {
 		return errors.New("the order to recover came too late, or was meant for an earlier process")
 	}
-	if r.stopped() {
+	if r.phase.IsStopped() {
 		return errors.New(r.unready())
 	}
-	if r.empty() || !r.flags().Has(wire.WholeDisk) {
+	if r.phase.IsEmpty() || !r.flags().Has(wire.WholeDisk) {
 		return errors.New("this node is not a member with data")
 	}
 	if !r.started() {
@@ -149,7 +149,7 @@ func (h recoveryHost) whyKeepData(c *wire.Checkpoint) error {
 	switch {
 	case h.chosen.slot > 0 && !h.chosen.lineage.Matches(c.Lineage, h.chosen.slot):
 		return errors.New("this data could not be shown to be an earlier state of the cluster's, and a snapshot replaced it")
-	case !h.seal.IsFrozen():
+	case !h.phase.IsFrozen():
 		return nil
 	case h.seal.MustKeepData():
 		return errors.New("a recovery could not compare this data with the cluster's, and replaced it by a snapshot")

@@ -32,7 +32,7 @@ func (r *Replica) mayMissRemovals() bool {
 			vouchers++
 		}
 	}
-	return vouchers < r.chosen.view.Majority() && !r.seal.IsFrozen()
+	return vouchers < r.chosen.view.Majority() && !r.phase.IsFrozen()
 }
 
 // turnsAway reports whether a message must be dropped, because a name that is shut out has sent it or passed it on.
@@ -115,7 +115,7 @@ func (r *Replica) noteShutOut(from *peers.Peer, report *wire.Report) {
 		return
 	}
 	r.door.NoteOutside(r.awake)
-	if report.Flags.Has(wire.Dismisses) && l.joinedAt != 0 && l.haltAt == 0 {
+	if report.Flags.Has(wire.Dismisses) && r.phase.JoinSlot() != 0 && l.haltAt == 0 {
 		l.haltAt = r.awake.Add(farewell)
 	}
 }

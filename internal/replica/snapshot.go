@@ -45,10 +45,10 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 // PrepareRestore returns what must be saved before a snapshot is installed, or nil. The snapshot may
 // cover the only slots that show this node's later ones to be of a lost log. Call it right after Flush.
 func (r *Replica) PrepareRestore(c *wire.Checkpoint) (save *machine.Save) {
-	if r.empty() || !r.expects(c) || !r.mayInstall(migrate.Checkpoint(c)) {
+	if r.phase.IsEmpty() || !r.expects(c) || !r.mayInstall(migrate.Checkpoint(c)) {
 		return nil
 	}
-	if r.seal.IsFrozen() {
+	if r.phase.IsFrozen() {
 		r.log.Doubt()
 	}
 	r.log.Compare(c.Lineage, c.Slot)
@@ -72,7 +72,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 		return false, nil
 	}
 	r.readClock()
-	if r.empty() && c.Ballot.Compare(r.lead.Ballot) > 0 {
+	if r.phase.IsEmpty() && c.Ballot.Compare(r.lead.Ballot) > 0 {
 		r.moveTo(wire.Lead{Ballot: c.Ballot}) // of any era
 	}
 	if !r.mayInstall(c) {
@@ -86,7 +86,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 			return false, err
 		}
 	}
-	if r.seal.IsFrozen() {
+	if r.phase.IsFrozen() {
 		source, _ := r.cfg.Fetched()
 		r.seal.Installing(c, source)
 	} else {
@@ -124,7 +124,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 
 // mayInstall reports whether a snapshot is a start of the log that this node goes on with.
 func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
-	if r.seal.IsFrozen() {
+	if r.phase.IsFrozen() {
 		source, _ := r.cfg.Fetched()
 		return r.seal.MayInstall(c, source)
 	}
@@ -136,6 +136,7 @@ func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
 // of the log gets them again.
 func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.cluster = c.Cluster
+	r.phase.NoteData()
 	for _, p := range r.peers.Others() {
 		if p.Cluster() != c.Cluster || !r.inEraOf(p.Report().Lead.Ballot) { // an empty node listens to anyone
 			p.Evidence.Forget()

@@ -9,14 +9,19 @@ const assertedMutants = "invariant/"
 var brokenInvariant = failure{"broken invariant", `s: panic in .*broken invariant`}
 
 func (tr *tree) muteAssertions() {
-	tr.functions["replica.assert"].copies += fmt.Sprintf(
-		"\nif n := len(%[1]q); mutant != \"\" && mutant[:min(n, len(mutant))] != %[1]q {\nreturn\n}\n", assertedMutants)
+	for _, name := range []string{"replica.assert", "phase.assert"} {
+		tr.functions[name].copies += fmt.Sprintf(
+			"\nif n := len(%[1]q); mutant != \"\" && mutant[:min(n, len(mutant))] != %[1]q {\nreturn\n}\n", assertedMutants)
+	}
 }
 
 func init() {
 	table = append(table, []mutant{
 		{"invariant/marks", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
 			{"replica.Replica.mark", `if s.footprint.Writes &&`, `if false &&`},
+		}},
+		{"invariant/frozen_leader", "sim.TestR14FrozenProcessTakesNoPartInItsEra/leader", brokenInvariant, []patch{
+			{"replica.recoveryHost.Freeze", `h.leader = nil`, ``},
 		}},
 		{"invariant/votes", "sim.TestR6LeftoversAreNotVotes", brokenInvariant, []patch{
 			{"paxos.Log.Doubt", `min(l.accepted, l.chosen)`, `l.accepted`},

@@ -11,13 +11,13 @@ var forkOrLoss = failure{"fork or lost write", forkBesideLosses.pattern + `|` + 
 var recoveryMutants = []mutant{
 	// Seal.
 	{"R14/frozen_process_takes_no_log", "sim.TestR14FrozenProcessTakesNoPartInItsEra/follower", wrongAnswer, []patch{
-		{"replica.Replica.dispatch", `r.seal.IsFrozen()`, `false`},
+		{"replica.Replica.dispatch", `r.phase.IsFrozen()`, `false`},
 	}},
 	{"R14/frozen_process_sends_no_writes", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
-		{"replica.Replica.Flush", `if r.seal.IsFrozen()`, `if false`},
+		{"replica.Replica.Flush", `if r.phase.MayFollow()`, `if true`},
 	}},
 	{"R14/frozen_process_has_not_joined", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
-		{"replica.Replica.flags", ` && !r.seal.IsFrozen()`, ``},
+		{"phase.State.MayVote", `s.Current() == Joined`, `s.HasJoined()`},
 	}},
 	{"R14/frozen_process_is_no_witness", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
 		{"recovery.Seal.MayWitness", `!s.IsFrozen() && `, ``},
@@ -26,13 +26,14 @@ var recoveryMutants = []mutant{
 		{"replica.recoveryHost.Freeze", `h.leader = nil`, ``},
 	}},
 	{"R14/frozen_process_grants_nothing", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
-		{"replica.Replica.mayGrant", `r.seal.IsFrozen()`, `false`},
+		{"phase.State.MayGrant", ` && !s.IsFrozen()`, ``},
 	}},
 	{"R14/frozen_process_wants_no_lease", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
-		{"replica.Replica.renewLease", ` && !r.seal.IsFrozen()`, ``},
+		{"replica.Replica.renewLease", ` && !r.phase.IsFrozen()`, ``},
 	}},
 	{"R14/frozen_process_takes_no_writes", "sim.TestR14FrozenProcessTakesNoPartInItsEra/leader", wrongAnswer, []patch{
-		{"replica.Replica.refusal", `r.seal.IsFrozen()`, `false`},
+		{"replica.Replica.refusal", `r.phase.Current() == phase.Frozen`, `false`},
+		{"phase.State.MayPropose", `s.Current()`, `s.reached`},
 	}},
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
@@ -47,7 +48,7 @@ var recoveryMutants = []mutant{
 		{"replica.recoveryHost.flushFrozen", ` || h.hearsJoinedMajority()`, ``},
 	}},
 	{"R14/earlier_join_lifts_no_seal", "sim.TestR14SealOutlastsAJoinThatWasChosenBeforeIt", wrongAnswer, []patch{
-		{"replica.Replica.join", `r.seal.IsFrozen()`, `false`},
+		{"replica.Replica.join", `!r.phase.MayFollow()`, `false`},
 	}},
 	{"R14/later_join_lifts_a_seal", "sim.TestR14FounderOfAFailedRecoveryKeepsItsData", noProgress, []patch{
 		{"replica.Replica.join", `r.seal.Joined()`, ``},
@@ -272,7 +273,7 @@ var recoveryMutants = []mutant{
 		{"recovery.Strangers", `max(node.Log.Through, h.Since)`, `node.Log.Through`},
 	}},
 	{"R14/history_is_saved", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", noProgress, []patch{
-		{"replica.Replica.join", `l.processes.Joined(l.joinedAt)`, ``},
+		{"replica.Replica.join", `l.processes.Joined(r.phase.JoinSlot())`, ``},
 	}},
 	{"R14/first_history_is_saved_at_once", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", wrongAnswer, []patch{
 		{"recovery.Processes.Joined", `p.history.Since == 0`, `false`},

@@ -13,7 +13,7 @@ func init() {
 			{"signature.Book.With", `old.Key == s.Key`, `old.Node == s.Node`},
 		}},
 		{"R21/proof_passes_the_door", "sim.TestR21AnOldDiskWithAsManyChangesStopsServing", wrongAnswer, []patch{
-			{"replica.Replica.checkSignatures", `r.empty() ||`, `r.empty() || r.shutsOut(m.From.Node) ||`},
+			{"replica.Replica.checkSignatures", `r.phase.IsEmpty() ||`, `r.phase.IsEmpty() || r.shutsOut(m.From.Node) ||`},
 		}},
 		{"R21/proof_takes_the_detour", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
 			{"replica.Replica.answer", `m.Via == r.self.Node`, `true`},
@@ -73,10 +73,10 @@ func init() {
 			{"replica.Replica.checkSignatures", `r.ownLog().IsStoppedBy(b)`, `true`},
 		}},
 		{"R21/stop_is_saved", "sim.TestR21AnOldLogDoesNotReturnAfterARestart", wrongAnswer, []patch{
-			{"replica.New", `r.stop = boot.Findings.Stop`, ``},
+			{"replica.New", `r.phase.Stop(boot.Findings.Stop)`, ``},
 		}},
 		{"R21/stop_ends_the_lease", "sim.TestR21AStopTakesEffectAtOnce", wrongAnswer, []patch{
-			{"replica.Replica.answers", ` && !r.stopped()`, ``},
+			{"phase.State.MayAnswer", ` && !s.IsStopped()`, ``},
 		}},
 		{"R21/side_without_changes_stops", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
 			{"fork.Rival.Supersedes", `!isRenewed`, `!isRenewed || true`},

@@ -276,7 +276,7 @@ var table = []mutant{
 	}},
 	// The holder and the grantor each see to this, so both must forget to.
 	{"R13/grants_before_joining", "sim.TestR13ForgetfulVoterDoesNotGrant", wrongAnswer, []patch{
-		{"replica.Replica.mayGrant", `!r.life.joined || `, ``},
+		{"phase.State.MayGrant", `s.HasJoined() && `, ``},
 		{"lease.Holder.Until", `g.from == voter.Incarnation && `, ``},
 	}},
 	{"R13/grants_once_superseded", "sim.TestR13SupersededVoterDoesNotGrant", wrongAnswer, []patch{
@@ -378,7 +378,7 @@ var table = []mutant{
 	// only as slots are settled; and the gate never sees whether a key is absent. A read
 	// behind pipelined writes is package server's concern, which the simulator leaves out.
 	{"trap/applied_is_not_released", "sim.TestRestartedNodeRevealsNothingUnreleased", wrongAnswer, []patch{
-		{"replica.Replica.release", `known := r.disk.membersAt`, `known := max(r.disk.membersAt, r.life.joinedAt)`},
+		{"replica.Replica.release", `known := r.disk.membersAt`, `known := max(r.disk.membersAt, r.phase.JoinSlot())`},
 	}},
 	{"trap/many_keys_on_one_responder", "sim.TestMultiKeyReadNeedsAResponderForAllKeys", wrongAnswer, []patch{
 		{"gate.permit.allowsAll", `range keys`, `range keys[:1]`},
