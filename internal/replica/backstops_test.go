@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/policy/leadership"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -18,7 +17,6 @@ import (
 // beside returns a reader that has the given round trip to each of two voters, a and b. The first leads.
 func beside(roundTrip time.Duration) (r *Replica, a, b *peers.Peer) {
 	r = among(wire.Member{Node: "a", Region: "a", Voter: true}, wire.Member{Node: "b", Region: "b", Voter: true})
-	r.adviser = &leadership.Adviser{}
 	for _, p := range r.peers.Others() {
 		hearFrom(r, p)
 		p.SetSurvey(&wire.Survey{Links: []wire.Link{{To: "self", RoundTrip: roundTrip}}})
@@ -43,17 +41,6 @@ func among(members ...wire.Member) *Replica {
 
 func hearFrom(r *Replica, p *peers.Peer) {
 	r.peers.Hear(&wire.Message{From: p.Peer, Body: &wire.Report{}}, r.awake, r.now.Mono)
-}
-
-// The peer is near this node, so only its lag can show that its link from the leader is sick.
-func TestNoDistanceExcusesAHopelessLag(t *testing.T) {
-	r, leader, p := beside(60 * time.Millisecond)
-	p.SetSurvey(&wire.Survey{Links: append(p.Survey().Links, wire.Link{To: leader.Node, RoundTrip: 4 * time.Second})})
-	for lag, isLate := range map[time.Duration]bool{900 * time.Millisecond: false, 1100 * time.Millisecond: true} {
-		if r.holders.Of(p).lag = lag; r.lags(p) != isLate {
-			t.Errorf("a lag of %v is late: %v", lag, !isLate)
-		}
-	}
 }
 
 func TestASilentVoterFeedsNoReader(t *testing.T) {

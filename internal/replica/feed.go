@@ -193,7 +193,7 @@ func (r *Replica) onAppend(from *peers.Peer, a *wire.Append) {
 				r.receive(e, r.parse(e.Command))
 			}
 		}
-		r.timeline.Note(r.awake, r.log.Received())
+		r.monitor.NoteReceived(r.awake, r.log.Received())
 	}
 }
 

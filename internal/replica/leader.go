@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/monitor"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -50,10 +51,10 @@ type leader struct {
 	surges   route.Surges
 	nextFill awake.Time // when the next no-op is due
 
-	placement placement
-	planning  planning
-	stamping  stamping
-	closer    closer
+	search   monitor.Search
+	planning planning
+	stamping stamping
+	closer   closer
 }
 
 // startLeading begins to order writes after what has been received.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/monitor"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
 
@@ -52,7 +53,7 @@ func (r *Replica) logLoad() route.Load {
 	load := route.Load{
 		Lead:      r.lead,
 		BallotAge: r.awake.Sub(r.adviser.BallotAt()),
-		SinceCut:  r.awake.Sub(r.life.deafAt),
+		SinceCut:  r.awake.Sub(r.monitor.DeafAt()),
 		Farthest:  r.peers.Farthest(),
 		Rate:      p.received.bytes,
 		BestRate:  p.best * leastWindow.bytes,
@@ -87,10 +88,10 @@ func (r *Replica) reviewWays() {
 
 func (r *Replica) backlogTo(p *peers.Peer) route.Backlog {
 	if o := &r.origin; p.Node == r.lead.Leader.Node && len(o.unchosen) > 0 {
-		return route.Backlog{Bytes: o.bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - detourSlack}
+		return route.Backlog{Bytes: o.bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - monitor.DetourSlack}
 	}
 	if f := r.feeds.Of(p); f.active {
-		return route.Backlog{Bytes: f.bytes, Late: r.holders.Of(p).lag - r.expectedLag(p)}
+		return route.Backlog{Bytes: f.bytes, Late: r.monitor.LagOf(p) - r.monitor.ExpectedLag(r.monitorView(), p)}
 	}
 	return route.Backlog{}
 }
@@ -157,7 +158,7 @@ func (r *Replica) stuckHop() *peers.Peer {
 	if (!r.adviser.Suspects() || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
 	}
-	if r.awake <= max(r.adviser.ProgressAt(), leader.Route.LogMovedAt(), r.life.deafAt).Add(route.Patience) {
+	if r.awake <= max(r.adviser.ProgressAt(), leader.Route.LogMovedAt(), r.monitor.DeafAt()).Add(route.Patience) {
 		return nil
 	}
 	load := r.logLoad()

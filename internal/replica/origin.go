@@ -144,7 +144,7 @@ func (r *Replica) refusal() error {
 		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving
-	case r.life.cutOff:
+	case r.monitor.IsCutOff():
 		return errCutOff
 	case r.atCapacity(lightReserve):
 		return errOverloaded
@@ -188,7 +188,7 @@ func (r *Replica) sendWrites() {
 // foresee it, and so would a voter with several dead links. A wrong guess costs a resend.
 func (r *Replica) addressee() *peers.Peer {
 	if !r.self.IsVoter() {
-		if backup, _ := r.wantedLeader(wire.HasJoined); backup != nil {
+		if backup, _ := r.monitor.WantedLeader(r.monitorView(), wire.HasJoined); backup != nil {
 			return backup
 		}
 	} else if r.adviser.Misses() {

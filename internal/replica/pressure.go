@@ -38,11 +38,6 @@ const (
 	// The best rate of the log is forgotten over about this time.
 	bestRateMemory = 30 * time.Second
 
-	// While the log is heavy, this much lateness is put down to queues: in a holder,
-	// and in the leader, where the writes of all origins queue.
-	holderQueueExcuse = 300 * time.Millisecond
-	leaderQueueExcuse = 1500 * time.Millisecond
-
 	// The rate of the leader's link is measured over this time.
 	linkMemory = 250 * time.Millisecond
 
@@ -216,7 +211,7 @@ func (r *Replica) writesAreStuck() bool {
 	if len(o.unchosen) == 0 {
 		return false
 	}
-	return !r.hearsVoters() || r.now.Mono > o.unchosen[0].since+stuckAfter
+	return !r.monitor.HearsVoters() || r.now.Mono > o.unchosen[0].since+stuckAfter
 }
 
 // pushBack tells the host what not to bring for now.

@@ -243,13 +243,13 @@ func (r *Replica) expireReads() {
 		}
 	}
 	for _, p := range logged {
-		if r.life.cutOff {
+		if r.monitor.IsCutOff() {
 			p.answerAll(errCutOff)
 		} else if p.owesAnswers() {
 			s.logged = append(s.logged, p)
 		}
 	}
-	if r.life.cutOff {
+	if r.monitor.IsCutOff() {
 		r.cfg.Gate.Expire(r.now.Mono)
 	} else {
 		r.cfg.Gate.Expire(r.now.Mono - holdTimeout)

@@ -171,7 +171,7 @@ func (h recoveryHost) whyFrozen() string {
 	case status.Step == recovery.Staging:
 		state = fmt.Sprintf("fetching %d slots of the log", status.Lacks)
 	}
-	if h.life.cutOff {
+	if h.monitor.IsCutOff() {
 		state += ", and it hears no majority of the voters"
 	}
 	return fmt.Sprintf("a recovery has sealed it (%s): let `perch recover` finish or, if that has ended, run it again", state)

@@ -101,7 +101,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Machine.Reload()
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
-	r.life.rebuilt = true
+	r.monitor.NoteSnapshot()
 	r.catchUp.sequel, _ = r.cfg.Fetched()
 	r.catchUp.resumable = false
 

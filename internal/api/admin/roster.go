@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/replica/monitor"
 )
 
 // Plan is the planner's account of a range.
@@ -123,7 +124,7 @@ type Placement struct {
 	ByTraffic bool               `json:"by_traffic"`
 }
 
-func describePlacement(p replica.Placement) *Placement {
+func describePlacement(p monitor.Placement) *Placement {
 	if len(p.Costs) == 0 {
 		return nil
 	}

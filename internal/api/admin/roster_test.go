@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/replica/monitor"
 )
 
 func TestTheLeaderExplainsTheRoster(t *testing.T) {
@@ -16,7 +17,7 @@ func TestTheLeaderExplainsTheRoster(t *testing.T) {
 	status := replica.Status{
 		Node: "a-1", Cluster: 1, Leader: "a-1", Flags: wire.HasJoined, Members: []wire.Member{{Node: "a-1", Region: "a", Voter: true}},
 		Roster:    ranges,
-		Placement: replica.Placement{Costs: map[wire.NodeID]time.Duration{"a-1": 400 * time.Millisecond, "b-1": 390 * time.Millisecond}, Margin: 20 * time.Millisecond},
+		Placement: monitor.Placement{Costs: map[wire.NodeID]time.Duration{"a-1": 400 * time.Millisecond, "b-1": 390 * time.Millisecond}, Margin: 20 * time.Millisecond},
 		Accounts: []planner.Account{
 			{Span: roster.Span{End: "m"}, Of: ranges[0], Traffic: []planner.Rate{{Region: "a", Reads: 1234.5, Writes: 0.25}}, Reason: "it is read", OverBudget: "b is far"},
 			{Span: roster.Span{Start: "m", End: "n"}, Of: ranges[1], Reason: "out of date"},

@@ -99,7 +99,7 @@ func (t *Table) mayGather(p *Peer, ballot wire.Ballot) bool {
 
 // isRemote leaves out a node that is still empty, as it cannot know that the cluster is large.
 func (t *Table) isRemote(p *Peer) bool {
-	return t.IsLarge() && !t.self.IsVoter() && p.cluster == t.cluster && p.IsMember() && !p.IsVoter() && !t.IsNeighbour(p)
+	return t.IsLarge() && !t.self.IsVoter() && t.IsInCluster(p) && p.IsMember() && !p.IsVoter() && !t.IsNeighbour(p)
 }
 
 // HasAggregator reports whether another node passes on this one's receipts.

@@ -165,6 +165,9 @@ func (t *Table) HeardMembers() (names []wire.NodeID) {
 	return names
 }
 
+// IsInCluster reports whether another node says that it belongs to this one's cluster.
+func (t *Table) IsInCluster(p *Peer) bool { return p.cluster == t.cluster }
+
 // IsNeighbour reports whether a node is a member in this node's region.
 func (t *Table) IsNeighbour(p *Peer) bool {
 	return p.member.Region != "" && p.member.Region == t.self.member.Region

@@ -4,8 +4,8 @@ package mutants
 // shows the symptom, and these show that each guard is held by itself.
 func init() {
 	table = append(table, []mutant{
-		{"backstops/hopeless_lag", "replica.TestNoDistanceExcusesAHopelessLag", unitTest, []patch{
-			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
+		{"backstops/hopeless_lag", "monitor.TestNoDistanceExcusesAHopelessLag", unitTest, []patch{
+			{"monitor.Monitor.lags", `min(m.ExpectedLag(v, p), hopelessLag)`, `m.ExpectedLag(v, p)`},
 		}},
 		{"backstops/silent_feed", "replica.TestASilentVoterFeedsNoReader", unitTest, []patch{
 			{"replica.Replica.mayFeedReader", `p.IsSilent() || `, ``},

@@ -10,13 +10,13 @@ func init() {
 			{"leadership.Adviser.RankBackups", `n.is(wire.Narrow)`, `false`},
 		}},
 		{"excuses/narrow_voter_is_no_better_place", "sim.TestTheLeadIsNotHandedToAVoterThatCannotCarryTheLog", timing, []patch{
-			{"replica.Replica.hasProvedItself", `p.Is(wire.Narrow)`, `false`},
+			{"monitor.Monitor.hasProvedItself", `p.Is(wire.Narrow)`, `false`},
 		}},
 		{"excuses/lost_parcel_is_not_awaited", "sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost/in_a_cut", timing, []patch{
 			{"replica.ticket.awaitsParcel", `r.parcelWays.Of(p).lostAt < t.parcelAt`, `true`},
 		}},
 		{"excuses/far_holder_has_no_lease", "sim.TestLeaderPausesBesideAVeryFarBackup", timing, []patch{
-			{"replica.Replica.lateness", `r.peers.SlowsTakeovers(p)`, `false`},
+			{"monitor.Monitor.lateness", `m.peers.SlowsTakeovers(p)`, `false`},
 		}},
 		{"excuses/far_node_is_ready", "sim.TestAVoterThatIsTooFarForALeaseIsReady", noProgress, []patch{
 			{"replica.Replica.isTooFarForALease", `othersAreWell &&`, `false && othersAreWell &&`},
@@ -37,7 +37,7 @@ func init() {
 			{"leadership.Adviser.Foreseen", `!a.isLost`, `true`},
 		}},
 		{"excuses/famine_ends_probations", "sim.TestAllNodesServeSoonAfterTheyWereAllStarved/60ms", timing, []patch{
-			{"replica.Replica.watchStrain", `r.pardonHolders()`, ``},
+			{"monitor.Monitor.watchStrain", `m.PardonHolders()`, ``},
 		}},
 	}...)
 }

@@ -4,10 +4,10 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"overload/distance_shortens_the_excuse", "sim.TestANodePausesInAnOverload/far/leader", timing, []patch{
-			{"replica.overloadExcuse", `longestStretch-farthest`, `longestStretch`},
+			{"monitor.overloadExcuse", `maxOverloadExcuse-farthest`, `maxOverloadExcuse`},
 		}},
 		{"overload/hiccups_lengthen_the_excuse", "sim.TestAnOverloadExcusesTheHiccupsThatAreUsual", timing, []patch{
-			{"replica.overloadExcuse", `longestHiccup-beat`, `0`},
+			{"monitor.overloadExcuse", `longestHiccup-peers.Beat`, `0`},
 		}},
 		{"overload/grants_end_in_time", "sim.TestANodePausesInAnOverload/far/responder", timing, []patch{
 			{"replica.limitStretch", `min(length, limit)`, `length`},

@@ -90,10 +90,10 @@ func init() {
 			{"route.cutDelay", `load.SinceCut < cutDrain`, `false`},
 		}},
 		{"stalls/a_cut_blames_no_link", "sim.TestACutIsNotHeldAgainstALink", timing, []patch{
-			{"replica.Replica.stuckHop", `, r.life.deafAt`, ``},
+			{"replica.Replica.stuckHop", `, r.monitor.DeafAt()`, ``},
 		}},
 		{"stalls/general_loss_bars_no_holder", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
-			{"replica.Replica.lags", `r.links.router.RepairDelay(&p.Route)`, `0`},
+			{"monitor.Monitor.lags", `m.router.RepairDelay(&p.Route)`, `time.Duration(0)`},
 		}},
 		{"stalls/relays_work_both_ways", "sim.TestADetourAvoidsASecondLinkThatIsCutOneWay", timing, []patch{
 			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`},

@@ -39,7 +39,7 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
 	{"R10/a_cut_is_no_freeze", "sim.TestTheGapsInALeakyCutAreNotCountedAsFreezes", noProgress, []patch{
-		{"replica.Replica.noteHearing", `wasCutOff(r.peers.Others(), began)`, `began < 0`},
+		{"monitor.Monitor.NoteMessage", `m.wasCutOff(began)`, `began < 0`},
 	}},
 	{"R21/recovery_warns_of_a_dispute", "sim.TestR21ARecoverySettlesNoDispute", wrongAnswer, []patch{
 		{"admin.Survey.doubts", `n.Disputed`, `false`},

@@ -4,13 +4,13 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"stalls/lateness_is_no_distance", "sim.TestALateNodeIsNotOwedInAnIdleCluster", stall, []patch{
-			{"replica.Replica.lateness", `r.peers.IsTooFar(p)`, `false`},
+			{"monitor.Monitor.lateness", `m.peers.IsTooFar(p)`, `false`},
 		}},
 		// Any of these three bars the node, so each has a mutant of its own too. Only together do they stop the writes.
 		{"stalls/late_node_under_load", "sim.TestALateNodeStopsNoWrites/reader", stall, []patch{
-			{"replica.Replica.lateness", `r.peers.IsTooFar(p)`, `false`},
-			{"replica.Replica.lateness", `r.peers.SlowsTakeovers(p)`, `false`},
-			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`},
+			{"monitor.Monitor.lateness", `m.peers.IsTooFar(p)`, `false`},
+			{"monitor.Monitor.lateness", `m.peers.SlowsTakeovers(p)`, `false`},
+			{"monitor.Monitor.lags", `min(m.ExpectedLag(v, p), hopelessLag)`, `m.ExpectedLag(v, p)`},
 		}},
 		{"stalls/replaced_voters_come_last", "sim.TestTwoSickVotersDoNotKeepTheLead/their_log_is_lost", stall, []patch{
 			{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`},
@@ -32,16 +32,16 @@ func init() {
 			{"route.Node.Hear", `n.showsDirectWay(m, now.Add(-silence))`, `true`},
 		}},
 		{"stalls/disk_steps_aside", "sim.TestADiskFallsBehindTheLog/leader/slowly", stall, []patch{
-			{"replica.Replica.watchBacklog", `l.outrun = true`, `l.outrun = false`},
+			{"monitor.Monitor.watchDisk", `s.isDiskOutrun = true`, `s.isDiskOutrun = false`},
 		}},
 		{"stalls/slow_start_wins_no_lease", "sim.TestAWokenLeaderIsNotOwedUntilItHasCaughtUp", timing, []patch{
-			{"replica.Replica.lags", `p.Standing.Admitted()`, `true`},
+			{"monitor.Monitor.lags", `p.Standing.Admitted()`, `true`},
 		}},
 		{"stalls/older_lag_counts", "sim.TestATakeoverReadmitsNoHolderThatIsFarBehind", timing, []patch{
-			{"replica.Replica.lags", `p.Standing.Admitted()`, `true`},
+			{"monitor.Monitor.lags", `p.Standing.Admitted()`, `true`},
 		}},
 		{"stalls/lag_from_before_the_ballot", "sim.TestATakeoverReadmitsNoPardonedHolderThatIsBehind", timing, []patch{
-			{"replica.Replica.lags", `p.Report().Received < r.adviser.ChosenBefore()`, `false`},
+			{"monitor.Monitor.lags", `p.Report().Received < m.adviser.ChosenBefore()`, `false`},
 		}},
 		{"stalls/near_feed_goes_on", "sim.TestANearFeedGoesOnUntilAFarOneCanBegin", timing, []patch{
 			{"replica.Replica.shouldFeed", `r.turnedAfarInTakeover(p)`, `false`},
@@ -93,25 +93,25 @@ func init() {
 			{"leadership.Adviser.Watch", `a.quorumAt.Add(silence)`, `a.quorumAt.Add(a.silentFor(v))`},
 		}},
 		{"stalls/cut_closes_the_window", "sim.TestLinksThatAreNearlyFullAreCut", timing, []patch{
-			{"replica.Replica.writesAreStuck", `!r.hearsVoters()`, `false`},
+			{"replica.Replica.writesAreStuck", `!r.monitor.HearsVoters()`, `false`},
 		}},
 		{"stalls/well_voter_is_tested_first", "sim.TestASickNeighbourDoesNotDelayADetour", stall, []patch{
 			{"route.Router.yardstick", `n.is(wire.Current)`, `true`},
 		}},
 		{"stalls/own_pause_is_no_distance", "sim.TestANodeDoesNotTakeItsOwnPauseForDistance", timing, []patch{
-			{"replica.Replica.onGrant", `g.Sent >= r.life.wokeAt`, `true`},
+			{"replica.Replica.onGrant", `g.Sent >= r.monitor.WokeAt()`, `true`},
 		}},
 		{"stalls/own_pause_is_no_general_delay", "sim.TestAWokenVoterSuspectsAStoppedLeaderPromptly", timing, []patch{
-			{"replica.Replica.describe", `max(p.AnsweredAt(), r.life.wokeAt)`, `p.AnsweredAt()`},
+			{"monitor.Monitor.describe", `max(p.AnsweredAt(), m.self.wokeAt)`, `p.AnsweredAt()`},
 		}},
 		{"stalls/deaf_leader_is_no_feed", "sim.TestReadersLeaveADeafLeader", stall, []patch{
-			{"replica.Replica.current", `r.hearsVoters()`, `true`},
+			{"replica.Replica.current", `r.monitor.HearsVoters()`, `true`},
 		}},
 		{"stalls/deaf_voter_is_not_served", "sim.TestADeafVoterMakesNoMajorityForTheLeader", stall, []patch{
 			{"leadership.Adviser.isServed", `v.HearsMajority(n.Node)`, `true`},
 		}},
 		{"stalls/deaf_voter_gets_no_turn", "sim.TestALeaderDoesNotHandOverToADeafVoter", timing, []patch{
-			{"replica.Replica.fitToLead", `!r.electorate().HearsMajority(p.Node)`, `false`},
+			{"monitor.Monitor.IsFitToLead", `!m.Electorate(v).HearsMajority(p.Node)`, `false`},
 		}},
 		{"stalls/bad_detour_is_left_at_once", "sim.TestADetourThatTricklesIsLeftWithABacklog", timing, []patch{
 			{"route.Router.MoveLog", `hop.degraded`, `false`},
@@ -153,7 +153,7 @@ func init() {
 			{"route.Router.Path", `g.isFull(now, load)`, `true`},
 		}},
 		{"stalls/backlog_moves_no_leader", "sim.TestABurstMovesNoLeaderThoughNoVoterSaysThatItsLinksAreNarrow", timing, []patch{
-			{"replica.Replica.place", `r.hasBacklog()`, `false`},
+			{"monitor.Monitor.Place", `m.hasBacklog(v, turn)`, `false`},
 		}},
 		{"stalls/shared_deafness_is_excused", "sim.TestReportsOfDeafnessAfterACutCostNoTakeover", timing, []patch{
 			{"leadership.Adviser.isServed", `v.Now < v.DeafAt.Add(calmSpell)`, `false`},

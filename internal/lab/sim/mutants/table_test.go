@@ -475,11 +475,11 @@ var table = []mutant{
 	{"mended/leader_in_doubt", "sim.TestClocksThatGoWrongInTurnEndNoBan", wrongAnswer, []patch{
 		{"calendar.Dating.Due", `d.InDoubt(now)`, `false`},
 	}},
-	{"mended/sparse_writes", "replica.TestAQuietBeatIsNoFreezeWhileWritesAreFew", unitTest, []patch{
-		{"replica.Replica.noteHearing", `r.pressure.received.writes < fewWrites`, `false`},
+	{"mended/sparse_writes", "monitor.TestAQuietBeatIsNoFreezeWhileWritesAreFew", unitTest, []patch{
+		{"monitor.Monitor.NoteMessage", `traffic.WriteRate < fewWrites`, `false`},
 	}},
 	{"mended/lopsided_links", "sim.TestNobodyIsBarredForLopsidedLinks", noProgress, []patch{
-		{"replica.Replica.lopsidedness", `max(extra, 0)`, `0`},
+		{"monitor.Monitor.lopsidedness", `max(extra, 0)`, `0`},
 	}},
 	{"mended/probe_outlives_its_sender", "sim.TestAProbeThatWaitedIsNotEchoedToTheNextIncarnation", noProgress, []patch{
 		{"replica.Replica.orderEarly", `s.sender == s.from.Incarnation`, `true`},
