@@ -1,605 +1,235 @@
 package replica
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/policy/contention"
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/replica/peers"
-	"github.com/perchdb/perch/internal/sys/awake"
+	"github.com/perchdb/perch/internal/replica/intake"
+	"github.com/perchdb/perch/internal/replica/phase"
+	"github.com/perchdb/perch/internal/replica/pressure"
 )
 
-const (
-	// A costly command waits this long at most for room in its user's window.
-	lineTimeout = time.Second
+// This file joins packages intake and pressure to the replica.
 
-	// One flush spends about this much work, 2.5 ms, on the estimates of a line.
-	maxLineEffort = 5 << 20
+// So many commands may wait for a node's processor before it slows the log down.
+const easyBacklog = 16 << 10
 
-	// A walk along a line counts so much of that for each command.
-	effortPerTicket = 32
-
-	// A command with more excess work than this, about 30 µs, has a slot to itself.
-	maxSharingExcess = 64 << 10
-
-	// bulkyExcess is about the estimate for a change to a string of 500 kB.
-	bulkyExcess = 4 << 20
-
-	// A log that brings floodBytes a second may outrun a healthy disk. Writes below
-	// largeWrite run out of processor time first, which is for pressure to deal with.
-	floodBytes = 8 << 20
-	largeWrite = 4 << 10
-
-	// While a light user writes, a heavy one is held back for a disk from sharedFloodBytes on, lest it
-	// take that node from the other. A disk that takes less, or has saved nothing for diskHang, is sick.
-	sharedFloodBytes = 1 << 20
-	diskHang         = 5 * time.Second
-	sharingMemory    = time.Minute
-
-	// When that disk has caught up, an origin may have this share of a second's log in flight.
-	resumeShare = 8
-)
-
-var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", machine.ErrTryAgain)
-
-var errExpiryIsLate = fmt.Errorf("%w: keys are expiring late, so writes that set a TTL are slowed", machine.ErrTryAgain)
-
-// intake stands between clients' commands and the rest of the cluster.
-//
-// A write cannot be taken back once it is in the log: every node must run it, and runs it
-// again after a restart. So its cost has to be bounded before then. The origin estimates it
-// from the sizes that its keys have now, and lets each user have only a window of estimated
-// work in flight. The estimate may be wrong, as another node may be enlarging those keys. So
-// it goes into the log entry, with something to spare, as the command's allowance. A command
-// that would pass its allowance has no effect, on every node alike.
-//
-// A costly command that does not fit in the window waits in its user's line. So does any
-// later command of the same connection, to keep their order, even if the connection has
-// logged in as another user since. So does a command whose keys are being read from the disk: see
-// package preload. Everything else goes straight on.
-type intake struct {
-	accounts *admission.Accounts
-	lines    []*line // none is empty, unless it is suspended
-
-	count, bytes     int // of the commands in all lines
-	reads, readBytes int // of the reads among them
-
-	// These are on the monotonic clock: see pace.
-	pacedUntil      time.Duration
-	plainPacedUntil time.Duration
-
-	writers map[admission.User]awake.Time // when each user's last command ran
-	shared  bool                          // one of them is light, and wrote within sharingMemory
-
-	disks peers.Each[diskProgress]
-
-	spare *ticket // one that nothing refers to any more
-
-	clockIsChecked bool // since the last flush: see noticePause
-}
-
-// A line is one user's waiting commands, oldest first. Those that wait a round trip for other
-// nodes, to load their keys or take their parcel, have a line apart, so that the user's other connections go on.
-type line struct {
-	user        admission.User
-	awaits      awaited
-	hadParcel   bool
-	tickets     []*ticket
-	connections map[uint64]int // how many tickets each has
-
-	unloaded []*ticket // those whose loads have not begun, and some that have left since
-
-	suspension *suspension // nil unless the log is deferring its commands
-}
-
-// awaited is what the first command of a line waited for.
-type awaited uint8
-
-const (
-	ownNode awaited = iota
-	farLoads
-	farParcel
-	watchersTurn // see package contention
-
-	// These are for commands that the log has deferred.
-	secondTry
-	resumption
-)
-
-// A ticket follows a client's command from its arrival until it starts.
-type ticket struct {
-	quote      machine.Quote
-	account    *admission.Account
-	connection uint64
-	size       int
-
-	read     bool // the gate refused it; otherwise it goes through the log
-	done     machine.Done
-	late     machine.Done // see machine.Estimate
-	arrived  time.Duration
-	deadline time.Duration // of a write
-
-	isUnloaded bool // its loads have yet to begin
-	loads      loadWait
-	parcel     *wire.Digest // nil unless it was sent ahead
-	parcelAt   awake.Time   // when
-
-	excess   int // as last estimated
-	reserved int
-	keys     int
-
-	wasDeferred bool
-}
-
-func (in *intake) newTicket() *ticket {
-	t := in.spare
-	if t == nil {
-		return new(ticket)
+// Submit puts a command through the log. A connection's commands take effect in the order
+// in which they are submitted. The time that one has already waited counts against it.
+func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine.Done) {
+	r.noticePause()
+	r.sampleWrite(quote)
+	v := r.intakeView()
+	if err := r.intake.Refusal(&v); err != nil {
+		done(nil, err)
+		return
 	}
-	in.spare = nil
-	return t
+	if !r.answers() { // R21
+		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
+		return
+	}
+	if err := r.intake.CheckWrite(r.awake, r.stuckWrite(), quote); err != nil {
+		done(nil, err)
+		return
+	}
+	c := intake.Command{Quote: quote, Size: wire.CommandSize(quote.Size()), Done: done, Deadline: r.now.Mono + writeTimeout - waited}
+	c.Shipment = r.sendAhead(quote.Bytes())
+	step := r.intake.Take(&v, &c)
+	r.takeStep(&step)
+}
+
+// HoldsBack reports whether a user's next write should wait for room. Otherwise Submit takes it,
+// or refuses it because waiting would not help.
+//
+// What is released is carried out before more is taken. Taking a write costs less than running it,
+// so the backlog would otherwise grow until every write was overdue.
+func (r *Replica) HoldsBack(user machine.User, diskLags bool) bool {
+	stuck := r.stuckWrite()
+	isShort := diskLags || r.isBacklogged() || r.intake.IsFull(r.awake, stuck)
+	if !isShort || r.intake.IsLight(user) {
+		return false
+	}
+	if err := r.refusal(); err != nil && !errors.Is(err, intake.ErrOverloaded) {
+		return false
+	}
+	return stuck == nil || !r.intake.IsFull(r.awake, stuck)
 }
 
 // noticePause comes before a command is dated. If the process has been frozen since the clock
 // was last read, the command's time would otherwise be up before it began.
 func (r *Replica) noticePause() {
-	if r.intake.clockIsChecked {
+	if r.clockIsChecked {
 		return
 	}
-	r.intake.clockIsChecked = true
+	r.clockIsChecked = true
 	if r.cfg.Clock().Mono > r.now.Mono+silence {
 		r.readClock()
 	}
 }
 
-// take starts a command at once, or puts it in its user's line.
-func (r *Replica) take(t *ticket) {
-	in, user := &r.intake, t.quote.User()
-	estimate := t.estimate(r, machine.Glance)
-	if estimate.Refusal != nil {
-		t.done(nil, estimate.Refusal)
-		return
-	}
-	t.connection = estimate.Connection
-	t.late = estimate.Late
-	t.keys = estimate.Keys
-	r.expectWide(user, t.keys, wideMemory)
-	t.arrived = r.now.Mono
-	t.account = in.accounts.Open(user, t.size)
-
-	if r.preloader.IsNeeded() {
-		if t.isUnloaded = r.preloader.MustWait(r.now.Mono, user, t.quote); !t.isUnloaded {
-			t.loads = beginLoads(r, user, t.quote)
-		}
-	}
-	isReady := estimate.Known && t.isLoaded(r) && !in.awaitsExpiry(t, true) && !t.yields(r)
-	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, t.awaits()))
-	if isReady && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
-		r.start(t, estimate)
-		if !t.read {
-			in.spare = t
-		}
-		return
-	}
-	if l == nil {
-		l = in.addLine(user, t.awaits())
-	}
-	t.quote.Shelve()
-	in.push(l, t)
-}
-
-func (t *ticket) estimate(r *Replica, depth machine.Depth) machine.Estimate {
-	estimate := t.quote.Estimate(depth)
-	if estimate.IsUndated && t.quote.SeemsOverdue(r.dating.Suspect(r.now)) {
-		estimate.Refusal = machine.ErrDeadlineInDoubt
-	}
-	return estimate
-}
-
-func (t *ticket) isLoaded(r *Replica) bool {
-	return !t.isUnloaded && t.loads.isOver(r) && !t.awaitsParcel(r)
-}
-
-func (t *ticket) yields(r *Replica) bool { return r.now.Mono < t.arrived+t.quote.Yields() }
-
-func (t *ticket) awaits() awaited {
+func (r *Replica) intakeView() intake.View {
+	v := intake.View{Now: r.awake, Mono: r.now.Mono, IsLeaving: r.life.leaving, ApplierLag: applierLag(r), TimeOfDay: r.dating.Suspect(r.now)}
 	switch {
-	case t.quote.Yields() > 0:
-		return watchersTurn
-	case t.parcel != nil:
-		return farParcel
-	case t.loads.request != nil:
-		return farLoads
+	case r.phase.Current() == phase.Frozen && r.phase.JoinSlot() != 0:
+		v.Refusal = errFrozen
+	case !r.phase.MayPropose():
+		v.Refusal = fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
+	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
+		v.Refusal = intake.ErrLeaving
+	case r.monitor.IsCutOff():
+		v.Refusal = errCutOff
 	}
-	return ownNode
+	return v
 }
 
-// timeout returns how long the line's commands may wait. One with a parcel must not be refused for that, nor those behind it.
-func (l *line) timeout() time.Duration {
+// refusal says why this node takes no write now, or is nil.
+func (r *Replica) refusal() error {
+	v := r.intakeView()
+	return r.intake.Refusal(&v)
+}
+
+// takeStep does what the intake has asked for.
+func (r *Replica) takeStep(s *intake.Step) {
+	if s.Load != nil {
+		r.requestLoad(s.Load)
+	}
 	switch {
-	case l.hadParcel:
-		return parcelPatience + 2*beat
-	case l.awaits == watchersTurn:
-		return contention.MaxTurn + lineTimeout
-	}
-	return lineTimeout
-}
-
-// giveUpAt lets a write that the log has deferred, or one behind that, wait for as long as it could still be answered in time.
-func (l *line) giveUpAt(t *ticket) time.Duration {
-	if l.awaits >= secondTry && !t.read {
-		return t.deadline - timeToRerun
-	}
-	return t.arrived + l.timeout()
-}
-
-// mayPass reports whether a command may start ahead of its user's line, which may be nil.
-func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
-	if l == nil {
-		return r.hasRoom(t, excess)
-	}
-	if l.has(t.connection) {
-		return false
-	}
-	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t, excess)
-}
-
-// feedsFlood reports whether a write must wait for some holder's disk.
-//
-// A write needs only a majority's disks, so the slowest one slows nobody down. Under a flood
-// it would fall behind until its node lost its lease. A disk that is sick cannot hold the log
-// below the rate of a flood, so its node loses its lease as before, and then no longer counts.
-func (r *Replica) feedsFlood(t *ticket) bool {
-	if t.read || r.awake >= r.pressure.floodUntil || r.intake.accounts.IsLight(t.quote.User()) {
-		return false
-	}
-	if !r.intake.shared && (t.size < largeWrite || t.account.HasOneOpen()) {
-		return false
-	}
-	// If all that had waited went at once, it would fill the disk again before any report came.
-	window := leastWindow.bytes
-	if r.intake.shared {
-		window = min(window, r.pressure.received.bytes/resumeShare)
-	}
-	return r.outrunsADisk() || float64(r.origin.bytes) >= window
-}
-
-// outrunsADisk reports whether the log is a flood, and some holder's disk is not keeping up.
-func (r *Replica) outrunsADisk() bool {
-	rate := r.pressure.received.bytes
-	flood := rate >= floodBytes
-	sharedFlood := rate >= sharedFloodBytes && r.intake.shared
-	filling := func(p *peers.Peer) bool {
-		switch {
-		case p.IsSilent() || !p.Is(wire.DiskFilling):
-			return false
-		case flood && p.Is(wire.Leased):
-			return true
-		case !sharedFlood || r.awake > r.intake.disks.Of(p).savedAt.Add(diskHang):
-			return false
-		}
-		// A node may have handed back its lease because of that disk, and still take its clients' writes.
-		return p.Is(wire.Leased) || p.Is(wire.Current)
-	}
-	return filling(r.self) || slices.ContainsFunc(r.peers.Others(), filling)
-}
-
-// charge takes what a slot has cost.
-func (in *intake) charge(s *slot, outcome *apply.Outcome, now awake.Time) {
-	for i := range outcome.Bills {
-		bill := &outcome.Bills[i]
-		if s.isWide() {
-			in.accounts.ChargeWide(bill.User, bill.Work, outcome.Took)
-		}
-		in.accounts.Pay(bill)
-		if s.own == nil {
-			in.accounts.Space(bill.User, bill.Longest)
-		}
-		// Chores have no user: a tick names no key, and an expiry is unmetered.
-		if bill.User != machine.Unmetered && bill.Keys > 0 {
-			in.writers[bill.User] = now
-		}
+	case s.Starts && s.IsRead:
+		command, _ := s.Commit()
+		r.forward(command, s.Arrived, r.intake.DoneElsewhere(s))
+	case s.Starts:
+		r.startWrite(s)
 	}
 }
 
-// reviewWriters keeps intake.shared up to date. Among users of about the same load nobody is light. To
-// hold them back would then spare nobody, and one sick disk would fail the writes at every node.
-func (r *Replica) reviewWriters() {
-	in := &r.intake
-	heavy := in.accounts.Heavy()
-	in.shared = false
-	for user, at := range in.writers {
-		if r.awake > at.Add(sharingMemory) {
-			delete(in.writers, user)
-		} else if heavy.Spares(user) {
-			in.shared = true
-		}
-	}
-}
-
-// diskProgress is how far a node had saved the log at the last beat, and when that last changed.
-type diskProgress struct {
-	saved   wire.Slot
-	savedAt awake.Time
-}
-
-func (r *Replica) noteSaves(p *peers.Peer) {
-	if p.Report().Accepted != r.intake.disks.Of(p).saved {
-		r.intake.disks.Of(p).saved = p.Report().Accepted
-		r.intake.disks.Of(p).savedAt = r.awake
-	}
-}
-
-// hasRoom reports whether a command with so much excess work may start. Like a bulk load, a heavy
-// user's rewrites of large values stop at the first sign that the disk is not keeping up.
-func (r *Replica) hasRoom(t *ticket, excess int) bool {
-	accounts := r.intake.accounts
-	switch {
-	case r.feedsFlood(t), r.isPaced(t, excess):
-		return false
-	case excess == 0:
-		return true
-	case t.wasDeferred && !accounts.FitsAgain(t.account, excess):
-		return false
-	case !t.wasDeferred && !accounts.Fits(t.account, excess):
-		return false
-	case !t.read && accounts.Gap(t.account, excess) > 0:
-		r.wakeIn(accounts.Gap(t.account, excess))
-		return false
-	case !t.read && t.keys >= admission.WideKeys && !accounts.FitsWide(t.account, excess):
-		return false
-	case t.read || accounts.IsLight(t.quote.User()):
-		return true
-	case applierLag(r) > easyLag:
-		return false
-	case excess < bulkyExcess:
-		return true
-	}
-	return r.cfg.DiskFilling == nil || !r.cfg.DiskFilling()
-}
-
-// start sends a command on its way, with an allowance.
-func (r *Replica) start(t *ticket, estimate machine.Estimate) {
-	t.reserved = admission.Excess(estimate.Work, t.size)
-	r.pace(t)
-	if !t.read {
-		r.intake.accounts.Space(t.quote.User(), t.reserved)
-		t.quote.FitTo(r.life.room)
-	}
-	sharesSlot := !t.read && estimate.MayShareSlot && t.reserved <= maxSharingExcess
+// startWrite gives a client's write to the origin.
+func (r *Replica) startWrite(s *intake.Step) {
 	var until, stop time.Duration
-	isHeld := r.origin.held.isOn && !t.read
+	isHeld := r.origin.held.isOn
 	if isHeld {
-		until, stop = holdCommand(r, t)
-	} else if sharesSlot {
-		r.origin.widen(r.chosen.view, t.quote)
+		until, stop = holdCommand(r, &s.Command)
+	} else if s.SharesSlot {
+		r.origin.widen(r.chosen.view, s.Quote)
 	}
-	command := t.quote.Commit(t.account.Reserve(t.reserved))
-	held := t.claim(estimate.NeedsClose)
-	if t.read {
-		r.forward(command, t.arrived, func(reply []byte, err error) {
-			r.intake.accounts.Charge(t.quote.User(), estimate.Work, t.size) // it ran elsewhere
-			held.release()
-			t.done(reply, err)
-		})
-		return
-	}
-	client := caller{done: t.done, late: t.late, deadline: t.deadline, claim: held, isClient: true}
+	command, claim := s.Commit()
+	client := caller{done: s.Done, late: s.Late, deadline: s.Deadline, claim: claim, isClient: true}
 	switch err := r.refusal(); {
 	case err != nil:
-		t.done(nil, err)
-		held.release()
-	case isHeld && sharesSlot:
+		s.Done(nil, err)
+		claim.Release()
+	case isHeld && s.SharesSlot:
 		r.origin.hold(command, client, until, stop)
 	case isHeld:
 		r.origin.holdAlone(wire.Write{Command: command}, client, until, stop)
-	case sharesSlot:
+	case s.SharesSlot:
 		r.origin.join(command, client, r.now.Mono)
 	default:
 		r.origin.proposeAlone(wire.Write{Command: command}, client, r.now.Mono)
 	}
 }
 
-// A claim is what a command holds from its start until it has run. The zero claim holds nothing.
-type claim struct {
-	quote          machine.Quote // nil unless it must be closed
-	account        *admission.Account
-	size, reserved int
-}
-
-func (t *ticket) claim(needsClose bool) claim {
-	c := claim{account: t.account, size: t.size, reserved: t.reserved}
-	if needsClose {
-		c.quote = t.quote
+// advanceIntake starts the waiting commands that now fit.
+func (r *Replica) advanceIntake() {
+	v := r.intakeView()
+	for step := range r.intake.Advance(&v) {
+		r.takeStep(&step)
 	}
-	return c
-}
-
-func (c claim) release() {
-	if c.quote != nil {
-		c.quote.Close()
-	}
-	if c.account != nil {
-		c.account.Release(c.reserved)
-		c.account.Close(c.size)
-	}
-}
-
-// advanceLines starts the waiting commands that now fit, and refuses those that are overdue.
-func (r *Replica) advanceLines() {
-	in := &r.intake
-	in.accounts.Age(r.awake)
-	for _, l := range in.lines {
-		r.expireLine(l)
-		l.beginLoads(r)
-		r.advanceLine(l)
-	}
-	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 && l.suspension == nil })
 	r.origin.endRound()
 }
 
-// beginLoads goes on through the line for as long as the loaders keep up.
-func (l *line) beginLoads(r *Replica) {
-	for len(l.unloaded) > 0 {
-		if t := l.unloaded[0]; t.isUnloaded {
-			if r.preloader.IsAhead(r.now.Mono, t.quote.User()) {
-				return
-			}
-			t.isUnloaded = false
-			t.loads = beginLoads(r, t.quote.User(), t.quote)
-			t.quote.Shelve()
-		}
-		l.unloaded[0] = nil
-		l.unloaded = l.unloaded[1:]
-	}
-}
-
-func (r *Replica) advanceLine(l *line) {
-	in := &r.intake
-	fits := func(t *ticket) bool { return !in.awaitsExpiry(t, false) && r.hasRoom(t, t.excess) }
-	for effort := 0; len(l.tickets) > 0; {
-		t := l.tickets[0]
-		switch {
-		case l.suspension != nil, !t.isLoaded(r):
-			return
-		case l.awaits == watchersTurn && t.yields(r):
-			return
-		case effort > maxLineEffort:
-			r.wakeIn(0)
-			return
-		case !t.read && r.refusal() != nil: // to refuse it alone would let later ones pass it
-			return
-		case !fits(t): // by its last estimate, which is not worth repeating yet
-			return
-		}
-		estimate := t.estimate(r, machine.Thorough)
-		effort += estimate.Effort
-		if estimate.Refusal != nil {
-			r.refuseInLine(l, estimate.Refusal, func(other *ticket) bool { return other == t })
-			effort += effortPerTicket * len(l.tickets)
-			continue
-		}
-		if t.excess = admission.Excess(estimate.Work, t.size); !fits(t) {
-			t.quote.Shelve()
-			return
-		}
-		l.tickets[0] = nil
-		l.tickets = l.tickets[1:]
-		in.leave(l, t)
-		r.start(t, estimate)
-	}
-}
-
-// expireLine refuses the commands that have waited too long.
-func (r *Replica) expireLine(l *line) {
-	if r.life.leaving && l.awaits >= watchersTurn { // Their clients must hear before the node stops.
-		r.refuseInLine(l, errLeaving, func(*ticket) bool { return true })
-	}
-	if len(l.tickets) == 0 || r.now.Mono < l.giveUpAt(l.tickets[0]) {
+// takeBackDeferred takes a slot of this node's own, before its proposal is finished. The steps are in intake/deferred.go.
+func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
+	if len(applied.Deferred) == 0 {
 		return
 	}
-	cause := errCostly
-	if r.intake.awaitsExpiry(l.tickets[0], false) {
-		cause = errExpiryIsLate
-	}
-	// Going a beat early saves a walk along the line in every flush.
-	r.refuseInLine(l, cause, func(t *ticket) bool { return r.now.Mono+beat >= l.giveUpAt(t) })
-}
-
-// refuseInLine refuses some commands. With each go all that wait behind it on
-// its connection, since a client may send its whole pipeline again.
-func (r *Replica) refuseInLine(l *line, cause error, isRefused func(*ticket) bool) {
-	var refused []*ticket
-	broken := map[uint64]bool{}
-	l.tickets = slices.DeleteFunc(l.tickets, func(t *ticket) bool {
-		if !isRefused(t) && !broken[t.connection] {
-			return false
+	v, commands := r.intakeView(), slices.Collect(batch.Commands(applied.Command))
+	for _, d := range applied.Deferred {
+		quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareAgain(commands[d.Command], d.Deferral))
+		q, mustResume := r.intake.Suspend(quote.User(), d.Connection)
+		if mustResume {
+			r.proposeResume(q, d.Connection)
 		}
-		broken[t.connection] = t.connection != 0
-		refused = append(refused, t)
-		return true
-	})
-	if s := l.suspension; s != nil {
-		s.isBroken = true
-		s.returned = min(s.returned, len(l.tickets))
-	}
-	for _, t := range refused {
-		r.intake.leave(l, t)
-		t.account.Close(t.size)
-		t.done(nil, cmp.Or(r.refusal(), cause))
-	}
-}
-
-// awaitsExpiry spares light users, as every brake on writes does.
-func (in *intake) awaitsExpiry(t *ticket, hasJustCome bool) bool {
-	return t.quote.AwaitsExpiry(hasJustCome) && !in.accounts.IsLight(t.quote.User())
-}
-
-func (in *intake) lineOf(user admission.User, awaits awaited) *line {
-	for _, l := range in.lines {
-		if l.user == user && l.awaits == awaits {
-			return l
+		if mustResume && d.Follows { // This node has missed the first, as after a snapshot.
+			r.intake.Break(&v, q)
 		}
+		if done := p.claimInTime(d.Command); r.intake.MayRerun(&v, q, d.Deferral, done) {
+			c := intake.Command{Quote: quote, Size: wire.CommandSize(quote.Size()), Done: done, Connection: d.Connection}
+			c.Deadline, c.Late = p.callers[d.Command].deadline, p.callers[d.Command].late
+			c.Shipment.Digest = r.sendAhead(quote.Bytes()).Digest // It has no time left to wait for that.
+			r.intake.PutBack(q, &c)
+		}
+	}
+}
+
+func (r *Replica) proposeResume(q *intake.Queue, connection uint64) {
+	w := wire.Write{Command: r.cfg.Machine.Resume(connection)}
+	c := caller{deadline: r.now.Mono + writeTimeout, done: func(_ []byte, err error) {
+		v := r.intakeView()
+		r.intake.Resume(&v, q, err)
+	}}
+	if held := &r.origin.held; held.isOn {
+		r.origin.holdAlone(w, c, held.book(connection, held.roundBegan(r.cfg.Clock)), 0)
+	} else {
+		r.origin.proposeAlone(w, c, r.now.Mono)
+	}
+	r.wakeIn(0)
+}
+
+// weighPressure runs once a beat.
+func (r *Replica) weighPressure() {
+	delays := pressure.Delays{Explained: r.writeTime(), Grants: r.electorate().GeneralDelay()}
+	if waiting := r.origin.waiting; len(waiting) > 0 {
+		delays.Oldest = r.now.Mono - waiting[0].since
+	}
+	r.pressure.Weigh(r.awake, r.peers, delays)
+	r.intake.WatchDisks(r.awake)
+}
+
+// writeTime is the longest that distance and clocks can make one of this node's writes take.
+func (r *Replica) writeTime() time.Duration {
+	d := r.peers.Farthest() + r.cfg.MaxClockOffset + 2*r.clockError()
+	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
+		d += r.peers.RoundTripTo(leader) / 2
+	}
+	return d
+}
+
+// stuckWrite returns this node's oldest unchosen write, if its writes are piling up and will all need the links at once.
+func (r *Replica) stuckWrite() *wire.Write {
+	const stuckAfter = writeTimeout / 2
+	if own := r.origin.unchosen; len(own) > 0 && (!r.monitor.HearsVoters() || r.now.Mono > own[0].since+stuckAfter) {
+		return &own[0].write
 	}
 	return nil
 }
 
-// lineWith returns the line in which a connection has commands, or nil.
-func (in *intake) lineWith(connection uint64) *line {
-	for _, l := range in.lines {
-		if l.has(connection) {
-			return l
-		}
+// pushBack tells the host what not to bring for now.
+func (r *Replica) pushBack() {
+	r.disk.lags = r.cfg.DiskLags != nil && r.cfg.DiskLags()
+	stuck := r.stuckWrite()
+	isFull := r.intake.IsFull(r.awake, stuck)
+	r.out.Full = isFull && stuck != nil
+	r.out.Heavy = r.intake.Heavy()
+	if isFull || r.disk.lags || r.isBacklogged() {
+		r.pressure.NoteRefusing(r.awake)
 	}
-	return nil
+	// Receiving a write costs much less than carrying it out. A node that took all it was
+	// sent would hide that it is the slowest until its memory was full, and then freeze.
+	r.out.Backlogged = r.isBacklogged()
 }
 
-// has reports whether a connection's next command must wait in this line.
-func (l *line) has(connection uint64) bool {
-	if l.suspension != nil {
-		return connection == l.suspension.connection
-	}
-	return connection != 0 && l.connections[connection] > 0
-}
+func (r *Replica) isBacklogged() bool { return r.applier.Backlog() > easyBacklog }
 
-func (in *intake) addLine(user admission.User, awaits awaited) *line {
-	l := &line{user: user, awaits: awaits, connections: map[uint64]int{}}
-	in.lines = append(in.lines, l)
-	return l
-}
-
-func (in *intake) push(l *line, t *ticket) {
-	l.add(t)
-	in.count++
-	in.bytes += t.size
-	if t.read {
-		in.reads, in.readBytes = in.reads+1, in.readBytes+t.size
+// applierLag returns for how long the oldest slot that is not settled has been released.
+func applierLag(r *Replica) time.Duration {
+	if r.released == r.settled.slot {
+		return 0
 	}
-}
-
-func (l *line) add(t *ticket) {
-	l.tickets = append(l.tickets, t)
-	if t.isUnloaded {
-		l.unloaded = append(l.unloaded, t)
-	}
-	l.hadParcel = l.hadParcel || t.parcel != nil
-	l.connections[t.connection]++
-}
-
-func (in *intake) leave(l *line, t *ticket) {
-	if l.connections[t.connection]--; l.connections[t.connection] == 0 {
-		delete(l.connections, t.connection)
-	}
-	t.isUnloaded = false
-	in.count--
-	in.bytes -= t.size
-	if t.read {
-		in.reads, in.readBytes = in.reads-1, in.readBytes-t.size
-	}
+	return r.awake.Sub(r.slots[0].releasedAt)
 }

@@ -76,7 +76,7 @@ func TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves(t *testing.T) {
 	const ms = time.Millisecond
 	for roundTrip, want := range map[time.Duration]time.Duration{20 * ms: 280 * ms, 260 * ms: 40 * ms, 400 * ms: 0} {
 		r, _, _ := beside(roundTrip)
-		r.pressure.wideUntil = r.awake.Add(time.Second)
+		r.pressure.ExpectWide(r.awake.Add(time.Second))
 		if got := r.leaseMargin(); got != want {
 			t.Errorf("at a round trip of %v they are %v longer, and not %v", roundTrip, got, want)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
 
@@ -109,7 +110,7 @@ const barrierTimeout = 30 * time.Second
 // No load keeps it out, since backups matter most while writes pour in. Each caller sends one at a time.
 func (r *Replica) PassBarrier(command []byte, done func(wire.Slot, error)) {
 	r.noticePause()
-	if err := r.refusal(); err != nil && !errors.Is(err, errOverloaded) {
+	if err := r.refusal(); err != nil && !errors.Is(err, intake.ErrOverloaded) {
 		done(0, err)
 		return
 	}

@@ -88,7 +88,7 @@ func (r *Replica) doChores() {
 		}
 	}
 	r.bounds.tokenMemory.Store(leastTokenMemory(r))
-	r.bounds.disksAreFull.Store(disksAreFull(r))
+	r.bounds.disksAreFull.Store(r.intake.DisksAreFull())
 	askForChores(r, find, date)
 }
 
@@ -132,7 +132,7 @@ func orderChores(r *Replica, commands [][]byte) {
 	}
 	for _, command := range commands {
 		switch {
-		case !r.chores.room.admits(r, command):
+		case !r.intake.AdmitsChore(r.now.Mono, &r.chores.room, r.cfg.Machine.ChoreNeedsRoom(command), len(command)):
 			r.chores.mayHaveMore = false
 		case r.preloader.IsNeeded():
 			r.chores.add(command, r.cfg.Machine.Parse(command))

@@ -47,6 +47,8 @@ type disk struct {
 	quick     bool       // the last save of entries was
 	slowSince awake.Time // when a save was first slow, if none has been quick since
 
+	lags bool // Config.DiskLags, as of the last flush: see wire.Burdened
+
 	lastID  uint64
 	pending []pendingSave // issued and not done, oldest first
 	bytes   int           // of entries in those

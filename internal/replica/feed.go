@@ -123,7 +123,7 @@ func (r *Replica) feedPeer(p *peers.Peer, mayGive bool) {
 	}
 	s.acknowledge(has)
 	heartbeat := s.beats.Due(r.awake, beat)
-	window := min(max(int(r.pressure.received.bytes), minFeedWindow), maxFeedWindow)
+	window := min(max(int(r.pressure.ByteRate()), minFeedWindow), maxFeedWindow)
 	for n := 0; mayGive && n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
 		if s.sent < r.log.Base() && (p.IsSilent() || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
@@ -169,7 +169,7 @@ func (r *Replica) onAppend(from *peers.Peer, a *wire.Append) {
 	r.follow(a.Lead)
 	if from.Node == r.lead.Leader.Node {
 		for i := range a.Entries {
-			r.pressure.fromLeader.add(&a.Entries[i].Write)
+			r.pressure.NoteFromLeader(&a.Entries[i].Write)
 		}
 	}
 	if a.Lead.Ballot != r.lead.Ballot {

@@ -86,8 +86,8 @@ func (r *Replica) noteOrdered(e *wire.Entry) {
 	l := r.leader
 	w := &e.Write
 	l.unchosen += w.Size()
-	if !wentAhead(r, w.Command) {
-		l.surges.Note(r.awake, e, r.log.Chosen(), r.pressure.received.bytes)
+	if !r.shipper.WentAhead(r.awake, w.Command) {
+		l.surges.Note(r.awake, e, r.log.Chosen(), r.pressure.ByteRate())
 	}
 	if l.isNext(w) {
 		l.ordered[w.Origin] = w.Seq

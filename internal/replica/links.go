@@ -49,21 +49,13 @@ func routeNode(p *peers.Peer) *route.Node {
 
 // logLoad returns what the log asks of the link from the leader.
 func (r *Replica) logLoad() route.Load {
-	p := &r.pressure
-	load := route.Load{
-		Lead:      r.lead,
-		BallotAge: r.awake.Sub(r.adviser.BallotAt()),
-		SinceCut:  r.awake.Sub(r.monitor.DeafAt()),
-		Farthest:  r.peers.Farthest(),
-		Rate:      p.received.bytes,
-		BestRate:  p.best * leastWindow.bytes,
-		Arriving:  p.fromLeader.bytes / linkMemory.Seconds(),
-		KeepsPace: p.fromLeader.windows()/linkMemory.Seconds() >= p.best/2,
-		Received:  r.log.Received(),
-	}
-	if !r.phase.IsEmpty() {
-		load.Voters = len(r.chosen.view.Voters)
-	}
+	load := r.pressure.LinkLoad()
+	load.Lead = r.lead
+	load.BallotAge = r.awake.Sub(r.adviser.BallotAt())
+	load.SinceCut = r.awake.Sub(r.monitor.DeafAt())
+	load.Farthest = r.peers.Farthest()
+	load.Received = r.log.Received()
+	load.Voters = len(r.chosen.view.Voters)
 	return load
 }
 
@@ -75,7 +67,7 @@ func (r *Replica) reviewWays() {
 		if r.cfg.Link != nil && (p.IsVoter() || p.Node == r.reports.feed) {
 			p.Route.Read(r.cfg.Link(p.Node))
 		}
-		r.watchParcels(p)
+		r.shipper.Watch(r.awake, p)
 		if !router.MoveLog(r.awake, &p.Route, func() route.Backlog { return r.backlogTo(p) }) {
 			continue
 		}
@@ -88,7 +80,7 @@ func (r *Replica) reviewWays() {
 
 func (r *Replica) backlogTo(p *peers.Peer) route.Backlog {
 	if o := &r.origin; p.Node == r.lead.Leader.Node && len(o.unchosen) > 0 {
-		return route.Backlog{Bytes: o.bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - monitor.DetourSlack}
+		return route.Backlog{Bytes: o.flight.Bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - monitor.DetourSlack}
 	}
 	if f := r.feeds.Of(p); f.active {
 		return route.Backlog{Bytes: f.bytes, Late: r.monitor.LagOf(p) - r.monitor.ExpectedLag(r.monitorView(), p)}
@@ -107,8 +99,8 @@ func (r *Replica) tendLinks() {
 	roles := route.Roles{
 		Leader:    &leader.Route,
 		Backups:   r.adviser.Backups(),
-		LogRate:   r.pressure.received.bytes,
-		WriteRate: float64(r.origin.bytes) / r.writeTime().Seconds(),
+		LogRate:   r.pressure.ByteRate(),
+		WriteRate: float64(r.origin.flight.Bytes) / r.writeTime().Seconds(),
 	}
 	router.Audition(r.awake, roles, r.current() && r.adviser.IsSettled(r.awake) && !r.adviser.Misses() && r.mayBlameLinks())
 	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool { return r.feeds.Of(r.peers.Get(s.To)).active })
@@ -163,7 +155,7 @@ func (r *Replica) stuckHop() *peers.Peer {
 	}
 	load := r.logLoad()
 	onlyBusy := r.links.router.WasBusy(r.awake) && !r.links.router.IsOutrun(r.awake, r.lead)
-	busy := onlyBusy || leader.Is(wire.LargeWrite) || r.origin.bytes >= route.MinCarried
+	busy := onlyBusy || leader.Is(wire.LargeWrite) || r.origin.flight.Bytes >= route.MinCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
 	draining := load.BallotAge <= route.BallotDrain && load.BestRate >= route.MinCarried
 	if busy || draining || !r.mayBlameLinks() {
@@ -176,7 +168,7 @@ func (r *Replica) stuckHop() *peers.Peer {
 func (r *Replica) mayBlameLinks() bool {
 	slow := r.lacksSnapshot() || r.self.Is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
 	settled := r.peers.HasMajority(peers.Saying(wire.Current))
-	return !slow && (settled || r.awaitsRestart()) && !r.overloaded()
+	return !slow && (settled || r.awaitsRestart()) && !r.pressure.IsOverloaded(r.awake)
 }
 
 // awaitsRestart reports whether this node is a voter that hears no joined majority. A restart or a recovery (R14)

@@ -2,66 +2,28 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/policy/preload"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file joins package preload to the replica.
 
-// loadPoll is how often the loop looks whether a waiting command's keys have been loaded.
-const loadPoll = 500 * time.Microsecond
-
 func pollLoads(r *Replica) {
 	r.preloader.Poll(r.now.Mono, r.settled.slot)
 	if r.preloader.HasQueries() {
-		r.wakeIn(loadPoll)
+		r.wakeIn(intake.LoadPoll)
 	}
 }
 
-// A loadWait keeps a command at its origin while its keys are loaded. The zero value is over.
-type loadWait struct {
-	local   machine.Loading // nil if this node has the keys in memory
-	request *proposal       // nil unless the other nodes were asked to load them too
-	until   time.Duration
-}
-
-// beginLoads has a command's keys loaded, and counts them against its user.
-func beginLoads(r *Replica, user machine.User, command preload.Command) loadWait {
-	local, wide := r.preloader.Prepare(r.now.Mono, user, command)
-	w := loadWait{local: local, until: r.now.Mono + preload.MaxWait}
-	if wide != nil {
-		w.request = proposeUnanswered(r, wire.Write{Command: r.cfg.Machine.RequestLoad(*wide)})
+// requestLoad asks every node to load some keys.
+func (r *Replica) requestLoad(request *intake.LoadRequest) {
+	if p := proposeUnanswered(r, wire.Write{Command: r.cfg.Machine.RequestLoad(request.Load)}); p != nil {
+		request.Slot = &p.slot
 	}
-	return w
-}
-
-// isOver reports whether the command may go into the log.
-func (w *loadWait) isOver(r *Replica) bool {
-	switch {
-	case r.now.Mono >= w.until:
-		return true
-	case w.local != nil && w.local.Left() > 0:
-		r.wakeIn(loadPoll)
-		return false
-	case w.request == nil:
-		return true
-	}
-	return w.request.slot != 0 && r.preloader.IsServed(w.request.slot, leasedReports(r.peers.Others()))
-}
-
-func leasedReports(others []*peers.Peer) (reports []*wire.Report) {
-	for _, p := range others {
-		if !p.IsSilent() && p.Is(wire.Leased) {
-			reports = append(reports, p.Report())
-		}
-	}
-	return reports
 }
 
 // choreLine holds the leader's chores while their keys are loaded. Chores have no order among themselves.
@@ -70,7 +32,7 @@ type choreLine struct {
 
 	chores []*chore
 	bytes  int
-	room   choreRoom
+	room   intake.ChoreRoom
 
 	isAsking    bool // see askForChores
 	mayHaveMore bool // the last answer had some
@@ -79,10 +41,10 @@ type choreLine struct {
 
 // isFull lets the chores in flight double with each round trip, so that a narrow link is never given much.
 func (l *choreLine) isFull(r *Replica) bool {
-	if r.now.Mono < l.room.pacedUntil {
+	if l.room.IsPaced(r.now.Mono) {
 		return true
 	}
-	proven := min(2*int(r.pressure.released.bytes), r.cfg.Tuning.FlightBytes/3)
+	proven := min(2*int(r.pressure.AppliedBytes()), r.cfg.Tuning.FlightBytes/3)
 	if r.cfg.Tuning.FixedChoreWindow {
 		proven = 0
 	}
@@ -92,7 +54,7 @@ func (l *choreLine) isFull(r *Replica) bool {
 type chore struct {
 	command []byte
 	op      machine.Op // until its loads begin
-	loads   loadWait
+	loads   intake.LoadWait
 }
 
 func (l *choreLine) add(command []byte, op machine.Op) {
@@ -115,10 +77,13 @@ func (l *choreLine) advance(r *Replica) {
 			if r.preloader.MustWait(r.now.Mono, machine.Unmetered, c.op) {
 				return false
 			}
-			c.loads = beginLoads(r, machine.Unmetered, c.op)
+			v := r.intakeView()
+			if c.loads = r.intake.BeginLoads(&v, machine.Unmetered, c.op); c.loads.Request != nil {
+				r.requestLoad(c.loads.Request)
+			}
 			c.op = nil
 		}
-		if !c.loads.isOver(r) {
+		if !r.intake.HasLoaded(r.now.Mono, &c.loads) {
 			return false
 		}
 		l.bytes -= len(c.command)

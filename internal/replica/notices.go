@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -183,14 +184,14 @@ func makeTiming(r *Replica, audience *roster.Audience) schedule.Announcement {
 }
 
 // holdCommand books a client's command, before its quote is committed. One that gets no notice passes no other.
-func holdCommand(r *Replica, t *ticket) (until, stop time.Duration) {
+func holdCommand(r *Replica, t *intake.Command) (until, stop time.Duration) {
 	h := &r.origin.held
-	f := t.quote.Footprint()
-	if !canAnnounce(&f) || t.size > batchBytes { // A large one would be late for its stop time.
-		return h.book(t.connection, max(h.roundBegan(r.cfg.Clock), h.line.Latest())), 0
+	f := t.Quote.Footprint()
+	if !canAnnounce(&f) || t.Size > batchBytes { // A large one would be late for its stop time.
+		return h.book(t.Connection, max(h.roundBegan(r.cfg.Clock), h.line.Latest())), 0
 	}
 	timing := timingOf(r, f.Keys)
-	until = h.book(t.connection, h.roundBegan(r.cfg.Clock)+timing.Hold)
+	until = h.book(t.Connection, h.roundBegan(r.cfg.Clock)+timing.Hold)
 	return until, until + timing.Stop
 }
 

@@ -9,24 +9,16 @@ import (
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
-	"github.com/perchdb/perch/internal/replica/phase"
+	"github.com/perchdb/perch/internal/replica/pressure"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
-	// writeTimeout is when a client is told that its write's fate is unknown. The promise
-	// is 4 s. The rest is for the ways in and out, which are slow in an overload.
-	writeTimeout = 3 * time.Second
+	writeTimeout = intake.WriteTimeout
 
-	// An origin takes no writes while it has this many unreleased. That bounds the
-	// marks of every node too, however long a release is held up.
-	mostWrites         = 128 << 10
 	defaultFlightBytes = 16 << 20
-
-	// Those bounds are for heavy users. Light users, chores and operators may go this many
-	// times as far, so that no one user can shut them out.
-	lightReserve = 2
 
 	// choreWindow is about 50,000 keys that may always be on their way to expire.
 	choreWindow = 2 << 20
@@ -38,11 +30,9 @@ const (
 )
 
 var (
-	errOverloaded = fmt.Errorf("%w: too many writes are in flight", machine.ErrTryAgain)
-	errCutOff     = fmt.Errorf("%w: this node cannot reach a majority of voters", machine.ErrTryAgain)
-	errLeaving    = fmt.Errorf("%w: this node is shutting down", machine.ErrTryAgain)
-	errTimedOut   = fmt.Errorf("%w: it was not released in time", machine.ErrUnknown)
-	errOvertaken  = fmt.Errorf("%w: this node caught up by a snapshot", machine.ErrUnknown)
+	errCutOff    = fmt.Errorf("%w: this node cannot reach a majority of voters", machine.ErrTryAgain)
+	errTimedOut  = fmt.Errorf("%w: it was not released in time", machine.ErrUnknown)
+	errOvertaken = fmt.Errorf("%w: this node caught up by a snapshot", machine.ErrUnknown)
 )
 
 // origin sees this node's own writes into the log.
@@ -70,57 +60,11 @@ type origin struct {
 
 	held heldWrites // takes the place of that batch while this node sends notices
 
-	count, bytes int // of the commands not yet released
-	choreBytes   int // of the chores among them
+	flight     pressure.Flight
+	choreBytes int // of the chores in that
 
 	probes    awake.Timer
 	rewoundAt awake.Time
-}
-
-// Submit puts a command through the log. A connection's commands take effect in the order
-// in which they are submitted. The time that one has already waited counts against it.
-func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine.Done) {
-	r.noticePause()
-	r.sampleWrite(quote)
-	if err := r.refusal(); err != nil {
-		done(nil, err)
-		return
-	}
-	if !r.answers() { // R21
-		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
-		return
-	}
-	if r.life.room != machine.Ample && r.lacksRoom(quote.NeedsRoom()) { // To ask is to parse.
-		done(nil, machine.ErrDisksFull)
-		return
-	}
-	if r.isFull() && !r.intake.accounts.IsLight(quote.User()) {
-		done(nil, errOverloaded)
-		return
-	}
-	t := r.intake.newTicket()
-	*t = ticket{quote: quote, size: wire.CommandSize(quote.Size()), done: done, deadline: r.now.Mono + writeTimeout - waited}
-	t.parcel, t.parcelAt = r.sendAhead(quote.Bytes()), r.awake
-	r.take(t)
-}
-
-// isFull reports whether this node takes writes from light users only.
-func (r *Replica) isFull() bool { return r.sparesPeer() || !r.admits() || r.atCapacity(1) }
-
-// HoldsBack reports whether a user's next write should wait for room. Otherwise Submit takes it,
-// or refuses it because waiting would not help.
-//
-// What is released is carried out before more is taken. Taking a write costs less than running it,
-// so the backlog would otherwise grow until every write was overdue.
-func (r *Replica) HoldsBack(user machine.User, diskLags bool) bool {
-	isShort := diskLags || r.isBacklogged() || r.isFull()
-	if !isShort || r.intake.accounts.IsLight(user) {
-		return false
-	}
-	if err := r.refusal(); err != nil && !errors.Is(err, errOverloaded) {
-		return false
-	}
-	return !r.writesAreStuck() || !r.isFull()
 }
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done) *proposal {
@@ -133,30 +77,6 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done
 		return p
 	}
 	return r.origin.proposeAlone(w, c, r.now.Mono)
-}
-
-// refusal says why this node takes no write now, or is nil.
-func (r *Replica) refusal() error {
-	switch {
-	case r.phase.Current() == phase.Frozen && r.phase.JoinSlot() != 0:
-		return errFrozen
-	case !r.phase.MayPropose():
-		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
-	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
-		return errLeaving
-	case r.monitor.IsCutOff():
-		return errCutOff
-	case r.atCapacity(lightReserve):
-		return errOverloaded
-	}
-	return nil
-}
-
-// atCapacity reports whether this node holds so many times its bound on unfinished writes.
-func (r *Replica) atCapacity(times int) bool {
-	flight := times * r.cfg.Tuning.FlightBytes
-	return r.origin.count+r.intake.count >= times*mostWrites ||
-		r.origin.bytes+r.intake.bytes >= flight
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
@@ -37,8 +38,8 @@ type caller struct {
 	done     machine.Done // nil once called
 	late     machine.Done // if set, it gets a reply that comes after that
 	deadline time.Duration
-	claim    claim // if it is a client's write
-	isClient bool  // so done may be called on any goroutine
+	claim    intake.Claim // if it is a client's write
+	isClient bool         // so done may be called on any goroutine
 }
 
 // join adds a command to the batch that is forming. If it does not fit, it begins the next.
@@ -105,8 +106,8 @@ func (o *origin) enrol(p *proposal, c caller, size int) {
 	p.hasLateCaller = p.hasLateCaller || c.late != nil
 	p.deadline = min(p.deadline, c.deadline)
 	p.size += size
-	o.count++
-	o.bytes += size
+	o.flight.Commands++
+	o.flight.Bytes += size
 }
 
 func (o *origin) number(p *proposal) {
@@ -124,13 +125,13 @@ func (o *origin) finish(p *proposal, reply []byte, err error) {
 		return
 	}
 	p.finished = true
-	o.count -= len(p.callers)
-	o.bytes -= p.size
+	o.flight.Commands -= len(p.callers)
+	o.flight.Bytes -= p.size
 	if p.chore {
 		o.choreBytes -= p.size
 	}
 	for i := range p.callers {
-		p.callers[i].claim.release()
+		p.callers[i].claim.Release()
 	}
 	if p.owesAnswers() {
 		for i := range p.callers {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
 
@@ -39,8 +39,6 @@ type reads struct {
 	// A read's cost is in its reply, which is known too late. So they are bounded by the
 	// mean size of recent ones.
 	replySize int
-
-	pacedUntil time.Duration // see paceLoggedRead
 }
 
 type read struct {
@@ -61,26 +59,20 @@ func (r *Replica) Read(command []byte, done machine.Done) {
 		return
 	}
 	quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareRead(command, false))
-	if r.readsAreFull(r.reserveFor(quote.User())) {
+	if r.readsAreFull(r.intake.ReserveFor(quote.User())) {
 		done(nil, errTooManyReads)
 		return
 	}
-	r.take(&ticket{quote: quote, size: (&wire.Write{Command: command}).Size(), read: true, done: done})
-}
-
-// reserveFor returns how many times the usual bounds apply to a user.
-func (r *Replica) reserveFor(user admission.User) int {
-	if r.intake.accounts.IsLight(user) {
-		return lightReserve
-	}
-	return 1
+	v := r.intakeView()
+	step := r.intake.Take(&v, &intake.Command{Quote: quote, Size: (&wire.Write{Command: command}).Size(), IsRead: true, Done: done})
+	r.takeStep(&step)
 }
 
 func (r *Replica) readsAreFull(times int) bool {
 	s, flight := &r.reads, times*r.cfg.Tuning.FlightBytes
 	return (len(s.open)+len(s.logged))*s.replySize > 2*flight ||
-		len(s.open)+r.intake.reads >= times*mostForwarded ||
-		r.intake.readBytes >= flight
+		len(s.open)+r.intake.WaitingReads().Commands >= times*mostForwarded ||
+		r.intake.WaitingReads().Bytes >= flight
 }
 
 // forward sends a read that has been admitted to a responder, or through the log.
@@ -124,22 +116,20 @@ func (r *Replica) responder(command []byte) *peers.Peer {
 // mostLogged bounds the reads that are on their way through the log. Each takes a slot.
 const mostLogged = 16 << 10
 
-// readThroughLog orders the read like a write. It takes half the origin's room at
-// most, so that reads cannot crowd writes out.
+// readThroughLog orders the read like a write.
 func (r *Replica) readThroughLog(rd *read) {
-	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
-	crowded = crowded || r.readsOutrunTheDisks()
-	if crowded && !r.intake.accounts.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
+	crowded := len(r.reads.logged) >= mostLogged || !r.intake.HasRoomForLoggedRead(r.awake, r.now.Mono, r.stuckWrite())
+	if crowded && !r.intake.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
 		rd.done(nil, errTooManyReads)
 		return
 	}
-	if r.life.room != machine.Ample {
+	if r.intake.Room() != machine.Ample {
 		quote := r.cfg.Machine.Quote(bytes.Clone(rd.command)) // A message may have it.
-		if r.lacksRoom(quote.NeedsRoom()) {
+		if r.intake.LacksRoom(quote.NeedsRoom()) {
 			rd.done(nil, machine.ErrDisksFull)
 			return
 		}
-		quote.FitTo(r.life.room)
+		quote.FitTo(r.intake.Room())
 		rd.command = quote.Bytes()
 	}
 	done := func(reply []byte, err error) {
@@ -162,7 +152,7 @@ func (r *Replica) readThroughLog(rd *read) {
 	if p != nil {
 		r.reads.logged = append(r.reads.logged, p)
 		r.counters.ReadsLogged++
-		r.paceLoggedRead(rd.command)
+		r.intake.PaceLoggedRead(r.now.Mono, rd.command)
 	}
 }
 

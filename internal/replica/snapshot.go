@@ -108,7 +108,8 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	overtaken := r.slots
 	r.startFrom(c)
 	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)
-	breakSuspensions(r)
+	v := r.intakeView()
+	r.intake.BreakAll(&v)
 	for _, s := range overtaken {
 		r.permit.lift(s)
 		if s.own != nil {

@@ -165,6 +165,16 @@ func (t *Table) HeardMembers() (names []wire.NodeID) {
 	return names
 }
 
+// LeasedReports returns the reports of the other nodes that are heard, and say that they hold a lease.
+func (t *Table) LeasedReports() (reports []*wire.Report) {
+	for _, p := range t.others {
+		if !p.silent && p.Is(wire.Leased) {
+			reports = append(reports, p.Report())
+		}
+	}
+	return reports
+}
+
 // IsInCluster reports whether another node says that it belongs to this one's cluster.
 func (t *Table) IsInCluster(p *Peer) bool { return p.cluster == t.cluster }
 

@@ -17,7 +17,7 @@ func init() {
 			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
 		}},
 		{"backstops/far_leases", "replica.TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves", unitTest, []patch{
-			{"replica.Replica.leaseMargin", `longestStretch-r.peers.Farthest()`, `longestStretch`},
+			{"pressure.Gauge.LeaseStretch", `maxStretch-table.Farthest()`, `maxStretch`},
 		}},
 		{"backstops/parted_peer_is_answered", "replica.TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay", unitTest, []patch{
 			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},

@@ -8,7 +8,7 @@ func init() {
 			{"replica.Replica.PassBarrier", `done: answer`, `isClient: true, done: answer`},
 		}},
 		{"barrier/no_load_keeps_it_out", "sim.TestAFloodDoesNotKeepABackupsBarrierOut", noProgress, []patch{
-			{"replica.Replica.PassBarrier", `!errors.Is(err, errOverloaded)`, `!errors.Is(err, nil)`},
+			{"replica.Replica.PassBarrier", `!errors.Is(err, intake.ErrOverloaded)`, `!errors.Is(err, nil)`},
 		}},
 		{"salvage/a_dropped_run_proves_nothing", "replica.TestMergeRefusesLogsThatAreTooFarApartToCompare", unitTest, []patch{
 			{"replica.Side.Agrees", `s.Lineage.HasDropped(through) || o.Lineage.HasDropped(through)`, `false`},

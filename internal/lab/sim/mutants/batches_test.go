@@ -34,10 +34,10 @@ func init() {
 			{"inbox.Inbox.Drain", `origin.HoldsBack(w.user, diskLags)`, `false`},
 		}},
 		{"inbox/stuck_writes_are_not_waited_for", "sim.TestAFullNodeThatIsCutOffRefusesAtOnce", timing, []patch{
-			{"replica.Replica.HoldsBack", `!r.writesAreStuck()`, `true`},
+			{"replica.Replica.HoldsBack", `stuck == nil`, `true`},
 		}},
 		{"inbox/slowness_is_not_always_a_queue", "sim.TestWritesThatAreSlowWithoutAQueueAreNotRefused", stall, []patch{
-			{"replica.Replica.weighPressure", `p.baseline.Time()`, `0`},
+			{"pressure.Gauge.Weigh", `g.baseline.Time()`, `0`},
 		}},
 	}...)
 }

@@ -10,19 +10,19 @@ func init() {
 			{"kv.Machine.suspend", `d.Follows`, `true`},
 		}},
 		{"deferred/nothing_passes_at_the_origin", "sim.TestAReadBetweenWritesShowsNoKeyAfterItsTime", wrongAnswer, []patch{
-			{"replica.putBack", `s != nil`, `false`},
+			{"intake.Intake.PutBack", `s != nil`, `false`},
 		}},
 		{"deferred/waiting_commands_stay_behind", "sim.TestAWaitingWriteStaysBehindADeferredOne", wrongAnswer, []patch{
-			{"replica.lineForDeferred", `in.moveConnection(d.Connection, old, l)`, ``},
+			{"intake.Intake.Suspend", `moveConnection(connection, old, q)`, ``},
 		}},
 		{"deferred/nothing_passes_a_lost_write", "sim.TestNothingPassesADeferredWriteWhoseTimeIsUp", wrongAnswer, []patch{
-			{"replica.takeBackDeferred", `breakSuspension(r, l)`, ``},
+			{"intake.Intake.MayRerun", `in.Break(v, q)`, ``},
 		}},
 		{"deferred/nothing_passes_a_refused_write", "sim.TestNothingPassesADeferredWriteThatIsRefused", wrongAnswer, []patch{
-			{"replica.refuseReturned", `breakSuspension(r, l)`, ``},
+			{"intake.Intake.refuseReturned", `in.Break(v, q)`, ``},
 		}},
 		{"deferred/nothing_passes_an_unseen_write", "sim.TestAConnectionGoesOnAfterASnapshotHasHiddenItsSuspension", wrongAnswer, []patch{
-			{"replica.lineForDeferred", `d.Follows`, `false`},
+			{"replica.Replica.takeBackDeferred", `d.Follows`, `false`},
 		}},
 		{"deferred/a_wrong_estimate_fails_nothing", "sim.TestAWrongEstimateOnlyDelaysAPipeline", wrongAnswer, []patch{
 			{"kv.op.call", `o.deferOverdraft(granted)`, ``},

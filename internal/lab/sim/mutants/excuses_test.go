@@ -13,7 +13,7 @@ func init() {
 			{"monitor.Monitor.hasProvedItself", `p.Is(wire.Narrow)`, `false`},
 		}},
 		{"excuses/lost_parcel_is_not_awaited", "sim.TestALargeWriteDoesNotWaitForAParcelThatIsLost/in_a_cut", timing, []patch{
-			{"replica.ticket.awaitsParcel", `r.parcelWays.Of(p).lostAt < t.parcelAt`, `true`},
+			{"shipping.Shipper.IsOnItsWay", `s.ways.Of(p).lostAt < shipment.SentAt`, `true`},
 		}},
 		{"excuses/far_holder_has_no_lease", "sim.TestLeaderPausesBesideAVeryFarBackup", timing, []patch{
 			{"monitor.Monitor.lateness", `m.peers.SlowsTakeovers(p)`, `false`},

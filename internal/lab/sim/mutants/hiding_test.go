@@ -14,7 +14,7 @@ func init() {
 			{"kv.op.orderTime", `o.marksKeys()`, `o.mayEndKeys()`},
 		}},
 		{"overdue/doubt_revives_no_key", "sim.TestWokenNodesOfLevel2FindNoKeyThatEndedMeanwhile", wrongAnswer, []patch{
-			{"replica.ticket.estimate", `estimate.IsUndated`, `false`},
+			{"intake.ticket.estimate", `estimate.IsUndated`, `false`},
 		}},
 		{"overdue/a_write_takes_its_guess_along", woken + "/GETEX_k_PERSIST", wrongAnswer, []patch{
 			{"kv.Machine.Doubt", `m.Level() >= version.Timed`, `false`},

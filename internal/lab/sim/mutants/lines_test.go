@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"work/line_outlasts_a_change_of_user", "sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser", wrongAnswer, []patch{
-			{"replica.line.has", `connection != 0`, `false`},
+			{"intake.Queue.has", `connection != 0`, `false`},
 		}},
 	}...)
 }

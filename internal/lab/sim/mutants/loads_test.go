@@ -13,7 +13,7 @@ func init() {
 			{"preload.Preloader.IsServed", `slices.Contains(report.Loading, slot)`, `false`},
 		}},
 		{"loads/a_sick_disk_is_not_waited_for", "sim.TestAWideCommandWaitsOnlyBrieflyForASickDisk", noProgress, []patch{
-			{"replica.loadWait.isOver", `r.now.Mono >= w.until`, `false`},
+			{"intake.Intake.HasLoaded", `mono >= w.until`, `false`},
 		}},
 		{"loads/users_keep_to_the_loaders_rate", "sim.TestAPipelineOfSmallCommandsDoesNotOutrunTheLoaders", timing, []patch{
 			{"preload.Preloader.charge", `onDisk > 0`, `false`},
@@ -22,10 +22,10 @@ func init() {
 			{"replica.orderChores", `r.preloader.IsNeeded()`, `false`},
 		}},
 		{"loads/a_connection_keeps_its_order", "sim.TestACommandThatWaitsForItsKeysKeepsItsPlace/many_keys", wrongAnswer, []patch{
-			{"replica.line.has", `connection != 0`, `false`},
+			{"intake.Queue.has", `connection != 0`, `false`},
 		}},
 		{"loads/wide_commands_wait_apart", "sim.TestAWideCommandHoldsUpNoOtherConnectionOfItsUser", timing, []patch{
-			{"replica.ticket.awaits", `t.loads.request != nil`, `false`},
+			{"intake.ticket.awaits", `t.loads.Request != nil`, `false`},
 		}},
 		{"loads/users_take_turns", "loader.TestUsersTakeTurns", unitTest, []patch{
 			{"loader.Queue.Take", `q.turn++`, ``},

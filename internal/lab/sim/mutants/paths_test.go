@@ -10,10 +10,10 @@ func init() {
 			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`},
 		}},
 		{"stalls/parcels_are_smaller_over_TCP", "sim.TestLeaderPausesBehindAMiddlingValueOverTCP/400000", timing, []patch{
-			{"replica.Replica.sendAhead", `!p.Route.HasDatagrams()`, `false`},
+			{"shipping.Shipper.Pack", `!p.Route.HasDatagrams()`, `false`},
 		}},
 		{"stalls/a_parcel_is_no_surge", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", timing, []patch{
-			{"replica.Replica.noteOrdered", `!wentAhead(r, w.Command)`, `true`},
+			{"replica.Replica.noteOrdered", `!r.shipper.WentAhead(r.awake, w.Command)`, `true`},
 		}},
 		{"R11/a_busy_link_may_pause", "sim.TestAVoterThatCatchesUpKeepsALinkThatPauses", timing, []patch{
 			{"replica.Replica.stuckHop", `r.links.router.WasBusy(r.awake)`, `load.IsBusy()`},
@@ -65,10 +65,10 @@ func init() {
 			{"parcel.Tail.spend", `t.after = slot`, ``},
 		}},
 		{"parcels/large_value_goes_ahead", "sim.TestLeaderPausesBehindALargeValue", timing, []patch{
-			{"replica.ticket.awaitsParcel", `t.parcel == nil`, `true`},
+			{"shipping.Shipper.IsOnItsWay", `shipment.Digest != nil`, `false`},
 		}},
 		{"parcels/wait_is_no_reason_to_refuse", "sim.TestAConnectionKeepsItsOrderBehindAParcel", noProgress, []patch{
-			{"replica.line.timeout", `l.hadParcel`, `false`},
+			{"intake.Queue.timeout", `q.hadParcel`, `false`},
 		}},
 		{"parcels/tail_is_left_out", "sim.TestATakeoverDoesNotSendTheTailAgain", timing, []patch{
 			{"parcel.Tail.LeaveBallot", `peer.Lead.Ballot != ballot`, `true`},

@@ -4,16 +4,16 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"room/writes_are_refused", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
-			{"replica.Replica.Submit", `r.life.room != machine.Ample`, `false`},
+			{"intake.Intake.CheckWrite", `in.room.level != machine.Ample`, `false`},
 		}},
 		{"room/deletions_go_on", "sim.TestFullDisksRefuseOnlyWhatAddsData", noProgress, []patch{
-			{"replica.Replica.Submit", `r.lacksRoom(quote.NeedsRoom())`, `true`},
+			{"intake.Intake.CheckWrite", `in.LacksRoom(quote.NeedsRoom())`, `true`},
 		}},
 		{"room/expiry_is_paced", "sim.TestExpiryIsPacedWhileRoomIsScarce", unbounded, []patch{
-			{"replica.choreLine.isFull", `r.now.Mono < l.room.pacedUntil`, `false`},
+			{"replica.choreLine.isFull", `l.room.IsPaced(r.now.Mono)`, `false`},
 		}},
 		{"room/expiry_waits_for_room", "sim.TestExpiryLeavesTheLastRoomToDeletions", unbounded, []patch{
-			{"replica.choreRoom.admits", `c.overdrawn >= choreOverdraft`, `false`},
+			{"intake.Intake.AdmitsChore", `c.overdrawn >= choreOverdraft`, `false`},
 		}},
 		{"room/reads_end_no_keys_without_room", "sim.TestReadsOfOverdueKeysLeaveTheLastRoomToDeletions", unbounded, []patch{
 			{"kv.quote.FitTo", `q.op.meter == formEndingRead`, `false`},
@@ -22,25 +22,25 @@ func init() {
 			{"kv.quote.NeedsRoom", `q.op.meter == formEndingRead`, `false`},
 		}},
 		{"room/logged_reads_are_paced", "sim.TestReadsThroughTheLogArePacedOnFullDisks", unbounded, []patch{
-			{"replica.Replica.readThroughLog", `r.readsOutrunTheDisks()`, `false`},
+			{"intake.Intake.HasRoomForLoggedRead", `in.room.reads.isAfter(mono+readBurst)`, `false`},
 		}},
 		{"room/every_step_counts", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
 			{"kv.quote.NeedsRoom", `min(room, command.needsRoom())`, `max(room, command.needsRoom())`},
 		}},
 		{"room/rewrites_are_paced", "sim.TestRewritesSlowDownOnFullDisks/allowed", unbounded, []patch{
-			{"replica.Replica.bearsFullSpeed", `r.life.room == machine.Ample`, `true`},
+			{"intake.Intake.bearsFullSpeed", `in.room.level == machine.Ample`, `true`},
 		}},
 		{"room/small_disks_are_paced", "sim.TestRewritesSlowDownOnFullDisks/small_disks", unbounded, []patch{
-			{"replica.Replica.bearsFullSpeed", `!tight`, `(true || tight)`},
+			{"intake.Intake.bearsFullSpeed", `!isTight`, `(true || isTight)`},
 		}},
 		{"room/plain_writes_are_paced", "sim.TestPlainWritesSlowDownOnSmallDisks", unbounded, []patch{
-			{"replica.Replica.pace", `work /= tightSpeedup`, `work = 0`},
+			{"intake.Intake.pace", `work /= tightSpeedup`, `work = 0`},
 		}},
 		{"room/plain_writes_have_their_own_pace", "sim.TestSmallWritesPassPacedRewrites", timing, []patch{
-			{"replica.Replica.isPaced", `r.hasPlainPace(excess)`, `false`},
+			{"intake.Intake.isPaced", `in.hasPlainPace(excess)`, `false`},
 		}},
 		{"room/waiting_writes_are_paced", "sim.TestRewritesSlowDownOnFullDisks/already_waiting", unbounded, []patch{
-			{"replica.Replica.hasRoom", `r.isPaced(t, excess)`, `false`},
+			{"intake.Intake.fits", `in.isPaced(v.Mono, t, excess)`, `false`},
 		}},
 		{"room/watches_take_room", "sim.TestWatchesAreRefusedWithDeletions", unbounded, []patch{
 			{"kv.Command.needsRoom", `c.Kind == Watch`, `false`},
@@ -52,13 +52,13 @@ func init() {
 			{"kv.squeeze.review", `s.squeezed || full`, `full || !full`},
 		}},
 		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
-			{"replica.disksAreFull", `len(view.Voters)`, `r.peers.CountVoters(peers.Any)`},
+			{"intake.Intake.DisksAreFull", `len(table.View().Voters)`, `table.CountVoters(peers.Any)`},
 		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
-			{"replica.Replica.clusterRoom", `r.peers.CountVoters(peers.Any)-scarce >= r.chosen.view.Majority()`, `false`},
+			{"intake.Intake.WatchRoom", `table.CountVoters(peers.Any)-scarce >= table.View().Majority()`, `false`},
 		}},
 		{"room/silent_voters_have_none", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", unbounded, []patch{
-			{"replica.Replica.clusterRoom", `r.peers.CountVoters(peers.Any)`, `len(r.chosen.view.Voters)`},
+			{"intake.Intake.WatchRoom", `table.CountVoters(peers.Any)`, `len(table.View().Voters)`},
 		}},
 	}...)
 }

@@ -93,7 +93,7 @@ func init() {
 			{"leadership.Adviser.Watch", `a.quorumAt.Add(silence)`, `a.quorumAt.Add(a.silentFor(v))`},
 		}},
 		{"stalls/cut_closes_the_window", "sim.TestLinksThatAreNearlyFullAreCut", timing, []patch{
-			{"replica.Replica.writesAreStuck", `!r.monitor.HearsVoters()`, `false`},
+			{"replica.Replica.stuckWrite", `!r.monitor.HearsVoters()`, `false`},
 		}},
 		{"stalls/well_voter_is_tested_first", "sim.TestASickNeighbourDoesNotDelayADetour", stall, []patch{
 			{"route.Router.yardstick", `n.is(wire.Current)`, `true`},

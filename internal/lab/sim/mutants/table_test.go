@@ -436,13 +436,13 @@ var table = []mutant{
 		{"replica.Replica.onTrimmed", `append(c.passedOver, from.Node)`, `nil`},
 	}},
 	{"mended/writes_pile_up", "sim.TestWritesDoNotPileUpBehindASlotThatIsHeldUp", unbounded, []patch{
-		{"replica.Replica.atCapacity", `r.origin.bytes+r.intake.bytes >= flight`, `flight < 0`},
+		{"intake.Intake.isAtCapacity", `flight.Bytes+in.all.Bytes >= maxBytes`, `maxBytes < 0`},
 	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
 		{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt.Add(settledBallot)`, `v.Now < a.ballotAt.Add(settledBallot)`},
 		{"route.gauge.backlogDelay", `!g.isFull(now, load)`, `true`}, // a second guard
 		{"route.Router.Path", `largeWriteDelay(leader, load)`, `0`},  // and a third
-		{"replica.Replica.writesAreStuck", `o.unchosen[0].since+stuckAfter`, `o.unchosen[0].since+time.Hour`},
+		{"replica.Replica.stuckWrite", `own[0].since+stuckAfter`, `own[0].since+time.Hour`},
 	}},
 	{"mended/less_patience_is_no_suspicion", "sim.TestR14RecoveryEndsOnANarrowLinkWithASlowDisk", noProgress, []patch{
 		{"leadership.Adviser.calmDown", `a.slowness /= 2`, `a.slowness /= 1`},

@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"work/window", "sim.TestCostlyTransactionsTakeNoLease", noProgress, []patch{
-			{"replica.Replica.start", `admission.Excess(estimate.Work, t.size)`, `admission.Excess(0, t.size)`},
+			{"intake.Intake.start", `admission.Excess(estimate.Work, t.Size)`, `admission.Excess(0, t.Size)`},
 		}},
 		{"work/allowance", "sim.TestCommandsThatTurnOutCostlyAreStopped", noProgress, []patch{
 			{"kv.quote.Commit", `q.variable`, `false`},
@@ -20,59 +20,59 @@ func init() {
 			{"apply.Slot.isQuick", `s.Op == nil`, `true`},
 		}},
 		{"work/light_users_are_spared", "sim.TestALightUserDoesNotWaitWithAHeavyOne", timing, []patch{
-			{"replica.Replica.HoldsBack", `r.intake.accounts.IsLight(user)`, `false`},
+			{"replica.Replica.HoldsBack", `r.intake.IsLight(user)`, `false`},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `p.IsSilent() || !p.Is(wire.DiskFilling)`, `true`},
+			{"intake.Intake.outrunsADisk", `p.IsSilent() || !p.Is(wire.DiskFilling)`, `true`},
 		}},
 		{"work/small_floods_spare_a_shared_disk", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `r.intake.shared`, `false`},
+			{"intake.Intake.outrunsADisk", `in.flood.isShared`, `false`},
 		}},
 		{"work/small_floods_resume_more_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `r.pressure.received.bytes/resumeShare`, `leastWindow.bytes`},
+			{"intake.Intake.feedsFlood", `in.cfg.Gauge.ByteRate()/resumeShare`, `pressure.MinWindowBytes`},
 		}},
 		{"work/small_writes_are_a_flood_too", "sim.TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
+			{"intake.Intake.feedsFlood", `!in.flood.isShared`, `true`},
 		}},
 		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
+			{"intake.Intake.feedsFlood", `!in.flood.isShared`, `true`},
 		}},
 		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `p.Is(wire.Current)`, `false`},
+			{"intake.Intake.outrunsADisk", `p.Is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
-			{"replica.intake.charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
+			{"intake.Intake.Charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
-			{"replica.Replica.outrunsADisk", `r.awake > r.intake.disks.Of(p).savedAt.Add(diskHang)`, `false`},
+			{"intake.Intake.outrunsADisk", `now > in.flood.disks.Of(p).savedAt.Add(diskHang)`, `false`},
 		}},
 		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
-			{"replica.Replica.leaseMargin", `r.awake < r.pressure.wideUntil`, `false`},
+			{"pressure.Gauge.LeaseStretch", `now < g.stretch.wideUntil`, `false`},
 		}},
 		{"work/quick_wide_writes_lengthen_no_lease", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
-			{"replica.Replica.expectWide", `!r.intake.accounts.RunsWideQuickly(user)`, `true`},
+			{"intake.Intake.ExpectWide", `!in.accounts.RunsWideQuickly(user)`, `true`},
 		}},
 		{"work/far_leases_are_lengthened_less", "sim.TestAWriteOfManyKeysDelaysNoTakeover", timing, []patch{
-			{"replica.Replica.leaseMargin", `longestStretch-r.peers.Farthest()`, `longestStretch`},
+			{"pressure.Gauge.LeaseStretch", `maxStretch-table.Farthest()`, `maxStretch`},
 			{"replica.limitStretch", `min(length, limit)`, `length`}, // a second guard
 		}},
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
-			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
+			{"intake.Intake.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(f.writers) > 1`},
 		}},
 		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
-			{"replica.intake.charge", `outcome.Took`, `0`},
+			{"intake.Intake.Charge", `outcome.Took`, `0`},
 		}},
 		{"work/wide_writes_have_a_window", "sim.TestAUsersFirstWriteOfManyKeysGoesAlone", stall, []patch{
-			{"replica.Replica.hasRoom", `t.keys >= admission.WideKeys`, `false`},
+			{"intake.Intake.fits", `t.keys >= admission.WideKeys`, `false`},
 		}},
 		{"work/floods_resume_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `float64(r.origin.bytes) >= window`, `window < 0`},
+			{"intake.Intake.feedsFlood", `float64(in.cfg.Flight.Bytes) >= window`, `window < 0`},
 		}},
 		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{
-			{"replica.Replica.mayPass", `l.has(t.connection)`, `false`},
+			{"intake.Intake.mayPass", `q.has(t.Connection)`, `false`},
 		}},
 		{"work/line_refuses_the_rest_of_a_pipeline", "sim.TestACommandThatWaitsTooLongTakesItsPipelineWithIt", wrongAnswer, []patch{
-			{"replica.Replica.refuseInLine", `t.connection != 0`, `false`},
+			{"intake.Intake.refuse", `t.Connection != 0`, `false`},
 		}},
 		{"work/overdrawn_has_no_effect", "kv.TestTheLimitsOnWork", unitTest, []patch{
 			{"kv.call.withinLimits", `c.overdrawn()`, `false`},
