@@ -25,31 +25,6 @@ type Backups interface {
 	KeptLog() (end wire.Slot, era wire.Tag, hasLooked bool)
 }
 
-// A restart waits this long for the host's first look at the backups. A location that hangs must not keep the cluster down.
-const lookPatience = 5 * time.Second
-
-// backedUp returns a slot that the backups show to have been chosen, or zero. A heartbeat of another era may be from
-// before a recovery, whose loss an operator has accepted. But no era comes before the first.
-func (r *Replica) backedUp() wire.Slot {
-	if r.cfg.Backups == nil {
-		return 0
-	}
-	end, era, _ := r.cfg.Backups.KeptLog()
-	if own := r.lead.Ballot.Era; own != 0 && own.Tag() != era {
-		return 0
-	}
-	return end
-}
-
-// awaitsBackups reports whether this node has started on its disk, and has yet to learn what the backups have.
-func (r *Replica) awaitsBackups() bool {
-	if r.cfg.Backups == nil || !r.life.fromDisk || r.awake >= r.life.started.Add(lookPatience) {
-		return false
-	}
-	_, _, hasLooked := r.cfg.Backups.KeptLog()
-	return !hasLooked
-}
-
 // measureSkew tells the backups how far the dates of writes can be trusted.
 func (r *Replica) measureSkew() {
 	if r.cfg.Backups == nil || r.dating.InDoubt(r.now) {

@@ -30,7 +30,6 @@ const (
 // catchUp is a node's way back when the leader has trimmed the log that it lacks: a
 // snapshot from some source, and then the log that the same peer has kept for it.
 type catchUp struct {
-	cluster   uint64      // that an empty node last chose to join
 	source    wire.NodeID // of the host's latest transfer
 	since     awake.Time  // when this node turned to it
 	resumable bool        // that transfer may be unfinished
@@ -73,7 +72,7 @@ func (r *Replica) watchSource() {
 	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || r.log.Received() != c.received {
 		c.source, c.fetched, c.received, c.progressAt = source, fetched, r.log.Received(), r.awake
 	}
-	if !needed && !r.isBehind() {
+	if !needed && !r.peers.HasChosenBeyond(r.log.Chosen()) {
 		c.passedOver = nil
 	}
 	if r.awake > c.progressAt.Add(c.patience()) {
@@ -96,23 +95,17 @@ func (r *Replica) findSnapshot() {
 	if !r.lacksSnapshot() {
 		return
 	}
-	if r.phase.IsEmpty() {
-		cluster := r.clusterToJoin()
-		if cluster == 0 {
-			return
-		}
-		r.catchUp.cluster = cluster
+	isEmpty := r.phase.IsEmpty()
+	if isEmpty && !r.entrant.ChooseCluster() {
+		return
 	}
 	offers := func(p *peers.Peer) bool {
-		if !r.mayCopy(p) || p.Is(wire.Disputed) {
-			return false
+		mayCopy := r.peers.IsInCluster(p)
+		if isEmpty { // It knows no regions, and the first peer that it hears may be the farthest.
+			_, _, isMeasured := p.Link.Best()
+			mayCopy = isMeasured && r.entrant.MayCopy(p)
 		}
-		// An empty node knows no regions. The first peer that it hears may be the farthest.
-		_, _, measured := p.Link.Best()
-		if r.phase.IsEmpty() && r.leftBehind(p) {
-			return false
-		}
-		return !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received() && (measured || !r.phase.IsEmpty())
+		return mayCopy && !p.Is(wire.Disputed) && !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received()
 	}
 	c := &r.catchUp
 	fit := func(p *peers.Peer) bool {

@@ -250,11 +250,6 @@ func (r *Replica) nearestAhead() *peers.Peer {
 	return feed
 }
 
-// isBehind reports whether a peer that is heard has seen more chosen.
-func (r *Replica) isBehind() bool {
-	return r.peers.Nearest(func(p *peers.Peer) bool { return p.Report().Chosen > r.log.Chosen() }) != nil
-}
-
 // isAhead reports whether a peer has slots that this node could take.
 func (r *Replica) isAhead(p *peers.Peer) bool {
 	return p.Report().Chosen > r.log.Received() || (p.Report().Lead.Ballot == r.lead.Ballot && p.Report().Received > r.log.Received())

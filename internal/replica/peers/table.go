@@ -175,6 +175,11 @@ func (t *Table) LeasedReports() (reports []*wire.Report) {
 	return reports
 }
 
+// HasChosenBeyond reports whether another node that is heard has seen a later slot chosen.
+func (t *Table) HasChosenBeyond(slot wire.Slot) bool {
+	return slices.ContainsFunc(t.others, func(p *Peer) bool { return !p.silent && p.Report().Chosen > slot })
+}
+
 // IsInCluster reports whether another node says that it belongs to this one's cluster.
 func (t *Table) IsInCluster(p *Peer) bool { return p.cluster == t.cluster }
 

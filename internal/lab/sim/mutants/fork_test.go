@@ -13,7 +13,7 @@ func init() {
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
 		}},
 		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", wrongAnswer, []patch{
-			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},
+			{"restart.Judge.absentVoters", `p.Fork != nil`, `false`},
 		}},
 		{"R21/streams_are_compared", "sim.TestR21Upgrade/finds_an_old_fork", wrongAnswer, []patch{
 			{"agreement.Tally.Note", `mix(changes, stream)`, `changes`},

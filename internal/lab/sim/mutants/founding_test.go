@@ -9,11 +9,11 @@ var founding = []mutant{
 		{"admin.charter.id", `slices.Values(c.Members)`, `slices.Values(c.Members[:0])`},
 	}},
 	{"founding/seeds/empty_node_is_choosy", "sim.TestOperatorSeeds", noProgress, []patch{
-		{"replica.Replica.isRunning", ` && p.Is(wire.Leased)`, ` && p.Report().Released > 0`},
+		{"founding.Entrant.isRunning", ` && p.Is(wire.Leased)`, ` && p.Report().Released > 0`},
 	}},
 
 	{"founding/all_founders", "sim.TestOfTwoInitsThatShareANodeOneFormsACluster", fork, []patch{
-		{"replica.Replica.missingFounder", `if r.started() {`, `if r.cluster != 0 {`},
+		{"founding.Missing", `ballot.Round > 0`, `true`},
 	}},
 	{"founding/edited_file", "sim.TestInitWithAnEditedFileDoesNotFinishAnother", fork, []patch{
 		{"admin.charter.isNamedBy", `c.id(id) == id`, `true`},
@@ -22,28 +22,28 @@ var founding = []mutant{
 		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
 	{"founding/not_from_a_running_cluster", "sim.TestInitDoesNotTakeANodeThatARunningClusterCalls", fork, []patch{
-		{"replica.Replica.mayFound", `r.awake < *r.callsUntil.Of(p)`, `false`},
+		{"founding.Entrant.CheckUncalled", `now < *e.callsUntil.Of(p)`, `false`},
 	}},
 	{"founding/not_from_a_cluster_without_leases", "sim.TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls", fork, []patch{
-		{"replica.Replica.noteCaller", `report.Lead.Ballot.Round > 0`, `report.Flags.Has(wire.Leased)`},
+		{"founding.Entrant.NoteCaller", `report.Lead.Ballot.Round > 0`, `report.Flags.Has(wire.Leased)`},
 	}},
 	{"founding/not_from_one_caller", "sim.TestRestoreDoesNotTakeANodeThatTheFirstVoterBackCalls", fork, []patch{
-		{"replica.Replica.mayFound", `len(callers) == 0`, `len(callers) < 2`},
+		{"founding.Entrant.CheckUncalled", `len(callers) == 0`, `len(callers) < 2`},
 	}},
 	{"founding/not_from_a_namesake", "sim.TestRestoreDoesNotTakeANodeThatTheNamesakeOfAFounderCalls", fork, []patch{
-		{"replica.Replica.noteCaller", `from != nil`, `from != nil && from.Peer == m.From`},
+		{"founding.Entrant.NoteCaller", `from != nil`, `from != nil && from.Peer == m.From`},
 	}},
 	{"founding/callers_are_remembered", "sim.TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled", fork, []patch{
-		{"replica.Replica.mayFound", `r.awake < *r.callsUntil.Of(p)`, `!p.IsSilent() && r.awake < *r.callsUntil.Of(p)`},
+		{"founding.Entrant.CheckUncalled", `now < *e.callsUntil.Of(p)`, `!p.IsSilent() && now < *e.callsUntil.Of(p)`},
 	}},
 	{"founding/listens_first", "sim.TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted", fork, []patch{
-		{"replica.Replica.CheckListened", `r.awake < r.life.started.Add(leastListening)`, `false`},
+		{"founding.Entrant.CheckListened", `now < awake.Start.Add(minListening)`, `false`},
 	}},
 	{"founding/refusal_is_not_hidden", "sim.TestARefusalIsNotHiddenByANodeThatHasOnlyJustStarted", wrongAnswer, []patch{
 		{"admin.Client.foundEmpty", `return again`, `return again || err != nil`},
 	}},
 	{"founding/not_from_a_refused_caller", "sim.TestRestoreDoesNotTakeANodeThatTurnsItsCallersAway", fork, []patch{
-		{"replica.Replica.mayFound", `r.awake < c.until`, `false`},
+		{"founding.Entrant.CheckUncalled", `now < c.until`, `false`},
 	}},
 	{"founding/refused_stranger", "transport.TestOnlyAStartedNodeOfTheClusterCountsAsRefused", unitTest, []patch{
 		{"transport.Transport.welcome", ` && h.Cluster == t.opts.Cluster`, ``},
@@ -58,19 +58,19 @@ var founding = []mutant{
 		{"replica.New", `if !r.started() {`, `if false {`},
 	}},
 	{"founding/joins_only_a_running_cluster", "sim.TestAnEmptyNodeJoinsNoClusterThatHasStopped", wrongAnswer, []patch{
-		{"replica.Replica.isRunning", ` && p.Is(wire.Leased)`, ``},
+		{"founding.Entrant.isRunning", ` && p.Is(wire.Leased)`, ``},
 	}},
 	{"founding/copies_only_from_its_file", "sim.TestAnEmptyNodeCopiesOnlyNodesInItsFile", wrongAnswer, []patch{
-		{"replica.Replica.mayCopy", ` && r.inFile(p)`, ``},
+		{"founding.Entrant.MayCopy", ` && e.inFile(p.Node)`, ``},
 	}},
 	{"founding/two_running_clusters", "sim.TestAnEmptyNodeWaitsIfItsFileNamesTwoRunningClusters", wrongAnswer, []patch{
-		{"replica.Replica.clusterToJoin", `if cluster != 0 {`, `if false {`},
+		{"founding.Entrant.clusterToJoin", `if cluster != 0 {`, `if false {`},
 	}},
 	{"founding/snapshot_of_the_chosen_cluster", "sim.TestASnapshotOfAnUnexpectedClusterIsDiscarded", wrongAnswer, []patch{
-		{"replica.Replica.expects", `c.Cluster == r.catchUp.cluster && `, ``},
+		{"founding.Entrant.Expects", `c.Cluster == e.cluster && `, ``},
 	}},
 	{"founding/snapshot_of_a_started_cluster", "sim.TestASnapshotOfAnUnexpectedClusterIsDiscarded", wrongAnswer, []patch{
-		{"replica.Replica.expects", ` && c.Ballot.Round > 0`, ``},
+		{"founding.Entrant.Expects", ` && c.Ballot.Round > 0`, ``},
 	}},
 	{"founding/promotion_names_the_incarnation", "sim.TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess", wrongAnswer, []patch{
 		{"replica.Replica.Promote", `p.Incarnation != members[i].Incarnation`, `false`},

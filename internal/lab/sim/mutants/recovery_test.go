@@ -60,7 +60,7 @@ var recoveryMutants = []mutant{
 		{"recovery.NewSeal", `vote.Sealed`, `false`},
 	}},
 	{"R14/sealed_folder_is_in_no_restart", "sim.TestR14RestartAfterAFailedRecoveryWaitsAndLosesNoWrite", wrongAnswer, []patch{
-		{"replica.Replica.hearsEnoughDisks", `r.peers.CountVoters(peers.Saying(wire.Sealed)) > 0`, `false`},
+		{"restart.Judge.HearsEnoughDisks", `j.Peers.CountVoters(peers.Saying(wire.Sealed)) > 0`, `false`},
 	}},
 	{"R14/sealed_folder_promises_to_no_restart", "sim.TestR14SealedFolderKeepsOutOfARestartThatOthersBegin", wrongAnswer, []patch{
 		{"replica.Replica.promise", `r.seal.IsSealed()`, `false`},

@@ -22,7 +22,7 @@ func init() {
 			{"removal.List.CheckNew", `l.Has(node)`, `false`},
 		}},
 		{"removed/is_not_awaited", "sim.TestR14RestartGoesOnBesideARemovedVoter", noProgress, []patch{
-			{"replica.Replica.unknownVoters", `r.chosen.removed.IsRetired(node)`, `false`},
+			{"restart.Judge.unknownVoters", `v.Removed.IsRetired(node)`, `false`},
 		}},
 		{"removed/claim_holds_up_nothing", "sim.TestR15AFalseClaimHoldsUpNothing", noProgress, []patch{
 			{"removal.Door.Claim", `d.final || `, ``},
@@ -31,7 +31,7 @@ func init() {
 			{"removal.Door.Update", `d.inFile(node)`, `false`},
 		}},
 		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall/no_proofs", fork, []patch{
-			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
+			{"restart.Judge.MayBeOutgrown", `j.lacksClaimedSlots(v)`, `false`},
 		}},
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{
 			{"replica.Replica.answerRelayed", `!own.IsRival(m.Log)`, `own.View == nil`},

@@ -40,7 +40,7 @@ func init() {
 			{"signature.Signer.Judge", `joinedAt == 0`, `false`},
 		}},
 		{"R21/old_disk_abstains", "sim.TestR21AnOldSideJoinsNoRestartInSightOfTheCluster", wrongAnswer, []patch{
-			{"replica.Replica.mayBeOutgrown", `r.lacksSignedSlots()`, `false`},
+			{"restart.Judge.MayBeOutgrown", `j.lacksSignedSlots(v)`, `false`},
 		}},
 		{"R21/abstention_ends", "sim.TestR21AnOldDiskInARestartCatchesUp", noProgress, []patch{
 			{"signature.Signer.IsOld", `return own.Lacks(signed)`, `return true`},

@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R14/removed_name_is_awaited", "sim.TestR14OldDisksWaitForANameThatTheyTakeForRemoved", fork, []patch{
-			{"replica.Replica.unknownVoters", `IsRetired`, `Has`},
+			{"restart.Judge.unknownVoters", `IsRetired`, `Has`},
 		}},
 		{"R14/passing_over_is_for_one_view", "sim.TestR14AFileIsJudgedAgainAfterAChangeInTheTail", fork, []patch{
 			{"paxos.Recovery.Tail", `isOutdated(r.promises, view)`, `false`},

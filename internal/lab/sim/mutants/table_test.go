@@ -292,7 +292,7 @@ var table = []mutant{
 		{"paxos.DisksNeeded", `view.Majority()+1`, `view.Majority()`},
 	}},
 	{"R14/every_voter", "sim.TestR14TwoOldDisksOfFive", fork, []patch{
-		{"replica.Replica.hearsEnoughDisks", `len(r.absentVoters()) > 0`, `false`},
+		{"restart.Judge.HearsEnoughDisks", `len(j.absentVoters()) > 0`, `false`},
 		{"paxos.Roll.Complete", `!known || entry.answered <= r.changedAt`, `known && entry.answered <= r.changedAt`},
 	}},
 	{"R14/every_voter_accepts", "paxos.TestDecided", unitTest, []patch{
@@ -315,28 +315,28 @@ var table = []mutant{
 		{"replica.Replica.steer", `r.rollHasFailed()`, `false`},
 	}},
 	{"R14/voters_in_the_file", "sim.TestR14OldDisksOfASmallerClusterWait", fork, []patch{
-		{"replica.Replica.mayBeOutgrown", ` || len(r.awaitedNewcomers()) > 0`, ``},
+		{"restart.Judge.MayBeOutgrown", ` || len(j.awaitedNewcomers(v)) > 0`, ``},
 	}},
 	{"R14/remembers_what_is_chosen", "sim.TestR14OldDiskRemembersThatOthersWereAhead", fork, []patch{
-		{"replica.Replica.mayBeOutgrown", `r.lacksChosenSlots() || `, ``},
+		{"restart.Judge.MayBeOutgrown", `j.lacksChosenSlots(v) || `, ``},
 	}},
 	{"R14/newcomers_promise", "sim.TestR14OldDiskAsksANewVoterForItsLog", fork, []patch{
-		{"replica.Replica.newcomersToAsk", `!r.votesInRestart()`, `true`},
+		{"restart.Judge.NewcomersToAsk", `!j.votesInRestart(v)`, `true`},
 	}},
 	{"R14/newcomers_of_any_voter", "sim.TestR14OwnerWithAnOldFileAsksTheNewVotersToo", fork, []patch{
-		{"replica.Replica.newcomersToAsk", `!r.votesInRestart()`, `!r.votesInRestart() || r.lead.Leader != r.self.Peer`},
+		{"replica.Replica.promise", `p.Newcomers = r.restart.NewcomersToAsk(r.restartView())`, `if r.lead.Leader == r.self.Peer { p.Newcomers = r.restart.NewcomersToAsk(r.restartView()) }`},
 	}},
 	{"R14/newcomer_is_empty_now", "sim.TestR14LateWordOfAnEmptyNewcomerDoesNotCount", fork, []patch{
-		{"replica.isReporting", `p.AliveAt() <= since`, `false`},
+		{"restart.isReporting", `p.AliveAt() <= since`, `false`},
 	}},
 	{"R14/file_may_be_one_behind", "sim.TestR14OldDisksWaitWithAFileThatIsOneVoterBehind", fork, []patch{
-		{"replica.Replica.newcomers", `2*forgetful > len(file)`, `2*forgetful >= len(file)`},
+		{"restart.Judge.Newcomers", `2*forgetful > len(file)`, `2*forgetful >= len(file)`},
 	}},
 	{"R14/newcomers_at_one_instant", "sim.TestR14NewcomersThatAreEmptyInTurnDoNotCount", fork, []patch{
-		{"replica.isReporting", `p.AliveAt() <= since`, `p.AliveAt() == 0`},
+		{"restart.isReporting", `p.AliveAt() <= since`, `p.AliveAt() == 0`},
 	}},
 	{"R14/outgrown_promises_nothing", "sim.TestR14OneVotersDoubtStopsARestart", fork, []patch{
-		{"replica.Replica.promise", `r.mayBeOutgrown()`, `false`},
+		{"replica.Replica.promise", `r.restart.MayBeOutgrown(r.restartView())`, `false`},
 	}},
 	{"R14/recovery_hears_every_disk", "sim.TestR14RecoveryWaitsForEveryDiskThatIsHeard", fork, []patch{
 		{"admin.Survey.planGroup", `PlanOneSide(tails)`, `PlanOneSide(tails[:min(len(tails), 3)])`},
@@ -348,7 +348,7 @@ var table = []mutant{
 		{"paxos.DisksNeeded", `min(view.Majority()+1, len(view.Voters))`, `view.Majority() + 1`},
 	}},
 	{"R14/listen_first", "sim.TestR14OldDiskOfAClusterOfOneListensFirst", fork, []patch{
-		{"replica.Replica.mayRestart", `.Add(restartGrace)`, ``},
+		{"restart.Judge.mayRestart", `.Add(Grace)`, ``},
 	}},
 	{"R14/return_after_force", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 		{"recovery.MayCross", `Compare(own, other) == Agree`, `true`},

@@ -8,22 +8,22 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"witness/the_heartbeat_stops_a_restart", oldFile + "/prompt", wrongAnswer, []patch{
-			{"replica.Replica.mayLackBackedUpSlots", `r.isLostToARestart(r.backedUp())`, `false`},
+			{"restart.Judge.mayLackBackedUpSlots", `j.isLostToARestart(v, v.BackedUp())`, `false`},
 		}},
 		{"witness/a_restart_waits_for_the_first_look", oldFile + "/slow", wrongAnswer, []patch{
-			{"replica.Replica.awaitsBackups", `return !hasLooked`, `return hasLooked && false`},
+			{"restart.Judge.awaitsBackups", `v.Heartbeat.IsUnread`, `false`},
 		}},
 		{"witness/a_readers_tail_is_not_enough", "sim.TestR14TheBackupsStopARollbackOfAllVoters", wrongAnswer, []patch{
-			{"replica.Replica.isLostToARestart", `p.IsVoter() && `, ``},
+			{"restart.Judge.isLostToARestart", `p.IsVoter() && `, ``},
 		}},
 		{"witness/the_heartbeat_stops_a_recovery", "sim.TestR14TheBackupsStopARecoveryOfAnOldDiskAndARemovedVoter", wrongAnswer, []patch{
 			{"admin.Survey.witnessOfLaterLog", `n.BackedUp > highest`, `false`},
 		}},
 		{"witness/a_hung_location_is_given_up", "sim.TestTheBackupsHoldUpNoRestartFromGoodDisks/hung", noProgress, []patch{
-			{"replica.Replica.awaitsBackups", `lookPatience`, `time.Hour`},
+			{"restart.Judge.awaitsBackups", `lookPatience`, `time.Hour`},
 		}},
 		{"witness/an_earlier_era_says_nothing", "sim.TestAHeartbeatFromBeforeARecoveryHoldsUpNoRestart", noProgress, []patch{
-			{"replica.Replica.backedUp", `own != 0 && `, `false && `},
+			{"restart.View.BackedUp", `own != 0 && `, `false && `},
 		}},
 		{"R15/an_old_word_does_not_vouch", noSnapshot, wrongAnswer, []patch{
 			{"removal.Vouches", `now < askedAt+wordLasts`, `true`},

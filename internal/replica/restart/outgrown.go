@@ -1,4 +1,4 @@
-package replica
+package restart
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // A restart hears every voter that its disks name (R14). But old disks name the voters of their
@@ -23,60 +24,84 @@ import (
 //
 // A name that the disk knows to be retired gives no cause for doubt: see package removal.
 
-// mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
-func (r *Replica) mayBeOutgrown() bool {
-	if !r.self.IsVoter() {
+// A restart waits this long for the host's first look at the backups. A location that hangs must not keep the cluster down.
+const lookPatience = 5 * time.Second
+
+// A Heartbeat is what the location of the scheduled backups says of the log. It is zero if there are none.
+type Heartbeat struct {
+	End      wire.Slot // the last slot that it names
+	Era      wire.Tag  // in which that was chosen
+	IsUnread bool      // the host has yet to look
+}
+
+// MayBeOutgrown reports whether the cluster may have voters that this node does not know of.
+func (j *Judge) MayBeOutgrown(v View) bool {
+	if !j.Peers.Self().IsVoter() {
 		return false
 	}
-	return r.lacksChosenSlots() || r.lacksClaimedSlots() || r.lacksSignedSlots() || r.mayLackBackedUpSlots() || len(r.awaitedNewcomers()) > 0
+	return j.lacksChosenSlots(v) || j.lacksClaimedSlots(v) || j.lacksSignedSlots(v) || j.mayLackBackedUpSlots(v) || len(j.awaitedNewcomers(v)) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
-func (r *Replica) lacksChosenSlots() bool { return r.isOutOfReach(r.takeover.knownChosen) }
+func (j *Judge) lacksChosenSlots(v View) bool { return j.isOutOfReach(v, v.KnownChosen) }
 
 // lacksClaimedSlots is lacksChosenSlots for the word of the names that are shut out.
-func (r *Replica) lacksClaimedSlots() bool {
-	return !r.phase.HasJoined() && r.isOutOfReach(r.door.Claim(r.lead.Ballot.Era).Chosen)
+func (j *Judge) lacksClaimedSlots(v View) bool {
+	return !v.HasJoined && j.isOutOfReach(v, j.Door.Claim(v.Ballot.Era).Chosen)
 }
 
-func (r *Replica) lacksSignedSlots() bool {
-	return !r.phase.HasJoined() && r.signer.IsOld(r.ownLog(), r.isOutOfReach)
+func (j *Judge) lacksSignedSlots(v View) bool {
+	return !v.HasJoined && j.Signer.IsOld(v.Log, func(known wire.Slot) bool { return j.isOutOfReach(v, known) })
 }
 
-func (r *Replica) mayLackBackedUpSlots() bool {
-	return !r.phase.HasJoined() && (r.awaitsBackups() || r.isLostToARestart(r.backedUp()))
+func (j *Judge) mayLackBackedUpSlots(v View) bool {
+	return !v.HasJoined && (j.awaitsBackups(v) || j.isLostToARestart(v, v.BackedUp()))
+}
+
+// BackedUp returns a slot that the backups show to have been chosen, or zero. A heartbeat of another era may be from
+// before a recovery, whose loss an operator has accepted. But no era comes before the first.
+func (v View) BackedUp() wire.Slot {
+	if own := v.Ballot.Era; own != 0 && own.Tag() != v.Heartbeat.Era {
+		return 0
+	}
+	return v.Heartbeat.End
+}
+
+// awaitsBackups reports whether this node has started on its disk, and has yet to learn what the backups have.
+func (j *Judge) awaitsBackups(v View) bool {
+	return j.FromDisk && v.Heartbeat.IsUnread && v.Now < awake.Start.Add(lookPatience)
 }
 
 // isLostToARestart is stricter than isOutOfReach. A restart takes a reader's slots only if that knows them to be chosen.
-func (r *Replica) isLostToARestart(known wire.Slot) bool {
+func (j *Judge) isLostToARestart(v View, known wire.Slot) bool {
 	holds := func(p *peers.Peer) bool {
 		return p.Report().Chosen >= known || p.IsVoter() && p.Report().Highest >= known
 	}
-	return known > r.log.Highest() && r.peers.Nearest(holds) == nil
+	return known > v.Highest && j.Peers.Nearest(holds) == nil
 }
 
-func (r *Replica) isOutOfReach(known wire.Slot) bool {
-	if known <= r.log.Highest() {
+func (j *Judge) isOutOfReach(v View, known wire.Slot) bool {
+	if known <= v.Highest {
 		return false
 	}
-	return r.peers.Nearest(func(p *peers.Peer) bool { return p.Report().Highest >= known }) == nil
+	return j.Peers.Nearest(func(p *peers.Peer) bool { return p.Report().Highest >= known }) == nil
 }
 
-// newcomers returns the nodes that the cluster file calls voters and this node's log does not,
+// Newcomers returns the nodes that the cluster file calls voters and this node's log does not,
 // if they could have become voters without any good disk here knowing.
 //
 // That takes a majority of the known voters to have accepted the change and forgotten it. If
 // those would be most of the file's voters too, it is beyond any promise, and far more likely
 // that the file still lists a voter that was removed.
-func (r *Replica) newcomers() []wire.NodeID {
-	unknown := r.unknownVoters()
+func (j *Judge) Newcomers(v View) []wire.NodeID {
+	unknown := j.unknownVoters(v)
 	if len(unknown) == 0 {
 		return nil
 	}
-	view, file := r.chosen.view, r.cfg.FileVoters
+	view, file := j.Peers.View(), j.FileVoters
 	forgetful := view.Majority()
-	for _, v := range view.Voters {
-		if !slices.Contains(file, v.Node) {
+	for _, voter := range view.Voters {
+		if !slices.Contains(file, voter.Node) {
 			forgetful-- // It may have been removed, so it need not be among the bad disks.
 		}
 	}
@@ -87,58 +112,48 @@ func (r *Replica) newcomers() []wire.NodeID {
 }
 
 // unknownVoters returns the nodes that the cluster file calls voters and a disk that may be old does not.
-func (r *Replica) unknownVoters() (nodes []wire.NodeID) {
-	if !r.life.fromDisk || r.phase.HasJoined() {
+func (j *Judge) unknownVoters(v View) (nodes []wire.NodeID) {
+	if !j.FromDisk || v.HasJoined {
 		return nil
 	}
-	for _, node := range r.cfg.FileVoters {
-		if m, _ := r.chosen.view.Member(node); !m.Voter && !r.chosen.removed.IsRetired(node) {
+	for _, node := range j.FileVoters {
+		if m, _ := j.Peers.View().Member(node); !m.Voter && !v.Removed.IsRetired(node) {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
 }
 
-// judgedBefore returns a promise's wire.Promise.Before. That the file may be ignored holds only for the voters that
+// JudgedBefore returns a promise's wire.Promise.Before. That the file may be ignored holds only for the voters that
 // this node knows. Another disk may bring a change, after which fewer of today's voters could hide the next.
-func (r *Replica) judgedBefore() uint64 {
-	ignoresFile := len(r.newcomers()) < len(r.unknownVoters())
-	if !r.votesInRestart() || !ignoresFile {
+func (j *Judge) JudgedBefore(v View) uint64 {
+	ignoresFile := len(j.Newcomers(v)) < len(j.unknownVoters(v))
+	if !j.votesInRestart(v) || !ignoresFile {
 		return 0
 	}
-	return r.chosen.view.Version + 1
-}
-
-// callNewcomers has reports sent to the newcomers. Each also gets a renewal, which
-// asks for no lease, but dates its answer.
-func (r *Replica) callNewcomers() {
-	for _, node := range r.newcomers() {
-		if p := r.peers.GetOrAdd(node); p != r.self {
-			r.send(p, r.holder.Request(r.now.Mono, 0))
-		}
-	}
+	return j.Peers.View().Version + 1
 }
 
 // awaitedNewcomers returns the newcomers that keep this node out of a restart.
-func (r *Replica) awaitedNewcomers() (names []string) {
-	for _, node := range r.unheardNewcomers() {
+func (j *Judge) awaitedNewcomers(v View) (names []string) {
+	for _, node := range j.unheardNewcomers(v) {
 		names = append(names, string(node))
 	}
 	return names
 }
 
-func (r *Replica) votesInRestart() bool {
-	return r.lead.Ballot.Quorum == wire.Disks && r.self.IsVoter()
+func (j *Judge) votesInRestart(v View) bool {
+	return v.Ballot.Quorum == wire.Disks && j.Peers.Self().IsVoter()
 }
 
-func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
-	newcomers := r.newcomers()
+func (j *Judge) unheardNewcomers(v View) (nodes []wire.NodeID) {
+	newcomers := j.Newcomers(v)
 	if len(newcomers) == 0 {
 		return nil
 	}
-	since := r.lastArrival(newcomers)
+	since := j.lastArrival(newcomers)
 	for _, node := range newcomers {
-		if p := r.peers.Get(node); p == nil || p != r.self && !isReporting(p, since) {
+		if p := j.Peers.Get(node); p == nil || p != j.Peers.Self() && !isReporting(p, since) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -146,8 +161,8 @@ func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
 }
 
 // lastArrival returns when the newest process of a voter or a newcomer was first heard.
-func (r *Replica) lastArrival(newcomers []wire.NodeID) (last time.Duration) {
-	for _, p := range r.peers.Others() {
+func (j *Judge) lastArrival(newcomers []wire.NodeID) (last time.Duration) {
+	for _, p := range j.Peers.Others() {
 		if p.IsVoter() || slices.Contains(newcomers, p.Node) {
 			last = max(last, p.ArrivedAt())
 		}
@@ -165,56 +180,56 @@ func isReporting(p *peers.Peer, since time.Duration) bool {
 	return !p.IsSilent() && p.Apart == nil && p.Report().Seq > 0
 }
 
-// newcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's
+// NewcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's
 // promise names them, since the ballot's owner may have an older file.
-func (r *Replica) newcomersToAsk() []wire.NodeID {
-	if !r.votesInRestart() {
+func (j *Judge) NewcomersToAsk(v View) []wire.NodeID {
+	if !j.votesInRestart(v) {
 		return nil
 	}
-	unheard := r.unheardNewcomers()
-	return slices.DeleteFunc(r.newcomers(), func(node wire.NodeID) bool {
-		return slices.Contains(unheard, node) || r.peers.GetOrAdd(node).Cluster() == 0
+	unheard := j.unheardNewcomers(v)
+	return slices.DeleteFunc(j.Newcomers(v), func(node wire.NodeID) bool {
+		return slices.Contains(unheard, node) || j.Peers.Get(node).Cluster() == 0
 	})
 }
 
 // whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.
-func (r *Replica) whyOutgrown() string {
-	if awaited := r.awaitedNewcomers(); len(awaited) > 0 {
+func (j *Judge) whyOutgrown(v View) string {
+	if awaited := j.awaitedNewcomers(v); len(awaited) > 0 {
 		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: "+
 			"if those were removed or never added, correct the file by taking them out, and restart this node; if they are voters, start them, or see `perch recover`",
 			strings.Join(awaited, ", "))
 	}
-	if r.lacksChosenSlots() {
+	if j.lacksChosenSlots(v) {
 		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"
 	}
-	if r.lacksClaimedSlots() {
+	if j.lacksClaimedSlots(v) {
 		return fmt.Sprintf("its data may be an old copy, since %s, which its data says was removed, claims more of the log: if an earlier release added that again, put it in this node's cluster file and restart this node; if not, keep it away and restart this node, or see `perch recover`",
-			r.door.Claim(r.lead.Ballot.Era).By)
+			j.Door.Claim(v.Ballot.Era).By)
 	}
-	if r.lacksSignedSlots() {
+	if j.lacksSignedSlots(v) {
 		return "its data may be an old copy, since a peer has shown it a change of members that it once signed and now lacks: if that peer's side is gone for good or not wanted, see `perch recover`; otherwise " + fork.Advice
 	}
-	if r.awaitsBackups() {
+	if j.awaitsBackups(v) {
 		return "it is asking the backups' location whether its data is an old copy"
 	}
-	if r.mayLackBackedUpSlots() {
+	if j.mayLackBackedUpSlots(v) {
 		return "its data is an old copy, since the scheduled backups have more of the log than any node in reach: " +
 			"bring back the voters that have it, or see `perch restore`; to go on without those writes, see `perch recover`"
 	}
-	if why := r.whyRemovedNewcomer(); why != "" {
+	if why := j.WhyRemovedNewcomer(v); why != "" {
 		return why
 	}
-	if doubters := r.voterNames(peers.Saying(wire.Outgrown)); len(doubters) > 0 {
+	if doubters := j.voterNames(peers.Saying(wire.Outgrown)); len(doubters) > 0 {
 		return fmt.Sprintf("it waits for %s, whose data may be an old copy: see the reason there", strings.Join(doubters, ", "))
 	}
 	return ""
 }
 
-// whyRemovedNewcomer names a newcomer that an earlier release removed, as far as this node knows. Even if it is heard here, a restart needs
+// WhyRemovedNewcomer names a newcomer that an earlier release removed, as far as this node knows. Even if it is heard here, a restart needs
 // its promise at the ballot's owner, who shuts it out unless its own file has the name too.
-func (r *Replica) whyRemovedNewcomer() string {
-	for _, node := range r.newcomers() {
-		if r.chosen.removed.Has(node) {
+func (j *Judge) WhyRemovedNewcomer(v View) string {
+	for _, node := range j.Newcomers(v) {
+		if v.Removed.Has(node) {
 			return fmt.Sprintf("its cluster file has the voter %s, which its data says was removed, and a restart may wait for that: "+
 				"if it was not added again, correct the file by taking it out, and restart this node; if it was, put it in every node's file", node)
 		}
