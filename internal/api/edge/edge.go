@@ -92,8 +92,7 @@ type Options struct {
 
 	Log *slog.Logger
 
-	transactionPatience time.Duration // lets a test outlast a stall of its process
-	reserve             int64         // lets a test use it up
+	reserve int64 // lets a test use it up
 }
 
 // An Edge serves applications' connections.

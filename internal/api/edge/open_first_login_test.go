@@ -4,21 +4,24 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 func TestATokenBehindAnEdgesFirstLoginIsYoung(t *testing.T) {
 	knownbug.Shows(t, "token-behind-an-edges-first-login-is-too-old", "ONCE new TICK 0 ", func(t *testing.T) {
-		cluster := fakeserver.Start(t, "a")
-		cluster.Tick.Store(firstTick)
-		cluster.RefusesInfo.Store(true) // as nodes with users do to the edge's own attempt
-		h := startAt(t, cluster, Options{})
-		cluster.RefusesInfo.Store(false)
-		open := make(chan struct{})
-		close(open)
-		h.echoWrites(open)
-		a := h.dial().say("AUTH game secret; XLEN; ONCE new SET a 1")
-		a.expect("+OK", ":0", fmt.Sprint("+ONCE new TICK ", backdated(firstTick)/10)) // A tick or two earlier would do.
+		bubble.Test(t, func(t *testing.T) {
+			cluster := fakeserver.Start(t, "a")
+			cluster.Tick.Store(firstTick)
+			cluster.RefusesInfo.Store(true) // as nodes with users do to the edge's own attempt
+			h := startAt(t, cluster, Options{})
+			cluster.RefusesInfo.Store(false)
+			open := make(chan struct{})
+			close(open)
+			h.echoWrites(open)
+			a := h.dial().say("AUTH game secret; XLEN; ONCE new SET a 1")
+			a.expect("+OK", ":0", fmt.Sprint("+ONCE new TICK ", backdated(firstTick)/10)) // A tick or two earlier would do.
+		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
@@ -42,16 +43,22 @@ func sendWrites(c *conn, duration time.Duration, onEnd func(sent time.Duration))
 
 func TestAStopDoesNotCutAPipelineThatIsStillArriving(t *testing.T) {
 	t.Parallel()
-	sendThroughStop(t, "CLIENT ID", 9*time.Second)
+	bubble.Test(t, func(t *testing.T) {
+		sendThroughStop(t, "CLIENT ID", 9*time.Second)
+	})
 }
 
 func TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt(t *testing.T) {
 	t.Parallel()
-	sendThroughStop(t, "CLIENT SETINFO LIB-NAME go-redis", time.Minute)
+	bubble.Test(t, func(t *testing.T) {
+		sendThroughStop(t, "CLIENT SETINFO LIB-NAME go-redis", time.Minute)
+	})
 }
 
 func TestAStopDoesNotCutAPipelineThatArrivesForOverTenSeconds(t *testing.T) {
 	knownbug.Shows(t, "stopping-edge-cuts-a-long-pipeline", "the connection ends inside the pipeline", func(t *testing.T) {
-		sendThroughStop(t, "CLIENT ID", 12*time.Second)
+		bubble.Test(t, func(t *testing.T) {
+			sendThroughStop(t, "CLIENT ID", 12*time.Second)
+		})
 	})
 }

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -124,7 +123,7 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 		sight.Waiting = true
 		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
 		sight.MayResend = (p.pipelines || p.library.Resender() != 0) && !p.held[0].isWatched
-	} else if waited < cmp.Or(c.edge.options.transactionPatience, transactionPatience) {
+	} else if waited < transactionPatience {
 		sight.InTransaction = c.multi.IsOpen() || c.multi.IsWatching()
 	}
 	// The rest of the pipeline has been waiting for the edge, and perhaps for long. So its time starts afresh.

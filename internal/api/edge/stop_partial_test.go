@@ -4,25 +4,27 @@ import (
 	"io"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
-// The connection's clock stands still during a visit, so no stall of the test matters.
 func TestAStopOutwaitsAStallInsideACommand(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	_, err := io.WriteString(a, "SET a 1\r\nSET b")
-	check(t, err)
-	a.expect("+OK")
-	var c *conn
-	h.count(func(only *conn) bool { c = only; return true })
-	c.visit(func() {
-		c.parting.lull.Start(c.parting.taken, c.age())
-		c.parting.skip(sequence.MaxStall)
-		if c.lookForLull(0) {
-			t.Error("the connection ends inside a command")
-		}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		_, err := io.WriteString(a, "SET a 1\r\nSET b")
+		check(t, err)
+		a.expect("+OK")
+		var c *conn
+		h.count(func(only *conn) bool { c = only; return true })
+		c.visit(func() {
+			c.parting.lull.Start(c.parting.taken, c.age())
+			c.parting.skip(sequence.MaxStall)
+			if c.lookForLull(0) {
+				t.Error("the connection ends inside a command")
+			}
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -37,20 +38,10 @@ func isLastRead(args []string) bool { return args[0] == "XREAD" && args[2] == "1
 func (p *parting) skip(d time.Duration) { p.openedAt = p.openedAt.Add(-d) }
 
 // finishPipeline sends a last write, which must succeed before the connection ends.
-// It skips the silence for which that write waits, since a short stall after that would use up the write's time.
 func (h *harness) finishPipeline(a *application, rest string) {
 	h.t.Helper()
 	_, err := io.WriteString(a, rest)
 	check(h.t, err)
-	h.eventually("the edge takes the last write", func() bool {
-		return h.count(func(c *conn) bool {
-			if len(c.parting.held) > 0 {
-				c.parting.skip(sequence.Silence)
-				return false
-			}
-			return !c.ending
-		}) == 0
-	})
 	a.expect("+OK")
 	if _, err := a.in.ReadByte(); err != io.EOF {
 		h.t.Errorf("after the pipeline: %v", err)
@@ -72,34 +63,38 @@ func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h := start(t, Options{transactionPatience: 2 * patience})
-			h.hook(agreeToAll)
-			a := h.dial()
-			_, err := io.WriteString(a, parts[0])
-			check(t, err)
-			a.expect("+OK")
-			h.stop()
-			time.Sleep(500 * time.Millisecond)
-			h.finishPipeline(a, parts[1])
+			bubble.Test(t, func(t *testing.T) {
+				h := start(t, Options{})
+				h.hook(agreeToAll)
+				a := h.dial()
+				_, err := io.WriteString(a, parts[0])
+				check(t, err)
+				a.expect("+OK")
+				h.stop()
+				time.Sleep(500 * time.Millisecond)
+				h.finishPipeline(a, parts[1])
+			})
 		})
 	}
 }
 
 func TestAStopWaitsLongerForTheRestOfACommand(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	_, err := io.WriteString(a, "SET a 1\r\nSET b")
-	check(t, err)
-	a.expect("+OK")
-	h.count(func(c *conn) bool {
-		c.parting.skip(sequence.OpenFor)
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		_, err := io.WriteString(a, "SET a 1\r\nSET b")
+		check(t, err)
+		a.expect("+OK")
+		h.count(func(c *conn) bool {
+			c.parting.skip(sequence.OpenFor)
+			return true
+		})
+		h.stop()
+		time.Sleep(500 * time.Millisecond)
+		h.finishPipeline(a, " 2\r\n")
 	})
-	h.stop()
-	time.Sleep(500 * time.Millisecond)
-	h.finishPipeline(a, " 2\r\n")
 }
 
 func TestAStopEndsTheWaitsInAPipeline(t *testing.T) {
@@ -107,42 +102,47 @@ func TestAStopEndsTheWaitsInAPipeline(t *testing.T) {
 	for command, null := range map[string]string{"BLPOP jobs 0": "$-1", "XREAD BLOCK 0 STREAMS perch:log 7": "*-1"} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
-			h := start(t, Options{})
-			h.hook(agreeToAll)
-			a := h.dial().say("SET a 1; " + command + "; GET a")
-			a.expect("+OK")
-			h.stop()
-			a.expect(null, "+OK")
+			bubble.Test(t, func(t *testing.T) {
+				h := start(t, Options{})
+				h.hook(agreeToAll)
+				a := h.dial().say("SET a 1; " + command + "; GET a")
+				a.expect("+OK")
+				h.stop()
+				a.expect(null, "+OK")
+			})
 		})
 	}
 }
 
-// The first test sets a longer wait, so that no stall can fail it. This one holds the default, and a stall only lengthens that.
 func TestAStopGivesUpOnATransactionThatNeverEnds(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	a.say("MULTI").expect("+OK")
-	began := time.Now()
-	h.stop()
-	if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < sequence.OpenFor {
-		t.Errorf("%v after the stop: %v", time.Since(began), err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		a.say("MULTI").expect("+OK")
+		began := time.Now()
+		h.stop()
+		if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < sequence.OpenFor || time.Since(began) > sequence.OpenFor+100*time.Millisecond {
+			t.Errorf("%v after the stop: %v", time.Since(began), err)
+		}
+	})
 }
 
 func TestAStopThatCutsAPipelineSendsItsFarewell(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dialAs("go-redis")
-	a.say("SET a 1").expect("+OK")
-	var farewell string
-	h.only(func(c *conn) { farewell = c.parting.library.Farewell() })
-	h.only(func(c *conn) { sendWrites(c, time.Minute, func(time.Duration) {}) })
-	h.stop()
-	rest, err := io.ReadAll(a.in)
-	if check(t, err); farewell == "" || !strings.HasSuffix(string(rest), farewell) {
-		t.Errorf("the connection ends with %q", rest[max(len(rest)-200, 0):])
-	}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dialAs("go-redis")
+		a.say("SET a 1").expect("+OK")
+		var farewell string
+		h.only(func(c *conn) { farewell = c.parting.library.Farewell() })
+		h.only(func(c *conn) { sendWrites(c, time.Minute, func(time.Duration) {}) })
+		h.stop()
+		rest, err := io.ReadAll(a.in)
+		if check(t, err); farewell == "" || !strings.HasSuffix(string(rest), farewell) {
+			t.Errorf("the connection ends with %q", rest[max(len(rest)-200, 0):])
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
@@ -16,32 +17,34 @@ func (h *harness) beginStop() {
 
 func TestASteadyWriterDoesNotHoldUpAStop(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	a.say("SET a 1").expect("+OK")
-	var c *conn
-	h.count(func(only *conn) bool { c = only; return true })
-	for range 100 { // Each look finds a new write, and is 100 ms later on the connection's clock.
-		isOver := false
-		c.visit(func() {
-			c.parting.isStopping = true
-			c.parting.openedAt = c.parting.openedAt.Add(-100 * time.Millisecond)
-			c.arrivedAt = time.Now()
-			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
-			c.take(&w)
-			isOver = c.lookForLull(0)
-		})
-		if isOver {
-			return
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		a.say("SET a 1").expect("+OK")
+		var c *conn
+		h.count(func(only *conn) bool { c = only; return true })
+		for range 100 { // Each look finds a new write, and is 100 ms later on the connection's clock.
+			isOver := false
+			c.visit(func() {
+				c.parting.isStopping = true
+				c.parting.openedAt = c.parting.openedAt.Add(-100 * time.Millisecond)
+				c.arrivedAt = time.Now()
+				w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+				c.take(&w)
+				isOver = c.lookForLull(0)
+			})
+			if isOver {
+				return
+			}
 		}
-	}
-	t.Error("the connection is still open 10 s after its last write that ran")
+		t.Error("the connection is still open 10 s after its last write that ran")
+	})
 }
 
 // firstOfStalledPipeline returns the reply to a write that comes during a stop, with nothing behind it yet.
 func firstOfStalledPipeline(h *harness, a *application) string {
-	h.count(func(c *conn) bool { // No stall of the test may close the connection before the write has come.
+	h.count(func(c *conn) bool { // That keeps the connection open until the write has come.
 		c.multi.SetWatching(true)
 		return true
 	})
@@ -54,32 +57,36 @@ func firstOfStalledPipeline(h *harness, a *application) string {
 
 func TestAStopStartsNoWriteOfAClientThatPipelines(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{transactionPatience: patience})
-	h.hook(agreeToAll)
-	a := h.dial()
-	a.say("SET a 1; SET b 1").expect("+OK", "+OK")
-	if reply := firstOfStalledPipeline(h, a); !strings.HasPrefix(reply, "-TRYAGAIN") {
-		t.Errorf("the write got %q", reply)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		a.say("SET a 1; SET b 1").expect("+OK", "+OK")
+		if reply := firstOfStalledPipeline(h, a); !strings.HasPrefix(reply, "-TRYAGAIN") {
+			t.Errorf("the write got %q", reply)
+		}
+	})
 }
 
 func TestAStopStartsNoWriteOfAFirstPipeline(t *testing.T) {
 	t.Parallel()
-	h := start(t, Options{})
-	h.hook(agreeToAll)
-	a := h.dial()
-	a.say("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
-	a.say("SET a 1").expect("+OK")
-	var c *conn
-	h.count(func(only *conn) bool { c = only; return true })
-	c.visit(func() {
-		c.parting.isStopping = true
-		w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
-		c.take(&w)
-		c.parting.openedAt = c.parting.openedAt.Add(-sequence.Silence)
-		c.lookForLull(0)
-		if c.parting.lull.Judge(c.parting.taken) == sequence.Run {
-			t.Error("the write would run, and the connection end before the rest of its pipeline")
-		}
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.hook(agreeToAll)
+		a := h.dial()
+		a.say("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
+		a.say("SET a 1").expect("+OK")
+		var c *conn
+		h.count(func(only *conn) bool { c = only; return true })
+		c.visit(func() {
+			c.parting.isStopping = true
+			w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
+			c.take(&w)
+			c.parting.openedAt = c.parting.openedAt.Add(-sequence.Silence)
+			c.lookForLull(0)
+			if c.parting.lull.Judge(c.parting.taken) == sequence.Run {
+				t.Error("the write would run, and the connection end before the rest of its pipeline")
+			}
+		})
 	})
 }
