@@ -28,17 +28,13 @@ type putBacks struct {
 	turns      chan struct{}
 }
 
-// PutBack is for a program that passes on the commands of others: see Spelled. It returns to their key, in
-// the background, the elements that a pop has taken. Nobody else may have got the pop's reply, or ever get it.
+// PutBack is for the edge, which passes on the commands of others. It returns to their key, in the
+// background, the elements that a pop has taken. Nobody else may have got the pop's reply, or ever get it.
 //
 // The prefix is the pop's "ONCE session TICK t SEQ n FLOOR f". If the reply is nil, the client first finds out
 // whether the pop has run, and otherwise keeps it from running. No write of that session may then state a floor above n.
 // The client keeps all three arguments.
-func (c *Client) PutBack(prefix, pop [][]byte, reply []byte) {
-	undo, isPop := putback.Parse(pop)
-	if !isPop || len(prefix) != once.PrefixWords {
-		return
-	}
+func (c *Client) PutBack(prefix [][]byte, pop putback.Pop, reply []byte) {
 	c.putBacks.unfinished.Add(1)
 	go func() {
 		defer c.putBacks.unfinished.Add(-1)
@@ -47,10 +43,7 @@ func (c *Client) PutBack(prefix, pop [][]byte, reply []byte) {
 		if reply == nil {
 			reply = c.insist(prefix, [][]byte{[]byte("FORFEIT")})
 		}
-		if !putback.Took(reply) {
-			return
-		}
-		for _, push := range undo.Pushes(once.AppendToken(nil, prefix), reply) {
+		for _, push := range pop.Pushes(once.AppendToken(nil, prefix), reply) {
 			tick, _ := c.KnownTick()
 			dated := new(Command).AddString("ONCE").AddString(push.Token)
 			dated.addTick(tick)
@@ -98,7 +91,8 @@ func (k *call) putBackIfInDoubt(err error) {
 	if name, _ := cutWord(k.cmd.body[k.prefixSize:]); putback.IsPop(name) {
 		k.number.Abandon() // Nodes then keep its reply.
 		words := k.cmd.cloneWords()
-		k.client.PutBack(words[:once.PrefixWords], words[once.PrefixWords:], nil)
+		pop, _ := putback.Parse(words[once.PrefixWords:])
+		k.client.PutBack(words[:once.PrefixWords], pop, nil)
 	}
 }
 

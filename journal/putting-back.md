@@ -37,8 +37,9 @@ The log keeps a history of recent pops, and runs the push only if it finds that 
 
 ## What is not undone
 
-`GETDEL`, `GETSET`, `SET … GET` and scripts. A value that came back after others had found it absent would revive a revoked token or a released lock, and a later write may have replaced it.
+`GETDEL`, `GETSET`, `SET … GET`, scripts, and transactions with any write but a pop, of which a push would undo only a part. A value that came back after others had found it absent would revive a revoked token or a released lock, and a later write may have replaced it.
 An element that rejoins its queue is what any worker that gives up a job does. `LMOVE` and `GETEX` lose nothing.
+A transaction of pops and reads is undone, since that is what redis-py makes of a pipeline of pops by default.
 
 ## What failed
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
@@ -18,8 +19,10 @@ var errTooManyOwnSteps = errors.New("ERR the CLIENT and HELLO commands of this t
 type multi struct {
 	redisconn.Txn
 	writes   bool
+	pops     putback.Transaction
 	own      []redisconn.LocalStep
 	ownBytes int
+	bytes    int // of all its steps
 }
 
 // transact takes a command that is inside a transaction, or has to do with one.
@@ -37,6 +40,7 @@ func (c *conn) transact(w *words) {
 	case redisconn.Queue:
 		kind = relay.Step
 		m.writes = m.writes || w.route.mayWrite()
+		c.notePopStep(w)
 		c.noteOwnStep(w)
 	case redisconn.Execute:
 		c.exec(w)
@@ -55,6 +59,15 @@ func (c *conn) transact(w *words) {
 		return
 	}
 	c.addInOrder(c.newRelayed(w, relay.Command{Kind: kind}))
+}
+
+// notePopStep keeps nothing of a transaction that no node would take.
+func (c *conn) notePopStep(w *words) {
+	m := &c.multi
+	if m.bytes += spelledSize(w, false); m.bytes > 2*maxInput {
+		m.pops.Add(nil, false)
+	}
+	m.pops.Add(w.args, w.route == read)
 }
 
 // checkStep finds what the edge must not leave to a node.
@@ -103,6 +116,7 @@ func (c *conn) exec(w *words) {
 	}
 	w.once = prefix
 	r := c.newRelayed(w, relay.Command{Kind: kind})
+	r.noteUndo(m.pops.Pop())
 	r.isWatched = guard == redisconn.Watched && !r.hasToken
 	if len(m.own) > 0 {
 		c.execWithOwnSteps(r, m.own)

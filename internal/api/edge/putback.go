@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -21,6 +20,7 @@ import (
 // A taking is one attempt of a pop under the edge's own number, from when a node may have it until its client has its reply.
 type taking struct {
 	*putback.Claim
+	pop      *putback.Pop
 	upstream *upstream
 	wire     []byte
 	number   once.Number
@@ -28,13 +28,20 @@ type taking struct {
 	isAnswered bool
 }
 
+// noteUndo is for a new write. Whoever has given a pop a token can still fetch its reply, and so answers for it.
+func (r *request) noteUndo(pop putback.Pop, isPop bool) {
+	if isPop && !r.hasToken {
+		r.undo = new(pop)
+	}
+}
+
 // beginTaking is for a write that is about to leave.
 func (r *request) beginTaking() {
-	if !r.mayBePutBack {
+	if r.undo == nil {
 		return
 	}
-	t := &taking{upstream: r.upstream, wire: r.relayed.Wire, number: r.relayed.Number}
-	t.Claim = putback.NewClaim(t.putBack)
+	t := &taking{pop: r.undo, upstream: r.upstream, wire: r.relayed.Wire, number: r.relayed.Number}
+	t.Claim = putback.NewClaim(*t.pop, t.putBack)
 	r.taking = t
 	if r.conn.takings == nil {
 		r.conn.takings = map[*taking]struct{}{}
@@ -45,11 +52,7 @@ func (r *request) beginTaking() {
 // putBack takes a nil reply if the outcome is not known.
 func (t *taking) putBack(reply []byte) {
 	words, _, _ := new(resp.Parser).Parse(t.wire, nil, len(t.wire))
-	prefix, pop := words[:once.PrefixWords], words[once.PrefixWords:]
-	if resp.Is(pop[0], notify.NoLoop) {
-		pop = pop[2:]
-	}
-	t.upstream.PutBack(prefix, pop, reply)
+	t.upstream.PutBack(words[:once.PrefixWords], *t.pop, reply)
 }
 
 // abandon must come before the release of an unanswered attempt's number, since nodes would then forget its reply.
@@ -68,7 +71,7 @@ func (r *request) endAttempt(reply []byte) {
 		return
 	}
 	t.isAnswered = outcome.Of(reply) != outcome.Unknown
-	if putback.Took(reply) {
+	if t.pop.Took(reply) {
 		t.Learn(bytes.Clone(reply))
 		return
 	}

@@ -70,8 +70,8 @@ type request struct {
 	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
 	logChanges uint64      // the count for the log that its attempt of a pop was sent to
 
-	mayBePutBack bool
-	taking       *taking // nil unless it is such a pop, and has or may have taken elements
+	undo   *putback.Pop // nil unless its elements may be put back
+	taking *taking      // nil unless it is such a pop, and has or may have taken elements
 
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
@@ -94,7 +94,6 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	c.listening.noteRelayed()
 	r.writes = command.Kind.Writes()
 	r.hasToken = len(w.once) > 0
-	r.mayBePutBack = command.Kind == relay.Write && !r.hasToken && putback.IsPop(w.args[0])
 	r.isScan = command.Slow && w.is("SCAN")
 	r.isTime = w.is("TIME")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
@@ -111,6 +110,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.relayed = command
 	if command.Kind == relay.Write {
 		c.notePop(r, w)
+		r.noteUndo(putback.Parse(w.args))
 	}
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
 	return r
@@ -193,7 +193,7 @@ func (r *request) isPopInDoubt(err error) bool {
 // releaseNumber is for a tagged command, which no relay has. Nodes must keep the reply to a pop that its connection has not taken.
 func (r *request) releaseNumber(number once.Number, err error) {
 	last, _ := errors.AsType[client.ServerError](err)
-	if outcome.OfText(last) == outcome.BelowFloor || r.mayBePutBack && !r.conn.Alive() {
+	if outcome.OfText(last) == outcome.BelowFloor || r.undo != nil && !r.conn.Alive() {
 		number.Abandon()
 	}
 	number.Release()

@@ -19,15 +19,15 @@ const putBackRest = 250 * time.Millisecond
 
 // claimPop follows keep, for a write. Whoever has given a pop a token can still fetch its reply, and so answers for it.
 func (c *conn) claimPop(p *pending, r *request) {
-	if p.once {
+	if p.once || p.locals != nil {
 		return
 	}
-	pop, isPop := putback.Parse(r.args)
+	pop, isPop := p.command.AsPop(r.args)
 	if !isPop {
 		return
 	}
 	server, owner, user := c.server, c.owner, c.user
-	p.claim = putback.NewClaim(func(reply []byte) {
+	p.claim = putback.NewClaim(pop, func(reply []byte) {
 		go func() {
 			for _, push := range pop.Pushes(nil, reply) {
 				server.putBack(push, owner, user)
@@ -54,7 +54,7 @@ func (c *conn) sendElements(p *pending) bool {
 		p.claim.Deliver()
 		return false
 	}
-	reply := p.shapes.At(0).Append(nil, c.version, p.reply)
+	reply := p.shapes.AppendWhole(nil, c.version, p.reply, p.command.IsTransaction())
 	if c.probe == nil {
 		c.out = append(c.out, reply[0])
 		c.flush()

@@ -73,7 +73,7 @@ func startWithJobs(t *testing.T) (_ *node, dials map[string]func() *client) {
 
 func TestAPopWhoseClientLeavesInAnOutageLosesNothing(t *testing.T) {
 	for _, way := range []string{"node", "edge"} {
-		for _, pop := range []string{"BLPOP jobs 0", "RPOP jobs 2", "TAGGED 1 LPOP jobs"} {
+		for _, pop := range []string{"BLPOP jobs 0", "RPOP jobs 2", "TAGGED 1 LPOP jobs", "MULTI; LPOP jobs; LINDEX jobs 0; LPOP jobs; EXEC"} {
 			for how, linger := range map[string]int{"closed": -1, "reset": 0} {
 				t.Run(way+" "+pop+" "+how, func(t *testing.T) {
 					t.Parallel()
@@ -172,10 +172,10 @@ func TestAClientThatHasOnlyStoppedSendingGetsItsElements(t *testing.T) {
 			t.Parallel()
 			n, dials := startWithJobs(t)
 			c := dials[way]()
-			attempt := n.beginOutage(c, "LPOP jobs; PING; RPOP jobs")
+			attempt := n.beginOutage(c, "LPOP jobs; PING; MULTI; RPOP jobs; LPOP none 1; EXEC")
 			check(t, c.CloseWrite())
 			go n.endOutage(attempt)
-			c.expect("a", "+PONG", "c", "EOF")
+			c.expect("a", "+PONG", "+OK", "+QUEUED", "+QUEUED", "[c *-1]", "EOF")
 			n.expectNoPutBack("[b]")
 		})
 	}
@@ -211,6 +211,21 @@ func TestAPopUnderItsClientsOwnTokenIsNotPutBack(t *testing.T) {
 			n.eventually("the pop ran", func() bool { return n.machine.Position() == 2 })
 			n.expectNoPutBack("[b c]")
 			n.dial().send("ONCE t LPOP jobs").expect("a")
+		})
+	}
+}
+
+func TestATransactionThatDoesMoreThanPopIsNotUndone(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			n, dials := startWithJobs(t)
+			c := dials[way]()
+			attempt := n.beginOutage(c, "MULTI; LPOP jobs; INCR taken; EXEC")
+			check(t, c.Close())
+			go n.endOutage(attempt)
+			n.eventually("it ran", func() bool { return n.has("taken") })
+			n.expectNoPutBack("[b c]")
 		})
 	}
 }

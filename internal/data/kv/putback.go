@@ -35,6 +35,18 @@ func (m *Machine) CheckPutBack() error {
 	return nil
 }
 
+// AsPop returns what undoes a write, if anything may.
+func (c *Command) AsPop(args [][]byte) (_ putback.Pop, isPop bool) {
+	if c != &writeTransaction {
+		return putback.Parse(args)
+	}
+	var t putback.Transaction
+	for command, step := range steps(args) {
+		t.Add(step, command.Kind == Read)
+	}
+	return t.Pop()
+}
+
 // judgePutBack reports whether the op may run, as any may that undoes no pop.
 func (o *op) judgePutBack() (mayRun bool, work int) {
 	receipt, isPush := putback.ReceiptIn(o.token)
@@ -57,8 +69,8 @@ func (c *call) noteCleared(i int) {
 func (o *op) settlePops() {
 	m := o.machine
 	if o.hasPopped && len(o.changes) > 0 && m.Level() >= version.PutBack {
-		if pop, isPop := putback.Parse(o.args); isPop {
-			key, receipt := pop.Receipt(o.token, o.reply)
+		pop, _ := o.command.AsPop(o.args)
+		for key, receipt := range pop.Receipts(o.token, o.reply) {
 			m.pops.Popped(gate.Hash(key), receipt)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
-	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -49,13 +48,17 @@ func (n *queueNode) run(lines string) (reply string) {
 // lose runs a pop, and returns what sends its pushes.
 func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 	token, args, _ := CutOnce(words(line))
-	pop, _ := putback.Parse(args)
+	resolved, _ := Resolve(args)
+	pop, _ := resolved.AsPop(args)
 	command, _ := Encode(words(line), 0, n.time())
 	n.slot++
 	result, changes := n.Parse(Owner(0).MeterInFull(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
-	reply := Lookup(args[0]).Shapes(args).At(0).Append(nil, v, result.Reply)
-	if !putback.Took(reply) {
+	reply := result.Reply
+	if v == resp.V2 {
+		reply = AppendRESP2(nil, args, reply)
+	}
+	if !pop.Took(reply) {
 		n.t.Fatalf("%s got %q", line, reply)
 	}
 	pushes := pop.Pushes(token, reply)
@@ -73,6 +76,7 @@ func TestEveryKindOfPopIsPutBackOnce(t *testing.T) {
 		"LMPOP 2 none LEFT RIGHT", "LMPOP 1 LEFT LEFT COUNT 2", "BLMPOP 0 1 LEFT right count 2",
 		"SPOP s", "SPOP s 9", "ZPOPMIN z", "ZPOPMAX z 9", "BZPOPMIN none z 0", "BZPOPMAX z 0", "ZMPOP 1 z MAX COUNT 2", "BZMPOP 0 1 z MIN",
 		"ONCE t LPOP LEFT",
+		"EXEC 2 LPOP LEFT 4 LRANGE LEFT 0 -1 2 LPOP LEFT 2 RPOP LEFT 2 LPOP none 2 LPOP z 2 SPOP s 3 BZPOPMIN z 0 3 ZPOPMAX z 2",
 	} {
 		for _, v := range []resp.Version{resp.V2, resp.V3} {
 			n := newQueueNode(t)

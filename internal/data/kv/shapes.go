@@ -120,15 +120,19 @@ func AppendRESP2(dst []byte, args [][]byte, reply []byte) []byte {
 	if err != nil {
 		return resp.V2.AppendReply(dst, reply)
 	}
-	shapes := command.Shapes(args)
-	if !command.IsTransaction() || reply[0] != '*' {
-		return shapes.At(0).Append(dst, resp.V2, reply)
+	return command.Shapes(args).AppendWhole(dst, resp.V2, reply, command.IsTransaction())
+}
+
+// AppendWhole appends the machine's reply to the command that has these shapes.
+func (s Shapes) AppendWhole(dst []byte, v resp.Version, reply []byte, isTransaction bool) []byte {
+	if !isTransaction || reply[0] != '*' {
+		return s.At(0).Append(dst, v, reply)
 	}
 	rest := reply[bytes.IndexByte(reply, '\n')+1:]
 	dst = append(dst, reply[:len(reply)-len(rest)]...)
 	for i := 0; len(rest) > 0; i++ {
 		reply, rest = resp.CutReply(rest)
-		dst = shapes.At(i).Append(dst, resp.V2, reply)
+		dst = s.At(i).Append(dst, v, reply)
 	}
 	return dst
 }

@@ -20,6 +20,7 @@ const (
 //
 // A nil Claim stands for a command that is no pop, and does nothing.
 type Claim struct {
+	pop     Pop
 	putBack func(reply []byte) // it must not block
 
 	mu    sync.Mutex
@@ -28,11 +29,11 @@ type Claim struct {
 }
 
 // NewClaim returns one that calls putBack at most once.
-func NewClaim(putBack func(reply []byte)) *Claim { return &Claim{putBack: putBack} }
+func NewClaim(pop Pop, putBack func(reply []byte)) *Claim { return &Claim{pop: pop, putBack: putBack} }
 
 // Learn takes the outcome of an attempt, which must not change afterwards. Only the last attempt may take anything.
 func (c *Claim) Learn(reply []byte) {
-	if c == nil || !Took(reply) {
+	if c == nil || !c.pop.Took(reply) {
 		return
 	}
 	c.mu.Lock()

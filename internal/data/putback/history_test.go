@@ -37,7 +37,7 @@ func TestAFullHistoryForgetsItsOldestPopsAlikeInMemoryAndOnDisk(t *testing.T) {
 func TestAClaimEitherDeliversOrPutsBack(t *testing.T) {
 	for steps, want := range map[string]int{"LA": 1, "AL": 1, "LAA": 1, "AALA": 1, "NLA": 1, "LDA": 0, "NA": 0, "AN": 0, "L": 0} {
 		putBacks := 0
-		c := NewClaim(func([]byte) { putBacks++ })
+		c := NewClaim(Pop{lone: step{"LPUSH", []byte("q")}}, func([]byte) { putBacks++ })
 		do := map[rune]func(){
 			'L': func() { c.Learn([]byte("$1\r\na\r\n")) }, 'N': func() { c.Learn([]byte("*-1\r\n")) }, 'A': c.Abandon, 'D': c.Deliver,
 		}

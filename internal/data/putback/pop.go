@@ -13,13 +13,14 @@
 //
 // The word PUTBACK only makes a node refuse the push while the cluster's feature level lacks that History.
 //
-// GETDEL, GETSET, scripts and transactions are not undone. Others may have acted on their effect, and
-// unlike an element that rejoins its queue, a value that came back would be a wrong answer.
+// A transaction of pops and reads is undone too. GETDEL, GETSET, scripts and other transactions are not. Others may have
+// acted on their effect, and unlike an element that rejoins its queue, a value that came back would be a wrong answer.
 package putback
 
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -42,9 +43,14 @@ const (
 	maxBytes    = 1 << 20
 )
 
-// A Pop is what it takes to undo one. It owns its bytes.
+// A Pop is what it takes to undo a pop, or a transaction of pops and reads. It owns its bytes. The zero value undoes nothing.
 type Pop struct {
-	push string // LPUSH, RPUSH, ZADD or SADD
+	lone  step
+	steps []step // of a transaction
+}
+
+type step struct {
+	push string // LPUSH, RPUSH, ZADD or SADD; empty for a read
 	key  []byte // nil if the reply begins with it
 }
 
@@ -70,19 +76,48 @@ func IsPop(name []byte) bool {
 
 // Parse takes a command without prefixes. It may be malformed, and then takes nothing.
 func Parse(args [][]byte) (_ Pop, isPop bool) {
+	lone := parseStep(args)
+	return Pop{lone: lone}, lone.push != ""
+}
+
+func parseStep(args [][]byte) step {
 	for i := range pops {
 		switch row := &pops[i]; {
 		case len(args) < 2 || !resp.Is(args[0], row.name):
 		case row.hasOneKey:
-			return Pop{row.push, append([]byte{}, args[1]...)}, true
+			return step{row.push, append([]byte{}, args[1]...)}
 		case row.push == "":
-			return Pop{push: pushAtNamedEnd(args)}, true
+			return step{push: pushAtNamedEnd(args)}
 		default:
-			return Pop{push: row.push}, true
+			return step{push: row.push}
 		}
 	}
-	return Pop{}, false
+	return step{}
 }
+
+// A Transaction finds the Pop for some steps. The zero value has none.
+type Transaction struct {
+	steps         []step
+	hasPop        bool
+	isIrrevocable bool
+}
+
+// Add takes the next step. Unless that only reads or pops, no step may be undone.
+func (t *Transaction) Add(args [][]byte, onlyReads bool) {
+	if t.isIrrevocable {
+		return
+	}
+	added := parseStep(args)
+	if added.push == "" && !onlyReads {
+		*t = Transaction{isIrrevocable: true}
+		return
+	}
+	t.steps = append(t.steps, added)
+	t.hasPop = t.hasPop || added.push != ""
+}
+
+// Pop is like Parse.
+func (t *Transaction) Pop() (_ Pop, isPop bool) { return Pop{steps: t.steps}, t.hasPop }
 
 // pushAtNamedEnd reads "… LEFT|RIGHT [COUNT n]" from behind, since a key may have any name.
 func pushAtNamedEnd(args [][]byte) string {
@@ -96,10 +131,36 @@ func pushAtNamedEnd(args [][]byte) string {
 	return "LPUSH"
 }
 
-// Took reports whether a pop's reply, in either version of the protocol, has an element.
-func Took(reply []byte) bool {
-	_, _, found := cutText(reply)
-	return found
+// Took reports whether a reply, in either version of the protocol, has an element.
+func (p Pop) Took(reply []byte) bool {
+	for range p.takings(reply) {
+		return true
+	}
+	return false
+}
+
+// takings visits each step that has taken elements, with its key filled in, and the part of the reply that has them.
+func (p Pop) takings(reply []byte) iter.Seq2[step, []byte] {
+	return func(yield func(step, []byte) bool) {
+		visit := func(s step, reply []byte) (goesOn bool) {
+			first, rest, found := cutText(reply)
+			if s.key == nil {
+				s.key, reply = first, rest
+			}
+			return s.push == "" || !found || yield(s, reply)
+		}
+		if p.steps == nil {
+			visit(p.lone, reply)
+			return
+		}
+		if count, rest := resp.CutArray(reply); count == len(p.steps) {
+			for _, s := range p.steps {
+				if reply, rest = resp.CutReply(rest); !visit(s, reply) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // cutText returns the next string or number of a reply, however deep in arrays. No null or error is among others.
@@ -125,19 +186,20 @@ func cutText(reply []byte) (text, rest []byte, found bool) {
 // A Receipt names one run of a pop. It is part of the log's format.
 type Receipt uint64
 
-// Receipt takes the pop's token as the stream has it, which may be empty, and a reply that Took.
-func (p Pop) Receipt(token, reply []byte) (key []byte, _ Receipt) {
-	key, reply = p.cutKey(reply)
-	first, _, _ := cutText(reply)
-	return key, Receipt(xxh3.HashSeed(first, xxh3.Hash(token)))
+// Receipts visits the key and the receipt of each pop that has taken elements. The token is as the stream has it, and may be empty.
+func (p Pop) Receipts(token, reply []byte) iter.Seq2[[]byte, Receipt] {
+	return func(yield func([]byte, Receipt) bool) {
+		for s, elements := range p.takings(reply) {
+			if !yield(s.key, receiptOf(token, elements)) {
+				return
+			}
+		}
+	}
 }
 
-func (p Pop) cutKey(reply []byte) (key, elements []byte) {
-	if p.key != nil {
-		return p.key, reply
-	}
-	key, elements, _ = cutText(reply)
-	return key, elements
+func receiptOf(token, elements []byte) Receipt {
+	first, _, _ := cutText(elements)
+	return Receipt(xxh3.HashSeed(first, xxh3.Hash(token)))
 }
 
 // ReceiptIn returns the receipt that a push's token carries.
@@ -156,37 +218,45 @@ type Push struct {
 	Args  [][]byte // they point into the reply
 }
 
-// Pushes takes the same as Receipt. If they run in order, a list's elements regain theirs.
+// Pushes takes the same as Receipts. If they run in order, a list's elements regain theirs.
+// Steps that follow each other at the same end of a key share their pushes.
 func (p Pop) Pushes(token, reply []byte) (pushes []Push) {
-	key, receipt := p.Receipt(token, reply)
-	elements := p.elements(reply)
-	for len(elements) > 0 {
-		args := [][]byte{[]byte(p.push), key}
-		if p.push == "ZADD" {
-			args = append(args, []byte("NX")) // A member that has been added since keeps its new score.
+	type element struct {
+		step
+		receipt Receipt
+		words   [][]byte
+	}
+	var all []element
+	for s, rest := range p.takings(reply) {
+		receipt := receiptOf(token, rest)
+		for name, rest, found := cutText(rest); found; name, rest, found = cutText(rest) {
+			words := [][]byte{name}
+			if s.push == "ZADD" {
+				var score []byte
+				score, rest, _ = cutText(rest)
+				words = [][]byte{score, name}
+			}
+			all = append(all, element{s, receipt, words})
 		}
-		for count, size := 0, 0; len(elements) > 0 && count < maxElements && size < maxBytes; count++ {
-			args = append(args, elements[0]...)
-			size += len(args[len(args)-1])
-			elements = elements[1:]
+	}
+	var last step
+	var count, size int
+	for _, e := range slices.Backward(all) {
+		if e.push != last.push || !bytes.Equal(e.key, last.key) || count == maxElements || size >= maxBytes {
+			pushes = append(pushes, newPush(e.step, e.receipt))
+			last, count, size = e.step, 0, 0
 		}
-		pushes = append(pushes, Push{fmt.Sprintf("%s%0*x:%s", tokenPrefix, receiptDigits, receipt, once.RandomName()), args})
+		push := &pushes[len(pushes)-1]
+		push.Args = append(push.Args, e.words...)
+		count, size = count+1, size+len(e.words[len(e.words)-1])
 	}
 	return pushes
 }
 
-// elements returns the words that add each element, from the last that was taken to the first.
-func (p Pop) elements(reply []byte) (elements [][][]byte) {
-	_, reply = p.cutKey(reply)
-	for name, rest, found := cutText(reply); found; name, rest, found = cutText(rest) {
-		words := [][]byte{name}
-		if p.push == "ZADD" {
-			var score []byte
-			score, rest, _ = cutText(rest)
-			words = [][]byte{score, name}
-		}
-		elements = append(elements, words)
+func newPush(s step, receipt Receipt) Push {
+	args := [][]byte{[]byte(s.push), s.key}
+	if s.push == "ZADD" {
+		args = append(args, []byte("NX")) // A member that has been added since keeps its new score.
 	}
-	slices.Reverse(elements)
-	return elements
+	return Push{fmt.Sprintf("%s%0*x:%s", tokenPrefix, receiptDigits, receipt, once.RandomName()), args}
 }

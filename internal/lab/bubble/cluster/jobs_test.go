@@ -57,6 +57,10 @@ func (l *ledger) popAt(c *Cluster, address string, random *rand.Rand, isOutage f
 	for range count {
 		pipeline = resp.AppendCommand(pipeline, strings.Fields(jobPops[random.IntN(len(jobPops))])...)
 	}
+	if random.IntN(4) == 0 {
+		pipeline = resp.AppendCommand(append(resp.AppendCommand(nil, "MULTI"), pipeline...), "EXEC")
+		count += 2
+	}
 	_, _ = socket.Write(pipeline)
 	patience := time.Duration(random.IntN(6000)) * time.Millisecond
 	leaving := time.AfterFunc(patience, func() {

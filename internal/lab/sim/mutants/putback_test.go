@@ -41,7 +41,8 @@ func init() {
 		{"FLUSHALL_clears_the_disk", cleared, patch{"kv.Machine.flushPops", `m.Level() < version.PutBack`, `version.PutBack > 0`}},
 		{"expiry_clears", deadline, patch{"putback.History.Judge", `int64(e.value) <= now`, `false`}},
 		{"the_deadline_is_restored", deadline, patch{"kv.op.judgePutBack", `o.restoredDeadline = verdict.Deadline`, ``}},
-		{"a_receipt_names_its_token", "kv.TestAPushHasNoEffectInALogThatLacksItsPop", patch{"putback.Pop.Receipt", `xxh3.Hash(token)`, `0`}},
+		{"a_receipt_names_its_token", "kv.TestAPushHasNoEffectInALogThatLacksItsPop", patch{"putback.receiptOf", `xxh3.Hash(token)`, `0`}},
+		{"other_transactions_stay_done", "server.TestATransactionThatDoesMoreThanPopIsNotUndone", patch{"putback.Transaction.Add", `!onlyReads`, `false`}},
 		{"the_history_needs_the_level", "kv.TestNoPopIsRecordedBelowItsFeatureLevel", patch{"kv.op.settlePops", `m.Level() >= version.PutBack`, `true`}},
 	} {
 		table = append(table, mutant{"putback/" + m.name, m.test, unitTest, []patch{m.patch}})
