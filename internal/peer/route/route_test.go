@@ -69,3 +69,30 @@ func TestOverDatagramsTheLogIsNoSignOfLife(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderIsExcusedABacklogOnlyOnAFullLink(t *testing.T) {
+	r, leader, _, _ := newDetour()
+	now := awake.Time(time.Hour)
+	for _, c := range []struct {
+		fullFor, ballotAge, want time.Duration
+	}{{0, 0, 0}, {time.Second, 0, BallotDrain}, {time.Second, BallotDrain, maxQueue}} {
+		r.gauge.fullUntil = now.Add(c.fullFor)
+		if got := r.Path(now, leader, Load{BallotAge: c.ballotAge}).Queue; got != c.want {
+			t.Errorf("%+v: the log may be %v late", c, got)
+		}
+	}
+}
+
+func TestALeaderIsExcusedALargeWrite(t *testing.T) {
+	r, leader, _, _ := newDetour()
+	load := Load{Farthest: time.Second}
+	for _, c := range []struct {
+		flags wire.Flags
+		want  time.Duration
+	}{{0, 0}, {wire.LargeWrite, largeWriteRoundTrips * load.Farthest}} {
+		leader.Report.Flags = c.flags
+		if got := r.Path(awake.Time(time.Hour), leader, load).Queue; got != c.want {
+			t.Errorf("with flags %v, the log may be %v late, and not %v", c.flags, got, c.want)
+		}
+	}
+}

@@ -222,3 +222,14 @@ func TestAFrozenProcessTakesOnlyAFoundersSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestATailEndsBeforeItsFirstVoidEntry(t *testing.T) {
+	log, chosen := logOf("11 | 11 11 11")
+	log.At(3).Ballot = wire.Ballot{Quorum: wire.Disks + 1}
+	if !paxos.IsVoid(log.At(3)) {
+		t.Fatal("the entry is not void")
+	}
+	if runs := describe(peer("a"), log, chosen, log.Highest()).Runs; len(runs) != 1 || runs[0].Last != 2 {
+		t.Errorf("the runs are %+v, and should end at slot 2", runs)
+	}
+}

@@ -51,7 +51,6 @@ func init() {
 		}},
 		{"R20/check_of_one_key_too", "gate.TestAReadIsCheckedAfterItsLook", unitTest, []patch{
 			{"gate.Gate.overlapped", `started <= shown.last`, `started <= shown.last || len(keys) == 1`},
-			{"gate.span.isInEffect", `s.lowest <= at.started`, `false`},
 		}},
 		{"R20/check_of_the_epoch", checked, unitTest, []patch{
 			{"gate.Gate.redeem", `g.permit.Load().epoch != p.epoch`, `false`},

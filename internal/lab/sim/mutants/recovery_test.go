@@ -138,12 +138,14 @@ var recoveryMutants = []mutant{
 		{"recovery.stage.hearEnd", `st.fetcher.after == after`, `after > 0`},
 	}},
 	{"R14/void_is_not_planned", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
-		{"recovery.describe", `paxos.IsVoid(e)`, `false`},
 		{"paxos.Log.voidFrom", `e.Ballot = void`, ``},
 	}},
 	{"R14/empty_disk_is_no_founder", "sim.TestR14RecoverCountsNoDiskThatBeganEmpty", wrongAnswer, []patch{
 		{"admin.describe", `r.Flags.Has(wire.WholeDisk)`, `r.Cluster != 0`},
 		{"replica.Replica.Recover", ` || !r.flags().Has(wire.WholeDisk)`, ``},
+	}},
+	{"R14/empty_disk_is_not_shown_as_whole", "sim.TestR14RecoverCountsNoDiskThatBeganEmpty", wrongAnswer, []patch{
+		{"admin.describe", `r.Flags.Has(wire.WholeDisk)`, `r.Cluster != 0`},
 	}},
 	{"R14/voter_that_returns_is_taken_in", "sim.TestR14VoterThatReturnsDuringAnAttemptIsTakenIn", wrongAnswer, []patch{
 		{"admin.recovering.mayWaitFor", `slices.ContainsFunc(draft.Peers(), isNew)`, `(isNew == nil)`},
@@ -301,6 +303,8 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/digests_after_a_sleep", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
 		{"recovery.Compare", `lineage.Lineage(b.Lineage).Digest(a.Through) != 0`, `false`},
+	}},
+	{"R14/empty_log_agrees_after_a_sleep", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
 		{"recovery.Compare", `a.Through == 0`, `false`},
 	}},
 	{"R14/set_aside_takes_a_lease", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{

@@ -295,6 +295,9 @@ var table = []mutant{
 		{"restart.Judge.HearsEnoughDisks", `len(j.absentVoters()) > 0`, `false`},
 		{"paxos.Roll.Complete", `!known || entry.answered <= r.changedAt`, `known && entry.answered <= r.changedAt`},
 	}},
+	{"R14/every_voter_is_heard", "sim.TestR14TwoOldDisksOfFive", failure{"wrong reason to wait", `does not mention "waits for`}, []patch{
+		{"restart.Judge.HearsEnoughDisks", `len(j.absentVoters()) > 0`, `false`},
+	}},
 	{"R14/every_voter_accepts", "paxos.TestDecided", unitTest, []patch{
 		{"paxos.Roll.Decided", `entry.disk != Empty`, `entry.disk != Empty && voter != view.Voters[len(view.Voters)-1]`},
 	}},
