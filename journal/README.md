@@ -159,6 +159,7 @@ After [the design](../docs/design.md), in this order:
 | [Putting back](putting-back.md) | The only holder of a pop's reply returns its elements, and the log judges that push. |
 | [A pipeline's deadline](pipeline-deadline.md) | Prevent the copy of a pipeline, in place of recognising it. |
 | [Lost watches](lost-watches.md) | A watch outlives its connection, and a token says that it is watched. |
+| [Finishing connections](finishing-connections.md) | Shorten a slow reader's replies, and hand the port to a new edge, in place of logging fingerprints. |
 | [What an edge costs](edge-costs.md) | Fewer hand-offs for a miss, and idle connections to nodes close. |
 | [A key's node](key-routing.md) | Rendezvous hashing makes a region's memory add up. |
 | [Hedging](client-hedging.md) | Why a percentile cannot tell the Go client when to ask another node. |

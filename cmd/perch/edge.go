@@ -18,7 +18,6 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
 	"github.com/perchdb/perch/internal/sys/poll"
-	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 // maxEdgeDrift keeps the clock running forward. Sub-leases allow for far less.
@@ -47,7 +46,8 @@ are linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
 Name all the nodes of the application's region, and a few of the nearest others.
-On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
+On SIGUSR2 it starts a new edge, which takes over the port, and then finishes its own
+connections. On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 --ca, --cert and --key. After a restore, it also moves the edge to the restored
 cluster, unless the old one still serves.`,
 		Example: "  perch edge --nodes use-1:6401,use-2:6401,use-3:6401,usw-1:6401 --ca ca.crt",
@@ -95,9 +95,9 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := e.newEdge()
-	port, err := tcp.ListenForClients(e.listen)
+	port, err := e.openPort(cmd.Context(), server)
 	if err != nil {
-		return fmt.Errorf("%w; give another address with --listen", err)
+		return err
 	}
 	listener, err := poll.Listen(port)
 	if err := announce(cmd, err, "listening on %s", port.Addr()); err != nil {

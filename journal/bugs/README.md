@@ -7,7 +7,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
-- [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Tests failed by chance](flaky-tests.md)
@@ -28,7 +27,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
-- [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
@@ -37,6 +35,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 No system can avoid these. Each has a test of its bound.
 
+- [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
+- [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)

@@ -1,6 +1,6 @@
 # A connection that is closed loses the replies that its client has not read
 
-Status: open. It is what [an earlier fix](edge-overflow-makes-ioredis-repeat-writes.md) left, whose page has the bounds.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it. It is what [an earlier fix](edge-overflow-makes-ioredis-repeat-writes.md) left, and [shortened replies](../finishing-connections.md) have mended most of it.
 
 Found by the author of that fix, from its design.
 
@@ -10,4 +10,4 @@ Found by the author of that fix, from its design.
 
 **What is left.** A longer fixed wait was tried for that fix, and only moved the limit. To start no write until the earlier replies are read would hang every library that reads only after it has sent its pipeline. The client's own `ONCE` tokens make a resend harmless.
 
-**Test.** `edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies` is expected to fail.
+**Tests.** The large replies to its reads now give way to short errors first, and the kernel takes the rest. `edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies`, `server.TestAStopLeavesASlowReaderTheRepliesToItsWrites` and both packages' `TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection` have mutants. A client whose *writes* have more replies than its socket can hold still loses them.

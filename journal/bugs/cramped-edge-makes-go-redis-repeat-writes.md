@@ -1,6 +1,6 @@
 # An edge that was short of memory made go-redis repeat writes
 
-Status: fixed.
+Status: fixed. [One deadline](../pipeline-deadline.md) has since replaced the times and most of the tests below.
 
 Found by a test of the fixes for clients on real processes, by someone who did not write them.
 

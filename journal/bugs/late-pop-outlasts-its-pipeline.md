@@ -1,6 +1,6 @@
 # A pop or write that started late outlasted its client's time-out
 
-Status: fixed.
+Status: fixed. [One deadline](../pipeline-deadline.md) has since replaced the times and most of the tests below.
 
 Found by a reading of [an earlier fix](pop-in-doubt-repeats-its-pipeline.md), and for plain writes by a test of the edge on real processes, each by someone who did not write it.
 

@@ -1,6 +1,6 @@
 # One pause of the leader lost a pipelined pop's element
 
-Status: fixed.
+Status: fixed. [One deadline](../pipeline-deadline.md) has since replaced the times and most of the tests below.
 
 Found by a test of the fixes for clients on real processes, by someone who did not write them. [An earlier fix](pop-in-doubt-repeats-its-pipeline.md) caused it.
 

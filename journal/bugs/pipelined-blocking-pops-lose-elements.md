@@ -1,6 +1,6 @@
 # A pipeline of blocking pops lost its elements, with no fault
 
-Status: fixed.
+Status: fixed. [One deadline](../pipeline-deadline.md) has since replaced the rule below.
 
 Found by a test of the clients on real processes, by someone who did not write the code.
 

@@ -1,6 +1,6 @@
 # A blocking pop in doubt made go-redis repeat its pipeline
 
-Status: fixed.
+Status: fixed. [One deadline](../pipeline-deadline.md) has since replaced the times and most of the tests below.
 
 Found by a test of the clients on real processes, by someone who did not write the code. [An earlier fix](edge-drops-a-popped-element.md) caused it.
 

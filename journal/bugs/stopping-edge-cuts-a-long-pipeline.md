@@ -1,6 +1,6 @@
 # A stopping edge cuts a pipeline that is still being sent
 
-Status: partly fixed.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it. An edge that is [replaced by a successor](../finishing-connections.md) gives a pipeline a minute more.
 
 Suspected by the review of c38c3840, and shown on real processes while [its leads](../verdicts.md) were checked.
 
@@ -14,5 +14,5 @@ Suspected by the review of c38c3840, and shown on real processes while [its lead
 
 **Cost.** A shared connection of a library that gives no name gets `TRYAGAIN` for 9.5 s, in place of 3.
 
-**What is left.** Any other client that sends for over 9.5 s is cut, and `TestAStopDoesNotCutAPipelineThatArrivesForOverTenSeconds` is expected to fail. Its bytes are those of a shared connection, which never ends, so a longer wait only moves the limit.
-A pipeline whose rest has only reads looks like a pool's connection, and is cut after 5.2 s. Nodes keep [their rule](one-rule-for-closing-costs-some-clients.md).
+**What is left.** Any other client that sends for over 9.5 s is cut, unless the edge has a successor: see `TestAnEdgeWithASuccessorLetsAPipelineArriveForNearlyAMinute`. Its bytes are those of a shared connection, which never ends, so a longer wait only moves the limit.
+A pipeline whose rest has only reads looks like a pool's connection, and is cut after 5.2 s. go-redis and redis-py have been answered by then, or get the farewell if they have stated a longer time-out. Nodes keep [their rule](one-rule-for-closing-costs-some-clients.md).

@@ -388,6 +388,13 @@ func (o *outbox) isStuck(limit time.Duration) bool {
 	return o.inFlight+o.unsent() > allowance && time.Since(o.behindSince) > limit
 }
 
+// lastWrite returns when the socket was last given a chunk.
+func (o *outbox) lastWrite() time.Time {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.writingSince
+}
+
 // isWritingFor reports whether the socket has taken so long over one chunk.
 func (o *outbox) isWritingFor(limit time.Duration) bool {
 	o.mu.Lock()

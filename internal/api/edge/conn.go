@@ -337,6 +337,7 @@ func (c *conn) killWhenOverdue(patience time.Duration) {
 	for clock.Sleep(c.alive, standoffInterval) {
 		isOverdue := time.Since(began) >= patience
 		if c.overflow.hasWritten.Load() {
+			delivery.NoteWrite(c.out.lastWrite())
 			isOverdue = delivery.IsOverdue(patience) && !c.out.isSealed() // The hang-up has its own bound.
 			if delivery.IsOverdue(patience / 2) {
 				c.shortenReplies()

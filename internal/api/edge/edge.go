@@ -106,6 +106,10 @@ type Edge struct {
 	unmarked  atomic.Int64 // the bytes that all feeds hold
 	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
 
+	hasReachedANode bool
+	retired         context.Context
+	retire          context.CancelFunc
+
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
 	lastID int64
@@ -122,9 +126,16 @@ func New(o Options) *Edge {
 	e.keyRoom.Store(e.memory.limit / 4)
 	e.strangers = lobby.New(o.MaxConnections)
 	e.upstreams = newUpstreams(&e.options)
-	e.upstreams.warmUp()
+	e.hasReachedANode = e.upstreams.warmUp()
+	e.retired, e.retire = context.WithCancel(context.Background())
 	return e
 }
+
+// HasReachedANode reports whether New did.
+func (e *Edge) HasReachedANode() bool { return e.hasReachedANode }
+
+// Retire says that another edge has the listener's port too. Serve accepts no more, and lets its connections finish before it stops.
+func (e *Edge) Retire() { e.retire() }
 
 // Serve accepts connections until ctx ends. It then ends each between two pipelines, sends the
 // replies that it owes, and returns nil. It closes the listener.
@@ -140,6 +151,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	defer running.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer context.AfterFunc(e.retired, func() { _ = port.Close() })() // The open connections' input is still dated.
 	running.Go(func() { e.evictSlowReaders(ctx) })
 	running.Go(func() {
 		for clock.Sleep(ctx, tidyPeriod) {
@@ -153,6 +165,9 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 		case err == nil:
 			running.Go(e.admit(ctx, socket))
 		case ctx.Err() != nil:
+			return nil
+		case e.retired.Err() != nil:
+			e.finishConnections(ctx)
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err

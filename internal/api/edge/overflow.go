@@ -70,7 +70,8 @@ func (c *conn) watchForOverflow() (stop func()) {
 // mustOverflow spares a client that only waits for the nodes.
 func (c *conn) mustOverflow() bool {
 	o := &c.overflow
-	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) && (o.isReceiverSending.Load() || !c.mayRunAhead())
+	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) &&
+		(o.isReceiverSending.Load() || !c.mayRunAhead() && c.out.isWritingFor(standoffInterval))
 }
 
 // BeginWait implements poll.Waiting.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -21,6 +22,9 @@ const (
 
 	// maxParting is how long it waits for a pipeline that the edge has no room to read.
 	maxParting = 20 * time.Second
+
+	// finishingTime is how long an edge that has a successor serves its connections as usual.
+	finishingTime = time.Minute
 )
 
 // parting is what a connection needs in order to end between two pipelines.
@@ -80,6 +84,23 @@ func (c *conn) noteWrite(r *request) {
 	}
 }
 
+// finishConnections comes before the stop of an edge that has a successor. That is in no hurry, so it ends
+// only the connections that have long been silent. Nothing is refused meanwhile, and no pipeline is cut.
+func (e *Edge) finishConnections(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finishingTime)
+	defer cancel()
+	for open := e.connections(); len(open) > 0 && clock.Sleep(ctx, evictionPeriod); open = e.connections() {
+		for _, c := range open {
+			c.visit(func() {
+				isOwedNothing := c.pending == 0 && !c.hasInput && c.out.size() == 0 && !c.multi.IsOpen() && !c.multi.IsWatching()
+				if isOwedNothing && min(c.age(), time.Since(c.inputAt), time.Since(c.out.lastWrite())) > sequence.MaxStall {
+					c.lane.HangUp()
+				}
+			})
+		}
+	}
+}
+
 // stopBetweenPipelines takes no more commands from the client's next lull.
 func (c *conn) stopBetweenPipelines() {
 	for began, isOver := time.Now(), false; !isOver; {
@@ -98,10 +119,16 @@ func (c *conn) lastWords() string {
 		return c.lateWords()
 	case c.overflow.hasHappened.Load():
 		return c.parting.library.Overflow(profile.TooLarge)
-	case c.parting.lull.IsSending() && c.parting.library.MayReadLast():
+	case c.mayBeInPipeline() && c.parting.library.MayReadLast():
 		return c.parting.library.Farewell()
 	}
 	return ""
+}
+
+// mayBeInPipeline is for a connection that a stop has ended. That does not outwait a time-out which the client has stated.
+func (c *conn) mayBeInPipeline() bool {
+	p := &c.parting
+	return p.lull.IsSending() || p.isStopping && p.library.HasStatedTimeOut() && c.overflow.hasWritten.Load()
 }
 
 // stopReading has the receiver send the replies that are owed, and close the connection.

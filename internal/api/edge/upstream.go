@@ -105,7 +105,7 @@ func newUpstreams(o *Options) *upstreams {
 }
 
 // warmUp learns the region and the tick before the first client comes, if the nodes want no password.
-func (all *upstreams) warmUp() {
+func (all *upstreams) warmUp() (hasReachedANode bool) {
 	u, err := all.acquireOnce(all.life, anonymous)
 	switch {
 	case err == nil:
@@ -113,6 +113,7 @@ func (all *upstreams) warmUp() {
 	case !isFromNode(err):
 		all.options.Log.Warn("cannot reach any node yet; check --nodes", "error", err)
 	}
+	return err == nil || isFromNode(err)
 }
 
 func isFromNode(err error) bool {

@@ -214,7 +214,7 @@ func (c *conn) serve(n int) bool {
 
 func (c *conn) arrived(bytes int) {
 	if bytes > 0 && c.input.start == c.input.end {
-		c.order.ForgetDelay()
+		c.forgetCutOff()
 	}
 	c.input.end += bytes
 	c.input.received += bytes

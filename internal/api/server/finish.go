@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -92,6 +93,8 @@ func (c *conn) sendReply(p *pending) {
 		c.fail(p.withCode(p.failure))
 	case p.hasReplyOfAnother():
 		c.fail(errTokenOfAnother)
+	case p.is(kv.Read) && len(p.reply) > slowreader.Small && c.reprieve.Shortens(c.lender):
+		c.fail(errShortened)
 	case p.query != nil:
 		c.sendPages(p)
 	case p.locals != nil && p.reply[0] == '*':

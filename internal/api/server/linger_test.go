@@ -51,21 +51,20 @@ func TestAClientThatHasWrittenMayReadItsLastRepliesLate(t *testing.T) {
 }
 
 func TestAnEdgeWaitsForAWriterThatIsStillTakingItsLastReplies(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it must outlast the edge's 5 s of patience")
-	}
 	t.Parallel()
-	const gets = 400
-	_, dialEdge := startWithEdgeOf(t, 256<<20)
-	c, text := dialEdge(), strings.Repeat("x", 128<<10)
-	check(t, c.SetReadBuffer(128<<10))
-	c.send("SET large " + text).expect("+OK")
-	c.send(strings.Repeat("GET large; ", gets) + "QUIT")
-	for i := range gets {
-		c.expect(text)
-		if i < 60 {
-			time.Sleep(100 * time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		const gets = 400
+		_, dialEdge := startWithEdgeOf(t, 256<<20)
+		c, text := dialEdge(), strings.Repeat("x", 128<<10)
+		check(t, c.SetReadBuffer(128<<10))
+		c.send("SET large " + text).expect("+OK")
+		c.send(strings.Repeat("GET large; ", gets) + "QUIT")
+		for i := range gets {
+			c.expect(text)
+			if i < 60 {
+				time.Sleep(100 * time.Millisecond)
+			}
 		}
-	}
-	c.expect("+OK", "EOF")
+		c.expect("+OK", "EOF")
+	})
 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"container/list"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
@@ -16,7 +18,12 @@ const (
 
 	// A large reply waits this long for room before another client is dropped to make it.
 	roomPatience = 250 * time.Millisecond
+
+	// The kernel takes the rest of a reply within this time, if it can.
+	reprievePatience = 50 * time.Millisecond
 )
+
+var errShortened = errors.New(slowreader.Failure)
 
 var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
@@ -43,7 +50,7 @@ type outgoing struct {
 
 // A parcel is one large reply.
 type parcel struct {
-	socket net.Conn
+	conn   *conn
 	share  *share
 	since  time.Time
 	bytes  int
@@ -55,7 +62,7 @@ type parcel struct {
 func (o *outgoing) pack(c *conn, reply []byte, asked time.Time) *parcel {
 	c.counters.sent.Add(uint64(len(reply)))
 	count := (len(reply) + chunkSize - 1) / chunkSize
-	p := &parcel{socket: c.socket, share: c.share, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
+	p := &parcel{conn: c, share: c.share, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
 	o.enter(p, asked.Add(roomPatience))
 	for part := range slices.Chunk(reply, chunkSize) {
 		p.chunks = append(p.chunks, append(spareChunks.Get().(*[chunkSize]byte)[:0], part...))
@@ -72,6 +79,8 @@ func (o *outgoing) enter(p *parcel, patientUntil time.Time) {
 		case <-time.After(time.Until(patientUntil)):
 			if o.dropWorst() {
 				<-o.freed
+			} else {
+				patientUntil = time.Now().Add(reprievePatience)
 			}
 		}
 	}
@@ -89,7 +98,7 @@ func (o *outgoing) tryAdd(p *parcel) bool {
 	return true
 }
 
-// dropWorst ends a write, unless there is room after all.
+// dropWorst ends a write, unless there is room after all, or its client gets a reprieve.
 func (o *outgoing) dropWorst() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -105,7 +114,10 @@ func (o *outgoing) dropWorst() bool {
 			worst, most = p, cost
 		}
 	}
-	_ = worst.socket.SetWriteDeadline(past) // If it is closed, so much the better.
+	if c := worst.conn; c.wrote.Load() && c.reprieve.Begin(c.lender) {
+		return false
+	}
+	_ = worst.conn.socket.SetWriteDeadline(past) // If it is closed, so much the better.
 	return true
 }
 
@@ -124,7 +136,7 @@ func (o *outgoing) greediest() (most *share) {
 
 // deliver writes a parcel, and frees it.
 func (o *outgoing) deliver(p *parcel) error {
-	err := writeParts(p.socket, slices.Clone(p.chunks))
+	err := writeParts(p.conn.socket, slices.Clone(p.chunks))
 	for _, chunk := range p.chunks {
 		spareChunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
 	}

@@ -97,6 +97,7 @@ type pending struct {
 	// These are for the lull, and are not set if it is tagged.
 	number uint64
 	taken  time.Duration // the connection's age at its arrival
+	cutOff time.Duration // like its connection's when it was taken
 	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
 	ended  atomic.Bool   // see doneOnce
 
@@ -152,6 +153,9 @@ func (c *conn) postpone(r *request) {
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
 	}
+	if p.is(kv.Write) {
+		c.limitWrite(p)
+	}
 	c.order.Add(p)
 	if c.server.hold.Load() != nil || c.barred.Load() && p.isResendable() {
 		c.keepLooking() // The command may wait, or be refused, before it reaches park.
@@ -185,7 +189,6 @@ func (c *conn) keep(r *request) *pending {
 	}
 	switch {
 	case p.is(kv.Write):
-		p.arrived -= c.order.Delay()
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
@@ -51,7 +52,8 @@ type mobility struct {
 	barred   atomic.Bool  // it starts no write that its client would resend
 	progress atomic.Int32 // in a hold
 	owing    atomic.Bool  // a hold or a close waits for its replies
-	strikes  int          // under the server's mutex: see DismissStrays
+	reprieve slowreader.Reprieve
+	strikes  int // under the server's mutex: see DismissStrays
 
 	// These are under the connection's mutex.
 	lull        sequence.Lull
@@ -64,9 +66,10 @@ type mobility struct {
 	urgentHold  *Hold     // the last that has set that
 
 	library         profile.Profile
-	lastWords       string // its farewell, once all that it has started is answered
-	pipelines       bool   // its client has sent a write without waiting for a reply, before or behind it
-	lastMayBeResent bool   // the last command that joined the queue
+	cutOff          time.Duration // the age by which the pipeline must be answered, or zero: see patience.go
+	lastWords       string        // its farewell, once all that it has started is answered
+	pipelines       bool          // its client has sent a write without waiting for a reply, before or behind it
+	lastMayBeResent bool          // the last command that joined the queue
 }
 
 // A parkedCommand has not started. The first of a connection is one that must wait, and the rest keep their order.

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -28,8 +29,7 @@ var errMayNotPop = errors.New("NOPERM only a user who may write these keys may w
 type blockedPop struct {
 	blocking.Pop
 	deadline time.Time
-	wokeAt   time.Time // when it last stopped waiting for elements
-	writer   uint64    // of its request
+	writer   uint64 // of its request
 
 	waiter *blocking.Waiter // nil until it first waits
 
@@ -51,7 +51,6 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.pop = &blockedPop{Pop: pop, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
-		c.order.ExpectPop([]time.Duration{c.library.TimeOut()})
 	}
 }
 
@@ -62,7 +61,6 @@ func (c *conn) awaitPop() (mayTake bool) {
 		return false
 	}
 	c.flush()
-	began, pop := time.Now(), c.blockedBy.pop
 	for renewedAt := time.Now(); c.blockedBy != nil && !c.dead && !c.order.WithholdsReply(); {
 		if c.blockedBy.pop != nil && time.Since(renewedAt) >= voucher.Interval {
 			renewedAt = time.Now()
@@ -71,9 +69,6 @@ func (c *conn) awaitPop() (mayTake bool) {
 		alarm := time.AfterFunc(voucher.Interval, c.roomy.Broadcast)
 		c.roomy.Wait()
 		alarm.Stop()
-	}
-	if pop != nil && c.library.MayTimeOut() {
-		c.order.AddDelay(time.Since(began), time.Since(pop.wokeAt))
 	}
 	c.begin()
 	c.heedDismissal()
@@ -95,12 +90,16 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	pop := p.pop
 	hasWaited := pop.isWaiting
 	if hasWaited {
-		pop.wokeAt = time.Now()
 		p.arrived = c.now().Mono
 		p.taken = c.age()
+		p.hurry()
 	}
 	switch {
 	case p.failure != nil, !blocking.FoundNothing(p.reply):
+		return false
+	case hasWaited && p.isTooLate() && (pop.goesOn || time.Now().Before(pop.deadline)):
+		p.failure = errTooLate
+		p.End(sequence.Refused)
 		return false
 	case hasWaited && (!pop.goesOn || c.leaving || c.hasGone()):
 		return false
@@ -165,7 +164,7 @@ func (p *pending) awaitTurn() (goesOn bool, failure error) {
 			return false, nil
 		}
 	}
-	round := blocking.Round{Timeout: time.Until(pop.deadline), Kind: pop.Kind, IsUntried: !pop.hasAttempted}
+	round := blocking.Round{Timeout: p.waitLeft(), Kind: pop.Kind, IsUntried: !pop.hasAttempted}
 	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
 	timedOut := !time.Now().Before(pop.deadline)
 	return called || timedOut && !pop.hasAttempted, failure

@@ -49,6 +49,12 @@ func (c *conn) readLarge(r *request) (answered bool) {
 		c.refuseLargeRead(r, errFallingBehind)
 		return true
 	}
+	if c.reprieve.Shortens(c.lender) {
+		c.beginReply(r)
+		c.fail(errShortened)
+		c.endReply()
+		return true
+	}
 	c.lag.large = true
 	for patience := firstDiskPatience; ; patience = min(2*patience, hungDiskTime) {
 		answered, late := c.tryLargeRead(r, patience)

@@ -340,6 +340,7 @@ func (s *Server) retire(c *conn) {
 	defer s.mu.Unlock()
 	delete(s.conns, c)
 	c.leavePlace()
+	c.reprieve.End()
 	c.counters.addTo(&s.closed)
 	c.tallies.AddTo(s.closedUsage)
 }

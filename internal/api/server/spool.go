@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -19,6 +20,9 @@ const (
 	maxSpoolRest = 250 * time.Millisecond
 
 	maxSpooled = 64 << 20
+
+	// A stopping node shortens the replies of a client that has written, and takes this long over one write.
+	stoppingPatience = profile.MinTimeOut
 )
 
 // A spool takes a connection's input while a reply waits for the client.
@@ -68,6 +72,7 @@ func (c *conn) endWrite() {
 // fillSpool runs beside that write, whose goroutine holds the connection's lock.
 func (c *conn) fillSpool() {
 	var standoff poll.Standoff
+	began := time.Now()
 	for rest := time.Duration(0); ; {
 		select {
 		case <-c.spool.stop:
@@ -75,6 +80,9 @@ func (c *conn) fillSpool() {
 		case <-time.After(rest):
 		}
 		rest = min(max(2*rest, minSpoolRest), maxSpoolRest)
+		if c.server.stopping.Err() != nil && c.wrote.Load() && time.Since(began) >= stoppingPatience {
+			c.reprieve.Begin(c.lender)
+		}
 		if c.spoolOnce(&standoff) {
 			rest = 0
 		}

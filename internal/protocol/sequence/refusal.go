@@ -116,6 +116,9 @@ func (q *Queue[C]) RefuseUnread() {
 	}
 }
 
+// RefuseNextWrite comes just before the Add of a write that is too late to start.
+func (q *Queue[C]) RefuseNextWrite() { q.overdue = true }
+
 // lookForOverdue ends RefuseUnread once the input has run out without a write. The next may be hours away.
 func (q *Queue[C]) lookForOverdue() {
 	_, more := q.connection.Input()

@@ -6,7 +6,6 @@
 //	far.go       reads that are forwarded together
 //	lapsed.go    reads of due keys that only the log can end
 //	refusal.go   why a refused write takes the rest of its pipeline with it
-//	delay.go     writes that blocking pops have held up for too long
 //	strict.go    connections on which a refusal never ends
 //	lull.go      when a connection may be held or closed without cutting a pipeline in two
 //
@@ -188,7 +187,6 @@ type Queue[C Command] struct {
 	overdue  bool // the next write to be added is refused: see RefuseUnread
 	strict   bool
 	expects  bool // see Expect
-	delay    delay
 
 	reads   reads
 	far     farReads
@@ -211,7 +209,7 @@ func (q *Queue[C]) IsFirst(c C) bool { return !q.Idle() && q.commands[0].place()
 func (q *Queue[C]) Add(c C) {
 	p := c.place()
 	tried := q.Idle() && !p.Unready
-	if isLate := q.overdue || q.delay.refusesWrites(); isLate && p.Kind == Write {
+	if q.overdue && p.Kind == Write {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
 	}

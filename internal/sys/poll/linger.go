@@ -40,6 +40,13 @@ func NewDelivery(socket net.Conn) *Delivery {
 	return &Delivery{socket: LenderOf(socket), began: now, movedAt: now}
 }
 
+// NoteWrite says that the socket took more output at some time. A steady reader behind a full buffer always lacks the same amount.
+func (d *Delivery) NoteWrite(at time.Time) {
+	if at.After(d.movedAt) {
+		d.movedAt = at
+	}
+}
+
 // IsOverdue is called several times a second. It reports whether the peer has taken nothing for so long, or is out of time.
 func (d *Delivery) IsOverdue(patience time.Duration) bool {
 	if d.socket != nil {

@@ -2,14 +2,7 @@ package mutants
 
 // These are the guards for clients that time out, send slowly or vanish.
 func init() {
-	const atNode = "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut"
 	table = append(table, []mutant{
-		{"server/pops_use_up_a_pipelines_time", atNode, unitTest, []patch{
-			{"server.conn.awaitPop", `c.library.MayTimeOut()`, `false`},
-		}},
-		{"patience/no_pop_starts_near_a_time_out", "sequence.TestPopsBehindAWaitEndBeforeTheirClientsTimeOut", unitTest, []patch{
-			{"sequence.delay.refusesWrites", ` || d.isNearTimeOut`, ``},
-		}},
 		{"patience/a_reply_draws_on_the_reserve", "edge.TestAClientThatWouldRepeatItsWritesDoesNotWaitForMemory", unitTest, []patch{
 			{"edge.lane.makeRoom", `in.drawOnReserve(maxReply)`, `false`},
 		}},
@@ -29,7 +22,7 @@ func init() {
 			{"sequence.Lull.Look", `s.Now-l.lastWrite < s.SendingTime`, `false`},
 		}},
 		{"edge/a_sender_gets_a_farewell", "edge.TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt", unitTest, []patch{
-			{"edge.conn.lastWords", `c.parting.lull.IsSending()`, `false`},
+			{"edge.conn.mayBeInPipeline", `p.lull.IsSending()`, `false`},
 		}},
 		{"edge/a_vanished_clients_writes_are_awaited", "edge.TestAClientThatVanishesAbandonsNoSession", unitTest, []patch{
 			{"edge.conn.killOnceSettled", `c.lane.relay.HasWrites()`, `func() bool { c.kill(); return false }()`},

@@ -118,5 +118,50 @@ func init() {
 		{"slow_reader/a_reprieve_ends", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
 			{"slowreader.Reprieve.Shortens", `socket.Unacknowledged() == 0`, `false`},
 		}},
+		{"pipeline_deadline/pops_use_up_its_time_at_a_node", "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut", unitTest, []patch{
+			{"server.conn.limitWrite", `c.order.RefuseNextWrite()`, `_ = c`},
+		}},
+		{"pipeline_deadline/no_late_write_starts_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_write_that_starts_too_late", unitTest, []patch{
+			{"server.conn.limitWrite", `p.hurry()`, `_ = p`},
+		}},
+		{"pipeline_deadline/no_late_pop_starts_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_starts_too_late", unitTest, []patch{
+			{"server.pending.isTooLate", `p.takesData`, `false`},
+		}},
+		{"pipeline_deadline/a_late_call_is_refused_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_is_called_too_late", unitTest, []patch{
+			{"server.conn.startNextStage", `p.isTooLate()`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_wait_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_waits", unitTest, []patch{
+			{"server.pending.waitLeft", `p.cutOff == 0`, `true`},
+		}},
+		{"pipeline_deadline/a_pop_by_itself_has_none_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_by_itself", unitTest, []patch{
+			{"server.conn.limitWrite", `!isLone`, `(isLone || true)`},
+		}},
+		{"pipeline_deadline/it_ends_a_write_in_doubt_at_a_node", "server.TestAWriteBehindAWaitIsGivenUpByItsClientsTimeOut", unitTest, []patch{
+			{"server.pending.hurry", `p.cutOff != 0`, `false`},
+		}},
+		{"slow_reader/a_node_grants_a_reprieve", "server.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
+			{"server.outgoing.dropWorst", `c.wrote.Load()`, `false`},
+		}},
+		{"slow_reader/a_stopping_node_grants_one", "server.TestAStopLeavesASlowReaderTheRepliesToItsWrites", unitTest, []patch{
+			{"server.conn.fillSpool", `c.reprieve.Begin(c.lender)`, `_ = c`},
+		}},
+		{"slow_reader/a_node_shortens_reads", "server.TestAStopLeavesASlowReaderTheRepliesToItsWrites", unitTest, []patch{
+			{"server.conn.sendReply", `c.reprieve.Shortens(c.lender)`, `false`},
+		}},
+		{"slow_reader/a_steady_one_is_not_overdue", "server.TestAnEdgeWaitsForAWriterThatIsStillTakingItsLastReplies", unitTest, []patch{
+			{"edge.conn.killWhenOverdue", `delivery.NoteWrite(c.out.lastWrite())`, `_ = c`},
+		}},
+		{"successor/the_old_edge_is_in_no_hurry", "edge.TestAnEdgeWithASuccessorLetsAPipelineArriveForNearlyAMinute", unitTest, []patch{
+			{"edge.Edge.Serve", `e.finishConnections(ctx)`, `_ = e`},
+		}},
+		{"successor/the_old_edge_dates_its_input", "edge.TestAnEdgeWithASuccessorGoesOnDatingItsInput", unitTest, []patch{
+			{"edge.Edge.Serve", `_ = port.Close()`, `_ = listener.Close()`},
+		}},
+		{"slow_reader/a_node_shortens_local_reads", "server.TestAStopLeavesASlowReaderTheRepliesToItsWrites", unitTest, []patch{
+			{"server.conn.readLarge", `c.reprieve.Shortens(c.lender)`, `false`},
+		}},
+		{"pipeline_deadline/a_stop_warns_a_patient_client", "edge.TestAStopKeepsAPatientClientFromResendingAPipelineOfReads", unitTest, []patch{
+			{"edge.conn.mayBeInPipeline", `p.library.HasStatedTimeOut()`, `false`},
+		}},
 	}...)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // sendThroughStop has a write arrive every 100 ms of the connection's clock. The client must get all replies, or else last words.
@@ -52,13 +51,5 @@ func TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		sendThroughStop(t, "CLIENT SETINFO LIB-NAME go-redis", time.Minute)
-	})
-}
-
-func TestAStopDoesNotCutAPipelineThatArrivesForOverTenSeconds(t *testing.T) {
-	knownbug.Shows(t, "stopping-edge-cuts-a-long-pipeline", "the connection ends inside the pipeline", func(t *testing.T) {
-		bubble.Test(t, func(t *testing.T) {
-			sendThroughStop(t, "CLIENT ID", 12*time.Second)
-		})
 	})
 }

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/bubble"
+)
+
+func TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut(t *testing.T) {
+	t.Parallel()
+	for greeting, second := range map[string]string{
+		"SETINFO LIB-NAME go-redis": "-TRYAGAIN...", "SETINFO LIB-NAME ioredis": "[jobs b]", "SETNAME timeout=30s": "[jobs b]",
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			n := startNode(t, Options{})
+			c := n.dial()
+			c.send("CLIENT "+greeting+"; RPUSH jobs a b").expect("+OK", ":2")
+			n.manual.Store(true)
+			c.send("BLPOP jobs 0; BLPOP jobs 0")
+			attempt := n.nextCall()
+			n.manual.Store(false)
+			time.Sleep(2 * time.Second)
+			n.carryOut(attempt)
+			c.expect("[jobs a]", second)
+			c.send("BLPOP none 2; SET a 1").expect("*-1", "+OK")
+		})
+	}
+}
+
+// A job comes after 3.1 s, which is too late to outlast a takeover.
+func TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	const refused = "-TRYAGAIN..."
+	for name, test := range map[string]struct {
+		script  string
+		replies []string
+		seconds float64 // by when
+	}{
+		"a pop that waits":              {"INCR a; BLPOP none 5", []string{":1", refused}, 4.8},
+		"a pop that ends in time":       {"BLPOP none 4; INCR a", []string{"*-1", ":1"}, 4.01},
+		"a pop before a write":          {"BLPOP none 5; INCR a", []string{refused, refused}, 4.8},
+		"a write that starts too late":  {"BLPOP none 4.2; INCR a", []string{"*-1", refused}, 4.5},
+		"a pop that starts too late":    {"BLPOP none 3.5; LPOP jobs", []string{"*-1", refused}, 3.8},
+		"a pop that is called too late": {"INCR a; BLPOP jobs 0", []string{":1", refused}, 3.5},
+		"a pop by itself":               {"BLPOP none 9", []string{"*-1"}, 9.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				n := startNode(t, Options{})
+				c, pusher := n.dial(), n.dial()
+				c.send("CLIENT SETINFO LIB-NAME go-redis; CLIENT SETINFO LIB-VER 9.24.0").expect("+OK", "+OK")
+				began := time.Now()
+				c.send(test.script)
+				time.Sleep(3100 * time.Millisecond)
+				pusher.send("RPUSH jobs a").expect(":1")
+				if c.expect(test.replies...); time.Since(began).Seconds() > test.seconds {
+					t.Errorf("it took %v", time.Since(began))
+				}
+				c.send("LLEN jobs; LPOP jobs").expect(":1", "a")
+			})
+		})
+	}
+}
+
+func TestAWriteBehindAWaitIsGivenUpByItsClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := n.dial()
+		c.send("CLIENT SETNAME timeout=5s").expect("+OK")
+		began := time.Now()
+		c.send("BLPOP none 3.977; INCR a")
+		time.Sleep(3976 * time.Millisecond)
+		n.manual.Store(true)
+		if c.expect("*-1", "-UNKNOWN..."); time.Since(began) > 4600*time.Millisecond {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}

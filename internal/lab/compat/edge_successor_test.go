@@ -1,0 +1,92 @@
+package compat
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/harness"
+)
+
+// The test stands in for systemd, which learns of each new edge by its socket for notices.
+func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
+	skipIfShort(t)
+	_, nodes := startCluster(t, 0, "use")
+	dir, address := t.TempDir(), harness.FreeAddress()
+	notices, err := net.ListenPacket("unixgram", filepath.Join(dir, "notify"))
+	check(t, err)
+	defer notices.Close()
+	check(t, notices.SetDeadline(time.Now().Add(patience)))
+	mainProcess := func() (pid int) {
+		notice := make([]byte, 100)
+		n, _, err := notices.ReadFrom(notice)
+		check(t, err)
+		_, err = fmt.Sscanf(string(notice[:n]), "MAINPID=%d", &pid)
+		check(t, err)
+		return pid
+	}
+	program, log := filepath.Join(dir, "perch"), filepath.Join(dir, "edge.log")
+	install := func(target string) {
+		_ = os.Remove(program)
+		check(t, os.Symlink(target, program))
+	}
+	install(harness.Perch())
+	cmd := exec.Command(program, "edge", "--listen", address, "--nodes", nodes[0])
+	cmd.Env = append(os.Environ(), "NOTIFY_SOCKET="+notices.LocalAddr().String())
+	old, err := harness.Start(cmd, log)
+	check(t, err)
+	defer old.Kill()
+	mainProcess()
+
+	// One pipeline is under way, and is sent to its end after the change.
+	sender, err := net.Dial("tcp", address)
+	check(t, err)
+	defer sender.Close()
+	_, err = io.WriteString(sender, "INCR n\r\nINCR")
+	check(t, err)
+
+	broken, err := exec.LookPath("false")
+	check(t, err)
+	install(broken)
+	check(t, old.Signal(syscall.SIGUSR2))
+	await(t, "a broken release has failed to take over", func() bool {
+		text, _ := os.ReadFile(log)
+		return strings.Contains(string(text), "no new edge has taken over")
+	})
+
+	install(harness.Perch())
+	check(t, old.Signal(syscall.SIGUSR2))
+	successor := mainProcess()
+	defer func() { _ = syscall.Kill(successor, syscall.SIGKILL) }()
+	for range 100 { // None finds the port closed.
+		if reply := connect(t, "tcp", address).do("PING"); reply.head != "+PONG" {
+			t.Fatalf("PING got %v", reply)
+		}
+	}
+	_, err = io.WriteString(sender, " n\r\nQUIT\r\n")
+	check(t, err)
+	if replies, err := io.ReadAll(bufio.NewReader(sender)); string(replies) != ":1\r\n:2\r\n+OK\r\n" {
+		t.Errorf("the pipeline got %q, %v", replies, err)
+	}
+	check(t, old.Wait())
+	if reply := connect(t, "tcp", address).do("INCR", "n"); reply.head != ":3" {
+		t.Errorf("the new edge replies %v", reply)
+	}
+
+	check(t, syscall.Kill(successor, syscall.SIGTERM))
+	await(t, "the port is closed", func() bool {
+		socket, err := net.Dial("tcp", address)
+		if err == nil {
+			_ = socket.Close()
+		}
+		return err != nil
+	})
+}

@@ -1,0 +1,32 @@
+# Sends the commands on its input as one pipeline, and prints what became of each. Arguments: a port, and a version.
+import json
+import sys
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+port, version = sys.argv[1:]
+
+
+def greet(connection):
+    connection.on_connect()
+    for attribute, value in ("LIB-NAME", "redis-py"), ("LIB-VER", version):
+        connection.send_command("CLIENT", "SETINFO", attribute, value)
+        connection.read_response()
+
+
+# Debian's release is older than 6. These options give it the greeting and the habits of a later one.
+later = dict(socket_timeout=5, retry=Retry(NoBackoff(), 10), retry_on_timeout=True, redis_connect_func=greet)
+client = redis.Redis(port=int(port), **({} if version == "installed" else later))
+pipeline = client.pipeline(transaction=False)
+commands = json.load(sys.stdin)
+for name, *args in commands:
+    pipeline.execute_command(name.upper(), *args)
+client.ping()
+print("ready", flush=True)
+try:
+    replies = pipeline.execute(raise_on_error=False)
+except redis.RedisError as error:
+    replies = [error] * len(commands)
+print(json.dumps([str(r) if isinstance(r, Exception) else "null" if r is None else "value" for r in replies]))
