@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 )
 
 // startPop runs BLPOP or one of its kin as a series of attempts, each with a ONCE number of its own: see package blocking.
@@ -25,33 +26,29 @@ func (c *Client) pop(ctx context.Context, args [][]byte) (Reply, error) {
 	for _, arg := range args {
 		attempt.Add(arg)
 	}
-	deadline := time.Now().Add(pop.Timeout)
 	attempt.isStillWanted = func() bool { return ctx.Err() == nil }
 	waiter := &Waiter{client: c, pop: pop}
 	defer waiter.Close()
-	if waiter.FindsLine(ctx) {
-		if _, err := waiter.Await(ctx, deadline); err != nil {
-			return Reply{}, err
+	series := redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)}
+	var reply Reply
+	for next := series.Begin(waiter.FindsLine(ctx)); next != redisconn.End; {
+		err := ctx.Err()
+		switch {
+		case err != nil:
+		case next == redisconn.Wait:
+			var isCalled bool
+			if isCalled, err = waiter.Await(ctx, series.Deadline); err == nil { // It has been called, or its time is up.
+				next = series.Woken(time.Now(), isCalled, true)
+			}
+		default: // To abandon an attempt would delay its element.
+			if reply, err = c.runStep(context.WithoutCancel(ctx), &attempt); err != nil && ctx.Err() != nil {
+				err = fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
+			}
+			next = series.Attempted(time.Now(), err == nil && reply.Kind == Null)
 		}
-	}
-	if err := ctx.Err(); err != nil {
-		return Reply{}, err
-	}
-	for {
-		// To abandon an attempt might lose its element.
-		reply, err := c.runStep(context.WithoutCancel(ctx), &attempt)
-		if err != nil && ctx.Err() != nil {
-			err = fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
-		}
-		if err != nil || reply.Kind != Null {
-			return reply, err
-		}
-		called, err := waiter.Await(ctx, deadline)
 		if err != nil {
 			return Reply{}, err
 		}
-		if !called {
-			return reply, nil
-		}
 	}
+	return reply, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -32,11 +33,10 @@ var (
 
 // A blockedPop is the part of a request that may take several attempts.
 type blockedPop struct {
-	words      words // as the nodes get them, but for ONCE
-	keys       [][]byte
-	waiter     *client.Waiter
-	deadline   time.Time
-	isDeferred bool // it has made no attempt, since others were waiting
+	redisconn.Pop
+	words  words // as the nodes get them, but for ONCE
+	keys   [][]byte
+	waiter *client.Waiter
 
 	// wanted ends when its pipeline must be answered.
 	wanted context.Context
@@ -60,11 +60,11 @@ func (c *conn) notePop(r *request, w *words) {
 		return
 	}
 	r.pop = &blockedPop{
-		words:    words{args: cloneWords(c.listening.marked(w).args)},
-		keys:     cloneWords(pop.Keys),
-		waiter:   r.upstream.NewWaiter(cloneWords(w.args)),
-		deadline: time.Now().Add(pop.Timeout),
-		wanted:   c.alive,
+		words:  words{args: cloneWords(c.listening.marked(w).args)},
+		keys:   cloneWords(pop.Keys),
+		waiter: r.upstream.NewWaiter(cloneWords(w.args)),
+		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)},
+		wanted: c.alive,
 	}
 	r.relayed.IsPop = true
 	r.logChanges = r.upstream.LogChanges()
@@ -76,7 +76,7 @@ func (c *conn) notePop(r *request, w *words) {
 
 // continuePop takes an attempt's reply, and reports whether the pop goes on.
 func (r *request) continuePop(reply []byte) bool {
-	if !blocking.FoundNothing(reply) || !time.Now().Before(r.pop.deadline) {
+	if r.pop.Attempted(time.Now(), blocking.FoundNothing(reply)) == redisconn.End {
 		r.endPop()
 		return false
 	}
@@ -90,11 +90,11 @@ func (r *request) defersPop() bool {
 	case r.pop == nil:
 		return false
 	case r.pop.waiter.GoesBehindOthers():
-		r.joinLine()
+		r.beginPop(true)
 	case r.relayed.IsHeld, r.conn.hasBlockedRead(): // Its relay decides whether it runs at all.
-		r.attempt()
+		r.beginPop(false)
 	case r.mustWaitFirst():
-		r.joinLine()
+		r.beginPop(true)
 	default:
 		go r.askForLine()
 	}
@@ -119,24 +119,23 @@ func (r *request) askForLine() {
 	hasLine, isAlive := r.pop.waiter.FindsLine(r.pop.wanted), false
 	c.visit(func() {
 		isAlive = true
-		switch {
-		case r.Vetoed(), c.isGone:
+		if r.Vetoed() || c.isGone {
 			r.relayed.Number.Release()
-			r.endPop()
-			r.Done(replyBehindRefusal, true)
-		case hasLine, r.mustWaitFirst():
-			r.joinLine()
-		default:
-			r.attempt()
+			r.refusePop(replyBehindRefusal)
+			return
 		}
+		r.beginPop(hasLine || r.mustWaitFirst())
 	})
 	if !isAlive {
 		r.relayed.Number.Release()
 	}
 }
 
-func (r *request) joinLine() {
-	r.pop.isDeferred = true
+func (r *request) beginPop(goesBehindOthers bool) {
+	if r.pop.Begin(goesBehindOthers) == redisconn.Attempt {
+		r.attempt()
+		return
+	}
 	r.relayed.Number.Release()
 	nothing := r.upstream.login.version.AppendNullArray(nil)
 	go func() {
@@ -161,22 +160,17 @@ func (r *request) awaitTurn(nothing []byte) {
 	called, err := r.awaitElements()
 	r.conn.visit(func() {
 		r.hasWaited = true
-		owesAttempt := r.pop.isDeferred && !time.Now().Before(r.pop.deadline) // Only that can say that the keys are empty.
-		isTooLate := r.isTooLate()
-		switch {
-		case r.isRefusedUntried():
-			r.endPop()
-			r.Done(replyBehindRefusal, true)
-		case isTooLate && (called || time.Now().Before(r.pop.deadline)):
-			r.endPop()
-			r.Done(relay.ReplyTooLate, true)
-		case (called || owesAttempt) && !isTooLate && r.conn.isPresent():
-			r.pop.isDeferred = false
+		now, isTooLate, isRefused := time.Now(), r.isTooLate(), r.isRefusedUntried()
+		switch next := r.pop.Woken(now, called, !isRefused && !isTooLate && r.conn.isPresent()); {
+		case next == redisconn.Attempt:
 			r.attemptAgain()
+		case isRefused:
+			r.refusePop(replyBehindRefusal)
+		case isTooLate && (called || !r.pop.IsDue(now)):
+			r.refusePop(relay.ReplyTooLate)
 		case err != nil:
-			r.endPop()
-			r.Done(replyCannotWait, true)
-		case r.pop.isDeferred:
+			r.refusePop(replyCannotWait)
+		case next == redisconn.EndUntried:
 			r.endUntried(nothing, isTooLate)
 			r.endPop()
 		default:
@@ -186,7 +180,12 @@ func (r *request) awaitTurn(nothing []byte) {
 	})
 }
 
-func (r *request) isRefusedUntried() bool { return r.pop.isDeferred && r.Vetoed() }
+func (r *request) isRefusedUntried() bool { return r.pop.IsInLine() && r.Vetoed() }
+
+func (r *request) refusePop(refusal []byte) {
+	r.endPop()
+	r.Done(refusal, true)
+}
 
 // endUntried is for a pop that has made no attempt, and must make none.
 func (r *request) endUntried(nothing []byte, isTooLate bool) {
@@ -239,12 +238,12 @@ func (c *conn) isPresent() bool {
 func (r *request) awaitElements() (called bool, err error) {
 	c := r.conn
 	if r.pop.waiting == nil {
-		r.pop.waiting, r.pop.endWait = context.WithDeadline(r.pop.wanted, r.pop.deadline.Add(relay.LookInterval))
+		r.pop.waiting, r.pop.endWait = context.WithDeadline(r.pop.wanted, r.pop.Deadline.Add(relay.LookInterval))
 	}
 	for heardAt := time.Now(); time.Since(heardAt) < popPatience; {
 		present := false
 		c.visit(func() { present = c.isPresent() && !r.isRefusedUntried() })
-		left := time.Until(r.pop.deadline)
+		left := time.Until(r.pop.Deadline)
 		if !present || left <= 0 || r.pop.wanted.Err() != nil {
 			return false, nil
 		}

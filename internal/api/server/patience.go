@@ -53,7 +53,7 @@ func (p *pending) hurry() {
 // waitLeft returns for how long a pop may wait for elements.
 func (p *pending) waitLeft() time.Duration {
 	if p.cutOff == 0 {
-		return time.Until(p.pop.deadline)
+		return time.Until(p.pop.series.Deadline)
 	}
-	return min(time.Until(p.pop.deadline), p.timeLeft())
+	return min(time.Until(p.pop.series.Deadline), p.timeLeft())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/access"
 )
@@ -28,16 +29,14 @@ var errMayNotPop = errors.New("NOPERM only a user who may write these keys may w
 // A blockedPop is the part of a pending command that may take several attempts.
 type blockedPop struct {
 	blocking.Pop
-	deadline time.Time
-	writer   uint64 // of its request
+	series redisconn.Pop
+	writer uint64 // of its request
 
 	waiter *blocking.Waiter // nil until it first waits
 
 	atFront chan struct{} // if set, it is closed once the commands before the pop have been answered
 
-	hasAttempted bool
-	isWaiting    bool // and so not in an attempt
-	goesOn       bool // the wait has ended, and an attempt is due
+	isCalled bool // in its last wait
 }
 
 // keepPop follows keep, for a write.
@@ -48,7 +47,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.copyArgs(r.args)
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
-	p.pop = &blockedPop{Pop: pop, deadline: time.Now().Add(pop.Timeout), writer: r.writer}
+	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)}, writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
@@ -87,46 +86,41 @@ func (c *conn) continuePop(p *pending) bool {
 }
 
 func (c *conn) startNextStage(p *pending) (started bool) {
-	pop := p.pop
-	hasWaited := pop.isWaiting
-	if hasWaited {
-		p.arrived = c.now().Mono
-		p.taken = c.age()
-		p.hurry()
+	pop, now := p.pop, time.Now()
+	if !pop.series.IsWaiting() {
+		if p.failure != nil || p.err != nil || pop.series.Attempted(now, blocking.FoundNothing(p.reply)) == redisconn.End {
+			return false
+		}
+		c.startWait(p)
+		return true
 	}
-	switch {
-	case p.failure != nil, !blocking.FoundNothing(p.reply):
-		return false
-	case hasWaited && p.isTooLate() && (pop.goesOn || time.Now().Before(pop.deadline)):
+	p.arrived = c.now().Mono
+	p.taken = c.age()
+	p.hurry()
+	switch next := pop.series.Woken(now, pop.isCalled, !c.leaving && !c.hasGone()); {
+	case p.failure != nil:
+	case p.isTooLate() && (next == redisconn.Attempt || !pop.series.IsDue(now)):
 		p.failure = errTooLate
 		p.End(sequence.Refused)
-		return false
-	case hasWaited && (!pop.goesOn || c.leaving || c.hasGone()):
-		return false
-	case hasWaited:
-		pop.isWaiting = false
+	case next == redisconn.Attempt:
 		c.attemptAgain(p)
 		return true
-	case !time.Now().Before(pop.deadline):
-		return false
 	}
-	c.startWait(p)
-	return true
+	return false
 }
 
 // defersPop is for a pop that is being launched. It sends a new one behind those that already wait for its keys.
 func (c *conn) defersPop(p *pending) bool {
 	pop := p.pop
-	if pop.waiter == nil && !pop.hasAttempted && pop.IsWellFormed && c.room().HasLine(pop.Pop) {
-		if !p.tagged && !c.lull.IsNext(p.number) {
-			pop.atFront = make(chan struct{})
-			c.queuedPops = append(c.queuedPops, p)
-		}
-		c.startWait(p)
-		return true
+	if !pop.series.IsFresh() || pop.series.Begin(pop.IsWellFormed && c.room().HasLine(pop.Pop)) == redisconn.Attempt {
+		return false
 	}
-	pop.hasAttempted = true
-	return false
+	if !p.tagged && !c.lull.IsNext(p.number) {
+		pop.atFront = make(chan struct{})
+		c.queuedPops = append(c.queuedPops, p)
+	}
+	c.startWait(p)
+	return true
 }
 
 // advancePops follows the reply to each untagged command.
@@ -146,16 +140,15 @@ func (c *conn) startWait(p *pending) {
 	} else {
 		c.room().Return(pop.waiter)
 	}
-	pop.isWaiting = true
 	c.server.running.Go(func() {
 		var failure error
-		pop.goesOn, failure = p.awaitTurn()
+		pop.isCalled, failure = p.awaitTurn()
 		p.done(resp.V3.AppendNull(nil), failure)
 	})
 }
 
-// awaitTurn reports whether an attempt is due. Only an attempt can say that a key is empty.
-func (p *pending) awaitTurn() (goesOn bool, failure error) {
+// awaitTurn runs on a goroutine of its own.
+func (p *pending) awaitTurn() (isCalled bool, failure error) {
 	c, pop := p.conn, p.pop
 	if pop.atFront != nil { // A write before it may give a key another type.
 		select {
@@ -164,10 +157,8 @@ func (p *pending) awaitTurn() (goesOn bool, failure error) {
 			return false, nil
 		}
 	}
-	round := blocking.Round{Timeout: p.waitLeft(), Kind: pop.Kind, IsUntried: !pop.hasAttempted}
-	called, failure := p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
-	timedOut := !time.Now().Before(pop.deadline)
-	return called || timedOut && !pop.hasAttempted, failure
+	round := blocking.Round{Timeout: p.waitLeft(), Kind: pop.Kind, IsUntried: pop.series.IsInLine()}
+	return p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
 }
 
 func (c *conn) attemptAgain(p *pending) {

@@ -3,6 +3,7 @@
 //	txn.go    MULTI, EXEC and WATCH
 //	guard.go  what an EXEC depends on
 //	local.go  the steps of a transaction that the connection answers itself
+//	pop.go    the attempts and waits of a blocking pop
 //
 // It has no goroutine, lock, socket or clock. Each host calls it under the lock that it has anyway.
 package redisconn

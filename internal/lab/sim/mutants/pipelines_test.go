@@ -65,7 +65,7 @@ func init() {
 			{"edge.request.mustWaitFirst", `r.isTooLate()`, `false`},
 		}},
 		{"pipeline_deadline/a_late_call_is_refused", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
-			{"edge.request.awaitTurn", `called || time.Now().Before(r.pop.deadline)`, `false`},
+			{"edge.request.awaitTurn", `called || !r.pop.IsDue(now)`, `false`},
 		}},
 		{"pipeline_deadline/an_attempt_outlasts_a_takeover", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
 			{"relay.Relay.IsTooLateToTake", `profile.TakingTime`, `profile.TakingTime - profile.ReplyTime`},

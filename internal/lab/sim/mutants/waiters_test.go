@@ -4,6 +4,9 @@ package mutants
 func init() {
 	const inTurn = "sim.TestR31WaitersAreServedInTurn"
 	table = append(table, []mutant{
+		{"R31/a_pop_in_line_looks_at_its_deadline", "redisconn.TestBlockingPops", unitTest, []patch{
+			{"redisconn.Pop.Woken", ` || p.state == inLine && p.IsDue(now)`, ``},
+		}},
 		{"R31/a_newcomer_sees_the_line", inTurn, wrongAnswer, []patch{
 			{"blocking.Room.HasLine", `r.IsEmpty()`, `true`},
 		}},
