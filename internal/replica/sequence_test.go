@@ -2,8 +2,10 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/monitor"
 )
 
 // The leader and the ledger each keep a repeated write from running, so either hides a fault of the other.
@@ -26,6 +28,17 @@ func TestOnlyAnOriginsNextWriteTakesEffect(t *testing.T) {
 		})
 		if l.apply(&wire.Entry{Slot: 1, Write: wire.Write{Origin: 1, Seq: seq}}) != want {
 			t.Errorf("write %d takes effect: %t", seq, !want)
+		}
+	}
+}
+
+// The voters are heard, but the links cannot carry the writes that wait.
+func TestAWriteThatIsLongUnchosenCountsAsStuck(t *testing.T) {
+	r := &Replica{monitor: &monitor.Monitor{}}
+	r.origin.unchosen = []*proposal{{}}
+	for waited, isStuck := range map[time.Duration]bool{writeTimeout / 4: false, writeTimeout: true} {
+		if r.now.Mono = waited; (r.stuckWrite() != nil) != isStuck {
+			t.Errorf("after %v it is stuck: %t", waited, !isStuck)
 		}
 	}
 }

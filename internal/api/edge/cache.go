@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -22,7 +23,7 @@ func (c *conn) takeHit(w *words) bool {
 	if !c.isPlainRead(w) || !c.hasTurn() {
 		return false
 	}
-	if len(c.hits) == 0 && c.out.size() > maxUnsentHits {
+	if len(c.hits) == 0 && c.out.Size() > maxUnsentHits {
 		return false
 	}
 	hits, isHit := c.upstream.Recall(c.hits, w.args)
@@ -60,7 +61,7 @@ func (c *conn) sendHits() {
 	if len(c.hits) == 0 {
 		return
 	}
-	c.out.add(c.hits)
+	c.out.Add(c.hits)
 	c.hits = c.hits[:0]
 	if cap(c.hits) > allowance {
 		c.hits = nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
@@ -45,7 +46,7 @@ type conn struct {
 	lender poll.Lender // beneath the socket; may be nil
 	stay   *lobby.Guest
 	id     int64
-	out    *outbox
+	out    *outbox.Outbox
 
 	alive     context.Context
 	kill      context.CancelFunc
@@ -98,9 +99,9 @@ type conn struct {
 	lane  *lane                     // of the untagged commands
 
 	// These wait for mu to be let go.
-	hits      []byte    // replies from the cache, for the outbox
-	unqueued  *request  // for the Go client; a list, newest first
-	unflushed []*outbox // of lines
+	hits      []byte           // replies from the cache, for the outbox
+	unqueued  *request         // for the Go client; a list, newest first
+	unflushed []*outbox.Outbox // of lines
 }
 
 func newConn(e *Edge, socket net.Conn, stay *lobby.Guest, id int64) *conn {
@@ -109,7 +110,7 @@ func newConn(e *Edge, socket net.Conn, stay *lobby.Guest, id int64) *conn {
 	c.parting.openedAt = time.Now()
 	c.hello.Version = resp.V2
 	c.alive, c.kill = context.WithCancel(stay.Context())
-	c.out = newOutbox(&e.memory, socket, sync.OnceFunc(func() { go c.killOnceSettled() }))
+	c.out = outbox.New(e.memory.add, socket, sync.OnceFunc(func() { go c.killOnceSettled() }))
 	c.order = sequence.New[*request](c, nil, nil)
 	c.order.Silence = c.silence
 	c.lane = newLane(c)
@@ -132,11 +133,11 @@ func (c *conn) run(ctx context.Context) {
 	c.ending = true
 	c.await(func() bool { return c.pending == 0 })
 	if words := c.lastWords(); words != "" && c.Alive() {
-		c.out.add([]byte(words))
+		c.out.Add([]byte(words))
 	}
 	c.mu.Unlock()
-	c.out.drain()
-	c.out.seal()
+	c.out.Drain()
+	c.out.Seal()
 	hangUp()
 	c.release()
 }
@@ -205,9 +206,9 @@ func (c *conn) visit(work func()) {
 	d := c.leave()
 	d.sendToNodesAside()
 	if d.isLast && d.isCalm {
-		c.out.flushAtOnce()
+		c.out.FlushAtOnce()
 	} else {
-		c.out.flushAside()
+		c.out.FlushAside()
 	}
 }
 
@@ -216,18 +217,18 @@ func (c *conn) unlockAndFlush() {
 	usesTags := c.tagging != nil // Such a client reads while it sends, and its replies cannot be left at the nodes.
 	d := c.leave()
 	d.flushUpstreams()
-	if len(d.lines) > 0 && c.out.size() > allowance { // A node may stop reading a line that has stopped for the client.
+	if len(d.lines) > 0 && c.out.Size() > allowance { // A node may stop reading a line that has stopped for the client.
 		defer c.watchForOverflow()()
 	}
 	for _, line := range d.lines {
-		if isSlow(line.flush) {
+		if isSlow(line.Flush) {
 			c.mu.Lock()
 			c.noteOldInput()
 			c.mu.Unlock()
 		}
 	}
 	if !usesTags && c.mayRunAhead() {
-		c.out.flushAtOnce()
+		c.out.FlushAtOnce()
 	} else if isSlow(func() { c.awaitClient(usesTags) }) {
 		c.mu.Lock()
 		c.renewInput() // The client has not been waiting for replies.
@@ -239,7 +240,7 @@ func (c *conn) awaitClient(usesTags bool) {
 	c.overflow.isReceiverSending.Store(!usesTags)
 	defer c.overflow.isReceiverSending.Store(false)
 	defer c.watchForOverflow()()
-	c.out.flush()
+	c.out.Flush()
 }
 
 func isSlow(flush func()) bool {
@@ -250,12 +251,12 @@ func isSlow(flush func()) bool {
 
 // mayRunAhead reports whether there is memory for more replies that the client does not take. Most libraries read
 // nothing until they have sent a whole pipeline. If the edge waited for them, they would time out and send it again.
-func (c *conn) mayRunAhead() bool { return c.out.size() < maxUnsent && c.edge.memory.isPlentiful() }
+func (c *conn) mayRunAhead() bool { return c.out.Size() < maxUnsent && c.edge.memory.isPlentiful() }
 
 // A departure is what has to be sent once the lock has been let go.
 type departure struct {
 	upstreams [2]*upstream // either may be nil
-	lines     []*outbox
+	lines     []*outbox.Outbox
 	isCalm    bool // see fewReads
 	isLast    bool // the client is owed no more replies, so none could join those in its outbox
 }
@@ -317,7 +318,7 @@ func (d departure) flushUpstreams() {
 func (d departure) sendToNodesAside() {
 	d.flushUpstreams()
 	for _, line := range d.lines {
-		line.flushAtOnce()
+		line.FlushAtOnce()
 	}
 }
 
@@ -337,8 +338,8 @@ func (c *conn) killWhenOverdue(patience time.Duration) {
 	for clock.Sleep(c.alive, standoffInterval) {
 		isOverdue := time.Since(began) >= patience
 		if c.overflow.hasWritten.Load() {
-			delivery.NoteWrite(c.out.lastWrite())
-			isOverdue = delivery.IsOverdue(patience) && !c.out.isSealed() // The hang-up has its own bound.
+			delivery.NoteWrite(c.out.LastWrite())
+			isOverdue = delivery.IsOverdue(patience) && !c.out.IsSealed() // The hang-up has its own bound.
 			if delivery.IsOverdue(patience / 2) {
 				c.shortenReplies()
 			}
@@ -371,7 +372,7 @@ func (c *conn) release() {
 	c.mu.Lock()
 	c.edge.memory.add(-c.pendingBytes)
 	c.abandonTakings()
-	c.out.dropHeld()
+	c.out.DropHeld()
 	c.lane.release()
 	c.listening.close()
 	if c.unstarted > 0 { // Nothing would ever release their numbers.
@@ -379,7 +380,7 @@ func (c *conn) release() {
 	}
 	c.logOut()
 	c.mu.Unlock()
-	c.out.drain()
+	c.out.Drain()
 	c.in.release()
 	c.reprieve.End()
 }

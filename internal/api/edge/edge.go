@@ -236,7 +236,7 @@ func (e *Edge) evictSlowReaders(ctx context.Context) {
 		if !e.memory.short.Swap(false) {
 			continue
 		}
-		stuck := slices.DeleteFunc(e.connections(), func(c *conn) bool { return !c.out.isStuck(slowReader) })
+		stuck := slices.DeleteFunc(e.connections(), func(c *conn) bool { return !c.out.IsStuck(slowReader) })
 		hasHelped := false
 		for _, c := range stuck {
 			hasHelped = c.shortenReplies() || hasHelped

@@ -158,7 +158,7 @@ func TestClientsThatDoNotReadAreBoundedAndStarveNobody(t *testing.T) {
 			}
 			victim.send(1, "GET", "none").expect("$-1")
 			h.memory.hasRoom(limit) // as a large reply would ask
-			return h.count(func(c *conn) bool { return c.pending > 0 || c.out.size() > allowance }) == 0
+			return h.count(func(c *conn) bool { return c.pending > 0 || c.out.Size() > allowance }) == 0
 		})
 		victim.send(1, "GET", "large").expect("$1048576", value)
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -57,7 +58,7 @@ type feed struct {
 	isStale   bool             // the line still has a request that was given up, so its answers do not count
 	interests notify.Interests // as they will be if the present request succeeds
 	request   []byte           // nil unless the connection is waiting
-	out       *outbox          // nil unless a node has all the interests
+	out       *outbox.Outbox   // nil unless a node has all the interests
 
 	// These belong to the feed's goroutine.
 	logChanges uint64 // the count for the log that the position belongs to
@@ -165,7 +166,7 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 	f.request = notify.AppendRequest(nil, request, uint64(kind), names)
 	out := f.out
 	if out != nil {
-		out.add(f.request)
+		out.Add(f.request)
 	}
 	f.mu.Unlock()
 
@@ -181,10 +182,10 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 }
 
 // awaitAnswer takes the outbox that has the request, or nil if no node is ready for it.
-func (f *feed) awaitAnswer(out *outbox, deadline time.Time) error {
+func (f *feed) awaitAnswer(out *outbox.Outbox, deadline time.Time) error {
 	wait := time.Until(deadline)
 	if out != nil {
-		out.flushAtOnce()
+		out.FlushAtOnce()
 		wait = max(wait, feedPatience) // The time may have gone on other commands.
 	}
 	select {
@@ -207,7 +208,7 @@ func (f *feed) giveUp() error {
 	f.request = nil
 	if f.out != nil {
 		f.isStale = true
-		f.out.fail()
+		f.out.Fail()
 	}
 	return errNoFeed
 }
@@ -318,7 +319,7 @@ func (f *feed) opening() (requests []byte) {
 }
 
 // take handles a frame. An error ends the line.
-func (f *feed) take(p notify.Push, out *outbox) error {
+func (f *feed) take(p notify.Push, out *outbox.Outbox) error {
 	switch p.Type {
 	case notify.Message:
 		if !f.hold(p) {
@@ -372,7 +373,7 @@ func (f *feed) mark(position uint64) {
 	}
 }
 
-func (f *feed) acknowledge(out *outbox) {
+func (f *feed) acknowledge(out *outbox.Outbox) {
 	if f.unacked == 0 {
 		f.mu.Lock()
 		f.subscribed = f.interests.Subscribed()
@@ -388,7 +389,7 @@ func (f *feed) acknowledge(out *outbox) {
 
 // takeOver is for a line whose opening has been acknowledged. A request that is waiting may have come
 // after the opening was made, so it is sent again. To repeat one does no harm.
-func (f *feed) takeOver(out *outbox) {
+func (f *feed) takeOver(out *outbox.Outbox) {
 	if f.started { // Nobody was tracking the prefixes meanwhile.
 		f.invalidateCache()
 	}
@@ -396,6 +397,6 @@ func (f *feed) takeOver(out *outbox) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.out = out
-	out.add(f.request)
-	out.flushAside()
+	out.Add(f.request)
+	out.FlushAside()
 }

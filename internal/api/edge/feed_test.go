@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/outbox"
 )
 
 type heardPushes []string
@@ -25,7 +26,7 @@ func TestAFeedPassesOnOnlyWholeCommands(t *testing.T) {
 	f := &feed{conn: &conn{edge: &Edge{}}, sink: &heard, life: t.Context()}
 	f.keys.room = new(atomic.Int64) // With no room for names, a cached key takes a flush.
 	cached := [][]byte{[]byte("key")}
-	out := newOutbox(new(budget), io.Discard, nil)
+	out := outbox.New(new(budget).add, io.Discard, nil)
 	receive := func(pushes ...notify.Push) {
 		for _, p := range pushes {
 			if err := f.take(p, out); err != nil {

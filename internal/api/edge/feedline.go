@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/sys/access"
 )
@@ -64,9 +65,9 @@ func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
 	if err != nil && !isFromNode(err) {
 		return ln.Addr(), err
 	}
-	out := newOutbox(&f.conn.edge.memory, socket, leave)
-	out.add(f.opening())
-	out.flushAside()
+	out := outbox.New(f.conn.edge.memory.add, socket, leave)
+	out.Add(f.opening())
+	out.FlushAside()
 	return ln.Addr(), f.read(ctx, u, ln, socket, out)
 }
 
@@ -93,7 +94,7 @@ func (f *feed) followRights(readable []string) error {
 	return nil
 }
 
-func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket net.Conn, out *outbox) error {
+func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket net.Conn, out *outbox.Outbox) error {
 	in := newInbox(&f.conn.edge.memory)
 	defer in.release()
 	var parser resp.Parser
@@ -122,7 +123,7 @@ func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket ne
 	}
 }
 
-func (f *feed) takeFrame(words [][]byte, out *outbox) error {
+func (f *feed) takeFrame(words [][]byte, out *outbox.Outbox) error {
 	push, err := notify.ParseFrame(words)
 	if err != nil {
 		return err

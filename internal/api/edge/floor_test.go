@@ -31,7 +31,7 @@ func TestAClientThatDoesNotReadHoldsNoFloorDown(t *testing.T) {
 				check(t, stalled.Conn.(*bubble.Conn).SetReadBuffer(4<<10))
 				stalled.say(strings.Repeat("INCR views; GET page; ", 150) + "INCR views")
 				h.eventually("it is stalled", func() bool {
-					return h.count(func(c *conn) bool { return c.out.isWritingFor(slowWrite) }) == 1
+					return h.count(func(c *conn) bool { return c.out.IsWritingFor(slowWrite) }) == 1
 				})
 				u, err := h.upstreams.acquire(anonymous)
 				check(t, err)
@@ -64,7 +64,7 @@ func TestAClientThatVanishesAbandonsNoSession(t *testing.T) {
 		h.count(func(only *conn) bool { c, session = only, only.lastNumber.Session(); return true })
 		u, err := h.upstreams.acquire(anonymous)
 		check(t, err)
-		c.out.fail()
+		c.out.Fail()
 		h.eventually("the edge has noticed", func() bool { return h.count((*conn).isTaking) == 0 })
 		close(gate)
 		h.eventually("the connection has ended", func() bool { return h.count(func(*conn) bool { return true }) == 0 })

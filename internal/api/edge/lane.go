@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -50,7 +51,7 @@ type lane struct {
 type line struct {
 	*client.Line
 	close context.CancelFunc
-	out   *outbox // nil until it is open
+	out   *outbox.Outbox // nil until it is open
 
 	isPaused  atomic.Bool // its goroutine waits for the client to take replies
 	isCramped atomic.Bool // or for memory, with the reply to a write
@@ -88,7 +89,7 @@ func (l *lane) unsentBytes() int {
 	if l.line == nil || l.line.out == nil {
 		return 0
 	}
-	return l.line.out.size()
+	return l.line.out.Size()
 }
 
 // noteCursor looks at the reply to a SCAN, whose third line is the next cursor.
@@ -214,7 +215,7 @@ func (l *lane) Write(wire []byte) {
 	if l.line == nil {
 		return
 	}
-	l.line.out.add(wire)
+	l.line.out.Add(wire)
 	if c := l.conn; !slices.Contains(c.unflushed, l.line.out) {
 		c.unflushed = append(c.unflushed, l.line.out)
 	}
@@ -228,7 +229,7 @@ func (l *lane) ClientIsSlow() bool {
 	if l.line != nil && l.line.isCramped.Load() {
 		return true
 	}
-	return l.line != nil && l.line.isPaused.Load() && l.conn.out.isWritingFor(slowWrite)
+	return l.line != nil && l.line.isPaused.Load() && l.conn.out.IsWritingFor(slowWrite)
 }
 
 // Close implements relay.Host.
@@ -250,7 +251,7 @@ func (l *lane) run(ctx context.Context, ln *line) {
 	}
 	l.visitFor(ln, func() {
 		l.followLog(ln.LogChanges())
-		ln.out = newOutbox(&l.conn.edge.memory, socket, ln.close)
+		ln.out = outbox.New(l.conn.edge.memory.add, socket, ln.close)
 		l.relay.Opened()
 	})
 	l.read(ctx, ln, socket)
@@ -319,13 +320,13 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 	c := l.conn
 	if mustGoOn && c.mayRunAhead() {
-		c.out.flushAtOnce()
+		c.out.FlushAtOnce()
 		return
 	}
 	ln.isPaused.Store(true)
-	c.out.flushUnlessUrged()
+	c.out.FlushUnlessUrged()
 	if !c.mayRunAhead() {
-		c.out.flush()
+		c.out.Flush()
 	}
 	ln.isPaused.Store(false)
 }

@@ -204,12 +204,12 @@ func (l *listening) close() {
 func (l *listening) Deliver() {
 	c := l.conn
 	for more := true; more; {
-		c.out.drain() // What a slow client cannot take stays in the session's queue, which is bounded.
+		c.out.Drain() // What a slow client cannot take stays in the session's queue, which is bounded.
 		c.mu.Lock()
 		more = l.session.Drain()
 		c.mu.Unlock()
 	}
-	c.out.flush()
+	c.out.Flush()
 }
 
 // Drop implements notify.Client.
@@ -222,7 +222,7 @@ func (l *listening) Drop(reason string) {
 
 // endAfterWrites ends a connection that takes no more commands. Its client would send an unanswered write again.
 func (c *conn) endAfterWrites() {
-	if c.out.size() > allowance && !c.lane.relay.HasWrites() { // It does not read, and its memory is wanted.
+	if c.out.Size() > allowance && !c.lane.relay.HasWrites() { // It does not read, and its memory is wanted.
 		c.kill()
 		return
 	}
@@ -235,7 +235,7 @@ func (c *conn) endAfterWrites() {
 func (l *listening) Version() resp.Version { return l.conn.hello.Version }
 
 // Send implements notify.Client.
-func (l *listening) Send(part []byte) { l.conn.out.add(part) }
+func (l *listening) Send(part []byte) { l.conn.out.Add(part) }
 
 // OpenSource implements notify.Client.
 func (l *listening) OpenSource(sink notify.Sink) notify.Source {

@@ -39,7 +39,7 @@ func (c *conn) watchForOverflow() (stop func()) {
 		return func() {}
 	}
 	o.isWatched = true
-	if c.out.isWritingFor(standoffInterval) && c.mustOverflow() { // The client's silence counts through many short waits.
+	if c.out.IsWritingFor(standoffInterval) && c.mustOverflow() { // The client's silence counts through many short waits.
 		o.hasHappened.Store(true)
 	}
 	waiting, endWait := context.WithCancel(context.Background())
@@ -71,7 +71,7 @@ func (c *conn) watchForOverflow() (stop func()) {
 func (c *conn) mustOverflow() bool {
 	o := &c.overflow
 	return o.standoff.IsHopeless(c.lender, o.hasWritten.Load(), o.wouldResend.Load()) &&
-		(o.isReceiverSending.Load() || !c.mayRunAhead() && c.out.isWritingFor(standoffInterval))
+		(o.isReceiverSending.Load() || !c.mayRunAhead() && c.out.IsWritingFor(standoffInterval))
 }
 
 // BeginWait implements poll.Waiting.
@@ -96,7 +96,7 @@ func (c *conn) noteResendableWrite() {
 // shortenReplies comes before a slow reader loses its connection. It reports whether that may have helped.
 func (c *conn) shortenReplies() bool {
 	isNew := c.overflow.hasWritten.Load() && c.reprieve.Begin(c.lender)
-	return c.out.shorten(replyDropped) || isNew
+	return c.out.Shorten(replyDropped) || isNew
 }
 
 // getsLastChance is for a slow reader that is about to be disconnected. That would make some resend, so they first get time for an error.
@@ -105,7 +105,7 @@ func (c *conn) getsLastChance() bool {
 		return false
 	}
 	c.overflow.hasHappened.Store(true)
-	return !c.out.isStuck(slowReader + drainTimeout)
+	return !c.out.IsStuck(slowReader + drainTimeout)
 }
 
 // endInput follows the receiver's loop. It returns the way to close the connection, and the time for its last replies.

@@ -116,7 +116,7 @@ func (c *conn) lookAtPipelineIn(wait time.Duration) {
 
 func (c *conn) lookAtPipeline() {
 	c.pipeline.isTimed = false
-	isOver := c.order.Idle() && !c.hasInput && c.out.size() == 0
+	isOver := c.order.Idle() && !c.hasInput && c.out.Size() == 0
 	if !c.overflow.isLate && (isOver || !c.wouldRepeat()) {
 		return
 	}
@@ -139,7 +139,7 @@ func (c *conn) lookAtPipeline() {
 	if c.blockedBy != nil {
 		c.pipeline.endWaits()
 	}
-	c.out.shorten(relay.ReplyReadTooLate)
+	c.out.Shorten(relay.ReplyReadTooLate)
 }
 
 // skip takes the place of take once the pipeline is late, and too long to be refused command by command in the usual way.
@@ -164,8 +164,8 @@ func (c *conn) lateWords() string {
 // could not reach it in time. If they stay at the node, the relay sees that, and starts fewer writes.
 func (c *conn) awaitSlowReader() {
 	const maxAhead = 512 << 10
-	for c.out.size() > maxAhead && !c.out.isWritingFor(standoffInterval) && clock.Sleep(c.alive, time.Millisecond/4) {
-		c.out.flushAside()
+	for c.out.Size() > maxAhead && !c.out.IsWritingFor(standoffInterval) && clock.Sleep(c.alive, time.Millisecond/4) {
+		c.out.FlushAside()
 	}
 }
 

@@ -374,3 +374,44 @@ func TestAPopInLineIsRefusedWithTheWriteBeforeIt(t *testing.T) {
 		h.dial().say("SET a 1; BLPOP jobs 0; CLIENT ID").expect("-TRYAGAIN", "-TRYAGAIN", ":")
 	})
 }
+
+// The pop ends just as the edge gives up reading, and the commands that it skips leave nothing else to wait for.
+func TestAPipelineThatIsLateIsAnsweredAlthoughAllThatRanHasBeen(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const pings = 4000
+		a, node := startTimed(t, "go-redis 9.24.0")
+		a.say("SET a 1; BLPOP 9s 4.2" + strings.Repeat("; PING", pings))
+		if a.readThrough(2+pings, "-TRYAGAIN"); time.Since(node.began) > 4600*time.Millisecond {
+			t.Errorf("it took %v", time.Since(node.began))
+		}
+	})
+}
+
+// The client reads nothing until it has sent its whole pipeline, and is slower than the edge.
+func TestAClientThatHasUnreadRepliesBeginsNoNewPipeline(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		h.servePages()
+		a, began := h.dialAs("go-redis 9.24.0"), time.Now()
+		a.say("SET a 1; GET page; GET page; GET page")
+		time.Sleep(500 * time.Millisecond)
+		if a.say("BLPOP jobs 0").readThrough(5, "-TRYAGAIN"); time.Since(began) > 4600*time.Millisecond {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+// The edge does not read behind a pop, so the last command is still in the socket when all before it have been answered.
+func TestInputThatCameBeforeTheLastReplyBeginsNoNewPipeline(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a, node := startTimed(t, "go-redis 9.24.0")
+		a.say("SET a 1; BLPOP 2s 0; CLIENT ID")
+		time.Sleep(100 * time.Millisecond)
+		if a.say("BLPOP 9s 0").expect("+OK", "+job", ":", "-TRYAGAIN"); time.Since(node.began) > 4600*time.Millisecond {
+			t.Errorf("it took %v", time.Since(node.began))
+		}
+	})
+}

@@ -94,17 +94,17 @@ func (c *conn) sendElements(t *taking, header, reply []byte) {
 	case c.isGone:
 	case c.probed != nil:
 		c.probed = append(c.probed, t)
-		c.out.add(header, reply)
+		c.out.Add(header, reply)
 	case c.departure.IsSuspected(c.lender):
 		c.probed = []*taking{t}
 		c.pending++
-		c.out.add(header, reply[:1])
-		c.out.hold()
-		c.out.add(reply[1:])
+		c.out.Add(header, reply[:1])
+		c.out.Hold()
+		c.out.Add(reply[1:])
 		go c.probe()
 	default:
 		c.deliver(t)
-		c.out.add(header, reply)
+		c.out.Add(header, reply)
 	}
 }
 
@@ -115,8 +115,8 @@ func (c *conn) deliver(t *taking) {
 
 // probe runs without the lock. It lets the replies that are held go, unless their client has closed its socket.
 func (c *conn) probe() {
-	c.out.drain()
-	hasGone := c.out.hasFailed.Load() || poll.AwaitReset(c.lender)
+	c.out.Drain()
+	hasGone := c.out.HasFailed() || poll.AwaitReset(c.lender)
 	if hasGone {
 		c.kill()
 	}
@@ -127,7 +127,7 @@ func (c *conn) probe() {
 		c.probed = nil
 		c.departure.NoteReader()
 		c.pending--
-		c.out.resume()
+		c.out.Resume()
 	})
 }
 

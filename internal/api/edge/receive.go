@@ -85,9 +85,9 @@ func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
-		c.out.urge(true) // The line may have stopped for the client, who is still sending.
+		c.out.Urge(true) // The line may have stopped for the client, who is still sending.
 		c.await(c.hasRoom)
-		c.out.urge(false)
+		c.out.Urge(false)
 		c.renewInput()
 	}
 }
@@ -188,8 +188,8 @@ func (g guest) Receive() bool {
 // Send implements poll.Guest.
 func (g guest) Send() {
 	g.guestly.sendToNodesAside()
-	g.out.flushHurried(g.lender)
-	g.out.flushAside() // whatever came meanwhile
+	g.out.FlushHurried(g.lender)
+	g.out.FlushAside() // whatever came meanwhile
 }
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who does not read.
@@ -200,7 +200,7 @@ func (g guest) isOrdinary() bool {
 	case g.in.isGrown(), g.parser.Skipping():
 		return false
 	}
-	return g.out.size() <= allowance && g.lane.unsentBytes() <= allowance
+	return g.out.Size() <= allowance && g.lane.unsentBytes() <= allowance
 }
 
 // read reports whether it has emptied the socket.

@@ -236,13 +236,13 @@ func (r *request) mayKeep(bytes int) bool {
 	case bytes <= allowance && r.header == nil: // A connection has one such command at a time.
 		return true
 	case r.writes: // It may be the only copy of what the write took.
-		return r.header == nil || r.conn.out.size()+bytes <= maxUnsent
+		return r.header == nil || r.conn.out.Size()+bytes <= maxUnsent
 	}
 	return r.conn.hasRoomForReply(bytes)
 }
 
 func (c *conn) hasRoomForReply(bytes int) bool {
-	return c.out.size()+bytes <= maxUnsent && c.edge.memory.hasRoom(bytes)
+	return c.out.Size()+bytes <= maxUnsent && c.edge.memory.hasRoom(bytes)
 }
 
 func (r *request) failure(inDoubt bool, reason string) []byte {
@@ -322,11 +322,11 @@ func (r *request) Reply() {
 	case r.taking != nil:
 		c.sendElements(r.taking, r.header, r.reply)
 	case r.writes, len(r.reply) <= slowreader.Small:
-		c.out.add(r.header, r.reply)
+		c.out.Add(r.header, r.reply)
 	case c.reprieve.Shortens(c.lender):
-		c.out.add(r.header, replyDropped)
+		c.out.Add(r.header, replyDropped)
 	default:
-		c.out.addRead(r.header, r.reply)
+		c.out.AddRead(r.header, r.reply)
 	}
 	c.listening.land(r.flight, r.reply)
 	r.reply = nil

@@ -92,8 +92,8 @@ func (e *Edge) finishConnections(ctx context.Context) {
 	for open := e.connections(); len(open) > 0 && clock.Sleep(ctx, evictionPeriod); open = e.connections() {
 		for _, c := range open {
 			c.visit(func() {
-				isOwedNothing := c.pending == 0 && !c.hasInput && c.out.size() == 0 && !c.multi.IsOpen() && !c.multi.IsWatching()
-				if isOwedNothing && min(c.age(), time.Since(c.inputAt), time.Since(c.out.lastWrite())) > sequence.MaxStall {
+				isOwedNothing := c.pending == 0 && !c.hasInput && c.out.Size() == 0 && !c.multi.IsOpen() && !c.multi.IsWatching()
+				if isOwedNothing && min(c.age(), time.Since(c.inputAt), time.Since(c.out.LastWrite())) > sequence.MaxStall {
 					c.lane.HangUp()
 				}
 			})

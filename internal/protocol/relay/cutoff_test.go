@@ -90,3 +90,20 @@ func TestAClientThatHasStatedItsTimeOutGetsMoreTimeForEachReply(t *testing.T) {
 		w.expect(last, reply)
 	}
 }
+
+// The refused writes are many enough to be shed, which would move the line.
+func TestRefusalsAtACutOffLeaveTheWritesBeforeThemOnTheirLine(t *testing.T) {
+	w := pipelining(t)
+	w.replyDelay = 500 * ms
+	w.relay.CutOff(w.now.Add(time.Second))
+	write, line := w.set(), w.line
+	for i := range 1000 {
+		w.sendSpecial(Command{Kind: Write, Wire: fmt.Appendf(nil, "SET %d", 100+i), Takes: true})
+	}
+	w.run(400 * ms)
+	if w.line != line {
+		t.Error("the line has moved")
+	}
+	w.run(time.Second)
+	w.expect(write, "+OK")
+}

@@ -34,7 +34,7 @@ func init() {
 			{"client.call.settle", ` && !k.isUnwanted()`, ``},
 		}},
 		{"edge/a_farewell_is_sent", "edge.TestAStopThatCutsAPipelineSendsItsFarewell", unitTest, []patch{
-			{"edge.conn.run", `c.out.add([]byte(words))`, `_ = words`},
+			{"edge.conn.run", `c.out.Add([]byte(words))`, `_ = words`},
 		}},
 		{"edge/a_wait_for_a_tagged_client_counts", "edge.TestTheWaitForTheClientOfTaggedCommandsCountsTowardsTheirDeadline", unitTest, []patch{
 			{"edge.conn.takeTagged", `c.arrivedAt.Before(c.taggingAt)`, `false`},

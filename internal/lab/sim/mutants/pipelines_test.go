@@ -95,7 +95,7 @@ func init() {
 			{"edge.lane.pass", `c.awaitSlowReader()`, `_ = c`},
 		}},
 		{"pipeline_deadline/unsent_replies_are_shortened", "edge.TestAClientThatReadsLateGetsShortRepliesAtItsDeadline", unitTest, []patch{
-			{"edge.conn.lookAtPipeline", `c.out.shorten(relay.ReplyReadTooLate)`, `_ = c`},
+			{"edge.conn.lookAtPipeline", `c.out.Shorten(relay.ReplyReadTooLate)`, `_ = c`},
 		}},
 		{"pipeline_deadline/a_shared_connection_moves_it", "edge.TestASharedConnectionHasNoDeadline", unitTest, []patch{
 			{"edge.conn.notePacket", `p.NoteCaller(c.now, c.oldestArrival())`, `_ = p`},
@@ -107,7 +107,7 @@ func init() {
 			{"profile.Pipeline.NoteCaller", `oldest.Before(start)`, `false`},
 		}},
 		{"slow_reader/replies_are_shortened_before_an_eviction", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
-			{"edge.conn.shortenReplies", `c.out.shorten(replyDropped)`, `false`},
+			{"edge.conn.shortenReplies", `c.out.Shorten(replyDropped)`, `false`},
 		}},
 		{"slow_reader/replies_are_shortened_before_a_close", "edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies", unitTest, []patch{
 			{"edge.conn.killWhenOverdue", `c.shortenReplies()`, `_ = c`},
@@ -149,7 +149,7 @@ func init() {
 			{"server.conn.sendReply", `c.reprieve.Shortens(c.lender)`, `false`},
 		}},
 		{"slow_reader/a_steady_one_is_not_overdue", "server.TestAnEdgeWaitsForAWriterThatIsStillTakingItsLastReplies", unitTest, []patch{
-			{"edge.conn.killWhenOverdue", `delivery.NoteWrite(c.out.lastWrite())`, `_ = c`},
+			{"edge.conn.killWhenOverdue", `delivery.NoteWrite(c.out.LastWrite())`, `_ = c`},
 		}},
 		{"successor/the_old_edge_is_in_no_hurry", "edge.TestAnEdgeWithASuccessorLetsAPipelineArriveForNearlyAMinute", unitTest, []patch{
 			{"edge.Edge.Serve", `e.finishConnections(ctx)`, `_ = e`},
@@ -162,6 +162,18 @@ func init() {
 		}},
 		{"pipeline_deadline/a_stop_warns_a_patient_client", "edge.TestAStopKeepsAPatientClientFromResendingAPipelineOfReads", unitTest, []patch{
 			{"edge.conn.mayBeInPipeline", `p.library.HasStatedTimeOut()`, `false`},
+		}},
+		{"pipeline_deadline/skipped_commands_are_answered", "edge.TestAPipelineThatIsLateIsAnsweredAlthoughAllThatRanHasBeen", unitTest, []patch{
+			{"edge.conn.lookAtPipeline", `!c.overflow.isLate && (isOver`, `(isOver`},
+		}},
+		{"pipeline_deadline/unread_replies_continue_it", "edge.TestAClientThatHasUnreadRepliesBeginsNoNewPipeline", unitTest, []patch{
+			{"edge.conn.notePacket", `c.hasUnreadReplies()`, `false`},
+		}},
+		{"pipeline_deadline/input_before_the_last_reply_continues_it", "edge.TestInputThatCameBeforeTheLastReplyBeginsNoNewPipeline", unitTest, []patch{
+			{"edge.conn.noteReply", `c.unreadBytes() > 0`, `false`},
+		}},
+		{"pipeline_deadline/refusals_move_no_line", "relay.TestRefusalsAtACutOffLeaveTheWritesBeforeThemOnTheirLine", unitTest, []patch{
+			{"relay.Relay.shed", ` || !r.queue[first-1].done`, ``},
 		}},
 	}...)
 }

@@ -54,5 +54,8 @@ func init() {
 		{"singles/failed_command_drops_its_changes", "kv.TestAnEntryHasTheKeysThatItChanged", unitTest, []patch{
 			{"kv.op.call", `o.changes = nil`, ``},
 		}},
+		{"singles/long_unchosen_write_is_stuck", "replica.TestAWriteThatIsLongUnchosenCountsAsStuck", unitTest, []patch{
+			{"replica.Replica.stuckWrite", `own[0].since+stuckAfter`, `own[0].since+time.Hour`},
+		}},
 	}...)
 }

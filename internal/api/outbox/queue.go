@@ -1,9 +1,9 @@
-package slowreader
+package outbox
 
 import "slices"
 
-// A Queue holds replies that wait for their socket, and remembers which of them may be shortened. The zero value is empty.
-type Queue struct {
+// A queue holds replies that wait for their socket, and remembers which of them may be shortened. The zero value is empty.
+type queue struct {
 	parts []part
 	bytes int
 }
@@ -14,15 +14,15 @@ type part struct {
 }
 
 // Len returns how many bytes there are.
-func (q *Queue) Len() int { return q.bytes }
+func (q *queue) Len() int { return q.bytes }
 
 // Add keeps bytes that must be sent as they are.
-func (q *Queue) Add(bytes []byte) { q.add(part{bytes: bytes}) }
+func (q *queue) Add(bytes []byte) { q.add(part{bytes: bytes}) }
 
 // AddRead keeps the whole reply to a read.
-func (q *Queue) AddRead(reply []byte) { q.add(part{reply, true}) }
+func (q *queue) AddRead(reply []byte) { q.add(part{reply, true}) }
 
-func (q *Queue) add(p part) {
+func (q *queue) add(p part) {
 	if len(p.bytes) > 0 {
 		q.parts = append(q.parts, p)
 		q.bytes += len(p.bytes)
@@ -30,7 +30,7 @@ func (q *Queue) add(p part) {
 }
 
 // Take returns the first parts, as many as fit in so many bytes, but at least one. The queue must not be empty.
-func (q *Queue) Take(limit int) []byte {
+func (q *queue) Take(limit int) []byte {
 	count, size := 1, len(q.parts[0].bytes)
 	for ; count < len(q.parts) && size+len(q.parts[count].bytes) <= limit; count++ {
 		size += len(q.parts[count].bytes)
@@ -51,7 +51,7 @@ func (q *Queue) Take(limit int) []byte {
 }
 
 // Shorten puts an error in place of each read's reply, and returns how many bytes that has saved.
-func (q *Queue) Shorten(failure []byte) (saved int) {
+func (q *queue) Shorten(failure []byte) (saved int) {
 	for i, p := range q.parts {
 		if p.isRead {
 			saved += len(p.bytes) - len(failure)

@@ -1,0 +1,288 @@
+// Package outbox buffers what an edge writes to a socket, whether that leads to a client or to a node.
+package outbox
+
+import (
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+// Allowance is how much may wait before a caller does.
+const Allowance = 16 << 10
+
+// chunkSize is how much is written at a time, so that a slow reader can be told from one that does not read.
+const chunkSize = 128 << 10
+
+// An Outbox is what is yet to be written to a socket.
+//
+// It has no goroutine. Whoever has added to it flushes it, unless another is doing so
+// already. So a lone reply waits for nobody to wake, and batches grow with the load.
+type Outbox struct {
+	count  func(bytes int)
+	socket io.Writer
+	fail   func()
+
+	hasFailed atomic.Bool
+
+	mu           sync.Mutex
+	written      sync.Cond
+	backlog      queue // comes before data
+	data, spare  []byte
+	inFlight     int       // bytes that are being written
+	writingSince time.Time // of the present chunk
+	behindSince  time.Time // of the present batch, or of the first since it has had a backlog
+	isUrged      bool      // see FlushUnlessUrged
+	held         []byte    // comes behind data, but must wait; nil unless Hold has been called
+}
+
+// New returns an empty outbox. It tells count of the memory that it takes or frees, and calls fail if the socket fails.
+func New(count func(bytes int), socket io.Writer, fail func()) *Outbox {
+	o := &Outbox{count: count, socket: socket, fail: fail}
+	o.written.L = &o.mu
+	return o
+}
+
+// Add never waits for the socket.
+func (o *Outbox) Add(parts ...[]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	to := &o.data
+	if o.held != nil {
+		to = &o.held
+	}
+	for _, part := range parts {
+		*to = append(*to, part...)
+		o.count(len(part))
+	}
+}
+
+// Hold keeps what is added from now on from the socket, until Resume or DropHeld.
+func (o *Outbox) Hold() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.held = []byte{}
+}
+
+// Resume ends a Hold.
+func (o *Outbox) Resume() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.data, o.held = append(o.data, o.held...), nil
+}
+
+// DropHeld ends a Hold, and frees what it has kept.
+func (o *Outbox) DropHeld() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.count(-len(o.held))
+	o.held = nil
+}
+
+// AddRead is Add for a large reply to a read, which it keeps.
+func (o *Outbox) AddRead(header, reply []byte) {
+	o.mu.Lock()
+	if o.unsent()+o.inFlight <= Allowance || o.held != nil {
+		o.mu.Unlock()
+		o.Add(header, reply)
+		return
+	}
+	defer o.mu.Unlock()
+	o.backlog.Add(append(o.data, header...))
+	o.backlog.AddRead(reply)
+	o.data = nil
+	o.count(len(header) + len(reply))
+}
+
+// Shorten puts an error in place of the large replies to reads that have not begun to leave. It reports whether there were any.
+func (o *Outbox) Shorten(failure []byte) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	saved := o.backlog.Shorten(failure)
+	o.count(-saved)
+	o.written.Broadcast()
+	return saved > 0
+}
+
+// unsent is for a holder of the lock. It leaves out what is being written.
+func (o *Outbox) unsent() int { return o.backlog.Len() + len(o.data) }
+
+// Size returns how many bytes are yet to be written.
+func (o *Outbox) Size() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.held) + o.unsent() + o.inFlight
+}
+
+// Flush returns when all is written, or another caller is at it and little is left. So a
+// peer that does not read stops whoever would add more.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight > 0 && o.unsent() > Allowance {
+		o.written.Wait()
+	}
+	for o.inFlight == 0 && o.unsent() > 0 {
+		o.write()
+	}
+}
+
+// FlushAside is Flush for a caller that must not wait.
+func (o *Outbox) FlushAside() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 && o.unsent() > 0 {
+		go o.Flush()
+	}
+}
+
+// FlushAtOnce is FlushAside, but itself writes what the socket has room for.
+func (o *Outbox) FlushAtOnce() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight > 0 || o.unsent() == 0 {
+		return
+	}
+	if o.backlog.Len() > 0 {
+		go o.Flush()
+		return
+	}
+	if n := poll.TryWrite(o.socket, o.data); n > 0 {
+		o.count(-n)
+		o.data = slices.Delete(o.data, 0, n)
+		o.written.Broadcast()
+	}
+	if len(o.data) > 0 {
+		go o.Flush()
+	} else if cap(o.data) > Allowance {
+		o.data = nil
+	}
+}
+
+// FlushUnlessUrged is Flush, but it does not wait while the outbox is urged.
+func (o *Outbox) FlushUnlessUrged() {
+	o.FlushAtOnce()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for !o.isUrged && o.inFlight+o.unsent() > Allowance {
+		if o.inFlight == 0 {
+			go o.Flush() // Another caller may have added them.
+		}
+		o.written.Wait()
+	}
+}
+
+// Urge says whether FlushUnlessUrged must return at once.
+func (o *Outbox) Urge(isUrged bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.isUrged = isUrged
+	o.written.Broadcast()
+}
+
+// FlushHurried is for a guest. It writes once, and leaves to the socket what does not fit.
+// No budget counts those bytes, so it leaves a large batch alone.
+func (o *Outbox) FlushHurried(socket poll.Lender) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 && o.unsent() > 0 && o.unsent() <= 2*Allowance {
+		socket.HurryWrites(true)
+		o.write()
+		socket.HurryWrites(false)
+	}
+}
+
+// Drain returns when all is written, or has failed to be.
+func (o *Outbox) Drain() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight+o.unsent() > 0 {
+		if o.inFlight > 0 {
+			o.written.Wait()
+		} else {
+			o.write()
+		}
+	}
+}
+
+// Seal drops all later output. A notification would otherwise fail on the half-closed socket, and close it early.
+func (o *Outbox) Seal() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight > 0 {
+		o.written.Wait()
+	}
+	o.socket = io.Discard
+}
+
+// IsSealed reports whether Seal has been called.
+func (o *Outbox) IsSealed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.socket == io.Discard
+}
+
+// write lets go of the lock meanwhile.
+func (o *Outbox) write() {
+	if o.behindSince.IsZero() {
+		o.behindSince = time.Now()
+	}
+	batch := o.data
+	if o.backlog.Len() > 0 {
+		batch = o.backlog.Take(chunkSize)
+	} else {
+		o.data, o.spare = o.spare[:0], nil
+	}
+	o.inFlight = len(batch)
+	for chunk := range slices.Chunk(batch, chunkSize) {
+		o.writingSince = time.Now()
+		o.mu.Unlock()
+		if _, err := o.socket.Write(chunk); err != nil {
+			o.hasFailed.Store(true)
+			o.fail()
+		}
+		o.mu.Lock()
+	}
+	o.count(-len(batch))
+	o.inFlight = 0
+	if o.backlog.Len() == 0 {
+		o.behindSince = time.Time{}
+	}
+	if cap(batch) <= Allowance {
+		o.spare = batch
+	}
+	o.written.Broadcast()
+}
+
+// IsStuck reports whether more than Allowance has been waiting for so long.
+func (o *Outbox) IsStuck(limit time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 {
+		return false
+	}
+	return o.inFlight+o.unsent() > Allowance && time.Since(o.behindSince) > limit
+}
+
+// LastWrite returns when the socket was last given a chunk.
+func (o *Outbox) LastWrite() time.Time {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.writingSince
+}
+
+// IsWritingFor reports whether the socket has taken so long over one chunk.
+func (o *Outbox) IsWritingFor(limit time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.inFlight > 0 && time.Since(o.writingSince) > limit
+}
+
+// HasFailed reports whether a write to the socket has.
+func (o *Outbox) HasFailed() bool { return o.hasFailed.Load() }
+
+// Fail treats the socket as if a write to it had failed.
+func (o *Outbox) Fail() { o.fail() }
