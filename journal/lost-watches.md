@@ -37,6 +37,8 @@ The first copy may be lost before any other node has seen it, so nothing in the 
 The rule for heirs could have covered plain tokens without breaking any program. But a resend may come on any old connection, from any address. So one crash would have stopped all of a user's unwatched `ONCE` transactions for 2 minutes, and the rule would still have had holes.
 An error at the first call is the smaller price. Programs behind an edge of an earlier release keep their plain tokens, since that edge could have a copy in doubt at an older node.
 
+The outside script for this bug uses a plain token, so its first copy is now refused. A copy of it with `w:` still loses the update at a24aee12, and gets null here.
+
 A refused watched `EXEC` replies null, so that its client starts again. Under a token that was wrong on any new connection, where an earlier copy may have run. It now gets the error.
 
 ## One machine

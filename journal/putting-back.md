@@ -35,6 +35,18 @@ The log keeps a history of recent pops, and runs the push only if it finds that 
 | A reply has 16 MiB, and a command only 4. | Several pushes, in order. |
 | The application has the token. | It may fetch the reply at any node, so nothing is put back. |
 
+## What it gains and costs
+
+Thirty workers popped at three real nodes and an edge, alone, in pipelines and in transactions. Five times, two voters were frozen for 5.7 s, in which workers hung up at random.
+
+| build | jobs received | hang-ups; `UNKNOWN`s | lost | twice |
+|---|---|---|---|---|
+| a24aee12 | 12,765 | 166; 49 | **261** | 0 |
+| with put-backs, two runs | 13,681 and 13,254 | 150 and 169; 57 and 51 | **0** | 0 |
+
+In the state machine, a push and a pop took 2.2 to 2.5 µs without the history, and 2.5 to 2.9 µs with it (`kv.BenchmarkPop`, four runs on a busy machine).
+Each slot with a pop also saves one more record, of 17 bytes for each. The history takes up to about 20 MB.
+
 ## What is not undone
 
 `GETDEL`, `GETSET`, `SET … GET`, scripts, and transactions with any write but a pop, of which a push would undo only a part. A value that came back after others had found it absent would revive a revoked token or a released lock, and a later write may have replaced it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -195,5 +196,25 @@ func TestNoPopIsRecordedBelowItsFeatureLevel(t *testing.T) {
 	n.run("RPUSH q a; LPOP q; ONCE putback:0000000000000000:x LPUSH q b")
 	if n.pops.Follows(gate.Hash([]byte("q"))) || n.elements("q") != "b" {
 		t.Error("an earlier release would have another state")
+	}
+}
+
+// BenchmarkPop shows what the history costs. Each round is a push and a pop, in a slot each.
+func BenchmarkPop(b *testing.B) {
+	for _, level := range []wire.Level{version.PutBack - 1, version.PutBack} {
+		b.Run(fmt.Sprint("level ", level), func(b *testing.B) {
+			n := newNode(b)
+			n.apply(n.LevelCommand(level))
+			commands := [][]byte{encode(b, "RPUSH jobs "+strings.Repeat("j", 64)), encode(b, "LPOP jobs")}
+			var changes []machine.Mutation
+			b.ReportAllocs()
+			for b.Loop() {
+				for _, command := range commands {
+					op := n.order(command)
+					op.Run(false)
+					changes = n.endBatch(op.Settle(changes[:0]))
+				}
+			}
+		})
 	}
 }
