@@ -14,9 +14,13 @@ Every answer to a renewal already carried the version of the members, and even a
 | Tell peers of the refusal by a flag. | All 32 flags are taken. A node that needs a snapshot now prefers a source that the log is reaching, and such a source is vouched for. |
 | Have `member remove` fail until all have seen it. | To replace two dead voters, one must be removed while the other is down. It names them, and succeeds. |
 
+**A wrong guess stopped restarts.** At first a voter with later members never vouched. But an answer counts a change that is only received. In seed 50 of `TestSeeds`, all nodes restarted, and a reader had the most of the chosen log.
+The voters waited for that, and the reader waited for a change that only a leader could bring. The scenarios and 40 seeds had passed.
+So later members now count only at a voter that a leader's log is reaching. With a leader, every voter is fed by it, and all others prefer a source that it reaches. Without one, any majority in reach will do. Neither case can wait in a circle.
+
 A transfer that has begun goes on, unless its receiver is shut out. That receiver was a member when it began.
 
-**What stays** is in [the guarantees](../docs/guarantees.md#what-no-system-can-avoid): the first 5 s, a thief that completes an old majority, and one that forges the voters' answers.
+**What stays** is in [the guarantees](../docs/guarantees.md#what-no-system-can-avoid): the first 5 s, a time without a leader, a thief that completes an old majority, and one that forges the voters' answers.
 
 ## The backups as a witness
 

@@ -28,6 +28,6 @@ A thief with a new hash must not be able to claim an old one. So new salts begin
 - **Without TLS the password is sent.** There, whoever can reach the nodes can join them under any name.
 - **The question about removed nodes stays.** A removed node has the hashes, so it passes the client's check, and would be sent its commands.
 
-**Cost.** One more round trip for each connection in RESP2, and two in RESP3. An old hash adds another. Nothing changes for a command.
+**Cost.** One more round trip for each connection in RESP2, and two in RESP3. An old hash adds another. Nothing changes for a command. On loopback, an edge's first login with a chosen password took 48 ms against 14, and a transaction on a new line 9.2 ms against 8.6 (one run each).
 
 **Tried** on three real nodes with TLS, rolled from a24aee12 one at a time. An old edge, and a new one with `--send-password`, wrote at every stage. A new one without it wrote from the first upgraded node on, and before that its error named the flag.

@@ -28,7 +28,9 @@ func (r *Replica) shutsOut(node wire.NodeID) bool { return r.door.ShutsOut(node)
 func (r *Replica) mayMissRemovals() bool {
 	members, vouchers := r.newestMembers(), 0
 	for _, v := range r.chosen.view.Voters {
-		if p := r.peers.Get(v.Node); p == r.self || removal.Vouches(p.AnsweredAt(), p.MembersVersion(), members, r.now.Mono) {
+		p := r.peers.Get(v.Node)
+		word := removal.Word{AskedAt: p.AnsweredAt(), Members: p.MembersVersion(), IsLed: p.Is(wire.Current) || p.Report().Seq == 0}
+		if p == r.self || word.Vouches(members, r.now.Mono) {
 			vouchers++
 		}
 	}

@@ -89,3 +89,34 @@ func TestR15VotersThatWaitForARestartStillShareTheirLog(t *testing.T) {
 		w.Await("it has the log", recoverWithin, func() bool { return others[0].Status().Chosen >= written })
 	})
 }
+
+// Only the reader's disk says that a write was chosen, so the voters wait for its log. They have received a later
+// change of members, which the reader lacks, and which nobody can settle before the restart.
+func TestR15AChangeThatWasNeverChosenKeepsNoLogFromARestart(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		reader, spare := others[2], w.NewNode(leader.Region)
+		spare.Crash()
+		w.Run(time.Second)
+		var checkpoints []int
+		for _, n := range w.Voters() {
+			checkpoints = append(checkpoints, len(n.disk.steps))
+		}
+		leader.set("k", "v")
+		w.Run(time.Second)
+		reader.crashAfterSync()
+		stop := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return is[*wire.Report](m), 0 })
+		leader.AddMember(spare)
+		w.Run(60 * ms)
+		stop()
+		for i, n := range w.Voters() { // Each loses the checkpoints that it has not synced, and keeps its log.
+			n.crashAfterSync()
+			n.disk.steps, n.disk.firm = n.disk.steps[:checkpoints[i]], checkpoints[i]
+		}
+		reader.Start()
+		for _, n := range w.Voters() {
+			n.Start()
+		}
+		w.awaitServing(w.Voters()...)
+	})
+}

@@ -26,10 +26,13 @@ func init() {
 			{"restart.View.BackedUp", `own != 0 && `, `false && `},
 		}},
 		{"R15/an_old_word_does_not_vouch", noSnapshot, wrongAnswer, []patch{
-			{"removal.Vouches", `now < askedAt+wordLasts`, `true`},
+			{"removal.Word.Vouches", `now < w.AskedAt+wordLasts`, `true`},
 		}},
 		{"R15/later_members_do_not_vouch", noSnapshot, wrongAnswer, []patch{
-			{"removal.Vouches", `itsMembers <= ownMembers`, `true`},
+			{"removal.Word.Vouches", `w.Members <= members`, `true`},
+		}},
+		{"R15/an_unsettled_change_holds_up_no_restart", "sim.TestR15AChangeThatWasNeverChosenKeepsNoLogFromARestart", noProgress, []patch{
+			{"removal.Word.Vouches", `!w.IsLed`, `false`},
 		}},
 		{"R15/no_snapshot_without_a_majoritys_word", "node.TestANodeThatMayMissRemovalsBeginsNoTransfer", unitTest, []patch{
 			{"node.loop.serveSnapshot", ` || l.Status().MayMissRemovals`, ``},
