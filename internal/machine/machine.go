@@ -47,7 +47,8 @@ type Machine interface {
 	MoreChores(now wire.Time) [][]byte
 
 	// PlanClosings tells the machine the time of day, a few times a second on every node, so that Closing has its answers.
-	PlanClosings(now wire.Time)
+	// hasSlack says that every node has time to clear closed keys away faster.
+	PlanClosings(now wire.Time, hasSlack bool)
 
 	// Closing returns the command that closes a time (R33), if a key falls due between the last time that the leader has
 	// closed and that one. Both are in milliseconds. If none does, it returns how soon one will, or zero if that is not soon.

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -36,7 +37,12 @@ func passedTime(r *Replica) wire.Time {
 // planClosings runs on every node, so that a new leader knows the next deadlines.
 func planClosings(r *Replica) {
 	now := passedTime(r)
-	r.applier.Ask(func() { r.cfg.Machine.PlanClosings(now) })
+	hasSlack := !isBusy(r.self) && !slices.ContainsFunc(r.peers.Others(), isBusy)
+	r.applier.Ask(func() { r.cfg.Machine.PlanClosings(now, hasSlack) })
+}
+
+func isBusy(p *peers.Peer) bool {
+	return !p.IsSilent() && (p.Is(wire.ApplierLags) || p.Is(wire.Strained) || p.Is(wire.Burdened) || p.Is(wire.DiskFilling))
 }
 
 // closeAhead orders a closing if a key will fall due by the time that it takes effect.

@@ -55,7 +55,8 @@ func (m *Machine) Closing(closed, through int64, mono time.Duration) (command []
 }
 
 // PlanClosings implements machine.Machine.
-func (m *Machine) PlanClosings(now wire.Time) {
+func (m *Machine) PlanClosings(now wire.Time, hasSlack bool) {
+	m.pace.Review(now.Mono, m.deadlines.resume != nil, hasSlack)
 	if now.Wall <= 0 || !m.scripts.closesTime() {
 		return
 	}

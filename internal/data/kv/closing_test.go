@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 func newClosingNode(t testing.TB) *node {
 	n := newNode(t)
 	n.apply(n.LevelCommand(version.ClosedTime))
-	n.PlanClosings(wallAt(10_000))
+	n.PlanClosings(wallAt(10_000), true)
 	n.expectAt(10_000, "SET bull:k 5 PX 100", "+OK")
 	return n
 }
@@ -214,7 +215,7 @@ func TestAJumpOfTheClocksLeavesKeysToThePacedChore(t *testing.T) {
 		if command, _ := n.Closing(0, year.Milliseconds(), 0); command != nil {
 			t.Fatal("a year is closed at once")
 		}
-		n.PlanClosings(jumped)
+		n.PlanClosings(jumped, true)
 	}
 	if chores := n.ExpiryChores(jumped); len(chores) != 1 || !n.Parse(chores[0]).Footprint().Writes {
 		t.Errorf("the chores are %q", chores)
@@ -224,10 +225,32 @@ func TestAJumpOfTheClocksLeavesKeysToThePacedChore(t *testing.T) {
 func TestNoEarlierLevelIsSentAClosing(t *testing.T) {
 	n := newNode(t)
 	n.apply(n.LevelCommand(version.Timed))
-	n.PlanClosings(wallAt(10_000))
+	n.PlanClosings(wallAt(10_000), true)
 	n.expectAt(10_000, "SET k 5 PX 100", "+OK")
 	command, _ := n.Closing(0, 10_100, 0)
 	if chores := n.ExpiryChores(wallAt(10_100)); command != nil || len(chores) != 1 || !bytes.HasPrefix(chores[0], []byte{formReap}) {
 		t.Errorf("the leader would order %q and %q", command, chores)
+	}
+}
+
+func TestAMassExpiryIsClearedInSmallSteps(t *testing.T) {
+	n := newClosingNode(t)
+	const keys = 5000
+	for i := range keys {
+		n.expectAt(10_000, fmt.Sprint("SET k", i, " v PX 100"), "+OK")
+	}
+	n.applySlot(Close(10_100))
+	now, cleared := wire.Time{Mono: time.Hour, Wall: 11 * time.Second}, 0
+	for chores := n.ExpiryChores(now); len(chores) > 0; chores = n.MoreChores(now) {
+		if len(chores)*keysPerReap > 2000 {
+			t.Fatalf("one search has made %d chores", len(chores))
+		}
+		for _, chore := range chores {
+			cleared += len(n.Parse(chore).Footprint().Keys)
+		}
+		now.Mono += 15 * time.Millisecond
+	}
+	if cleared != keys+1 {
+		t.Errorf("the chores have %d keys", cleared)
 	}
 }

@@ -91,6 +91,7 @@ type Machine struct {
 	tokenRoom TokenRoom
 	watches   watches
 	deadlines deadlines
+	pace      expiry.Pace
 	stream    stream
 	squeeze   squeeze
 	orphans   orphanSearch

@@ -24,6 +24,8 @@ func (m *Machine) reapChores(now wire.Time, limit reapLimit) [][]byte {
 	if !m.scripts.clock.expectsClosings() && closed < now.Wall.Milliseconds() {
 		return m.deadlines.due(m.state, formReap, now.Wall.Milliseconds(), limit)
 	}
+	weight := m.pace.Take(now.Mono)
+	limit = reapLimit{keys: min(limit.keys, weight/expiry.Weight(nil)), bytes: min(limit.bytes, weight)}
 	return m.deadlines.due(m.state, formClear, closed, limit)
 }
 
@@ -35,10 +37,13 @@ func (m *Machine) MoreChores(now wire.Time) [][]byte {
 	return m.reapChores(now, stepLimit)
 }
 
-// noteLifetime tells the agenda and the brake of a change that is settled.
+// noteLifetime tells the agenda, the pace and the brake of a change that is settled.
 func (m *Machine) noteLifetime(ch *change) {
 	if deadline := deadlineIn(ch.record); deadline != 0 {
 		m.scripts.clock.agenda.Note(deadline)
+		if ch.oldDeadline == 0 {
+			m.pace.Added(ch.key)
+		}
 	}
 	if !m.brake.IsOn() {
 		return

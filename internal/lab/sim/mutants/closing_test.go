@@ -137,6 +137,12 @@ func init() {
 		{"R33/the_leader_follows_a_clock_back", "sim.TestKeysAreClosedAgainOnceAllClocksAreSetBack", timing, []patch{
 			{"replica.closing", `c.closed = 0`, ``},
 		}},
+		{"R33/clearing_is_paced", "kv.TestAMassExpiryIsClearedInSmallSteps", unitTest, []patch{
+			{"kv.Machine.reapChores", `m.pace.Take(now.Mono)`, `1 << 30`},
+		}},
+		{"R33/the_pace_follows_the_writers", "expiry.TestThePaceFollowsTheNodesSlackAndTheWriters", unitTest, []patch{
+			{"expiry.Pace.Take", `2*p.inflow`, `0`},
+		}},
 		{"R33/a_provably_wrong_clock_is_clamped", "sim.TestAClockThatIsProvablySlowEndsNoKeyEarly", wrongAnswer, []patch{
 			{"calendar.TimeOfDay.Best", `t.Latest != 0`, `false`},
 		}},
