@@ -143,11 +143,19 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
-	e := wire.Entry{Slot: r.log.Received() + 1, Author: r.leader.author, Write: w}
-	s.orderedAt = r.now.Mono
+	e := nextEntry(r, w)
 	r.stamp(&e, s)
-	r.noteOrdered(&e)
-	r.receive(&e, s)
+	orderEntry(r, &e, s)
+}
+
+func nextEntry(r *Replica, w wire.Write) wire.Entry {
+	return wire.Entry{Slot: r.log.Received() + 1, Author: r.leader.author, Write: w}
+}
+
+func orderEntry(r *Replica, e *wire.Entry, s *slot) {
+	s.orderedAt = r.now.Mono
+	r.noteOrdered(e)
+	r.receive(e, s)
 }
 
 // fill orders no-ops up to the highest slot that anyone holds, so that no mark or

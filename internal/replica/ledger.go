@@ -67,7 +67,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 }
 
 // apply takes the next slot, and reports whether it is in its origin's sequence.
-// One that is not, a repeat or one that follows a loss, has no effect. A closing has no origin, and is always in sequence.
+// One that is not, a repeat or one that follows a loss, has no effect. A closing has no number, and is always in sequence.
 func (l *ledger) apply(e *wire.Entry) bool {
 	l.slot++
 	l.lineage = l.lineage.Extend(l.slot, e.Author)

@@ -72,19 +72,21 @@ func sendNotices(r *Replica) {
 		return
 	}
 	for len(h.unannounced) > 0 {
-		body := nextNotices(r)
-		if len(body.Writes) == 0 {
-			continue
-		}
-		r.send(r.self, body)
-		for _, p := range r.peers.Others() {
-			if p.IsMember() && !p.IsSilent() {
-				r.send(p, body)
-			}
+		if body := nextNotices(r); len(body.Writes) > 0 {
+			sendToAll(r, body)
 		}
 	}
 	h.unannounced = nil
 	h.line.Submit(r.now.Mono, r.origin.number)
+}
+
+func sendToAll(r *Replica, body *wire.Notices) {
+	r.send(r.self, body)
+	for _, p := range r.peers.Others() {
+		if p.IsMember() && !p.IsSilent() {
+			r.send(p, body)
+		}
+	}
 }
 
 // nextNotices gives notices to as many of the round's writes as one message should carry.
@@ -145,22 +147,25 @@ type timings struct {
 
 // timingOf returns the timing for some keys: that of the audience which needs the longest hold.
 func timingOf(r *Replica, keys [][]byte) (longest schedule.Announcement) {
-	t := &r.origin.held.timings
-	if t.leader != r.lead.Leader.Node || r.awake > t.madeAt.Add(surveyInterval) {
-		*t = timings{r.lead.Leader.Node, r.awake, map[*roster.Audience]schedule.Announcement{}}
-	}
 	for _, key := range keys {
-		audience := r.chosen.view.Audience(key)
-		timing, made := t.byAudience[audience]
-		if !made {
-			timing = makeTiming(r, audience)
-			t.byAudience[audience] = timing
-		}
-		if timing.Hold >= longest.Hold {
+		if timing := timingFor(r, r.chosen.view.Audience(key)); timing.Hold >= longest.Hold {
 			longest = timing
 		}
 	}
 	return longest
+}
+
+func timingFor(r *Replica, audience *roster.Audience) schedule.Announcement {
+	t := &r.origin.held.timings
+	if t.leader != r.lead.Leader.Node || r.awake > t.madeAt.Add(surveyInterval) {
+		*t = timings{r.lead.Leader.Node, r.awake, map[*roster.Audience]schedule.Announcement{}}
+	}
+	timing, made := t.byAudience[audience]
+	if !made {
+		timing = makeTiming(r, audience)
+		t.byAudience[audience] = timing
+	}
+	return timing
 }
 
 func makeTiming(r *Replica, audience *roster.Audience) schedule.Announcement {

@@ -45,8 +45,8 @@ func writesOf(entries []wire.Entry) (writes []wire.Write) {
 	return writes
 }
 
-// isNoOp reports whether an entry was ordered only to fill its slot.
-func isNoOp(e *wire.Entry) bool { return e.Origin == 0 && e.Join == nil }
+// isNoOp reports whether an entry was ordered only to fill its slot, or to close time. Neither has a client.
+func isNoOp(e *wire.Entry) bool { return e.Origin == 0 && e.Join == nil || e.IsClosing() }
 
 func startsWith(writes, prefix []wire.Write) bool {
 	return len(writes) >= len(prefix) && slices.EqualFunc(writes[:len(prefix)], prefix, isSameWrite)

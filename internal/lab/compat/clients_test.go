@@ -126,8 +126,8 @@ func TestExamples(t *testing.T) {
 	_, nodes := startCluster(t, 0, "use", "usw", "euw")
 	out := run(t, filepath.Join(programs, "kestrel"), "-here", nodes[0], "-there", nodes[2])
 	wantAll(t, out, "no shield", "40 coins and the items [sword]", "a ban of 2s ended", "true and false, and the match has moved to server-3")
-	out = run(t, filepath.Join(programs, "logconsumer"), "-nodes", "127.0.0.1:1,"+nodes[1], "-after", "1-0", "-count", "3")
-	wantAll(t, out, "going on after 1-0", `2-0 ["EXEC" "3" "DECRBY"`, `4-0 ["EXPIRED" "ban:`)
+	out = run(t, filepath.Join(programs, "logconsumer"), "-nodes", "127.0.0.1:1,"+nodes[1], "-after", "1-0", "-count", "6")
+	wantAll(t, out, "going on after 1-0", `2-0 ["EXEC" "3" "DECRBY"`, `-0 ["EXPIRED" "ban:`) // That may follow the three later writes.
 }
 
 // The second cluster stands for the first after a restore or a forced recovery: it has other writes under the same ids.

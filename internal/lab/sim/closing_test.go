@@ -96,7 +96,7 @@ func TestClosingSeeds(t *testing.T) {
 			n.traffic.stopped = true
 		})
 	}
-	sweepSeeds(t, effort(6, usual, 300), usual, play, "stamped closing chosen", "cached answered")
+	sweepSeeds(t, effort(6, usual, 300), usual, play, "stamped closing chosen", "announced closing chosen", "cached answered")
 }
 
 // Here leaders pause and hand over, and at most one clock is wrong. So locks must also keep their time.
@@ -186,8 +186,11 @@ func (n *Node) dueOf(key string) time.Duration {
 }
 
 func TestAReadOfADueKeyWaitsNoLongerThanTheClockBound(t *testing.T) {
-	for _, bound := range []time.Duration{ms, 50 * ms} {
-		playCase(t, bound, newest(Options{Geography: "kestrel", MaxClockOffset: bound}), func(w *World) {
+	for name, options := range map[string]Options{
+		"1 ms": {Geography: "kestrel", MaxClockOffset: ms}, "50 ms": {Geography: "kestrel", MaxClockOffset: 50 * ms}, "notices": announcing,
+	} {
+		playCase(t, name, newest(options), func(w *World) {
+			bound := options.MaxClockOffset
 			leader, _ := w.castWithExactClocks()
 			w.Run(3 * time.Second)
 			const keys = 300
@@ -229,16 +232,20 @@ func TestTimeIsClosedOnlyWhenAKeyFallsDue(t *testing.T) {
 
 // castWithASlowClock has a node whose clock is 90 ms slow. It distrusts that, but cannot prove it wrong.
 func castWithASlowClock(t *testing.T, script func(w *World, leader, slow *Node)) {
-	scenario(t, newest(Options{Voters: 3, RoundTrip: 200 * ms, MaxClockOffset: ms, Tuning: alwaysLends}), func(w *World) {
-		leader, others := w.castWithExactClocks()
-		others[0].SetWallError(-90 * ms)
-		w.Run(3 * time.Second)
-		leader.Send("SET k v PX 1500").Wait()
-		script(w, leader, others[0])
-		if w.probes["stamped closing chosen"] == 0 {
-			w.Failf("no closing had a stop time")
-		}
-	})
+	for _, kind := range []string{"stamped", "announced"} {
+		tuning := alwaysLends
+		tuning.AlwaysAnnounce = kind == "announced"
+		playCase(t, kind, newest(Options{Voters: 3, RoundTrip: 200 * ms, MaxClockOffset: ms, Tuning: tuning}), func(w *World) {
+			leader, others := w.castWithExactClocks()
+			others[0].SetWallError(-90 * ms)
+			w.Run(3 * time.Second)
+			leader.Send("SET k v PX 1500").Wait()
+			script(w, leader, others[0])
+			if w.probes[kind+" closing chosen"] == 0 {
+				w.Failf("no closing was %s", kind)
+			}
+		})
+	}
 }
 
 // readAroundTheEnd follows each read at the leader with another, around the deadline.
@@ -267,6 +274,38 @@ func TestASlowNodesCacheShowsNoKeyThatAnotherHasHidden(t *testing.T) {
 		child := w.NewChild(slow)
 		child.cache("k")
 		readAroundTheEnd(leader, child.send)
+	})
+}
+
+// The closing is released on its notice alone.
+func TestAnAnnouncedClosingTakesKeysBackFromCaches(t *testing.T) {
+	castWithASlowClock(t, func(w *World, leader, slow *Node) {
+		child := w.NewChild(slow)
+		child.cache("k")
+		w.Run(leader.dueOf("k") - 300*ms - w.Now())
+		w.After(450*ms, starve(slow))
+		readAroundTheEnd(leader, child.send)
+	})
+}
+
+// The leader's clock is set back between the notice and the slot.
+func TestAnAnnouncedClosingIsNotOrderedWithoutItsStopTime(t *testing.T) {
+	scenario(t, newest(announcing), func(w *World) {
+		w.Run(3 * time.Second)
+		leader, others := w.castWithExactClocks()
+		w.Run(3 * time.Second)
+		leader.Send("SET k v PX 1500").Wait()
+		due, announced := leader.dueOf("k"), w.Counters().Announced
+		w.Await("the closing is announced", 2*time.Second, func() bool { return w.Counters().Announced > announced })
+		leader.SetWallError(-time.Hour)
+		for ; w.Now() < due+500*ms; w.Run(2 * ms) {
+			others[0].Send("GET k").Then(mustEndAt(due))
+		}
+		for slot, c := range w.closings {
+			if stop := w.ledger.entries[slot].value.StopTime; stop != 0 && stop.Milliseconds() < c.time {
+				w.Failf("wrong answer: slot %d closes a time beyond its stop time", slot)
+			}
+		}
 	})
 }
 

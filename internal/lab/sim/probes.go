@@ -31,6 +31,7 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(e.Sweep, "sweep chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
 	w.probeIf(e.Origin == 0 && e.Join == nil && !e.IsClosing(), "no-op chosen")
+	w.probeIf(e.IsClosing() && e.Notice != nil, "announced closing chosen")
 	w.probeIf(e.IsClosing(), "closing chosen")
 	w.probeIf(e.IsClosing() && e.StopTime != 0, "stamped closing chosen")
 }

@@ -35,6 +35,9 @@ func startRegionalLoad(w *World, keys int) *regionalLoad {
 	for _, n := range nodes {
 		l.repeat(rate, func() { l.write("global", "ent:", n, pick(w, nodes...)) })
 		l.repeat(rate, func() { l.write("regional", "match:"+n.Region+":", n, n) })
+		if w.options.BriefKeys { // Their closings wait for every node.
+			l.repeat(rate/2, func() { n.send("SET", "session:"+l.unique(), "v", "PX", "2000") })
+		}
 	}
 	return l
 }
@@ -127,6 +130,7 @@ func TestR30RegionalWritesDoNotWaitForGlobalOnes(t *testing.T) {
 	}{
 		{"clocks within 1 ms", Options{MaxClockOffset: ms}, 2000, 210 * ms, 280 * ms, 5 * ms},
 		{"hot keys", Options{MaxClockOffset: ms}, 2, 210 * ms, 280 * ms, 5 * ms},
+		{"keys that expire", Options{MaxClockOffset: ms, Newest: true, BriefKeys: true}, 2000, 210 * ms, 280 * ms, 5 * ms},
 		{"readers", Options{MaxClockOffset: ms, Readers: 5}, 2000, 213 * ms, 280 * ms, 5 * ms},
 		{"time daemons", Options{DaemonError: ms / 2}, 2000, 213 * ms, 280 * ms, 8 * ms}, // Their doubt is 3 ms more.
 		{"clocks within 50 ms", Options{}, 2000, 260 * ms, 305 * ms, 52 * ms},

@@ -77,12 +77,19 @@ func (b *Board) Take(now time.Duration, ballot wire.Ballot, origin wire.Incarnat
 	}
 	if !b.overtaken[n] && a.After >= b.sweptAt {
 		p := &posting{name: n, author: a.Author, after: a.After, takenAt: now}
-		p.mark = b.gate.MarkEarly(a.Keys, stamp)
+		if closes := a.Closes(); closes != 0 {
+			p.mark = b.gate.MarkClosingEarly(closes, stamp)
+		} else {
+			p.mark = b.gate.MarkEarly(a.Keys, stamp)
+		}
 		b.standing[n] = p
 		b.postings = append(b.postings, p)
 	}
 	delete(b.overtaken, n)
 	if b.lender.TakeBack(now, a.Keys, stamp) > now { // R25: a cache may serve the keys beyond the stop time
+		return
+	}
+	if closes := a.Closes(); closes != 0 && b.lender.TakeBackClosed(now, closes, stamp) > now {
 		return
 	}
 	b.grewAt[origin] = now

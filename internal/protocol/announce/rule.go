@@ -25,6 +25,8 @@
 //     counts from the receipts.
 //  5. An origin submits each connection's commands in their order, however long it holds them.
 //
+// The leader announces its closings (R33) likewise. Their keys are all that are due by the notice's stop time.
+//
 // A sweep is an empty slot. A node asks for one when an early mark has stood for too long, as it does if the origin has crashed.
 //
 //	rule.go   when a notice counts (2)

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,7 @@ type closingList struct {
 func (l *closingList) with(m closingMark, stale wire.Slot) *closingList {
 	const short = 64
 	next := &closingList{marks: l.marks, latest: max(l.latest, m.time)}
-	for len(next.marks) > 0 && next.marks[0].highest <= stale {
+	for len(next.marks) > 0 && next.marks[0].slot() <= stale {
 		next.marks = next.marks[1:]
 	}
 	next.marks = append(next.marks, m)
@@ -82,7 +83,16 @@ func (l *closingList) with(m closingMark, stale wire.Slot) *closingList {
 
 type closingMark struct {
 	span
-	time int64
+	time  int64
+	early *Early // nil unless it comes from a notice (R30)
+}
+
+// slot is beyond unclosed for an early mark that has not been placed, and zero for one that is void.
+func (m *closingMark) slot() wire.Slot {
+	if m.early != nil {
+		return m.early.slot.load()
+	}
+	return m.highest
 }
 
 type closings struct {
@@ -95,14 +105,25 @@ type closings struct {
 
 // MarkClosing is Mark for a slot that closes a time. It is for the loop.
 func (g *Gate) MarkClosing(slot wire.Slot, time int64, stamp Stamp) *Mark {
-	c := &g.closings
 	m := &Mark{span: span{lowest: slot, highest: slot, stamp: stamp}, closes: time}
-	c.list.Store(c.list.Load().with(closingMark{m.span, time}, c.stale))
-	c.stale = g.applied.load()
+	g.addClosing(closingMark{span: m.span, time: time})
 	for _, h := range g.holds.take(unclosed) {
 		g.park(h, true)
 	}
 	return m
+}
+
+// MarkClosingEarly is MarkEarly for the notice of a closing.
+func (g *Gate) MarkClosingEarly(time int64, stamp Stamp) *Early {
+	m := g.MarkEarly(nil, stamp)
+	g.addClosing(closingMark{span: span{lowest: firstUnplaced, stamp: stamp}, time: time, early: m})
+	return m
+}
+
+func (g *Gate) addClosing(m closingMark) {
+	c := &g.closings
+	c.list.Store(c.list.Load().with(m, c.stale))
+	c.stale = g.applied.load()
 }
 
 // A dueKey is a deadline that a look showed alive, and the last slot that was applied before that look.
@@ -111,7 +132,7 @@ type dueKey struct {
 	shown    wire.Slot
 }
 
-func (k dueKey) isClosedBy(m *closingMark) bool { return m.highest > k.shown && m.time >= k.deadline }
+func (k dueKey) isClosedBy(m *closingMark) bool { return m.time >= k.deadline && m.slot() > k.shown }
 
 // isClosing reports whether a key had a closing in effect when a ticket was taken.
 func (g *Gate) isClosing(t *Ticket, k dueKey) bool {
@@ -132,7 +153,7 @@ func (g *Gate) closingOf(k dueKey) wire.Slot {
 	first, list := unclosed, g.closings.list.Load()
 	for i := range list.marks {
 		if m := &list.marks[i]; k.isClosedBy(m) {
-			first = min(first, m.highest)
+			first = min(first, m.slot())
 		}
 	}
 	return first
@@ -140,5 +161,6 @@ func (g *Gate) closingOf(k dueKey) wire.Slot {
 
 // WillClose reports whether a closing that is marked, and not yet applied, covers a deadline.
 func (g *Gate) WillClose(deadline int64) bool {
-	return g.closingOf(dueKey{deadline, g.applied.load()}) != unclosed
+	k := dueKey{deadline, g.applied.load()}
+	return slices.ContainsFunc(g.closings.list.Load().marks, func(m closingMark) bool { return k.isClosedBy(&m) })
 }

@@ -103,9 +103,14 @@ func (a *Account) recallDue(r *ring, now time.Duration, limit int, isDue func(*e
 
 // ReceiveClosing is Receive for a slot that closes a time.
 func (l *Lender) ReceiveClosing(now time.Duration, slot wire.Slot, closes int64, stamp gate.Stamp) {
+	l.withhold(now, slot, l.TakeBackClosed(now, closes, stamp))
+}
+
+// TakeBackClosed is TakeBack for the keys that are due by a time.
+func (l *Lender) TakeBackClosed(now time.Duration, closes int64, stamp gate.Stamp) (due time.Duration) {
 	takesEffect := l.gate.TakesEffect(stamp)
-	var due time.Duration
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, a := range l.accounts {
 		servedUntil := a.takeBackDue(now, closes)
 		if servedUntil <= max(now, takesEffect) {
@@ -116,8 +121,7 @@ func (l *Lender) ReceiveClosing(now time.Duration, slot wire.Slot, closes int64,
 			a.toll.note(now, takesEffect, servedUntil)
 		}
 	}
-	l.mu.Unlock()
-	l.withhold(now, slot, due)
+	return due
 }
 
 // takeBackDue returns until when the user's children may serve a key that is due by a time.

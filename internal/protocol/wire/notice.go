@@ -22,7 +22,15 @@ type Notices struct {
 // Announced is a notice and the keys of its write.
 type Announced struct {
 	Notice
-	Keys [][]byte
+	Keys [][]byte // none for a closing
+}
+
+// Closes returns the latest time that the write may close, in milliseconds, or zero if it is no closing (R33).
+func (a *Announced) Closes() int64 {
+	if len(a.Keys) > 0 {
+		return 0
+	}
+	return a.StopTime.Milliseconds()
 }
 
 // A NoticeRun is some consecutive notices of one origin. A node that reports it has taken them all.

@@ -201,7 +201,7 @@ type Entry struct {
 // set; with none it is a no-op.
 type Write struct {
 	// A write takes effect only if Seq follows the last that took effect from
-	// Origin, so it applies once and in its origin's order. A Join and a closing have neither.
+	// Origin, so it applies once and in its origin's order. A Join has neither, and a closing has an Origin only for its notice.
 	Origin Incarnation
 	Seq    uint64
 
@@ -221,9 +221,9 @@ type Write struct {
 	Notice *Notice // if the origin has announced the command's keys (R30)
 }
 
-// IsClosing reports whether the write is a closing (R33). That is the leader's own command, and has no origin:
+// IsClosing reports whether the write is a closing (R33). That is the leader's own command, and has no Seq:
 // its time goes with the stop time of its slot, so it must never be ordered again.
-func (w *Write) IsClosing() bool { return w.Origin == 0 && w.Command != nil }
+func (w *Write) IsClosing() bool { return w.Seq == 0 && w.Command != nil }
 
 // Size is roughly the memory and the bytes on the wire that w takes.
 func (w *Write) Size() int {

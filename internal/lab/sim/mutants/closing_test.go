@@ -42,7 +42,7 @@ func init() {
 			{"gate.Gate.MarkClosing", `g.holds.take(unclosed)`, `[]*hold{}`},
 		}},
 		{"R33/an_overwritten_closing_ends_nothing", "gate.TestAnOverwrittenClosingHoldsNoReadOnceItsSlotIsApplied", unitTest, []patch{
-			{"gate.dueKey.isClosedBy", `m.highest > k.shown`, `true`},
+			{"gate.dueKey.isClosedBy", `m.slot() > k.shown`, `true`},
 		}},
 		{"R33/a_series_has_all_its_deadlines", "server.TestASlowNodeShowsNoKeyOfASeriesThatAClosingCovers", unitTest, []patch{
 			{"server.series.read", `sight.Join(reader.Sight())`, `reader.Sight()`},
@@ -62,7 +62,7 @@ func init() {
 			{"replica.Replica.mark", `r.cfg.Lender.ReceiveClosing(r.now.Mono, e.Slot, closes, stamp)`, ``},
 		}},
 		{"R33/its_receipt_waits_for_them", loans, unitTest, []patch{
-			{"lending.Lender.ReceiveClosing", `l.withhold(now, slot, due)`, `_ = due`},
+			{"lending.Lender.ReceiveClosing", `l.withhold(now, slot, l.TakeBackClosed(now, closes, stamp))`, `l.TakeBackClosed(now, closes, stamp)`},
 		}},
 		{"R33/and_for_those_recalled_before", "lending.TestAClosingWaitsForALoanThatTheClockHasTakenBack", unitTest, []patch{
 			{"lending.Account.recallDue", `l.until <= now`, `true`},
@@ -72,6 +72,23 @@ func init() {
 		}},
 		{"R33/no_loan_behind_a_closing", "lending.TestNoKeyIsLentWhoseClosingHasCome", unitTest, []patch{
 			{"lending.Account.EndLoan", `a.lender.gate.WillClose(deadline)`, `false`},
+		}},
+
+		// Notices.
+		{"R33/a_notice_marks_due_keys", "sim.TestAClosingWaitsForEveryResponder/announced", wrongAnswer, []patch{
+			{"announce.Board.Take", `b.gate.MarkClosingEarly(closes, stamp)`, `b.gate.MarkEarly(nil, stamp)`},
+		}},
+		{"R33/a_notice_recalls_loans", "sim.TestAnAnnouncedClosingTakesKeysBackFromCaches/announced", wrongAnswer, []patch{
+			{"announce.Board.Take", `b.lender.TakeBackClosed(now, closes, stamp) > now`, `false`},
+		}},
+		{"R33/an_announced_closing_is_stamped", quick, timing, []patch{
+			{"replica.orderAnnouncedClosings", `stampAnnounced(r, &e, r.stampClock())`, ``},
+		}},
+		{"R33/or_it_is_dropped", "sim.TestAnAnnouncedClosingIsNotOrderedWithoutItsStopTime", wrongAnswer, []patch{
+			{"replica.orderAnnouncedClosings", `!r.wall.Relies()`, `false`},
+		}},
+		{"R33/closings_are_announced", "sim.TestR30RegionalWritesDoNotWaitForGlobalOnes/keys_that_expire", unitTest, []patch{
+			{"replica.closeAhead", `r.origin.held.isOn`, `false`},
 		}},
 
 		// The state.

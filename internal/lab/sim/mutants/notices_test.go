@@ -76,7 +76,7 @@ func init() {
 			{"replica.Replica.stamp", `len(f.Keys) == 0`, `len(f.Keys) == 0 && e.Notice == nil`},
 		}},
 		{"R30/no_cache_outlasts_a_reported_notice", "announce.TestANoticeIsNotReportedIfACacheMayOutlastIt", unitTest, []patch{
-			{"announce.Board.Take", `stamp) > now`, `stamp) < 0`},
+			{"announce.Board.Take", `a.Keys, stamp) > now`, `a.Keys, stamp) < 0`},
 		}},
 		{"R30/a_notice_ends_loans", loans, unitTest, []patch{
 			{"announce.Board.Take", `TakeBack(now, a.Keys`, `TakeBack(now, nil`},
