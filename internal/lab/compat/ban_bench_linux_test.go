@@ -85,7 +85,7 @@ func benchmarkAddresses(b *testing.B) (addresses []string) {
 }
 
 func mustDial(b *testing.B, address string) *conn {
-	c, err := dial("tcp", address)
+	c, err := dial(b, "tcp", address)
 	check(b, err)
 	b.Cleanup(func() { _ = c.Close() })
 	return c

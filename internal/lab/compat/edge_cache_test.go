@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/devcluster"
 )
 
@@ -86,56 +87,44 @@ func TestStockClientsWithDefaultSettingsByWayOfACachingEdge(t *testing.T) {
 // The news leaves a node as soon as it applies the write, and long before the writer has its reply.
 func TestACachedReadSeesTheWriteThatAMessageOrAnInvalidationTellsOf(t *testing.T) {
 	t.Parallel()
-	_, nodes, edge := startCachingEdge(t, 0)
-	writer := connect(t, "tcp", nodes[1])
-	reader, subscriber, tracker := connect(t, "tcp", edge), connect(t, "tcp", edge), connect(t, "tcp", edge)
-	subscriber.do("SUBSCRIBE", "news")
-	tracker.all([]string{"HELLO", "3"}, []string{"CLIENT", "TRACKING", "ON"})
-	next := func(s session) reply {
-		check(t, s.SetDeadline(time.Now().Add(patience)))
-		r, err := readReply(s.in)
-		check(t, err)
-		return r
-	}
-	for round := range 6 {
-		key := fmt.Sprint("k", round)
-		listener, asker, news := subscriber, reader, "message"
-		if round%2 == 1 {
-			listener, asker, news = tracker, tracker, "invalidate"
-		}
-		// On a busy machine the edge may change nodes, which invalidates all keys.
-		get := func() reply {
-			r := asker.do("GET", key)
-			for r.head[0] == '>' {
-				r = next(asker)
-			}
+	bubble.Test(t, func(t *testing.T) {
+		cluster, nodes := simulate(t, time.Millisecond, 0, 80, "use", "usw", "euw")
+		edge := cluster.startEdge("use")
+		writer := connect(t, "tcp", nodes[1])
+		reader, subscriber, tracker := connect(t, "tcp", edge), connect(t, "tcp", edge), connect(t, "tcp", edge)
+		subscriber.do("SUBSCRIBE", "news")
+		tracker.all([]string{"HELLO", "3"}, []string{"CLIENT", "TRACKING", "ON"})
+		next := func(s session) reply {
+			check(t, s.SetDeadline(time.Now().Add(patience)))
+			r, err := readReply(s.in)
+			check(t, err)
 			return r
 		}
-		await(t, key+" is cached", func() bool {
-			before := reader.infoNumber("perch_cache_hits")
-			for range 100 {
-				get()
+		for round := range 6 {
+			key := fmt.Sprint("k", round)
+			listener, asker, news := subscriber, reader, "message"
+			if round%2 == 1 {
+				listener, asker, news = tracker, tracker, "invalidate"
 			}
-			return reader.infoNumber("perch_cache_hits") > before
-		})
-		_, err := writer.Write(resp.AppendCommand(resp.AppendCommand(nil, "SET", key, "new"), "PUBLISH", "news", key))
-		check(t, err)
-		heard := next(listener)
-		for news == "message" && heard.elements[2].text != key {
-			heard = next(listener)
+			get := func() reply { return asker.do("GET", key) }
+			await(t, key+" is cached", func() bool {
+				before := reader.infoNumber("perch_cache_hits")
+				for range 100 {
+					get()
+				}
+				return reader.infoNumber("perch_cache_hits") > before
+			})
+			_, err := writer.Write(resp.AppendCommand(resp.AppendCommand(nil, "SET", key, "new"), "PUBLISH", "news", key))
+			check(t, err)
+			heard := next(listener)
+			for news == "message" && heard.elements[2].text != key {
+				heard = next(listener)
+			}
+			if got := get(); heard.elements[0].text != news || !strings.Contains(heard.String(), key) || got.text != "new" {
+				t.Errorf("after %q, the read got %q", heard, got)
+			}
+			next(writer)
+			next(writer)
 		}
-		namesKey := strings.Contains(heard.String(), key)
-		got := get()
-		// A node that is cut off names its tracked keys too. The write's own invalidation must then be yet to come.
-		for news == "invalidate" && namesKey && got.text != "new" {
-			t.Logf("after %q, the read got %q", heard, got)
-			heard = next(listener)
-			got = get()
-		}
-		if heard.elements[0].text != news || namesKey && got.text != "new" {
-			t.Errorf("after %q, the read got %q", heard, got)
-		}
-		next(writer)
-		next(writer)
-	}
+	})
 }

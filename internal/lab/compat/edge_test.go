@@ -23,6 +23,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/sys/certs"
 )
@@ -227,46 +228,47 @@ func (s session) nodeOfLine() string {
 
 func TestAnEdgeCarriesAConnectionToAnotherNode(t *testing.T) {
 	t.Parallel()
-	cluster, nodes := startReaders(t, 1, 20, "use", "usw", "euw")
-	relayed := startEdge(t, nodes, "--region", "use")
-	other := connect(t, "tcp", relayed)
-	// freezing freezes the node of a new connection between two steps.
-	freezing := func(before, after func(session)) {
-		s := connect(t, "tcp", relayed)
-		node := s.nodeOfLine()
-		before(s)
-		check(t, cluster.Pause(node))
-		after(s)
-		check(t, cluster.Resume(node))
-		check(t, cluster.WaitReady(t.Context()))
-	}
-	freezing(func(s session) { s.expectAll("MULTI; INCR n", "+OK", "+QUEUED") },
-		func(s session) { s.expectAll("INCR n; EXEC; GET n", "+QUEUED", "*2 :1 :2", "$1 2") })
-	freezing(func(s session) { s.expectAll("WATCH n", "+OK") },
-		func(s session) {
-			other.expectAll("SET n 2", "+OK")
-			s.expectAll("MULTI; INCR n; EXEC; GET n", "+OK", "+QUEUED", "*-1", "$1 2")
-		})
-	freezing(func(session) {},
-		func(s session) { s.expectAll("INCR n; INCR n; INCR n; GET n", ":3", ":4", ":5", "$1 5") })
+	bubble.Test(t, func(t *testing.T) {
+		cluster, _ := simulate(t, 0, 1, 20, "use", "usw", "euw")
+		relayed := cluster.startEdge("use")
+		other := connect(t, "tcp", relayed)
+		// freezing freezes the node of a new connection between two steps.
+		freezing := func(before, after func(session)) {
+			s := connect(t, "tcp", relayed)
+			node := s.nodeOfLine()
+			before(s)
+			check(t, cluster.Pause(node))
+			after(s)
+			check(t, cluster.Resume(node))
+			cluster.AwaitHealth()
+		}
+		freezing(func(s session) { s.expectAll("MULTI; INCR n", "+OK", "+QUEUED") },
+			func(s session) { s.expectAll("INCR n; EXEC; GET n", "+QUEUED", "*2 :1 :2", "$1 2") })
+		freezing(func(s session) { s.expectAll("WATCH n", "+OK") },
+			func(s session) {
+				other.expectAll("SET n 2", "+OK")
+				s.expectAll("MULTI; INCR n; EXEC; GET n", "+OK", "+QUEUED", "*-1", "$1 2")
+			})
+		freezing(func(session) {},
+			func(s session) { s.expectAll("INCR n; INCR n; INCR n; GET n", ":3", ":4", ":5", "$1 5") })
 
-	// The frozen node wakes to an EVALSHA whose script has been loaded meanwhile.
-	script := "return(redis.call('INCR',KEYS[1]))"
-	freezing(func(session) {},
-		func(s session) {
-			s.expectAll(fmt.Sprintf("UNWATCH; EVALSHA %x 1 runs", sha1.Sum([]byte(script))), "+OK", "-NOSCRIPT No matching script.")
-			s.expectAll("EVAL "+script+" 1 runs", ":1")
-		})
+		// The frozen node wakes to an EVALSHA whose script has been loaded meanwhile.
+		script := "return(redis.call('INCR',KEYS[1]))"
+		freezing(func(session) {},
+			func(s session) {
+				s.expectAll(fmt.Sprintf("UNWATCH; EVALSHA %x 1 runs", sha1.Sum([]byte(script))), "+OK", "-NOSCRIPT No matching script.")
+				s.expectAll("EVAL "+script+" 1 runs", ":1")
+			})
 
-	last := strings.TrimPrefix(other.do("XLEN", "perch:log").head, ":")
-	freezing(func(s session) { s.send("XREAD BLOCK 0 STREAMS perch:log " + last) },
-		func(s session) {
-			other.expectAll("SET awaited 1", "+OK")
-			wantAll(t, s.receive().String(), "awaited")
-		})
-	other.expectAll("GET n; GET runs", "$1 5", "$1 1") // although each node has woken to the writes that it was sent
+		last := strings.TrimPrefix(other.do("XLEN", "perch:log").head, ":")
+		freezing(func(s session) { s.send("XREAD BLOCK 0 STREAMS perch:log " + last) },
+			func(s session) {
+				other.expectAll("SET awaited 1", "+OK")
+				wantAll(t, s.receive().String(), "awaited")
+			})
+		other.expectAll("GET n; GET runs", "$1 5", "$1 1") // although each node has woken to the writes that it was sent
 
-	t.Run("a scan goes on from any connection", func(t *testing.T) {
+		// A scan goes on from any connection.
 		const keys = 5000
 		fill := []string{"MSET"}
 		for i := range keys {
@@ -285,13 +287,12 @@ func TestAnEdgeCarriesAConnectionToAnotherNode(t *testing.T) {
 		if found != keys {
 			t.Errorf("it found %d keys of %d", found, keys)
 		}
-	})
 
-	t.Run("a tagged command waits for no other", func(t *testing.T) {
+		// A tagged command waits for no other.
 		s := connect(t, "tcp", relayed)
 		s.send("TAGGED slow XREAD BLOCK 0 STREAMS perch:log 1000000; XREAD BLOCK 0 STREAMS perch:log 1000000; TAGGED quick GET n")
 		wantAll(t, s.receive().String(), "quick")
-		check(t, s.Conn.(*net.TCPConn).SetLinger(0))
+		check(t, s.Conn.(*bubble.Conn).SetLinger(0))
 	})
 }
 
@@ -304,24 +305,26 @@ func TestAScriptCannotPassForARefusalAtAnEdge(t *testing.T) {
 
 func TestAnEdgeRefusesAPipelineAsAWhole(t *testing.T) {
 	t.Parallel()
-	cluster, nodes := startCluster(t, 0, "use")
-	s := connect(t, "tcp", startEdge(t, nodes))
-	s.expectAll("SET n 0", "+OK")
-	check(t, cluster.Kill("use-1"))
-	await(t, "the edge knows", func() bool { return s.do("PING").failed() })
-	replies := s.all(commandsIn("INCR n; GET n; MULTI; INCR n; EXEC; INCR n")...)
-	for i, want := range []string{"-TRYAGAIN", "-NOLEASE", "+OK", "+QUEUED", "-TRYAGAIN", "-TRYAGAIN"} {
-		if !strings.HasPrefix(replies[i].head, want) {
-			t.Errorf("reply %d is %q, not %s", i, replies[i], want)
+	bubble.Test(t, func(t *testing.T) {
+		cluster, _ := simulate(t, 0, 0, 0, "use")
+		s := connect(t, "tcp", cluster.startEdge("use"))
+		s.expectAll("SET n 0", "+OK")
+		check(t, cluster.Kill("use-1"))
+		await(t, "the edge knows", func() bool { return s.do("PING").failed() })
+		replies := s.all(commandsIn("INCR n; GET n; MULTI; INCR n; EXEC; INCR n")...)
+		for i, want := range []string{"-TRYAGAIN", "-NOLEASE", "+OK", "+QUEUED", "-TRYAGAIN", "-TRYAGAIN"} {
+			if !strings.HasPrefix(replies[i].head, want) {
+				t.Errorf("reply %d is %q, not %s", i, replies[i], want)
+			}
 		}
-	}
-	check(t, cluster.Restart("use-1"))
-	await(t, "the node is back", func() bool { return !s.do("GET", "n").failed() })
-	s.expectAll("GET n; EXEC", "$1 0", "-ERR EXEC without MULTI")
-	s.do("QUIT")
-	if _, err := s.in.ReadByte(); err != io.EOF {
-		t.Errorf("after QUIT: %v", err)
-	}
+		check(t, cluster.Restart("use-1"))
+		await(t, "the node is back", func() bool { return !s.do("GET", "n").failed() })
+		s.expectAll("GET n; EXEC", "$1 0", "-ERR EXEC without MULTI")
+		s.do("QUIT")
+		if _, err := s.in.ReadByte(); err != io.EOF {
+			t.Errorf("after QUIT: %v", err)
+		}
+	})
 }
 
 // Nodes on loopback need no users, so an edge that others can reach must not lend them its place.

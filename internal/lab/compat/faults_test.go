@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/history"
 )
 
@@ -26,6 +26,7 @@ var accounts = []string{"coins:a", "coins:b", "coins:c", "coins:d", "coins:e", "
 
 // A roamer is a client that moves to the next node whenever something fails.
 type roamer struct {
+	t         *testing.T
 	addresses []string
 	turn      int
 	conn      *conn
@@ -39,7 +40,7 @@ func (r *roamer) try(lines ...string) []reply {
 	}
 	if r.conn == nil {
 		r.turn++
-		r.conn, _ = dial("tcp", r.addresses[r.turn%len(r.addresses)])
+		r.conn, _ = dial(r.t, "tcp", r.addresses[r.turn%len(r.addresses)])
 	}
 	if r.conn != nil {
 		replies, err := r.conn.pipeline(time.Second, commands...)
@@ -53,8 +54,8 @@ func (r *roamer) try(lines ...string) []reply {
 }
 
 // insist sends a command until it succeeds.
-func insist(addresses []string, line string) {
-	r := &roamer{addresses: addresses}
+func insist(t *testing.T, addresses []string, line string) {
+	r := &roamer{t: t, addresses: addresses}
 	defer r.close()
 	for r.try(line) == nil {
 		time.Sleep(10 * time.Millisecond)
@@ -180,15 +181,9 @@ func (b *bank) expiring() bool {
 	return false
 }
 
-func awaitReady(t *testing.T, c *devcluster.Cluster) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	check(t, c.WaitReady(ctx))
-}
-
-func injectFaults(t *testing.T, c *devcluster.Cluster, addresses []string) {
+func injectFaults(t *testing.T, c simulation, addresses []string) {
 	heal := func(string) error { return c.Heal() }
-	anyNode := func() string { return c.Config().Nodes[rand.IntN(len(addresses))].Name }
+	anyNode := func() string { return c.File.Nodes[rand.IntN(len(addresses))].Name }
 	for i, fault := range []struct {
 		target    string
 		do, amend func(string) error
@@ -199,11 +194,11 @@ func injectFaults(t *testing.T, c *devcluster.Cluster, addresses []string) {
 		time.Sleep(500 * time.Millisecond)
 		check(t, fault.do(fault.target))
 		if i == 3 { // so that a node comes back to one
-			insist(addresses, "FLUSHALL")
+			insist(t, addresses, "FLUSHALL")
 		}
 		time.Sleep(1200 * time.Millisecond)
 		check(t, fault.amend(fault.target))
-		awaitReady(t, c)
+		c.AwaitHealth()
 	}
 	time.Sleep(500 * time.Millisecond)
 }
@@ -213,46 +208,48 @@ func TestTransfersAndAConsumerUnderFaults(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	c, addresses := startCluster(t, 10, "use", "usw", "euw")
-	b := &bank{t: t}
-	ctx, stop := context.WithCancel(t.Context())
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer stop()
-	consume := func(r *roamer) { b.consume(r) }
-	for i, act := range []func(*roamer){b.transfer, b.transfer, b.watchedTransfer, b.watchedTransfer, b.audit, b.audit, b.audit, b.play, b.play, consume} {
-		clients.Go(func() {
-			r := &roamer{addresses: addresses, turn: i}
-			for ctx.Err() == nil {
-				act(r)
-			}
-			r.close()
-		})
-	}
-	for range *roundsFlag {
-		injectFaults(t, c, addresses)
-	}
-	stop()
-	clients.Wait()
-
-	// A node's writes take effect in order, so after these none is left in flight.
-	for _, address := range addresses {
-		insist([]string{address}, "SET done yes")
-	}
-	r := &roamer{addresses: addresses}
-	defer r.close()
-	for end := time.Now().Add(patience); !t.Failed() && (!b.consume(r) || b.expiring()); {
-		if time.Now().After(end) {
-			t.Fatalf("keys have outlived their deadlines: %v", b.consumer.Deadlines)
+	bubble.Test(t, func(t *testing.T) {
+		c, addresses := simulate(t, 0, 0, 10, "use", "usw", "euw")
+		b := &bank{t: t}
+		ctx, stop := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer stop()
+		consume := func(r *roamer) { b.consume(r) }
+		for i, act := range []func(*roamer){b.transfer, b.transfer, b.watchedTransfer, b.watchedTransfer, b.audit, b.audit, b.audit, b.play, b.play, consume} {
+			clients.Go(func() {
+				r := &roamer{t: t, addresses: addresses, turn: i}
+				for ctx.Err() == nil {
+					act(r)
+				}
+				r.close()
+			})
 		}
-	}
-	for _, address := range addresses {
-		s := connect(t, "tcp", address)
-		check(t, b.consumer.Compare(s.do("KEYS", "*").texts(), func(args ...string) string { return s.do(args...).String() }))
-	}
-	t.Logf("%d transfers, %d more under WATCH and %d stopped by it, %d audits; the consumer read %d entries, saw %d keys expire and has %d",
-		b.transfers.Load(), b.watched.Load(), b.stopped.Load(), b.audits.Load(), b.consumer.Position, b.expired, len(b.consumer.Store))
-	if min(b.transfers.Load(), b.watched.Load(), b.stopped.Load(), b.audits.Load(), int64(b.expired)) == 0 {
-		t.Error("the test has not tried everything")
-	}
+		for range *roundsFlag {
+			injectFaults(t, c, addresses)
+		}
+		stop()
+		clients.Wait()
+
+		// A node's writes take effect in order, so after these none is left in flight.
+		for _, address := range addresses {
+			insist(t, []string{address}, "SET done yes")
+		}
+		r := &roamer{t: t, addresses: addresses}
+		defer r.close()
+		for end := time.Now().Add(patience); !t.Failed() && (!b.consume(r) || b.expiring()); {
+			if time.Now().After(end) {
+				t.Fatalf("keys have outlived their deadlines: %v", b.consumer.Deadlines)
+			}
+		}
+		for _, address := range addresses {
+			s := connect(t, "tcp", address)
+			check(t, b.consumer.Compare(s.do("KEYS", "*").texts(), func(args ...string) string { return s.do(args...).String() }))
+		}
+		t.Logf("%d transfers, %d more under WATCH and %d stopped by it, %d audits; the consumer read %d entries, saw %d keys expire and has %d",
+			b.transfers.Load(), b.watched.Load(), b.stopped.Load(), b.audits.Load(), b.consumer.Position, b.expired, len(b.consumer.Store))
+		if min(b.transfers.Load(), b.watched.Load(), b.stopped.Load(), b.audits.Load(), int64(b.expired)) == 0 {
+			t.Error("the test has not tried everything")
+		}
+	})
 }

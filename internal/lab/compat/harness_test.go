@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/harness"
@@ -111,8 +112,12 @@ type conn struct {
 	in *bufio.Reader
 }
 
-func dial(network, address string) (*conn, error) {
-	socket, err := net.Dial(network, address)
+func dial(t testing.TB, network, address string) (*conn, error) {
+	dialer := new(net.Dialer).DialContext
+	if inMemory := bubble.NetworkOf(t); inMemory != nil {
+		dialer = inMemory.Local.DialContext
+	}
+	socket, err := dialer(context.Background(), network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -194,9 +199,9 @@ type session struct {
 
 // connect waits for the server to listen.
 func connect(t *testing.T, network, address string) session {
-	c, err := dial(network, address)
+	c, err := dial(t, network, address)
 	for end := time.Now().Add(patience); err != nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		c, err = dial(network, address)
+		c, err = dial(t, network, address)
 	}
 	check(t, err)
 	t.Cleanup(func() { _ = c.Close() })

@@ -125,10 +125,10 @@ func judgeForm(commands [][]string, replies []reply, kinds string) error {
 }
 
 // search sends pipelines until it is to stop. Only a node that is restarted may hang up.
-func search(g *generator, address, version string, isRestarted bool, stop *atomic.Bool) (answered int, _ error) {
+func search(t *testing.T, g *generator, address, version string, isRestarted bool, stop *atomic.Bool) (answered int, _ error) {
 	kinds := map[string]string{"2": "+-:$*", "3": "+-:$*_,#(%~"}[version]
 	for round := 0; !stop.Load(); {
-		c, err := dial("tcp", address)
+		c, err := dial(t, "tcp", address)
 		if err != nil {
 			time.Sleep(5 * time.Millisecond)
 			continue
@@ -167,7 +167,7 @@ func TestNoCommandCausesAPanicOrAMalformedReply(t *testing.T) {
 		for j, version := range []string{"2", "3"} {
 			searches.Go(func() {
 				g := &generator{Rand: rand.New(rand.NewPCG(*seedFlag, uint64(2*i+j)))}
-				answered, err := search(g, address, version, address == reader.Client, &stop)
+				answered, err := search(t, g, address, version, address == reader.Client, &stop)
 				t.Logf("%d commands were answered in RESP%s", answered, version)
 				if err != nil {
 					t.Errorf("seed %d, target %d: %v", *seedFlag, i, err)

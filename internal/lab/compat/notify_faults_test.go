@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
 // countAndPublish sends each count twice, so that a move in the middle of one command's messages would show.
@@ -34,7 +35,7 @@ func (b *broadcast) failf(format string, args ...any) {
 
 func (b *broadcast) write(ctx context.Context) {
 	for ctx.Err() == nil {
-		c, err := dial("tcp", b.edge)
+		c, err := dial(b.t, "tcp", b.edge)
 		for err == nil && ctx.Err() == nil {
 			_, err = c.pipeline(patience, []string{"EVAL", countAndPublish, "1", "count"})
 		}
@@ -119,51 +120,51 @@ func TestAnEdgeLosesAndRepeatsNoNotification(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	cluster, nodes := startReaders(t, 1, 4, "use", "usw", "euw")
-	b := &broadcast{t: t, edge: startEdge(t, nodes, "--region", "use")}
-	var listeners []session
-	for range 2 { // The edge spreads them over the nodes of its region.
-		listeners = append(listeners,
-			b.subscribe("2", "SUBSCRIBE", "counts"), b.subscribe("3", "PSUBSCRIBE", "count?"), b.subscribe("3", "SUBSCRIBE", "counts"),
-			b.cache(), b.cache("BCAST"))
-	}
-	writing, stopWriting := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
-	defer func() {
-		b.over.Store(true)
+	bubble.Test(t, func(t *testing.T) {
+		cluster, _ := simulate(t, 0, 1, 4, "use", "usw", "euw")
+		b := &broadcast{t: t, edge: cluster.startEdge("use")}
+		var listeners []session
+		for range 2 { // The edge spreads them over the nodes of its region.
+			listeners = append(listeners,
+				b.subscribe("2", "SUBSCRIBE", "counts"), b.subscribe("3", "PSUBSCRIBE", "count?"), b.subscribe("3", "SUBSCRIBE", "counts"),
+				b.cache(), b.cache("BCAST"))
+		}
+		writing, stopWriting := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer func() {
+			b.over.Store(true)
+			stopWriting()
+			writers.Wait()
+			for _, s := range listeners {
+				_ = s.Close()
+			}
+			b.running.Wait()
+		}()
+		for range 16 {
+			writers.Go(func() { b.write(writing) })
+		}
+		heal := func(string) error { return cluster.Heal() }
+		for _, fault := range []struct {
+			name     string
+			do, undo func(node string) error
+		}{
+			{"killed", cluster.Kill, cluster.Restart},
+			{"frozen", cluster.Pause, cluster.Resume},
+			{"cut off", cluster.Cut, heal},
+			{"stopped", cluster.Terminate, cluster.Restart},
+		} {
+			for _, node := range []string{"use-1", "use-2"} {
+				check(t, fault.do(node))
+				b.awaitCount(200, "with "+node+" "+fault.name)
+				check(t, fault.undo(node))
+				cluster.AwaitHealth()
+			}
+		}
 		stopWriting()
 		writers.Wait()
-		for _, s := range listeners {
-			_ = s.Close()
-		}
-		b.running.Wait()
-	}()
-	for range 16 {
-		writers.Go(func() { b.write(writing) })
-	}
-	heal := func(string) error { return cluster.Heal() }
-	for _, fault := range []struct {
-		name     string
-		do, undo func(node string) error
-	}{
-		{"killed", cluster.Kill, cluster.Restart},
-		{"frozen", cluster.Pause, cluster.Resume},
-		{"cut off", cluster.Cut, heal},
-		{"stopped", cluster.Terminate, cluster.Restart},
-	} {
-		for _, node := range []string{"use-1", "use-2"} {
-			check(t, fault.do(node))
-			b.awaitCount(200, "with "+node+" "+fault.name)
-			check(t, fault.undo(node))
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			check(t, cluster.WaitSound(ctx))
-			cancel()
-		}
-	}
-	stopWriting()
-	writers.Wait()
-	b.awaitCount(0, "at the end")
-	t.Logf("each subscriber got %d messages", 2*b.reached[0].Load())
+		b.awaitCount(0, "at the end")
+		t.Logf("each subscriber got %d messages", 2*b.reached[0].Load())
+	})
 }
 
 func TestANodeThatIsCutOffClosesItsSubscribers(t *testing.T) {
@@ -171,28 +172,30 @@ func TestANodeThatIsCutOffClosesItsSubscribers(t *testing.T) {
 		t.Skip("it takes ten seconds")
 	}
 	t.Parallel()
-	cluster, nodes := startCluster(t, 4, "use", "usw", "euw")
-	var subscribers []session
-	for _, node := range nodes {
-		s := connect(t, "tcp", node)
-		s.do("SUBSCRIBE", "bans")
-		subscribers = append(subscribers, s)
-	}
-	tracker, asker := connect(t, "tcp", nodes[2]), connect(t, "tcp", nodes[0])
-	tracker.all(commandsIn("HELLO 3; CLIENT TRACKING ON; GET ban:42")...)
-	awaitSubscribers := func(count int) {
-		want := fmt.Sprintf("*2\r\n$4\r\nbans\r\n:%d\r\n", count)
-		for end := time.Now().Add(patience); asker.do("PUBSUB", "NUMSUB", "bans").String() != want; {
-			if time.Now().After(end) {
-				t.Fatalf("the cluster never counted %d subscribers", count)
+	bubble.Test(t, func(t *testing.T) {
+		cluster, nodes := simulate(t, 0, 0, 4, "use", "usw", "euw")
+		var subscribers []session
+		for _, node := range nodes {
+			s := connect(t, "tcp", node)
+			s.do("SUBSCRIBE", "bans")
+			subscribers = append(subscribers, s)
+		}
+		tracker, asker := connect(t, "tcp", nodes[2]), connect(t, "tcp", nodes[0])
+		tracker.all(commandsIn("HELLO 3; CLIENT TRACKING ON; GET ban:42")...)
+		awaitSubscribers := func(count int) {
+			want := fmt.Sprintf("*2\r\n$4\r\nbans\r\n:%d\r\n", count)
+			for end := time.Now().Add(patience); asker.do("PUBSUB", "NUMSUB", "bans").String() != want; {
+				if time.Now().After(end) {
+					t.Fatalf("the cluster never counted %d subscribers", count)
+				}
 			}
 		}
-	}
-	awaitSubscribers(3)
-	check(t, cluster.Cut(cluster.Config().Nodes[2].Name))
-	tracker.until("invalidate\r\n*1\r\n$6\r\nban:42")
-	if r, err := readReply(subscribers[2].in); !errors.Is(err, io.EOF) {
-		t.Fatalf("the subscriber got %q and %v", r, err)
-	}
-	awaitSubscribers(2)
+		awaitSubscribers(3)
+		check(t, cluster.Cut(cluster.File.Nodes[2].Name))
+		tracker.until("invalidate\r\n*1\r\n$6\r\nban:42")
+		if r, err := readReply(subscribers[2].in); !errors.Is(err, io.EOF) {
+			t.Fatalf("the subscriber got %q and %v", r, err)
+		}
+		awaitSubscribers(2)
+	})
 }

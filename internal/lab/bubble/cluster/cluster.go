@@ -42,6 +42,9 @@ type Options struct {
 	Readers   []string      // likewise; none by default
 	RoundTrip time.Duration // between any two of those regions
 
+	// NumberByRegion names the nodes a-1, b-1, a-2, as `perch dev` does, and not a-1, b-2, a-3.
+	NumberByRegion bool
+
 	// File changes the cluster file before any node has read it.
 	File func(*config.Cluster)
 
@@ -102,8 +105,13 @@ func New(t *testing.T, o Options) *Cluster {
 		}
 	})
 	regions := slices.Concat(o.Voters, o.Readers)
+	counts := map[string]int{}
 	for i, region := range regions {
-		c.addNode(fmt.Sprint(region, "-", i+1), region, i < len(o.Voters))
+		number := i + 1
+		if counts[region]++; o.NumberByRegion {
+			number = counts[region]
+		}
+		c.addNode(fmt.Sprint(region, "-", number), region, i < len(o.Voters))
 		for _, other := range regions {
 			if other != region {
 				c.Network.SetRoundTrip(region, other, cmp.Or(o.RoundTrip, DefaultRoundTrip))
