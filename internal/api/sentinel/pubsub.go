@@ -19,6 +19,10 @@ const (
 	// These bound what one connection can make the node remember. Stock clients need six short names.
 	maxSubscriptions = 32
 	maxChannelSize   = 64
+
+	// At an event, rueidis unsubscribes, waits for the reply, and subscribes again. Meanwhile it has room for 16 events.
+	// One more stops its reading, and it never follows a master again. A closed connection only makes it ask anew.
+	maxEventsPerSubscription = 16
 )
 
 var errTooManySubscriptions = errors.New("ERR a connection may have 32 subscriptions, with names of up to 64 bytes")
@@ -140,6 +144,7 @@ func (s *session) subscribe(r *reply, verb string, names [][]byte, pattern bool)
 		return
 	}
 	s.sentinel.asked.Store(true)
+	s.eventsSent = 0
 	if !s.listening {
 		s.listening = true
 		s.listeningSince = s.sentinel.record.Now()
@@ -160,6 +165,7 @@ func (s *session) subscribe(r *reply, verb string, names [][]byte, pattern bool)
 
 // unsubscribe ends all subscriptions of the kind, if it is given no names.
 func (s *session) unsubscribe(r *reply, verb string, names [][]byte, pattern bool) {
+	s.resubscribes = true
 	if len(names) > maxSubscriptions {
 		r.fail(errTooManySubscriptions)
 		return
@@ -208,8 +214,12 @@ func (s *session) AppendMessages(out []byte, version resp.Version) (_ []byte, co
 	}
 	r := reply{out, version}
 	for _, sub := range s.subscriptions {
-		switch {
-		case !slices.Contains(sub.matches, e.channel):
+		if !slices.Contains(sub.matches, e.channel) {
+			continue
+		}
+		switch s.eventsSent++; {
+		case s.resubscribes && s.eventsSent > maxEventsPerSubscription:
+			return r.out, false
 		case sub.pattern:
 			r.push(4, "pmessage", sub.name, string(e.channel), e.text)
 		default:

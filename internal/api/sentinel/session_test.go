@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -93,6 +94,26 @@ func TestSubscriptions(t *testing.T) {
 		t.Error(got)
 	}
 	expect(t, s, resp.V2, "UNSUBSCRIBE", "*3 unsubscribe +switch-master :2 *3 unsubscribe other :1")
+}
+
+// rueidis 1.0.80 hangs for good at 18 events in a row, of any regions.
+func TestAClientThatResubscribesGetsNoLongRunOfEvents(t *testing.T) {
+	sentinel := newSentinel()
+	rueidis, other := sentinel.Open(), sentinel.Open()
+	defer rueidis.Close()
+	defer other.Close()
+	expect(t, other, resp.V3, "SUBSCRIBE +slave", ">3 subscribe...")
+	for _, events := range []int{16, 16, 40} {
+		expect(t, rueidis, resp.V3, "UNSUBSCRIBE +slave", ">3 unsubscribe...")
+		expect(t, rueidis, resp.V3, "SUBSCRIBE +slave", ">3 subscribe...")
+		sentinel.events.publish(slices.Repeat([]event{{channel: newReplica, text: "a"}}, events))
+		if got, goesOn := received(rueidis, resp.V3); strings.Count(got, "message") != 16 || goesOn != (events == 16) {
+			t.Errorf("of %d events it got %d, and goes on: %v", events, strings.Count(got, "message"), goesOn)
+		}
+		if got, goesOn := received(other, resp.V3); strings.Count(got, "message") != events || !goesOn {
+			t.Errorf("of %d events, another client got %d", events, strings.Count(got, "message"))
+		}
+	}
 }
 
 func TestASubscriberCostsLittle(t *testing.T) {

@@ -3,6 +3,9 @@ package mutants
 // The guards that keep a change of master, or a close, from making a stock client apply a write twice.
 func init() {
 	table = append(table, []mutant{
+		{"sentinel/rueidis_gets_no_long_run_of_events", "sentinel.TestAClientThatResubscribesGetsNoLongRunOfEvents", unitTest, []patch{
+			{"sentinel.session.unsubscribe", `s.resubscribes = true`, ``},
+		}},
 		{"R22/permit_lapses", "sim.TestR22ACutOffMasterRepeatsNoWrite", wrongAnswer, []patch{
 			{"master.Reading.Permit", `now < r.WritesUntil`, `true`},
 		}},
