@@ -190,6 +190,7 @@ After [the design](../docs/design.md), in this order:
 | page | what it decided or found |
 |---|---|
 | [The simulator](simulator.md) | The real protocol runs on simulated time, under random faults. |
+| [The bubble](bubble.md) | Real nodes, edges and clients run on simulated time too. |
 | [Operators in the simulator](operators-in-the-simulator.md) | The `perch` commands run there too. |
 | [The model](formal-model.md) | Small enough to search every order. |
 | [Checking histories](checking-histories.md) | Linearizability when hundreds of operations overlap. |

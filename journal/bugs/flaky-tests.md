@@ -58,7 +58,7 @@ Three mutants failed on a busy machine before they had run. Each first plays the
 That guard judges nothing about Perch, and is 30 minutes for the two searches of seeds.
 
 **What is left.** The tests of stock clients still fail if the machine starves the nodes and spares the test's own process, or keeps the clients from settling for 2 minutes. `TestAStarvedNodeFailsNoTestOfStockClients` shows the first, and is expected to fail.
-At a load average of 100, with a takeover every few seconds, `TestStockClientsWithThreeNodesTLSAndPasswords` failed once: rueidis went on dialling its stopped master for 2 minutes, although the sentinels had named another. That was not traced.
+At a load average of 100, with a takeover every few seconds, `TestStockClientsWithThreeNodesTLSAndPasswords` failed once: rueidis went on dialling its stopped master for 2 minutes, although the sentinels had named another. [A run of events](run-of-events-deadlocks-rueidis.md) has that effect, and is mended.
 A few tests also skip in CI if the kernel denies them a mount, a network namespace, a tun device, a socket filter or seccomp. None did here.
 
 ## Earlier readings
@@ -155,3 +155,5 @@ Both were Perch's faults: [notices ended caching](notices-end-caching.md), and [
 ## The README's tests starve their own clusters
 `TestGoClient` failed again in the `readme` lane, at 98cf6882, and passed in the other two. For two minutes, a few commands of each 256 went to another region, among 46 ballots. The lane's four cores were 93% busy.
 It now has eight for the same parallelism, as other jobs with clusters have. We did not trace those commands.
+
+`TestGoClient` now runs [on simulated time](../bubble.md), as do the tests of the edge and of the Go client, and the fault tests that need no stock program.

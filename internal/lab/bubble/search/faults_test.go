@@ -27,6 +27,10 @@ func (r *run) playEpisode() {
 		for _, n := range nodes {
 			faults = append(faults, fault{"cut the power of " + n.Name, n.CutPower, n.Start})
 		}
+	case 2: // A majority is gone for longer than a client waits.
+		for _, n := range nodes[:len(nodes)-1] {
+			faults = append(faults, fault{"freeze " + n.Name + " for 5s more", n.Host.Freeze, func() { time.Sleep(5 * time.Second); n.Host.Thaw() }})
+		}
 	default:
 		for _, n := range nodes[:pick(r.random, 1, 1, 2)] {
 			faults = append(faults, r.nodeFault(n))

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -105,27 +108,53 @@ func replyOf(cmd *redis.Cmd) string {
 	return "-" + err.Error() + "\r\n"
 }
 
-// dialImpatiently returns a connection that fails the test if go-redis times out on it: an edge promises to answer first.
-func (r *run) dialImpatiently(ctx context.Context, _, address string) (net.Conn, error) {
-	conn, err := r.Network.Local.Dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return impatientConn{conn.(*bubble.Conn), r}, nil
-}
+// latestPacket is within the 250 ms that docs/clients.md assumes.
+const latestPacket = 240 * time.Millisecond
 
-type impatientConn struct {
+var nextCommand = regexp.MustCompile(`\n\*`)
+
+// An appConn is go-redis's connection. Now and then a part of what it sends is late, as after a lost packet.
+type appConn struct {
 	*bubble.Conn
-	run *run
+	onTimeOut func()
 }
 
-func (c impatientConn) Read(b []byte) (int, error) {
+func (r *run) dialer(onTimeOut func()) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := r.Network.Local.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return appConn{conn.(*bubble.Conn), onTimeOut}, nil
+	}
+}
+
+func (c appConn) Write(b []byte) (int, error) {
+	starts := nextCommand.FindAllIndex(b, -1) // of the commands but the first
+	if len(starts) == 0 || rand.N(3) > 0 {
+		return c.Conn.Write(b)
+	}
+	cut := starts[rand.N(len(starts))][0] + 1 + rand.N(2)
+	if n, err := c.Conn.Write(b[:cut]); err != nil {
+		return n, err
+	}
+	time.Sleep(rand.N(latestPacket))
+	n, err := c.Conn.Write(b[cut:])
+	return cut + n, err
+}
+
+func (c appConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		c.run.note("too slow: go-redis has timed out at the steady edge")
-		c.run.t.Fail()
+		c.onTimeOut()
 	}
 	return n, err
+}
+
+// blameEdge fails the test: an edge promises to answer before its client times out.
+func (r *run) blameEdge() {
+	r.note("too slow: go-redis has timed out at the steady edge")
+	r.t.Fail()
 }
 
 type goClient struct{ *client.Client }

@@ -86,7 +86,11 @@ func newRun(t *testing.T, seed uint64) *run {
 }
 
 func (r *run) addApps() {
-	stock := r.RedisOn(r.Network.Local, &redis.Options{Addr: r.steadyEdge.Address, Dialer: r.dialImpatiently})
+	defaults := &redis.Options{Addr: r.steadyEdge.Address, Dialer: r.dialer(r.blameEdge)}
+	if r.random.IntN(2) == 0 { // as it came before 9.22
+		defaults.ReadTimeout, defaults.DisableIdentity = 3*time.Second, true
+	}
+	stock := r.RedisOn(r.Network.Local, defaults)
 	r.addGroup("go-redis at the steady edge", goRedis{stock})
 	r.addGroup("go-redis at the fragile edge", r.withoutRetries(r.fragileEdge.Address))
 	for _, n := range r.Nodes {
@@ -100,7 +104,7 @@ func (r *run) addApps() {
 }
 
 func (r *run) withoutRetries(address string) goRedis {
-	return goRedis{r.RedisOn(r.Network.Local, &redis.Options{Addr: address, MaxRetries: -1})}
+	return goRedis{r.RedisOn(r.Network.Local, &redis.Options{Addr: address, MaxRetries: -1, Dialer: r.dialer(nothing)})}
 }
 
 func (r *run) addGroup(name string, through library) {
