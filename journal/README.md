@@ -197,5 +197,5 @@ After [the design](../docs/design.md), in this order:
 | [The load generator](load-generator.md) | Open loop, with every answer checked. |
 | [Emulated distance](emulated-distance.md) | Proxies make five regions without root. |
 | [Emulated packets](emulated-packets.md) | The kernel's TCP meets real delay and loss. |
-| [The CI](ci.md) | Lanes run side by side, on cores of their own. |
+| [The CI](ci.md) | Lanes run side by side, and the simulator uses the time that they leave. |
 | [The layout](layout.md) | Packages show what a right answer rests on, and the replica has parts that cannot reach it. |

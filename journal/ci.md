@@ -107,3 +107,5 @@ So `tool.Redis7` and `tool.Valkey9` each look through the whole `PATH` for their
   With `synctest.Wait`, which lets no time pass, it failed in none of 1,500.
 - `go test -json` turns on `testing.Verbose`, under which `TestNoCommandEscapesTheAccount` also times its costliest commands, only to log them. With `-short` it no longer does.
 - A test that uses `knownbug` must not call `t.Parallel` if its body does. And `TestNoCommandEscapesTheAccount` stays serial, since it counts the whole process's allocations.
+
+## Twelve minutes

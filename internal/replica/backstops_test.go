@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/leadership"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/monitor"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/replica/phase"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -90,6 +94,61 @@ func TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay(t *testing.T) {
 		r.answerDetour(from, &wire.Message{From: from.Peer, Via: relay.Node, Body: &wire.Report{}})
 		if got := r.out.Messages; len(got) != want || want > 0 && (got[0].To != from.Node || got[0].Via != relay.Node) {
 			t.Errorf("with apart %v, it sent %+v", apart, got)
+		}
+	}
+}
+
+func TestOnlyAWriteThatNamesItsKeysIsAnnounced(t *testing.T) {
+	keys := [][]byte{[]byte("k")}
+	if !canAnnounce(&machine.Footprint{Writes: true, Keys: keys}) {
+		t.Error("a plain write is not announced")
+	}
+	for _, f := range []machine.Footprint{{Writes: true, Total: true, Keys: keys}, {Writes: true}, {Keys: keys}} {
+		if canAnnounce(&f) {
+			t.Errorf("%+v is announced", f)
+		}
+	}
+}
+
+func TestAnOrderForAnotherProcessIsStale(t *testing.T) {
+	if seen := (Moment{Incarnation: 1}); seen.isStale(1, 0) || !seen.isStale(2, 0) {
+		t.Errorf("it is stale for its own process: %t; for another: %t", seen.isStale(1, 0), seen.isStale(2, 0))
+	}
+}
+
+// besideALaterEra returns a reader that last heard a majority at its start, and a node that serves in an era which it cannot enter.
+func besideALaterEra() (r *Replica, stranger *peers.Peer) {
+	r, _, _ = beside(60 * time.Millisecond)
+	r.adviser = &leadership.Adviser{}
+	report := &wire.Report{Lead: wire.Lead{Ballot: wire.Ballot{Era: 1}}, Flags: wire.HasJoined | wire.Leased}
+	stranger = r.peers.GetOrAdd("stranger")
+	stranger.Log.Era = report.Lead.Ballot.Era
+	stranger.Apart = recovery.NewApart(0)
+	for now := awake.Start; !stranger.Apart.Serves(); now = now.Add(time.Millisecond) {
+		stranger.Apart.Hear(report, now)
+	}
+	return r, stranger
+}
+
+func TestOnePeerOfALaterEraReplacesOnlyANodeThatLacksVoters(t *testing.T) {
+	for now, want := range map[awake.Time]bool{awake.Time(monitor.Isolation): false, awake.Time(time.Hour): true} {
+		r, stranger := besideALaterEra()
+		if r.awake = now; r.isReplacedBy(stranger) != want {
+			t.Errorf("at %v it is replaced: %t", now, !want)
+		}
+	}
+}
+
+func TestANodeThatHearsAJoinedMajorityIgnoresALaterEra(t *testing.T) {
+	for flags, want := range map[wire.Flags]error{wire.HasJoined: nil, 0: ErrDiverged} {
+		r, stranger := besideALaterEra()
+		r.awake = r.awake.Add(time.Hour)
+		for _, voter := range []wire.NodeID{"a", "b"} {
+			r.peers.Get(voter).Evidence.Hear(&wire.Report{Seq: 1, Flags: flags})
+		}
+		report := stranger.Apart.Report
+		if r.meet(stranger, &report); !errors.Is(r.out.Halt, want) {
+			t.Errorf("beside voters with flags %v, it halts with %v", flags, r.out.Halt)
 		}
 	}
 }

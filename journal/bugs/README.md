@@ -9,7 +9,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
-- [Tests failed by chance](flaky-tests.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
@@ -504,6 +503,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Tests and checkers
 
+- [Tests failed by chance](flaky-tests.md)
 - [The README's tests took 16 GB of memory](readme-tests-take-16-gb-of-memory.md)
 - [The simulator excused more stale reads than the documents admit](simulator-excuses-clocks.md)
 - [`perch verify` could pass a voter whose log lacked the last entries](verify-passes-a-short-log.md)

@@ -1,6 +1,6 @@
 # Tests failed by chance
 
-Status: partly fixed.
+Status: fixed, for a machine with up to [twice as much work as cores](#twice-as-much-work-as-cores).
 
 Found by the review that listed the bugs of 580e070.
 
@@ -157,3 +157,17 @@ Both were Perch's faults: [notices ended caching](notices-end-caching.md), and [
 It now has eight for the same parallelism, as other jobs with clusters have. We did not trace those commands.
 
 `TestGoClient` now runs [on simulated time](../bubble.md), as do the tests of the edge and of the Go client, and the fault tests that need no stock program.
+
+## Twice as much work as cores
+The edge's tests and `TestGoClient` now run on simulated time, and [the CI](../ci.md#twelve-minutes) runs each test of real processes once.
+
+We then ran 31 packages that use real time in full, on four cores beside four busy loops. Two packages ran at once, with four tests each. None failed for want of a core.
+`TestExamples` did fail, and rightly: it expected an entry that a change to expiry had just moved.
+
+That left `TestAStarvedNodeFailsNoTestOfStockClients`, which starves a node on purpose. The stock clients' tests excused refused reads only if a second node had left its list **and** their own process had stood still.
+The second condition kept them from excusing a lapse that Perch itself had caused. `cluster.TestAStopOrAFreezeCostsNoOtherNodeItsLease` now demands just that of real nodes and sentinels on simulated time, with no exception:
+a stop or a freeze of 3 s, of the leader or of another voter, with and without readers beside it. So the condition is gone, and the starved node's test is an ordinary one.
+If no other node leaves its list, the stock tests are as strict as before. Stale reads, lost writes and writes that apply twice fail them in any case.
+
+**What that gives up.** Work takes no time in a bubble. If a stop ever costs another node its lease by keeping its processors busy, these tests will log that and pass.
+And a machine that keeps clients from settling for 2 minutes still fails them, as it fails any test with a guard against hangs.

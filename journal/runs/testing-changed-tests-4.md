@@ -30,6 +30,15 @@ Nobody else has read these changes.
 - No test that is expected to fail shows [the takeover that a waking follower causes](../bugs/one-pause-stops-writes-for-minutes.md#what-is-still-open), since the simulator's narrow links lose nothing.
 - `work/pause_between_commands`, `R20/check_of_one_key_too` and `R14/stage_overwrites_nothing` are [as they were](testing-changed-tests-2.md#since-then). We did not try them.
 
+### Since then
+
+We tried 39 patches alone, from the 23 mutants outside the edge that removed several guards. The rest of those with several patches make one change in several places, or had a mutant for each guard already.
+
+- 26 guards now have a mutant of their own, under `singles/`. 16 of them needed a new test: 15 unit tests and one scenario. That covers all of `mended/patience_outlasts_a_queue`.
+- `R20/check_of_one_key_too` and `R14/void_is_not_planned` now remove one guard. `R14/digests_after_a_sleep` is two mutants. Two more guards fail their scenario alone, and have a mutant that says so.
+- Five patches are no guards. They only keep the first patch from being hidden: in `R11/reports`, `R20/no_ticket_behind_a_write`, `R30/a_write_to_all_keys_has_no_notice`, `index/a_head_keeps_other_keys` and `table/no_read_beside_a_writer`.
+- The twelve guards under `backstops/` still have no scenario, and neither has `work/pause_between_commands`. We wrote none, and did not try `R14/stage_overwrites_nothing`.
+
 ## Checked
 
 **No test is marked `MayShow`.** Every test of an open bug must fail.

@@ -3,6 +3,7 @@ package compat
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +111,25 @@ func judgeEdgeDriver(t *testing.T, d *driver, began time.Time, stall time.Durati
 		if len(failed) > 0 {
 			t.Errorf("%s, %s: %s; the machine stood still for %v at most", d.Client, kind, describe(failed), stall)
 		}
+	}
+}
+
+// watchStalls sleeps in short steps until the function that it returns is called. That says how late a step ended at worst.
+func watchStalls() (longestStall func() time.Duration) {
+	const step = 10 * time.Millisecond
+	result := make(chan time.Duration)
+	var stop atomic.Bool
+	go func() {
+		var worst time.Duration
+		for !stop.Load() {
+			began := time.Now()
+			time.Sleep(step)
+			worst = max(worst, time.Since(began)-step)
+		}
+		result <- worst
+	}()
+	return func() time.Duration {
+		stop.Store(true)
+		return <-result
 	}
 }

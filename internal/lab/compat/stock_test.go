@@ -14,12 +14,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -46,7 +44,6 @@ type stage struct {
 	job     job
 	drivers []*driver
 	down    string // a node that cannot be asked anything
-	spared  bool   // it takes its own process never to stand still
 }
 
 // newStage gives the clients their own region's sentinels first, as the page says.
@@ -117,10 +114,10 @@ func (s *stage) logIn(address string) session {
 
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
-// It names none unless this process was starved too, since the fault itself must cost no other node its lease.
 //
-// That is a second fault, for which docs/clients.md allows reads to be refused. The limits for the first alone are then
-// left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
+// That is a second fault, for which docs/clients.md allows reads to be refused. That the first never causes it is judged on
+// simulated time, by cluster.TestAStopOrAFreezeCostsNoOtherNodeItsLease, sim.TestNoReadFailsWhileANodeStopsAndReturns
+// and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
 func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 	c := s.logIn(s.file.Nodes[len(s.file.Nodes)-1].Sentinel)
 	c.do("SUBSCRIBE", "+sdown")
@@ -141,39 +138,11 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		}
 		found <- names
 	}()
-	longestStall := watchStalls()
 	return func() []string {
 		_ = c.Close() // which ends the reading
 		names := <-found
-		stall := longestStall()
-		s.Logf("the test stood still for up to %v, and these nodes left their lists: %v", stall, names)
-		if stall < starved || s.spared {
-			return nil
-		}
+		s.Logf("these other nodes left their lists: %v", names)
 		return names
-	}
-}
-
-// A process that only sleeps is not this late unless the machine is short of processors.
-const starved = 50 * time.Millisecond
-
-// watchStalls sleeps in short steps until the function that it returns is called. That says how late a step ended at worst.
-func watchStalls() (longestStall func() time.Duration) {
-	const step = 10 * time.Millisecond
-	result := make(chan time.Duration)
-	var stop atomic.Bool
-	go func() {
-		var worst time.Duration
-		for !stop.Load() {
-			began := time.Now()
-			time.Sleep(step)
-			worst = max(worst, time.Since(began)-step)
-		}
-		result <- worst
-	}()
-	return func() time.Duration {
-		stop.Store(true)
-		return <-result
 	}
 }
 
@@ -409,19 +378,15 @@ func (f starvingFaults) Terminate(node string) error {
 	return errors.Join(err, f.Resume(f.starved))
 }
 
-// The stock clients' tests take it for Perch's fault if the machine starves a node and spares their own process.
 func TestAStarvedNodeFailsNoTestOfStockClients(t *testing.T) {
 	skipIfShort(t)
-	knownbug.Shows(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
-		cluster, _ := startCluster(t, 80, "use", "usw", "euw")
-		standIns := []string{"usw-1", "euw-1"}
-		s := newStage(t, cluster, cluster.Config(), lightJob())
-		s.faults = starvingFaults{cluster, s, standIns[0]}
-		s.spared = true
-		s.drivers = startDrivers(t, s.job, "go-redis")
-		s.awaitClientsAt("use-1")
-		s.stopAndReturn(standIns...)
-	})
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	standIns := []string{"usw-1", "euw-1"}
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s.faults = starvingFaults{cluster, s, standIns[0]}
+	s.drivers = startDrivers(t, s.job, "go-redis")
+	s.awaitClientsAt("use-1")
+	s.stopAndReturn(standIns...)
 }
 
 func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -418,5 +419,28 @@ func TestR14FounderTakesASnapshotFromWhomItCanReach(t *testing.T) {
 		feed()
 		command.Must()
 		w.awaitServing(laggard)
+	})
+}
+
+// The command sends that disk no order. This is the node's own check.
+func TestR14ADiskThatBeganEmptyObeysNoOrder(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		lost, left := w.cast()
+		emptied := left[0]
+		starve(emptied)
+		emptied.restartOn(&Disk{})
+		w.Await("it has a snapshot", 5*time.Second, func() bool { return emptied.Status().Cluster != 0 })
+		lost.Crash()
+		w.Run(2 * time.Second)
+		seal := recovery.Order{Step: recovery.Sealed, Attempt: 1<<wire.TagBits + 1}
+		for _, n := range left {
+			seal.Founders = append(seal.Founders, wire.Peer{Node: n.Name, Incarnation: n.process.incarnation})
+		}
+		err := emptied.order("recover", func(r *replica.Replica, done machine.Done) {
+			done(nil, r.Recover(r.Status().Moment, seal))
+		}).Wait()
+		if err == nil || !strings.Contains(err.Error(), "not a member with data") {
+			w.Failf("wrong answer: the order ended with %v", err)
+		}
 	})
 }

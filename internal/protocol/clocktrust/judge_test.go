@@ -132,6 +132,21 @@ func TestAStepEndsTrustUntilTheClockIsMeasuredRight(t *testing.T) {
 	}
 }
 
+// The voters are still heard, but answer no renewal.
+func TestNoExchangeFromBeforeAStepRestoresTrust(t *testing.T) {
+	r := trustedRig(t, false)
+	r.step(5 * bound)
+	r.now.Mono += 2 * quarantine
+	r.now.Wall += 2 * quarantine
+	r.Read(r.now)
+	var voters []Voter
+	for _, v := range r.others {
+		voters = append(voters, v.Voter)
+	}
+	r.Review(voters)
+	r.expect(t, "after the quarantine", untrusted)
+}
+
 func TestAStepWithinTheBoundRaisesNoAlarm(t *testing.T) {
 	r := trustedRig(t, true)
 	r.step(2 * ms)

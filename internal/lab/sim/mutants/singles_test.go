@@ -57,5 +57,29 @@ func init() {
 		{"singles/long_unchosen_write_is_stuck", "replica.TestAWriteThatIsLongUnchosenCountsAsStuck", unitTest, []patch{
 			{"replica.Replica.stuckWrite", `own[0].since+stuckAfter`, `own[0].since+time.Hour`},
 		}},
+		{"singles/no_grant_before_joining", "phase.TestWhatEachPhaseMayDo", unitTest, []patch{
+			{"phase.State.MayGrant", `s.HasJoined() && `, ``},
+		}},
+		{"singles/only_named_keys_are_announced", "replica.TestOnlyAWriteThatNamesItsKeysIsAnnounced", unitTest, []patch{
+			{"replica.canAnnounce", ` && !f.Total && len(f.Keys) > 0`, ``},
+		}},
+		{"singles/order_names_its_process", "replica.TestAnOrderForAnotherProcessIsStale", unitTest, []patch{
+			{"replica.Moment.isStale", `seen.Incarnation != self || `, ``},
+		}},
+		{"singles/empty_disk_obeys_no_order", "sim.TestR14ADiskThatBeganEmptyObeysNoOrder", failure{"seal", `the order ended with <nil>`}, []patch{
+			{"replica.Replica.Recover", ` || !r.flags().Has(wire.WholeDisk)`, ``},
+		}},
+		{"singles/joined_majority_ignores_a_later_era", "replica.TestANodeThatHearsAJoinedMajorityIgnoresALaterEra", unitTest, []patch{
+			{"replica.Replica.meet", `r.hearsJoinedMajority()`, `false`},
+		}},
+		{"singles/replaced_only_without_voters", "replica.TestOnePeerOfALaterEraReplacesOnlyANodeThatLacksVoters", unitTest, []patch{
+			{"replica.Replica.isReplacedBy", ` && r.lacksVoters()`, ``},
+		}},
+		{"singles/step_begins_a_quarantine", "sim.TestR9SoleVoterSteps", wrongAnswer, []patch{
+			{"clocktrust.Judge.Read", `j.steppedAt = now.Mono`, ``},
+		}},
+		{"singles/step_forgets_the_estimates", "clocktrust.TestNoExchangeFromBeforeAStepRestoresTrust", unitTest, []patch{
+			{"clocktrust.Judge.Read", `j.forgetEstimates()`, ``},
+		}},
 	}...)
 }
