@@ -1,5 +1,7 @@
 # A CI of lanes, side by side
 
+The first sections tell how the lanes came about. [Twelve minutes](#twelve-minutes) has how they share the cores today.
+
 ## The problem
 
 At 4277865, `.ci/run` took 38 minutes on 32 cores, and the README's test command 28. Both ran one package at a time, because the simulator takes every core and
@@ -109,3 +111,58 @@ So `tool.Redis7` and `tool.Valkey9` each look through the whole `PATH` for their
 - A test that uses `knownbug` must not call `t.Parallel` if its body does. And `TestNoCommandEscapesTheAccount` stays serial, since it counts the whole process's allocations.
 
 ## Twelve minutes
+
+At a24aee12 a run took 21 to 32 minutes, and the README's command about 20 on two cores. The tests had nearly doubled since the lanes were made.
+The aims were 12 minutes on 32 cores from empty caches, which is 23,000 core-seconds, and 6 minutes on two.
+
+The figures are seconds of CPU, from one run each on a 32-core virtual machine at a load of 40 to 150, unless they say otherwise.
+
+### The simulator
+
+We played a twelfth of each test's seeds, and timed each seed on its own thread. All 20,181 came to about 16,000 s.
+
+We had guessed that the sweeps of random faults were the cost, since they have most of the seeds. They are a third, and they are where faults keep turning up: see `pastFailures`. **No sweep lost a seed.**
+The cost was in the trials of timing tests: 51 cases on large clusters took 4,600 s for 20 trials each.
+
+| what is cut | trials | saves, by that sample |
+|---|---|---|
+| tests of timing on clusters with readers | 20 to 4, which go once round the other voters | 3,300 s |
+| the other tests of timing, but for `TestLeaderStops` and `TestOneLinkCut` | 20 to 10 | 1,100 s |
+| four tests of noisy nodes, which simulate minutes on 15 nodes | 4 to 1 | 600 s |
+| tests of links that trickle (`lightTrial`) | 4 to 2 | 250 s |
+
+Every mutant of the simulator still dies with those fewer trials. But a limit that one trial in 50 misses is now less likely to show, and [two such](bugs/flaky-tests.md#caches-that-miss-in-one-trial-of-fifty) were real faults, which 20 trials had missed too.
+`.ci/run -all simulator` plays them all.
+
+The profile is flat: 42% is `Flush`, in 25 steps, and 13% is allocation. We ran the variants side by side, on three to five tests.
+
+| change | CPU | verdict |
+|---|---|---|
+| Huge pages under the heap | 44.6 to 40.7 s, and 48.0 to 43.7 beside the next change | Kept. The earlier trial above had found no gain, and we do not know why. |
+| A build guided by the profile | 44.6 to 48.0 s, and 370 s more to compile | Dropped. |
+| A ballast of 16 or 400 MiB a core, in place of 128 | 48.3 and 45.0 s | Dropped. |
+| The peer table keeps its voters, and a link its best sample | With the huge pages: 70.0 to 63.7 s, and 66.8 to 61.1 | Kept, since nodes do that work too. It was 5% of the profile, but shows no gain beyond the huge pages'. The digests of 76 runs are the same. |
+
+Go runs subtests last, so the longest seeds began last, and the sample kept only 6.6 of its 12 threads busy. The CI now lets all tests begin at once. They take turns at the cores, a seed at a time, so the sweeps end last.
+
+### Everything else
+
+| work | before | change |
+|---|---|---|
+| `datagram`'s tests | 440 s | A ballast for the collector: 54 to 34 s on three of them. |
+| `kv`'s tests | 200 s | Under `-json` one of them timed 300 commands only to log them. It no longer does in the CI. |
+| the race detector | every package | Only those that start a goroutine, or use a bubble. It runs what `-short` does, so it no longer sees the tests of real processes, whose nodes it never covered, nor six long tests of the store. |
+| mutants | one job of four cores | Two jobs, with 700 and 350 s. Those outside the simulator no longer run their test unbroken first, since another lane does. By hand they still do. |
+| compiling | 550 s from an empty cache, and the programs beside it | The programs are built afterwards, from the same cache. `-dwarf=false` and `GOGC=400` gained 5% at best, and were dropped. |
+
+**Cores.** No job is pinned now. Jobs that go by real time are admitted by the cores that they may keep busy: a test of real processes uses about 0.6.
+The simulator, its mutants and the linter run on all cores under `SCHED_IDLE`, which gives way at once. That is the first row of [the table above](#ways-to-share-the-cores), which we had feared and not tried.
+
+**Repeats.** A test of real processes ran up to three times, and now runs once, except for the three that `-short` keeps.
+Another test with goroutines runs twice: plainly, and under the race detector. For that the `tests` lane skips what the README's command has run in full.
+It finds those tests in the source: they are the ones that cannot reach `testing.Short` or `tool.SkipIfShort`. We also thought of running them only under the race detector, but that is where they are slowest, and least like the product.
+
+### `-short`
+
+One seed of each scenario still cost 930 s, so about 200 more of the simulator's tests, each of a second or more, are left out. So are the seeds that once failed, the tests that start clusters but for three, and about 45 others.
+That took the command to 6 min 23 s on two cores, with no network and a full build cache, and 580 s of CPU. `api/server` and `api/edge` slept through half of it.

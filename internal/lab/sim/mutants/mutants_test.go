@@ -142,16 +142,14 @@ func (m mutant) judge(t *testing.T, out string, err error) {
 // run runs one test with one mutant, or with none.
 func (tr *tree) run(binaries, test, chosen string, flags ...string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
-	// The time-out only ends a test that hangs. A search of seeds takes minutes even on an idle core.
+	// The time-out only ends a test that hangs.
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
 	command.Args = append(command.Args, flags...)
-	if (mutant{test: test}).searches() {
-		command.Args = append(command.Args, "-test.timeout=30m")
-	}
 	command.Dir = tr.folders[pkg]
 	command.Env = append(os.Environ(), chosenMutant+"="+chosen, "GOMAXPROCS=1")
 	if (mutant{test: test}).simulated() {
-		command.Env = append(command.Env, "CI=true") // Some mutants fail only in a seed that the CI adds.
+		command.Args = append(command.Args, "-test.timeout=30m") // It may need minutes of CPU, and has the lowest priority.
+		command.Env = append(command.Env, "CI=true")             // Some mutants fail only in a seed that the CI adds.
 	}
 	out, err := command.CombinedOutput()
 	return string(out), err
