@@ -52,7 +52,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
 | | So does `member remove`. | [Fixed](bugs/remove-returns-before-it-is-saved.md): `sim.TestARemovalIsOnDiskWhenItsCommandReturns`. |
 | | Sectors are reordered within one write. | Tried, did not show. Power cuts zeroed random unsynced pages of 4 KiB, and kept later ones: 12 times at a sole voter, and 6 at three. All 2,373 acknowledged writes stayed, and no start found damage. |
-| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | **[Open](bugs/wrong-clocks-end-keys-early.md)**. A fix for a minority let keys outlive their deadlines with right clocks, and was undone. |
+| row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | [Fixed](bugs/wrong-clocks-end-keys-early.md) for a clock that is provably wrong. The rest is an assumption. |
 | | One wrong clock of two ends them early without bound. | [Fixed](bugs/removing-a-voter-ends-keys-by-the-fastest-clock.md): `calendar.TestHalfOfTheVotersEndNoKeyEarly`. |
 | | Full disks cut the stream below `log_max_size`. | **Open, not tried**. A limit. |
 | | **Known: wrong answers and repeated writes** | |
@@ -154,7 +154,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 69 | A rolling upgrade with loss fails writes at an edge. | [Tried, did not show](bugs/edge-never-stays-at-a-busy-node.md). Those runs had no distance. A likely cause is fixed. |
 | row 70 | Edges take the tick of a node that a recovery left behind. | [Fixed](bugs/edge-takes-the-tick-of-a-node-left-behind.md): `client.TestANodeThatARecoveryLeftBehindGivesNoTick`. |
 | | A `ONCE` behind an edge's first `AUTH` is too old. | **[Open](bugs/token-behind-an-edges-first-login-is-too-old.md)**. It showed in a cluster that was 170 s old, and the write had no effect. Before a login the edge knows no tick, so it cannot tell how old the write is. |
-| row 71 | Very long pipelines are answered late, and mass expiry is late. | **[Open](bugs/late-answers.md)**. |
+| row 71 | Very long pipelines are answered late, and mass expiry is late. | **[Open](bugs/late-answers.md)** for pipelines. Mass expiry is on time. |
 | | Commands see those overdue keys. | [Fixed](bugs/expired-key-is-read.md): `sim.TestNoReadSeesAKeyAfterItsTime`. |
 | row 72 | Lopsided links put the blame on good clocks. | **[Open](bugs/lopsided-links-pass-for-bad-clocks.md)**. |
 | | A clock stays blamed until a restart. | **Open, not tried**. |

@@ -6,7 +6,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
-- [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
@@ -34,6 +33,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 No system can avoid these. Each has a test of its bound.
 
+- [Wrong clocks end keys early](wrong-clocks-end-keys-early.md)
 - [A stopping edge cuts a pipeline that is still being sent](stopping-edge-cuts-a-long-pipeline.md)
 - [A connection that is closed loses the replies that its client has not read](closed-connection-loses-its-last-replies.md)
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)

@@ -32,12 +32,14 @@ It now lapses once the input has run out. See `server.TestALongPipelineThatTimed
 
 ## Open
 
-Each has a test that is expected to fail.
+It has a test that is expected to fail.
 
 | what is late | why | why it stays | test |
 |---|---|---|---|
 | The writes of a pipeline beyond its first 16,384 commands or 16 MiB, while writes succeed but slowly. At 1.5 s a write, the 32,769th was answered after 4.5 s. | The node does not read them until earlier ones are answered, which bounds its memory. Their 4 s count from then. | To answer them in time it would have to refuse them, and that would also fail every bulk load that takes over 4 s. | `server.TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster` |
-| The last of 400,000 keys that fall due together, by [1.1 s](../write-tails.md#keys-that-fall-due-together) in three regions. It was 5.7 s, and then 1.6 to 2.2. | The leader ends about 500,000 short keys a second. | Any pace is too slow for some number of keys. Only a reader's own clock could hide them all at once, and then nodes could disagree. | `sim.TestTwelveTimesAsManyKeysThatFallDueTogetherEndWithinASecond`, with 24,000 very long keys |
+
+**Keys that fall due together are no longer late.** The last of 400,000 was removed [1.1 s late](../write-tails.md#keys-that-fall-due-together), and any pace is too slow for some number. [One closing](../closed-time.md) now ends them all.
+`sim.TestTwelveTimesAsManyKeysThatFallDueTogetherEndWithinASecond` asks what a client sees, where it asked what was stored.
 
 **A faster expiry was tried, and taken out.** The leader went on after 50 ms, and not 250, whenever it had left keys that were due. The test then passed, with 0.6 to 0.7 s.
 But on real processes it cost leases. These are two runs of each, with five nodes on four cores of a busy machine:

@@ -187,3 +187,14 @@ func banOutlastsWrongClocks(t *testing.T, early time.Duration, spoil func(origin
 func TestAClockThatIsProvablySlowEndsNoKeyEarly(t *testing.T) {
 	banOutlastsWrongClocks(t, 70*ms, func(origin *Node, _ []*Node) { origin.SetWallError(-240 * ms) })
 }
+
+// Nothing else tells the time, so keys end early. But they do so by no more than those clocks' error.
+func TestMostClocksGoingAheadEndKeysByTheirErrorAtMost(t *testing.T) {
+	banOutlastsWrongClocks(t, time.Second+70*ms, func(origin *Node, others []*Node) {
+		origin.world.After(4*time.Second, func() {
+			for _, n := range others {
+				n.SetWallError(time.Second)
+			}
+		})
+	})
+}

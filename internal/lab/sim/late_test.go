@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -111,14 +110,40 @@ func TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 func TestTwelveTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 	takesLong(t) // It writes 100 MB.
 	t.Parallel()
-	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) { endTogether(t, 24_000, 4000) })
+	fallDueTogether(t, true, 24_000, 4000, func(w *World, last string, due time.Duration) {
+		lapses := w.Counters().LeaseLapses
+		w.Run(max(w.Nodes()[0].dueOf(last)+defaultOffset/2-w.Now(), 0))
+		for _, n := range w.Nodes() {
+			r := n.send("EXISTS", last).Wait()
+			if r.Reply != ":0\r\n" || r.Path == Forwarded {
+				w.Failf("wrong answer: the last key is not absent at %s", n)
+			}
+			w.atMost("the last key's overrun", w.Now()-due, time.Second)
+		}
+		awaitClearing(w, last)
+		if w.Counters().LeaseLapses > lapses {
+			w.Failf("too slow: a lease has lapsed")
+		}
+	})
 }
 
+// endTogether is at level 0, where only the leader's chore ends keys.
 func endTogether(t *testing.T, keys, keySize int) {
+	fallDueTogether(t, false, keys, keySize, func(w *World, last string, due time.Duration) {
+		awaitClearing(w, last)
+		w.atMost("the last key's overrun", w.Now()-due, time.Second)
+	})
+}
+
+func awaitClearing(w *World, key string) {
+	w.Await("the last key is removed", 10*time.Second, func() bool { return w.Nodes()[0].process.peek("EXISTS", key) == ":0\r\n" })
+}
+
+func fallDueTogether(t *testing.T, isNewest bool, keys, keySize int, check func(w *World, last string, due time.Duration)) {
 	const perWrite = 100
 	prefix := strings.Repeat("k", keySize)
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Newest: isNewest, Trace: trace}, func(w *World) {
 			a := &attack{World: w, answers: map[string]int{}}
 			w.cast()
 			n := w.Nodes()[0]
@@ -134,10 +159,7 @@ func endTogether(t *testing.T, keys, keySize int) {
 			}
 			a.expect("ok")
 			w.Run(due - w.Now())
-			w.Await("the last key ends", 10*time.Second, func() bool {
-				return n.process.peek("EXISTS", fmt.Sprintf("%s%06d", prefix, keys-1)) == ":0\r\n"
-			})
-			w.atMost("the last key's overrun", w.Now()-due, time.Second)
+			check(w, fmt.Sprintf("%s%06d", prefix, keys-1), due)
 		})
 	})
 }
