@@ -166,3 +166,4 @@ It finds those tests in the source: they are the ones that cannot reach `testing
 
 One seed of each scenario still cost 930 s, so about 200 more of the simulator's tests, each of a second or more, are left out. So are the seeds that once failed, the tests that start clusters but for three, and about 45 others.
 That took the command to 6 min 23 s on two cores, with no network and a full build cache, and 580 s of CPU. `api/server` and `api/edge` slept through half of it.
+With those two [on simulated time](bubble.md), and eight more tests left out, it took 4 min 53 s and 514 s of CPU, at fd40dfda.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/leadership"
+	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -150,5 +151,16 @@ func TestANodeThatHearsAJoinedMajorityIgnoresALaterEra(t *testing.T) {
 		if r.meet(stranger, &report); !errors.Is(r.out.Halt, want) {
 			t.Errorf("beside voters with flags %v, it halts with %v", flags, r.out.Halt)
 		}
+	}
+}
+
+func TestAPeerThatHasForkedIsNotFed(t *testing.T) {
+	r, p, _ := beside(60 * time.Millisecond)
+	p.Evidence.Hear(&wire.Report{Seq: 1, Feed: r.self.Node})
+	if !r.shouldFeed(p) {
+		t.Fatal("it is not fed to begin with")
+	}
+	if p.Fork = new(fork.Rival); r.shouldFeed(p) {
+		t.Error("it is still fed")
 	}
 }

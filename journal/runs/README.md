@@ -46,6 +46,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [A third reading of changed and new tests](testing-changed-tests-3.md)
 - [A fourth reading of changed and new tests](testing-changed-tests-4.md)
 - [A second reading of the tests changed since 918943ab](testing-changed-tests-5.md)
+- [A second reading of the tests that moved to simulated time, and of the moved mutants](testing-moved-tests.md)
 - [Testing large collections, prefixes of the log, and operations](testing-collections-and-operations.md)
 - [Testing the applier, the catalog, sorted files and notices](testing-core.md)
 - [Testing the guide, upgrades and scheduled backups](testing-install-upgrade-restore.md)

@@ -18,7 +18,8 @@ Someone who wrote none of them read the tests of the pacer, of takeovers and of 
 | `TestAVoterThatIsTooFarForALeaseIsReady` | It was never seen to fail, and nothing tested when such a node is not ready. | It also reads there. Four more scenarios hold the four conditions, and each of the five fails with its mutant. |
 | The excuse of a cached `MGET` | No test held that each key has only its own parent's. | `TestEachKeyOfACachedReadHasOnlyItsOwnParentsExcuse` fails without that. |
 
-Nobody else has read these changes.
+A later reader checked the narrowed mutants of the first three rows, and the last row's test. Narrowing had left three guards with no mutant at all: that a daemon's fault is no update, that a forked peer is not fed,
+and that milestones can differ. Each now has a unit test and a mutant. That reader also read the three tests of the pacer and of UDP as they stand, and the limits are those above. The other rows have had no second reader.
 
 ## Still weaker
 

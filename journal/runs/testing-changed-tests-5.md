@@ -15,7 +15,7 @@ The reader wrote none of these changes and ran nothing, so all that follows come
 | The outside recorder's `?edge-late` | It has a new excuse, with no upper limit, that is wider than the manual's three exceptions. It covers a scan in a pipeline that has writes, and any 64 commands, whether or not replies keep coming. This check only reports, and never failed a run. |
 
 Three of these have since been put right. Only the test of restarts has the listener, and `sim.TestSeedsAtLevel2` plays the same seeds at level 2.
-`edge.TestAPipelineWhosePopStartsLateIsAnsweredWithinFiveSeconds` has the old wait and deadline, and fails on 918943ab. Its fake node now also says that the queue has an element, since null is the right reply otherwise. Nobody else has read these three. The rest stand.
+`edge.TestAPipelineWhosePopStartsLateIsAnsweredWithinFiveSeconds` has the old wait and deadline, and fails on 918943ab. Its fake node now also says that the queue has an element, since null is the right reply otherwise. A later reader has read these three, and found them as strict as the tests that they restore. The rest stand.
 
 ## Accepted
 

@@ -107,3 +107,12 @@ func TestDiffers(t *testing.T) {
 		}
 	}
 }
+
+// Each has dropped the runs that would show it.
+func TestLogsDifferByTheirMilestonesAlone(t *testing.T) {
+	var old Lineage
+	a, b := wire.ChosenLog{Milestones: old.Extend(10, 1)}, wire.ChosenLog{Milestones: old.Extend(10, 2)}
+	if Differ(a, a, 10) || !Differ(a, b, 10) {
+		t.Errorf("a log differs from itself: %t; from the other: %t", Differ(a, a, 10), Differ(a, b, 10))
+	}
+}

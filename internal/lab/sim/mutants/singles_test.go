@@ -1,6 +1,6 @@
 package mutants
 
-// Like those in backstops_test.go, each of these guards is also one of several that another mutant removes.
+// Like those in backstops_test.go, each of these guards is, or once was, one of several that another mutant removes.
 func init() {
 	table = append(table, []mutant{
 		{"singles/grant_names_its_holder", "lease.TestHolderUntil", unitTest, []patch{
@@ -80,6 +80,18 @@ func init() {
 		}},
 		{"singles/step_forgets_the_estimates", "clocktrust.TestNoExchangeFromBeforeAStepRestoresTrust", unitTest, []patch{
 			{"clocktrust.Judge.Read", `j.forgetEstimates()`, ``},
+		}},
+		{"singles/fault_is_no_update", "clocktrust.TestAReadingWithAFaultIsNoUpdateAfterAStep", unitTest, []patch{
+			{"clocktrust.daemon.take", `r.Fault != ""`, `false`},
+		}},
+		{"singles/milestones_can_differ", "lineage.TestLogsDifferByTheirMilestonesAlone", unitTest, []patch{
+			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
+		}},
+		{"singles/forked_peer_is_not_fed", "replica.TestAPeerThatHasForkedIsNotFed", unitTest, []patch{
+			{"replica.Replica.shouldFeed", `p.Fork != nil`, `false`},
+		}},
+		{"singles/frozen_process_proposes_nothing", "phase.TestWhatEachPhaseMayDo", unitTest, []patch{
+			{"phase.State.MayPropose", `s.Current()`, `s.reached`},
 		}},
 	}...)
 }
