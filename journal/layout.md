@@ -34,6 +34,7 @@ So its parts became packages under `replica/`. None can import it. Each owns its
 | health | `monitor` | 380 | The leader's place depends on the stamps' costs. |
 | intake | `intake`, `pressure`, `shipping` | 336 | Each command that starts changes whether the next may. |
 | founding and restarts | `founding`, `restart` | 304 | Nothing: both only read the table. |
+| the clocks and the stamps | `clocks`, `stamping` | 277 | Closed time and other fixes had added 16 meanwhile. |
 
 Count them with `git grep -hE '^func .*\*Replica[,)]' -- 'internal/replica/*.go' ':!*_test.go' | wc -l`.
 
@@ -53,7 +54,7 @@ Count them with `git grep -hE '^func .*\*Replica[,)]' -- 'internal/replica/*.go'
 - Up to three runs with collections, as in `TestCollectionSeeds`, differ from one run to the next, also before the cut. The origin estimates the work of `SPOP` with unseeded dice, and the estimate is in the log. Each line now names its script, since it took a search to find that test.
 - A command that the log has deferred sends its parcel again, but does not wait for it, because nothing notes when that was sent. It costs only time, and stays as it was.
 
-We compared 2,237 runs across the phase, the monitor and the intake together, and 1,060 across all the last four steps. Every mutant that patched the replica was moved with its guard.
+We compared 2,237 runs across the phase, the monitor and the intake together, 1,060 across those and the founding, and 2,032 across the stamps. Every mutant that patched the replica was moved with its guard.
 
 ## Assertions
 

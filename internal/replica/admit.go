@@ -74,7 +74,7 @@ func (r *Replica) noticePause() {
 }
 
 func (r *Replica) intakeView() intake.View {
-	v := intake.View{Now: r.awake, Mono: r.now.Mono, IsLeaving: r.life.leaving, ApplierLag: applierLag(r), TimeOfDay: r.dating.Suspect(r.now)}
+	v := intake.View{Now: r.awake, Mono: r.now.Mono, IsLeaving: r.life.leaving, ApplierLag: applierLag(r), TimeOfDay: r.clocks.Dating().Suspect(r.now)}
 	switch {
 	case r.phase.Current() == phase.Frozen && r.phase.JoinSlot() != 0:
 		v.Refusal = errFrozen
@@ -193,7 +193,7 @@ func (r *Replica) weighPressure() {
 
 // writeTime is the longest that distance and clocks can make one of this node's writes take.
 func (r *Replica) writeTime() time.Duration {
-	d := r.peers.Farthest() + r.cfg.MaxClockOffset + 2*r.clockError()
+	d := r.peers.Farthest() + r.cfg.MaxClockOffset + 2*r.clocks.OwnError()
 	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
 		d += r.peers.RoundTripTo(leader) / 2
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/intake"
-	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // Backups is what a replica knows of its host's scheduled backups. No method may block.
@@ -27,53 +26,9 @@ type Backups interface {
 
 // measureSkew tells the backups how far the dates of writes can be trusted.
 func (r *Replica) measureSkew() {
-	if r.cfg.Backups == nil || r.dating.InDoubt(r.now) {
-		return
+	if dating := r.clocks.Dating(); r.cfg.Backups != nil && !dating.InDoubt(r.now) {
+		r.cfg.Backups.NoteSkew(dating.Calendar.Correct(r.now).Wall, r.clocks.Skew(r.now, r.awake))
 	}
-	play := r.calendarPlay()
-	skew := r.dating.SkewWithin(play, r.now, 0, 0)
-	for _, p := range r.peers.Others() {
-		skew = skew.Union(p.Link.Lateness(r.now))
-		if p.IsMember() && p.HeardAt() != 0 {
-			skew = skew.Union(calendar.LatenessAfter(r.awake.Sub(p.HeardAt())))
-		}
-		if offset, roundTrip, ok := r.clockOf(p); ok {
-			skew = skew.Union(r.dating.SkewWithin(play, r.now, offset, roundTrip))
-		}
-	}
-	r.cfg.Backups.NoteSkew(r.dating.Calendar.Correct(r.now).Wall, skew)
-}
-
-// calendarPlay returns how far the voters' time may be from this node's calendar. That is their median only
-// if all are read, and are odd in number. Otherwise any voter's clock that is near it may be the right one.
-func (r *Replica) calendarPlay() calendar.Skew {
-	play, voters, areAllRead := r.dating.SkewOf(r.now, 0, 0), 1, true // Only voters keep backups.
-	for _, p := range r.peers.Others() {
-		if !p.IsVoter() || p == r.self {
-			continue
-		}
-		voters++
-		areAllRead = areAllRead && p.Link.IsRead(r.now)
-		if offset, roundTrip, ok := r.clockOf(p); ok {
-			play = play.Union(r.dating.SkewOf(r.now, offset, roundTrip))
-		}
-	}
-	if areAllRead && voters%2 == 1 {
-		return calendar.Skew{}
-	}
-	return play
-}
-
-// clockOf returns how far a peer's clock seems ahead of this node's, and the length of the exchange that showed it.
-func (r *Replica) clockOf(p *peers.Peer) (offset, roundTrip time.Duration, ok bool) {
-	if p.IsSilent() {
-		return 0, 0, false
-	}
-	if roundTrip, offset, ok = p.Link.Best(); ok && p.IsVoter() {
-		return offset, roundTrip, true
-	}
-	link, ok := p.LinkTo(r.self.Node)
-	return -link.Offset, link.RoundTrip, ok
 }
 
 // barrierTimeout outlasts any backlog that admission lets clients build up.

@@ -17,8 +17,7 @@ const holdSlack = 8 * time.Millisecond
 // The commands of one round form one batch for each time at which they are due. A connection's commands are due
 // in their order, and those that are due together are in one batch or in consecutive ones.
 type heldWrites struct {
-	isOn    bool // it changes only between rounds; while it is not, the rest is empty
-	timings timings
+	isOn bool // it changes only between rounds; while it is not, the rest is empty
 
 	began       time.Duration // this round, or zero
 	forming     []*heldBatch  // no two are due at the same time

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/monitor"
 	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/replica/stamping"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -53,8 +54,7 @@ type leader struct {
 
 	search   monitor.Search
 	planning planning
-	stamping stamping
-	closer   closer
+	stamping *stamping.Turn
 }
 
 // startLeading begins to order writes after what has been received.
@@ -62,6 +62,7 @@ func (r *Replica) startLeading() {
 	r.leader = &leader{since: r.awake, after: r.log.Received(), ordered: maps.Clone(r.chosen.sessions)}
 	r.leader.author = lineage.AuthorOf(r.lead.Ballot)
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
+	r.leader.stamping = r.stamper.BeginTurn(r.leader.planning.planner, r.cfg.Machine)
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
 		r.noteOrdered(r.log.At(number))
 	}
@@ -121,7 +122,7 @@ func (r *Replica) orderAll(from *peers.Peer, s *wire.Submit) {
 		return // and with no echo, so that another node takes over
 	}
 	if len(s.Writes) > 0 {
-		closePassed(r)
+		r.beginClosing(r.leader.stamping.ClosePassed(r.stampView()))
 	}
 	for i := range s.Writes {
 		// Joins are exempt from the bound, as it may take one to choose the rest.
@@ -144,7 +145,7 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
 	e := nextEntry(r, w)
-	r.stamp(&e, s)
+	r.leader.stamping.Stamp(r.stampView(), &e, &s.footprint, r.board.MayCount(&e, r.lead.Ballot))
 	orderEntry(r, &e, s)
 }
 
@@ -153,6 +154,9 @@ func nextEntry(r *Replica, w wire.Write) wire.Entry {
 }
 
 func orderEntry(r *Replica, e *wire.Entry, s *slot) {
+	if e.StopTime != 0 {
+		r.counters.Stamped++
+	}
 	s.orderedAt = r.now.Mono
 	r.noteOrdered(e)
 	r.receive(e, s)

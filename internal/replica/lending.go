@@ -6,10 +6,11 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/stamping"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-// A new leader sets no stop times for takeoverSpell, and needs up to this long to begin.
+// A new leader sets no stop times for stamping.TakeoverSpell, and needs up to this long to begin.
 const longestPhaseOne = 500 * time.Millisecond
 
 // takeBackLoans follows the marking of a slot's keys (R25).
@@ -32,7 +33,7 @@ type loanAdviser struct {
 func (a *loanAdviser) terms(r *Replica) lending.Terms {
 	if a.ballot != r.lead.Ballot {
 		a.ballot = r.lead.Ballot
-		a.briefUntil = r.awake.Add(longestPhaseOne + takeoverSpell)
+		a.briefUntil = r.awake.Add(longestPhaseOne + stamping.TakeoverSpell)
 	}
 	terms := lending.Terms{Always: r.cfg.Tuning.AlwaysLend}
 	terms.TakingOver = r.awake < a.briefUntil

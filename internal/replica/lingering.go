@@ -2,15 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"math"
 	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // A node whose clock breaks the bound by too little to be distrusted goes on serving the old value for a moment after
@@ -59,8 +56,7 @@ func (l *lingering) end() {
 func (r *Replica) linger(own *proposal, e *wire.Entry) apply.Callers {
 	var wait time.Duration
 	if e.StopTime != 0 {
-		// A queue can make a clock seem any way out. One that really is further out than this loses its trust.
-		wait = min(e.StopTime-r.slowestClock(), clocktrust.Tolerance(r.peers.Farthest()))
+		wait = r.clocks.ReplyDelay(r.now, e.StopTime)
 	}
 	if wait <= 0 && len(r.origin.lingering) == 0 {
 		return own
@@ -82,49 +78,4 @@ func (r *Replica) endLingering() {
 		o.lingering[0], o.lingering = nil, o.lingering[1:]
 		l.end()
 	}
-}
-
-// slowestClock returns the earliest time that a node seems to compare with stop times.
-func (r *Replica) slowestClock() time.Duration {
-	slowest, ok := r.wall.Slowest()
-	if !ok {
-		return math.MaxInt64
-	}
-	if r.cfg.TimeDaemon != nil { // Surveys compare wall clocks, of which a daemon promises nothing.
-		return slowest
-	}
-	for _, p := range r.peers.Others() {
-		if !p.IsVoter() && p.Is(wire.Leased) && !p.Is(wire.BadClock) {
-			slowest = min(slowest, r.now.Wall+clocktrust.AtWorst(r.readerAhead(p), r.cfg.MaxClockOffset))
-		}
-	}
-	return slowest
-}
-
-// longestLingering predicts from the surveys how long any node keeps a reply after the slot's release.
-func (r *Replica) longestLingering() (longest time.Duration) {
-	bound := r.cfg.MaxClockOffset
-	if bound == 0 || r.cfg.TimeDaemon != nil {
-		return 0
-	}
-	for _, node := range r.peers.HeardMembers() {
-		for _, link := range r.peers.Get(node).Survey().Links {
-			longest = max(longest, -clocktrust.AtWorst(link.Offset, bound)-bound)
-		}
-	}
-	return min(longest, clocktrust.Tolerance(r.peers.Farthest()))
-}
-
-// readerAhead returns how far a reader's wall clock seems to be ahead of this node's. Readers measure only voters,
-// so two of them are compared by way of the voter that shows the other to be slowest.
-func (r *Replica) readerAhead(reader *peers.Peer) (ahead time.Duration) {
-	if r.self.IsVoter() {
-		return r.self.OffsetOf(reader)
-	}
-	for _, own := range r.self.Survey().Links {
-		if its, ok := reader.LinkTo(own.To); ok {
-			ahead = min(ahead, own.Offset-its.Offset)
-		}
-	}
-	return ahead
 }

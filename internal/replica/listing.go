@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -22,7 +23,7 @@ func (r *Replica) advertise() {
 	}
 	a := &r.reports.listing
 	listing := r.cfg.Listing()
-	repeat := a.repeats.Due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers.Others()))))
+	repeat := a.repeats.Due(r.awake, max(peers.SurveyInterval, listingSpacing*time.Duration(len(r.peers.Others()))))
 	if listing == nil || listing == a.sent && !repeat {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -28,8 +27,6 @@ func (r *Replica) requestLoad(request *intake.LoadRequest) {
 
 // choreLine holds the leader's chores while their keys are loaded. Chores have no order among themselves.
 type choreLine struct {
-	lowerBound calendar.LowerBound // by which keys end while the time is in doubt
-
 	chores []*chore
 	bytes  int
 	room   intake.ChoreRoom
@@ -71,6 +68,7 @@ func (l *choreLine) outrunsLoaders() bool {
 func (l *choreLine) advance(r *Replica) {
 	if r.leader == nil {
 		*l = choreLine{isAsking: l.isAsking}
+		r.clocks.ForgetLowerBound()
 	}
 	l.chores = slices.DeleteFunc(l.chores, func(c *chore) bool {
 		if c.op != nil {

@@ -1,17 +1,13 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
-	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 // This file joins package announce to the rest (R30). held.go forms the batches that are announced.
@@ -26,24 +22,10 @@ const (
 
 // wantsNotices reports whether this node leads, and asks the origins for notices.
 func wantsNotices(r *Replica) bool {
-	if r.leader == nil || r.justTookOver() || !suitsNotices(r) {
+	if r.leader == nil || r.justTookOver() || !r.stamper.SuitsNotices() {
 		return false
 	}
 	return r.leader.planning.advice.Notices || r.cfg.Tuning.AlwaysAnnounce
-}
-
-// suitsNotices reports whether the cluster can afford notices. Without stop times, one would hold reads
-// for the whole of a write's time. In a large cluster, each origin would have too many nodes to tell.
-func suitsNotices(r *Replica) bool { return r.wall.Relies() && !r.peers.IsLarge() }
-
-// allKeepTime reports whether every responder heeds stop times. At one that does not, notices would hold reads for longer than slots do.
-func allKeepTime(r *Replica) bool {
-	return !slices.ContainsFunc(r.peers.Others(), func(p *peers.Peer) bool {
-		if p.IsSilent() || !p.Is(wire.Leased) {
-			return false
-		}
-		return p.Is(wire.BadClock) || !r.keepsTime(p)
-	})
 }
 
 // mayAnnounce reports whether this node's writes get notices. They get none while they may be slow to get
@@ -111,7 +93,7 @@ func newNotice(r *Replica, stop time.Duration) *wire.Notice {
 	r.counters.Announced++
 	return &wire.Notice{
 		Number: r.counters.Announced, Author: lineage.AuthorOf(r.lead.Ballot), After: r.log.Chosen(),
-		StopTime: r.stampClock() + stop - r.now.Mono, ClockBound: r.wall.Bound(), TrueTime: r.cfg.TimeDaemon != nil,
+		StopTime: r.clocks.StampTime(r.now) + stop - r.now.Mono, ClockBound: r.wall.Bound(), TrueTime: r.cfg.TimeDaemon != nil,
 	}
 }
 
@@ -138,56 +120,6 @@ func sweepOrphans(r *Replica) {
 	}
 }
 
-// timings remembers how this node announces the writes to each audience, until the surveys may have changed.
-type timings struct {
-	leader     wire.NodeID
-	madeAt     awake.Time
-	byAudience map[*roster.Audience]schedule.Announcement
-}
-
-// timingOf returns the timing for some keys: that of the audience which needs the longest hold.
-func timingOf(r *Replica, keys [][]byte) (longest schedule.Announcement) {
-	for _, key := range keys {
-		if timing := timingFor(r, r.chosen.view.Audience(key)); timing.Hold >= longest.Hold {
-			longest = timing
-		}
-	}
-	return longest
-}
-
-func timingFor(r *Replica, audience *roster.Audience) schedule.Announcement {
-	t := &r.origin.held.timings
-	if t.leader != r.lead.Leader.Node || r.awake > t.madeAt.Add(surveyInterval) {
-		*t = timings{r.lead.Leader.Node, r.awake, map[*roster.Audience]schedule.Announcement{}}
-	}
-	timing, made := t.byAudience[audience]
-	if !made {
-		timing = makeTiming(r, audience)
-		t.byAudience[audience] = timing
-	}
-	return timing
-}
-
-func makeTiming(r *Replica, audience *roster.Audience) schedule.Announcement {
-	leader, nodes := r.peers.Get(r.lead.Leader.Node), r.peers.HeardMembers()
-	self := slices.Index(nodes, r.self.Node)
-	if leader == nil || self < 0 { // That has changed in this round, so no notice will be sent.
-		return schedule.Announcement{}
-	}
-	noticed := make([]time.Duration, len(nodes))
-	for _, responder := range audience.Responders {
-		if p := r.peers.Get(responder); p.IsSilent() || !p.Is(wire.Leased) {
-			continue
-		}
-		for i, node := range nodes {
-			noticed[i] = max(noticed[i], r.oneWay(r.self.Node, responder)+r.oneWay(responder, node))
-		}
-	}
-	sites := r.sites(leader, nodes, nil)
-	conditions := schedule.Conditions{Bound: r.clockDoubt(), Lateness: leader.Survey().Lateness}
-	return schedule.Announce(sites[self], sites, noticed, conditions)
-}
-
 // holdCommand books a client's command, before its quote is committed. One that gets no notice passes no other.
 func holdCommand(r *Replica, t *intake.Command) (until, stop time.Duration) {
 	h := &r.origin.held
@@ -195,7 +127,7 @@ func holdCommand(r *Replica, t *intake.Command) (until, stop time.Duration) {
 	if !canAnnounce(&f) || t.Size > batchBytes { // A large one would be late for its stop time.
 		return h.book(t.Connection, max(h.roundBegan(r.cfg.Clock), h.line.Latest())), 0
 	}
-	timing := timingOf(r, f.Keys)
+	timing := r.stamper.Timing(r.stampView(), f.Keys)
 	until = h.book(t.Connection, h.roundBegan(r.cfg.Clock)+timing.Hold)
 	return until, until + timing.Stop
 }
@@ -210,7 +142,7 @@ func holdChore(r *Replica, w wire.Write, c caller) *proposal {
 	if !canAnnounce(&f) {
 		return nil
 	}
-	timing := timingOf(r, f.Keys)
+	timing := r.stamper.Timing(r.stampView(), f.Keys)
 	until := h.book(0, h.roundBegan(r.cfg.Clock)+timing.Hold)
 	return r.origin.holdAlone(w, c, until, until+timing.Stop)
 }

@@ -73,13 +73,8 @@ func (r *Replica) plan() {
 	if p.pending > 0 || !p.plans.Due(r.awake, planner.Interval) {
 		return
 	}
-	p.advice = p.planner.Plan(r.awake, planner.Cluster{
-		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
-		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(), CanAnnounce: suitsNotices(r) && allKeepTime(r),
-		Silent:    func(node wire.NodeID) bool { return r.peers.Get(node).IsSilent() },
-		Lingering: r.longestLingering(),
-		Lends:     func(node wire.NodeID) bool { return r.peers.Get(node).Is(wire.Lends) },
-	})
+	p.advice = p.planner.Plan(r.awake, r.leader.stamping.Cluster(r.stampView()))
+	r.leader.stamping.Handicap = p.advice.Leaders.Handicap
 	for _, c := range p.advice.Changes {
 		r.cfg.Log.Info("changing the roster", "from", c.Start, "to", c.End, "responders", c.Responders)
 		r.counters.Planned++

@@ -10,4 +10,4 @@ Found by a test of the backups' fixes on real processes, by someone who did not 
 
 **Why it is open.** Counting the lateness only once the node is heard again would end the refusals. But its write may reach a segment before that, and a wrong restore is worse. A full fix has each write say how late its date may be, which changes the log's format.
 
-**Test.** `replica.TestAStoppedVoterAddsNoSkew` is expected to fail.
+**Test.** `clocks.TestAStoppedVoterAddsNoSkew` is expected to fail.

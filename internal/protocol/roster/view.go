@@ -107,6 +107,14 @@ func (v *View) index(node wire.NodeID) (int, bool) {
 // Majority returns the number of voters that make one.
 func (v *View) Majority() int { return len(v.Voters)/2 + 1 }
 
+// AllResponders returns an audience that has the responders of every key.
+func (v *View) AllResponders() (widest *Audience) {
+	for i := range v.Ranges {
+		widest = v.Widen(widest, v.AudienceOf(i))
+	}
+	return widest
+}
+
 // Audience returns the audience of a write to key.
 func (v *View) Audience(key []byte) *Audience {
 	if IsWholeGroup(key) { // R23

@@ -16,6 +16,9 @@ const (
 	// Silence is how long a node may go unheard before it counts as silent.
 	Silence = Beat + 90*time.Millisecond
 
+	// SurveyInterval is how often a node tells the others what it has measured.
+	SurveyInterval = 200 * time.Millisecond
+
 	// This many of a node's processes are remembered.
 	maxArrivals = 8
 )

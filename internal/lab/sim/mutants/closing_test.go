@@ -24,7 +24,7 @@ func init() {
 			{"replica.Replica.mark", `MarkClosing(e.Slot, closes, stamp)`, `MarkClosing(e.Slot, closes, gate.Stamp{From: wire.Time{Mono: 1 << 62, Wall: e.StopTime}})`},
 		}},
 		{"R33/a_closing_waits_for_every_responder", "sim.TestAClosingWaitsForEveryResponder", wrongAnswer, []patch{
-			{"replica.commandNeeds", `allResponders(view)`, `view.Nobody()`},
+			{"replica.commandNeeds", `view.AllResponders()`, `view.Nobody()`},
 		}},
 		{"R33/a_closing_is_exposed", marked, unitTest, []patch{
 			{"gate.Gate.Expose", `g.MarkClosing(m.highest, m.closes, Stamp{})`, ``},
@@ -82,13 +82,13 @@ func init() {
 			{"announce.Board.Take", `b.lender.TakeBackClosed(now, closes, stamp) > now`, `false`},
 		}},
 		{"R33/an_announced_closing_is_stamped", quick, timing, []patch{
-			{"replica.orderAnnouncedClosings", `stampAnnounced(r, &e, r.stampClock())`, ``},
+			{"stamping.Turn.StampClosing", `t.stampAnnounced(v, e, now)`, ``},
 		}},
 		{"R33/or_it_is_dropped", "sim.TestAnAnnouncedClosingIsNotOrderedWithoutItsStopTime", wrongAnswer, []patch{
-			{"replica.orderAnnouncedClosings", `!r.wall.Relies()`, `false`},
+			{"stamping.Turn.NextHeld", `!t.clocks.Wall.Relies()`, `false`},
 		}},
 		{"R33/closings_are_announced", "sim.TestR30RegionalWritesDoNotWaitForGlobalOnes/keys_that_expire", unitTest, []patch{
-			{"replica.closeAhead", `r.origin.held.isOn`, `false`},
+			{"replica.Replica.closeAhead", `r.origin.held.isOn`, `false`},
 		}},
 
 		// The state.
@@ -134,13 +134,13 @@ func init() {
 
 		// The leader.
 		{"R33/a_future_time_is_the_stop_time", quick, wrongAnswer, []patch{
-			{"replica.closeAhead", `setStop(r, &e, stop, due)`, `_ = due`},
+			{"stamping.Turn.CloseAhead", `c.stop, c.due = stop, due`, `_ = due`},
 		}},
 		{"R33/time_is_closed_ahead", quick, timing, []patch{
-			{"replica.closeAhead", `stop == 0`, `true`},
+			{"stamping.Turn.CloseAhead", `stop == 0`, `true`},
 		}},
 		{"R33/a_closing_comes_before_a_write", "sim.TestNoWriteIsOrderedBeforeTheClosingOfADeadlineThatHasPassed", wrongAnswer, []patch{
-			{"replica.Replica.orderAll", `closePassed(r)`, ``},
+			{"replica.Replica.orderAll", `r.beginClosing(r.leader.stamping.ClosePassed(r.stampView()))`, ``},
 		}},
 		{"R33/no_closing_jumps", jump, unitTest, []patch{
 			{"kv.Machine.Closing", `!m.scripts.clock.agenda.Allows(through, mono)`, `false`},
@@ -152,7 +152,7 @@ func init() {
 			{"kv.Machine.reapChores", `!m.scripts.clock.expectsClosings()`, `false`},
 		}},
 		{"R33/the_leader_follows_a_clock_back", "sim.TestKeysAreClosedAgainOnceAllClocksAreSetBack", timing, []patch{
-			{"replica.closing", `c.closed = 0`, ``},
+			{"stamping.closer.begin", `c.closed = 0`, ``},
 		}},
 		{"R33/clearing_is_paced", "kv.TestAMassExpiryIsClearedInSmallSteps", unitTest, []patch{
 			{"kv.Machine.reapChores", `m.pace.Take(now.Mono)`, `1 << 30`},

@@ -97,7 +97,7 @@ func init() {
 			{"calendar.Confirmer.Confirms", `now.Mono-together`, `0`},
 		}},
 		{"expiry/old_voters_date_nothing", "sim.TestAReaderThatMissedAChangeOfVotersDatesNoBan", wrongAnswer, []patch{
-			{"replica.Replica.setCalendar", `r.knowsTheVoters() && `, ``},
+			{"clocks.Clocks.SetTimeOfDay", `c.knowsTheVoters() && `, ``},
 		}},
 		{"R1/holder_allows_for_slews", "sim.TestR1LeasesAllowForOppositeSlews", wrongAnswer, []patch{
 			{"lease.Holder.Granted", `usable(g.Length)`, `g.Length`},
@@ -115,13 +115,13 @@ func init() {
 			{"clocktrust.Judge.Compare", `own.Error + answer.Claim.Error`, `time.Hour`},
 		}},
 		{"R17/leader_without_a_bound_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_leader", timing, []patch{
-			{"replica.Replica.keepsTime", `p.Survey().ClockError > 0 && `, ``},
+			{"clocks.Clocks.HasUsualError", `p.Survey().ClockError > 0 && `, ``},
 		}},
 		{"R17/leader_with_a_poor_clock_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_leader", timing, []patch{
-			{"replica.Replica.keepsTime", ` && p.Survey().ClockError <= 2*typical+poorClock`, ``},
+			{"clocks.Clocks.HasUsualError", ` && p.Survey().ClockError <= 2*typical+poorClock`, ``},
 		}},
 		{"R17/plan_for_the_typical_clock", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_follower", timing, []patch{
-			{"replica.Replica.typicalError", `(len(errors)-1)/2`, `len(errors)-1`},
+			{"clocks.Clocks.typicalError", `(len(errors)-1)/2`, `len(errors)-1`},
 		}},
 	}...)
 }

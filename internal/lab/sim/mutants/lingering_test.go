@@ -9,7 +9,7 @@ func init() {
 			{"replica.Replica.linger", `e.StopTime != 0`, `false`},
 		}},
 		{"R9/reply_waits_for_a_slow_reader", test + "slow_reader", wrongAnswer, []patch{
-			{"replica.Replica.slowestClock", `!p.IsVoter() &&`, `false &&`},
+			{"clocks.Clocks.slowest", `!p.IsVoter() &&`, `false &&`},
 		}},
 		{"R9/reply_allows_for_jitter", test + "slow_voter", wrongAnswer, []patch{
 			{"clocktrust.AtWorst", `ahead - measurementNoise`, `ahead`},

@@ -73,7 +73,7 @@ func init() {
 		}},
 		{"R30/a_write_to_all_keys_has_no_notice", "sim.TestR30AWriteToAllKeysHasNoNotice", wrongAnswer, []patch{
 			{"replica.canAnnounce", ` && !f.Total && len(f.Keys) > 0`, ``},
-			{"replica.Replica.stamp", `len(f.Keys) == 0`, `len(f.Keys) == 0 && e.Notice == nil`},
+			{"stamping.Turn.Stamp", `len(f.Keys) == 0`, `len(f.Keys) == 0 && e.Notice == nil`},
 		}},
 		{"R30/no_cache_outlasts_a_reported_notice", "announce.TestANoticeIsNotReportedIfACacheMayOutlastIt", unitTest, []patch{
 			{"announce.Board.Take", `a.Keys, stamp) > now`, `a.Keys, stamp) < 0`},

@@ -14,7 +14,7 @@ func init() {
 	table = append(table, []mutant{
 		{"R5/log_order_for_readers", "sim.TestAReaderSeesOnlyPrefixesOfTheLog", wrongAnswer, []patch{
 			releaseEarly,
-			{"replica.Replica.stamp", `!read`, `!read || string(f.Keys[0]) == "near"`}, // a second guard
+			{"stamping.Turn.Stamp", `!isRead`, `!isRead || string(f.Keys[0]) == "near"`}, // a second guard
 		}},
 		{"R5/log_order_for_scans", "sim.TestScansAgreeWithGet", wrongAnswer, []patch{releaseEarly}},
 		{"trap/stream_waits_for_all_before", "sim.TestStreamIncludesEveryAcknowledgedWrite", wrongAnswer, []patch{skipBarrier}},

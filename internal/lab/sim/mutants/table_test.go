@@ -153,7 +153,7 @@ var table = []mutant{
 	{"R9/off_by_default", "sim.TestR9IsOffWithoutABound", wrongAnswer, []patch{
 		{"clocktrust.Judge.Bound", `return 0`, `return 50 * time.Millisecond`},
 		{"clocktrust.Judge.Relies", `j.trusted`, `true`},
-		{"replica.Replica.clockDoubt", `r.cfg.MaxClockOffset`, `50 * time.Millisecond`},
+		{"clocks.Clocks.Doubt", `c.MaxOffset`, `50 * time.Millisecond`},
 	}},
 	{"R9/clock_step", "sim.TestR9ClockThatStepsIsNotReliedOn", wrongAnswer, []patch{
 		{"clocktrust.Judge.Read", `step != 0`, `false`},

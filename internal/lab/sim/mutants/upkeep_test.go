@@ -2,7 +2,7 @@ package mutants
 
 // These guards keep a node within its disk and its memory, and a restore from losing what it needs.
 func init() {
-	const votersDown = "replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown"
+	const votersDown = "clocks.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown"
 	table = append(table, []mutant{
 		{"upkeep/a_store_owns_a_cushion", "store.TestStoresThatCannotSeeEachOtherLeaveRoomForAllTheirBuffers", unitTest, []patch{
 			{"store.Store.ownSpace", `s.cushion.Grow(piece)`, `s.cushion.Grow(0)`},
@@ -50,10 +50,10 @@ func init() {
 			{"vault.Vault.heldFrom", `> holdLife`, `> 100*holdLife`},
 		}},
 		{"upkeep/an_unread_voter_may_be_right", votersDown, unitTest, []patch{
-			{"replica.Replica.calendarPlay", `p.Link.IsRead(r.now)`, `true`},
+			{"clocks.Clocks.play", `p.Link.IsRead(now)`, `true`},
 		}},
 		{"upkeep/two_voters_have_no_median", votersDown, unitTest, []patch{
-			{"replica.Replica.calendarPlay", `voters%2 == 1`, `voters > 0`},
+			{"clocks.Clocks.play", `voters%2 == 1`, `voters > 0`},
 		}},
 		{"upkeep/half_of_the_voters_end_no_key", "calendar.TestHalfOfTheVotersEndNoKeyEarly", unitTest, []patch{
 			{"calendar.NewCalendar", `voters/2`, `(voters-1)/2`},

@@ -15,8 +15,8 @@ func init() {
 		{"vault/only_a_sound_object_is_readmitted", "rebuild.TestACondemnedObjectThatIsStillDamagedIsPassedOver", unitTest, []patch{
 			{"rebuild.Request.readmitSuspects", `err == nil && isIntact`, `err == nil || isIntact`},
 		}},
-		{"vault/a_silent_node_may_date_late", "replica.TestTheSkewCoversTheDatesOfAReaderThatWakes", unitTest, []patch{
-			{"replica.Replica.measureSkew", `p.HeardAt() != 0`, `false`},
+		{"vault/a_silent_node_may_date_late", "clocks.TestTheSkewCoversTheDatesOfAReaderThatWakes", unitTest, []patch{
+			{"clocks.Clocks.Skew", `p.HeardAt() != 0`, `false`},
 		}},
 	}...)
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
@@ -14,72 +13,17 @@ import (
 const (
 	choreInterval = 250 * time.Millisecond
 	choreStep     = 15 * time.Millisecond
-
-	// sureFor keeps a node that wakes from a long pause from going by what it knew before.
-	sureFor = 2 * time.Second
 )
-
-// Dating returns the part of the status that each command needs.
-func (r *Replica) Dating() calendar.Dating { return r.dating }
-
-// setCalendar takes the time of day from the voters' clocks.
-func (r *Replica) setCalendar() {
-	var links []*calendar.Link
-	for _, p := range r.peers.Others() {
-		if p.IsVoter() {
-			links = append(links, &p.Link)
-		}
-	}
-	read, sure := calendar.NewCalendar(r.now, links, r.self.IsVoter(), 0)
-	if sure || !r.knowsTheVoters() {
-		r.chores.lowerBound = calendar.LowerBound{}
-	} else {
-		r.chores.lowerBound.Note(r.now, links, r.self.IsVoter())
-	}
-	switch {
-	case !sure:
-		r.confirmer.Forget()
-		r.dating = calendar.Dating{TimeOfDay: cmp.Or(read, r.dating.TimeOfDay)}
-	case r.knowsTheVoters() && r.confirmer.Confirms(read.Calendar, r.now, links, r.self.IsVoter()):
-		r.dating = calendar.Dating{TimeOfDay: read, SureUntil: r.now.Mono + sureFor}
-	case r.dating.InDoubt(r.now):
-		r.dating.TimeOfDay = read // as a guess
-	default:
-		// What this node was last sure of holds for the rest of sureFor.
-	}
-}
-
-// knowsTheVoters reports whether no voter knows of a later membership than this node does. A majority
-// of the old voters may be a minority of the new. One of any such majority has received the change.
-func (r *Replica) knowsTheVoters() bool {
-	for _, p := range r.peers.Others() {
-		if p.IsVoter() && !p.IsSilent() && p.Apart == nil && p.MembersVersion() > r.chosen.view.Version {
-			return false
-		}
-	}
-	return true
-}
-
-// newestMembers returns the version of the membership, counting a change that is only received.
-func (r *Replica) newestMembers() uint64 {
-	version := r.chosen.view.Version
-	for _, s := range r.permit.changes {
-		if e := r.log.At(s.number); e.Members != nil && e.Members.Base == version {
-			return version + 1
-		}
-	}
-	return version
-}
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
 	if r.chores.isAsking || !r.life.chores.Due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
-	planClosings(r)
-	date := r.dating.Due(r.now)
+	r.planClosings()
+	date := r.clocks.Dating().Due(r.now)
 	find := r.cfg.Machine.Chores
-	switch passed := r.chores.lowerBound.Passed(r.now); {
+	switch passed := r.clocks.LowerBound(r.now); {
 	case r.chores.isFull(r):
 		date.Wall = 0 // No more keys fall due until these have expired.
 	case passed.Wall != 0:
@@ -107,7 +51,7 @@ func goOnWithChores(r *Replica) {
 		return
 	}
 	if l.steps.Due(r.awake, choreStep) {
-		askForChores(r, r.cfg.Machine.MoreChores, r.dating.Due(r.now))
+		askForChores(r, r.cfg.Machine.MoreChores, r.clocks.Dating().Due(r.now))
 	}
 }
 

@@ -1,4 +1,4 @@
-package replica
+package clocks
 
 import (
 	"testing"
@@ -6,16 +6,22 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-type notedSkew struct{ calendar.Skew }
+// among returns the Clocks of a node that knows of some members, and has yet to hear them.
+func among(members ...wire.Member) *Clocks {
+	table := peers.New(wire.Peer{Node: "self"}, 0)
+	table.SetView(0, roster.New(0, members, roster.Default()))
+	return &Clocks{peers: table}
+}
 
-func (*notedSkew) MayHaveLocation() bool { return true }
-
-func (*notedSkew) KeptLog() (wire.Slot, wire.Tag, bool) { return 0, 0, true }
-
-func (n *notedSkew) NoteSkew(_ time.Duration, skew calendar.Skew) { n.Skew = n.Union(skew) }
+func hearAtTheStart(c *Clocks, p *peers.Peer) {
+	c.peers.Hear(&wire.Message{From: p.Peer, Body: &wire.Report{}}, awake.Start, 0)
+}
 
 func trueTimeAfter(d time.Duration) wire.Time {
 	return wire.Time{Mono: time.Hour + d, Wall: 1000*time.Hour + d}
@@ -23,21 +29,16 @@ func trueTimeAfter(d time.Duration) wire.Time {
 
 // skewAfterSilence returns what a node tells the backups when it has not heard a member for so long.
 func skewAfterSilence(length time.Duration, isVoter bool) calendar.Skew {
-	var noted notedSkew
 	start, now := trueTimeAfter(0), trueTimeAfter(length)
-	r := among(wire.Member{Node: "p", Voter: isVoter})
-	p := r.peers.Get("p")
-	hearFrom(r, p)
+	known := among(wire.Member{Node: "p", Voter: isVoter})
+	p := known.peers.Get("p")
+	hearAtTheStart(known, p)
 	if isVoter {
 		p.Link.Observe(start, 0, start.Wall)
 	}
-	r.now, r.awake = now, r.awake.Add(length)
-	r.peers.FindSilent(r.awake)
-	r.cfg.Backups = &noted
-	r.dating.Calendar = calendar.Calendar(now.Wall - now.Mono)
-	r.dating.SureUntil = now.Mono + time.Second
-	r.measureSkew()
-	return noted.Skew
+	known.peers.FindSilent(awake.Start.Add(length))
+	known.dating.Calendar = calendar.Calendar(now.Wall - now.Mono)
+	return known.Skew(now, awake.Start.Add(length))
 }
 
 func TestTheSkewCoversTheDatesOfAReaderThatWakes(t *testing.T) {
@@ -64,21 +65,17 @@ func TestTheSkewCoversTheDatesOfAReaderThatWakes(t *testing.T) {
 func TestTheSkewCoversTheDatesOfAKeeperThatWakes(t *testing.T) {
 	for pause := 1500 * time.Millisecond; pause <= 9*time.Second; pause += 250 * time.Millisecond {
 		start, now := trueTimeAfter(0), trueTimeAfter(pause)
-		var noted notedSkew
-		r := among(wire.Member{Node: "p", Voter: true}, wire.Member{Node: "q", Voter: true})
-		r.now = now
-		r.cfg.Backups = &noted
+		known := among(wire.Member{Node: "p", Voter: true}, wire.Member{Node: "q", Voter: true})
 		var links []*calendar.Link
-		for _, p := range r.peers.Others() {
-			hearFrom(r, p)
+		for _, p := range known.peers.Others() {
+			hearAtTheStart(known, p)
 			p.Link.Observe(start, 0, start.Wall)
 			links = append(links, &p.Link)
 		}
-		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
-		r.dating.SureUntil = now.Mono + time.Second
-		r.measureSkew()
-		if late := r.dating.NotTooEarly(now).Wall - now.Wall; late <= 0 || noted.Ahead < late {
-			t.Errorf("after %v it dates writes %v late, and the skew is %+v", pause, late, noted.Skew)
+		known.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
+		noted := known.Skew(now, awake.Start)
+		if late := known.dating.NotTooEarly(now).Wall - now.Wall; late <= 0 || noted.Ahead < late {
+			t.Errorf("after %v it dates writes %v late, and the skew is %+v", pause, late, noted)
 		}
 	}
 }
@@ -110,28 +107,24 @@ func TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown(t *testing.T) {
 	} {
 		truth := trueTimeAfter(0)
 		now := wire.Time{Mono: truth.Mono, Wall: truth.Wall + c.own}
-		var noted notedSkew
 		var members []wire.Member
 		for i := range c.others {
 			members = append(members, wire.Member{Node: wire.NodeID('a' + rune(i)), Voter: true})
 		}
-		r := among(members...)
-		r.now = now
-		r.cfg.Backups = &noted
+		known := among(members...)
 		var links []*calendar.Link
-		for i, p := range r.peers.Others() {
+		for i, p := range known.peers.Others() {
 			if offset := c.others[i]; offset != down {
-				hearFrom(r, p)
+				hearAtTheStart(known, p)
 				p.Link.Observe(now, 0, truth.Wall+offset)
 			}
 			links = append(links, &p.Link)
 		}
-		r.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
-		r.dating.SureUntil = now.Mono + time.Second
-		r.measureSkew()
+		known.dating.TimeOfDay, _ = calendar.NewCalendar(now, links, true, 0)
+		noted := known.Skew(now, awake.Start)
 		isNeedless := noted.Behind != 0 || c.want.Ahead == 0 && noted.Ahead != 0
-		if noted.Union(c.want) != noted.Skew || c.isSure && isNeedless {
-			t.Errorf("%s: the skew is %+v, and dates are off by %+v", name, noted.Skew, c.want)
+		if noted.Union(c.want) != noted || c.isSure && isNeedless {
+			t.Errorf("%s: the skew is %+v, and dates are off by %+v", name, noted, c.want)
 		}
 	}
 }

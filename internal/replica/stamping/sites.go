@@ -1,0 +1,112 @@
+package stamping
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/policy/schedule"
+	"github.com/perchdb/perch/internal/protocol/release"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+)
+
+// sites describes some nodes as they would be under a leader, if all of them wrote.
+func (s *Stamper) sites(v View, leader *peers.Peer, nodes, responders []wire.NodeID) []schedule.Site {
+	receivedAt := func(p *peers.Peer) time.Duration {
+		return s.peers.LogDelay(leader, p) - s.peers.Distance(leader.Node, p.Node) + s.oneWay(v, leader.Node, p.Node)
+	}
+	received := make([]time.Duration, len(responders))
+	for i, node := range responders {
+		received[i] = receivedAt(s.peers.Get(node))
+	}
+	sites := make([]schedule.Site, len(nodes))
+	for i, node := range nodes {
+		p := s.peers.Get(node)
+		chosen := s.majorityHeard(v, leader, p)
+		heard := chosen
+		for j, responder := range responders {
+			heard = max(heard, received[j]+s.oneWay(v, responder, node))
+		}
+		heeds := !p.Is(wire.BadClock)
+		sites[i] = schedule.Site{
+			ToLeader: s.oneWay(v, node, leader.Node),
+			Received: receivedAt(p),
+			Chosen:   chosen,
+			Heard:    heard,
+			Ahead:    s.ahead(node) - s.ahead(leader.Node),
+			Writes:   heeds,
+			Reads:    heeds && slices.Contains(responders, node),
+		}
+	}
+	return sites
+}
+
+// majorityHeard returns how long after a leader orders a write p sees it chosen.
+func (s *Stamper) majorityHeard(v View, leader, p *peers.Peer) time.Duration {
+	return s.peers.NearestMajority(func(voter *peers.Peer) time.Duration {
+		if voter.IsSilent() {
+			return release.LongestStop
+		}
+		return s.oneWay(v, leader.Node, voter.Node) + s.oneWay(v, voter.Node, p.Node)
+	})
+}
+
+// ahead returns how far a node's wall clock seems to be ahead of this voter's. With a time daemon
+// it is zero: plans are for the typical clock, and a poorer one costs only its own node.
+func (s *Stamper) ahead(node wire.NodeID) time.Duration {
+	return clamp(s.peers.Self().OffsetOf(s.peers.Get(node)), s.clocks.MaxOffset)
+}
+
+// oneWay returns how long a message takes from one node to another. Measurements show a detour only
+// after a second, so a link that is said to be cut counts as the shortest way round it.
+func (s *Stamper) oneWay(v View, from, to wire.NodeID) time.Duration {
+	measured := s.measuredWay(from, to)
+	if s.peers.Get(from).IsSilent() || !misses(s.peers.Get(to), from) {
+		return measured
+	}
+	var detours []time.Duration
+	for _, voter := range s.peers.View().Voters {
+		relay := s.peers.Get(voter.Node)
+		if relay.IsSilent() || relay.Node == v.Leader { // Routers avoid the leader.
+			continue
+		}
+		if misses(relay, from) || misses(s.peers.Get(to), relay.Node) {
+			continue
+		}
+		detours = append(detours, s.measuredWay(from, relay.Node)+s.measuredWay(relay.Node, to))
+	}
+	if len(detours) == 0 {
+		return measured
+	}
+	return max(measured, slices.Min(detours))
+}
+
+// misses reports whether p says that it does not hear a node directly.
+func misses(p *peers.Peer, node wire.NodeID) bool { return slices.Contains(p.Report().Silent, node) }
+
+// countMissed changes whenever one link is cut or mended.
+func (s *Stamper) countMissed() int {
+	count := len(s.peers.Self().Report().Silent)
+	for _, p := range s.peers.Others() {
+		count += len(p.Report().Silent)
+	}
+	return count
+}
+
+// measuredWay is oneWay by the surveys alone. The offset that a node
+// measures is the difference of two clocks, plus half the difference of the link's two ways. So
+// as far as the clocks' bound cannot explain it, it shows how the round trip divides.
+func (s *Stamper) measuredWay(from, to wire.NodeID) time.Duration {
+	half := s.peers.Distance(from, to)
+	a, b, self := s.peers.Get(from), s.peers.Get(to), s.peers.Self()
+	if s.clocks.Doubt() == 0 || a.Is(wire.BadClock) || b.Is(wire.BadClock) {
+		return half
+	}
+	bound := cmp.Or(s.clocks.MaxOffset, math.MaxInt64) // A daemon promises nothing of the wall clock.
+	skew := clamp(a.OffsetOf(self), bound) - clamp(b.OffsetOf(self), bound)
+	return half + clamp(a.OffsetOf(b)-skew, half)
+}
+
+func clamp(d, limit time.Duration) time.Duration { return min(max(d, -limit), limit) }
