@@ -60,6 +60,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [A review of the last fixes](testing-the-last-fixes.md)
 - [Ten minutes on full disks](ten-minutes-on-full-disks.md)
 - [Upgrading to feature level 3 under load](upgrading-to-level-3.md)
+- [Testing the deadline of pipelines, slow readers and an edge's successor](testing-pipeline-deadlines.md)
 - [Testing the write path](testing-the-write-path.md)
 
 ## Checks from outside
