@@ -24,6 +24,9 @@ A logged `WATCH` carries a label: its user and its client's address. Each later 
 
 An edge begins each line with `CLIENT FOR`, which gives its client's address and the age of that connection. Lines of older edges neither leave nor inherit watches.
 
+On real nodes 40 ms apart, ten threads opened 400 connections for one transaction each, while six watchers on the same address fought over one key.
+None was refused, in two runs. But about half waited: the median rose from 47 and 63 ms to 189 and 140, and p99 to 408 and 558. Without the watchers they took as long as at a24aee12.
+
 **The price** falls on a program that opens a connection for each request, and closes some with a watch on a busy key. Every such connection's first transaction is stopped, unless it watches that key, or the program sends `UNWATCH`.
 We found no way to tell it from a reconnect. Rules by the age of the connection, or by how often an address leaves watches, each missed a proxy's restart or a slow program, and were not built.
 

@@ -17,7 +17,7 @@ Whoever holds the only copy of a pop's reply either writes it to the client or p
 | a node, for a pop without a token | The replica passes on the reply after its time-out. |
 | an edge or the Go client, for its own numbers | It gives up the session, so that nodes keep the reply, and sends `FORFEIT` under the pop's number. That fetches the reply, or keeps the pop from ever running. |
 
-The push has a token of its own, so it can be sent until it is answered. The token carries a receipt: a hash of the pop's token and first element.
+The push has a token of its own, so it can be sent until it is answered. The token carries a receipt: a hash of the pop's first element and its token, or a nonce if it has none.
 The log keeps a history of recent pops, and runs the push only if it finds that receipt with no deletion behind it.
 
 ## Attacks on the design, and what they changed
@@ -57,3 +57,5 @@ A transaction of pops and reads is undone, since that is what redis-py makes of 
 
 - The first build waited for the reset under the connection's lock. That stops the clock of a test on simulated time, so both hosts now hold their output back instead.
 - It passed every test with a stand-in for the replica, and lost every element at a real node: the applier makes no reply for a slot whose callers have all timed out. `TestEachJobComesExactlyOnceThroughOutages` showed that.
+- Its tester revived a cleared queue in four ways, on real processes. A pop without a token had only its element for a receipt, so a later pop of an equal one stood in for it. `LTRIM key 1 0`, `SET` and then `GETDEL`, and `EXPIRE key -1` of an emptied key were not seen as deletions.
+  Any trim that empties a list could have counted. But `LRANGE` and `LTRIM key 100 -1` is how batches are taken, and that would lose the element.

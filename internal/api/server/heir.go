@@ -87,6 +87,13 @@ func (c *conn) guarded(p *pending) []byte {
 	if p.watches != nil && p.is(kv.Write) {
 		command = p.watches.Guard(command)
 	}
+	if command = c.inherited(p, command); p.nonce != nil {
+		command = c.server.options.Machine.NamePop(command, p.nonce)
+	}
+	return command
+}
+
+func (c *conn) inherited(p *pending, command []byte) []byte {
 	if !p.mayInherit || c.watcher.heirship == judged {
 		return command
 	}

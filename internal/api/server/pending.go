@@ -83,6 +83,7 @@ type pending struct {
 	pop         *blockedPop    // nil unless it may take several attempts
 	claim       *putback.Claim // nil unless it is a pop whose elements may be put back
 	contestedAt time.Time      // see retryContested
+	nonce       []byte         // of such a pop
 	inFull      bool           // see retryOutgrown
 	refusal     error          // why it must not be started, if known on arrival
 

@@ -26,10 +26,11 @@ func (c *conn) claimPop(p *pending, r *request) {
 	if !isPop {
 		return
 	}
-	server, owner, user := c.server, c.owner, c.user
+	server, owner, user, nonce := c.server, c.owner, c.user, putback.NewNonce()
+	p.nonce = nonce
 	p.claim = putback.NewClaim(pop, func(reply []byte) {
 		go func() {
-			for _, push := range pop.Pushes(nil, reply) {
+			for _, push := range pop.Pushes(nonce, reply) {
 				server.putBack(push, owner, user)
 			}
 		}()

@@ -230,6 +230,20 @@ func TestATransactionThatDoesMoreThanPopIsNotUndone(t *testing.T) {
 	}
 }
 
+func TestALaterPopOfAnEqualElementDoesNotReviveAClearedQueue(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithJobs(t)
+	c := n.dial()
+	attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
+	c.expect("-UNKNOWN...")
+	n.carryOut(attempt)
+	push := n.nextCall()
+	n.manual.Store(false)
+	c.send("DEL jobs; RPUSH jobs a; LPOP jobs").expect(":1", ":1", "a")
+	n.carryOut(push)
+	c.send("LLEN jobs").expect(":0")
+}
+
 func TestNothingIsPutBackBelowItsFeatureLevel(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, Options{}).raiseTo(levels.PutBack - 1)

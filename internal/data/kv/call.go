@@ -208,6 +208,7 @@ func (c *call) storeQuietly(i int, old, v value) {
 		return
 	}
 	ch := change{key: c.keys[i], hash: c.hashes[i], record: v.record(&c.op.machine.spare), oldDeadline: old.deadline}
+	c.noteRetyped(i, v)
 	c.handled += len(ch.record)
 	c.stores++
 	if c.staged == nil {

@@ -53,6 +53,7 @@ const (
 	formLabelled // these three are described in heirs.go
 	formLose
 	formHeir
+	formNamedPop // see NamePop
 )
 
 // These forms are for R16.

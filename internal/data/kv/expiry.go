@@ -241,6 +241,8 @@ func expire(form *timeForm) func(*call) error {
 		allowed := old.exists() && options.allow(old.deadline, deadline)
 		if allowed {
 			c.storeUntil(old, old, deadline, eventExpire)
+		} else if !old.exists() && deadline <= c.op.now() {
+			c.noteCleared(0)
 		}
 		return c.replyBool(allowed)
 	}

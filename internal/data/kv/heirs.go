@@ -124,7 +124,7 @@ func (p *parser) parseSourced(command []byte) staged {
 		}
 		return parsed
 	}
-	if form := rest[1]; command[0] != formHeir || form == formHeir || form == formLabelled || isMeter(form) {
+	if form := rest[1]; command[0] != formHeir || form == formHeir || form == formLabelled || form == formNamedPop || isMeter(form) {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := p.parse(rest[1:])

@@ -181,6 +181,7 @@ func lset(c *call, l collection) error {
 func lrange(c *call, l collection, ranks span) error { return c.replySpan(l, ranks, front, namesOnly) }
 
 func ltrim(c *call, l collection, kept span) error {
+	c.noteTrimmedAway()
 	c.out = resp.AppendStatus(c.out, "OK")
 	if !l.old.exists() {
 		return nil

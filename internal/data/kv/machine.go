@@ -248,6 +248,8 @@ func (p *parser) parse(command []byte) staged {
 		return p.parseWatchOp(command)
 	case form == formLabelled, form == formHeir:
 		return p.parseSourced(command)
+	case form == formNamedPop && size > numberSize:
+		return p.parseNamedPop(command)
 	case form == formLose && size == numberSize:
 		return &loseOp{machine: m, id: numberOf(command)}
 	case isMetered(command):

@@ -3,7 +3,9 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -20,6 +22,7 @@ const workPerEvent = 4
 
 // popNotes is what an op has to do with the history.
 type popNotes struct {
+	nonce     []byte // see NamePop
 	hasPopped bool
 	reply     []byte   // valid until the next op runs
 	cleared   []uint64 // the hashes of those keys that the history follows
@@ -33,6 +36,28 @@ func (m *Machine) CheckPutBack() error {
 		return fmt.Errorf("ERR unknown command '%s': it needs feature level %d, which `perch upgrade` switches on", putback.Word, version.PutBack)
 	}
 	return nil
+}
+
+// NamePop gives a pop without a token a putback.NewNonce, which takes the token's place in its receipt. It comes just before Meter.
+// Any goroutine may call it.
+//
+//	formNamedPop | nonce:64 | the command
+func (m *Machine) NamePop(command, nonce []byte) []byte {
+	if m.Level() < version.PutBack {
+		return command
+	}
+	return slices.Concat([]byte{formNamedPop}, nonce, command)
+}
+
+func (p *parser) parseNamedPop(command []byte) staged {
+	if form := command[numberSize]; form == formNamedPop || isMeter(form) {
+		return unreadable{err: errUnreadable}
+	}
+	parsed := p.parse(command[numberSize:])
+	if o := opOf(parsed); o != nil {
+		o.nonce = command[1:numberSize]
+	}
+	return parsed
 }
 
 // AsPop returns what undoes a write, if anything may.
@@ -65,12 +90,43 @@ func (c *call) noteCleared(i int) {
 	}
 }
 
+// noteRetyped is for each value that is stored. One of a type that has no pops has replaced the key.
+func (c *call) noteRetyped(i int, v value) {
+	if kind := v.kind &^ flagLarge; kind == typeString || kind == typeHash {
+		c.noteCleared(i)
+	}
+}
+
+// noteTrimmedAway is for LTRIM. A range that is empty in any long list is a way to delete it. Any other takes some items, as a pop does.
+func (c *call) noteTrimmedAway() {
+	start, _ := resp.ParseInt(c.args[2])
+	stop, _ := resp.ParseInt(c.args[3])
+	if start > stop && (start < 0) == (stop < 0) || start == -1 && stop == 0 {
+		c.noteCleared(0)
+	}
+}
+
+// noteRemovedAll is the same for ZREMRANGEBYRANK and its kin.
+func (c *call) noteRemovedAll(by measure) {
+	from, to := c.args[2], c.args[3]
+	switch {
+	case by == byRank && string(from) == "0" && string(to) == "-1",
+		by == byScore && resp.Is(from, "-INF") && resp.Is(bytes.TrimPrefix(to, []byte("+")), "INF"),
+		by == byName && string(from) == "-" && string(to) == "+":
+		c.noteCleared(0)
+	}
+}
+
 // settlePops is for an op that has run. One without an entry or a change has been undone.
 func (o *op) settlePops() {
 	m := o.machine
 	if o.hasPopped && len(o.changes) > 0 && m.Level() >= version.PutBack {
 		pop, _ := o.command.AsPop(o.args)
-		for key, receipt := range pop.Receipts(o.token, o.reply) {
+		name := o.token
+		if len(name) == 0 {
+			name = o.nonce
+		}
+		for key, receipt := range pop.Receipts(name, o.reply) {
 			m.pops.Popped(gate.Hash(key), receipt)
 		}
 	}

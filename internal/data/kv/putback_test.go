@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -34,9 +36,11 @@ func (n *queueNode) runWords(args [][]byte) string {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	reply, _ := n.applySlot(Owner(0).MeterInFull(command))
+	reply, _ := n.applySlot(Owner(0).MeterInFull(n.NamePop(command, n.nonce())))
 	return reply
 }
+
+func (n *queueNode) nonce() []byte { return binary.BigEndian.AppendUint64(nil, uint64(n.slot)) }
 
 // run takes commands that are separated by "; ", and returns the last reply.
 func (n *queueNode) run(lines string) (reply string) {
@@ -52,6 +56,10 @@ func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 	resolved, _ := Resolve(args)
 	pop, _ := resolved.AsPop(args)
 	command, _ := Encode(words(line), 0, n.time())
+	if token == nil {
+		token = n.nonce()
+		command = n.NamePop(command, token)
+	}
 	n.slot++
 	result, changes := n.Parse(Owner(0).MeterInFull(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
@@ -116,6 +124,18 @@ func TestAPopIsPutBackUnlessItsKeyHasBeenClearedSince(t *testing.T) {
 		{"RPUSH q a", "RPUSH new c; COPY new q", "c"},
 		{"RPUSH q a", "SUNIONSTORE q none", ""},
 		{"RPUSH q a", "DEL q; RPUSH q c; LPOP q", ""},
+		{"RPUSH q a", "DEL q; RPUSH q a; LPOP q", ""},
+		{"RPUSH q a", "EXPIRE q -1", ""},
+		{"RPUSH q a b", "SET q text; GETDEL q", ""},
+		{"RPUSH q a", "EXEC 4 HSET q f v 3 HDEL q f", ""},
+		{"RPUSH q a b", "LTRIM q 1 0", ""},
+		{"RPUSH q a", "LTRIM q -1 0", ""},
+		{"RPUSH q a", "LTRIM q -1 -2", ""},
+		{"RPUSH q a", "ZREMRANGEBYRANK q 0 -1", ""},
+		{"RPUSH q a", "ZREMRANGEBYSCORE q -INF +inf", ""},
+		{"RPUSH q a", "ZREMRANGEBYLEX q - +", ""},
+		{"RPUSH q a b", "LTRIM q 100 -1; ZREMRANGEBYSCORE q -inf 5; EXPIRE q 100", "a"},
+		{"RPUSH q a; LPOP q; DEL q; RPUSH q a", "PERSIST q", "a"},
 		{"RPUSH q x; LPOP q; DEL q; RPUSH q a", "DEL other", "a"},
 		{"RPUSH q a b", "LPOP q; RPUSH q c", "a c"},
 		{"RPUSH q a b", "LREM q 0 b", "a"},
@@ -193,7 +213,7 @@ func TestPopsAreForgottenWithTheTokens(t *testing.T) {
 func TestNoPopIsRecordedBelowItsFeatureLevel(t *testing.T) {
 	n := &queueNode{node: newNode(t), now: 1000}
 	n.apply(n.LevelCommand(version.PutBack - 1))
-	n.run("RPUSH q a; LPOP q; ONCE putback:0000000000000000:x LPUSH q b")
+	n.run("RPUSH q a; ONCE t LPOP q; ONCE putback:0000000000000000:x LPUSH q b")
 	if n.pops.Follows(gate.Hash([]byte("q"))) || n.elements("q") != "b" {
 		t.Error("an earlier release would have another state")
 	}
@@ -205,7 +225,7 @@ func BenchmarkPop(b *testing.B) {
 		b.Run(fmt.Sprint("level ", level), func(b *testing.B) {
 			n := newNode(b)
 			n.apply(n.LevelCommand(level))
-			commands := [][]byte{encode(b, "RPUSH jobs "+strings.Repeat("j", 64)), encode(b, "LPOP jobs")}
+			commands := [][]byte{encode(b, "RPUSH jobs "+strings.Repeat("j", 64)), n.NamePop(encode(b, "LPOP jobs"), putback.NewNonce())}
 			var changes []machine.Mutation
 			b.ReportAllocs()
 			for b.Loop() {

@@ -190,6 +190,7 @@ func zremRange(by measure, event *notice.Event) func(*call) error {
 		if c.isMended() && !r.covers(z, ranks) {
 			return errNamesUnordered
 		}
+		c.noteRemovedAll(by)
 		c.removeRanks(&z, ranks)
 		return c.saveCounted(z, ranks.len(), event)
 	})

@@ -19,8 +19,10 @@ package putback
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -186,7 +188,10 @@ func cutText(reply []byte) (text, rest []byte, found bool) {
 // A Receipt names one run of a pop. It is part of the log's format.
 type Receipt uint64
 
-// Receipts visits the key and the receipt of each pop that has taken elements. The token is as the stream has it, and may be empty.
+// NewNonce returns what names a pop that has no token.
+func NewNonce() []byte { return binary.BigEndian.AppendUint64(nil, rand.Uint64()) }
+
+// Receipts visits the key and the receipt of each pop that has taken elements. The token is as the stream has it, or else the pop's nonce.
 func (p Pop) Receipts(token, reply []byte) iter.Seq2[[]byte, Receipt] {
 	return func(yield func([]byte, Receipt) bool) {
 		for s, elements := range p.takings(reply) {

@@ -17,6 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
@@ -90,6 +91,7 @@ func (l *ledger) popAt(c *Cluster, address string, random *rand.Rand, isOutage f
 
 // Workers pop at nodes, at edges and through the Go client, while the log stands still for longer than any of them waits.
 func TestEachJobComesExactlyOnceThroughOutages(t *testing.T) {
+	tool.SkipIfShort(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

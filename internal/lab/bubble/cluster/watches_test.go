@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // A shop has a balance of 100, an application's machine, and two ways into the cluster.
@@ -120,6 +121,7 @@ func hangUp(k *talker) { _ = k.Close() }
 
 // The commands are those of a library that reconnects unnoticed, and does not send its WATCH again.
 func TestATransactionDoesNotOutliveTheConnectionOfItsWatch(t *testing.T) {
+	tool.SkipIfShort(t)
 	for name, lose := range map[string]func(*shop, *talker){
 		"close":     func(_ *shop, k *talker) { hangUp(k) },
 		"reset":     func(s *shop, _ *talker) { s.app.ResetConnections() },
@@ -134,8 +136,10 @@ func TestATransactionDoesNotOutliveTheConnectionOfItsWatch(t *testing.T) {
 				s.dial(1).ask("WATCH price; "+spend, null)
 				s.dial(1).ask("MULTI; GET coins; EXEC; MULTI; DISCARD; "+spend, aborted)
 				s.dial(1).ask("WATCH price; "+spend+"; UNWATCH; GET coins", "$1 0")
-				time.Sleep(100 * time.Second)
-				s.dial(1).ask(spend, aborted)
+				if name == "crash" { // The others would show no more.
+					time.Sleep(100 * time.Second)
+					s.dial(1).ask(spend, aborted)
+				}
 				s.elsewhere("MGET coins sword", "*2 $1 0 $-1")
 			})
 		})
