@@ -90,7 +90,7 @@ func TestARestoredCopyIsFollowedOnlyAtAnOperatorsWord(t *testing.T) {
 	drill := leased(restored)
 	for name, last := range map[string]Claim{"unreachable": down, "without a lease": unleased(prod), "restored too": drill} {
 		c := ofProd(0)
-		if c.hear(time.Hour, drill, drill, last) == nil {
+		if c.hear(time.Minute, drill, drill, last) == nil {
 			t.Errorf("it has left a cluster whose last node is %s", name)
 		}
 		c.FollowRestore(c.now)
@@ -98,7 +98,7 @@ func TestARestoredCopyIsFollowedOnlyAtAnOperatorsWord(t *testing.T) {
 		if id, changes := c.Current(); err != nil || id != restored || changes != 1 {
 			t.Errorf("its last node is %s, and after the word it has %v, after %d changes: %v", name, id, changes, err)
 		}
-		if c.hear(time.Hour, leased(prod), leased(prod), leased(prod)) == nil {
+		if c.hear(time.Minute, leased(prod), leased(prod), leased(prod)) == nil {
 			t.Error("it has gone back by itself")
 		}
 	}
