@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/bubble/cluster"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // The client sits in use, which has a voter and a reader, as the other two regions do.
@@ -88,6 +89,7 @@ func (n *counter) run(ctx context.Context, t *testing.T, c *client.Client, key s
 }
 
 func countThroughFaults(t *testing.T, nodes *cluster.Cluster, c *client.Client) {
+	tool.SkipIfShort(t)
 	counters := make([]counter, 16)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

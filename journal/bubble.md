@@ -18,7 +18,7 @@ So there are two simulators. `sim` replays, and freezes a node at any instant. T
 - `node.Options.Host` gives a node its ports, its dialler, its boot clock and the time of a sync. With one, the node also leaves Go's runtime alone.
 - The edge, the Go client and the admin client take a function that dials.
 - A connection in memory is a `poll.Lender` with a `poll.Meter`. So guests, spools, hang-ups and the dating of input run as on Linux. The owner's goroutine stands in for the workers.
-- The lock of a node's connection is a `queue.Mutex`. That is the only change on a local read's path: a test for nil at each lock and unlock.
+- The lock of a node's connection is a `queue.Mutex`. That is the only change on a local read's path: a test for nil at each lock and unlock. Such a pair took 13.3 to 13.8 ns, against 12.7 to 13.4, in three runs each. It comes once for each packet.
 
 `bubble.TestAConnectionBehavesAsOnLinux` plays the same cases on the network in memory and on the machine's TCP.
 
@@ -32,7 +32,7 @@ So there are two simulators. `sim` replays, and freezes a node at any instant. T
 | go-redis, during its first handshake | It hung 3 of 376 seeds. | Tests turn off the notifications that it asks for there. Perch declines them anyway. |
 | rueidis, while it asks a sentinel | Not tried: it does so by design. | Its tests stay on real processes. |
 
-- **The race detector crashed** in 2 of 3 runs. All timers of a bubble share one of its contexts ([Go's issue 78156](https://github.com/golang/go/issues/78156) looks like this). Under `-race` a bubble runs on one processor.
+- **The race detector crashed** in 2 of 3 runs. All timers of a bubble share one of its contexts ([Go's issue 78156](https://github.com/golang/go/issues/78156) looks like this). Under `-race` a bubble runs on one processor, and about ten times slower.
 - **The Go client retried for ever at the instant of its deadline,** since it asked whether that had *passed*, and then slept for the rest. On real time that lasts a nanosecond. The watchdog does not see such a loop, so always give a `-timeout`.
 - **A killed node took its closed port for a failure,** and left without closing its store. A killed process's `Accept` now waits.
 - A packet takes 50 µs even within a host. A test that closes a socket and expects the server to know at once fails here.
@@ -50,9 +50,9 @@ So there are two simulators. `sim` replays, and freezes a node at any instant. T
 The figures before are from two busy cores, and those after from one run on a shared machine. Every mutant that names a moved test still dies.
 
 No limit became looser. Five excuses for a busy machine went, and so did the edge's option for a longer wait at a stop. `TestGoClient` now holds each command to 1 s through every fault; the slowest took 458 ms.
-One thing is weaker: a freeze here holds a node's sockets, and not its goroutines. `node`, `verify`, `blackbox` and the stock clients' tests still send real signals, and `sim` freezes for real.
+Two things are weaker. The test that a pipeline of 100 MB ends in 5 s now sees only waits, and no work. And a freeze here holds a node's sockets, and not its goroutines. `node`, `verify`, `blackbox` and the stock clients' tests still send real signals, and `sim` freezes for real.
 
-The other tests of `server` stay on real sockets, where they also cover `poll`. Those of `node` stay on real processes, since they are about commands, signals and folders.
+The other tests of `server` stay on real sockets, where they also cover `poll`. Those of `node` stay on real processes: they are about commands, signals and folders, and judge answers and not times.
 
 ## The search
 `lab/bubble/search` runs three to seven nodes, two edges, go-redis and two Go clients. Six episodes each overlap a few faults: crashes, power cuts, stops, freezes, slow and empty disks, resets, and cuts one way or both.
@@ -62,6 +62,8 @@ A seed takes about 8 s of one core, for 40 simulated seconds and 10,000 commands
 
 We chose 32 mutants by name, before any run, and gave each six seeds. The search caught 17: 13 by a wrong answer or log, one by a time-out, and three as a cluster or a test that broke down.
 It missed those that need a true pause of a process, an exact instant of a power cut, overload, or a pipeline that arrives in parts. It has since learned to send packets late. So it adds to the simulator and the unit tests, and replaces neither.
+
+Without a mutant it found no wrong answer in about 900 seeds, of which 400 had late packets. Five seeds failed through the search itself: three on go-redis's mutex, and two because it took a node's farewell for a result.
 
 ## What it found
 - [An edge's standoff outlasted a shortage of memory](bugs/standoff-outlasts-a-shortage.md), and go-redis ran a write twice. The test for it had passed on real sockets.

@@ -62,6 +62,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Upgrading to feature level 3 under load](upgrading-to-level-3.md)
 - [Testing the deadline of pipelines, slow readers and an edge's successor](testing-pipeline-deadlines.md)
 - [Testing the write path](testing-the-write-path.md)
+- [Testing the deadline of pipelines, and the shorter CI](testing-deadlines-and-the-ci.md)
 
 ## Checks from outside
 

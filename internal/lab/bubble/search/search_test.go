@@ -24,21 +24,19 @@ import (
 
 var (
 	first = flag.Uint64("first", 1, "the first seed")
-	seeds = flag.Uint64("seeds", 12, "how many seeds to play; -short plays one")
+	seeds = flag.Uint64("seeds", 12, "how many seeds to play; -short plays the start of one")
 )
-
-const episodes = 6
 
 func TestSeeds(t *testing.T) {
 	logging.Disable()
-	count := *seeds
+	count, episodes := *seeds, 6
 	if testing.Short() {
-		count = 1
+		count, episodes = 1, 1
 	}
 	for seed := *first; seed < *first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { newRun(t, seed).play() })
+			bubble.Test(t, func(t *testing.T) { newRun(t, seed).play(episodes) })
 		})
 	}
 }
@@ -118,7 +116,7 @@ func (r *run) addApp(name string, through library, kind habit) {
 	r.apps = append(r.apps, &app{id: id, name: name, library: through, habit: kind, record: r.record, random: rand.New(rand.NewPCG(r.seed, uint64(id)))})
 }
 
-func (r *run) play() {
+func (r *run) play(episodes int) {
 	ctx, stop := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
