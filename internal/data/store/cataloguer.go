@@ -53,12 +53,34 @@ func (s *Store) runCataloguer() {
 			return
 		case <-s.refiled:
 			c.isStale = true
+		case <-s.overfull:
+			c.isStale = true
 		case <-ticker.C:
 		}
 		start := time.Now()
 		s.must(c.step())
 		const restFactor = 4 // Each step goes through all the files.
 		clock.Sleep(s.ctx, min(restFactor*time.Since(start), cataloguerInterval))
+	}
+}
+
+// yieldToCataloguer holds a save back for one of the cataloguer's steps, while keys that wait for
+// the catalog keep the table over its size. It would otherwise grow by all that is written between two steps.
+func (s *Store) yieldToCataloguer() {
+	const slackShare = 16
+	size := s.options.tableSize()
+	v := s.view.Load()
+	if v.table.Bytes() <= size+size/slackShare {
+		return
+	}
+	s.unpinning.Lock()
+	isAwaited := v.pinned != 0 && v.pinned <= v.state.savedSlot()
+	s.unpinning.Unlock()
+	if isAwaited {
+		select {
+		case s.overfull <- struct{}{}:
+		case <-s.ctx.Done():
+		}
 	}
 }
 

@@ -13,11 +13,15 @@ import (
 
 const findingsName = "FINDINGS"
 
-// findings returns none if the folder has no such file. One that is damaged may have said that the data is unfit to serve.
-func (f folder) findings() (found wire.Findings, err error) {
-	text, err := f.read(findingsName)
+// findings returns none if none were ever saved. A file that is damaged or lost may have said that the data is unfit to serve.
+func (s *Store) findings() (found wire.Findings, err error) {
+	text, err := s.folder.read(findingsName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return found, nil
+		wasSaved, err := s.log.has(findingsKey)
+		if wasSaved {
+			err = errors.New(findingsName + " is missing")
+		}
+		return found, err
 	} else if err != nil {
 		return found, err
 	}

@@ -31,8 +31,9 @@ var (
 	entriesEnd    = []byte{entryPrefix + 1}
 	generationKey = []byte("generation")
 	voteKey       = []byte("vote")
-	historyKey    = []byte("history") // with no value: see machine.Boot.SavedHistory
-	lossKey       = []byte("loss")    // with no value: see machine.History.LogIsCut
+	historyKey    = []byte("history")  // with no value: see machine.Boot.SavedHistory
+	findingsKey   = []byte("findings") // with no value: the folder has had a file of them
+	lossKey       = []byte("loss")     // with no value: see machine.History.LogIsCut
 )
 
 func entryKey(slot wire.Slot) []byte {
@@ -119,6 +120,9 @@ func (l *logDB) save(saves []*machine.Save, unsynced *wire.Checkpoint) error {
 			}
 			if save.History != nil {
 				err = errors.Join(err, batch.Set(historyKey, nil, nil), batch.Delete(lossKey, nil))
+			}
+			if save.Findings != nil {
+				err = errors.Join(err, batch.Set(findingsKey, nil, nil))
 			}
 			for i := range save.Entries {
 				e := &save.Entries[i]

@@ -117,7 +117,7 @@ func (c *LogCopy) readBoot() error {
 	if boot.Vote, err = s.log.vote(); err != nil {
 		return err
 	}
-	if boot.Findings, err = s.folder.findings(); err != nil {
+	if boot.Findings, err = s.findings(); err != nil {
 		return err
 	}
 	if boot.Entries, err = s.log.tail(boot.Checkpoint.Slot + 1); err != nil {

@@ -119,6 +119,7 @@ type Store struct {
 	reads     readWatch
 
 	unpinning sync.Mutex
+	overfull  chan struct{} // unbuffered: see yieldToCataloguer
 
 	keptAfter atomic.Pointer[wire.Slot] // see KeepLogAfter
 
@@ -176,7 +177,7 @@ func openIdle(dir string, options Options) (*Store, error) {
 	disk := cushion.New(options.FS, options.FS.PathJoin(dir, reserveName))
 	s := &Store{options: options, folder: folder{disk, dir}, cushion: disk}
 	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
-	s.refiled = queue.NewBell()
+	s.refiled, s.overfull = queue.NewBell(), make(chan struct{})
 	var err error
 	if s.lock, err = s.folder.lock(); err != nil {
 		return nil, err
@@ -283,7 +284,7 @@ func (s *Store) readBoot(state *stateDB, format int) (err error) {
 	if s.boot.Secret, err = s.secret(format != 0 && format < firstFormatWithSecret); err != nil {
 		return err
 	}
-	if s.boot.Findings, err = s.folder.findings(); err != nil {
+	if s.boot.Findings, err = s.findings(); err != nil {
 		return err
 	}
 	s.boot.History = s.folder.history()
@@ -404,6 +405,7 @@ func (s *Store) saveState(saves []*machine.Save) error {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
 	}
 	s.unpin()
+	s.yieldToCataloguer()
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -103,29 +104,31 @@ func TestOpeningAnOlderFolderLocksOlderReleasesOut(t *testing.T) {
 func TestUnsavedChangesOutliveEviction(t *testing.T) {
 	const keys = 3000
 	d := start(t, testOptions(vfs.NewMem()))
-	for i := range keys {
-		if d.put(keyOf(i), randomValue(8<<10)); i%100 < 99 {
-			continue
-		}
-		d.save()
-		if d.view.Load().table.Evicted() {
-			d.awaitCatalog() // Until then the table must keep these keys, whatever its limit.
-		}
-	}
+	d.fill(keys, 8<<10)
 	if stats := d.Stats(); stats.Complete || stats.TableBytes > minMemory {
 		t.Fatalf("with more data than memory: %+v", stats)
 	}
 	d.expectUnsavedChanges(keys)
 }
 
-// The writes wait for nothing, so there may be no catalog yet.
-func TestUnsavedChangesOutliveEvictionInABurst(t *testing.T) {
-	d := start(t, testOptions(vfs.NewMem()))
-	d.fill(3000, 8<<10)
-	if stats := d.Stats(); stats.Complete {
-		t.Fatalf("with more data than memory: %+v", stats)
+// Saved keys stay in the table until the catalog has their files. Those are slow to open here.
+func TestABurstOfWritesKeepsTheTableWithinItsMemory(t *testing.T) {
+	d := start(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, statePrefix) && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return nil
+	}))))
+	var most int64
+	for i := range 4000 {
+		if d.put(keyOf(i), randomValue(8<<10)); i%50 == 49 {
+			d.save()
+			most = max(most, d.view.Load().table.Bytes())
+		}
 	}
-	d.expectUnsavedChanges(3000)
+	if most > minMemory {
+		t.Errorf("the table took %d KiB of %d", most>>10, minMemory>>10)
+	}
 }
 
 func (d *driver) expectUnsavedChanges(keys int) {

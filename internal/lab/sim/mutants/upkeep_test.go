@@ -19,6 +19,12 @@ func init() {
 		{"upkeep/a_start_keeps_to_its_memory", "store.TestAStartThatWouldReplayTooMuchIsRefusedAndHarmsNothing", unitTest, []patch{
 			{"store.Store.checkReplay", `bytes > s.options.MaxReplay`, `false`},
 		}},
+		{"upkeep/saves_wait_for_the_catalog", "store.TestABurstOfWritesKeepsTheTableWithinItsMemory", unitTest, []patch{
+			{"store.Store.yieldToCataloguer", `if isAwaited`, `if isAwaited && false`},
+		}},
+		{"upkeep/lost_findings_are_damage", "store.TestFindingsThatAreLostOrDamagedAreNotTakenForNone", unitTest, []patch{
+			{"store.Store.findings", `if wasSaved`, `if wasSaved && false`},
+		}},
 		{"upkeep/the_scrub_goes_on", "store.TestShortRunsScrubEveryFileInTurn", unitTest, []patch{
 			{"store.Store.scrubOnce", `s.inScrubOrder(files)`, `files`},
 		}},
