@@ -223,6 +223,43 @@ func restoreToAnyPoint(c *cluster, to string) {
 	}
 }
 
+// A node that has just started has measured no clock, so it cannot vouch for the dates in the log that it stores.
+func TestARestoreToATimeWithUnmeasuredClocksIsRightOrNamesTheRightPosition(t *testing.T) {
+	c, to := newCluster(t, "a", "b", "c"), t.TempDir()
+	key := c.formWithBackups(to)
+	client := c.redis("a")
+	increment := func() (position int64) {
+		c.eventually("a write is taken", func() bool {
+			position = client.Incr(c.Context(), "n").Val()
+			return position > 0
+		})
+		return position
+	}
+	var kept int64
+	var limit time.Time
+	c.eventually("a write is kept with no measure of all clocks", func() bool {
+		kept, limit = increment(), time.Now()
+		time.Sleep(2 * time.Millisecond) // Dates are in milliseconds.
+		increment()
+		c.kill(c.names()...)
+		c.start(c.names()...)
+		c.awaitBackups()
+		return !c.isNoClockSlow(c.openVault(to), limit)
+	})
+
+	next := c.successor()
+	restore := []string{"restore", to, "--unsigned", "--key", key, "--scratch", c.dir}
+	if out, err := next.run(append(restore, "--time", limit.Format(time.RFC3339Nano))...); err != nil {
+		_, advice, _ := strings.Cut(out, "give a --position ")
+		var first, last int64
+		if _, err := fmt.Sscanf(advice, "from %d to %d", &first, &last); err != nil || kept < first || kept > last {
+			t.Fatalf("the right position is %d, and it says: %s", kept, out)
+		}
+		next.must(append(restore, "--position", fmt.Sprint(kept))...)
+	}
+	next.expect("new", fmt.Sprint(kept+1), "INCR", "n")
+}
+
 func (c *cluster) openVault(location string) vault.Vault {
 	for _, setting := range c.env { // A parallel test cannot use c.Setenv.
 		if name, value, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
