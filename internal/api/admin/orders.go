@@ -161,29 +161,28 @@ func (o order) changeRoster(responders []string, pinned bool) (Operation, error)
 		}
 		// The first span shows which order is the prefix's own. It changes last, so an order that fails halfway can be repeated.
 		spans := roster.Governed(ranges, string(o.Prefix))
-		changeSpans(r, change, spans[1:], func(_ []byte, err error) {
-			if err != nil {
-				done(nil, err)
-				return
-			}
-			changeSpans(r, change, spans[:1], done)
-		})
+		changeInTurn(r, change, append(slices.Collect(slices.Chunk(spans[1:], spansAtOnce)), spans[:1]), done)
 	}, nil
 }
 
-// changeSpans makes one change for each span, all at once. It reports the first failure when all have ended.
-func changeSpans(r *replica.Replica, change wire.RosterChange, spans roster.Keys, done machine.Done) {
+// spansAtOnce keeps an order from holding up writes. Each change takes over a millisecond in the largest roster.
+const spansAtOnce = 32
+
+// changeInTurn makes one change for each span, a batch at a time. It stops after a batch with a failure.
+func changeInTurn(r *replica.Replica, change wire.RosterChange, batches []roster.Keys, done machine.Done) {
 	var failure error
-	left := len(spans) + 1
-	ended := func(_ []byte, err error) {
-		failure = cmp.Or(failure, err)
-		if left--; left == 0 {
-			done(nil, failure)
-		}
-	}
-	for _, span := range spans {
+	left := len(batches[0])
+	for _, span := range batches[0] {
 		change.Start, change.End = span.Start, span.End
-		r.ChangeRoster(change, ended)
+		r.ChangeRoster(change, func(_ []byte, err error) {
+			failure = cmp.Or(failure, err)
+			switch left--; {
+			case left > 0:
+			case failure != nil || len(batches) == 1:
+				done(nil, failure)
+			default:
+				changeInTurn(r, change, batches[1:], done)
+			}
+		})
 	}
-	ended(nil, nil)
 }
