@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"math"
+	"slices"
 )
 
 // maxPatternSize bounds a match, whose work is the product of the two lengths. That keeps
@@ -21,12 +22,17 @@ func parseGlob(arg []byte) (glob, error) {
 	return bytes.Clone(arg), nil
 }
 
-// prefix is what all matches start with.
+// prefix is what all matches start with. It has the bytes that are escaped, so that a user
+// whose keys begin with "[eu]" can name them.
 func (g glob) prefix() []byte {
-	if i := bytes.IndexAny(g, `*?[\`); i >= 0 {
-		return g[:i]
+	i := bytes.IndexAny(g, `*?[\`)
+	switch {
+	case i < 0:
+		return g
+	case g[i] == '\\' && i+1 < len(g):
+		return slices.Concat([]byte(g[:i]), g[i+1:i+2], g[i+2:].prefix())
 	}
-	return g
+	return g[:i]
 }
 
 // matches goes back only to the last star, which can absorb whatever an earlier one could.
