@@ -102,6 +102,8 @@ func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region str
 	case err != nil && r.mirror:
 		err = fmt.Errorf("%w; so --mirror has deleted nothing", err)
 	case err != nil:
+	case r.mirror && slices.ContainsFunc(omissions, func(o movein.Omission) bool { return o.HidesKeys }):
+		err = fmt.Errorf("%s; so a key that the source lacks may not have been deleted there, and --mirror has deleted nothing", result)
 	case r.mirror && report.Keys == 0: // as after a restart without a dump, or with a wrong address
 		err = errors.New("the source is empty, so --mirror has deleted nothing: use FLUSHALL if Perch should be empty too")
 	case r.mirror:

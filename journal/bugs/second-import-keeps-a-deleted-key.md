@@ -16,9 +16,9 @@ We had thought that a fix needed a mark on each imported key, which every write 
 |---|---|
 | A copy ends a little after its original, so a store of sessions always seems to lack some keys. | It waits for a key that has at most 5 s left, and does not count it. |
 | Another master of a Redis Cluster has the key, or the source's user may not read it. | Only the source's own word that it lacks a key counts. |
-| The source has restarted empty, or is a replica, or has evicted keys. | `--mirror` deletes nothing if the source is empty, or the copy has failed for any reason. |
+| The source has restarted empty, or is a replica, or has evicted keys. | `--mirror` deletes nothing if the source is empty, or the copy has failed for any reason. At first `--partial` excused the other two, and a second tester had it delete live keys that a stale replica lacked. |
 | A slow `--mirror` could delete what a later import has written. | It deletes under the copy's fence. |
-| The user may scan only some prefixes. | It searches those that the user may write. |
+| The user may scan only some prefixes. | It searches those that the user may write. A prefix with a bracket could not be scanned, until nodes counted escaped bytes towards a pattern's prefix. |
 | A cursor dies with its node. | It starts over at the next node, for a minute. |
 
 **Tests.** `compat.TestASecondImportIsNoSuccessWhileItKeepsADeletedKey`, and the others in its file. It replaces a test that was expected to fail, and that demanded the deletion with no flag.

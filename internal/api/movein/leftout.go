@@ -39,6 +39,7 @@ func (i info) number(name string) int64 {
 type Omission struct {
 	What          string
 	OtherDatabase bool
+	HidesKeys     bool // A key that the source lacks may exist all the same, so none may be deleted on its word.
 }
 
 // NamesDatabase reports whether an address that ParseURL takes chooses a database in so many words.
@@ -63,11 +64,12 @@ var (
 
 func leftOut(first, last info, isCluster bool, database int) (omissions []Omission) {
 	add := func(what string) { omissions = append(omissions, Omission{What: what}) }
+	addHiding := func(what string) { omissions = append(omissions, Omission{What: what, HidesKeys: true}) }
 	own := fmt.Sprint("db", database)
 	for _, name := range slices.Sorted(maps.Keys(last)) {
 		if match := databaseLine.FindStringSubmatch(name + ":" + last[name]); match != nil && name != own && match[2] != "0" {
 			what := fmt.Sprintf("the %s keys of database %s: end the address with /%[2]s for those", match[2], match[1])
-			omissions = append(omissions, Omission{what, true})
+			omissions = append(omissions, Omission{What: what, OtherDatabase: true})
 		}
 	}
 	if fieldLifetime.MatchString(last[own]) {
@@ -77,12 +79,12 @@ func leftOut(first, last info, isCluster bool, database int) (omissions []Omissi
 		add("the keys of this Redis Cluster's other masters: give each in turn")
 	}
 	if first["master_link_status"] != "" || last["master_link_status"] != "" { // A link is "up" for a minute after a cut.
-		add("whatever this replica lacks, since a replica cannot show that it is current: give the master's address")
+		addHiding("whatever this replica lacks, since a replica cannot show that it is current: give the master's address")
 	}
 	if first["# Keyspace"] == "" || last["# Keyspace"] == "" {
-		add("any other databases or shards, evicted keys and lifetimes of fields, since it could not check for them: allow the source's user to run INFO")
+		addHiding("any other databases or shards, evicted keys and lifetimes of fields, since it could not check for them: allow the source's user to run INFO")
 	} else if evicted := last.number("evicted_keys") - first.number("evicted_keys"); evicted > 0 {
-		add(fmt.Sprintf("up to %d keys that the source evicted meanwhile: stop its writers, and raise its maxmemory", evicted))
+		addHiding(fmt.Sprintf("up to %d keys that the source evicted meanwhile: stop its writers, and raise its maxmemory", evicted))
 	}
 	return omissions
 }

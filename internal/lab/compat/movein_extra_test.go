@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
@@ -54,6 +55,11 @@ func TestAMirrorDeletesNothingOnDoubtfulWord(t *testing.T) {
 	run(from, false, "--partial")
 	source.all(commandsIn("SELECT 3; FLUSHDB; SELECT 0; ACL SETUSER default resetkeys ~copied")...)
 	run(from, true, "deleted 0")
+	source.all(commandsIn("ACL SETUSER default allkeys -info")...)
+	run(from+" --partial", false, "--mirror has deleted nothing")
+	source.must("ACL", "SETUSER", "default", "+info")
+	source.must("REPLICAOF", "127.0.0.1", strings.Split(harness.FreeAddress(), ":")[1]) // Nothing listens there.
+	run(from+" --partial", false, "replica", "--mirror has deleted nothing")
 	if target.do("EXISTS", "own").head != ":1" {
 		t.Error("a key was deleted that the source may have")
 	}
