@@ -40,10 +40,10 @@ writes that come before them in the log. Longer prefixes keep their pins and bud
 		return announce(pin, c.Pin(pin.Context(), prefix, responders), "Keys that begin with %q are pinned to %s.", prefix, strings.Join(responders, ", "))
 	})
 
-	unpin := &cobra.Command{Use: "unpin PREFIX", Short: "End a prefix's pin or strict budget, and leave it to the planner", Args: cobra.ExactArgs(1)}
-	all := unpin.Flags().Bool("all", false, "end the pins and strict budgets of longer prefixes too")
+	unpin := &cobra.Command{Use: "unpin PREFIX", Short: "End a prefix's pin or strict budget", Args: cobra.ExactArgs(1)}
+	all := unpin.Flags().Bool("all", false, "leave all its keys to the planner, whatever pins and strict budgets other prefixes have")
 	withAdmin(unpin, func(c *admin.Client, args []string) error {
-		done := "Keys that begin with %q are left to the planner, unless a longer prefix has a pin or a strict budget."
+		done := "The prefix %q has no pin or strict budget of its own. Those of shorter and longer prefixes hold, and the rest is left to the planner."
 		if *all {
 			done = "Keys that begin with %q are left to the planner."
 		}

@@ -86,7 +86,8 @@ func TestAnOrderForAllKeysKeepsNarrowerPins(t *testing.T) {
 	demand(2, 0, "pin", "match:euw:", "a")
 	demand(2, 3, "strict", "", "300ms")
 	demand(2, 3, "strict", "", "200ms")
-	demand(2, 0, "unpin", "")
+	demand(1, 2, "unpin", "ban:")
+	demand(1, 0, "unpin", "")
 	demand(0, 0, "unpin", "--all", "")
 }
 

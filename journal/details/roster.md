@@ -42,7 +42,7 @@ Over budget, from the start up to the end: writes from aps take 322 ms, over the
 |---|---|
 | `perch roster strict PREFIX [BUDGET]` | Writes come first. A region that would hold them beyond the budget does not respond, however much it reads. The budget holds only while writes to other keys are within it too. |
 | `perch roster pin PREFIX RESPONDER...` | Exactly these nodes or regions respond, or `'*'` for all. The planner leaves them alone. |
-| `perch roster unpin PREFIX` | Ends either, and leaves the keys to the planner. |
+| `perch roster unpin PREFIX` | Ends either. The keys follow the next wider order, or else the planner. |
 
 A strict budget limits the responders of its own keys, and no others. If [earlier writes](#writes-wait-for-earlier-writes) to another range break it, `perch status` lists it as over budget and names that range.
 Give that range a strict budget as well, or all keys with `perch roster strict ""`.

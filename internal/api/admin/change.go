@@ -73,8 +73,8 @@ func (c *Client) Strict(ctx context.Context, prefix string, budget time.Duration
 	})
 }
 
-// Unpin ends any pin or strict budget of a prefix. Every node then responds for it
-// until the planner knows better. Those of longer prefixes stay, unless all is set.
+// Unpin ends a prefix's own pin or strict budget. Those of shorter and longer prefixes hold, unless all is set.
+// Where none does, every node responds until the planner knows better.
 func (c *Client) Unpin(ctx context.Context, prefix string, all bool) error {
 	return c.change(ctx, patience, func(s *Survey) error {
 		return c.send(ctx, s.Leader, verbUnpin, order{Prefix: []byte(prefix), All: all})

@@ -85,9 +85,9 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:
-		return o.changeRoster(o.Responders, true)
+		return o.changeRoster(v, o.Responders)
 	case verbUnpin, verbStrict:
-		return o.changeRoster([]string{wire.Everyone}, false)
+		return o.changeRoster(v, []string{wire.Everyone})
 	case verbAdd:
 		return o.ifCurrent(func(r *replica.Replica, done machine.Done) { r.AddMember(o.Member.wire(), done) }), o.Member.check()
 	case verbPromote:
@@ -145,7 +145,7 @@ func (o order) founders() ([]wire.Member, error) {
 	return members, nil
 }
 
-func (o order) changeRoster(responders []string, pinned bool) (Operation, error) {
+func (o order) changeRoster(v verb, responders []string) (Operation, error) {
 	if len(responders) == 0 {
 		return nil, errors.New("a range needs a responder: name a node or a region")
 	}
@@ -153,11 +153,15 @@ func (o order) changeRoster(responders []string, pinned bool) (Operation, error)
 		return nil, fmt.Errorf("a prefix may have at most %d bytes, as a key may", kv.MaxKeySize)
 	}
 	responders = slices.Compact(slices.Sorted(slices.Values(responders)))
-	change := wire.RosterChange{Responders: responders, Pinned: pinned, Budget: o.Budget, Share: o.share}
+	change := wire.RosterChange{Responders: responders, Pinned: v == verbPin, Budget: o.Budget, Share: o.share}
 	return func(r *replica.Replica, done machine.Done) {
 		ranges := r.Status().Roster
 		if o.All || len(ranges) == 0 {
 			ranges = roster.Default()
+		}
+		if v == verbUnpin {
+			change = roster.Inherited(ranges, string(o.Prefix))
+			change.Share = o.share
 		}
 		// The first span shows which order is the prefix's own. It changes last, so an order that fails halfway can be repeated.
 		spans := roster.Governed(ranges, string(o.Prefix))

@@ -42,3 +42,16 @@ func Governed(ranges []wire.Range, prefix string) Keys {
 	}
 	return keys
 }
+
+// Inherited returns the change, less its keys, that ends a prefix's own order and leaves it that of the next shorter prefix with one.
+// That is the order of the key which is one byte shorter than the prefix.
+func Inherited(ranges []wire.Range, prefix string) wire.RosterChange {
+	var wider order
+	if v := (View{Ranges: ranges}); prefix != "" {
+		wider = orderOf(ranges[v.RangeOf([]byte(prefix[:len(prefix)-1]))])
+	}
+	if wider.pinned != nil {
+		return wire.RosterChange{Responders: wider.pinned, Pinned: true, Budget: wider.budget}
+	}
+	return wire.RosterChange{Responders: []string{wire.Everyone}, Budget: wider.budget}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// After any orders, each key has that of its longest prefix with one. All differ here, and each has a budget or a pin.
+// After any orders, each key has that of its longest prefix with one. All differ here, and some are ended again.
 func TestAWiderOrderKeepsEveryNarrowerOne(t *testing.T) {
 	prefixes := []string{"", "a", "a\x00", "ab", "abc", "ab\xff", "b", "\xff", "\xff\xff"}
 	for seed := range uint64(300) {
@@ -22,6 +22,10 @@ func TestAWiderOrderKeepsEveryNarrowerOne(t *testing.T) {
 				c = wire.RosterChange{Responders: []string{strings.Repeat("r", step+1)}, Pinned: true}
 			}
 			orders[prefix] = orderOf(wire.Range{Responders: c.Responders, Pinned: c.Pinned, Budget: c.Budget})
+			if random.IntN(3) == 0 {
+				c = Inherited(v.Ranges, prefix)
+				delete(orders, prefix)
+			}
 			for _, span := range Governed(v.Ranges, prefix) {
 				c.Start, c.End = span.Start, span.End
 				v = v.WithRoster(&c)
