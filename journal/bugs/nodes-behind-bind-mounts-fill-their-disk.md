@@ -28,6 +28,9 @@ It was what remained of [nodes that share one headroom](nodes-on-one-disk-share-
 | 7, 256 MiB, 2,600 | | | 0 | 0 |
 | 3, 1 GiB, 4,000, which another program filled in mid-load | 2 | 0 | | |
 
+**Second tester.** With seven writers of 1 MB values on 700 MiB, one node exited in one run of five. Neighbours had taken the pieces that it released, and still had some of their own.
+A node with none left now waits 3 s for them to release theirs, or to flush. With three such values in flight from each writer, nodes exited in 6 runs of 8 without that wait, and in none of 8 with it.
+
 **Wrong guesses.** We took the shared headroom for a third of the disk. But a node takes its neighbours' reserves for other programs' files, and so keeps only 128 MiB. A larger cushion made that worse, until it covered the writes in flight by itself.
 Those were 8 to 14 MB, and each node saved them six times: as log, value and stream, each in a write-ahead log that stayed and in a sorted file. We did not measure the last column's two changes apart.
 
@@ -43,3 +46,4 @@ Those were 8 to 14 MB, and each node saved them six times: as log, value and str
 **Cost.** A node takes 66 to 192 MiB more of its disk from the start. The five nodes on 520 MiB refused writes after 1,200 of them, where they had exited after 2,200.
 
 **What is left.** A program that goes on writing takes each piece that is released, and the node then exits. So does one on a file system that cannot preallocate. No node can prevent either.
+Each origin paces itself, so enough of them with large values could still outweigh the cushions of a disk that has under about 100 MiB for each node.

@@ -12,12 +12,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pieces is how many files hold the space. Others can take whatever is released, so it goes a piece at a time.
 const Pieces = 4
+
+// Neighbours may have taken all of a process's pieces. They release their own in turn, and free space as they flush.
+// So an operation waits for that, for 3 s in all.
+const wait, maxWaits = 20 * time.Millisecond, 150
 
 // An FS is a file system with a cushion. An operation that finds the disk full releases a piece and
 // is tried again, until none is left. A failed sync is never tried again, since the kernel may have dropped its pages.
@@ -88,10 +93,17 @@ func (c *FS) release(seen uint64) bool {
 }
 
 func (c *FS) retry(operation func() error) error {
-	for {
+	for waits := 0; ; {
 		seen := c.releases.Load()
 		err := operation()
-		if err == nil || !IsFull(err) || !c.release(seen) {
+		switch {
+		case err == nil || !IsFull(err):
+			return err
+		case c.release(seen):
+		case seen > 0 && waits < maxWaits:
+			waits++
+			time.Sleep(wait)
+		default:
 			return err
 		}
 	}

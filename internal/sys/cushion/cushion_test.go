@@ -5,6 +5,8 @@ import (
 	"io"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,8 +14,9 @@ import (
 // A tinyDisk has so many free bytes. Preallocation takes some, and the removal of the file gives them back.
 type tinyDisk struct {
 	vfs.FS
-	free  int
-	taken map[string]int
+	free    int
+	taken   map[string]int
+	freedAt time.Time // when a neighbour frees a byte, if ever
 }
 
 type tinyFile struct {
@@ -23,7 +26,7 @@ type tinyFile struct {
 }
 
 func (d *tinyDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if d.free == 0 {
+	if d.free == 0 && (d.freedAt.IsZero() || time.Now().Before(d.freedAt)) {
 		return nil, syscall.ENOSPC
 	}
 	return d.OpenReadWrite(name, category)
@@ -74,7 +77,9 @@ func withPiecesOf3(t *testing.T, free int) (*FS, *tinyDisk) {
 	return c, disk
 }
 
-func TestAWriteGoesOnInThePiecesThatItNeeds(t *testing.T) {
+func TestAWriteGoesOnInThePiecesThatItNeeds(t *testing.T) { synctest.Test(t, writeInPieces) }
+
+func writeInPieces(t *testing.T) {
 	c, disk := withPiecesOf3(t, 2)
 	file, err := c.Create("log", vfs.WriteCategoryUnspecified)
 	must(t, err)
@@ -114,4 +119,14 @@ func TestNoOtherFailureReleasesAPiece(t *testing.T) {
 	if c.Rename("absent", "other") == nil || !c.IsWhole() {
 		t.Error("a missing file cost a piece")
 	}
+}
+
+func TestAProcessWhosePiecesWereTakenWaitsForItsNeighbours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := withPiecesOf3(t, 0)
+		clear(disk.taken) // Neighbours take each piece as it is released.
+		disk.freedAt = time.Now().Add(2 * time.Second)
+		_, err := c.Create("log", vfs.WriteCategoryUnspecified)
+		must(t, err)
+	})
 }

@@ -25,6 +25,9 @@ func init() {
 		{"upkeep/lost_findings_are_damage", "store.TestFindingsThatAreLostOrDamagedAreNotTakenForNone", unitTest, []patch{
 			{"store.Store.findings", `if wasSaved`, `if wasSaved && false`},
 		}},
+		{"upkeep/a_full_disk_gets_a_moment", "cushion.TestAProcessWhosePiecesWereTakenWaitsForItsNeighbours", unitTest, []patch{
+			{"cushion.FS.retry", `waits < maxWaits`, `waits < 0`},
+		}},
 		{"upkeep/the_scrub_goes_on", "store.TestShortRunsScrubEveryFileInTurn", unitTest, []patch{
 			{"store.Store.scrubOnce", `s.inScrubOrder(files)`, `files`},
 		}},
