@@ -3,11 +3,11 @@
 A review of c38c3840 made two lists. One has 105 numbered *rows*: ways to fail that the manual, the journal or the tests admitted. The other has 90 *leads*: suspicions from reading or from one run, numbered here in their order.
 Each gets a verdict below, and one with several clauses gets several. Bugs that were on neither list are among [the bugs](bugs/README.md).
 
-- **Fixed** (139 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
-- **Tried, did not show** (30): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
-- **Impossible** (19): the link has the argument. It has had a second reader only where that is said.
-- **Open** (69): it has shown, or follows from the design.
-- **Open, not tried** (31): we found no record that anybody has tried to show or mend it since the review.
+- **Fixed** (151 clauses): the named test is in the tree, and a page or commit has the fix. Many fixes apply only after `perch upgrade`.
+- **Tried, did not show** (35): somebody ran it. That is no proof, and where nothing is linked, this page is the only record.
+- **Impossible** (24): the link has the argument. It has had a second reader only where that is said.
+- **Open** (63): it has shown, or follows from the design.
+- **Open, not tried** (20): nobody has tried to show or mend it since the review. [Each costs time or space](runs/the-untried-clauses.md), or is a gap in the tests.
 
 | | what goes wrong | verdict |
 |---|---|---|
@@ -29,7 +29,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same, with a voter down and a wrong clock at the keeper. | [Fixed](bugs/restore-to-a-time-trusts-the-keepers-clock.md): `replica.TestTheSkewCoversTheKeepersOwnClockWhileVotersAreDown`. |
 | | It keeps a later write, which a slow clock dated before all nodes restarted. | [Fixed](bugs/restore-to-a-time-forgets-a-slow-clock.md): `kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed`. |
 | | The same, with a reader that hears no voter. | Tried, did not show. It stopped taking writes within 0.8 s, while its dates were still exact. All 24 restores to such times were right. |
-| | The same, with a skew under a round trip. | **Open, not tried**. A limit, which the manual states. |
+| | The same, with a skew under a round trip. | [Impossible](runs/the-untried-clauses.md): such a skew measures like a lopsided link. It kept a later write, within the round trip that the manual states. |
 | row 8 | A damaged or lost backup object raises no alert. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestAnObjectThatIsLostOrDamagedBringsAWarningAndAFullBackup`. |
 | | A restore ends short once the last segments are lost. | [Fixed](bugs/emptied-backup-object-raises-no-alert.md): `keeper.TestARestoreNoticesThatTheLastSegmentAndTheHeartbeatAreLost`. |
 | | Later damage to an object over 8 MiB. | [Fixed](scheduled-backups.md#open): `keeper.TestLaterDamageToALargeObjectIsFound`. |
@@ -47,14 +47,14 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 14 | After a full disk, one run counted 1,323 keys of 12,500. | [Tried, did not show](runs/ten-minutes-on-full-disks.md). None of 7,701 writes was lost. [A wrong estimate](bugs/info-keyspace-misses-most-keys.md) may explain the count. |
 | row 15 | `init` or `restore` makes a second cluster of an emptied member that is cut off. | [Impossible](founding.md#what-we-got-wrong-and-what-is-left). |
 | | The same if a far peer's redial outlasts the new node's 1.5 s of listening. | Tried, did not show. With TLS, `init` was refused in all six tries at a round trip of 300 ms, and all three at 500 ms. Proxies gave the distance, with no loss. |
-| row 16 | 4277865's unfinished recovery hides writes; 5f1066c may replay a crafted value; b12bfda drops a newer folder's writes. | **Open, not tried**. All three are faults of those programs. |
+| row 16 | 4277865's unfinished recovery hides writes; 5f1066c may replay a crafted value; b12bfda drops a newer folder's writes. | Impossible: all three are faults of those programs, which no later release can change. |
 | row 17 | A `log` and a `state` from two lives of a node pass for whole. | Tried, did not show. Four mixes were each set aside as damaged. |
 | | `member add` succeeds before it is saved. | [Fixed](bugs/add-returns-before-it-is-saved.md): `sim.TestANewVotersDiskCountsInARestart`. |
 | | So does `member remove`. | [Fixed](bugs/remove-returns-before-it-is-saved.md): `sim.TestARemovalIsOnDiskWhenItsCommandReturns`. |
 | | Sectors are reordered within one write. | Tried, did not show. Power cuts zeroed random unsynced pages of 4 KiB, and kept later ones: 12 times at a sole voter, and 6 at three. All 2,373 acknowledged writes stayed, and no start found damage. |
 | row 18 | Wrong clocks end keys early: by 250 ms for a minority, and without bound for a majority. | [Fixed](bugs/wrong-clocks-end-keys-early.md) for a clock that is provably wrong. The rest is an assumption. |
 | | One wrong clock of two ends them early without bound. | [Fixed](bugs/removing-a-voter-ends-keys-by-the-fastest-clock.md): `calendar.TestHalfOfTheVotersEndNoKeyEarly`. |
-| | Full disks cut the stream below `log_max_size`. | **Open, not tried**. A limit. |
+| | Full disks cut the stream below `log_max_size`. | **[Open](runs/the-untried-clauses.md)**. It showed, as designed. A reader gets an error, and no silent gap. |
 | | **Known: wrong answers and repeated writes** | |
 | row 19 | A copy from before the upgrade serves in view of the cluster. | [Fixed](bugs/copy-from-before-the-upgrade-serves-in-view-of-the-cluster.md): `sim.TestR15AnOldDiskYieldsToReturnedNamesWithoutASharedSecret`. |
 | | The same if the node's key was replaced. | [Impossible](two-sides.md#what-stays). |
@@ -67,8 +67,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | It lets two reads of a write in flight disagree. | [Fixed](bugs/slightly-wrong-clock-lets-two-reads-disagree.md) for a clock that is named. The rest is an assumption. |
 | | Uneven links hide a wrong clock, also at a restarted reader or a cache. | [Impossible](details/guarantees.md#what-no-system-can-avoid). [It showed in 3 simulated runs of 40](bugs/unseen-bad-clock-gives-stale-reads.md). A longer wait would narrow it, and was not built. |
 | row 24 | An excess within the margin. | As row 23. |
-| | Drift in its first half second, two nodes that are cut apart, or a chronyd that is wrong about its error. | **[Open, not tried](details/clocks.md#what-cannot-be-noticed)**. Limits. |
-| | Clocks 50 ms from true time need a bound of 100 ms, and `perch dev` has 50. | **[Open, not tried](bugs/clocks-50ms-from-true-time.md)**. |
+| | Drift in its first half second, two nodes that are cut apart, or a chronyd that is wrong about its error. | [Impossible](details/clocks.md#what-cannot-be-noticed). They are stated assumptions. |
+| | Clocks 50 ms from true time need a bound of 100 ms, and `perch dev` has 50. | [Impossible](bugs/clocks-50ms-from-true-time.md): the bound is the operator's promise. The nodes of `perch dev` share one clock. |
 | row 25 | A write repeats at an edge after its connection has waited for a node. | [Fixed](bugs/edge-wait-for-a-node-repeats-a-write.md): `edge.TestTheWaitForALoginCountsTowardsTheDeadline`. |
 | | The same behind a slow node that has its lease. | [Fixed](bugs/edge-pipeline-of-far-reads-repeats-a-write.md): `relay.TestOnlyALongPipelineGetsMoreTimeForItsProgress`. |
 | | The same for a slow pipeline of 64 commands or 1 MiB. | **[Open](bugs/edge-pipeline-of-far-reads-repeats-a-write.md)**. It can still outlast the client's time-out. |
@@ -85,10 +85,10 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 30 | A slow read behind a write that has waited makes the client resend. | [Fixed](bugs/stop-and-cut-repeat-a-write-before-a-scan.md): `server.TestANodeInDoubtGivesUpASlowReadBehindAWriteThatHasWaited`. |
 | row 31 | A sound block in the wrong place is served. | [Fixed](bugs/misplaced-block-gives-wrong-values.md): `store.TestNoReaderTakesABlockOfAnotherFile`. |
 | | So is a value that was altered with all its checksums. | **[Open](bugs/altered-value-is-served.md)**. |
-| | A forked node answers for a few round trips. Audits skip tokens. | **Open, not tried**. Limits. |
+| | A forked node answers for a few round trips. Audits skip tokens. | [Impossible](../docs/guarantees.md#what-no-system-can-avoid) while reads are local. An altered token, like an altered value, needs forged checksums. |
 | | A recovery can settle a dispute for the altered side. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | row 32 | A plain token applies twice after 2 minutes. | Tried, did not show. Copies were held for 172 s in 18 ways. A client that itself resends so late is still not covered. |
-| | A token is lost with the write that a restore or recovery lost. | **Open, not tried**. A limit. |
+| | A token is lost with the write that a restore or recovery lost. | [Tried, did not show](runs/the-untried-clauses.md). The repeat then applies once. |
 | | A watched `EXEC` that is resent elsewhere under `ONCE` runs unwatched. | [Fixed](bugs/once-resends-a-watched-exec-unwatched.md), at the price of [some refusals](lost-watches.md). |
 | row 33 | Commands behind a waiting `SUBSCRIBE` do not see it. | [Fixed](bugs/subscribe-behind-a-write-comes-late.md): `server.TestCommandsBehindASubscriptionThatWaitsSeeIt`. |
 | | `SMOVE` raises its events in another order than Valkey. | Tried, did not show. A node and Redis both gave `srem`, `del`, `sadd`. |
@@ -193,12 +193,13 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | row 90 | rueidislock waits for ever after a refusal. | [Fixed](bugs/flaky-tests.md#a-refused-lock-waited-for-ever): `edge.TestATrackedCommandThatFailsHasItsKeysInvalidated`. |
 | | Its default of 20 ms, BullMQ, RQ, Bull's own prefixes, and `CLIENT LIST` at an edge. | **[Open](bugs/some-libraries-need-commands-that-are-left-out.md)**. `CLIENT LIST` and an undeclared key under another prefix are refused, with errors that say so. They would be new features. The libraries were not run. |
 | row 91 | Caches lose all keys, a replaced collection keeps its space, and old timelines stay. | **Open, not tried**. |
-| row 92 | A stream that fills a small or shared disk brings `OOM`. | **Open, not tried**. |
+| row 92 | A stream that fills a small or shared disk brings `OOM`. | **[Open](runs/the-untried-clauses.md)**. It showed: 3 of 500 writes failed, before the stream gave way. |
 | row 93 | A `WATCH` that Redis would refuse too spoils the next caller's `EXEC`. | [Fixed](bugs/failed-watch-spoils-another-callers-exec.md): `compat.TestARefusalLeavesNothingForTheConnectionsNextCaller`. |
 | | So does one that gets `NOLEASE`, or meets a limit. | [Impossible](bugs/failed-watch-spoils-another-callers-exec.md). A node cannot tell the callers apart. |
 | | A watched read of 60,000 keys gets `NOLEASE`. | [Fixed](bugs/large-watched-read-always-gets-nolease.md): `server.TestALargeWatchedReadIsAnswered`. |
 | row 94 | Large hashes and sets are not in byte order. | **[Open](bugs/large-sets-are-not-in-byte-order.md)**. It showed with 20,000 members. Redis promises no order either, and it was left. |
-| row 95 | systemd, the image, the chart, Amazon's S3, NFS, arm64, a real network and a shared location were never run. | **Open, not tried**. |
+| row 95 | systemd, the image, the chart, Amazon's S3, NFS, arm64 and a real network were never run. | **Open, not tried**. |
+| | Nor was a shared location. | [Tried, did not show](runs/the-untried-clauses.md). |
 | | **Known: weakened tests** | |
 | row 96 | No real run holds the guard for caches when a node loses a range. | Fixed in 0931cfcd: `compat.TestACacheLosesAKeyWithItsNodesRange`. It failed 4 of 4 without the guard. |
 | | A fault in withheld receipts showed only with no distance. | **Open, not tried**. |
@@ -253,14 +254,15 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 21 | An I/O error at a start ends in a panic, not a message. | [Fixed](bugs/failed-listing-panics-at-a-start.md): `store.TestAFailureToListOrRenameStopsTheNodeBeforePebbleHearsOfIt`. |
 | lead 22 | The scrub begins again at each start, so it may never reach the last files. | [Fixed](bugs/scrub-starts-over.md): `store.TestShortRunsScrubEveryFileInTurn`. |
 | lead 23 | After a start, the stream may pass `log_max_size`. | [Fixed](bugs/stream-passes-its-limit-after-a-start.md): `kv.TestAStreamWhoseLastEntriesAreLargeIsCutFinelyAfterARestart`. |
-| lead 24 | Two voters with one damaged disk cannot restart. | **Open, not tried**. |
+| lead 24 | Two voters with one damaged disk cannot restart. | **[Open](runs/the-untried-clauses.md)**. It showed. No answer was wrong. |
 | | **Leads: power loss and damage** | |
 | lead 25 | One sorted file in another's place gives wrong values. | [Fixed](bugs/misplaced-block-gives-wrong-values.md): `store.TestACatalogReadsNoBlockOfAnotherFile`. |
 | lead 26 | The scrub skips the manifest. | [Fixed](bugs/scrub-skips-the-manifest.md): `store.TestARunningNodeFindsADamagedManifest`. |
 | lead 27 | After a power cut, a repeated `member add` advises `perch init`. | [Fixed](bugs/empty-node-brings-advice-to-init.md): `admin.TestNoCommandAdvisesInitWhileANodeIsSilent`. |
 | lead 28 | Three voters with one damaged disk do not restart. | **[Open](bugs/damaged-disk-holds-up-a-restart.md)**. A fix forked the log, and was undone. |
 | lead 29 | Never run: power cuts with readers, scripts, TTLs, tokens and distance. | [Tried, did not show](runs/testing-the-fixes-to-c38c3840.md#the-record). |
-| | Power cuts with TLS or scheduled backups. Damage to a snapshot's state, or to `FINDINGS`. | **Open, not tried**. |
+| | Power cuts with TLS or scheduled backups. Damage to a snapshot's state. | [Tried, did not show](runs/the-untried-clauses.md). |
+| | Damage to `FINDINGS`. | [Fixed](runs/the-untried-clauses.md), for a file that is lost: `store.TestFindingsThatAreLostOrDamagedAreNotTakenForNone`. |
 | | **Leads: a node's server** | |
 | lead 30 | A pipeline of large pops at an edge loses elements. | [Fixed](bugs/one-crash-loses-large-popped-elements.md): `kv.TestASessionKeepsWhatItHasTakenUntilItsFloorPasses`, `compat.TestNoPopOfALongPipelineLosesItsElement`. |
 | lead 31 | On a busy collection, a watched `EXEC` gets a needless null, and a read between writes `NOLEASE`. | Tried, did not show at level 2. 60 watched `EXEC`s and 60 reads between writes all succeeded, at a node and an edge 150 ms from the others, while their range grew and shrank by 2,000 members. |
@@ -302,7 +304,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | So do its `SCAN`, `DBSIZE` and `XLEN`. | **[Open](bugs/pipelined-scans-run-one-after-another.md)**. Ten took 1.6 s, at a node and at an edge 150 ms from the others. Each needs a barrier of its own, or a later one could show less than an earlier one. |
 | lead 61 | The guard for caches has no real evidence. | As row 96. |
 | lead 62 | Never run: a pause of three minutes, and no clock bound. | [Fixed](bugs/long-outage-closes-an-edge-connection.md): `relay.TestAConnectionOutlastsALongOutage`. That hang-up was all that they showed. |
-| | A tiny cache, and local clients in five regions. | **Open, not tried**. |
+| | A tiny cache, and local clients in five regions. | [Tried, did not show](runs/the-untried-clauses.md). |
 | | **Leads: around the known list** | |
 | lead 63 | A pipeline that takes over 2 s to read repeats when an edge stops. | [Fixed](bugs/stopping-edge-cuts-a-long-pipeline.md) up to 9.5 s: `edge.TestAStopDoesNotCutAPipelineThatIsStillArriving`. |
 | | The same beyond that, for a library that Perch does not know. | **[Open](bugs/stopping-edge-cuts-a-long-pipeline.md)**. |

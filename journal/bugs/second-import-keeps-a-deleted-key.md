@@ -23,4 +23,4 @@ We had thought that a fix needed a mark on each imported key, which every write 
 
 **Tests.** `compat.TestASecondImportIsNoSuccessWhileItKeepsADeletedKey`, and the others in its file. It replaces a test that was expected to fail, and that demanded the deletion with no flag.
 
-**Cost.** One scan of Perch, and one more question to the source for each key. An import into a cluster with other data needs `--merge`.
+**Cost.** One scan of Perch, and one more question to the source for each key. On three nodes of a busy machine, 500,000 keys took 9.7 to 10.3 s, against 6.8 to 9.1 s before, and 1,000 keys took 0.07 s either way. An import into a cluster with other data needs `--merge`.
