@@ -61,8 +61,10 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Ten minutes on full disks](ten-minutes-on-full-disks.md)
 - [Upgrading to feature level 3 under load](upgrading-to-level-3.md)
 - [Testing the deadline of pipelines, slow readers and an edge's successor](testing-pipeline-deadlines.md)
+- [Testing the witnesses and the proofs](testing-witnesses-and-proofs.md)
 - [Testing the write path](testing-the-write-path.md)
 - [Testing the deadline of pipelines, and the shorter CI](testing-deadlines-and-the-ci.md)
+- [The clauses that nobody had tried](the-untried-clauses.md)
 
 ## Checks from outside
 
