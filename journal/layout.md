@@ -47,6 +47,8 @@ Count them with `git grep -hE '^func .*\*Replica[,)]' -- 'internal/replica/*.go'
 - **The intake returns its steps one at a time.** A list would not do: it would have to predict what the origin does with each, since the bytes in flight decide on the next. A command that need not wait allocates nothing, so the spare ticket that avoided that has gone.
 - **The monitor is given the costs of all places as values,** and not a function that works them out. The leader now computes them five times a second even when the traffic decides.
 - **The phase is partly derived.** `recovery.Seal` freezes and thaws a process in three places, and a copy of that could go stale. Leaving is no phase: a node that leaves still votes and grants.
+- **Views are not free.** At first the simulator took 6 to 10% more processor time. The intake's view put a refusal into words in every flush of a node that had not joined, and the restart's view was copied at every call.
+  The first is now made only if commands wait, and the second is passed by its address. That gave back 3.5% (190 s against 197, one run each).
 
 ### What the digests showed
 

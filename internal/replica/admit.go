@@ -136,9 +136,12 @@ func (r *Replica) startWrite(s *intake.Step) {
 
 // advanceIntake starts the waiting commands that now fit.
 func (r *Replica) advanceIntake() {
-	v := r.intakeView()
-	for step := range r.intake.Advance(&v) {
-		r.takeStep(&step)
+	r.intake.Age(r.awake)
+	if r.intake.HasQueues() { // The view may have a refusal to put into words, which is too much for every flush.
+		v := r.intakeView()
+		for step := range r.intake.Advance(&v) {
+			r.takeStep(&step)
+		}
 	}
 	r.origin.endRound()
 }

@@ -68,6 +68,7 @@ func (r *rig) take(q *quote) { r.note(r.Take(&r.view, r.command(q))) }
 
 func (r *rig) advance(by time.Duration) {
 	r.view.Now, r.view.Mono = r.view.Now.Add(by), r.view.Mono+by
+	r.Age(r.view.Now)
 	for step := range r.Advance(&r.view) {
 		r.note(step)
 	}

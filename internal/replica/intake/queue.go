@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/replica/shipping"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -60,11 +61,16 @@ const (
 	resumption
 )
 
+// Age lets the users' past work fade. It comes before Advance.
+func (in *Intake) Age(now awake.Time) { in.accounts.Age(now) }
+
+// HasQueues reports whether Advance has anything to look at.
+func (in *Intake) HasQueues() bool { return len(in.queues) > 0 }
+
 // Advance refuses the waiting commands that are overdue, and returns the Steps of those that can go on.
 // Each Step bears on the next, so the replica takes it before it asks for that.
 func (in *Intake) Advance(v *View) iter.Seq[Step] {
 	return func(yield func(Step) bool) {
-		in.accounts.Age(v.Now)
 		for _, q := range in.queues {
 			in.expire(v, q)
 			for load := in.nextLoad(v, q); load != nil; load = in.nextLoad(v, q) {

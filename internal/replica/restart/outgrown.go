@@ -35,7 +35,7 @@ type Heartbeat struct {
 }
 
 // MayBeOutgrown reports whether the cluster may have voters that this node does not know of.
-func (j *Judge) MayBeOutgrown(v View) bool {
+func (j *Judge) MayBeOutgrown(v *View) bool {
 	if !j.Peers.Self().IsVoter() {
 		return false
 	}
@@ -43,24 +43,24 @@ func (j *Judge) MayBeOutgrown(v View) bool {
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
-func (j *Judge) lacksChosenSlots(v View) bool { return j.isOutOfReach(v, v.KnownChosen) }
+func (j *Judge) lacksChosenSlots(v *View) bool { return j.isOutOfReach(v, v.KnownChosen) }
 
 // lacksClaimedSlots is lacksChosenSlots for the word of the names that are shut out.
-func (j *Judge) lacksClaimedSlots(v View) bool {
+func (j *Judge) lacksClaimedSlots(v *View) bool {
 	return !v.HasJoined && j.isOutOfReach(v, j.Door.Claim(v.Ballot.Era).Chosen)
 }
 
-func (j *Judge) lacksSignedSlots(v View) bool {
+func (j *Judge) lacksSignedSlots(v *View) bool {
 	return !v.HasJoined && j.Signer.IsOld(v.Log, func(known wire.Slot) bool { return j.isOutOfReach(v, known) })
 }
 
-func (j *Judge) mayLackBackedUpSlots(v View) bool {
+func (j *Judge) mayLackBackedUpSlots(v *View) bool {
 	return !v.HasJoined && (j.awaitsBackups(v) || j.isLostToARestart(v, v.BackedUp()))
 }
 
 // BackedUp returns a slot that the backups show to have been chosen, or zero. A heartbeat of another era may be from
 // before a recovery, whose loss an operator has accepted. But no era comes before the first.
-func (v View) BackedUp() wire.Slot {
+func (v *View) BackedUp() wire.Slot {
 	if own := v.Ballot.Era; own != 0 && own.Tag() != v.Heartbeat.Era {
 		return 0
 	}
@@ -68,19 +68,19 @@ func (v View) BackedUp() wire.Slot {
 }
 
 // awaitsBackups reports whether this node has started on its disk, and has yet to learn what the backups have.
-func (j *Judge) awaitsBackups(v View) bool {
+func (j *Judge) awaitsBackups(v *View) bool {
 	return j.FromDisk && v.Heartbeat.IsUnread && v.Now < awake.Start.Add(lookPatience)
 }
 
 // isLostToARestart is stricter than isOutOfReach. A restart takes a reader's slots only if that knows them to be chosen.
-func (j *Judge) isLostToARestart(v View, known wire.Slot) bool {
+func (j *Judge) isLostToARestart(v *View, known wire.Slot) bool {
 	holds := func(p *peers.Peer) bool {
 		return p.Report().Chosen >= known || p.IsVoter() && p.Report().Highest >= known
 	}
 	return known > v.Highest && j.Peers.Nearest(holds) == nil
 }
 
-func (j *Judge) isOutOfReach(v View, known wire.Slot) bool {
+func (j *Judge) isOutOfReach(v *View, known wire.Slot) bool {
 	if known <= v.Highest {
 		return false
 	}
@@ -93,7 +93,7 @@ func (j *Judge) isOutOfReach(v View, known wire.Slot) bool {
 // That takes a majority of the known voters to have accepted the change and forgotten it. If
 // those would be most of the file's voters too, it is beyond any promise, and far more likely
 // that the file still lists a voter that was removed.
-func (j *Judge) Newcomers(v View) []wire.NodeID {
+func (j *Judge) Newcomers(v *View) []wire.NodeID {
 	unknown := j.unknownVoters(v)
 	if len(unknown) == 0 {
 		return nil
@@ -112,7 +112,7 @@ func (j *Judge) Newcomers(v View) []wire.NodeID {
 }
 
 // unknownVoters returns the nodes that the cluster file calls voters and a disk that may be old does not.
-func (j *Judge) unknownVoters(v View) (nodes []wire.NodeID) {
+func (j *Judge) unknownVoters(v *View) (nodes []wire.NodeID) {
 	if !j.FromDisk || v.HasJoined {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (j *Judge) unknownVoters(v View) (nodes []wire.NodeID) {
 
 // JudgedBefore returns a promise's wire.Promise.Before. That the file may be ignored holds only for the voters that
 // this node knows. Another disk may bring a change, after which fewer of today's voters could hide the next.
-func (j *Judge) JudgedBefore(v View) uint64 {
+func (j *Judge) JudgedBefore(v *View) uint64 {
 	ignoresFile := len(j.Newcomers(v)) < len(j.unknownVoters(v))
 	if !j.votesInRestart(v) || !ignoresFile {
 		return 0
@@ -135,18 +135,18 @@ func (j *Judge) JudgedBefore(v View) uint64 {
 }
 
 // awaitedNewcomers returns the newcomers that keep this node out of a restart.
-func (j *Judge) awaitedNewcomers(v View) (names []string) {
+func (j *Judge) awaitedNewcomers(v *View) (names []string) {
 	for _, node := range j.unheardNewcomers(v) {
 		names = append(names, string(node))
 	}
 	return names
 }
 
-func (j *Judge) votesInRestart(v View) bool {
+func (j *Judge) votesInRestart(v *View) bool {
 	return v.Ballot.Quorum == wire.Disks && j.Peers.Self().IsVoter()
 }
 
-func (j *Judge) unheardNewcomers(v View) (nodes []wire.NodeID) {
+func (j *Judge) unheardNewcomers(v *View) (nodes []wire.NodeID) {
 	newcomers := j.Newcomers(v)
 	if len(newcomers) == 0 {
 		return nil
@@ -182,7 +182,7 @@ func isReporting(p *peers.Peer, since time.Duration) bool {
 
 // NewcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's
 // promise names them, since the ballot's owner may have an older file.
-func (j *Judge) NewcomersToAsk(v View) []wire.NodeID {
+func (j *Judge) NewcomersToAsk(v *View) []wire.NodeID {
 	if !j.votesInRestart(v) {
 		return nil
 	}
@@ -193,7 +193,7 @@ func (j *Judge) NewcomersToAsk(v View) []wire.NodeID {
 }
 
 // whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.
-func (j *Judge) whyOutgrown(v View) string {
+func (j *Judge) whyOutgrown(v *View) string {
 	if awaited := j.awaitedNewcomers(v); len(awaited) > 0 {
 		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: "+
 			"if those were removed or never added, correct the file by taking them out, and restart this node; if they are voters, start them, or see `perch recover`",
@@ -227,7 +227,7 @@ func (j *Judge) whyOutgrown(v View) string {
 
 // WhyRemovedNewcomer names a newcomer that an earlier release removed, as far as this node knows. Even if it is heard here, a restart needs
 // its promise at the ballot's owner, who shuts it out unless its own file has the name too.
-func (j *Judge) WhyRemovedNewcomer(v View) string {
+func (j *Judge) WhyRemovedNewcomer(v *View) string {
 	for _, node := range j.Newcomers(v) {
 		if v.Removed.Has(node) {
 			return fmt.Sprintf("its cluster file has the voter %s, which its data says was removed, and a restart may wait for that: "+

@@ -51,7 +51,7 @@ type View struct {
 
 // Quorum returns the quorum with which the voters that are heard can go on
 // although no majority of them has joined, or Joined if they cannot.
-func (j *Judge) Quorum(v View) wire.Quorum {
+func (j *Judge) Quorum(v *View) wire.Quorum {
 	if j.mayRestart(v) && j.HearsEnoughDisks() {
 		return wire.Disks
 	}
@@ -83,7 +83,7 @@ func (j *Judge) voterNames(meets func(*peers.Peer) bool) (names []string) {
 }
 
 // WhyNot says whom a cluster with no joined majority waits for, and how to go on.
-func (j *Judge) WhyNot(v View) string {
+func (j *Judge) WhyNot(v *View) string {
 	view := j.Peers.View()
 	joined := j.Peers.CountVoters(peers.Saying(wire.HasJoined))
 	if joined >= view.Majority() {
@@ -110,7 +110,7 @@ func (j *Judge) WhyNot(v View) string {
 
 // Caution says why this voter must not be stopped now, if so. The others would be left without a
 // joined majority, and when it came back the restart would wait for a voter that is away.
-func (j *Judge) Caution(v View) string {
+func (j *Judge) Caution(v *View) string {
 	if !j.Peers.Self().IsVoter() || !v.HasJoined {
 		return ""
 	}
@@ -129,7 +129,7 @@ func (j *Judge) Caution(v View) string {
 
 // mayRestart reports whether no joined majority has been heard for a while, and this node
 // has all that its peers have seen chosen. Until then the voters may have changed.
-func (j *Judge) mayRestart(v View) bool {
+func (j *Judge) mayRestart(v *View) bool {
 	if founding.Missing(j.Peers, v.Ballot) != "" {
 		return false
 	}
