@@ -58,11 +58,12 @@ func (c *conn) oldestArrival() time.Time {
 }
 
 // hasUnreadReplies is true of a client that is still sending a pipeline, whose earlier commands have all been answered.
+// A short pipeline of reads, which the cache may have answered, is spared the system call.
 func (c *conn) hasUnreadReplies() bool {
-	return c.isPipelining() && c.lender != nil && c.lender.Unacknowledged() > allowance
+	commands := c.pipeline.Commands()
+	matters := commands > 1 && c.wouldRepeat() || commands >= relay.LongPipeline && c.parting.library.MayTimeOut()
+	return matters && c.lender != nil && c.lender.Unacknowledged() > allowance
 }
-
-func (c *conn) isPipelining() bool { return c.pipeline.HasSeveral() && c.parting.library.MayTimeOut() }
 
 func (c *conn) unreadBytes() int {
 	if c.lender == nil {
@@ -86,7 +87,7 @@ func (c *conn) notePipelined(r *request) {
 func (c *conn) noteReply() {
 	if p := &c.pipeline; c.parting.library.MayTimeOut() {
 		p.NoteReply(&c.parting.library, c.lane.Now())
-		if c.pending == 1 && (c.wouldRepeat() || c.isPipelining()) {
+		if c.pending == 1 && (c.wouldRepeat() || p.Commands() > 1) {
 			p.goesOn = c.unreadBytes() > 0
 		}
 		c.limitPipeline()

@@ -74,8 +74,8 @@ func (p *Pipeline) NoteReply(client *Profile, now time.Time) {
 	}
 }
 
-// HasSeveral reports whether the pipeline has more than one command.
-func (p *Pipeline) HasSeveral() bool { return p.commands > 1 }
+// Commands returns how many the pipeline has so far.
+func (p *Pipeline) Commands() int { return p.commands }
 
 // Age returns for how long the client has been waiting.
 func (p *Pipeline) Age(now time.Time) time.Duration { return now.Sub(p.beganAt) }
