@@ -24,6 +24,8 @@ What is left is a client whose writes' replies outgrow that, or a begun reply th
 
 On SIGUSR2 an edge starts its successor by `cloudflare/tableflip`, which passes the listening socket on. The old edge is then in no hurry, and serves its connections as usual for a minute.
 
+With 32 go-redis callers writing throughout, none of 75,575 pipelines failed or repeated. Each caller was held up once for over 1 s, which is what the old edge's final stop does. A stop and a start failed 180 of 6,938. Each was run once.
+
 | option | why not |
 |---|---|
 | `SO_REUSEPORT`, and a second `perch edge` | Connections in the old socket's queue are reset. An edge that is started twice by mistake would share the port in silence. |

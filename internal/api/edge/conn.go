@@ -127,6 +127,7 @@ func (c *conn) run(ctx context.Context) {
 		c.eviction.Stop()
 	}
 
+	c.visit(c.noteCutPipeline)
 	hangUp, patience := c.endInput()
 	go c.killWhenOverdue(patience)
 	c.mu.Lock()

@@ -20,6 +20,7 @@ type overflow struct {
 	// These are under the connection's lock: see skip.
 	isLate  bool
 	skipped int
+	isCut   bool // see noteCutPipeline
 
 	hasHappened       atomic.Bool
 	isReceiverSending atomic.Bool // It cannot read on until the client reads, even if memory comes free.
@@ -106,6 +107,15 @@ func (c *conn) getsLastChance() bool {
 	}
 	c.overflow.hasHappened.Store(true)
 	return !c.out.IsStuck(slowReader + drainTimeout)
+}
+
+// noteCutPipeline follows the receiver's loop. Whatever has made the edge end a connection with commands
+// untaken, their client must not resend the writes before them. A stop has its own rule.
+func (c *conn) noteCutPipeline() {
+	if c.ending && !c.parting.hasEnded && c.wouldRepeat() && (c.hasInput || c.unreadBytes() > 0) {
+		c.overflow.isCut = true
+		c.overflow.hasHappened.Store(true)
+	}
 }
 
 // endInput follows the receiver's loop. It returns the way to close the connection, and the time for its last replies.

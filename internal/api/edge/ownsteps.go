@@ -47,6 +47,7 @@ func (c *conn) checkOwnStep(w *words) error {
 func (c *conn) execWithOwnSteps(r *request, steps []redisconn.LocalStep) {
 	r.isHeld = true
 	c.addInOrder(r)
+	c.order.Expect(true) // Otherwise a refusal would hold the EXEC back for the next command, which waits for the EXEC.
 	if !c.awaitIdle() || !c.Alive() {
 		c.ending = true // Nobody knows whether the steps have changed the connection.
 		return

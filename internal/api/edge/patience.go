@@ -80,7 +80,34 @@ func (c *conn) notePipelined(r *request) {
 	if r.relayed.Blocks || r.pop != nil {
 		c.pipeline.NoteWait(len(c.in.unused()) == 0)
 	}
+	if r.pop != nil && r.undo == nil {
+		c.limitLoneMove(r)
+	}
 	c.limitPipeline()
+}
+
+// limitLoneMove is for BLMOVE and BRPOPLPUSH, which cannot be put back. If one is sent by itself, no attempt of it
+// may be in doubt when its client times out. Just before that, it waits to see whether the client stays.
+func (c *conn) limitLoneMove(r *request) {
+	timeOut := c.pipeline.LoneWaitTimeOut(&c.parting.library)
+	if r.pop.timeOut = timeOut; timeOut.IsZero() {
+		return
+	}
+	timer := time.AfterFunc(time.Until(timeOut)-profile.Margin, func() {
+		c.visit(func() {
+			if r.pop != nil && !r.pop.IsWaiting() {
+				c.lane.relay.CutOff(time.Now())
+			}
+		})
+	})
+	context.AfterFunc(r.pop.wanted, func() { timer.Stop() })
+}
+
+// outwaitTimeOut runs without the lock, for a pop that has been called.
+func (p *blockedPop) outwaitTimeOut() {
+	if left := time.Until(p.timeOut); left < profile.Margin+profile.WriteTime && left > -profile.HangUpTime {
+		clock.Sleep(p.wanted, left+profile.HangUpTime)
+	}
 }
 
 // noteReply comes before an untagged reply can reach the client. So input that is here by now is no new pipeline.

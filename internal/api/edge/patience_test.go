@@ -71,7 +71,7 @@ func (n *timedNode) serve(args []string, run func() string) string {
 	case "AWAITKEYS", "EXISTS":
 		time.Sleep(time.Millisecond)
 		return fmt.Sprintf(":%d\r\n", map[bool]int{true: 1}[left <= 0])
-	case "BLPOP":
+	case "BLPOP", "BLMOVE":
 		if left > 0 {
 			return fakeserver.Null
 		}
@@ -414,4 +414,47 @@ func TestInputThatCameBeforeTheLastReplyBeginsNoNewPipeline(t *testing.T) {
 			t.Errorf("it took %v", time.Since(node.began))
 		}
 	})
+}
+
+// The edge ends the connection in the middle of each, or must wait for the EXEC before it takes another command.
+func TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered(t *testing.T) {
+	t.Parallel()
+	for script, replies := range map[string]string{
+		"SET a 1; BLPOP 9s 0; MULTI; CLIENT ID; EXEC; PING": "+OK -TRYAGAIN + + -NOLEASE -NOLEASE",
+		"SET never 1; RESET; PING":                          "-UNKNOWN -TRYAGAIN -ERR UNKNOWN",
+		"SET never 1; MULTI; CLIENT ID; EXEC; PING":         "-UNKNOWN + + - -ERR UNKNOWN",
+		"SET a 1; QUIT; PING":                               "+OK +OK -ERR UNKNOWN",
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			a, node := startTimed(t, "go-redis 9.24.0")
+			if a.say(script).expect(strings.Fields(replies)...); time.Since(node.began) > 4600*time.Millisecond {
+				t.Errorf("%s took %v", script, time.Since(node.began))
+			}
+		})
+	}
+}
+
+// redis-py 8 has the same time-out for a blocking command as for any other, and sends it again. A move cannot be put back.
+func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		library, key, reply string
+		seconds             float64
+	}{
+		"in an outage":         {"redis-py 8.1.0", "3s!", "-UNKNOWN", 4.5},
+		"well before it":       {"redis-py 8.1.0", "4s", "+job", 4},
+		"just before it":       {"redis-py 8.1.0", "4.9s", "+job", 5.1},
+		"of a patient client":  {"redis-py 8.1.0", "9s", "+job", 9},
+		"of one that has none": {"go-redis 9.24.0", "4.9s", "+job", 4.9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				a, node := startTimed(t, test.library)
+				a.say("BLMOVE " + test.key + " taken LEFT LEFT 0").expect(test.reply)
+				if took := time.Since(node.began).Seconds(); took < test.seconds || took > test.seconds+0.12 {
+					t.Errorf("it took %.3f s, not %v", took, test.seconds)
+				}
+			})
+		})
+	}
 }

@@ -38,6 +38,8 @@ type blockedPop struct {
 	keys   [][]byte
 	waiter *client.Waiter
 
+	timeOut time.Time // of its client, or zero: see limitLoneMove
+
 	// wanted ends when its pipeline must be answered.
 	wanted context.Context
 
@@ -158,6 +160,9 @@ func (r *request) awaitEarlierCommands() {
 // awaitTurn runs without the lock. It starts the next attempt, or ends the pop.
 func (r *request) awaitTurn(nothing []byte) {
 	called, err := r.awaitElements()
+	if called {
+		r.pop.outwaitTimeOut()
+	}
 	r.conn.visit(func() {
 		r.hasWaited = true
 		now, isTooLate, isRefused := time.Now(), r.isTooLate(), r.isRefusedUntried()

@@ -37,6 +37,7 @@ type parting struct {
 	pipelines bool // its client has sent a write without waiting for a reply, before or behind it
 
 	isStopping bool
+	hasEnded   bool // it is the stop that has ended the connection
 	held       []heldWrite
 }
 
@@ -117,6 +118,8 @@ func (c *conn) lastWords() string {
 	switch {
 	case c.overflow.isLate:
 		return c.lateWords()
+	case c.overflow.isCut:
+		return c.parting.library.Overflow("the edge has ended this connection")
 	case c.overflow.hasHappened.Load():
 		return c.parting.library.Overflow(profile.TooLarge)
 	case c.mayBeInPipeline() && c.parting.library.MayReadLast():
@@ -164,8 +167,8 @@ func (c *conn) lookForLull(waited time.Duration) bool {
 	if wereRefused := sight.Waiting && len(p.held) == 0; wereRefused && p.lull.IsOpen() {
 		return c.lookForLull(waited)
 	}
-	if !p.lull.IsOpen() && !p.lull.Lingers() {
-		c.ending = true
+	if !p.lull.IsOpen() && !p.lull.Lingers() && !c.ending {
+		c.ending, p.hasEnded = true, true
 	}
 	if c.ending || isUnread || !p.lull.IsOpen() {
 		c.lane.relay.EndBlockedReads()

@@ -87,3 +87,12 @@ func (p *Pipeline) Deadline(client *Profile) time.Time {
 	}
 	return p.beganAt.Add(max(client.TimeOut()-Margin, AnswerBy))
 }
+
+// LoneWaitTimeOut returns when a client may give up on a blocking command that it has sent by itself, and send it again; or zero.
+// That is no Deadline. Programs that wait for long set another time-out, and a command that only waits may be repeated.
+func (p *Pipeline) LoneWaitTimeOut(client *Profile) time.Time {
+	if !p.isLoneWait || !client.traits().timesWaits || !client.MayTimeOut() {
+		return time.Time{}
+	}
+	return p.beganAt.Add(client.TimeOut())
+}

@@ -34,8 +34,9 @@ type traits struct {
 	resender Resender
 
 	// After timeOut without the last reply to a pipeline, it sends all of that again. Zero means never.
-	timeOut  time.Duration
-	perReply bool // each reply starts that time again
+	timeOut    time.Duration
+	perReply   bool // each reply starts that time again
+	timesWaits bool // it holds for a blocking command that is sent by itself too
 
 	readsLast   bool // it may read nothing until it has sent a whole pipeline
 	alwaysReads bool // it reads an idle connection too, and so closes one that the server has ended
@@ -54,7 +55,7 @@ var libraries = []struct {
 	{"go-redis", 0, 0, traits{resender: GoRedis, timeOut: MinTimeOut, readsLast: true, farewell: goRedisFarewell}},
 
 	// Its asyncio client has one time-out for sending a whole pipeline.
-	{"redis-py", 8, 0, traits{resender: RedisPy, timeOut: MaxDefaultTimeOut, readsLast: true, farewell: cutShort}},
+	{"redis-py", 8, 0, traits{resender: RedisPy, timeOut: MaxDefaultTimeOut, timesWaits: true, readsLast: true, farewell: cutShort}},
 	// These have no time-out by default, but resend after one that the application sets.
 	{"redis-py", 6, 0, traits{resender: RedisPy, timeOut: MaxDefaultTimeOut, perReply: true, readsLast: true, farewell: cutShort}},
 	{"redis-py", 0, 0, traits{readsLast: true}},

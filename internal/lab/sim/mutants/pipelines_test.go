@@ -175,5 +175,17 @@ func init() {
 		{"pipeline_deadline/refusals_move_no_line", "relay.TestRefusalsAtACutOffLeaveTheWritesBeforeThemOnTheirLine", unitTest, []patch{
 			{"relay.Relay.shed", ` || !r.queue[first-1].done`, ``},
 		}},
+		{"pipeline_deadline/an_exec_with_own_steps_is_not_withheld", "edge.TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered", unitTest, []patch{
+			{"edge.conn.execWithOwnSteps", `c.order.Expect(true)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_cut_pipeline_gets_last_words", "edge.TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered", unitTest, []patch{
+			{"edge.conn.run", `c.visit(c.noteCutPipeline)`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_lone_move_in_doubt_is_given_up", "edge.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/in_an_outage", unitTest, []patch{
+			{"edge.conn.limitLoneMove", `c.lane.relay.CutOff(time.Now())`, `_ = c`},
+		}},
+		{"pipeline_deadline/a_lone_move_outwaits_the_time-out", "edge.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/just_before_it", unitTest, []patch{
+			{"edge.request.awaitTurn", `r.pop.outwaitTimeOut()`, `_ = r`},
+		}},
 	}...)
 }
