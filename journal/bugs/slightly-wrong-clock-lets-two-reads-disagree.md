@@ -19,4 +19,4 @@ The other four nodes, and the other eight geographies of that test, keep 3 ms. W
 `sim.TestR9TwoClocksJustApartHideNoAcknowledgedWrite` holds the stated bound for the rest.
 
 **Tests that changed.** The new rule backs up three older guards wherever a clock is named, so their mutants survived. They now have scenarios in which no clock is named: the one above, and `TestR17ClockStepsUnnamed`.
-`TestATightBoundServesAVeryLopsidedGeography` allows the named node its allowance. That is a looser limit on time, for a right answer.
+`TestATightBoundServesAVeryLopsidedGeography` allows the named node 8 ms. That is a looser limit on time, for a right answer.

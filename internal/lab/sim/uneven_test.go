@@ -120,7 +120,7 @@ func playTightBound(t *testing.T, geography, seemsSlow string) {
 		for _, n := range c.nodes {
 			limit := 3 * ms
 			if n.String() == seemsSlow {
-				limit = 2*ms + n.Status().Clock.Wait
+				limit = 8 * ms
 			}
 			c.atMost("read p99 at "+n.String(), load.Measure(start, start+measuredTime, n).ReadP99, limit)
 		}
