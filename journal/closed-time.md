@@ -2,6 +2,88 @@
 
 ## The problem
 A read that met a due key went [through the log](overdue-keys.md), and held up its connection for a write's time. With a tenth of reads on keys of 2 to 20 s, in-order read p99 was 468 ms, beside a `PING` of 0.8.
+Fix after fix had shortened one such wait, or found another way round it.
 
 ## The design
-It is rule R33 of [the protocol](../docs/protocol.md#closed-time), from feature level 4.
+The leader knows a deadline long before it comes. So it orders the ending a write ahead, with a [stop time](stop-times.md) at the deadline. Every node then has the ending in hand when it is due.
+One slot, a *closing*, ends all keys that are due by its time. It is rule R33 of [the protocol](../docs/protocol.md#closed-time), from feature level 4.
+
+| part | where |
+|---|---|
+| When to close, and which time | `replica/stamping/closing.go`, `policy/expiry/agenda.go` |
+| Marks, and what a read waits for | `protocol/gate/closing.go` |
+| Absent keys, and clearing them away | `data/kv/closing.go`, `policy/expiry/pace.go` |
+| Caches | `protocol/lending/expiry.go` |
+
+[Overdue keys](overdue-keys.md) stay as the one slow path: below level 4, and while closings are withheld. Shared endings, the wait behind `TIME`, and the times of queued reads have gone.
+
+## Options
+| question | chosen | the other choices |
+|---|---|---|
+| What closes time? | A command of the leader's own, alone in its slot. | The first design gave every slot a time and a flag. A slot without a time, and a slot with two, each needed further rules. Now writes keep their origins' dates, and the stop time is a slot's only time. |
+| May a node hide a key by its own clock? | No. It waits for the closing, which has nearly always come. | In a model, 70 to 198 histories of 200 were not linearizable. |
+| May it show a key until the closing arrives? | No. | That is linearizable, but showed keys up to 0.8 s late. |
+| When does the leader close? | Only near a deadline, about every 10 ms. | Closing always makes an idle cluster log for ever, and slows every unstamped write. |
+| Does clearing mark its keys? | No. A read looks again if the state's time has passed a deadline that it showed. | Marks would hold reads of keys that are already absent. |
+| What if most clocks jump a year ahead for a moment? | Closings are withheld while any deadline is over 2 s past, after a jump or a start. | One closing would end every key with a TTL. |
+| How fast are closed keys cleared? | From 32,768 a second up, while every node has time to spare. Never slower than twice the rate of new TTLs. | See below for no pace. A fixed one caps the rate of writes with TTLs. |
+
+## Figures
+All are from five nodes and their load on four cores of a crowded machine. By the benchmark's own rule the runs are void, so `PING` is beside each. Latencies are p99, in ms.
+
+`perch bench --workload sessions`, with 100,000 keys, 10,000 reads and 300 writes a second, at 973fff85. No answer was wrong, and none failed.
+
+| client, clock bound | reads | `PING` | writes |
+|---|---|---|---|
+| in-order, 1 ms | 4.6, 7.9, 13.7 | 5.0, 8.2, 12.7 | 303, 314, 330 |
+| the same, `steady`: no TTLs | 4.5, 2.9, 8.7 | 4.3, 2.9, 8.3 | 306, 303, 313 |
+| pool, 1 ms | 3.7, 13.5, 27 | 5.9, 21, 34 | 301, 319, 387 |
+| edge, 1 ms | 24, 23, 125 | 22, 21, 56 | 341, 337, 414 |
+| in-order, 50 ms | 36, 30, 38 | 7.3, 12, 21 | 296, 315, 346 |
+| in-order, no bound | 120 | 3.2 | 283 |
+
+The last run of each row had the machine's load at 100 to 215, on 32 cores.
+
+| 400,000 keys fall due together | reads | lapsed leases | writes | all cleared |
+|---|---|---|---|---|
+| a24aee12, with an earlier load program | 3,100 to 4,300, and 59,000 errors | not counted | | |
+| closings, cleared at full speed | 1,900 to 2,900 | 3 to 5 | 1,300 to 1,400 | 4 s |
+| closings, paced; one run | 6.5 to 15.7, `PING` 5.8 to 16.8 | 0 | 333 | 7.1 s |
+
+One node took 100,000 writes with TTLs a second for ten minutes. It held 175,000 to 245,000 keys, and its folder stayed between 3.1 and 3.3 GB from the second minute. It refused 4.4% while its cores were shared.
+Three nodes on four cores could not carry that rate, so it is **not shown for a cluster**.
+
+### What writes pay
+A write is released only after the closings before it. These are simulated, on `kestrel`, with keys falling due all the time.
+
+| writes | without closings | with them |
+|---|---|---|
+| stamped | 290.2 | 290.3 |
+| regional, from `apn`, with plain closings | 206 | 288 |
+| the same, with [notices](notices.md) for closings, as built | 206 | 206 |
+| unstamped, from `apn` | 273 | 287 |
+| unstamped, at the leader | 156 | 212 |
+
+Unstamped writes paid as much before, 290 and 214, whenever due keys were being read.
+
+## Checks
+- `TestClosingSeeds` and `TestLockSeeds` run TTLs and locks under faults. The simulator's checker knows each closing, so it demands the exact reply. Each guard has a mutant: `-run TestMutants/R33`.
+- `TestSeedsAtLevel3` keeps the slow path honest.
+- Real processes, edges and Go clients ran under overlapping faults, with bounds of 50 ms, 2 ms and none, and their 2.0 million commands were replayed on Valkey.
+  No read was stale, early or late, to a margin of 250 ms. Only a closing could explain 2,151 of them. The one failure had no TTL in it: seven blocking pops at edges went unanswered for 12 s.
+
+## Wrong guesses
+- **Clearing could run flat out, since it marks nothing.** Appliers fell behind, nodes lost their leases, and reads took seconds.
+- **Regional writes would need a list of keys in place of a closing.** A notice for the closing was enough.
+- **Judges could go on ending keys at `EXPIRED`.** One nil then seems to prove every entry up to it, and thousands of right reads look stale.
+- **A closed key always gets its `EXPIRED`.** `FLUSHALL` may remove it first. Seed 83 found that, in the judge.
+
+## What remains
+- Without a clock bound, a closing cannot be ordered ahead. A read of a key that has just fallen due waits a write's time, as does one whose TTL was shorter than about two writes.
+- `EXPIRED`, keyspace events and `CLIENT TRACKING` follow the clearing. After a mass expiry they trail by seconds.
+- A renewal must be sent a takeover and two writes before the deadline, or it may find the key gone.
+- Withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
+- Below level 4, each read of a due key takes a slot, so a hot key may again get `NOLEASE` until the upgrade is finished.
+- At an edge, a `TIME` and the read behind it may go to two nodes. They can disagree by the clock bound.
+- A write in flight when the clocks are set back can raise the state's clock again. Keys that commands meet may then end early, until the next chore sets it back. The closed time is not raised. This is by reading.
+- An idle node gives no space back for expired keys: 300 MB of lists left its state at 585 MiB for two minutes. `DEL` left 588, so that is the store's way, and not expiry's.

@@ -14,7 +14,9 @@ import (
 func startClosing(t *testing.T) (*node, *client) {
 	n := startNode(t, Options{}).raiseTo(version.ClosedTime)
 	n.wall.Store(int64(time.Second))
+	n.mu.Lock()
 	n.machine.PlanClosings(wire.Time{Wall: time.Second}, true)
+	n.mu.Unlock()
 	c := n.dial()
 	c.send("SET k v PX 100; SET j w PX 200").expect("+OK", "+OK")
 	n.wall.Add(int64(50 * time.Millisecond))
