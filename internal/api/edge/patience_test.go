@@ -371,7 +371,9 @@ func TestAPopInLineIsRefusedWithTheWriteBeforeIt(t *testing.T) {
 		})
 		h.dial().say("BLPOP jobs 0")
 		h.eventually("the first pop waits", isAwaited.Load)
-		h.dial().say("SET a 1; BLPOP jobs 0; CLIENT ID").expect("-TRYAGAIN", "-TRYAGAIN", ":")
+		a := h.dial().say("SET a 1")
+		time.Sleep(3 * time.Millisecond) // Or the pop would look for its turn at the very instant of the refusal, when it seems alone.
+		a.say("BLPOP jobs 0; CLIENT ID").expect("-TRYAGAIN", "-TRYAGAIN", ":")
 	})
 }
 

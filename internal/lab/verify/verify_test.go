@@ -16,7 +16,6 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/perchdb/perch/internal/lab/history"
-	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -49,7 +48,6 @@ func TestCorrectClusterPasses(t *testing.T) {
 }
 
 func TestEachBugBreaksItsPromise(t *testing.T) {
-	tool.SkipIfShort(t)
 	t.Parallel()
 	for bug, p := range map[bug]promise{
 		staleReads: freshReads, lostWrites: durable, ignoredTokens: oneOrder,
