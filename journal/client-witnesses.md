@@ -43,6 +43,7 @@ A Go client used to ask every 10 s, and now asks every second while it is in use
 Another wrong guess: a debt that was overdue was raised before it was checked. A healthy node that is asked only every 10 s then failed against the position of that instant. `TestAFollowerThatIsSeldomAskedIsNotRefused` holds that.
 
 **Measured** on `perch dev` under 2,000 writes a second, on four cores of a busy machine, in turn with a24aee12. An edge that lists all five nodes took 103 and 92 ms to start, against 109 and 86 (medians of 60 starts). It refused no node.
+With its own node frozen nine tenths of the time under a flood of writes, and 680,000 positions behind, an edge gave no error and no wrong answer in 12,000 writes and reads, and went back to that node afterwards (one run).
 On real processes, a24aee12 read old data both after a drill with a cut and after a rollback of all voters. The new edge refused in both, and served 2.0 s after SIGHUP.
 
 **What stays.** A client knows positions as of about a second ago, and nothing after its own restart. An old side that takes enough writes from others passes the highest, and is used.

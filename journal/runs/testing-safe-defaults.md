@@ -11,6 +11,8 @@ By a model that wrote none of them. It read the diffs from b734df04 to d6692fcb,
 | Seven nodes on one disk of 700 MiB, with seven writers of 1 MB values: one node exited. a24aee12 lost all seven in its one run. | 1 of 5 |
 | Under `strict ""`, an `unpin` of a longer prefix leaves that with no budget, and does not say so. | 1 of 1 |
 
+All four were mended. The scripts of the first three were then quiet, the last of them in three runs. The fourth fix was read.
+
 ## Tried, with no find
 
 - **Import.** 40,000 names of 3 kB; empty, binary and wildcard names; extra keys with short and long TTLs. The search added 2 s to an import of 500,000 keys that took 6.

@@ -142,7 +142,9 @@ func (c *Choice) admit(address string, claim Claim, w Wanted, now time.Time) err
 	case claim.ID == c.current:
 	case claim.Cluster != c.current.Cluster && claim.Name == c.current.Name:
 		return fmt.Errorf("it is of cluster %v, and not of %v: if that was restored to take the other's place, %s", claim.ID, c.current, advice)
-	case !c.isNextEra(claim):
+	case claim.Cluster == c.current.Cluster && claim.Era < c.current.Era && c.isProven: // One that never served gives way.
+		return fmt.Errorf("its log %s is from before a recovery, so it is catching up, or has an old disk: if the recovery is lost for good, %s", claim.Short(), advice)
+	case claim.Cluster != c.current.Cluster, !claim.IsLeased:
 		return fmt.Errorf("it is of cluster %v, and not of %v: check its address, or restart this program to change clusters", claim.ID, c.current)
 	case claim.Position < c.witness.highest: // A recovery from good disks loses nothing.
 		return errBehind
@@ -170,11 +172,6 @@ func (c *Choice) countVotes(claim Claim, w Wanted) {
 	case w.isMajority(c.claims.supportOf(claim.Cluster).leased):
 		c.standing = outvoted
 	}
-}
-
-// isNextEra also takes an earlier one, in place of a recovery that never served.
-func (c *Choice) isNextEra(claim Claim) bool {
-	return claim.IsLeased && claim.Cluster == c.current.Cluster && (claim.Era > c.current.Era || !c.isProven)
 }
 
 // mayStartOver reports whether the operator's word lets the client take the log of a node that it has refused.

@@ -14,13 +14,13 @@ func init() {
 			{"client.conn.awaitAdmission", `err == nil`, `true`},
 		}},
 		{"logid/only_a_lease_proves_a_log", followed, unitTest, []patch{
-			{"logid.Choice.isNextEra", `claim.IsLeased && `, ``},
+			{"logid.Choice.admit", `, !claim.IsLeased:`, `:`},
 		}},
 		{"logid/no_earlier_era", followed, unitTest, []patch{
-			{"logid.Choice.isNextEra", `!c.isProven`, `true`},
+			{"logid.Choice.admit", `claim.Era < c.current.Era`, `false`},
 		}},
 		{"logid/only_its_own_eras", followed, unitTest, []patch{
-			{"logid.Choice.isNextEra", `claim.Cluster == c.current.Cluster && (claim.Era > c.current.Era || !c.isProven)`, `(claim.Cluster != c.current.Cluster || claim.Era > c.current.Era)`},
+			{"logid.Choice.admit", `claim.Cluster != c.current.Cluster, `, ``},
 		}},
 		{"logid/only_the_name_that_is_wanted", lone, unitTest, []patch{
 			{"logid.Choice.Judge", `claim.Name != w.Name`, `false`},
