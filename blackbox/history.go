@@ -81,13 +81,19 @@ func (o *Op) answered() bool { return o.Err == "" }
 
 func (o *Op) refused() bool { return o.failedWith("TRYAGAIN", "LOADING") }
 
+// takenForAnHeir reports whether an unwatched transaction was stopped for a watch that an earlier connection had lost.
+func (o *Op) takenForAnHeir() bool {
+	const text = "EXECABORT Transaction discarded because of: an earlier connection of this user"
+	return o.Args[0] == "EXEC" && o.Keys == nil && o.Due == "" && strings.HasPrefix(o.Err, text)
+}
+
 // void reports whether the reply promised that this attempt had no effect.
 func (o *Op) void() bool {
 	if o.Args[0] != "EXEC" {
 		return o.refused()
 	}
 	overtaken := o.Token != "" && o.Reply == "0" // by the probe that settles it, whose reply this is
-	return o.refused() || o.Reply == null || overtaken
+	return o.refused() || o.Reply == null || overtaken || o.takenForAnHeir()
 }
 
 // An Entry is one of perch:log.

@@ -79,6 +79,7 @@ func judge(h *History) *verdict {
 	t.boundByStream()
 	t.checkOrder()
 	t.checkRefusals()
+	t.checkStrays()
 	t.checkIsolation()
 	t.checkExpiry()
 	t.checkEnds()
@@ -230,8 +231,21 @@ func (t *trial) checkError(op *Op) {
 		if op.Kind == write {
 			own = "UNKNOWN"
 		}
-		t.expect(knownError, op.failedWith(own, "TRYAGAIN", "LOADING", broken), "%v", op)
+		t.expect(knownError, op.failedWith(own, "TRYAGAIN", "LOADING", broken) || op.takenForAnHeir(), "%v", op)
 	}
+}
+
+// checkStrays judges the transactions that were taken for heirs. None names a watched key, so their number has a limit.
+func (t *trial) checkStrays() {
+	const maxStrays = 128 // in each span of memory
+	strays, last := 0, time.Duration(0)
+	for _, w := range t.writes {
+		if i := slices.IndexFunc(w.attempts, (*Op).takenForAnHeir); i >= 0 {
+			t.expect(noEffect, w.position == 0, "%v is at %d", w.attempts[i], w.position)
+			strays, last = strays+1, max(last, w.attempts[i].Return)
+		}
+	}
+	t.expect(knownError, strays <= maxStrays*int(1+last/memory), "%d transactions were stopped for lost watches by %v", strays, last)
 }
 
 func (t *trial) checkScan(op *Op) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,13 @@ func (s *sample) nullWatch() *Op {
 	return witness
 }
 
+func (s *sample) addStrays(n int) {
+	for i := range n {
+		s.fail("stray", write, 24_000, 24_010, "EXEC 3 SET p:stray "+strconv.Itoa(i),
+			"EXECABORT Transaction discarded because of: an earlier connection of this user from this address has left a WATCH")
+	}
+}
+
 // repeatTooOld adds a repeat that states tick 1, and is turned down at a tick of the log.
 func (s *sample) repeatTooOld(tick string) *Op {
 	repeat := s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old "+tick)
@@ -263,6 +271,15 @@ var doctorings = []struct {
 	{"a skipped entry", steadyStream, func(s *sample) { s.ops["follow"].Entries = s.ops["follow"].Entries[1:] }},
 	{"an entry taken back", steadyStream, func(s *sample) { s.ops["follow"].Entries[2].Hash = "other" }},
 	{"a stale stream", freshStream, func(s *sample) { s.ops["follow"].Entries = s.ops["follow"].Entries[:7] }},
+	{"too many strays", knownError, func(s *sample) { s.addStrays(129) }},
+	{"a stray that ran", noEffect, func(s *sample) {
+		s.addStrays(1)
+		s.append("EXEC 3 SET p:stray 0")
+	}},
+	{"a watched stray", knownError, func(s *sample) {
+		s.addStrays(1)
+		s.ops["stray"].Due = "[OK]"
+	}},
 	{"a strange error", knownError, func(s *sample) { s.ops["unknown"].Err = "ERR oops" }},
 	{"a crash", operable, func(s *sample) { s.Upsets = []string{"a ended by itself"} }},
 	{"a slow takeover", resumesSoon, func(s *sample) { s.move("resumed", 5100, 6001) }},
@@ -408,6 +425,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.scanRoll(30_000, 30_040, 2, "p:roll:3")
 		},
 		"a repeat that is too old":  func(s *sample) { s.repeatTooOld("31") },
+		"strays within their limit": func(s *sample) { s.addStrays(128) },
 		"null in place of TRYAGAIN": func(s *sample) { s.nullWatch() },
 		"the same, as the node is killed": func(s *sample) {
 			s.nullWatch().Err = broken

@@ -124,6 +124,9 @@ func (c *client) resendWatched() {
 	}
 }
 
+// watchedToken must begin the token of a watched transaction.
+const watchedToken = "w:"
+
 // settle gives up on a watched transaction, sometimes at once, and learns its fate as docs/commands.md says: with a
 // write that changes nothing, under the same token, at any node.
 func (c *client) settle() {
@@ -135,6 +138,7 @@ func (c *client) settle() {
 		return
 	}
 	op := c.once(transaction(write, writeOf("SET", old.Keys[0], c.unique())))
+	op.Token = watchedToken + op.Token
 	op.Keys = old.Keys
 	op.Values = old.Values
 	c.clients.Go(func() {

@@ -25,7 +25,7 @@ func (h *History) family(key string) string {
 }
 
 func (h *History) owns(e Entry) bool {
-	return strings.HasPrefix(e.Token, h.Prefix) || slices.ContainsFunc(e.Args, func(word string) bool { return strings.HasPrefix(word, h.Prefix) })
+	return strings.HasPrefix(strings.TrimPrefix(e.Token, watchedToken), h.Prefix) || slices.ContainsFunc(e.Args, func(word string) bool { return strings.HasPrefix(word, h.Prefix) })
 }
 
 func (c *client) unique() string { return strconv.FormatInt(c.serial.Add(1), 10) }

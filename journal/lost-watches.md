@@ -7,30 +7,35 @@ In both, an innocent client sends the same bytes. That shows only that a fix mus
 
 ## A library that reconnects
 
-A logged `WATCH` carries a label: its user and its client's address. Each later connection with that label is its *heir*. The heir's first `EXEC` that writes is stopped if the watch has not been ended and one of its keys has changed.
+A logged `WATCH` carries a label: its user and its client's address. Each later connection with that label is its *heir*. The heir's first `EXEC` that writes is judged by those watches that have not been ended, and whose keys have changed.
 
 | choice | why |
 |---|---|
 | By user and address, and not by library | A library can be unnamed, or new. |
-| Not by the transaction's keys | A watch may guard other keys. |
-| A refusal does not use the watch up | The innocent twin may come first. |
+| A transaction that names a watched key is always stopped | That is the lost update. The innocent twin may come first, so a refusal does not use the watch up. |
+| One on other keys, a *stray*, is stopped only after a real loss, and only 8 or 128 times | A watch may guard other keys. But see below. |
 | A close by the client counts too | A proxy closes in the same way. Only `QUIT` is the client's word. |
-| A watch whose connection seems alive counts too | The client's end may be gone while the node's is open, and a crashed node says nothing. To ask the watch's node would miss the first. |
+| A watch whose connection seems alive counts too, for its own keys | The client's end may be gone while the node's is open. |
+| A crash is told by the processes that the heir's node hears | A crashed node logs nothing. Heartbeats for watches would cost entries in an idle cluster. |
 | But the heir waits 750 ms for such a watch | Otherwise, with no fault at all, a pool that grows beside a busy watcher has transactions refused. The writes behind that one `EXEC` wait with it. |
 | Older connections are spared, by the cluster's bounds on the time | A node's own position may lag, so a watch would seem younger than it is. If the clocks are in doubt, nobody is spared. |
 | A watched first `EXEC` is judged too | `WATCH a`, a reconnect, `WATCH b` loses `a`. |
 | `EXECABORT` for an unwatched `EXEC` | An ioredis program that has watched nothing would ignore a null, and lose its write in silence. `TRYAGAIN` would have the true heir send it again as it is. |
-| Lost watches merge once they fill half of their user's account | Otherwise 21,000 hang-ups in 2 minutes would fail all of that user's `WATCH`es. A merged watch counts as changed. |
+| Lost watches merge once they fill half of their user's account | Otherwise 21,000 hang-ups in 2 minutes would fail all of that user's `WATCH`es. To a merged watch, every heir is a stray. |
 
 An edge begins each line with `CLIENT FOR`, which gives its client's address and the age of that connection. Lines of older edges neither leave nor inherit watches.
 
 On real nodes 40 ms apart, ten threads opened 400 connections for one transaction each, while six watchers on the same address fought over one key.
 None was refused, in two runs. But about half waited: the median rose from 47 and 63 ms to 189 and 140, and p99 to 408 and 558. Without the watchers they took as long as at a24aee12.
 
-**The price** falls on a program that opens a connection for each request, and closes some with a watch on a busy key. Every such connection's first transaction is stopped, unless it watches that key, or the program sends `UNWATCH`.
-We found no way to tell it from a reconnect. Rules by the age of the connection, or by how often an address leaves watches, each missed a proxy's restart or a slow program, and were not built.
+**The first version stopped every heir,** whatever its keys, as the review had proposed. We had feared for programs that open a connection for each request, and built it anyway.
+The black-box test is such a program, and keeps watches on changed keys open for up to 110 s. It got 1,894 `EXECABORT`s, counting those for its plain tokens and for repeats under a token, and one crash would have stopped all its transactions for 2 minutes. Hence the rules for strays.
+Now, through three faults in 38 s, 51 of its 787 transactions were stopped, none before the first fault. The latencies above are from the first version; one run of this one gave none refused, a median of 105 ms and a p99 of 401.
 
-**Not covered:** a client that returns from another address or after 2 minutes, as in Redis; a first `EXEC` that only reads, which stays a local read; and a library that resends an `EXEC` whose reply was lost.
+**The price** that remains falls on a program that leaves watches on a busy key, and also writes that key in unwatched transactions on new connections. Its bytes are those of the lost update.
+A stray on a connection that is under 500 ms old also waits that long, while a changed watch of its address is open.
+
+**Not covered:** a stray beyond those limits, or whose old connection is still open at the node; a client that returns from another address or after 2 minutes, as in Redis; a first `EXEC` that only reads, which stays a local read; and a library that resends an `EXEC` whose reply was lost.
 To keep the watch until that reply is known to have arrived would leave a changed watch behind every client that gives up after a null.
 
 ## A program that resends

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file has a connection's first EXEC checked against the watches that its client may have lost: see kv/heirs.go.
@@ -15,7 +16,11 @@ const (
 	// An EXEC waits for contestTime for a changed watch that may still have its connection. Its client then usually ends it.
 	contestTime = 750 * time.Millisecond
 
+	// In settleTime, a node logs the loss of a watch, or else its peers find it silent.
+	settleTime = 500 * time.Millisecond
+
 	minContestRest = 5 * time.Millisecond
+	maxContestRest = 150 * time.Millisecond
 )
 
 type heirship uint8
@@ -68,7 +73,8 @@ func (c *conn) label() kv.Label {
 
 // watchSource dates a WATCH no later than it came.
 func (c *conn) watchSource() kv.WatchSource {
-	return kv.WatchSource{Label: c.label(), Date: c.server.options.Backend.Status().Due(c.now()).Wall}
+	status := c.server.options.Backend.Status()
+	return kv.WatchSource{Label: c.label(), Date: status.Due(c.now()).Wall, Process: status.Moment.Incarnation}
 }
 
 // latestOpening dates the client's connection no earlier than it was opened. It returns zero if the clocks are in doubt.
@@ -101,8 +107,21 @@ func (c *conn) inherited(p *pending, command []byte) []byte {
 	if p.EndsRun = label != 0; !p.EndsRun {
 		return command
 	}
-	isLastTry := !p.contestedAt.IsZero() && time.Since(p.contestedAt) >= contestTime
-	return kv.Inherit(command, kv.WatchSource{Label: label, Date: c.latestOpening()}, isLastTry)
+	try := kv.EarlyTry
+	switch {
+	case !p.contestedAt.IsZero() && time.Since(p.contestedAt) >= contestTime:
+		try = kv.LastTry
+	case c.age()+c.watcher.extraAge >= settleTime:
+		try = kv.SettledTry
+	}
+	status := c.server.options.Backend.Status()
+	var heard []wire.Incarnation
+	for i := range status.Peers {
+		if peer := &status.Peers[i]; try != kv.EarlyTry && !peer.Silent {
+			heard = append(heard, peer.Process)
+		}
+	}
+	return kv.Inherit(command, kv.WatchSource{Label: label, Date: c.latestOpening(), Process: status.Moment.Incarnation}, try, heard)
 }
 
 // retryContested takes an heir's EXEC that has finished, and reports whether it will be sent again.
@@ -118,7 +137,7 @@ func (c *conn) retryContested(p *pending) bool {
 	}
 	p.reply = nil
 	waited := time.Since(p.contestedAt)
-	c.After(min(max(waited, minContestRest), contestTime-waited), func() {
+	c.After(min(max(waited, minContestRest), maxContestRest, contestTime-waited), func() {
 		if !c.dead {
 			c.launch(p)
 		}

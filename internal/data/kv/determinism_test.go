@@ -228,7 +228,7 @@ func (w *logWriter) watch(owner Owner, conn int) {
 
 // source has no label below version.LostWatches.
 func (w *logWriter) source(owner Owner) WatchSource {
-	return WatchSource{w.Label(owner, home), w.now().Wall}
+	return WatchSource{w.Label(owner, home), w.now().Wall, wire.Incarnation(w.lists % 2)}
 }
 
 func (w *logWriter) transact(owner Owner, conn int) {
@@ -249,7 +249,7 @@ func (w *logWriter) transact(owner Owner, conn int) {
 		w.watching[conn] = nil
 	}
 	if source := w.source(owner); source.Label != 0 && w.chance(4) {
-		command = Inherit(command, source, w.chance(2))
+		command = Inherit(command, source, Try(w.random.IntN(3)), nil)
 	}
 	w.append(w.meter(owner, command))
 }

@@ -19,18 +19,33 @@ import (
 // No byte tells that from an innocent one. So, from version.LostWatches on, each connection is the heir to all watches
 // that its user made from its address before it was opened, and that have not been ended.
 //
-// The heir's first EXEC that writes is stopped if a key of such a watch has changed, unless it watches that key itself.
-// A watch may still have its own connection, whose EXEC is about to end it. So the heir is at first only told to try again.
+// If a key of such a watch has changed, that concerns the heir's first EXEC that writes:
 //
-//	formLabelled | label:64 | date:64 | a command of formWatch
+//	the watch                  the EXEC names a key of it,   the EXEC is unwatched,
+//	                           and has not watched that      and names none
+//	is lost                    stopped                       stopped, up to maxStraysOfLost
+//	is at a node that is gone  stopped, at the last try      stopped at the last try, up to maxStraysOfGone
+//	seems to be in use         stopped, at the last try      runs, once any earlier hang-up must be known
+//
+// Until then the heir is told to try again, since the watch's own EXEC may be about to end it. An EXEC of the second column, a stray,
+// is nearly always innocent. Its limits count for the whole label, so that no program has all its transactions stopped for minutes.
+//
+//	formLabelled | source | a command of formWatch
 //	formLose     | list:64                                       its connection has ended
-//	formHeir     | label:64 | date:64 | is last try:8 | an EXEC, guarded or not
+//	formHeir     | source | try:8 | size | process:64… | an EXEC, guarded or not
 //
+// A source is label:64 | date:64 | process:64. The strays that were stopped are counted by a list whose id is the label, and which expires like any other.
 // A lost list ends with a heldWatch that has no keys. If that is all it has, it counts as changed: see loseOp.
 
 const recordSource byte = 'L'
 
-const sourceSize = numberSize + 8
+const sourceSize = numberSize + 8 + 8
+
+// These decide results. A client may well close its connection on purpose, so a watch that is lost is weaker evidence than a crash.
+const (
+	maxStraysOfLost = 8
+	maxStraysOfGone = 128
+)
 
 // A Label stands for a user at an address. Zero is none.
 type Label uint64
@@ -49,16 +64,18 @@ func (m *Machine) Label(owner Owner, address netip.Addr) Label {
 // A WatchSource says whose a WATCH is, and no later than when it came. For an heir, the date is no
 // earlier than when its connection was opened. A date of zero is unknown, and spares nobody.
 type WatchSource struct {
-	Label Label
-	Date  time.Duration
+	Label   Label
+	Date    time.Duration
+	Process wire.Incarnation // of its node
 }
 
 func (s WatchSource) append(form byte) []byte {
-	return binary.BigEndian.AppendUint64(appendNumber(nil, form, uint64(s.Label)), uint64(s.Date))
+	b := binary.BigEndian.AppendUint64(appendNumber(nil, form, uint64(s.Label)), uint64(s.Date))
+	return binary.BigEndian.AppendUint64(b, uint64(s.Process))
 }
 
 func parseSource(b []byte) WatchSource {
-	return WatchSource{Label(binary.BigEndian.Uint64(b)), time.Duration(binary.BigEndian.Uint64(b[8:]))}
+	return WatchSource{Label(binary.BigEndian.Uint64(b)), time.Duration(binary.BigEndian.Uint64(b[8:])), wire.Incarnation(binary.BigEndian.Uint64(b[16:]))}
 }
 
 // From says whose a command of Watch is.
@@ -78,13 +95,23 @@ func (l *WatchList) Lose() []byte {
 	return appendNumber(nil, formLose, l.id)
 }
 
-// Inherit makes an EXEC depend on the watches that its client may have lost. It comes after Guard.
-func Inherit(command []byte, heir WatchSource, isLastTry bool) []byte {
-	form := append(heir.append(formHeir), 0)
-	if isLastTry {
-		form[sourceSize] = 1
+// A Try says for how long an heir's EXEC has waited.
+type Try uint8
+
+// The tries.
+const (
+	EarlyTry   Try = iota
+	SettledTry     // the log knows of any connection that had ended when the heir's was opened
+	LastTry
+)
+
+// Inherit makes an EXEC depend on the watches that its client may have lost. It takes the processes that its node hears, and comes after Guard.
+func Inherit(command []byte, heir WatchSource, try Try, heard []wire.Incarnation) []byte {
+	processes := binary.BigEndian.AppendUint64(nil, uint64(heir.Process))
+	for _, process := range heard {
+		processes = binary.BigEndian.AppendUint64(processes, uint64(process))
 	}
-	return append(form, command...)
+	return append(appendField(append(heir.append(formHeir), byte(try)), processes), command...)
 }
 
 var (
@@ -102,12 +129,23 @@ func IsContested(reply []byte) bool { return bytes.Equal(reply, replyContested) 
 // An heirsClaim is the part of an op that comes from formHeir.
 type heirsClaim struct {
 	WatchSource
-	isLastTry bool
-	own       *guardedOp // nil if it is unwatched
+	try     Try
+	running []byte     // processes
+	own     *guardedOp // nil if it is unwatched
 
 	// Set by judgeHeir.
 	isContested bool
 	work        int
+	strayOf     *heldWatch // nil unless it was stopped as a stray
+}
+
+func (h *heirsClaim) hears(process wire.Incarnation) bool {
+	for b := h.running; len(b) >= 8; b = b[8:] {
+		if binary.BigEndian.Uint64(b) == uint64(process) {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *op) isContested() bool { return o.heir != nil && o.heir.isContested }
@@ -124,22 +162,35 @@ func (p *parser) parseSourced(command []byte) staged {
 		}
 		return parsed
 	}
-	if form := rest[1]; command[0] != formHeir || form == formHeir || form == formLabelled || form == formNamedPop || isMeter(form) {
+	running, exec, _ := cutField(rest[1:])
+	if command[0] != formHeir || len(exec) == 0 || isMeter(exec[0]) || slices.Contains([]byte{formHeir, formLabelled, formNamedPop}, exec[0]) {
 		return unreadable{err: errUnreadable}
 	}
-	parsed := p.parse(rest[1:])
+	parsed := p.parse(exec)
 	if o := opOf(parsed); o != nil && o.command.Kind == Write {
-		o.heir = &heirsClaim{WatchSource: source, isLastTry: rest[0] != 0}
+		o.heir = &heirsClaim{WatchSource: source, try: Try(rest[0]), running: running}
 		o.heir.own, _ = parsed.(*guardedOp)
 	}
 	return parsed
 }
 
+// An heirsFate is what one watch means for an EXEC. The worst counts.
+type heirsFate uint8
+
+const (
+	runs heirsFate = iota
+	contested
+	stoppedAsStray
+	stopped
+)
+
 // judgeHeir returns the reply in place of running, or nil. It looks at every list, so that their order decides nothing.
 func (o *op) judgeHeir() (refusal []byte) {
-	h := o.heir
-	var isStopped, isInUse bool
-	watchedAgain := map[*watchedKey]bool{}
+	h, table := o.heir, o.machine.watchTable
+	if len(table.byLabel[h.Label]) == 0 {
+		return nil
+	}
+	watchedAgain, named := map[*watchedKey]bool{}, map[*watchedKey]bool{}
 	if h.own != nil {
 		for _, w := range h.own.watches {
 			for _, k := range w.keys {
@@ -147,26 +198,70 @@ func (o *op) judgeHeir() (refusal []byte) {
 			}
 		}
 	}
-	for l := range o.machine.watchTable.byLabel[h.Label] {
+	for _, key := range o.keys {
+		if k := table.keys[string(key)]; k != nil && !watchedAgain[k] {
+			named[k] = true
+		}
+	}
+	worst, cause := runs, (*heldWatch)(nil)
+	for l := range table.byLabel[h.Label] {
 		first := l.watches[0]
 		h.work += workPerComparison
 		isYounger := h.Date != 0 && first.source.Date > h.Date
 		if isYounger || first.slot <= o.horizon || !o.hasChanged(l, watchedAgain) {
 			continue
 		}
-		isStopped = isStopped || l.isLost() || h.isLastTry
-		isInUse = true
+		if fate := h.fateBy(l, l.hasAny(named), len(table.held(uint64(h.Label)))); fate > worst {
+			worst, cause = fate, first
+		}
 	}
 	switch {
-	case isStopped && h.own != nil:
-		return resp.V3.AppendNull(nil)
-	case isStopped:
-		return replyLostWatch
-	case isInUse:
+	case worst == runs:
+		return nil
+	case worst == contested:
 		h.isContested = true
 		return replyContested
+	case worst == stoppedAsStray:
+		h.strayOf = cause
+	case h.own != nil:
+		return resp.V3.AppendNull(nil)
 	}
-	return nil
+	return replyLostWatch
+}
+
+// fateBy takes a list that has changed.
+func (h *heirsClaim) fateBy(l *heldList, isNamed bool, strays int) heirsFate {
+	isHeard := h.hears(l.watches[0].source.Process)
+	limit := maxStraysOfGone
+	if l.isLost() {
+		limit = maxStraysOfLost
+	}
+	switch {
+	case !isNamed && (h.own != nil || strays >= limit):
+		return runs
+	case !isNamed && !l.isLost() && isHeard && h.try >= SettledTry:
+		return runs
+	case !l.isLost() && h.try < LastTry:
+		return contested
+	case !isNamed:
+		return stoppedAsStray
+	}
+	return stopped
+}
+
+// countStray is for the Settle of an heir. All watches of a label have one owner.
+func (o *op) countStray(changes []machine.Mutation) []machine.Mutation {
+	if o.heir.strayOf == nil {
+		return changes
+	}
+	id := uint64(o.heir.Label)
+	return o.machine.watchTable.hold(id, o.heir.strayOf.owner, WatchSource{}, o.number, nil).save(changes, id)
+}
+
+func (l *heldList) hasAny(keys map[*watchedKey]bool) bool {
+	return slices.ContainsFunc(l.watches, func(w *heldWatch) bool {
+		return slices.ContainsFunc(w.keys, func(k *watchedKey) bool { return keys[k] })
+	})
 }
 
 func (o *op) hasChanged(l *heldList, exempt map[*watchedKey]bool) bool {
@@ -185,7 +280,7 @@ func (o *op) hasChanged(l *heldList, exempt map[*watchedKey]bool) bool {
 func (l *heldList) isLost() bool { return len(l.watches[len(l.watches)-1].keys) == 0 }
 
 // A loseOp marks a list as lost. Lost lists must not use up their user's account. So if that is half full,
-// all those of the label are replaced by one without keys, which stops every heir until it expires.
+// all those of the label are replaced by one without keys, to which every heir is a stray.
 type loseOp struct {
 	inert
 	machine *Machine

@@ -338,6 +338,9 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	}
 	changes = append(changes, o.others...)
 	o.settlePops()
+	if o.heir != nil {
+		changes = o.countStray(changes)
+	}
 	if o.opScripts != nil && !m.batch.isShared { // endBatch saves them once for a whole batch.
 		changes = m.scripts.cache.save(changes, m.isMended())
 	}

@@ -39,7 +39,7 @@ const (
 // The records on disk are
 //
 //	recordWatchList | slot:64  ->  list:64 | owner:64 | (size | key)…   for each WATCH held
-//	recordSource    | slot:64  ->  label:64 | date:64                   for each of those that has a label
+//	recordSource    | slot:64  ->  a source: see heirs.go               for each of those that has a label
 //	recordChanged   | key      ->  slot:64                              for each such key that has changed
 //	recordFlushed   | 0:64     ->  slot:64                              for the last FLUSHALL
 type watchTable struct {

@@ -132,7 +132,9 @@ func TestATransactionDoesNotOutliveTheConnectionOfItsWatch(t *testing.T) {
 			inShop(t, func(_ *testing.T, s *shop) {
 				s.loseWatch(func(k *talker) { lose(s, k) })
 				s.dial(1).ask(spend, aborted)
-				s.dial(1).ask("MULTI; SET sword 1; EXEC", aborted)
+				if name != "half-open" { // It looks like a watch that is in use.
+					s.dial(1).ask("MULTI; SET sword 1; EXEC", aborted)
+				}
 				s.dial(1).ask("WATCH price; "+spend, null)
 				s.dial(1).ask("MULTI; GET coins; EXEC; MULTI; DISCARD; "+spend, aborted)
 				s.dial(1).ask("WATCH price; "+spend+"; UNWATCH; GET coins", "$1 0")
@@ -174,13 +176,23 @@ func TestAWatchThatHasEndedOrNotChangedStopsNobody(t *testing.T) {
 	})
 }
 
+func TestAChangedWatchThatIsKeptOpenStopsNoTransactionOnOtherKeys(t *testing.T) {
+	inShop(t, func(_ *testing.T, s *shop) {
+		s.loseWatch(func(*talker) {})
+		for way := range 2 {
+			s.dial(way).ask("MULTI; SET sword 1; EXEC", ran)
+			s.dial(way).ask("WATCH sword; MULTI; SET sword 1; EXEC", ran)
+		}
+	})
+}
+
 // The writes behind the EXEC wait with it.
 func TestANewConnectionsTransactionWaitsForAWatchThatIsInUse(t *testing.T) {
 	inShop(t, func(_ *testing.T, s *shop) {
 		watcher := s.dial(0).ask("WATCH coins", "+OK")
 		s.elsewhere("SET coins 0", "+OK")
 		defer time.AfterFunc(500*time.Millisecond, func() { watcher.ask(spend, null) }).Stop()
-		s.dial(1).ask("WATCH price; MULTI; APPEND order a; ONCE w:t EXEC; APPEND order b; GET order", "$2 ab")
+		s.dial(1).ask("WATCH price; MULTI; GET coins; APPEND order a; ONCE w:t EXEC; APPEND order b; GET order", "$2 ab")
 	})
 }
 

@@ -9,6 +9,7 @@ func init() {
 		waits    = "cluster.TestANewConnectionsTransactionWaitsForAWatchThatIsInUse/node"
 		resent   = "cluster.TestAWatchedExecThatIsSentAgainElsewhereNeverRunsUnwatched"
 		judged   = "kv.TestAnHeirIsJudgedAlikeAfterARestart"
+		strays   = "kv.TestOnlyAFewTransactionsOnOtherKeysAreStopped"
 		flood    = "kv.TestLostWatchesDoNotUseUpTheAccountAndStillStopTheirHeirs"
 		keptTime = "server.TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction"
 	)
@@ -17,7 +18,12 @@ func init() {
 		patch      patch
 	}{
 		{"a_hang-up_leaves_the_watch", outlives + "/close/node", patch{"server.conn.loseWatches", `!c.hasQuit`, `false`}},
-		{"the_last_try_stops_an_heir", judged, patch{"kv.op.judgeHeir", ` || h.isLastTry`, ``}},
+		{"the_last_try_stops_an_heir", judged, patch{"kv.heirsClaim.fateBy", ` && h.try < LastTry`, ``}},
+		{"strays_have_a_limit", strays, patch{"kv.heirsClaim.fateBy", `strays >= limit`, `strays >= 2*limit`}},
+		{"the_limit_is_only_for_strays", strays, patch{"kv.heirsClaim.fateBy", `!isNamed && (h.own`, `(h.own`}},
+		{"a_hang-up_may_be_on_its_way", strays, patch{"kv.heirsClaim.fateBy", ` && h.try >= SettledTry`, ``}},
+		{"a_silent_node_vouches_for_no_watch", outlives + "/crash/node", patch{"server.conn.inherited", ` && !peer.Silent`, ``}},
+		{"a_node_that_is_heard_does", "cluster.TestAChangedWatchThatIsKeptOpenStopsNoTransactionOnOtherKeys/node", patch{"server.conn.inherited", `!peer.Silent`, `peer.Silent`}},
 		{"a_later_UNWATCH_spares_no_EXEC", outlives + "/close/node", patch{"server.inheritance.disclaim", `max(i.heirship, disclaimed)`, `judged`}},
 		{"an_edge_says_whose_a_line_is", outlives + "/crash/edge", patch{"edge.newLane", `l.relay.Introduce = c.introduce`, ``}},
 		{"an_edge_gives_the_address", onlyOne + "/edge", patch{"edge.conn.introduce", `from.Addr() != to.Addr()`, `from == to`}},
