@@ -64,7 +64,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same for an unknown library, or a client that is itself paused. | [Impossible](bugs/one-rule-for-closing-costs-some-clients.md#why-the-rest-stays). Only the bound can move. |
 | row 22 | A stop and a pause together repeat writes. | [Fixed](bugs/stop-and-pause-repeat-writes.md): `server.TestNoWriteStartsInAPartingIfItsClientMayResend`. |
 | row 23 | A clock just outside its bound hides an acknowledged write. | [Fixed](bugs/unseen-bad-clock-gives-stale-reads.md): `sim.TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite`. |
-| | It lets two reads of a write in flight disagree. | [Fixed](bugs/slightly-wrong-clock-lets-two-reads-disagree.md) for a clock that is named. The rest is an assumption. |
+| | It lets two reads of a write in flight disagree. | [Fixed](bugs/slightly-wrong-clock-lets-two-reads-disagree.md) from 6 ms beyond the bound. The rest is an assumption. |
 | | Uneven links hide a wrong clock, also at a restarted reader or a cache. | [Impossible](details/guarantees.md#what-no-system-can-avoid). [It showed in 3 simulated runs of 40](bugs/unseen-bad-clock-gives-stale-reads.md). A longer wait would narrow it, and was not built. |
 | row 24 | An excess within the margin. | As row 23. |
 | | Drift in its first half second, two nodes that are cut apart, or a chronyd that is wrong about its error. | [Impossible](details/clocks.md#what-cannot-be-noticed). They are stated assumptions. |

@@ -34,7 +34,7 @@ func TestR9AClockWithinTheChecksMarginHidesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-// A node whose clock is named allows for its error, so even two reads of a write that is still in flight agree.
+// A node whose clock seems that far out allows for its error, so even two reads of a write that is still in flight agree.
 func TestR9AClockWithinTheChecksMarginLetsNoTwoReadsDisagree(t *testing.T) {
 	t.Parallel()
 	for name, ahead := range map[string]time.Duration{"slow": -12 * ms, "fast": 12 * ms} {

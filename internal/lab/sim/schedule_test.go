@@ -27,14 +27,12 @@ func (l *Load) inOrder(n *Node, rate float64, key func() string) {
 	next()
 }
 
-const measuredTime = 3 * time.Second
-
 // measureAfter lets a load settle, and returns the figures of its next few seconds.
 func (l *Load) measureAfter(settle time.Duration, nodes ...*Node) Figures {
 	w := l.world
 	w.Run(settle)
 	start := w.Now()
-	w.Run(measuredTime)
+	w.Run(3 * time.Second)
 	l.stopped = true
 	end := w.Now()
 	l.Stop()

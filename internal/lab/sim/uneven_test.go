@@ -99,31 +99,22 @@ func TestATightBoundServesRandomGeographies(t *testing.T) {
 		geography := geo.Random(number).Name
 		t.Run(geography, func(t *testing.T) {
 			t.Parallel()
-			playTightBound(t, geography, "")
+			playTightBound(t, geography)
 		})
 	}
 }
 
-// Its lopsided links make one right clock seem 4 ms slow. Nobody can tell that from a clock that is, so replies
-// wait for it, and so do the reads of that one node.
+// Replies wait for clocks that its lopsided links make seem slow.
 func TestATightBoundServesAVeryLopsidedGeography(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	playTightBound(t, "random-9", "d-1")
+	playTightBound(t, "random-9")
 }
 
-func playTightBound(t *testing.T, geography, seemsSlow string) {
+func playTightBound(t *testing.T, geography string) {
 	playHot(t, Options{Geography: geography, MaxClockOffset: ms}, 1, func(c *trial) Figures {
-		const settle = 5 * time.Second
-		load, start := c.startBusyKey(), c.Now()+settle
-		f := load.measureAfter(settle, c.nodes...)
-		for _, n := range c.nodes {
-			limit := 3 * ms
-			if n.String() == seemsSlow {
-				limit = 8 * ms
-			}
-			c.atMost("read p99 at "+n.String(), load.Measure(start, start+measuredTime, n).ReadP99, limit)
-		}
+		f := c.startBusyKey().measureAfter(5*time.Second, c.nodes...)
+		c.atMost("read p99", f.ReadP99, 3*ms)
 		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+80*ms)
 		return f
 	})

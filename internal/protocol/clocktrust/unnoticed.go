@@ -11,8 +11,8 @@ import (
 // The check accepts a clock that seems a little outside the bound, since a lopsided link makes a right one seem so.
 // This file is for the case that the clock really is wrong.
 //
-//   - If it seems out against most voters, its own node allows for the error. Reads stay linearizable.
-//   - If it seems out against only some, no node can tell whose error it is. Replies to writes wait for the slowest
+//   - If it seems over ordinaryLean out against most voters, its own node allows for the error. Reads stay linearizable.
+//   - Otherwise no node can tell whose error it is, or whether there is one. Replies to writes wait for the slowest
 //     clock, so no read misses an acknowledged write. Two reads of a write in flight may disagree.
 
 // Tolerance returns the most by which the check lets two clocks seem to break the bound, over a round trip.
@@ -53,9 +53,13 @@ func (j *Judge) Slowest() (_ time.Duration, ok bool) {
 	return slowest, true
 }
 
-// measureOut notes how far this clock seems ahead, if it seems to break the bound with most of the other voters, all
-// in one direction. While queues spoil most measurements, the last verdict stands.
-func (j *Judge) measureOut() {
+// ordinaryLean is how far outside the bound a right clock may seem in a region whose links are all a little lopsided.
+// To allow for less would make reads wait there although nothing is wrong: see journal/bugs/slightly-wrong-clock-lets-two-reads-disagree.md.
+const ordinaryLean = 3 * measurementNoise
+
+// measureOut returns how far this clock seems ahead, if it seems to break the bound by over some margin with most of the
+// other voters, all in one direction. While queues spoil most measurements, the last verdict stands.
+func (j *Judge) measureOut(last, margin time.Duration) time.Duration {
 	var ahead, behind []time.Duration
 	measured := 0
 	for _, c := range j.comparisons {
@@ -65,7 +69,7 @@ func (j *Judge) measureOut() {
 		}
 		measured++
 		s = c.straighten(s, c.bound)
-		switch limit := c.bound + s.errors + measurementNoise; {
+		switch limit := c.bound + s.errors + margin; {
 		case s.offset < -limit:
 			ahead = append(ahead, -s.offset)
 		case s.offset > limit:
@@ -74,12 +78,13 @@ func (j *Judge) measureOut() {
 	}
 	switch most := len(j.comparisons)/2 + 1; {
 	case len(ahead) >= most:
-		j.out = slices.Min(ahead)
+		return slices.Min(ahead)
 	case len(behind) >= most:
-		j.out = slices.Max(behind)
+		return slices.Max(behind)
 	case measured >= most:
-		j.out = 0
+		return 0
 	}
+	return last
 }
 
 // seemsOut returns how far this clock seems ahead, if it is trusted although it seems to break the bound. Otherwise it returns zero.
@@ -93,16 +98,16 @@ func (j *Judge) seemsOut() time.Duration {
 // lag returns how much earlier this node holds reads, because its clock seems slow. With that added, the
 // clock is no slower than one that is right, and so it is within the bound of all that are.
 func (j *Judge) lag() time.Duration {
-	if out := j.seemsOut(); out < 0 {
-		return measurementNoise - out
+	if j.trusted && j.farOut < 0 {
+		return measurementNoise - j.farOut
 	}
 	return 0
 }
 
 // lead is the like for a clock that seems fast: this node releases writes that much later.
 func (j *Judge) lead() time.Duration {
-	if out := j.seemsOut(); out > 0 {
-		return measurementNoise + out
+	if j.trusted && j.farOut > 0 {
+		return measurementNoise + j.farOut
 	}
 	return 0
 }
