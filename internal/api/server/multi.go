@@ -34,6 +34,9 @@ type multi struct {
 
 // transact turns a request into what it means at this point of a transaction.
 func (c *conn) transact(r *request) {
+	if c.port == SentinelPort {
+		return
+	}
 	isReset := r.local != nil && r.local.name == "RESET"
 	if r.err == nil && r.tagged && (isReset || r.is(kv.Watch) || r.local != nil && r.local.run == nil) {
 		r.err = errTaggedMulti
