@@ -41,7 +41,7 @@ func TestAnHeirIsJudgedAlikeAfterARestart(t *testing.T) {
 		expect := func(heir WatchSource, try Try, want string) {
 			t.Helper()
 			for range 2 {
-				if got := n.inherit("k", heir, try); got != want {
+				if got := n.inherit("other", heir, try); got != want {
 					t.Errorf("after %s, %+v got %s, want %s", change, heir, got, want)
 				}
 				n.restart()
