@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/data/cache"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/collector"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -91,7 +92,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		go edge.PaceCollector(cmd.Context())
+		go collector.Pace(cmd.Context())
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := e.newEdge()

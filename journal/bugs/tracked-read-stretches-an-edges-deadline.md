@@ -8,7 +8,7 @@ Found by a test of the edge by someone who did not write it. c38c3840 has it too
 
 **Cause.** The receiver waited for up to 1.75 s, and the input in the socket then got its time afresh. So it did behind `SUBSCRIBE`, `UNSUBSCRIBE`, `RESET`, some kinds of `EXEC`, and a line whose socket was full. Behind a login only one read kept its date.
 
-**Fix.** Every wait of the receiver dates the stretch of input that came meanwhile (`edge/backlog.go`). What a full socket may have held back at the client gets the same date, up to the size of a long pipeline, and so does what TLS had read ahead.
+**Fix.** Every wait of the receiver dates the stretch of input that came meanwhile (`arrival/backlog.go`). What a full socket may have held back at the client gets the same date, up to the size of a long pipeline, and so does what TLS had read ahead.
 One date for all would not do: a busy connection always has input, so its time would never start afresh.
 
 **Tests.** `edge.TestTheWaitForTrackingCountsTowardsTheDeadline` failed before. It now compares two of the edge's own times, so that no stall can fail it. Three tests beside it hold the rule on a made-up clock.

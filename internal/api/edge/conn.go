@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/arrival"
 	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/slowreader"
@@ -54,7 +55,7 @@ type conn struct {
 
 	// These belong to the receiver, or its guest.
 	in      *inbox
-	backlog backlog
+	backlog arrival.Backlog
 	parser  resp.Parser
 	args    [][]byte
 	guestly departure // what a guest is yet to send
@@ -187,13 +188,13 @@ func (c *conn) noteOldInput() {
 	c.pipeline.NoteBacklog(time.Now())
 	if c.lender != nil {
 		_, taken := poll.LastRead(c.socket)
-		c.backlog.note(taken, c.lender.Unread(), c.arrivedAt, time.Now())
+		c.backlog.Note(taken, c.lender.Unread(), c.arrivedAt, time.Now())
 	}
 }
 
 // renewInput follows a wait that does not count for the commands behind it.
 func (c *conn) renewInput() {
-	c.backlog.clear()
+	c.backlog.Clear()
 	c.arrivedAt = time.Now()
 	c.pipeline.NoteBacklog(c.arrivedAt)
 }

@@ -6,7 +6,6 @@
 //	conn.go      one application's connection
 //	stop.go      ending it between two pipelines
 //	receive.go   reading its commands
-//	backlog.go   when those arrived that it had no time to read
 //	patience.go  answering a pipeline before its client sends it again
 //	route.go     what each command is
 //	take.go      where it goes
@@ -21,7 +20,6 @@
 //	feed.go      what brings those their news from some node, with feedline.go and feedkeys.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
-//	collector.go how much garbage may gather
 //
 // The edge keeps nothing on disk, and judges no password or right: nodes do that.
 package edge

@@ -175,7 +175,7 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 	err := f.awaitAnswer(out, deadline)
 	c.mu.Lock()
 	c.noteOldInput()
-	if err != errNoFeed && c.backlog.noteAnswer() {
+	if err != errNoFeed && c.backlog.NoteAnswer() {
 		c.renewInput()
 	}
 	return err

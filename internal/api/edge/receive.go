@@ -37,7 +37,7 @@ func (c *conn) receive() {
 		case n > 0: // TLS may give both.
 			err = nil
 		default:
-			c.backlog.clear()
+			c.backlog.Clear()
 			err = c.lender.Lend(guest{c})
 		}
 		if !c.serve(n) || err != nil {
@@ -70,10 +70,10 @@ func (c *conn) arrived(bytes int) {
 	c.notePacket(bytes)
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.
-	case c.backlog.isEmpty():
+	case c.backlog.IsEmpty():
 		c.arrivedAt = c.now
 	default:
-		if date := c.backlog.dateOf(start, c.now); date.After(c.arrivedAt) {
+		if date := c.backlog.DateOf(start, c.now); date.After(c.arrivedAt) {
 			c.arrivedAt = date
 		}
 	}

@@ -1,4 +1,5 @@
-package edge
+// Package collector paces the garbage collector of a process whose heap is mostly plain bytes.
+package collector
 
 import (
 	"context"
@@ -20,12 +21,12 @@ const (
 	runtimeSize = 16 << 20
 )
 
-// PaceCollector sets the pace of the process's garbage collector until ctx ends. It is for a program that is only an edge.
+// Pace sets the pace of the process's garbage collector until ctx ends. It is for a program that is only an edge.
 //
 // Left alone, the collector runs whenever the heap has doubled. With a small heap that is several times a second,
 // and each run delays the reads that meet it. With a full cache or full buffers, the edge takes twice what they may.
 // Those are plain bytes, which cost a collection next to nothing, so they get only an eighth more.
-func PaceCollector(ctx context.Context) {
+func Pace(ctx context.Context) {
 	ballast := make([]byte, minGarbage) // It is never touched, and so takes no memory.
 	defer runtime.KeepAlive(ballast)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}

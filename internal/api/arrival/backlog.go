@@ -1,4 +1,5 @@
-package edge
+// Package arrival dates the input that an edge has left in a socket.
+package arrival
 
 import (
 	"time"
@@ -6,12 +7,15 @@ import (
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
-// A backlog dates the input that arrives while the receiver waits for the nodes. A command's time counts from its
+// A socket with this much unread may be full.
+const fullSocket = 16 << 10
+
+// A Backlog dates the input that arrives while the receiver waits for the nodes. A command's time counts from its
 // arrival, and not from when it is read. Otherwise its client would time out first, and send its writes again.
 //
 // Each wait leaves a stretch with a date of its own. One date for all would never end on a connection that always has input.
 // Offsets count the socket's bytes, beneath any TLS.
-type backlog struct {
+type Backlog struct {
 	stretches []stretch // oldest first
 	lookedAt  time.Time // what follows them came after this
 	isFull    bool      // unless this is set: more may have been waiting in the client's own socket
@@ -25,10 +29,10 @@ type stretch struct {
 	arrived time.Time // at the earliest
 }
 
-// note follows a wait. The last input that has been read is dated as given.
-func (b *backlog) note(taken uint64, unread int, dated, now time.Time) {
+// Note follows a wait. The last input that has been read is dated as given.
+func (b *Backlog) Note(taken uint64, unread int, dated, now time.Time) {
 	if unread == 0 {
-		b.clear()
+		b.Clear()
 		return
 	}
 	if len(b.stretches) == 0 {
@@ -40,11 +44,11 @@ func (b *backlog) note(taken uint64, unread int, dated, now time.Time) {
 		b.stretches = append(b.stretches, stretch{end, b.dateOfRest(end, b.lookedAt)})
 	}
 	b.lookedAt = now
-	b.isFull = unread >= allowance
+	b.isFull = unread >= fullSocket
 }
 
-// dateOf returns when the byte at an offset arrived. Offsets must not go back.
-func (b *backlog) dateOf(offset uint64, now time.Time) time.Time {
+// DateOf returns when the byte at an offset arrived. Offsets must not go back.
+func (b *Backlog) DateOf(offset uint64, now time.Time) time.Time {
 	for len(b.stretches) > 1 && b.stretches[0].end <= offset {
 		b.stretches = b.stretches[1:]
 	}
@@ -53,22 +57,22 @@ func (b *backlog) dateOf(offset uint64, now time.Time) time.Time {
 	}
 	date := b.dateOfRest(offset, now)
 	if date.Equal(now) {
-		b.clear()
+		b.Clear()
 	}
 	return date
 }
 
 // dateOfRest is for an offset beyond the stretches.
-func (b *backlog) dateOfRest(offset uint64, otherwise time.Time) time.Time {
+func (b *Backlog) dateOfRest(offset uint64, otherwise time.Time) time.Time {
 	if b.isFull && offset-b.start < relay.LongPipelineBytes {
 		return b.stretches[len(b.stretches)-1].arrived
 	}
 	return otherwise
 }
 
-// noteAnswer follows note, if a node has ended the wait. It reports whether the pipeline is long, and so gets its time afresh.
-func (b *backlog) noteAnswer() bool {
-	if b.isEmpty() {
+// NoteAnswer follows Note, if a node has ended the wait. It reports whether the pipeline is long, and so gets its time afresh.
+func (b *Backlog) NoteAnswer() bool {
+	if b.IsEmpty() {
 		return false
 	}
 	b.answers++
@@ -76,11 +80,12 @@ func (b *backlog) noteAnswer() bool {
 	if b.answers < relay.LongPipeline && bytes < relay.LongPipelineBytes {
 		return false
 	}
-	b.clear()
+	b.Clear()
 	return true
 }
 
-func (b *backlog) isEmpty() bool { return len(b.stretches) == 0 }
+// IsEmpty reports whether input is dated as it is read.
+func (b *Backlog) IsEmpty() bool { return len(b.stretches) == 0 }
 
-// clear has all further input dated as it is read.
-func (b *backlog) clear() { *b = backlog{} }
+// Clear has all further input dated as it is read.
+func (b *Backlog) Clear() { *b = Backlog{} }
