@@ -273,6 +273,10 @@ func (w *watch) jump(remainder int64, each func(i int, version int64), finish fu
 }
 
 func TestReadsOnlyMoveForward(t *testing.T) {
+	rounds := 2000
+	if testing.Short() { // Its readers spin, which under the race detector takes minutes of CPU.
+		rounds = 400
+	}
 	for name, size := range map[string]struct{ keys, padding int }{"in memory": {10_000, 8}, "beyond memory": {600, 32 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -280,14 +284,14 @@ func TestReadsOnlyMoveForward(t *testing.T) {
 			d, peer := start(t, testOptions(vfs.NewMem())), start(t, testOptions(vfs.NewMem()))
 			w.jump(1, func(i int, version int64) { w.write(d, i, version) }, d.save)
 			d = d.restart()
-			w.during(t, d.Store, func() { w.churn(d, 2000) })
+			w.during(t, d.Store, func() { w.churn(d, rounds) })
 			peer.slot = d.slot
 			w.during(t, d.Store, func() {
 				w.jump(1, func(i int, version int64) { w.write(peer, i, version) }, func() {
 					peer.save()
 					d.catchUp(peer)
 				})
-				w.churn(d, 2000)
+				w.churn(d, rounds)
 			})
 			w.during(t, d.Store, func() {
 				w.jump(0, func(int, int64) {}, d.clear)

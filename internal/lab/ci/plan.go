@@ -61,7 +61,7 @@ func plan(modules []string, cores int, allTrials bool) ([]*job, error) {
 		case simulatorPackage:
 			// A simulated run has one goroutine, so the race detector can only find what runs share.
 			// A few seeds show that.
-			add("race", usualCores, threads(usualThreads), "-race", "-short", "-run=TestSeeds|TestR9")
+			add("race", usualCores, threads(usualThreads), "-race", "-short", "-run=TestSeeds")
 			// It limits its runs by itself, and orders them best if all its tests have begun.
 			add("simulator", spareCores, nil, "-timeout=5h", parallel(1<<16), fmt.Sprint("-all=", allTrials))
 		case mutantsPackage:
@@ -101,8 +101,13 @@ func plan(modules []string, cores int, allTrials bool) ([]*job, error) {
 	return jobs, nil
 }
 
-// slowJobs take two minutes or more, and start no clusters. The list affects only the order.
-var slowJobs = []string{"race: internal/data/store", "race: internal/api/server", "tests: internal/data/kv", "tests: internal/peer/datagram"}
+// slowJobs take over a minute, and start no real clusters. The list affects only the order.
+// Under the race detector, a package with bubbles has one thread.
+var slowJobs = []string{
+	"race: internal/data/store", "race: internal/lab/bubble/cluster", "race: internal/lab/bubble/search", "race: client",
+	"race: internal/api/edge", "race: internal/api/server", "race: internal/lab/compat",
+	"tests: internal/data/kv", "tests: internal/data/store", "tests: internal/peer/datagram",
+}
 
 // rank puts the jobs with the most cores first: a larger one would hold up those behind it while it waited.
 func rank(j *job) int {
