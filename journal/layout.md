@@ -49,6 +49,7 @@ Count them with `git grep -hE '^func .*\*Replica[,)]' -- 'internal/replica/*.go'
 - **The phase is partly derived.** `recovery.Seal` freezes and thaws a process in three places, and a copy of that could go stale. Leaving is no phase: a node that leaves still votes and grants.
 - **Views are not free.** At first the simulator took 6 to 10% more processor time. The intake's view put a refusal into words in every flush of a node that had not joined, and the restart's view was copied at every call.
   The first is now made only if commands wait, and the second is passed by its address. That gave back 3.5% (190 s against 197, one run each).
+  On three real nodes of a busy machine, four runs each, the phase, the monitor, the intake and the founding showed no cost beyond the noise: 33 to 41 thousand writes a processor-second against 35 to 41, and 817 to 912 thousand reads against 732 to 1,060.
 
 ### What the digests showed
 
