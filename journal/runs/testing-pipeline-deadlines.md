@@ -6,6 +6,7 @@ By someone who did not write them, at d77b2f7e and just after. redis-py was Debi
 
 One call of `BLMOVE` from redis-py 8 moved two jobs at an edge, in an outage of 6.5 s: in 2 of 2 runs, and at a24aee12 too. `LMOVE` did not.
 A blocking command that came by itself had no deadline for any library, but only go-redis's typed methods stretch their time-out for one.
+It has been mended: at db6ff80a the same script got `UNKNOWN`, and one job moved. `Do("BLMOVE", ...)` of go-redis can still repeat, since it sends the bytes of the typed method.
 
 ## Tried, and held
 
