@@ -51,6 +51,7 @@ func judge(h *History) *verdict {
 	t.gatherWrites()
 	t.replay()
 	t.checkFates()
+	t.addClosings()
 	refused := map[int64]bool{} // by pipeline
 	for _, op := range h.Ops {
 		if op.Together && (op.refused() || t.mayHaveBeenRefused(op)) {

@@ -189,6 +189,9 @@ func (s *sample) race(second, first string) {
 		s.add("get first", read, 30_000, 30_040, "GET p:first", first))
 }
 
+// endAfterAWrite logs the key's EXPIRED behind a write that was sent after a read had missed the key.
+func (s *sample) endAfterAWrite() { s.swap(9, 10) }
+
 func (s *sample) answer(name string, values ...string) {
 	s.ops[name].Err, s.ops[name].Reply, s.ops[name].Values = "", strings.Join(values, " "), values
 }
@@ -258,6 +261,15 @@ var doctorings = []struct {
 	}},
 	{"a pipelined read of a later write", linearizable, func(s *sample) { s.answer("piped read", "5") }},
 	{"a key back from expiry", linearizable, func(s *sample) { s.move("alive", 3100, 3110) }},
+	{"a key back before its EXPIRED", linearizable, func(s *sample) {
+		s.endAfterAWrite()
+		s.add("back", read, 3020, 3030, "GET p:ttl:1", "alive")
+	}},
+	{"a key missed before its time", fresh, func(s *sample) { s.move("gone", 1100, 1110) }},
+	{"a key shown behind its EXPIRED", linearizable, func(s *sample) {
+		s.move("alive", 6000, 6010)
+		s.move("gone", 7000, 7010)
+	}},
 	{"a right answer without a lease", refuses, func(s *sample) { s.answer("cut off", "8") }},
 	{"a token used twice", atMostOnce, func(s *sample) { s.append("INCRBY p:n 1") }},
 	{"a refused write in the log", noEffect, func(s *sample) { s.append("SET p:x 9") }},
@@ -423,6 +435,13 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a SCAN whose later step finds a later write": func(s *sample) {
 			s.overlap("p:roll:2", "p:roll:3")
 			s.scanRoll(30_000, 30_040, 2, "p:roll:3")
+		},
+		"a key missed before its EXPIRED": (*sample).endAfterAWrite,
+		"a key missed before a FLUSHALL clears it": func(s *sample) {
+			s.add("brief", write, 120_000, 120_010, "SET p:ttl:2 alive PX 1000", "OK")
+			s.add("missed", read, 121_000, 121_010, "GET p:ttl:2", null)
+			s.add("flush", write, 122_000, 122_010, "FLUSHALL", "OK")
+			s.setLog(append(slices.Clone(sampleLog), "SET p:ttl:2 alive PX 1000", "FLUSHALL")...)
 		},
 		"a repeat that is too old":  func(s *sample) { s.repeatTooOld("31") },
 		"strays within their limit": func(s *sample) { s.addStrays(128) },

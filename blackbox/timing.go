@@ -33,23 +33,62 @@ func (t *trial) checkIsolation() {
 
 // deadline is the earliest that a SET with PX can have its key end, by true time.
 func deadline(set *Op) time.Duration {
-	ms, _ := strconv.Atoi(set.Args[len(set.Args)-1])
-	return set.Call + time.Duration(ms)*time.Millisecond
+	return set.Call + lifetime(set.Args, set.Args[1])
 }
+
+// addClosings gives each key with a lifetime the instant at which it ends. The log has no entry for that: EXPIRED
+// only clears the key away, later. So the end is a write of its own, between the SET and whatever removes the key.
+func (t *trial) addClosings() {
+	for _, key := range t.keysWith(t.Prefix + "ttl:") {
+		versions := t.versions[key]
+		set := versions[1].by
+		closing := &logged{position: set.position}
+		closing.op = &Op{Node: "time", Args: []string{"ends", key}}
+		closing.earliest = set.earliest + lifetime(set.op.Args, key) - t.Skew
+		closing.latest = never
+		set.precedes(&closing.event)
+		if len(versions) > 2 {
+			next := versions[2]
+			closing.precedes(&next.by.event)
+			if next.by.op.Args[0] != "EXPIRED" {
+				closing.earliest = min(closing.earliest, next.begun)
+			}
+		}
+		begun := max(versions[1].begun, closing.earliest)
+		for i := 2; i < len(versions); i++ {
+			versions[i].begun = max(versions[i].begun, begun)
+		}
+		t.versions[key] = slices.Insert(versions, 2, version{null, closing, begun})
+		t.events = append(t.events, &closing.event)
+	}
+}
+
+// lifetime returns the PX that a write gives a key.
+func lifetime(args []string, key string) time.Duration {
+	if args[0] == "EXEC" {
+		all := steps(args)
+		args = all[slices.IndexFunc(all, func(step []string) bool { return step[0] == "SET" && step[1] == key })]
+	}
+	ms, _ := strconv.Atoi(args[len(args)-1])
+	return time.Duration(ms) * time.Millisecond
+}
+
+// removal is the index of the version that follows a key's absence, its SET and its closing.
+const removal = 3
 
 // checkEnds covers the keys that nobody watched: an EXPIRED is older than any acknowledgement of a later entry.
 func (t *trial) checkEnds() {
 	for _, key := range t.keysWith(t.Prefix + "ttl:") {
 		versions := t.versions[key]
-		if set := versions[1].by.op; set.Args[0] == "SET" && len(versions) > 2 && !flushed(versions) {
-			end := versions[2].by.position
+		if set := versions[1].by.op; set.Args[0] == "SET" && len(versions) > removal && !flushed(versions) {
+			end := versions[removal].by.position
 			t.expect(notEarly, t.ackedBefore(deadline(set)-t.Skew) < end, "%v ended at %d, over %v early", set, end, t.Skew)
 		}
 	}
 }
 
 func flushed(versions []version) bool {
-	return len(versions) > 2 && versions[2].by.op.Args[0] == "FLUSHALL"
+	return len(versions) > removal && versions[removal].by.op.Args[0] == "FLUSHALL"
 }
 
 func (t *trial) checkExpiry() {

@@ -70,7 +70,9 @@ Unstamped writes paid as much before, 290 and 214, whenever due keys were being 
 - `TestClosingSeeds` and `TestLockSeeds` run TTLs and locks under faults. The simulator's checker knows each closing, so it demands the exact reply. Each guard has a mutant: `-run TestMutants/R33`.
 - `TestSeedsAtLevel3` keeps the slow path honest.
 - Real processes, edges and Go clients ran under overlapping faults, with bounds of 50 ms, 2 ms and none, and their 2.0 million commands were replayed on Valkey.
-  No read was stale, early or late, to a margin of 250 ms. Only a closing could explain 2,151 of them. The one failure had no TTL in it: seven blocking pops at edges went unanswered for 12 s.
+  No read was stale, early or late, to a margin of 250 ms. Only a closing could explain 2,151 of them. The one failure had no TTL in it: seven blocking pops at edges, which wait for their outcome in an outage, went unanswered for 12 s.
+- So did a rolling upgrade from a24aee12, with the level raised amid the faults: 818,000 commands, and no failure.
+- `blackbox` gives each end an instant of its own, between the key's `SET` and its `EXPIRED`.
 
 ## Wrong guesses
 - **Clearing could run flat out, since it marks nothing.** Appliers fell behind, nodes lost their leases, and reads took seconds.
