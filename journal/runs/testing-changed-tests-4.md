@@ -54,4 +54,5 @@ We tried 39 patches alone, from the 23 mutants outside the edge that removed sev
 Every node had each of the 9,000 or so acknowledged writes of its run.
 
 **Subscribers whose node falls behind,** on real processes. A voter was paused or cut off while 160 MB of writes were sent, twice each, and paused once for 500 MB. Its own subscriber was closed, and had missed nothing before or after. Its edge's stayed connected, and missed nothing.
-But no log showed a snapshot, so subscribers through a snapshot are still tested only in the simulator.
+But no log showed a snapshot, so those runs do not show subscribers through a snapshot.
+`cluster.TestASubscriberGetsNothingFromBeyondASnapshot` now does, on real nodes and simulated time. Our first try, on real processes, passed without the guard: the node was away for over 3 s, and closed its subscribers for that.

@@ -15,6 +15,9 @@ func init() {
 		{"R28/a_snapshot_is_a_gap", snapshot, wrongAnswer, []patch{
 			{"kv.Machine.reloadNotices", `Gap: true`, `Gap: false`},
 		}},
+		{"R28/a_real_snapshot_is_a_gap", "cluster.TestASubscriberGetsNothingFromBeyondASnapshot", failure{"message from beyond", `got .*later`}, []patch{
+			{"kv.Machine.reloadNotices", `Gap: true`, `Gap: false`},
+		}},
 		{"R28/a_gap_cuts_subscribers", snapshot, wrongAnswer, []patch{
 			{"notify.Hub.cutSubscribers", `l.interests.Subscribed()`, `false`},
 		}},
