@@ -11,12 +11,16 @@ Every answer to a renewal already carried the version of the members, and even a
 | Give only while leased. | Nobody has a lease in a restart, so it needs an exception for that, which a thief could claim. |
 | Go by who is heard just now. | A takeover or a short cut would also stop the log. And a node that wakes from a pause hears old messages. An answer is dated by its question, on the monotonic clock. |
 | Count no answer that the asker has passed on. | Not built. Nothing authenticates a relayed message, so a thief with its own program can forge a majority's answers. But it can then forge a lease too, and read each key. To stop that, a node with one link left could neither lead nor answer. |
-| Tell peers of the refusal by a flag. | All 32 flags are taken. A node that needs a snapshot now prefers a source that the log is reaching, and such a source is vouched for. |
+| Tell peers of the refusal by a flag. | All 32 flags are taken. A node that needs a snapshot now prefers a source that the log is reaching, and leaves one that refuses. |
 | Have `member remove` fail until all have seen it. | To replace two dead voters, one must be removed while the other is down. It names them, and succeeds. |
 
 **A wrong guess stopped restarts.** At first a voter with later members never vouched. But an answer counts a change that is only received. In seed 50 of `TestSeeds`, all nodes restarted, and a reader had the most of the chosen log.
 The voters waited for that, and the reader waited for a change that only a leader could bring. The scenarios and 40 seeds had passed.
 So later members now count only at a voter that a leader's log is reaching. With a leader, every voter is fed by it, and all others prefer a source that it reaches. Without one, any majority in reach will do. Neither case can wait in a circle.
+
+**A second wrong guess: that a source which the log reaches is vouched for.** In seed 45 of `TestSeedsWithNotices`, a voter was removed just before a restart, ran on, and followed the leader.
+No majority answered it, so it refused its snapshot to the nearest voter, which the restart needed. A node gave up a source only after 30 s. Now, after a transfer that has brought nothing, it tries every other source first.
+A short time-out was the other option. It would also have left a near source that is only busy with another transfer.
 
 A transfer that has begun goes on, unless its receiver is shut out. That receiver was a member when it began.
 

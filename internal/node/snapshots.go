@@ -38,7 +38,8 @@ type snapshots struct {
 	source wire.NodeID
 	hangUp context.CancelFunc
 
-	fetched atomic.Int64 // bytes, of all fetches
+	fetched  atomic.Int64 // bytes, of all fetches
+	failures atomic.Int64
 
 	// backup is staged in place of a snapshot, and keeps fetching set.
 	backup atomic.Pointer[store.Staged]
@@ -100,6 +101,7 @@ func (s *snapshots) fetch(ctx context.Context, peers *transport.Transport, from 
 		hangUp()
 		if err != nil {
 			s.log.Warn("could not fetch a snapshot", "peer", from, "error", err)
+			s.failures.Add(1)
 			s.restAfter(ctx, err)
 			s.fetching.Store(false)
 			return

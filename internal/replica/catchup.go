@@ -41,6 +41,20 @@ type catchUp struct {
 	progressAt awake.Time
 
 	passedOver []wire.NodeID // once for each time, until this node has caught up
+
+	// A source that may have missed a removal refuses (R15), and one that was itself removed does so for ever.
+	// So after a transfer that has brought nothing, every other source gets its turn first.
+	refusers      []wire.NodeID
+	fetchedBefore int64 // from earlier sources
+	failedFetches int
+}
+
+// noteFailures keeps to a source that has sent something, since only that can go on with its transfer.
+func (c *catchUp) noteFailures(failedFetches int, fetched int64) {
+	if failedFetches != c.failedFetches && fetched == c.fetchedBefore {
+		c.refusers = append(c.refusers, c.source)
+	}
+	c.failedFetches = failedFetches
 }
 
 func (c *catchUp) failures(p *peers.Peer) (n int) {
@@ -67,13 +81,14 @@ func (r *Replica) watchSource() {
 	p, needed := r.peers.Get(source), r.lacksSnapshot() || c.sequel != ""
 	waiting := needed && p != nil && r.awake < p.HeardAt().Add(sequelPatience)
 	if !needed || source != c.source {
-		c.since = r.awake
+		c.since, c.fetchedBefore = r.awake, fetched
 	}
 	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || r.log.Received() != c.received {
 		c.source, c.fetched, c.received, c.progressAt = source, fetched, r.log.Received(), r.awake
 	}
+	c.noteFailures(r.cfg.FailedFetches(), fetched)
 	if !needed && !r.peers.HasChosenBeyond(r.log.Chosen()) {
-		c.passedOver = nil
+		c.passedOver, c.refusers = nil, nil
 	}
 	if r.awake > c.progressAt.Add(c.patience()) {
 		r.cfg.Log.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
@@ -99,7 +114,11 @@ func (r *Replica) findSnapshot() {
 	if isEmpty && !r.entrant.ChooseCluster() {
 		return
 	}
+	c := &r.catchUp
 	offers := func(p *peers.Peer) bool {
+		if slices.Contains(c.refusers, p.Node) {
+			return false
+		}
 		mayCopy := r.peers.IsInCluster(p)
 		if isEmpty { // It knows no regions, and the first peer that it hears may be the farthest.
 			_, _, isMeasured := p.Link.Best()
@@ -107,7 +126,9 @@ func (r *Replica) findSnapshot() {
 		}
 		return mayCopy && !p.Is(wire.Disputed) && !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received()
 	}
-	c := &r.catchUp
+	if r.peers.Nearest(offers) == nil {
+		c.refusers = nil
+	}
 	fit := func(p *peers.Peer) bool {
 		return offers(p) && !slices.ContainsFunc(r.peers.Others(), func(q *peers.Peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
 	}

@@ -121,6 +121,7 @@ type store struct {
 	staged   *Disk // one that has arrived
 	backup   *Disk // staged by perch restore
 	source   *Node // of the last one
+	failures int   // those that were refused
 	fetched  int64 // bytes of all slow ones
 
 	audit audit // the latest
@@ -264,7 +265,12 @@ func (s *store) fetchSnapshot(from *Node) {
 		}
 		return from.Up() && from.process.state != paused && from.Link(p.node).cut == 0 && p.node.Link(from).cut == 0
 	}
-	if s.fetching != nil || !reachable() || from.Status().MayMissRemovals || from.disk.checkpoint() == nil {
+	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
+		return
+	}
+	if from.Status().MayMissRemovals {
+		s.source = from
+		s.failures++
 		return
 	}
 	snapshot, end := from.disk.clone(), s.fetched+cmp.Or(from.SnapshotSize, slowSnapshot)

@@ -120,3 +120,17 @@ func TestR15AChangeThatWasNeverChosenKeepsNoLogFromARestart(t *testing.T) {
 		w.awaitServing(w.Voters()...)
 	})
 }
+
+// The nearest source follows the log, but no majority answers it, as when it was removed just before a restart.
+func TestR15ASourceThatRefusesItsSnapshotIsLeftAtOnce(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		defer withhold(w.Node("a-2"), is[*wire.Grant])()
+		w.Run(6 * time.Second)
+		empty, _ := emptyAVoter(w)
+		w.Await("the voter has caught up", 5*time.Second, empty.Serving)
+		if empty.process.store.failures == 0 {
+			w.Failf("the script has missed its case")
+		}
+	})
+}

@@ -150,6 +150,7 @@ func newProcess(n *Node) *process {
 		Warming:        func() bool { return n.Warming },
 		Link:           n.readLink,
 		Fetched:        p.store.progress,
+		FailedFetches:  func() int { return p.store.failures },
 		KeepData:       p.store.keepCopy,
 		Audited:        p.store.audited,
 		Gate:           p.gate,

@@ -34,6 +34,9 @@ func init() {
 		{"R15/an_unsettled_change_holds_up_no_restart", "sim.TestR15AChangeThatWasNeverChosenKeepsNoLogFromARestart", noProgress, []patch{
 			{"removal.Word.Vouches", `!w.IsLed`, `false`},
 		}},
+		{"R15/a_source_that_refuses_is_left", "sim.TestR15ASourceThatRefusesItsSnapshotIsLeftAtOnce", noProgress, []patch{
+			{"replica.Replica.findSnapshot", `slices.Contains(c.refusers, p.Node)`, `false`},
+		}},
 		{"R15/no_snapshot_without_a_majoritys_word", "node.TestANodeThatMayMissRemovalsBeginsNoTransfer", unitTest, []patch{
 			{"node.loop.serveSnapshot", ` || l.Status().MayMissRemovals`, ``},
 		}},
