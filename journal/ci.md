@@ -121,13 +121,14 @@ The figures are seconds of CPU, from one run each on a 32-core virtual machine a
 
 We played a twelfth of each test's seeds, and timed each seed on its own thread. All 20,181 came to about 16,000 s.
 
-We had guessed that the sweeps of random faults were the cost, since they have most of the seeds. They are a third, and they are where faults keep turning up: see `pastFailures`. **No sweep lost a seed.**
+We had guessed that the sweeps of random faults were the cost, since they have most of the seeds. They are a third, and they are where faults keep turning up: see `pastFailures`. **Only one sweep lost seeds:** one of the costliest, which has no entry there.
 The cost was in the trials of timing tests: 51 cases on large clusters took 4,600 s for 20 trials each.
 
-| what is cut | trials | saves, by that sample |
+| what is cut | runs | saves, by that sample |
 |---|---|---|
 | tests of timing on clusters with readers | 20 to 4, which go once round the other voters | 3,300 s |
-| the other tests of timing, but for `TestLeaderStops` and `TestOneLinkCut` | 20 to 10 | 1,100 s |
+| the other tests of timing, but for `TestLeaderStops`, `TestLeadersPauseInTurn` and `TestOneLinkCut` | 20 to 5 | 1,600 s |
+| `TestGatheredSeeds` | 300 seeds to 100 | 330 s |
 | four tests of noisy nodes, which simulate minutes on 15 nodes | 4 to 1 | 600 s |
 | tests of links that trickle (`lightTrial`) | 4 to 2 | 250 s |
 
@@ -161,6 +162,18 @@ The simulator, its mutants and the linter run on all cores under `SCHED_IDLE`, w
 **Repeats.** A test of real processes ran up to three times, and now runs once, except for the three that `-short` keeps.
 Another test with goroutines runs twice: plainly, and under the race detector. For that the `tests` lane skips what the README's command has run in full.
 It finds those tests in the source: they are the ones that cannot reach `testing.Short` or `tool.SkipIfShort`. We also thought of running them only under the race detector, but that is where they are slowest, and least like the product.
+
+### The first whole run
+
+At 00ae532b it ran beside other work, at a load of up to 190, with most of the build cache full. So its 28 minutes say nothing, but its CPU time does.
+
+| lane | setup | readme | tests | race | mutants | lint | simulator | all |
+|---|---|---|---|---|---|---|---|---|
+| seconds of CPU | 616 | 665 | 3,273 | 2,172 | 1,038 | 438 | 11,886 | 20,088 |
+
+Empty caches add about 1,900 s. That came too near to 23,000, so the second and third rows of the cuts above took their present form: that run still had 10 trials, and all 300 seeds.
+Under the race detector the store's test of reads now has a fifth of its rounds, and the simulator plays only its sweeps. Those jobs had taken 600 and 230 s.
+We expect about 20,500 s from empty caches, which is 11 to 11.5 minutes. **That is an estimate:** we had no idle machine.
 
 ### `-short`
 

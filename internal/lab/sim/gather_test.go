@@ -23,7 +23,7 @@ func (w *World) readersBeside(voter *Node) []*Node {
 func TestGatheredSeeds(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	count := cmp.Or(*seedsFlag, effort(10, 60, 300))
+	count := cmp.Or(*seedsFlag, effort(10, 60, orAll(100, 300)))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
 		options.Readers, options.Tuning.LargeCluster = 3+int(seed%5), 1+int(seed%2)*(options.Voters+2+int(seed%5)) // or just large

@@ -23,7 +23,7 @@ var (
 	seedsFlag = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 1 with -short; 40 on under four cores without -timeout)")
 	// It is off because those trials take half as long again as all else here (journal/ci.md). Pass it before a release,
 	// and after a change to takeovers, feeds or the judging of nodes.
-	allFlag   = flag.Bool("all", false, "play what the CI does, and the trials of timing tests that it leaves out")
+	allFlag   = flag.Bool("all", false, "play what the CI does, and the costly trials and seeds that it leaves out")
 	firstFlag = flag.Uint64("first", 1, "the first seed")
 	// Output only, and long: pass it to trace one failing seed. Nothing was measured, and no journal entry covers it.
 	messagesFlag = flag.Bool("messages", false, "with -seed, also print every message and client request")

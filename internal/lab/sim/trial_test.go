@@ -68,7 +68,7 @@ func runTrials(t *testing.T, options Options, script func(*trial) Figures) {
 const allTrials = 20
 
 // trialsInCI spends fewer trials on larger clusters, where each costs five times as much.
-// Four trials go once round the other voters.
+// Four trials go once round the other voters, and five round all.
 func trialsInCI(t *testing.T, options Options) int {
 	test, _, _ := strings.Cut(t.Name(), "/")
 	switch {
@@ -77,11 +77,11 @@ func trialsInCI(t *testing.T, options Options) int {
 	case options.Readers > 0:
 		return 4
 	}
-	return 10
+	return 5
 }
 
-// needAllTrials has the test of promise 5, and those in which a trial's number picks one of over ten cases.
-var needAllTrials = []string{"TestLeaderStops", "TestOneLinkCut"}
+// needAllTrials has the test of promise 5, and those in which a trial's number picks one of ten cases or more.
+var needAllTrials = []string{"TestLeaderStops", "TestOneLinkCut", "TestLeadersPauseInTurn"}
 
 func newTrial(w *World, number int) *trial {
 	w.Voters()[0].Pin("", wire.Everyone).Must()
