@@ -48,7 +48,9 @@ The last run of each row had the machine's load at 100 to 215, on 32 cores.
 |---|---|---|---|---|
 | a24aee12, with an earlier load program | 3,100 to 4,300, and 59,000 errors | not counted | | |
 | closings, cleared at full speed | 1,900 to 2,900 | 3 to 5 | 1,300 to 1,400 | 4 s |
-| closings, paced; one run | 6.5 to 15.7, `PING` 5.8 to 16.8 | 0 | 333 | 7.1 s |
+| closings, paced | 6.5 to 16, `PING` 5.8 to 17 | 0 | 333 | 7.1 s |
+| again, at a load of 150 | 17 to 40, `PING` 16 to 41 | 0 | 347 | 9.9 s |
+| and again | 18 to 24, `PING` 16 to 20; at one node 222, `PING` 37 | 0 | 450 | 10.4 s |
 
 One node took 100,000 writes with TTLs a second for ten minutes. It held 175,000 to 245,000 keys, and its folder stayed between 3.1 and 3.3 GB from the second minute. It refused 4.4% while its cores were shared.
 Three nodes on four cores could not carry that rate, so it is **not shown for a cluster**.
@@ -72,6 +74,7 @@ Unstamped writes paid as much before, 290 and 214, whenever due keys were being 
 - Real processes, edges and Go clients ran under overlapping faults, with bounds of 50 ms, 2 ms and none, and their 2.0 million commands were replayed on Valkey.
   No read was stale, early or late, to a margin of 250 ms. Only a closing could explain 2,151 of them. The one failure had no TTL in it: seven blocking pops at edges, which wait for their outcome in an outage, went unanswered for 12 s.
 - So did a rolling upgrade from a24aee12, with the level raised amid the faults: 818,000 commands, and no failure.
+- So did a run with the keys beyond memory. Restores to three positions, to a time and to the end, one in the midst of clearing, had the log's hash and no due key. No test in the tree repeats that.
 - `blackbox` gives each end an instant of its own, between the key's `SET` and its `EXPIRED`.
 
 ## Wrong guesses
@@ -83,6 +86,7 @@ Unstamped writes paid as much before, 290 and 214, whenever due keys were being 
 ## What remains
 - Without a clock bound, a closing cannot be ordered ahead. A read of a key that has just fallen due waits a write's time, as does one whose TTL was shorter than about two writes.
 - `EXPIRED`, keyspace events and `CLIENT TRACKING` follow the clearing. After a mass expiry they trail by seconds.
+- A node that has only slow readings of the voters' clocks dates a TTL late, so as not to date it early. If its link heals just then, the TTL counts from after the reply: by 227 ms in a trial, and 266 at a24aee12.
 - A renewal must be sent a takeover and two writes before the deadline, or it may find the key gone.
 - Withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
 - Below level 4, each read of a due key takes a slot, so a hot key may again get `NOLEASE` until the upgrade is finished.

@@ -14,4 +14,4 @@ Found by a test of reads on real processes, by someone who did not write the des
 
 **Cost.** A read that cannot be answered at once looks at its keys' deadlines first. On [full disks](full-disks-refuse-reads-of-expired-keys.md) the key stays, so each read still takes a slot, after that wait.
 
-[Closed time](../closed-time.md) has replaced this fix: such reads now wait at the gate, and take no slot. Below feature level 4 each takes one again.
+[Closed time](../closed-time.md) has replaced this fix: such reads now wait at the gate, and take no slot. Below feature level 4, and while closings are withheld, each takes one again.
