@@ -164,6 +164,9 @@ The edge's tests and `TestGoClient` now run on simulated time, and [the CI](../c
 We then ran 31 packages that use real time in full, on four cores beside four busy loops. Two packages ran at once, with four tests each. None failed for want of a core.
 `TestExamples` did fail, and rightly: it expected an entry that a change to expiry had just moved.
 
+A whole run of the CI at six times as much work then crashed in `TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing`. A write to its fake socket had lasted 50 ms, so the connection began to spool, and that socket cannot be read.
+Pausing the test's process brought that back within 60 runs. It now runs in a bubble, with the same demands, and passed 60. The short tests of 20 packages that use real time each passed twice under such pauses, of 30 to 200 ms about twice a second.
+
 That left `TestAStarvedNodeFailsNoTestOfStockClients`, which starves a node on purpose. The stock clients' tests excused refused reads only if a second node had left its list **and** their own process had stood still.
 The second condition kept them from excusing a lapse that Perch itself had caused. `cluster.TestAStopOrAFreezeCostsNoOtherNodeItsLease` now demands just that of real nodes and sentinels on simulated time, with no exception:
 a stop or a freeze of 3 s, of the leader or of another voter, with and without readers beside it. So the condition is gone, and the starved node's test is an ordinary one.

@@ -128,37 +128,39 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 		{"a pipeline in parts", true, 100, func(i int) int { return i % 50 / 49 * 200 }, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			n := startNode(t, Options{Yield: func(wire.Time) bool { return test.crowded }})
-			n.gate.Open(time.Hour, roster.Keys{{}})
-			value := strings.Repeat("v", flushSize)
-			socket, answered, sent := &instantSocket{answer: resp.AppendBulk(nil, []byte(value))}, 0, 0
-			ask := func(count int) {
-				sent += count
-				socket.arrive(slices.Repeat(packet("GET big"), count))
-			}
-			n.watchLargeReads(func() {
-				n.mono.Add(int64(each))
-				if answered++; answered < answers {
-					ask(test.more(answered))
+			bubble.Test(t, func(t *testing.T) { // There no write to the socket lasts until the connection spools its input.
+				n := startNode(t, Options{Yield: func(wire.Time) bool { return test.crowded }})
+				n.gate.Open(time.Hour, roster.Keys{{}})
+				value := strings.Repeat("v", flushSize)
+				socket, answered, sent := &instantSocket{answer: resp.AppendBulk(nil, []byte(value))}, 0, 0
+				ask := func(count int) {
+					sent += count
+					socket.arrive(slices.Repeat(packet("GET big"), count))
+				}
+				n.watchLargeReads(func() {
+					n.mono.Add(int64(each))
+					if answered++; answered < answers {
+						ask(test.more(answered))
+					}
+				})
+				n.dial().send("SET big " + value).expect("+OK")
+				c := newConn(n.Server, socket, 0)
+				serve := func(count int) {
+					for ask(count); socket.Unread() > 0; {
+						c.serve(socket.take(c.input.space()))
+					}
+				}
+
+				serve(test.first)
+				refusals := socket.refusals
+				if (refusals > 0) != test.refused || socket.answers+refusals != sent {
+					t.Errorf("of %d reads, %d were answered and %d refused", sent, socket.answers, refusals)
+				}
+				answered = answers
+				if serve(1); socket.answers+refusals != sent {
+					t.Error("a read was not answered after the queue had gone")
 				}
 			})
-			n.dial().send("SET big " + value).expect("+OK")
-			c := newConn(n.Server, socket, 0)
-			serve := func(count int) {
-				for ask(count); socket.Unread() > 0; {
-					c.serve(socket.take(c.input.space()))
-				}
-			}
-
-			serve(test.first)
-			refusals := socket.refusals
-			if (refusals > 0) != test.refused || socket.answers+refusals != sent {
-				t.Errorf("of %d reads, %d were answered and %d refused", sent, socket.answers, refusals)
-			}
-			answered = answers
-			if serve(1); socket.answers+refusals != sent {
-				t.Error("a read was not answered after the queue had gone")
-			}
 		})
 	}
 }
