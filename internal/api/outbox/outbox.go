@@ -230,11 +230,11 @@ func (o *Outbox) write() {
 	if o.behindSince.IsZero() {
 		o.behindSince = time.Now()
 	}
-	batch := o.data
-	if o.backlog.Len() > 0 {
-		batch = o.backlog.Take(chunkSize)
-	} else {
+	batch, isOwn := o.data, o.backlog.Len() == 0 // Others may share a backlog's bytes.
+	if isOwn {
 		o.data, o.spare = o.spare[:0], nil
+	} else {
+		batch = o.backlog.Take(chunkSize)
 	}
 	o.inFlight = len(batch)
 	for chunk := range slices.Chunk(batch, chunkSize) {
@@ -251,7 +251,7 @@ func (o *Outbox) write() {
 	if o.backlog.Len() == 0 {
 		o.behindSince = time.Time{}
 	}
-	if cap(batch) <= Allowance {
+	if isOwn && cap(batch) <= Allowance {
 		o.spare = batch
 	}
 	o.written.Broadcast()

@@ -1,7 +1,5 @@
 package outbox
 
-import "slices"
-
 // A queue holds replies that wait for their socket, and remembers which of them may be shortened. The zero value is empty.
 type queue struct {
 	parts []part
@@ -55,7 +53,7 @@ func (q *queue) Shorten(failure []byte) (saved int) {
 	for i, p := range q.parts {
 		if p.isRead {
 			saved += len(p.bytes) - len(failure)
-			q.parts[i] = part{bytes: slices.Clip(failure)}
+			q.parts[i] = part{bytes: failure}
 		}
 	}
 	q.bytes -= saved

@@ -115,6 +115,9 @@ func init() {
 		{"slow_reader/the_kernel_takes_the_rest", "edge.TestAClientThatReadsNothingForLongStillGetsItsLastReplies", unitTest, []patch{
 			{"slowreader.Reprieve.Begin", `tcp.LimitUnsent(socket, false)`, `_ = socket`},
 		}},
+		{"slow_reader/a_shared_error_is_no_buffer", "outbox.TestAnOutboxWritesOverNoBytesThatItWasGiven", unitTest, []patch{
+			{"outbox.Outbox.write", `isOwn && `, ``},
+		}},
 		{"slow_reader/a_reprieve_ends", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
 			{"slowreader.Reprieve.Shortens", `socket.Unacknowledged() == 0`, `false`},
 		}},
