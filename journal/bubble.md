@@ -63,7 +63,7 @@ A seed takes about 8 s of one core, for 40 simulated seconds and 10,000 commands
 We chose 32 mutants by name, before any run, and gave each six seeds. The search caught 17: 13 by a wrong answer or log, one by a time-out, and three as a cluster or a test that broke down.
 It missed those that need a true pause of a process, an exact instant of a power cut, overload, or a pipeline that arrives in parts. It has since learned to send packets late. So it adds to the simulator and the unit tests, and replaces neither.
 
-Without a mutant it found no wrong answer in about 900 seeds, of which 400 had late packets. Five seeds failed through the search itself: three on go-redis's mutex, and two because it took a node's farewell for a result.
+Without a mutant it found no wrong answer in about 1,000 seeds, half of them with late packets. Five seeds failed through the search itself: three on go-redis's mutex, and two because it took a node's farewell for a result.
 
 ## What it found
 - [An edge's standoff outlasted a shortage of memory](bugs/standoff-outlasts-a-shortage.md), and go-redis ran a write twice. The test for it had passed on real sockets.

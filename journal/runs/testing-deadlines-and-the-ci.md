@@ -15,7 +15,11 @@ Those were two faults. Each also showed on real processes with go-redis's defaul
 - `INCR n; BLPOP none 0; MULTI; CLIENT ID; EXEC; GET k` was never answered, with no fault at all. `n` became 4.
 - In an outage of 4 s, the edge closed inside `INCR n; RESET; GET k` without its last words. `n` became 2.
 
-Moving the edge's older tests found [a third](../bugs/standoff-outlasts-a-shortage.md).
+Both are [mended](../pipeline-deadline.md), and their scripts are quiet. In 7,200 new pipelines after that, 2 still ran twice, on simulated time only.
+A login waited for a read that had been given up at the deadline, since the relay still held a `PING` in its place, and the node was 250 ms away. It now waits only for commands that have no reply.
+`edge.TestALoginDoesNotWaitForACommandThatWasGivenUp` failed 20 runs of 20 before. Then none of 15,000 pipelines ran twice. The tester wrote that last fix, and nobody else has read it.
+
+Moving the edge's older tests found [another](../bugs/standoff-outlasts-a-shortage.md).
 
 Not tried: TLS, Python and Node clients, a frozen edge, the deadline at nodes, and the handover to a new edge.
 A lead that we did not show: `poll.Standoff` takes an unchanged count of unacknowledged bytes for no progress, as `poll.Delivery` did.

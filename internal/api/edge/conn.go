@@ -175,10 +175,10 @@ func (c *conn) await(ready func() bool) {
 	c.noteOldInput()
 }
 
-// awaitIdle reports false if the command's time is nearly up, and a write is overdue. That lasts as long as an outage.
+// awaitIdle reports false if the command's time is nearly up, and the relay still holds one that it has given up. That lasts as long as an outage.
 func (c *conn) awaitIdle() bool {
 	r := c.lane.relay
-	isTooLate := func() bool { return time.Until(r.Deadline(c.arrivedAt)) < relay.LookInterval && r.IsOverdue() }
+	isTooLate := func() bool { return time.Until(r.Deadline(c.arrivedAt)) < relay.LookInterval && r.HasRepliedToAll() }
 	c.await(func() bool { return c.unstarted == 0 && (r.Idle() || isTooLate()) })
 	return r.Idle()
 }

@@ -460,3 +460,17 @@ func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
 		})
 	}
 }
+
+// A command that is given up stays in the relay as a PING, which a far node answers too late.
+func TestALoginDoesNotWaitForACommandThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		bubble.NetworkOf(t).SetRoundTrip("", "a", 300*time.Millisecond)
+		a, _ := startTimed(t, "go-redis 9.24.0")
+		began := time.Now()
+		a.say("UNWATCH; SET a 1; BLPOP 99s 0; GET k; AUTH game secret").expect("", "+OK", "-TRYAGAIN", "-NOLEASE", "-TRYAGAIN")
+		if took := time.Since(began); took > 4600*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -27,7 +27,7 @@ const (
 	emptyPassword = "\x00"
 )
 
-var errWriteInDoubt = outcome.Refusal("the login cannot change while an earlier write may yet take effect")
+var errCommandInDoubt = outcome.Refusal("the login cannot change while an earlier command may yet reach a node")
 
 var replyOK = resp.AppendStatus(nil, "OK")
 
@@ -132,7 +132,7 @@ func (c *conn) awaitAnswers() error {
 	}
 	if !c.awaitIdle() {
 		c.ending = true // The commands behind this one must not run under the present login.
-		return errWriteInDoubt
+		return errCommandInDoubt
 	}
 	c.arrivedAt = c.lane.relay.Deadline(c.arrivedAt).Add(-relay.Timeout)
 	return nil

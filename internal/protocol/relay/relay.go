@@ -170,16 +170,9 @@ func New(host Host) *Relay { return &Relay{host: host} }
 // Idle reports whether no command is unanswered, or in doubt.
 func (r *Relay) Idle() bool { return len(r.queue) == 0 }
 
-// IsOverdue reports whether every command has its reply, although some write may yet take effect.
-func (r *Relay) IsOverdue() bool {
-	isOverdue := false
-	for i, c := range r.queue {
-		if !c.done {
-			return false
-		}
-		isOverdue = isOverdue || r.mayTakeEffect(i)
-	}
-	return isOverdue
+// HasRepliedToAll reports whether every command has its reply. A node may still owe its own, and a write may yet take effect.
+func (r *Relay) HasRepliedToAll() bool {
+	return !slices.ContainsFunc(r.queue, func(c *Command) bool { return !c.done })
 }
 
 // Add takes the client's next command.

@@ -181,6 +181,9 @@ func init() {
 		{"pipeline_deadline/an_exec_with_own_steps_is_not_withheld", "edge.TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered", unitTest, []patch{
 			{"edge.conn.execWithOwnSteps", `c.order.Expect(true)`, `_ = c`},
 		}},
+		{"pipeline_deadline/a_login_waits_for_no_read_that_is_given_up", "edge.TestALoginDoesNotWaitForACommandThatWasGivenUp", unitTest, []patch{
+			{"relay.Relay.HasRepliedToAll", `return !c.done`, `return !c.inDoubt`},
+		}},
 		{"pipeline_deadline/a_cut_pipeline_gets_last_words", "edge.TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered", unitTest, []patch{
 			{"edge.conn.run", `c.visit(c.noteCutPipeline)`, `_ = c`},
 		}},
