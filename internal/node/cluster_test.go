@@ -91,6 +91,21 @@ func TestAnOrderForAllKeysKeepsNarrowerPins(t *testing.T) {
 	demand(0, 0, "unpin", "--all", "")
 }
 
+func TestUnpinFollowsAWiderPinThatNamesARemovedNode(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.describe("d")
+	c.start("d")
+	c.must("member", "add", "d")
+	c.must("roster", "pin", "game:", "a", "d")
+	c.must("roster", "pin", "game:1:", "b")
+	c.must("member", "remove", "d")
+	c.refuses("neither a member", "roster", "pin", "game:", "a", "d")
+	c.must("roster", "unpin", "game:1:")
+	if roster := c.must("roster", "show"); strings.Count(roster, "(pinned)") != 1 {
+		t.Fatal(roster)
+	}
+}
+
 func TestFiveNodesSurviveKillsAndRollingRestart(t *testing.T) {
 	c := formed(t, "a", "b", "c", "d", "e")
 	c.must("leader", "move", "a")

@@ -159,13 +159,14 @@ func (o order) changeRoster(v verb, responders []string) (Operation, error) {
 		if o.All || len(ranges) == 0 {
 			ranges = roster.Default()
 		}
+		propose := r.ChangeRoster
 		if v == verbUnpin {
-			change = roster.Inherited(ranges, string(o.Prefix))
+			change, propose = roster.Inherited(ranges, string(o.Prefix)), r.CopyRosterOrder
 			change.Share = o.share
 		}
 		// The first span shows which order is the prefix's own. It changes last, so an order that fails halfway can be repeated.
 		spans := roster.Governed(ranges, string(o.Prefix))
-		changeInTurn(r, change, append(slices.Collect(slices.Chunk(spans[1:], spansAtOnce)), spans[:1]), done)
+		changeInTurn(propose, change, append(slices.Collect(slices.Chunk(spans[1:], spansAtOnce)), spans[:1]), done)
 	}, nil
 }
 
@@ -173,19 +174,19 @@ func (o order) changeRoster(v verb, responders []string) (Operation, error) {
 const spansAtOnce = 32
 
 // changeInTurn makes one change for each span, a batch at a time. It stops after a batch with a failure.
-func changeInTurn(r *replica.Replica, change wire.RosterChange, batches []roster.Keys, done machine.Done) {
+func changeInTurn(propose func(wire.RosterChange, machine.Done), change wire.RosterChange, batches []roster.Keys, done machine.Done) {
 	var failure error
 	left := len(batches[0])
 	for _, span := range batches[0] {
 		change.Start, change.End = span.Start, span.End
-		r.ChangeRoster(change, func(_ []byte, err error) {
+		propose(change, func(_ []byte, err error) {
 			failure = cmp.Or(failure, err)
 			switch left--; {
 			case left > 0:
 			case failure != nil || len(batches) == 1:
 				done(nil, failure)
 			default:
-				changeInTurn(r, change, batches[1:], done)
+				changeInTurn(propose, change, batches[1:], done)
 			}
 		})
 	}
