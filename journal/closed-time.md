@@ -81,6 +81,7 @@ Unstamped writes paid as much before, 290 and 214, whenever due keys were being 
 - **Clearing could run flat out, since it marks nothing.** Appliers fell behind, nodes lost their leases, and reads took seconds.
 - **Regional writes would need a list of keys in place of a closing.** A notice for the closing was enough.
 - **Judges could go on ending keys at `EXPIRED`.** One nil then seems to prove every entry up to it, and thousands of right reads look stale.
+- **Writes could go on while time waited to go back.** With clocks mended after an hour's lead, and closed keys still to clear, a lock of 500 ms lasted an hour, and a key with ten minutes to live was absent at once. Origins now answer `TRYAGAIN`. A script that hides its use of time still gets through.
 - **A closed key always gets its `EXPIRED`.** `FLUSHALL` may remove it first. Seed 83 found that, in the judge.
 
 ## What remains

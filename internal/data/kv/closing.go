@@ -40,6 +40,12 @@ func Close(time int64) []byte { return appendNumber(nil, formClose, uint64(time)
 // ClosedTime returns the time through which keys are closed, in milliseconds. Any goroutine may call it.
 func (m *Machine) ClosedTime() int64 { return m.scripts.clock.closed.Load() }
 
+// isClosedFarBeyond reports whether the clocks have been set back, and the closed time has yet to follow: see logClock.chores.
+// A lifetime would count from the closed time meanwhile.
+func (m *Machine) isClosedFarBeyond(date wire.Time) bool {
+	return date.Wall != 0 && m.ClosedTime()-date.Wall.Milliseconds() > maxClockLead
+}
+
 // Closing implements machine.Machine.
 func (m *Machine) Closing(closed, through int64, mono time.Duration) (command []byte, wait time.Duration) {
 	if !m.scripts.clock.agenda.Allows(through, mono) {

@@ -2,12 +2,15 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -191,6 +194,35 @@ func TestSettingTimeBackRevivesNoKey(t *testing.T) {
 		n.applySlot(chore)
 	}
 	n.expectAt(10_050, "GET bull:k", "$1 6")
+}
+
+// A lifetime would count from the closed time, and a stated deadline before it would delete the key.
+func TestNoLifetimeIsGivenWhileTheClosedTimeIsFarAhead(t *testing.T) {
+	const hour = 3_600_000
+	n := newClosingNode(t)
+	expect := func(when string, now int64, want error) {
+		t.Helper()
+		date := func(line string) error {
+			_, err := n.Date(Lookup(words(line)[0]), words(line), calendar.Dating{SureUntil: time.Hour}, wallAt(now))
+			return err
+		}
+		for _, line := range []string{"SET a 1 PX 500", "SET a 1 PXAT 600000", "EVAL redis.call('PEXPIRE','a',5) 0"} {
+			if err := date(line); !errors.Is(err, want) {
+				t.Errorf("%s %s: %v", line, when, err)
+			}
+		}
+		if err := date("SET a 1"); err != nil {
+			t.Errorf("a plain write %s: %v", when, err)
+		}
+	}
+	n.applySlot(Close(hour))
+	expect("a second before the closed time", hour-1000, nil)
+	expect("once the clocks are set back", 10_000, machine.ErrTryAgain)
+	for range 5 {
+		n.expectAt(0, "SET other 1", "+OK")
+		n.doChoresAt(10_000)
+	}
+	expect("after the clearing", 10_000, nil)
 }
 
 // One write's date has moved the clock an hour on. The closings that follow are right.

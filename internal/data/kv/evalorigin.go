@@ -71,6 +71,9 @@ func (m *Machine) Date(command *Command, args [][]byte, dating calendar.Dating, 
 	if err == nil && dating.InDoubt(now) && m.seemsToNeedTime(command, args) {
 		return date, machine.ErrClocksInDoubt
 	}
+	if err == nil && m.isClosedFarBeyond(date) && (command.timeUse(args, estimates{}) != 0 || m.seemsToNeedTime(command, args)) {
+		return date, machine.ErrTimeGoingBack
+	}
 	return date, err
 }
 

@@ -194,7 +194,7 @@ func (p *process) refusesDeadline(r *Request) bool {
 
 func (p *process) timeIsInDoubtFor(r *Request) bool {
 	_, err := p.date(r.Args)
-	return errors.Is(err, machine.ErrClocksInDoubt)
+	return errors.Is(err, machine.ErrClocksInDoubt) || errors.Is(err, machine.ErrTimeGoingBack)
 }
 
 // date returns the time that the server would give a command.

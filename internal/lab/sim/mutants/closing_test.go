@@ -122,6 +122,9 @@ func init() {
 		{"R33/time_goes_back_only_once_cleared", setBack, unitTest, []patch{
 			{"kv.logClock.chores", `closed < oldest`, `oldest != 0`},
 		}},
+		{"R33/and_no_lifetime_is_given_until_then", "kv.TestNoLifetimeIsGivenWhileTheClosedTimeIsFarAhead", unitTest, []patch{
+			{"kv.Machine.isClosedFarBeyond", `date.Wall != 0`, `false`},
+		}},
 		{"R33/and_spares_a_later_closing", "kv.TestSettingTimeBackSparesALaterClosing", unitTest, []patch{
 			{"kv.setClock.Order", `c.closed.Load() == s.cleared`, `true`},
 		}},
