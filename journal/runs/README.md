@@ -66,6 +66,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing the deadline of pipelines, and the shorter CI](testing-deadlines-and-the-ci.md)
 - [Testing putting back, and lost watches](testing-pops-and-watches.md)
 - [Testing closed time](testing-closed-time.md)
+- [Testing closed time at its seams](testing-closed-time-at-its-seams.md)
 - [The clauses that nobody had tried](the-untried-clauses.md)
 
 ## Checks from outside
