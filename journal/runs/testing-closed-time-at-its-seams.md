@@ -7,7 +7,7 @@ To hold keys between their closing and their clearing, up to 60,000 keys with na
 ## Found
 
 **Writes were lost after the clocks had been mended.** All clocks were an hour ahead, and were put right while closed keys waited to be cleared. Until that had ended, the state's clock stayed at the closed time.
-So a `SET` with a deadline ten minutes away got `OK` and was absent at once, and a lock of 500 ms lasted an hour. A restart, a step of the clocks and a restore each showed it, for 6 s or more. At a24aee12 a step did so for 0.4 s, and a restart not at all.
+So a `SET` with a deadline ten minutes away got `OK` and was absent at once, and a lock of 500 ms lasted an hour. A restart, a step of the clocks and a restore each showed it, for 4 s or more. At a24aee12 a step did so for 0.4 s, and a restart not at all.
 
 Since a96f5624 such writes get `TRYAGAIN`, and the restart shows nothing. In two steps under seven kinds of write, one script still got a lifetime of an hour, within about half a second of the step.
 By reading, the refusal also misses a script that puts the word `PX` or `EXPIRE` together from parts.
