@@ -29,7 +29,33 @@ One slot, a *closing*, ends all keys that are due by its time. It is rule R33 of
 | How fast are closed keys cleared? | From 32,768 a second up, while every node has time to spare. Never slower than twice the rate of new TTLs. | See below for no pace. A fixed one caps the rate of writes with TTLs. |
 
 ## Figures
-All are from five nodes and their load on four cores of a crowded machine. By the benchmark's own rule the runs are void, so `PING` is beside each. Latencies are p99, in ms.
+### Beside a24aee12
+Five nodes ran on an otherwise idle machine of 32 cores, with 200,000 keys, 20,000 reads and 2,000 writes a second, and a clock bound of 1 ms. Each run had 14 s of warm-up and 10 s of timing.
+The two builds took turns under one generator, by `internal/lab/cases`. No run was void, no request failed and no answer was wrong. Latencies are the worst region's p99, in ms.
+
+| workload, client | | a24aee12 | 6bc52514 |
+|---|---|---|---|
+| `sessions`, in-order | reads | 534, 326, 497 | **0.73, 0.67, 0.78** |
+| | `PING` | 0.68, 0.62, 0.65 | 0.64, 0.59, 0.72 |
+| | writes | 298, 298, 299 | 298, 298, 299 |
+| `sessions`, pool | reads | 0.82, 0.72, 0.85 | 0.74, 0.72, 0.77 |
+| `steady`, in-order | reads | 0.72, 0.70, 0.79 | 0.77, 0.64, 0.68 |
+| | writes | 299, 298, 298 | 298, 298, 298 |
+| `regional`, which has no TTLs | regional writes | 216, 215, 214 | 215, 215, 216 |
+| One node's reads for each CPU-second, as a share of Valkey's | | 0.89, 0.90, 0.90 | 0.87, 0.86, 0.93 |
+
+A pool never suffered at the 99th percentile, since a read that waits holds up no other. The last row is within the noise, but two of its three runs are lower.
+
+An earlier sitting, at 42a2f00a, ran two cases at once on a host that kept the machine waiting, and most of its runs were void. They are given with the valid ones, which are in bold.
+
+| `sessions` | a24aee12 | 42a2f00a | its `PING` | its writes |
+|---|---|---|---|---|
+| in-order, 1 ms | **461**, 442, **481** | 5.7, 3.1, 3.9 | 5.8, 3.1, 4.1 | 308, 303, 305 |
+| in-order, 50 ms | 372, **410**, **317** | 46, 46, **46** | 5.7, 3.9, 4.0 | 299, 287, 287 |
+| edge, 1 ms | not run | 10.2, 5.2, **1.23** | 9.0, 5.8, 1.32 | 325, 313, 299 |
+
+### While it was built
+These are from five nodes and their load on four cores of a crowded machine. By the benchmark's own rule the runs are void, so `PING` is beside each. Latencies are p99, in ms.
 
 `perch bench --workload sessions`, with 100,000 keys, 10,000 reads and 300 writes a second, at 973fff85. No answer was wrong, and none failed.
 
