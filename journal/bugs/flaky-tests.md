@@ -172,5 +172,8 @@ The second condition kept them from excusing a lapse that Perch itself had cause
 a stop or a freeze of 3 s, of the leader or of another voter, with and without readers beside it. So the condition is gone, and the starved node's test is an ordinary one.
 If no other node leaves its list, the stock tests are as strict as before. Stale reads, lost writes and writes that apply twice fail them in any case.
 
+That test then failed in its second run, with 17 of go-redis's `connection pool timeout`. It stops a second node until a read fails, and a read that was sent to that node can only time out. No server could prevent that. Eight of 15 further runs went that way.
+So the same exception now covers a Go client's time-outs as well as refusals. It still needs a second node off its list, and the test on simulated time allows no time-out either. Other failures, such as those that [an earlier and wider exception hid](#twenty-runs-beside-load), still count. A second reader accepted that.
+
 **What that gives up.** Work takes no time in a bubble. If a stop ever costs another node its lease by keeping its processors busy, these tests will log that and pass.
 And a machine that keeps clients from settling for 2 minutes still fails them, as it fails any test with a guard against hangs.

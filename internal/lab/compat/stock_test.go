@@ -146,14 +146,17 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 	}
 }
 
-// judgeFailedReads fails the test for any of them, but for refusals if the machine has cost other nodes their leases.
+// A starved node refuses a read or, if it does not run at all, leaves it to the client's time-out.
+var starvedRead = regexp.MustCompile(`NOLEASE|connection pool timeout|i/o timeout`)
+
+// judgeFailedReads fails the test for any of them, but for starved ones if the machine has cost other nodes their leases.
 func (s *stage) judgeFailedReads(d *driver, failed []request, when string, lapsed []string) {
 	if len(failed) == 0 {
 		return
 	}
 	complain := s.Errorf
-	isNoRefusal := func(r request) bool { return !strings.Contains(r.failure, "NOLEASE") }
-	if len(lapsed) > 0 && !slices.ContainsFunc(failed, isNoRefusal) {
+	hasOtherCause := func(r request) bool { return !starvedRead.MatchString(r.failure) }
+	if len(lapsed) > 0 && !slices.ContainsFunc(failed, hasOtherCause) {
 		complain = s.Logf
 	}
 	complain("%s: %s, reads: %s", d.Client, when, describe(failed))
