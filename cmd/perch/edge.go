@@ -18,7 +18,6 @@ import (
 	"github.com/perchdb/perch/internal/sys/collector"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // maxEdgeDrift keeps the clock running forward. Sub-leases allow for far less.
@@ -96,12 +95,8 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := e.newEdge()
-	port, err := e.openPort(cmd.Context(), server)
+	listener, err := e.openPort(cmd, server)
 	if err != nil {
-		return err
-	}
-	listener, err := poll.Listen(port)
-	if err := announce(cmd, err, "listening on %s", port.Addr()); err != nil {
 		return err
 	}
 	return server.Serve(cmd.Context(), listener)

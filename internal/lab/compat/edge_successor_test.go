@@ -55,12 +55,16 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 
 	broken, err := exec.LookPath("false")
 	check(t, err)
-	install(broken)
-	check(t, old.Signal(syscall.SIGUSR2))
-	await(t, "a broken release has failed to take over", func() bool {
-		text, _ := os.ReadFile(log)
-		return strings.Contains(string(text), "no new edge has taken over")
-	})
+	mute := filepath.Join(dir, "mute") // It fails at its last step, when it says where it listens.
+	check(t, os.WriteFile(mute, fmt.Appendf(nil, "#!/bin/sh\nexec '%s' \"$@\" 1</dev/null\n", harness.Perch()), 0o700))
+	for i, release := range []string{broken, mute} {
+		install(release)
+		check(t, old.Signal(syscall.SIGUSR2))
+		await(t, "a broken release has failed to take over", func() bool {
+			text, _ := os.ReadFile(log)
+			return strings.Count(string(text), "no new edge has taken over") > i
+		})
+	}
 
 	install(harness.Perch())
 	check(t, old.Signal(syscall.SIGUSR2))
