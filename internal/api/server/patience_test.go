@@ -1,29 +1,38 @@
 package server
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 func TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut(t *testing.T) {
 	t.Parallel()
-	for greeting, second := range map[string]string{
-		"SETINFO LIB-NAME go-redis": "-TRYAGAIN...", "SETINFO LIB-NAME ioredis": "[jobs b]", "SETNAME timeout=30s": "[jobs b]",
+	for _, test := range []struct {
+		greeting, second string
+		seconds          time.Duration // that the first pop takes
+		wait             string
+	}{
+		{"SETINFO LIB-NAME go-redis", "-TRYAGAIN...", 2, "2"},
+		{"SETINFO LIB-NAME ioredis", "[jobs b]", 4, "6"},
+		{"SETNAME timeout=30s", "[jobs b]", 4, "6"},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			n := startNode(t, Options{})
 			c := n.dial()
-			c.send("CLIENT "+greeting+"; RPUSH jobs a b").expect("+OK", ":2")
+			c.send("CLIENT "+test.greeting+"; RPUSH jobs a b").expect("+OK", ":2")
 			n.manual.Store(true)
 			c.send("BLPOP jobs 0; BLPOP jobs 0")
 			attempt := n.nextCall()
 			n.manual.Store(false)
-			time.Sleep(2 * time.Second)
+			time.Sleep(test.seconds * time.Second)
 			n.carryOut(attempt)
-			c.expect("[jobs a]", second)
-			c.send("BLPOP none 2; SET a 1").expect("*-1", "+OK")
+			c.expect("[jobs a]", test.second)
+			c.send("BLPOP none "+test.wait+"; SET a 1").expect("*-1", "+OK")
 		})
 	}
 }
@@ -78,4 +87,59 @@ func TestAWriteBehindAWaitIsGivenUpByItsClientsTimeOut(t *testing.T) {
 			t.Errorf("it took %v", time.Since(began))
 		}
 	})
+}
+
+func TestPopsBehindAWaitEndBeforeTheirClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	const timeOut, ms = 5 * time.Second, time.Millisecond
+	for _, attempt := range []time.Duration{50 * ms, 200 * ms, 400 * ms} {
+		for wait := 70 * ms; wait < timeOut; wait += 70 * ms {
+			bubble.Test(t, func(t *testing.T) {
+				pops := int(timeOut / attempt)
+				n := startNode(t, Options{})
+				c := n.dial()
+				c.send("CLIENT SETNAME timeout=5s; RPUSH jobs"+strings.Repeat(" a", pops)).expect("+OK", fmt.Sprint(":", pops))
+				began := time.Now()
+				c.send(fmt.Sprint("BLPOP none ", wait.Seconds(), strings.Repeat("; BLPOP jobs 0", pops)))
+				time.Sleep(wait - ms)
+				stop := n.delayCalls(attempt)
+				c.reply()
+				taken := 0
+				for range pops {
+					if reply := c.reply(); reply == "[jobs a]" {
+						taken++
+					} else if !strings.HasPrefix(reply, "-TRYAGAIN") {
+						t.Fatalf("a pop got %q", reply)
+					}
+				}
+				took := time.Since(began)
+				isEarly := wait+time.Duration(taken)*attempt < timeOut-profile.Margin-profile.TakingTime
+				if stop(); took >= timeOut || isEarly {
+					t.Fatalf("after a wait of %v, %d pops of %v each ran, and the last reply came at %v", wait, taken, attempt, took)
+				}
+				c.send("LLEN jobs").expect(fmt.Sprint(":", pops-taken))
+			})
+		}
+	}
+}
+
+// delayCalls has each call of the backend take so long.
+func (n *node) delayCalls(d time.Duration) (stop func()) {
+	stopped := make(chan struct{})
+	n.manual.Store(true)
+	go func() {
+		for {
+			select {
+			case c := <-n.calls:
+				time.AfterFunc(d, func() { n.carryOut(c) })
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() {
+		n.manual.Store(false)
+		time.Sleep(2 * d)
+		close(stopped)
+	}
 }
