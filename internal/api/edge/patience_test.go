@@ -474,3 +474,14 @@ func TestALoginDoesNotWaitForACommandThatWasGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// That is how a file for redis-cli --pipe may be written. No library sends such lines.
+func TestCommandsInPlainWordsHaveNoDeadlineWhateverTheirCase(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a, _ := startTimed(t, "")
+		_, err := a.Write([]byte("set a 1\r\nBLPOP 9s 4\r\nset a 2\r\n"))
+		check(t, err)
+		a.expect("+OK", "$-1", "+OK")
+	})
+}

@@ -138,7 +138,12 @@ func (c *conn) makeRoomForCommand() ([][]byte, error) {
 }
 
 func (c *conn) parse(limit int) ([][]byte, error) {
-	args, used, err := c.parser.Parse(c.in.unused(), c.args[:0], limit)
+	input := c.in.unused()
+	isInWords := len(input) > 0 && input[0] != '*' && !c.parser.Skipping()
+	args, used, err := c.parser.Parse(input, c.args[:0], limit)
+	if isInWords && len(args) > 0 && err == nil {
+		c.parting.library.NotePlainWords()
+	}
 	c.in.start += used
 	c.args = nil
 	if cap(args) <= keptArgs && !c.in.isGrown() { // The words would keep a large buffer after its refund.

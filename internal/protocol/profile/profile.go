@@ -80,7 +80,7 @@ type Profile struct {
 	major, minor int
 	named        *traits // nil until it gives a library's name
 
-	greetsInLowerCase, writesInLowerCase bool
+	greetsInLowerCase, writesInLowerCase, usesPlainWords bool
 
 	stated    time.Duration // in its connection's name
 	hasStated bool
@@ -90,6 +90,8 @@ func (p *Profile) traits() *traits {
 	switch {
 	case p.named != nil:
 		return p.named
+	case p.usesPlainWords:
+		return &nameless
 	case p.greetsInLowerCase:
 		return &greetsInLowerCase
 	case p.writesInLowerCase:
@@ -105,6 +107,9 @@ func (p *Profile) NoteHello(name []byte) { p.greetsInLowerCase = string(name) ==
 func (p *Profile) NoteSpelling(name []byte) {
 	p.writesInLowerCase = p.writesInLowerCase || 'a' <= name[0] && name[0] <= 'z'
 }
+
+// NotePlainWords is for a command that is a line of words, as in a file for redis-cli --pipe. go-redis sends only arrays.
+func (p *Profile) NotePlainWords() { p.usesPlainWords = true }
 
 // NoteInfo takes the last two words of a CLIENT SETINFO.
 func (p *Profile) NoteInfo(attribute, value []byte) {
