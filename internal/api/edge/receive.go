@@ -67,6 +67,7 @@ func (c *conn) arrived(bytes int) {
 	c.now = time.Now()
 	c.inputAt = c.now
 	start, end := poll.LastRead(c.socket)
+	c.reprieve.Review(c.lender)
 	c.notePacket(bytes)
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.

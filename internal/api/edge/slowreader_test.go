@@ -41,3 +41,23 @@ func TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection(t *testing.T) {
 		a.say("GET page").expect("+v")
 	})
 }
+
+func TestAClientThatHasCaughtUpLosesNoMoreReplies(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 64 << 20
+		h := start(t, Options{MaxBuffered: limit})
+		h.servePages()
+		a := h.dialAs("ioredis").say("SET a 1" + strings.Repeat("; GET page", 250) + "; SET a 2")
+		for range 100 {
+			time.Sleep(evictionPeriod)
+			h.memory.hasRoom(limit)
+		}
+		a.readThrough(252, "+OK")
+		time.Sleep(time.Hour)
+		check(t, a.SetDeadline(time.Now().Add(time.Minute)))
+		a.say(strings.Repeat("GETDEL page; ", 60) + "GET page")
+		time.Sleep(100 * time.Millisecond)
+		a.readThrough(61, "+v")
+	})
+}

@@ -215,6 +215,7 @@ func (c *conn) serve(n int) bool {
 func (c *conn) arrived(bytes int) {
 	if bytes > 0 && c.input.start == c.input.end {
 		c.forgetCutOff()
+		c.reprieve.Review(c.lender)
 	}
 	c.input.end += bytes
 	c.input.received += bytes

@@ -55,3 +55,22 @@ func TestAStopLeavesASlowReaderTheRepliesToItsWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatHasCaughtUpLosesNoMoreReplies(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{MaxBuffered: 2 << 20})
+		c := n.dial()
+		c.send("SET large " + strings.Repeat("x", 1<<20)).expect("+OK")
+		c.send("INCR n" + strings.Repeat("; GET large", 20))
+		time.Sleep(time.Second)
+		n.dial().send("GET large").expect("xxx...")
+		for range 21 {
+			c.reply()
+		}
+		time.Sleep(time.Second)
+		c.send("GETEX large PERSIST; GET large")
+		time.Sleep(100 * time.Millisecond)
+		c.expect("xxx...", "xxx...")
+	})
+}

@@ -45,13 +45,18 @@ func (r *Reprieve) Begin(socket poll.Lender) bool {
 	return true
 }
 
-// Shortens reports whether a large reply to a read must give way to Failure. That ends when the client has caught up.
+// Shortens reports whether a large reply to a read must give way to Failure.
 func (r *Reprieve) Shortens(socket poll.Lender) bool {
+	r.Review(socket)
+	return r.state.Load() == granted
+}
+
+// Review takes the reprieve back if the client has caught up. New input is the time to call it, since any reply hides that.
+func (r *Reprieve) Review(socket poll.Lender) {
 	if r.state.Load() == granted && socket.Unacknowledged() == 0 {
 		tcp.LimitUnsent(socket, true)
 		r.giveBack()
 	}
-	return r.state.Load() == granted
 }
 
 func (r *Reprieve) giveBack() {

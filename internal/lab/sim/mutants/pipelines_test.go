@@ -119,7 +119,13 @@ func init() {
 			{"outbox.Outbox.write", `isOwn && `, ``},
 		}},
 		{"slow_reader/a_reprieve_ends", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
-			{"slowreader.Reprieve.Shortens", `socket.Unacknowledged() == 0`, `false`},
+			{"slowreader.Reprieve.Review", `socket.Unacknowledged() == 0`, `false`},
+		}},
+		{"slow_reader/new_input_ends_it_at_an_edge", "edge.TestAClientThatHasCaughtUpLosesNoMoreReplies", unitTest, []patch{
+			{"edge.conn.arrived", `c.reprieve.Review(c.lender)`, `_ = c`},
+		}},
+		{"slow_reader/new_input_ends_it_at_a_node", "server.TestAClientThatHasCaughtUpLosesNoMoreReplies", unitTest, []patch{
+			{"server.conn.arrived", `c.reprieve.Review(c.lender)`, `_ = c`},
 		}},
 		{"pipeline_deadline/pops_use_up_its_time_at_a_node", "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut", unitTest, []patch{
 			{"server.conn.limitWrite", `c.order.RefuseNextWrite()`, `_ = c`},
