@@ -67,6 +67,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing putting back, and lost watches](testing-pops-and-watches.md)
 - [Testing closed time](testing-closed-time.md)
 - [Testing closed time at its seams](testing-closed-time-at-its-seams.md)
+- [Testing slow readers and successors](testing-slow-readers-and-successors.md)
 - [The clauses that nobody had tried](the-untried-clauses.md)
 
 ## Checks from outside
