@@ -8,6 +8,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
+- [A slow reader that an edge disconnects loses what its pops took](evicted-reader-loses-its-pops.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)

@@ -16,7 +16,7 @@ Reading led to three, and a bulk load to the second. The load below found none.
 ## What stays
 
 - **An evicted client loses what its pops took,** since an element counts as delivered once it is in the outbox. With 70 slow readers at an edge, for 64 reprieves, two runs lost 2 of 4,605 and 5 of 1,752 elements.
-  They evicted 8 and 7 clients. With 55 readers none was evicted and nothing lost. The manual now says so.
+  They evicted 8 and 7 clients. With 55 readers none was evicted and nothing lost. It is [an open bug](../bugs/evicted-reader-loses-its-pops.md).
 - **A file of lower-case arrays** for `redis-cli --pipe` has the bytes of go-redis 8, and needs `timeout=0`. That is by reading.
 
 ## Tried, with no find
