@@ -139,10 +139,10 @@ func TestASharedConnectionHasNoDeadline(t *testing.T) {
 		defer socket.Close()
 		go func() {
 			for range writes {
-				_, _ = io.WriteString(socket, "getset none 1\r\n")
+				_, _ = io.WriteString(socket, "*3\r\n$6\r\ngetset\r\n$4\r\nnone\r\n$1\r\n1\r\n")
 				time.Sleep(10 * time.Millisecond)
 			}
-			_, _ = io.WriteString(socket, "quit\r\n")
+			_, _ = io.WriteString(socket, "*1\r\n$4\r\nquit\r\n")
 		}()
 		replies, err := io.ReadAll(socket)
 		if want := "$-1\r\n" + strings.Repeat("$1\r\n1\r\n", writes-1) + "+OK\r\n"; string(replies) != want {
