@@ -18,6 +18,8 @@ The other five were run once more, one at a time, at a96f5624 and beside a24aee1
 
 The first was not run on a24aee12 under the same crowding. Two scripts of restores to a time are quiet because the restore is refused, with the same words as on a24aee12.
 
+All ran again at e0287bcb, and 159 were quiet. `takeover-is-cold-when-backup-is-down` again gave no verdict, and was quiet alone.
+
 ## Adaptations
 
 No script's limit or verdict was changed. The authors of the new rules made these, and the tester checked them.
