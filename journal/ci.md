@@ -173,7 +173,7 @@ At 00ae532b it ran beside other work, at a load of up to 190, with most of the b
 
 Empty caches add about 1,900 s. That came too near to 23,000, so the second and third rows of the cuts above took their present form: that run still had 10 trials, and all 300 seeds.
 Under the race detector the store's test of reads now has a fifth of its rounds, and the simulator plays only its sweeps. Those jobs had taken 600 and 230 s.
-We expect about 20,500 s from empty caches, which is 11 to 11.5 minutes. **That is an estimate:** we had no idle machine.
+We expected 11 to 11.5 minutes. At 635237ab it passed in **12 min 26 s**, from an empty build cache, with modules and tools already fetched. Other work had four of the cores for most of that. The simulator was still the tail, with 8,795 s.
 
 ### `-short`
 
