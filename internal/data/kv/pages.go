@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // The pages of large collections (R31) are keys of machine.Data that no client may name:
@@ -20,7 +21,7 @@ import (
 // So they are cached, saved, copied and audited like any key. They are never marked or watched. Each change
 // to a collection's pages changes its own key too, and the gate rejects a read that such a change has overlapped.
 const (
-	PagePrefix = "\xff\xfeperch\xff"
+	PagePrefix = share.PagePrefix
 
 	// PagesEnd is the first key after all pages.
 	PagesEnd = "\xff\xfeperci"

@@ -65,6 +65,9 @@ const LostWatches = unreleased
 // MarkedTime tells the time that a transaction keeps under its token from the reply to one of its own steps.
 const MarkedTime = unreleased
 
+// Shares lets a logged command switch spreading on, after which writes carry their inputs (R34).
+const Shares = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 
