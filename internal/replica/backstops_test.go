@@ -7,7 +7,6 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/leadership"
-	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -46,26 +45,6 @@ func among(members ...wire.Member) *Replica {
 
 func hearFrom(r *Replica, p *peers.Peer) {
 	r.peers.Hear(&wire.Message{From: p.Peer, Body: &wire.Report{}}, r.awake, r.now.Mono)
-}
-
-func TestASilentVoterFeedsNoReader(t *testing.T) {
-	r, a, b := beside(60 * time.Millisecond)
-	r.awake = r.awake.Add(2 * silence)
-	hearFrom(r, b)
-	if r.peers.FindSilent(r.awake); r.mayFeedReader(a) || !r.mayFeedReader(b) {
-		t.Errorf("the silent voter may feed: %v; the other: %v", r.mayFeedReader(a), r.mayFeedReader(b))
-	}
-}
-
-func TestAReaderPrefersAFeedThatItHearsDirectly(t *testing.T) {
-	r, leader, other := beside(60 * time.Millisecond)
-	if r.compareFeeds(leader, leader, other) >= 0 {
-		t.Fatal("the leader is not the better feed to begin with")
-	}
-	r.self.Evidence.Restate(wire.Report{Silent: []wire.NodeID{leader.Node}})
-	if r.compareFeeds(leader, leader, other) <= 0 {
-		t.Error("a feed behind a detour is as good")
-	}
 }
 
 func TestOnlyAProbeThatFollowedAPromiseHasItRepeated(t *testing.T) {
@@ -151,16 +130,5 @@ func TestANodeThatHearsAJoinedMajorityIgnoresALaterEra(t *testing.T) {
 		if r.meet(stranger, &report); !errors.Is(r.out.Halt, want) {
 			t.Errorf("beside voters with flags %v, it halts with %v", flags, r.out.Halt)
 		}
-	}
-}
-
-func TestAPeerThatHasForkedIsNotFed(t *testing.T) {
-	r, p, _ := beside(60 * time.Millisecond)
-	p.Evidence.Hear(&wire.Report{Seq: 1, Feed: r.self.Node})
-	if !r.shouldFeed(p) {
-		t.Fatal("it is not fed to begin with")
-	}
-	if p.Fork = new(fork.Rival); r.shouldFeed(p) {
-		t.Error("it is still fed")
 	}
 }

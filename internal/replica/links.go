@@ -64,14 +64,14 @@ func (r *Replica) reviewWays() {
 	router := r.router()
 	router.Review(r.lead.Leader.Node, r.leader != nil)
 	for _, p := range r.peers.Others() {
-		if r.cfg.Link != nil && (p.IsVoter() || p.Node == r.reports.feed) {
+		if r.cfg.Link != nil && (p.IsVoter() || p.Node == r.feeder.Upstream()) {
 			p.Route.Read(r.cfg.Link(p.Node))
 		}
 		r.shipper.Watch(r.awake, p)
 		if !router.MoveLog(r.awake, &p.Route, func() route.Backlog { return r.backlogTo(p) }) {
 			continue
 		}
-		r.feeds.Of(p).active = false
+		r.feeder.Drop(p)
 		if p.Node == r.lead.Leader.Node {
 			r.origin.rewind(r.awake)
 		}
@@ -82,8 +82,8 @@ func (r *Replica) backlogTo(p *peers.Peer) route.Backlog {
 	if o := &r.origin; p.Node == r.lead.Leader.Node && len(o.unchosen) > 0 {
 		return route.Backlog{Bytes: o.flight.Bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - monitor.DetourSlack}
 	}
-	if f := r.feeds.Of(p); f.active {
-		return route.Backlog{Bytes: f.bytes, Late: r.monitor.LagOf(p) - r.monitor.ExpectedLag(r.monitorView(), p)}
+	if bytes, isFed := r.feeder.InFlight(p); isFed {
+		return route.Backlog{Bytes: bytes, Late: r.monitor.LagOf(p) - r.monitor.ExpectedLag(r.monitorView(), p)}
 	}
 	return route.Backlog{}
 }
@@ -103,7 +103,10 @@ func (r *Replica) tendLinks() {
 		WriteRate: float64(r.origin.flight.Bytes) / r.writeTime().Seconds(),
 	}
 	router.Audition(r.awake, roles, r.current() && r.adviser.IsSettled(r.awake) && !r.adviser.Misses() && r.mayBlameLinks())
-	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool { return r.feeds.Of(r.peers.Get(s.To)).active })
+	r.out.Standby = slices.DeleteFunc(router.Standbys(roles), func(s route.Standby) bool {
+		_, isFed := r.feeder.InFlight(r.peers.Get(s.To))
+		return isFed
+	})
 }
 
 // watchFlows looks for a degraded link.
@@ -113,7 +116,7 @@ func (r *Replica) watchFlows() {
 	}
 	var feed, leader *route.Node
 	if r.mayBlameLinks() && r.awake > r.adviser.BallotAt().Add(route.BallotDrain) {
-		feed = r.directSource(r.reports.feed)
+		feed = r.directSource(r.feeder.Upstream())
 		leader = r.directSource(r.lead.Leader.Node)
 	}
 	l, o := &r.links, &r.origin
@@ -166,7 +169,7 @@ func (r *Replica) stuckHop() *peers.Peer {
 
 // mayBlameLinks reports whether neither this node nor the whole cluster is slow.
 func (r *Replica) mayBlameLinks() bool {
-	slow := r.lacksSnapshot() || r.self.Is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
+	slow := r.feeder.LacksSnapshot() || r.self.Is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
 	settled := r.peers.HasMajority(peers.Saying(wire.Current))
 	return !slow && (settled || r.awaitsRestart()) && !r.pressure.IsOverloaded(r.awake)
 }

@@ -70,7 +70,7 @@ func (h recoveryHost) Chosen() recovery.Chosen {
 func (h recoveryHost) Freeze() {
 	h.cfg.Log.Warn("sealed for a recovery, on an operator's command", "chosen", h.log.Chosen(), "highest", h.log.Highest())
 	h.leader = nil
-	h.life.needsSnapshot = 0
+	h.feeder.ForgetTrimmed()
 	h.self.Evidence.RestateRole(h.lead, h.flags())
 }
 

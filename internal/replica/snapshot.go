@@ -102,12 +102,12 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
 	r.monitor.NoteSnapshot()
-	r.catchUp.sequel, _ = r.cfg.Fetched()
-	r.catchUp.resumable = false
+	source, _ := r.cfg.Fetched()
+	r.feeder.NoteSnapshot(source)
 
 	overtaken := r.slots
 	r.startFrom(c)
-	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)
+	r.settled.source = cmp.Or(c.Source, source, r.self.Node)
 	v := r.intakeView()
 	r.intake.BreakAll(&v)
 	for _, s := range overtaken {

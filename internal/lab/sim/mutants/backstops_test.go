@@ -7,11 +7,11 @@ func init() {
 		{"backstops/hopeless_lag", "monitor.TestNoDistanceExcusesAHopelessLag", unitTest, []patch{
 			{"monitor.Monitor.lags", `min(m.ExpectedLag(v, p), hopelessLag)`, `m.ExpectedLag(v, p)`},
 		}},
-		{"backstops/silent_feed", "replica.TestASilentVoterFeedsNoReader", unitTest, []patch{
-			{"replica.Replica.mayFeedReader", `p.IsSilent() || `, ``},
+		{"backstops/silent_feed", "feeding.TestASilentVoterFeedsNoReader", unitTest, []patch{
+			{"feeding.Feeder.mayFeedReader", `p.IsSilent() || `, ``},
 		}},
-		{"backstops/direct_feed", "replica.TestAReaderPrefersAFeedThatItHearsDirectly", unitTest, []patch{
-			{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`},
+		{"backstops/direct_feed", "feeding.TestAReaderPrefersAFeedThatItHearsDirectly", unitTest, []patch{
+			{"feeding.Feeder.compareFeeds", `f.self.Report().Hears(a.Node)`, `f.self.Report().Hears(b.Node)`},
 		}},
 		{"backstops/lost_promise", "replica.TestOnlyAProbeThatFollowedAPromiseHasItRepeated", unitTest, []patch{
 			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},

@@ -52,7 +52,7 @@ func init() {
 			{"store.Store.makeRoomToStart", `lastRun.diskSize = total`, ``},
 		}},
 		{"image/old_word_of_a_trim", "sim.TestAnOldWordOfATrimmedLogCostsNoSecondSnapshot", noProgress, []patch{
-			{"replica.Replica.onTrimmed", `slot <= r.log.Received()`, `false`},
+			{"feeding.Feeder.OnTrimmed", `slot <= f.log.Received()`, `false`},
 		}},
 	}...)
 }

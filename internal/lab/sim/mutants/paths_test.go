@@ -19,7 +19,7 @@ func init() {
 			{"replica.Replica.stuckHop", `r.links.router.WasBusy(r.awake)`, `load.IsBusy()`},
 		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
-			{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`},
+			{"feeding.Feeder.compareFeeds", `f.self.Report().Hears(a.Node)`, `f.self.Report().Hears(b.Node)`},
 			{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // a second guard
 		}},
 		{"removed/is_no_second_relay", "sim.TestR15ARemovedNameIsNoSecondRelay/ballot", wrongAnswer, []patch{

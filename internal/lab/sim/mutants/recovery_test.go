@@ -228,7 +228,7 @@ var recoveryMutants = []mutant{
 		{"recovery.server.answer", `request.Burst <= (*s)[to]`, `false`},
 	}},
 	{"R14/laggard_keeps_its_feed", "sim.TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks", noProgress, []patch{
-		{"replica.Replica.nearestAhead", `feed == nil ||`, `true ||`},
+		{"feeding.Feeder.steadyAhead", `feed == nil ||`, `true ||`},
 	}},
 	{"R14/founder_goes_round_a_bad_link", "sim.TestR11LaggardGoesRoundALinkBeforeARecovery", noProgress, []patch{
 		{"replica.recoveryHost.flushFrozen", `waited > route.Patience`, `waited < 0`},

@@ -87,8 +87,8 @@ func init() {
 		{"singles/milestones_can_differ", "lineage.TestLogsDifferByTheirMilestonesAlone", unitTest, []patch{
 			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
 		}},
-		{"singles/forked_peer_is_not_fed", "replica.TestAPeerThatHasForkedIsNotFed", unitTest, []patch{
-			{"replica.Replica.shouldFeed", `p.Fork != nil`, `false`},
+		{"singles/forked_peer_is_not_fed", "feeding.TestAPeerThatHasForkedIsNotFed", unitTest, []patch{
+			{"feeding.Feeder.shouldFeed", `p.Fork != nil`, `false`},
 		}},
 		{"singles/frozen_process_proposes_nothing", "phase.TestWhatEachPhaseMayDo", unitTest, []patch{
 			{"phase.State.MayPropose", `s.Current()`, `s.reached`},

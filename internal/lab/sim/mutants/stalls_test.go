@@ -44,7 +44,7 @@ func init() {
 			{"monitor.Monitor.lags", `p.Report().Received < m.adviser.ChosenBefore()`, `false`},
 		}},
 		{"stalls/near_feed_goes_on", "sim.TestANearFeedGoesOnUntilAFarOneCanBegin", timing, []patch{
-			{"replica.Replica.shouldFeed", `r.turnedAfarInTakeover(p)`, `false`},
+			{"feeding.Feeder.shouldFeed", `f.turnedAfarInTakeover(v, p)`, `false`},
 		}},
 		{"stalls/overtaken_survey", "sim.TestAnOvertakenSurveyChangesNoRanking", timing, []patch{
 			{"replica.Replica.onSurvey", `s.Seq < from.Survey().Seq`, `false`},

@@ -256,14 +256,14 @@ var table = []mutant{
 		{"leadership.Adviser.isServed", `n.AnswerDelay <= v.GeneralDelay()+a.Silence`, `true`},
 	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
-		{"replica.Replica.mayFeedReader", `p.IsSilent() || `, ``},
-		{"replica.Replica.compareFeeds", `r.self.Report().Hears(a.Node)`, `r.self.Report().Hears(b.Node)`}, // a second guard
+		{"feeding.Feeder.mayFeedReader", `p.IsSilent() || `, ``},
+		{"feeding.Feeder.compareFeeds", `f.self.Report().Hears(a.Node)`, `f.self.Report().Hears(b.Node)`}, // a second guard
 	}},
 	{"R12/distant_neighbour", "sim.TestReaderInTheWrongRegionGetsItsLeaseBack", noProgress, []patch{
-		{"replica.Replica.mayFeedReader", ` && !r.bringsLogFromAfar(p)`, ``},
+		{"feeding.Feeder.mayFeedReader", ` && !f.bringsLogFromAfar(p)`, ``},
 	}},
 	{"R12/neighbour_with_a_distant_feed", "sim.TestReaderBehindOneInTheWrongRegionGetsItsLeaseBack", noProgress, []patch{
-		{"replica.Replica.bringsLogFromAfar", `isDistant(feed)`, `false`},
+		{"feeding.Feeder.bringsLogFromAfar", `isDistant(feed)`, `false`},
 	}},
 
 	// Restarts and membership. That a ballot names its owner's incarnation has no guard to
@@ -427,16 +427,16 @@ var table = []mutant{
 		{"replica.New", `c.Ballot.Compare(r.lead.Ballot) > 0`, `false`},
 	}},
 	{"mended/log_follows_its_snapshot", "sim.TestVoterCatchesUpFromTheSourceOfItsSnapshot", noProgress, []patch{
-		{"replica.Replica.sequel", `p != nil &&`, `false &&`},
+		{"feeding.Feeder.sequel", `p != nil &&`, `false &&`},
 	}},
 	{"mended/source_that_trickles", "sim.TestASourceThatTricklesIsPassedOver", noProgress, []patch{
-		{"replica.Replica.watchSource", `fetched >= c.fetched+leastFetched`, `fetched > c.fetched`},
+		{"feeding.Feeder.WatchSource", `fetched >= c.fetched+leastFetched`, `fetched > c.fetched`},
 	}},
 	{"mended/every_source_is_slow", "sim.TestASnapshotEndsThoughEverySourceIsSlow", noProgress, []patch{
-		{"replica.catchUp.patience", `len(c.passedOver)`, `0`},
+		{"feeding.catchUp.patience", `len(c.passedOver)`, `0`},
 	}},
 	{"mended/source_that_trims", "sim.TestASourceThatDoesNotSendTheLogIsPassedOver", noProgress, []patch{
-		{"replica.Replica.onTrimmed", `append(c.passedOver, from.Node)`, `nil`},
+		{"feeding.Feeder.OnTrimmed", `append(c.passedOver, from.Node)`, `nil`},
 	}},
 	{"mended/writes_pile_up", "sim.TestWritesDoNotPileUpBehindASlotThatIsHeldUp", unbounded, []patch{
 		{"intake.Intake.isAtCapacity", `flight.Bytes+in.all.Bytes >= maxBytes`, `maxBytes < 0`},

@@ -35,7 +35,7 @@ func init() {
 			{"removal.Word.Vouches", `!w.IsLed`, `false`},
 		}},
 		{"R15/a_source_that_refuses_is_left", "sim.TestR15ASourceThatRefusesItsSnapshotIsLeftAtOnce", noProgress, []patch{
-			{"replica.Replica.findSnapshot", `slices.Contains(c.refusers, p.Node)`, `false`},
+			{"feeding.Feeder.ChooseSource", `slices.Contains(c.refusers, p.Node)`, `false`},
 		}},
 		{"R15/no_snapshot_without_a_majoritys_word", "node.TestANodeThatMayMissRemovalsBeginsNoTransfer", unitTest, []patch{
 			{"node.loop.serveSnapshot", ` || l.Status().MayMissRemovals`, ``},

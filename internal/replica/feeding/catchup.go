@@ -1,4 +1,4 @@
-package replica
+package feeding
 
 import (
 	"cmp"
@@ -30,6 +30,8 @@ const (
 // catchUp is a node's way back when the leader has trimmed the log that it lacks: a
 // snapshot from some source, and then the log that the same peer has kept for it.
 type catchUp struct {
+	trimmed wire.Slot // a slot that the upstream no longer has
+
 	source    wire.NodeID // of the host's latest transfer
 	since     awake.Time  // when this node turned to it
 	resumable bool        // that transfer may be unfinished
@@ -70,97 +72,102 @@ func (c *catchUp) patience() time.Duration {
 	return sourcePatience<<min(len(c.passedOver), mostDoublings) + (c.progressAt.Sub(c.since))/patienceEarnedIn
 }
 
-func (r *Replica) lacksSnapshot() bool {
-	return r.phase.IsEmpty() || r.life.needsSnapshot > r.log.Received()
+// Transfers is what the host says of its transfers of snapshots.
+type Transfers struct {
+	Source   wire.NodeID // of the latest
+	Fetched  int64       // bytes, of all of them
+	Failures int
 }
 
-// watchSource gives up on a source that is heard, but sends next to nothing.
-func (r *Replica) watchSource() {
-	c := &r.catchUp
-	source, fetched := r.cfg.Fetched()
-	p, needed := r.peers.Get(source), r.lacksSnapshot() || c.sequel != ""
-	waiting := needed && p != nil && r.awake < p.HeardAt().Add(sequelPatience)
+// LacksSnapshot reports whether the log cannot bring this node up to date.
+func (f *Feeder) LacksSnapshot() bool {
+	return f.phase.IsEmpty() || f.catchUp.trimmed > f.log.Received()
+}
+
+// WatchSource reports whether to hang up on a source that is heard, but sends next to nothing.
+func (f *Feeder) WatchSource(now awake.Time, t Transfers) (hangUp bool) {
+	c := &f.catchUp
+	source, fetched := t.Source, t.Fetched
+	p, needed := f.peers.Get(source), f.LacksSnapshot() || c.sequel != ""
+	waiting := needed && p != nil && now < p.HeardAt().Add(sequelPatience)
 	if !needed || source != c.source {
-		c.since, c.fetchedBefore = r.awake, fetched
+		c.since, c.fetchedBefore = now, fetched
 	}
-	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || r.log.Received() != c.received {
-		c.source, c.fetched, c.received, c.progressAt = source, fetched, r.log.Received(), r.awake
+	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || f.log.Received() != c.received {
+		c.source, c.fetched, c.received, c.progressAt = source, fetched, f.log.Received(), now
 	}
-	c.noteFailures(r.cfg.FailedFetches(), fetched)
-	if !needed && !r.peers.HasChosenBeyond(r.log.Chosen()) {
+	c.noteFailures(t.Failures, fetched)
+	if !needed && !f.peers.HasChosenBeyond(f.log.Chosen()) {
 		c.passedOver, c.refusers = nil, nil
 	}
-	if r.awake > c.progressAt.Add(c.patience()) {
-		r.cfg.Log.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
-		c.passedOver, c.sequel, c.since, c.progressAt = append(c.passedOver, source), "", r.awake, r.awake
-		r.out.HangUp = true
+	if now > c.progressAt.Add(c.patience()) {
+		f.cfg.Logger.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
+		c.passedOver, c.sequel, c.since, c.progressAt = append(c.passedOver, source), "", now, now
+		return true
 	}
+	return false
 }
 
-// findSnapshot names a peer that has what this node lacks, if the log cannot supply it:
-// the nearest of those that have failed it least.
-func (r *Replica) findSnapshot() {
-	if r.phase.IsFrozen() {
-		source, _ := r.cfg.Fetched()
-		r.out.Snapshot = recoveryHost{r}.snapshotSource()
-		r.out.HangUp = r.out.Snapshot != "" && !r.seal.MayCopy(source)
-		return
-	}
-	r.watchSource()
-	if !r.lacksSnapshot() {
-		return
-	}
-	isEmpty := r.phase.IsEmpty()
-	if isEmpty && !r.entrant.ChooseCluster() {
-		return
-	}
-	c := &r.catchUp
+// ChooseSource names a peer whose snapshot has what this node lacks: the nearest of those that have failed it least.
+// It names none if there is none. mayJoin says which peers an empty node may copy.
+func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
+	c := &f.catchUp
 	offers := func(p *peers.Peer) bool {
 		if slices.Contains(c.refusers, p.Node) {
 			return false
 		}
-		mayCopy := r.peers.IsInCluster(p)
-		if isEmpty { // It knows no regions, and the first peer that it hears may be the farthest.
+		mayCopy := f.peers.IsInCluster(p)
+		if f.phase.IsEmpty() { // It knows no regions, and the first peer that it hears may be the farthest.
 			_, _, isMeasured := p.Link.Best()
-			mayCopy = isMeasured && r.entrant.MayCopy(p)
+			mayCopy = isMeasured && mayJoin(p)
 		}
-		return mayCopy && !p.Is(wire.Disputed) && !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > r.log.Received()
+		return mayCopy && !p.Is(wire.Disputed) && !p.IsSilent() && p.Route.IsDirect() && p.Report().Released > f.log.Received()
 	}
-	if r.peers.Nearest(offers) == nil {
+	if f.peers.Nearest(offers) == nil {
 		c.refusers = nil
 	}
 	fit := func(p *peers.Peer) bool {
-		return offers(p) && !slices.ContainsFunc(r.peers.Others(), func(q *peers.Peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
+		return offers(p) && !slices.ContainsFunc(f.peers.Others(), func(q *peers.Peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
 	}
 	// A broken transfer can go on only from the same peer, even if another now seems nearer.
-	source := r.peers.Get(c.source)
+	source := f.peers.Get(c.source)
 	if !c.resumable || source == nil || !fit(source) {
 		// One that the log is not reaching may be unsure of the members, and refuse (R15).
-		source = cmp.Or(r.peers.Nearest(func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), r.peers.Nearest(fit))
+		source = cmp.Or(f.peers.Nearest(func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), f.peers.Nearest(fit))
 	}
-	if source != nil {
-		r.out.Snapshot, c.resumable = source.Node, true
+	if source == nil {
+		return ""
 	}
+	c.resumable = true
+	return source.Node
 }
 
-// onTrimmed learns that a peer no longer has the slot that this node needs next.
-func (r *Replica) onTrimmed(from *peers.Peer, slot wire.Slot) {
-	if slot <= r.log.Received() {
+// NoteSnapshot is told that this node has installed one from a source.
+func (f *Feeder) NoteSnapshot(source wire.NodeID) {
+	f.catchUp.sequel, f.catchUp.resumable = source, false
+}
+
+// ForgetTrimmed drops the need for a snapshot that OnTrimmed found.
+func (f *Feeder) ForgetTrimmed() { f.catchUp.trimmed = 0 }
+
+// OnTrimmed learns that a peer no longer has the slot that this node needs next.
+func (f *Feeder) OnTrimmed(now awake.Time, from *peers.Peer, slot wire.Slot) {
+	if slot <= f.log.Received() {
 		return // That was said before the snapshot came.
 	}
-	c, sequel := &r.catchUp, r.sequel()
+	c, sequel := &f.catchUp, f.sequel(now)
 	if sequel == from { // it sent the log more slowly than that grew
 		c.passedOver = append(c.passedOver, from.Node)
 	}
 	if sequel == nil || sequel == from {
-		r.life.needsSnapshot, c.sequel = slot, ""
+		f.catchUp.trimmed, c.sequel = slot, ""
 	}
 }
 
 // sequel returns the source of this node's snapshot, for as long as the log must come from
 // there. No other peer was told to keep it, and under load none may have.
-func (r *Replica) sequel() *peers.Peer {
-	if p := r.peers.Get(r.catchUp.sequel); p != nil && r.awake < p.HeardAt().Add(sequelPatience) && p.Report().Chosen > r.log.Received() {
+func (f *Feeder) sequel(now awake.Time) *peers.Peer {
+	if p := f.peers.Get(f.catchUp.sequel); p != nil && now < p.HeardAt().Add(sequelPatience) && p.Report().Chosen > f.log.Received() {
 		return p
 	}
 	return nil

@@ -1,0 +1,73 @@
+// Package feeding moves the log between nodes (R12). Each node names one peer as its upstream, in its reports.
+// That peer sends ahead without waiting, and a receiver that finds a gap asks it to rewind.
+//
+//	sender.go    whom this node sends the log, and how much at a time
+//	upstream.go  from whom it takes the log
+//	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
+//
+// Any node may send any other the log of its ballot, so no right answer rests on these choices.
+package feeding
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/replica/phase"
+	"github.com/perchdb/perch/internal/sys/awake"
+)
+
+// A feed whose round trip is longer by less than this leaves no gap that is worth a second copy of the log.
+const clearlyFarther = 100 * time.Millisecond
+
+// Config is the parts of a replica that a Feeder reads. It changes none of them.
+type Config struct {
+	Peers   *peers.Table
+	Phase   *phase.State
+	Log     *paxos.Log
+	Archive machine.Archive // what has left Log
+
+	BatchBytes int // about the most that one message carries
+	Logger     *slog.Logger
+}
+
+// A View is the rest of the replica's state at one instant, as far as a Feeder needs it.
+type View struct {
+	Now  awake.Time
+	Lead wire.Lead
+
+	IsLeader  bool    // this node is ordering writes
+	IsSettled bool    // the ballot's takeover is well past
+	ByteRate  float64 // of the log, a second
+}
+
+// A Delivery is a message that the caller must send.
+type Delivery struct {
+	To   *peers.Peer
+	Body wire.Body
+}
+
+// A Feeder is one node's ends of the log's ways.
+type Feeder struct {
+	peers *peers.Table
+	self  *peers.Peer
+	phase *phase.State
+	log   *paxos.Log
+	cfg   Config
+
+	upstream wire.NodeID // as this node's reports name it
+	gaps     peers.Each[gap]
+	catchUp  catchUp
+
+	subscribers peers.Each[subscriber]
+	lastBatch   []wire.Entry // in this call of Feed; most peers need the same
+	deliveries  []Delivery
+}
+
+// New returns a Feeder that feeds nobody, and has no upstream.
+func New(cfg Config) *Feeder {
+	return &Feeder{peers: cfg.Peers, self: cfg.Peers.Self(), phase: cfg.Phase, log: cfg.Log, cfg: cfg}
+}

@@ -1,0 +1,188 @@
+package feeding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/sys/awake"
+)
+
+// Voters take two readers of one region to be next to each other. One that had the log from
+// a neighbour with a much longer round trip than this would always seem late: see peers.LateSlack.
+const farthestNeighbour = 50 * time.Millisecond
+
+// gap is the last one in what a peer has sent this node.
+type gap struct {
+	epoch uint64
+	at    awake.Time
+}
+
+// Upstream returns the peer from which this node takes the log. It is empty if there is none.
+func (f *Feeder) Upstream() wire.NodeID { return f.upstream }
+
+// OnGap is told that a message does not follow on from this node's log. It returns the answer, or nil if that has just been given.
+func (f *Feeder) OnGap(now awake.Time, from *peers.Peer, a *wire.Append) *wire.Rewind {
+	last := f.gaps.Of(from)
+	if a.Epoch == last.epoch && now <= last.at.Add(2*peers.Beat) {
+		return nil
+	}
+	*last = gap{a.Epoch, now}
+	return &wire.Rewind{Ballot: a.Lead.Ballot, Epoch: a.Epoch, Received: f.log.Received()}
+}
+
+// ChooseUpstream decides what Upstream returns. source returns where the log is expected to begin, or nil.
+func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) { f.upstream = f.pick(v, source) }
+
+func (f *Feeder) pick(v *View, source func() *peers.Peer) wire.NodeID {
+	if f.phase.IsEmpty() || v.IsLeader || f.phase.IsFrozen() {
+		return ""
+	}
+	if p := f.sequel(v.Now); p != nil {
+		return p.Node
+	}
+	f.catchUp.sequel = ""
+	var best *peers.Peer
+	if f.self.IsVoter() {
+		if p := f.peers.Get(v.Lead.Leader.Node); p != nil && p != f.self && !p.IsSilent() && p.Is(wire.Leading) {
+			return p.Node
+		}
+		// With nobody ordering writes, a voter may still have some to catch up on.
+		best = f.steadyAhead(v.Lead.Ballot)
+	} else {
+		leader, mayLookAfar := source(), !f.regionFetchesTwice()
+		for _, p := range f.peers.Others() {
+			if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(leader, p, best) < 0) {
+				best = p
+			}
+		}
+	}
+	if best == nil {
+		return ""
+	}
+	return best.Node
+}
+
+// steadyAhead keeps the present feed unless another is clearly nearer. Each turn would queue another copy of the log.
+func (f *Feeder) steadyAhead(ballot wire.Ballot) *peers.Peer {
+	best := f.NearestAhead(ballot)
+	feed := f.peers.Get(f.upstream)
+	if feed == nil || feed.IsSilent() || !f.isAhead(ballot, feed) {
+		return best
+	}
+	if f.peers.RoundTripTo(best)+clearlyFarther < f.peers.RoundTripTo(feed) {
+		return best
+	}
+	return feed
+}
+
+// NearestAhead returns the nearest peer with slots that this node could take, or nil.
+func (f *Feeder) NearestAhead(ballot wire.Ballot) *peers.Peer {
+	return f.peers.Nearest(func(p *peers.Peer) bool { return f.isAhead(ballot, p) })
+}
+
+// isAhead reports whether a peer has slots that this node could take.
+func (f *Feeder) isAhead(ballot wire.Ballot, p *peers.Peer) bool {
+	return p.Report().Chosen > f.log.Received() || (p.Report().Lead.Ballot == ballot && p.Report().Received > f.log.Received())
+}
+
+// mayFeedReader allows voters, and readers of this region that sort earlier, so
+// that feeds form no cycle and a region without a voter still takes the log once.
+func (f *Feeder) mayFeedReader(p *peers.Peer) bool {
+	if p.IsSilent() || !f.peers.IsInCluster(p) || p.Is(wire.Leaving) || f.peers.IsTooFar(p) {
+		return false
+	}
+	return p.IsVoter() || p.Is(wire.Leading) || (f.peers.IsNeighbour(p) && p.Node < f.self.Node && !f.bringsLogFromAfar(p))
+}
+
+// bringsLogFromAfar reports whether a reader is distant, or takes the log from another that is. It
+// may keep its own lease over that way, and so never find out.
+func (f *Feeder) bringsLogFromAfar(p *peers.Peer) bool {
+	if feed := f.peers.UpstreamOf(p); feed != nil && !feed.IsVoter() && isDistant(feed) {
+		return true
+	}
+	return isDistant(p)
+}
+
+// isDistant reports whether this node has found a peer too far away to be its neighbour, whatever their regions are.
+func isDistant(p *peers.Peer) bool {
+	roundTrip, _, measured := p.Link.Best()
+	return measured && roundTrip > farthestNeighbour
+}
+
+// NeighboursToMeasure returns the reader that feeds this one, and that one's upstream, while this one lacks
+// a lease that it wants. It goes on returning any that has been found distant, since that may pass.
+func (f *Feeder) NeighboursToMeasure(lacksLease bool) (neighbours []*peers.Peer) {
+	if f.self.IsVoter() {
+		return nil
+	}
+	upstream := []wire.NodeID{f.upstream}
+	if feed := f.peers.Get(f.upstream); feed != nil {
+		upstream = append(upstream, feed.Report().Feed)
+	}
+	for _, p := range f.peers.Others() {
+		if p.IsVoter() || p.IsSilent() || !f.peers.IsNeighbour(p) {
+			continue
+		}
+		if (lacksLease && slices.Contains(upstream, p.Node)) || isDistant(p) {
+			neighbours = append(neighbours, p)
+		}
+	}
+	return neighbours
+}
+
+// regionFetchesTwice reports whether this reader could have the log from a voter of its
+// region, and from a reader that passes that voter by. If the log is late at both, the way
+// to the region is full, and a third copy would only add to that.
+func (f *Feeder) regionFetchesTwice() bool {
+	var voter, reader bool
+	for _, p := range f.peers.Others() {
+		if !f.peers.IsNeighbour(p) || !f.mayFeedReader(p) {
+			continue
+		}
+		if p.IsVoter() {
+			voter = true
+		} else if feed := f.peers.UpstreamOf(p); feed != nil && !f.peers.IsNeighbour(feed) {
+			reader = reader || (p.Is(wire.HasJoined) && !p.Survey().SittingOut) // or it is late by its own fault
+		}
+	}
+	return voter && reader
+}
+
+// compareFeeds prefers a peer that the log is reaching (R12), then one that does not
+// keep freezing, then one that is heard directly, then one of this region, then a voter, then the quickest way from the leader.
+func (f *Feeder) compareFeeds(leader, a, b *peers.Peer) int {
+	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
+	if order := cmp.Or(
+		prefer(a.Is(wire.Current), b.Is(wire.Current)),
+		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
+		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
+		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
+		prefer(a.IsVoter(), b.IsVoter()),
+	); order != 0 || !a.IsVoter() {
+		return order
+	}
+	return cmp.Compare(f.delayThrough(leader, a)/coarse, f.delayThrough(leader, b)/coarse)
+}
+
+// delayThrough returns how long the log would take to this node by way of a peer.
+func (f *Feeder) delayThrough(leader, p *peers.Peer) time.Duration {
+	delay := f.peers.RoundTripTo(p) / 2
+	if leader != nil && !leader.IsSilent() {
+		delay += f.peers.LogDelay(leader, p)
+	}
+	return delay
+}
+
+// prefer sorts true before false.
+func prefer(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
