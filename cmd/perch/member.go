@@ -35,8 +35,11 @@ func memberCommand(verb, short string, change func(*admin.Client, context.Contex
 		if verb == "remove" {
 			warnOfUnaware(cmd, c.UnawareOfRemoval(ctx, name), name)
 		}
-		if warning := c.Survey(ctx).Warning; warning != "" {
-			cmd.PrintErrf("Warning: %s.\n", warning)
+		survey := c.Survey(ctx)
+		for _, warning := range append(survey.ShareWarnings, survey.Warning) {
+			if warning != "" {
+				cmd.PrintErrf("Warning: %s.\n", warning)
+			}
 		}
 		return nil
 	}, done)

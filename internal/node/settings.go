@@ -148,5 +148,6 @@ func (s *settings) hasOtherSettings(file *config.Cluster) bool {
 	then, _ := s.opts.Cluster.Node(s.opts.Name)
 	now, _ := file.Node(s.opts.Name) // read has found it
 	now.Voter = then.Voter           // The log says who votes.
+	now.Share = then.Share           // The folder says what it stores.
 	return now != then || file.SettingsDigest() != s.opts.Cluster.SettingsDigest()
 }

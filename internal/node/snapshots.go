@@ -69,6 +69,13 @@ func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn)
 	l.snapshots.serve(ctx, to, conn)
 }
 
+// serveScan lists keys for a peer with a share, on the terms of serveSnapshot.
+func (n *node) serveScan(ctx context.Context, to wire.NodeID, conn net.Conn) {
+	if server := n.scanner.Load(); server != nil && !n.shutsOut(to) && !n.Status().MayMissRemovals {
+		server.ServeScan(ctx, to, conn)
+	}
+}
+
 func (s *snapshots) serve(ctx context.Context, to wire.NodeID, conn net.Conn) {
 	select {
 	case s.sending <- struct{}{}:

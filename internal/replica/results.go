@@ -25,6 +25,7 @@ func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 		Voters:   voters,
 		Digest:   func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
 		Source:   func() wire.NodeID { return r.settled.source },
+		Share:    r.cfg.Share,
 		Audited:  r.cfg.Audited,
 		Interval: cmp.Or(r.cfg.Tuning.AuditInterval, agreement.RoutineInterval),
 		Log:      r.cfg.Log,

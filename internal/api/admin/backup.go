@@ -80,8 +80,11 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 	if err := s.Formed(); err != nil {
 		return config.Node{}, err
 	}
-	if opts.Node != "" {
+	if opts.Node != "" && s.node(opts.Node).Share.IsWhole() {
 		return c.cluster.Node(opts.Node)
+	}
+	if opts.Node != "" {
+		c.note("%s stores only share %v, so the backup comes from another node.", opts.Node, s.node(opts.Node).Share)
 	}
 	if opts.Salvage {
 		return c.salvageSource(s)
@@ -104,12 +107,15 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 	best := *s.foremost
 	for _, n := range s.Nodes {
-		if n.ClusterID != best.ClusterID || s.isReplaced(n) {
+		if n.ClusterID != best.ClusterID || s.isReplaced(n) || !n.Share.IsWhole() {
 			continue
 		}
-		if n.Saved > best.Saved || s.isReplaced(best) {
+		if n.Saved > best.Saved || s.isReplaced(best) || !best.Share.IsWhole() {
 			best = n
 		}
+	}
+	if !best.Share.IsWhole() {
+		return config.Node{}, errors.New("only nodes with shares have the latest log, and a backup needs one that stores every key: start a voter, or see perch backup folder")
 	}
 	for _, n := range s.Nodes {
 		if n.ClusterID == best.ClusterID && !s.isReplaced(n) && !n.side().Agrees(best.side()) {

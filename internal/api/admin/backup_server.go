@@ -35,6 +35,10 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
+	if has := h.node.View().Replica.Share; !has.IsWhole() {
+		answer(w, http.StatusConflict, fmt.Sprintf("this node stores only share %v: ask a voter for the backup", has))
+		return
+	}
 	if !r.URL.Query().Has("salvage") {
 		ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
 		defer cancel()

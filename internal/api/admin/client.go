@@ -93,6 +93,7 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 		}
 	})
 	s := summarize(c.cluster.Name, nodes)
+	s.ShareWarnings = s.shareWarnings(c.cluster)
 	s.FileWarnings = fileWarnings(nodes, c.link.Now())
 	if names := usersWithOldHashes(c.cluster); names != "" {
 		s.FileWarnings = append(s.FileWarnings, "a removed node could still be sent the password of "+names+

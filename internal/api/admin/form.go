@@ -35,7 +35,9 @@ func (c *Client) Init(ctx context.Context) error {
 func (c *Client) founding(ctx context.Context, backup string) (found order, survey *Survey, err error) {
 	found.Backup = backup
 	for _, n := range c.cluster.Nodes {
-		found.Members = append(found.Members, memberOf(n))
+		if n.Share.IsWhole() { // See AddShares.
+			found.Members = append(found.Members, memberOf(n))
+		}
 	}
 	err = c.pursue(ctx, listenPatience, func(s *Survey) (err error) {
 		survey = s
@@ -168,7 +170,7 @@ func (c *Client) foundEmpty(ctx context.Context, s *Survey, found order) error {
 	}
 	var empty []string
 	for _, n := range s.Nodes {
-		if n.ClusterID == 0 {
+		if n.ClusterID == 0 && slices.ContainsFunc(found.Members, func(m Member) bool { return m.Name == n.Name }) {
 			empty = append(empty, n.Name)
 		}
 	}

@@ -37,6 +37,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	view, s := c.node.View(), scrape(out)
 	s.protocol(view)
 	s.peers(view)
+	s.shares(view)
 	s.files(view.Files)
 	s.scheduledBackups(view.ScheduledBackups)
 	s.setAside(view)

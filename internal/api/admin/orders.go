@@ -140,6 +140,9 @@ func (o order) founders() ([]wire.Member, error) {
 		if err := m.check(); err != nil {
 			return nil, err
 		}
+		if !m.Share.IsWhole() {
+			return nil, fmt.Errorf("%s has a share, so it cannot be a founder", m.Name)
+		}
 		members = append(members, m.wire())
 	}
 	return members, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -30,6 +31,10 @@ type NodeStatus struct {
 	Build      version.Range `json:"build_levels"`
 	Level      wire.Level    `json:"level"`
 	LevelInUse wire.Level    `json:"level_in_use"`
+
+	// Share is what it stores. Shortage says which keys have too few running copies in its region (R35).
+	Share    share.Share `json:"share"`
+	Shortage string      `json:"shortage,omitempty"`
 
 	Files Files `json:"files,omitzero"`
 
@@ -133,6 +138,8 @@ type Member struct {
 	Region  string `json:"region"`
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
+
+	Share share.Share `json:"share,omitzero"`
 }
 
 // Range gives the responders for the keys from Start up to End, or without end
@@ -177,6 +184,8 @@ func (v View) waiting() string {
 	switch {
 	case !v.Replica.Ready && v.Receiving != nil:
 		return fmt.Sprintf("it is receiving its data, and has %s", v.Receiving)
+	case !v.Replica.Ready && v.Declined != "":
+		return v.Replica.Waiting + "; " + v.Declined
 	case !v.Replica.Ready && v.NoRoom != "":
 		return v.Replica.Waiting + "; its disk has no room for the data: " + v.NoRoom
 	case !v.Replica.Ready:
@@ -223,9 +232,8 @@ func describe(v View) NodeStatus {
 	s.Clock = describeClock(r.Clock)
 	s.MembersVersion = r.MembersVersion
 	s.MembersUnsaved = r.MembersUnsaved
-	for _, m := range r.Members {
-		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
-	}
+	s.Members = describeMembership(r)
+	s.Share, s.Shortage = r.Share, v.coverage().shortage()
 	s.Roster = describeRoster(r)
 	s.Placement = describePlacement(r.Placement)
 	s.Displaced = r.Displaced
@@ -242,6 +250,13 @@ func describe(v View) NodeStatus {
 	return s
 }
 
+func describeMembership(r *replica.Status) (members []Member) {
+	for _, m := range r.Members {
+		members = append(members, Member{string(m.Node), m.Region, m.Address, m.Voter, m.Share})
+	}
+	return members
+}
+
 // printable escapes a key as Go would, since JSON cannot carry arbitrary bytes.
 func printable(key string) string {
 	quoted := fmt.Sprintf("%q", key)
@@ -250,7 +265,7 @@ func printable(key string) string {
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-func memberOf(n config.Node) Member { return Member{n.Name, n.Region, n.Peer, n.Voter} }
+func memberOf(n config.Node) Member { return Member{n.Name, n.Region, n.Peer, n.Voter, n.Share} }
 
 // maxAddress allows for the longest host name and a port.
 const maxAddress = 300
@@ -263,5 +278,5 @@ func (m Member) check() error {
 }
 
 func (m Member) wire() wire.Member {
-	return wire.Member{Node: wire.NodeID(m.Name), Region: m.Region, Address: m.Address, Voter: m.Voter}
+	return wire.Member{Node: wire.NodeID(m.Name), Region: m.Region, Address: m.Address, Voter: m.Voter, Share: m.Share}
 }

@@ -31,6 +31,9 @@ type Survey struct {
 	// Warning says what the loss of one region would do, unless those members would go on without it.
 	Warning string `json:"warning,omitempty"`
 
+	// ShareWarnings name the shares that are short of copies, and the nodes that store another than the file says.
+	ShareWarnings []string `json:"share_warnings,omitempty"`
+
 	// FileWarnings say what is wrong with the nodes' cluster files and certificates.
 	FileWarnings []string `json:"file_warnings,omitempty"`
 
@@ -196,7 +199,7 @@ func (s *Survey) Print(w io.Writer) error {
 		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
 	rows = append(rows, s.strayVoterRows()...)
-	for _, warning := range slices.Concat(s.FileWarnings, s.displacedWarnings()) {
+	for _, warning := range slices.Concat(s.ShareWarnings, s.FileWarnings, s.displacedWarnings()) {
 		rows = append(rows, nil, []string{"Warning: " + warning + "."})
 	}
 	rows = append(rows, s.backupRows()...)
@@ -302,6 +305,8 @@ func (s *Survey) role(name string) string {
 		return "leader"
 	case m.Voter:
 		return "voter"
+	case !m.Share.IsWhole():
+		return "reader " + m.Share.String()
 	}
 	return "reader"
 }

@@ -196,11 +196,14 @@ func (p *pending) scanOnce() (reply []byte, failure error) {
 	if err != nil {
 		return resp.AppendError(nil, err.Error()), nil
 	}
+	if p.conn.server.isPartial() {
+		return p.runScan(bounds.Slot)
+	}
 	if failure := p.awaitSaved(bounds.Slot); failure != nil {
 		return nil, failure
 	}
 	if reply := p.scan.Shortcut(bounds); reply != nil {
 		return reply, nil
 	}
-	return p.runScan()
+	return p.runScan(bounds.Slot)
 }

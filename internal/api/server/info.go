@@ -29,6 +29,9 @@ func info(c *conn, args [][]byte) {
 	mayAsk := v.monitors && c.server.options.Holdings != nil // They are sums over every user's keys.
 	if mayAsk && (wants("Memory") || wants("Keyspace")) {
 		holdings = new(c.server.options.Holdings()) // before the turn, since it may read the disk
+		if c.server.isPartial() && wants("Keyspace") {
+			holdings.Keys = c.server.estimateAtPeer()
+		}
 		c.order.ForgetTime()
 	}
 	defer c.takeTurn(c.server.inquiries).End() // it visits every connection, and delays new ones meanwhile
@@ -129,6 +132,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_backlogged", strings.Join(status.Backlogged(), ",")},
 		{"perch_warming", flag(o.Warming)},
 		{"perch_beyond_memory", flag(o.Overflows)},
+		{"perch_share", status.Share},
 		{"perch_clock", clock},
 		{"perch_clock_source", status.Clock.Source},
 		{"perch_clock_bound_us", status.Clock.Error.Microseconds()},

@@ -203,6 +203,7 @@ func (c *conn) keep(r *request) *pending {
 		p.user = c.user
 		p.size += goroutineSize
 	case p.is(kv.KeyspaceRead):
+		p.copyArgs(r.args) // for scanAtPeer
 		p.scan, p.err = kv.ParseScan(r.args)
 		p.size += goroutineSize
 	case p.is(kv.Read), p.is(kv.Watch):

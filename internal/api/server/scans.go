@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/fair"
 )
 
@@ -72,8 +73,8 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 	return reply, failure
 }
 
-// runScan is for a scan that has passed its barrier.
-func (p *pending) runScan() (reply []byte, failure error) {
+// runScan is for a scan that has passed its barrier, at a slot.
+func (p *pending) runScan(barrier wire.Slot) (reply []byte, failure error) {
 	s, share := p.conn.server, p.conn.share
 	ctx, cancel := context.WithCancelCause(p.wanted)
 	defer cancel(nil)
@@ -91,6 +92,9 @@ func (p *pending) runScan() (reply []byte, failure error) {
 			return nil, context.Cause(ctx)
 		}
 		defer turn.End()
+	}
+	if s.isPartial() {
+		return p.scanAtPeer(ctx, barrier)
 	}
 	state := p.conn.slicedState()
 	state.onHang = func() { cancel(errDiskHangs) }

@@ -86,6 +86,9 @@ type Options struct {
 	// CountKeys, if set, counts the State's keys without walking them all. It shows visit those that it does walk, until that returns false.
 	CountKeys func(visit func(key, value []byte) bool) int64
 
+	// DialScan reaches a peer's ServeScan, until ctx ends. Only a node with a share needs it.
+	DialScan func(ctx context.Context, to wire.NodeID) (net.Conn, error)
+
 	// DiskIsHung, if set, reports whether a scan of the State may never end.
 	DiskIsHung func() bool
 
@@ -164,10 +167,11 @@ type Server struct {
 
 	prefixes feed.Index
 
-	scans      scanTurns
-	scanSlices *fair.Turns
-	scouts     scouts
-	inquiries  *fair.Turns // for INFO
+	scans        scanTurns
+	scanSlices   *fair.Turns
+	peerEstimate peerEstimate
+	scouts       scouts
+	inquiries    *fair.Turns // for INFO
 
 	strangers *lobby.Lobby
 	anonymous *share

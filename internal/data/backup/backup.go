@@ -27,6 +27,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -68,6 +69,11 @@ type Header struct {
 
 	// Removed are the names that the cluster had removed. A restored cluster shuts them out too.
 	Removed []wire.NodeID `json:"removed,omitempty"`
+
+	// The rest is only for the snapshot of a node with a share (R35). A backup is always whole.
+	Share   share.Share `json:"share,omitzero"`
+	Lanes   int         `json:"lanes,omitempty"`   // if not zero, the chunks are keys and values, of so many ranges side by side
+	Refusal string      `json:"refusal,omitempty"` // why no chunks follow
 }
 
 // HasFiles reports whether the chunks are pieces of files, and not keys and values.

@@ -168,12 +168,17 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 		})
 		return resp.AppendInt(nil, n)
 	}
+	return s.list(cursors, func(from []byte) ([]byte, int, []byte) { return s.collect(ctx, state, from) })
+}
+
+// list returns the reply to KEYS or SCAN, given its way to collect.
+func (s *Scan) list(cursors *Cursors, collect func(from []byte) (keys []byte, count int, next []byte)) []byte {
 	from, known := cursors.find(s.cursor)
 	if !known {
 		return resp.AppendError(nil, errUnknownCursor.Error())
 	}
 	var reply []byte
-	switch keys, count, next := s.collect(ctx, state, from); {
+	switch keys, count, next := collect(from); {
 	case s.isRefused:
 		return machine.ReplyOverdue
 	case s.stepwise:

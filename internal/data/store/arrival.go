@@ -77,6 +77,9 @@ func (s *Store) Refusal() string {
 // StillRefuses reports whether it is too soon for another FetchSnapshot, given the error of the last and its age.
 // Each request has the source keep an image, and the log after it, for the resume window.
 func (s *Store) StillRefuses(err error, age time.Duration) bool {
+	if _, isDeclined := errors.AsType[declinedError](err); isDeclined {
+		return age < time.Second
+	}
 	refusal, isRefusal := errors.AsType[tooLargeError](err)
 	return isRefusal && age < resumeWindow && s.checkRoomFor(refusal.size, 0) != nil
 }

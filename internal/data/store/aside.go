@@ -82,7 +82,7 @@ func (s *Store) KeepCopy(reason error) error {
 			return state.db.Checkpoint(scratch.path(stateName(state.generation)), pebble.WithFlushedWAL())
 		},
 		func() error { return s.log.db.Checkpoint(scratch.path(logName), pebble.WithFlushedWAL()) },
-		func() error { return scratch.claim(identity{Format, s.options.Cluster, s.options.Node}) },
+		func() error { return scratch.claim(s.identity()) },
 		func() error { return scratch.noteDamage(reason) },
 		func() error { return f.fs.Rename(scratch.path(), f.fs.PathJoin(f.dir, name)) },
 		func() error { return f.fs.RemoveAll(scratch.dir) },

@@ -18,11 +18,11 @@ func (d *driver) audit() uint64 {
 	d.queued = machine.Save{}
 	must(d.t, d.Save([]*machine.Save{&audited, &later}))
 	eventually(d.t, "the audit ends", func() bool {
-		slot, _ := d.Audited()
+		slot, _ := d.Audited(d.Share())
 		return slot == audited.Checkpoint.Slot
 	})
 	d.expectSaved(d.data)
-	_, hash := d.Audited()
+	_, hash := d.Audited(d.Share())
 	return hash
 }
 

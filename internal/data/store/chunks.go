@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,6 +21,19 @@ func cutField(chunk []byte) (field, rest []byte, ok bool) {
 		return nil, nil, false
 	}
 	return chunk[n:][:size], chunk[n:][size:], true
+}
+
+// pairsOf returns the keys and values in a chunk of eachChunk.
+func pairsOf(chunk []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for rest := chunk; len(rest) > 0; {
+			var key, value []byte
+			key, rest, _ = cutField(rest)
+			if value, rest, _ = cutField(rest); !yield(key, value) {
+				return
+			}
+		}
+	}
 }
 
 // eachChunk passes on keys and values, each preceded by its size. It holds no iterator

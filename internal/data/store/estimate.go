@@ -40,7 +40,7 @@ func (s *Store) CountInMemory() (keys int64, isKnown bool) {
 	v := s.view.Load()
 	warm := v.warm.Load()
 	keys = v.table.Count()
-	return keys, warm && !v.table.Evicted()
+	return keys, warm && !v.table.Evicted() && s.share.IsWhole()
 }
 
 // EstimateKeys returns about how many saved keys of a space lie in [from, to). Callers use only a few ranges, each with its own start.

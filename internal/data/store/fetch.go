@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +38,7 @@ type staging struct {
 	progress   atomic.Pointer[Progress] // nil between transfers
 	spared     atomic.Int64
 	refusal    atomic.Pointer[tooLargeError] // of the last image that was offered
+	declined   atomic.Pointer[declinedError] // by the last source that answered
 }
 
 // Progress says how many bytes of a snapshot or a backup have arrived.
@@ -66,7 +66,8 @@ type Staged struct {
 	generation uint64
 	arrival    *arrival
 	place      backup.Place // all before it has arrived
-	state      *stateDB     // nil until the files have
+	state      *stateDB     // nil until the files have, or a walk has begun
+	lanes      []lane       // of a walk that is arriving
 	lastUsed   time.Time
 }
 
@@ -79,7 +80,7 @@ func (s *Store) FetchSnapshot(ctx context.Context, conn io.ReadWriter) (staged *
 		s.staging.mu.Lock()
 		defer s.staging.mu.Unlock()
 		from := s.staging.place()
-		if err := binary.Write(conn, binary.BigEndian, from); err != nil {
+		if err := (request{s.options.Node, s.share, from, s.staging.laneStarts()}).write(conn); err != nil {
 			return err
 		}
 		staged, err = s.stage(ctx, conn, from, nil)
@@ -118,7 +119,7 @@ func (s *Store) StagedPlace() (_ backup.Place, isIdle bool) {
 }
 
 func (g *staging) place() backup.Place {
-	if st := g.current; st != nil && st.state == nil {
+	if st := g.current; st != nil && (st.state == nil || st.lanes != nil) {
 		return st.place
 	}
 	return backup.Place{}
@@ -130,7 +131,10 @@ func (s *Store) stage(ctx context.Context, in io.Reader, from backup.Place, firs
 	if err != nil {
 		return nil, err
 	}
-	if r.Header.DiskFormat > Format {
+	if err := s.checkOffered(r.Header); err != nil {
+		return nil, err
+	}
+	if isTooNew(r.Header.DiskFormat) {
 		return nil, fmt.Errorf("the backup has disk format %d and this perch reads up to %d: run a newer perch", r.Header.DiskFormat, Format)
 	}
 	r.SkipTo(from)
@@ -141,9 +145,12 @@ func (s *Store) stage(ctx context.Context, in io.Reader, from backup.Place, firs
 	if first != nil {
 		first.Slot = r.Header.Slot
 	}
-	if r.Header.HasFiles() {
+	switch {
+	case r.Header.Lanes > 0:
+		err = st.receiveWalk(ctx, r)
+	case r.Header.HasFiles():
 		err = st.receiveFiles(ctx, r)
-	} else {
+	default:
 		err = unusable(st.receivePairs(ctx, r))
 	}
 	if err == nil {
@@ -262,9 +269,12 @@ func (st *Staged) keepRemovedNames(first *wire.Checkpoint) {
 // finish makes the database this node's own, under the given checkpoint or else the one that it came with.
 // The last link of its chain has counted the batches of the sender's log, so it gets another that counts none.
 func (st *Staged) finish(checkpoint *wire.Checkpoint) (err error) {
+	if has := st.state.part.share; has != st.store.share {
+		return errOtherShare(has, st.store.share)
+	}
 	checkpoint = cmp.Or(checkpoint, st.state.saved.Load())
 	err = st.state.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
-		return batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil)
+		return errors.Join(st.state.part.save(batch), batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil))
 	})
 	if err != nil {
 		return err
@@ -314,6 +324,9 @@ func (g *staging) discard() error {
 		return nil
 	}
 	g.current = nil
+	for _, l := range st.lanes {
+		_ = l.files.endFile() // It is about to be removed.
+	}
 	if st.state != nil {
 		return st.state.destroy()
 	}

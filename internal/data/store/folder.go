@@ -134,7 +134,7 @@ func (f folder) check(want identity) (format int, err error) {
 	switch {
 	case !bytes.Equal(text, withChecksum(line)) || json.Unmarshal(line, &got) != nil:
 		return 0, f.damaged(errors.New(identityName + " fails its checksum"))
-	case got.Format > Format:
+	case isTooNew(got.Format):
 		return 0, fmt.Errorf("the data folder %s has format %d and this perch reads up to %d: run a newer perch", f.dir, got.Format, Format)
 	case got.Format < oldestFormat:
 		return 0, fmt.Errorf("the data folder %s has format %d, from before the first release, which this perch cannot read: give --data an empty folder", f.dir, got.Format)

@@ -36,7 +36,8 @@ type image struct {
 	header backup.Header
 	fs     vfs.FS
 	dir    string
-	files  []imageFile // in the order in which they are sent
+	files  []imageFile   // in the order in which they are sent
+	walk   *filteredWalk // if set, it takes the place of the folder and the files
 
 	mu      sync.Mutex
 	dropped int // so many of the files are gone
@@ -58,7 +59,7 @@ type Head func(machine.Scanner) (position uint64, hash string)
 func (s *Store) makeImage(state *stateDB, head Head) (*image, error) {
 	id := rand.Uint64() | 1
 	im := &image{fs: s.folder.fs, dir: s.folder.path(fmt.Sprint(imagePrefix, id))}
-	im.header = backup.Header{DiskFormat: Format, ID: id, Cluster: s.options.Cluster, Node: s.options.Node, Taken: time.Now().UTC()}
+	im.header = backup.Header{DiskFormat: formatOf(s.share), Share: s.share, ID: id, Cluster: s.options.Cluster, Node: s.options.Node, Taken: time.Now().UTC()}
 	for _, step := range []func() error{
 		state.gatherer.flush,
 		state.db.Flush,
@@ -153,6 +154,9 @@ func (im *image) filesFrom(chunk uint64) []imageFile {
 func (im *image) hasAllFrom(p backup.Place) bool {
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	if im.walk != nil {
+		return im.walk.ctx.Err() == nil
+	}
 	return p.ID == im.header.ID && len(im.filesFrom(p.Chunks)) <= len(im.files)-im.dropped
 }
 
@@ -173,6 +177,9 @@ func (im *image) dropSent(sent uint64) error {
 }
 
 func (im *image) hasLink(name string) bool {
+	if im.walk != nil {
+		return false
+	}
 	_, err := im.fs.Stat(im.fs.PathJoin(im.dir, name))
 	return err == nil
 }
@@ -182,5 +189,8 @@ func (im *image) remove() error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.dropped = len(im.files)
+	if im.walk != nil {
+		return im.walk.end()
+	}
 	return im.fs.RemoveAll(im.dir)
 }

@@ -75,6 +75,7 @@ func (b batchWriter) drop(r pebble.KeyRange) error { return b.DeleteRange(r.Star
 type fileWriter struct {
 	store  *Store
 	state  *stateDB
+	first  int // the number of its first file
 	paths  []string
 	cutter cutter // for Data
 
@@ -126,7 +127,7 @@ func (w *fileWriter) startFile() (err error) {
 	if err := w.endFile(); err != nil {
 		return err
 	}
-	path := w.state.incomingPath(len(w.paths))
+	path := w.state.incomingPath(w.first + len(w.paths))
 	w.paths = append(w.paths, path)
 	w.room, w.isRange = w.store.options.fileSize(), false
 	w.file, err = w.state.createTable(w.state.options.FS, path)

@@ -14,7 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
-// A LogCopy is the whole log of a stopped node whose state is damaged. It can bring another node's state up to date.
+// A LogCopy is the whole log of a stopped node whose state is damaged, or has only a share. It can bring another node's state up to date.
 type LogCopy struct {
 	Node   string
 	Boot   machine.Boot // with the last checkpoint that can still be read
@@ -34,7 +34,7 @@ func OpenLogCopy(ctx context.Context, source, scratch string, options Options) (
 	s := &Store{options: options.withDefaults(), folder: folder{vfs.Default, scratch}, flushed: queue.NewBell(), unlockSource: unlock}
 	owner := ownerOf(source)
 	c := &LogCopy{Node: owner.Node, store: s}
-	isOfUse := owner.Format <= Format && s.folder.copyFrom(source, false, generations) == nil && c.load(ctx) == nil && c.Damage != nil
+	isOfUse := !isTooNew(owner.Format) && s.folder.copyFrom(source, false, generations) == nil && c.load(ctx) == nil && c.Damage != nil
 	if !isOfUse || ctx.Err() != nil {
 		return nil, errors.Join(ctx.Err(), c.Close())
 	}
@@ -51,7 +51,7 @@ func (c *LogCopy) load(ctx context.Context) (err error) {
 		return err
 	}
 	logBatches, err := c.examineState(ctx, generation)
-	if err == nil || !IsUnreadable(err) && !errors.Is(s.folder.diagnose(err), ErrDamaged) {
+	if err == nil || !errors.Is(err, ErrPartial) && !IsUnreadable(err) && !errors.Is(s.folder.diagnose(err), ErrDamaged) {
 		return err
 	}
 	c.Damage = err
@@ -76,6 +76,11 @@ func (c *LogCopy) examineState(ctx context.Context, generation uint64) (logBatch
 	}
 	if c.Boot.Checkpoint, err = readRecord(db, checkpointKey, codec.ParseCheckpoint); err != nil {
 		return logBatches, err
+	}
+	if part, err := readPart(db); err != nil {
+		return logBatches, err
+	} else if !part.share.IsWhole() {
+		return logBatches, errPartial(part.share)
 	}
 	levels, err := db.SSTables()
 	for _, table := range slices.Concat(levels...) {

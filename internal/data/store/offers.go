@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -45,8 +46,8 @@ type offers struct {
 }
 
 // takeOffer returns the offer that can go on from a place, or else a new one.
-func (s *Store) takeOffer(from backup.Place, head Head) (*offer, error) {
-	for _, o := range s.offers.matching(func(o *offer) bool { return o.image.header.ID == from.ID }) {
+func (s *Store) takeOffer(from backup.Place, head Head, wanted share.Share) (*offer, error) {
+	for _, o := range s.offers.matching(func(o *offer) bool { return o.image.header.ID == from.ID && o.image.header.Share == wanted }) {
 		s.offers.take(o)
 		if o.image.hasAllFrom(from) {
 			return o, nil
@@ -58,6 +59,9 @@ func (s *Store) takeOffer(from backup.Place, head Head) (*offer, error) {
 	if state.saved.Load() == nil {
 		return nil, errors.New("this node is empty: ask another")
 	}
+	if err := s.checkSupplies(state, wanted); err != nil {
+		return nil, err
+	}
 	o := &offer{room: s.Room(), senders: 1, slot: noSlot, read: noSlot}
 	if head == nil {
 		o.slot = state.savedSlot()
@@ -65,7 +69,13 @@ func (s *Store) takeOffer(from backup.Place, head Head) (*offer, error) {
 	if !s.offers.add(o) {
 		return nil, errors.New("this node is offering too many snapshots and backups: ask another, or again in a minute")
 	}
-	im, err := s.makeImage(state, head)
+	var im *image
+	var err error
+	if wanted == s.share {
+		im, err = s.makeImage(state, head)
+	} else {
+		im, err = s.startWalk(state, wanted)
+	}
 	s.must(err)
 	s.offers.mu.Lock()
 	defer s.offers.mu.Unlock()

@@ -16,25 +16,31 @@ func (st *Staged) receivePairs(ctx context.Context, r *backup.Reader) (err error
 	files := st.store.newFileWriter(st.state)
 	var last []byte
 	var done int64
-	err = st.store.readShowing(ctx, r, func(chunk []byte) (int64, error) {
+	err = st.store.readShowing(ctx, r, func(chunk []byte) (_ int64, err error) {
 		done += int64(len(chunk))
-		for len(chunk) > 0 {
-			key, rest, _ := cutField(chunk)
-			value, rest, ok := cutField(rest)
-			isInOrder := bytes.Compare(last, key) < 0 && bytes.Compare(key, checkpointKey) < 0
-			if !ok || !isInOrder {
-				return 0, errBadChunk
-			}
-			if err := files.put(change{key, value}); err != nil {
-				return 0, err
-			}
-			last = append(last[:0], key...)
-			chunk = rest
-		}
-		return done, nil
+		last, err = putPairs(files, chunk, last, checkpointKey)
+		return done, err
 	})
 	if err != nil || last == nil {
 		return errors.Join(err, files.endFile())
 	}
 	return files.finish()
+}
+
+// putPairs writes keys and values that must follow one key in order, and stay below another. It returns the last.
+func putPairs(files *fileWriter, chunk, last, below []byte) ([]byte, error) {
+	for len(chunk) > 0 {
+		key, rest, _ := cutField(chunk)
+		value, rest, ok := cutField(rest)
+		isInOrder := bytes.Compare(last, key) < 0 && bytes.Compare(key, below) < 0
+		if !ok || !isInOrder {
+			return last, errBadChunk
+		}
+		if err := files.put(change{key, value}); err != nil {
+			return last, err
+		}
+		last = append(last[:0], key...)
+		chunk = rest
+	}
+	return last, nil
 }

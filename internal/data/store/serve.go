@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,19 +10,23 @@ import (
 	"sync"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // ServeSnapshot answers one FetchSnapshot at the other end of conn. Reads and
 // saves go on meanwhile. If ctx ends first and conn can be closed, it is.
 //
-// The request is the backup.Place that the peer has reached. The answer has the form of a backup.
+// The answer has the form of a backup.
 func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 	return s.transfer(ctx, conn, func(ctx context.Context) error {
-		var from backup.Place
-		if err := binary.Read(conn, binary.BigEndian, &from); err != nil {
+		r, err := readRequest(conn)
+		if err != nil {
 			return err
 		}
-		return s.send(ctx, conn, from, nil, unpaced)
+		if r.Share.IsWhole() {
+			return s.send(ctx, conn, r.From, nil, unpaced)
+		}
+		return s.sendShare(ctx, conn, r)
 	})
 }
 
@@ -33,13 +36,17 @@ func (s *Store) WriteBackup(ctx context.Context, conn io.Writer, from backup.Pla
 	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, from, head, unpaced) })
 }
 
-// send writes a backup or, without a head, a snapshot. It checks the files at so many bytes a second.
+// send writes a backup or, without a head, a snapshot, of all keys. It checks the files at so many bytes a second.
 func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head Head, rate int64) error {
-	o, err := s.takeOffer(from, head)
+	o, err := s.takeOffer(from, head, share.Whole)
 	if err != nil {
 		return err
 	}
 	defer s.offers.putBack(o)
+	return s.sendFiles(ctx, out, o, from, rate)
+}
+
+func (s *Store) sendFiles(ctx context.Context, out io.Writer, o *offer, from backup.Place, rate int64) error {
 	w, err := backup.NewWriter(out, o.image.header)
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func TestDeletingKeysGivesBackRoom(t *testing.T) {
 
 func TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt(t *testing.T) {
 	deleteDuring(t, func(d *driver) (end func()) {
-		offer, err := d.takeOffer(backup.Place{}, nil)
+		offer, err := d.takeOffer(backup.Place{}, nil, d.share)
 		must(t, err)
 		return func() {
 			d.offers.putBack(offer)

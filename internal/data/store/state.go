@@ -38,6 +38,7 @@ type stateDB struct {
 	chain // whose note is how many batches the log had then
 
 	generation uint64
+	part       part // fixed before any view has this state
 	folder     folder
 	options    *pebble.Options
 	gatherer   gatherer
@@ -63,7 +64,11 @@ func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
 	if err := s.folder.removeIncoming(stateName(generation)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	d := &stateDB{chain: chain{db: db}, generation: generation, folder: s.folder, options: options}
+	part, err := readPart(db)
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	d := &stateDB{chain: chain{db: db}, generation: generation, part: part, folder: s.folder, options: options}
 	d.gatherer = gatherer{store: s, state: d}
 	return d, nil
 }

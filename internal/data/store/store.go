@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/cushion"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -26,6 +27,12 @@ import (
 type Options struct {
 	// Cluster and Node name the owner of the data folder.
 	Cluster, Node string
+
+	// Share is for a folder that has no data yet. One that has keeps its own: see Store.Share.
+	Share share.Share
+
+	// Spreading, if set, reads from a saved state how its keys are spread.
+	Spreading func(machine.Scanner) share.Spreading
 
 	// NodeSecret is known only to this node, and is kept outside the folder. A folder that an earlier release
 	// has left makes its secret of that, so that its copies get the same. It is empty without TLS.
@@ -99,6 +106,7 @@ type Store struct {
 	cache   *pebble.Cache
 	log     *logDB
 	boot    machine.Boot
+	share   share.Share // fixed by Open
 
 	logIsCut bool // see LogIsCut
 
@@ -213,8 +221,7 @@ func openIdle(dir string, options Options) (*Store, error) {
 // load opens both databases and reads what Boot returns. It returns the state
 // even with an error, if that needs closing.
 func (s *Store) load() (*stateDB, error) {
-	owner := identity{Format, s.options.Cluster, s.options.Node}
-	format, err := s.folder.check(owner)
+	format, err := s.folder.check(s.identity())
 	if err != nil {
 		return nil, err
 	}
@@ -232,15 +239,21 @@ func (s *Store) load() (*stateDB, error) {
 	if err == nil {
 		err = s.readBoot(state, format)
 	}
+	if err == nil {
+		err = s.chooseShare(state, format)
+	}
 	if err != nil {
 		return state, s.folder.diagnose(err)
+	}
+	if s.options.isCopy && !s.share.IsWhole() {
+		return state, errPartial(s.share)
 	}
 	// The identity is written last, so only a first start can lack it.
 	if !exists && (s.boot.Checkpoint != nil || len(s.boot.Entries) > 0) {
 		return state, s.folder.damaged(errors.New("it holds data but does not say whose"))
 	}
 	// An older binary must be locked out before this one saves anything that it could misread.
-	if format != Format {
+	if owner := s.identity(); format != owner.Format {
 		if err := s.folder.claim(owner); err != nil {
 			return state, err
 		}
@@ -398,7 +411,12 @@ func (s *Store) SaveState(saves []*machine.Save) error {
 func (s *Store) saveState(saves []*machine.Save) error {
 	saves = slices.DeleteFunc(slices.Clone(saves), func(save *machine.Save) bool { return save.Checkpoint == nil })
 	state := s.view.Load().state
-	for _, save := range saves {
+	if len(saves) > 0 && state.part.share != s.share {
+		return errors.New("a node with a share can start only from a snapshot")
+	}
+	for i, save := range saves {
+		save = state.part.filter(save)
+		saves[i] = save
 		state.keyCount.changes.note(save, s.options.countMemory())
 	}
 	if err := state.gatherer.save(saves, s.log.last.Load()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -188,8 +189,8 @@ func (s *store) startAudit() {
 }
 
 // audited is a replica.Config's Audited.
-func (s *store) audited() (wire.Slot, uint64) {
-	if s.process.world.now < s.audit.doneAt {
+func (s *store) audited(part share.Share) (wire.Slot, uint64) {
+	if s.process.world.now < s.audit.doneAt || !part.IsWhole() {
 		return 0, 0
 	}
 	return s.audit.slot, s.audit.hash

@@ -162,8 +162,8 @@ func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		MembersVersion: r.MembersVersion,
-		Seq:            r.Seq, Lead: packLead(r.Lead),
+		MembersVersion: r.MembersVersion, Share: packShare(r.Share),
+		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released), Withheld: uint64(r.Withheld),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
@@ -179,8 +179,8 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		MembersVersion: p.MembersVersion,
-		Seq:            p.Seq, Lead: unpackLead(p.Lead),
+		MembersVersion: p.MembersVersion, Share: unpackShare(p.Share),
+		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released), Withheld: wire.Slot(p.Withheld),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),

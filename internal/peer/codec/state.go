@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -132,7 +133,7 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 		p.Members = &pb.MemberChange{Base: c.Base, Members: each(c.Members, packMember)}
 	}
 	if j := w.Join; j != nil {
-		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames}
+		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames, Share: packShare(j.Share)}
 	}
 	if w.Signature != nil {
 		p.Signature = packSignature(*w.Signature)
@@ -160,7 +161,7 @@ func unpackWrite(p *pb.Write) wire.Write {
 		w.Members = &wire.MemberChange{Base: c.Base, Members: each(c.Members, unpackMember)}
 	}
 	if j := p.GetJoin(); j != nil {
-		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames}
+		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames, Share: unpackShare(j.Share)}
 	}
 	if s := p.GetSignature(); s != nil {
 		w.Signature = new(unpackSignature(s))
@@ -171,16 +172,20 @@ func unpackWrite(p *pb.Write) wire.Write {
 func packMember(m wire.Member) *pb.Member {
 	return &pb.Member{
 		Node: string(m.Node), Region: m.Region, Address: m.Address,
-		Voter: m.Voter, Incarnation: uint64(m.Incarnation),
+		Voter: m.Voter, Incarnation: uint64(m.Incarnation), Share: packShare(m.Share),
 	}
 }
 
 func unpackMember(p *pb.Member) wire.Member {
 	return wire.Member{
 		Node: wire.NodeID(p.Node), Region: p.Region, Address: p.Address,
-		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation),
+		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation), Share: unpackShare(p.Share),
 	}
 }
+
+func packShare(s share.Share) uint32 { return uint32(s.Part)<<16 | uint32(s.Of) }
+
+func unpackShare(p uint32) share.Share { return share.Share{Part: uint16(p >> 16), Of: uint16(p)} }
 
 func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 	return &pb.Checkpoint{

@@ -29,6 +29,7 @@ const (
 type laneKey struct {
 	node wire.NodeID
 	lane wire.Lane
+	scan uint64 // Scans run side by side, so each has a key of its own.
 }
 
 // caller is a connection that a peer dialled.
@@ -76,7 +77,10 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 		return err
 	}
 	stay.Leave()
-	key, c := laneKey{h.From, h.Lane}, &caller{order, h.Address, hangUp}
+	key, c := laneKey{node: h.From, lane: h.Lane}, &caller{order, h.Address, hangUp}
+	if h.Lane == scanLane {
+		key.scan = order
+	}
 	p := t.register(key, c)
 	defer t.unregister(key, c)
 	if p == nil {
@@ -88,6 +92,10 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	}
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
+	if h.Lane == scanLane {
+		p.serveScan(ctx, conn)
+		return nil
+	}
 	if h.Lane == snapshotLane {
 		pace(raw)
 		p.serveSnapshot(ctx, conn, h)

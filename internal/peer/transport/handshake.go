@@ -92,7 +92,7 @@ func (t *Transport) judge(h hello) refusal {
 		why = fmt.Sprintf("%q dialled %q and reached %q: correct the peer addresses in the cluster file", h.From, h.To, self)
 	case h.From == self || h.From == "":
 		why = fmt.Sprintf("%q was dialled by a node named %q: give each node its own name", self, h.From)
-	case h.Lane >= wire.Lanes && h.Lane != snapshotLane:
+	case h.Lane >= wire.Lanes && h.Lane != snapshotLane && h.Lane != scanLane:
 		why = fmt.Sprintf("%q has no lane %d: upgrade it", self, h.Lane)
 	}
 	return refusal(why)

@@ -204,7 +204,7 @@ func TestASessionOutlastsItsConnections(t *testing.T) {
 	control := func() *caller {
 		b.mu.RLock()
 		defer b.mu.RUnlock()
-		return b.callers[laneKey{"a", wire.ControlLane}]
+		return b.callers[laneKey{node: "a", lane: wire.ControlLane}]
 	}
 	// A host that stalls just then may cost the session, so it has several chances.
 	await(t, "a session that lasts", func() bool {

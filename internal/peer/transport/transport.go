@@ -52,6 +52,9 @@ type Options struct {
 	// connection is closed when it returns, or when ctx ends.
 	ServeSnapshot func(ctx context.Context, from wire.NodeID, conn net.Conn)
 
+	// ServeScan, if set, is the same for DialScan.
+	ServeScan func(ctx context.Context, from wire.NodeID, conn net.Conn)
+
 	// Unstarted reports whether this node has yet to know of a ballot. It may be nil.
 	Unstarted func() bool
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -17,6 +18,8 @@ import (
 //
 // Any node would also serve such a value for as long as no write met it. So the voters ask for a routine
 // audit as well. A reader asks for none unless it is in a dispute, but takes part in all.
+//
+// A voter tells a reader with a share the hash of just that share and the common keys (R35).
 
 // RoutineInterval is the usual Config.Interval.
 const RoutineInterval = 24 * time.Hour
@@ -81,7 +84,7 @@ func (t *Tally) isRoutineDue(now awake.Time) bool {
 	if now < t.audits.routineAt {
 		return false
 	}
-	ended, _ := t.cfg.Audited()
+	ended, _ := t.cfg.Audited(t.cfg.Share)
 	return t.audits.slot == 0 || t.audits.slot == ended || now.Sub(t.audits.beganAt) >= maxIntervals*t.cfg.Interval
 }
 
@@ -112,14 +115,21 @@ func (t *Tally) BeginAudit(slot wire.Slot, now awake.Time) {
 }
 
 // Audited returns the result of the latest audit, or zero while there is none. It covers the outcome at that slot too.
-func (t *Tally) Audited() wire.Outcome {
+func (t *Tally) Audited() wire.Outcome { return t.AuditedFor(t.cfg.Share) }
+
+// AuditedFor is Audited as a node with the given share should have it. Results for different shares name different
+// logs, so they are never compared. A peer that has been rebuilt may get one for its old share until it has joined.
+func (t *Tally) AuditedFor(part share.Share) wire.Outcome {
 	if t.audits.slot == 0 {
 		return wire.Outcome{}
 	}
-	slot, hash := t.cfg.Audited()
+	slot, hash := t.cfg.Audited(part)
 	digest := t.cfg.Digest(slot)
 	if slot != t.audits.slot || digest == 0 {
 		return wire.Outcome{}
+	}
+	if !part.IsWhole() {
+		digest = mix(digest, uint64(part.Part)<<16|uint64(part.Of))
 	}
 	return wire.Outcome{Slot: slot, Log: digest, Result: mix(hash, t.audits.result)}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -13,7 +14,7 @@ import (
 func hoursOfAudits(isVoter bool, takes time.Duration) (hours []int) {
 	var now, endsAt awake.Time
 	var slot wire.Slot
-	t := New(Config{Self: "a", Source: func() wire.NodeID { return "a" }, Interval: RoutineInterval, Audited: func() (wire.Slot, uint64) {
+	t := New(Config{Self: "a", Source: func() wire.NodeID { return "a" }, Interval: RoutineInterval, Audited: func(share.Share) (wire.Slot, uint64) {
 		if now < endsAt {
 			return 0, 0
 		}

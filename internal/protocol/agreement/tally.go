@@ -23,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -51,8 +52,11 @@ type Config struct {
 	// Source names the node that worked this node's state out: see wire.Checkpoint.
 	Source func() wire.NodeID
 
-	// Audited returns the latest hash of all keys and values, and the slot as of which it was taken.
-	Audited func() (wire.Slot, uint64)
+	// Share is what the node stores.
+	Share share.Share
+
+	// Audited returns the latest hash of the keys and values that go with a share, and the slot as of which it was taken.
+	Audited func(share.Share) (wire.Slot, uint64)
 
 	// Interval is the time from any audit to the next routine one.
 	Interval time.Duration

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -18,7 +19,10 @@ func (v *View) WithMembership(w *wire.Write) *View {
 	case w.Join != nil:
 		return v.withJoin(w.Join)
 	case w.Members != nil && w.Members.Base == v.Version && len(VotersOf(w.Members.Members)) > 0:
-		return v.WithMembers(w.Members.Members)
+		// A reader may have joined with a share since its promotion was proposed.
+		if next := v.WithMembers(w.Members.Members); !slices.ContainsFunc(next.Members, isPartialVoter) {
+			return next
+		}
 	}
 	return v
 }
@@ -32,17 +36,29 @@ func (v *View) withJoin(j *wire.Join) *View {
 		return v
 	}
 	members := slices.Clone(v.Members)
-	members[i].Incarnation = j.Peer.Incarnation
+	members[i].Incarnation, members[i].Share = j.Peer.Incarnation, j.Share
+	if isPartialVoter(members[i]) {
+		return v
+	}
 	return New(v.Version, members, v.Ranges)
 }
 
+// ErrVotersAreWhole is the reason for refusing whatever would give a voter a share.
+var ErrVotersAreWhole = errors.New("a voter must store every key")
+
+// isPartialVoter is true of no member of any view. Durability rests on every voter storing every key (R35).
+func isPartialVoter(m wire.Member) bool { return m.Voter && !m.Share.IsWhole() }
+
 // WithMembers returns the view with the given members. Those that stay keep their
-// incarnations.
+// incarnations and shares.
 func (v *View) WithMembers(members []wire.Member) *View {
 	members = slices.Clone(members)
 	for i, m := range members {
-		old, _ := v.Member(m.Node)
+		old, stays := v.Member(m.Node)
 		members[i].Incarnation = old.Incarnation
+		if stays {
+			members[i].Share = old.Share
+		}
 	}
 	return New(v.Version+1, members, v.Ranges)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
@@ -174,6 +175,9 @@ type Report struct {
 
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent while a peer has another log, and with ShutsOut.
 	MembersVersion uint64
+
+	// Share is what the sender stores. An empty node chooses the source of its snapshot by it, since it knows no members (R35).
+	Share share.Share
 }
 
 // Receipt returns how much of the log through a slot the reporter lets others release.

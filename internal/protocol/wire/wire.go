@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // NodeID is a node's name in the cluster file.
@@ -252,6 +254,9 @@ type Join struct {
 
 	// RetiresNames says that no later slot adds a removed name again. Joins of earlier releases lack it (R15).
 	RetiresNames bool
+
+	// Share is what the process's folder stores. A voter's join takes effect only if that is whole (R35).
+	Share share.Share
 }
 
 // Member is a node of the cluster.
@@ -263,10 +268,13 @@ type Member struct {
 
 	// Incarnation is the run that joined last, or zero.
 	Incarnation Incarnation
+
+	// Share is what that run stores. Before the first join it is what the operator has planned. A voter's is whole (R35).
+	Share share.Share
 }
 
 // MemberChange replaces the membership, if that is still at version Base.
-// Members that stay keep their incarnations (R15).
+// Members that stay keep their incarnations and shares (R15).
 type MemberChange struct {
 	Base    uint64
 	Members []Member

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -113,7 +115,7 @@ func (f *Feeder) WatchSource(now awake.Time, t Transfers) (hangUp bool) {
 func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	c := &f.catchUp
 	offers := func(p *peers.Peer) bool {
-		if slices.Contains(c.refusers, p.Node) {
+		if slices.Contains(c.refusers, p.Node) || !canSupply(p, f.cfg.Share) {
 			return false
 		}
 		mayCopy := f.peers.IsInCluster(p)
@@ -133,13 +135,29 @@ func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	source := f.peers.Get(c.source)
 	if !c.resumable || source == nil || !fit(source) {
 		// One that the log is not reaching may be unsure of the members, and refuse (R15).
-		source = cmp.Or(f.peers.Nearest(func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), f.peers.Nearest(fit))
+		source = cmp.Or(bestSource(f.peers, f.cfg.Share, func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), f.peers.Nearest(fit))
 	}
 	if source == nil {
 		return ""
 	}
 	c.resumable = true
 	return source.Node
+}
+
+// canSupply reports whether a peer stores all of a share, and can pick that out (R35).
+func canSupply(p *peers.Peer, wanted share.Share) bool {
+	return p.Report().Share.Contains(wanted) && (wanted.IsWhole() || p.Log.Level >= version.Shares)
+}
+
+// bestSource returns the nearest peer that is fit, or one about as near with an equal share. That sends its files, and need not walk them.
+func bestSource(table *peers.Table, wanted share.Share, fit func(*peers.Peer) bool) *peers.Peer {
+	const aboutAsNear = 5 * time.Millisecond
+	nearest := table.Nearest(fit)
+	equal := table.Nearest(func(p *peers.Peer) bool { return p.Report().Share == wanted && fit(p) })
+	if equal != nil && table.RoundTripTo(equal) <= table.RoundTripTo(nearest)+aboutAsNear {
+		return equal
+	}
+	return nearest
 }
 
 // NoteSnapshot is told that this node has installed one from a source.

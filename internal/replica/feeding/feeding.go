@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/replica/phase"
@@ -29,6 +30,7 @@ type Config struct {
 	Phase   *phase.State
 	Log     *paxos.Log
 	Archive machine.Archive // what has left Log
+	Share   share.Share     // that this node stores
 
 	BatchBytes int // about the most that one message carries
 	Logger     *slog.Logger

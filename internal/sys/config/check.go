@@ -95,6 +95,9 @@ func (n Node) Validate() error {
 	if err := CheckName("region", n.Region); err != nil {
 		return err
 	}
+	if n.Voter && !n.Share.IsWhole() {
+		return fmt.Errorf("share is %q, but a voter must store every key: take the share out or, for a node that does not vote yet, add voter = false", n.Share)
+	}
 	for _, a := range n.addresses() {
 		if err := a.check(); err != nil {
 			return err

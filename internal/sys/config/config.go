@@ -5,6 +5,7 @@ package config
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -71,6 +72,11 @@ type Node struct {
 	Peer   string // address for other nodes
 	Admin  string // address for HTTP
 	Voter  bool
+
+	// Share has a reader store only some of the keys, so that a region's disks and memories add up. It is off because
+	// a key that a node lacks costs one more hop. Set it when the data outgrows the readers. A folder keeps the
+	// share with which it began. See journal/shares-operations.md.
+	Share share.Share
 
 	// These two let a stock client in Sentinel mode keep its reads from waiting behind its own writes. One ioredis
 	// connection with one write to ten reads had a median read of over 200 ms; Sentinel mode, tried against a stand-in

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 const sample = `cluster = "kestrel"
@@ -33,8 +35,8 @@ func TestParse(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := &Cluster{Name: "kestrel", MaxClockOffset: 50 * time.Millisecond, WriteBudget: 250 * time.Millisecond, Nodes: []Node{
-		{"use-1", "use", "127.0.0.1:6401", "127.0.0.1:7401", "localhost:8401", true, "", "", ""},
-		{"use-2", "use", "[::1]:6402", "127.0.0.1:7402", "127.0.0.1:8402", false, "", "", ""},
+		{"use-1", "use", "127.0.0.1:6401", "127.0.0.1:7401", "localhost:8401", true, share.Whole, "", "", ""},
+		{"use-2", "use", "[::1]:6402", "127.0.0.1:7402", "127.0.0.1:8402", false, share.Whole, "", "", ""},
 	}}
 	if !reflect.DeepEqual(c, want) {
 		t.Fatalf("got %+v, want %+v", c, want)

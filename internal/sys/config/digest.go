@@ -21,7 +21,7 @@ func (c *Cluster) UsersDigest() string {
 func (c *Cluster) NodesDigest() string {
 	var nodes []Node
 	for _, n := range c.Nodes {
-		nodes = append(nodes, Node{Name: n.Name, Region: n.Region, Voter: n.Voter})
+		nodes = append(nodes, Node{Name: n.Name, Region: n.Region, Voter: n.Voter, Share: n.Share})
 	}
 	slices.SortFunc(nodes, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
 	return (&Cluster{Nodes: nodes}).digest()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -38,6 +39,7 @@ type nodeFile struct {
 	Peer   string `toml:"peer"`
 	Admin  string `toml:"admin"`
 	Voter  *bool  `toml:"voter"` // nil means true
+	Share  string `toml:"share,omitempty"`
 
 	Replica  string `toml:"replica,omitempty"`
 	Sentinel string `toml:"sentinel,omitempty"`
@@ -67,7 +69,7 @@ func Parse(text []byte) (*Cluster, error) {
 	var f clusterFile
 	const fields = "the file takes cluster, max_clock_offset, clock_source, clock_daemon, write_budget, log_max_size, log_max_age and certs; " +
 		"[backup] takes to, public_keys, every, log_every and keep; " +
-		"each [[node]] takes name, region, client, peer, admin, voter, replica, sentinel and clock_daemon; " +
+		"each [[node]] takes name, region, client, peer, admin, voter, share, replica, sentinel and clock_daemon; " +
 		"each [[user]] takes name, password_hash, second_password_hash, read, write, admin and monitor"
 	if err := DecodeStrict(text, &f, fields); err != nil {
 		return nil, err
@@ -76,11 +78,18 @@ func Parse(text []byte) (*Cluster, error) {
 	if err := f.parseSettings(c); err != nil {
 		return nil, err
 	}
-	for _, n := range f.Nodes {
+	for i, n := range f.Nodes {
+		part, err := share.Parse(n.Share)
+		if err == nil && !part.IsWhole() {
+			err = errors.New("this build cannot run a node with a share")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("[[node]] number %d (%q): %w", i+1, n.Name, err)
+		}
 		c.Nodes = append(c.Nodes, Node{
 			Name: n.Name, Region: n.Region,
 			Client: n.Client, Peer: n.Peer, Admin: n.Admin,
-			Voter:   n.Voter == nil || *n.Voter,
+			Voter: n.Voter == nil || *n.Voter, Share: part,
 			Replica: n.Replica, Sentinel: n.Sentinel,
 			ClockDaemon: n.ClockDaemon,
 		})
@@ -161,7 +170,11 @@ func (c *Cluster) Marshal() []byte {
 		f.LogMaxAge = c.LogMaxAge.String()
 	}
 	for _, n := range c.Nodes {
-		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter, n.Replica, n.Sentinel, n.ClockDaemon})
+		part := ""
+		if !n.Share.IsWhole() { // Earlier releases know no such field.
+			part = n.Share.String()
+		}
+		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter, part, n.Replica, n.Sentinel, n.ClockDaemon})
 	}
 	text, err := toml.Marshal(f)
 	if err != nil {

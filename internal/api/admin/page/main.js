@@ -103,19 +103,21 @@ function health() {
   if (lost()) return ["no word from this page’s server", "bad"];
   if (model.leader === null) return ["connecting", "dim"];
   if (!model.leader) return ["no leader", "bad"];
-  return unready ? [`serving, without ${unready} of ${model.nodes.length} nodes`, "warn"] : ["healthy", "good"];
+  const short = model.nodes.some((n) => n.pulse?.shortage) ? ", with a share short of copies" : "";
+  if (unready) return [`serving, without ${unready} of ${model.nodes.length} nodes${short}`, "warn"];
+  return short ? [`serving${short}`, "warn"] : ["healthy", "good"];
 }
 
-function nodeCells({ name, region, voter, pulse, points }) {
+function nodeCells({ name, region, voter, share, pulse, points }) {
   const up = pulse && !pulse.error;
   const failed = points.at(-1)?.failed;
   const figures = (kind) => {
     const { rate, p50, p99 } = points.at(-1)?.[kind] ?? {};
     return [count(rate), duration(p50), duration(p99)].map((text) => [text, "number"]);
   };
-  voter = model.foremost?.members?.find((m) => m.name === name)?.voter ?? voter;
+  ({ voter, share } = model.foremost?.members?.find((m) => m.name === name) ?? { voter, share });
   return [
-    [name, "name"], [region], name === model.leader ? ["leader", "good"] : [voter ? "voter" : "reader"],
+    [name, "name"], [region], name === model.leader ? ["leader", "good"] : [voter ? "voter" : share ? `reader ${share}` : "reader"],
     !up ? ["–", "lease"] : pulse.lease ? ["held", "lease good"] : ["none", "lease warn"],
     [count(up ? pulse.released : undefined), "number"], ...figures("reads"), ...figures("writes"),
     [count(failed), failed ? "number failed bad" : "number"], stateCell(pulse),
@@ -125,7 +127,7 @@ function nodeCells({ name, region, voter, pulse, points }) {
 function stateCell(pulse) {
   if (!pulse) return ["", "state"];
   if (pulse.error) return [pulse.error, "state bad"];
-  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound");
+  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound") || pulse.shortage;
   return trouble ? [trouble, "state warn"] : ["ready", "state dim"];
 }
 

@@ -67,7 +67,7 @@ func init() {
 			{"agreement.Tally.compareAudits", `t.verdict(voter.Node).audit == own`, `true`},
 		}},
 		{"R21/audit_covers_the_outcome", "sim.TestR21AuditConfirmsNoCopyWithAnotherOutcome", fork, []patch{
-			{"agreement.Tally.Audited", `mix(hash, t.audits.result)`, `hash`},
+			{"agreement.Tally.AuditedFor", `mix(hash, t.audits.result)`, `hash`},
 		}},
 		{"R21/later_fork_spoils_no_audit", "sim.TestR21VoterThatForksDuringAnAuditStopsAfterIt", wrongAnswer, []patch{
 			{"agreement.Tally.compareAudits", `t.verdict(voter.Node).audit == own`, `t.agrees(voter) && t.verdict(voter.Node).audit == own`},

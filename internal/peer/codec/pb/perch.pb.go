@@ -737,6 +737,7 @@ type Member struct {
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Voter         bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
 	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Share         uint32                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,12 +807,20 @@ func (x *Member) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Member) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Replaces      uint64                 `protobuf:"fixed64,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Before        uint64                 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	RetiresNames  bool                   `protobuf:"varint,70,opt,name=retires_names,json=retiresNames,proto3" json:"retires_names,omitempty"`
+	Share         uint32                 `protobuf:"varint,71,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +881,13 @@ func (x *Join) GetRetiresNames() bool {
 		return x.RetiresNames
 	}
 	return false
+}
+
+func (x *Join) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
 }
 
 type Signature struct {
@@ -2013,6 +2029,7 @@ type Report struct {
 	LoadTime         int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
 	Loading          []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	Share            uint32                 `protobuf:"varint,71,opt,name=share,proto3" json:"share,omitempty"`
 	Noticed          []*NoticeRun           `protobuf:"bytes,130,rep,name=noticed,proto3" json:"noticed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2177,6 +2194,13 @@ func (x *Report) GetLoading() []uint64 {
 func (x *Report) GetMembersVersion() uint64 {
 	if x != nil {
 		return x.MembersVersion
+	}
+	return 0
+}
+
+func (x *Report) GetShare() uint32 {
+	if x != nil {
+		return x.Share
 	}
 	return 0
 }
@@ -4208,18 +4232,20 @@ const file_perch_proto_rawDesc = "" +
 	"\x05share\x18\b \x01(\fR\x05share\"K\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12'\n" +
-	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\x86\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\x9c\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"\x80\x01\n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05share\x18\x06 \x01(\rR\x05share\"\x96\x01\n" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12#\n" +
-	"\rretires_names\x18F \x01(\bR\fretiresNames\"\x9b\x01\n" +
+	"\rretires_names\x18F \x01(\bR\fretiresNames\x12\x14\n" +
+	"\x05share\x18G \x01(\rR\x05share\"\x9b\x01\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x10\n" +
@@ -4326,7 +4352,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeldB\x06\n" +
-	"\x04body\"\xff\x04\n" +
+	"\x04body\"\x95\x05\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4347,7 +4373,8 @@ const file_perch_proto_rawDesc = "" +
 	"\bwithheld\x18\x10 \x01(\x04R\bwithheld\x12\x1b\n" +
 	"\tload_time\x18\x14 \x01(\x03R\bloadTime\x12\x18\n" +
 	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
-	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12+\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12\x14\n" +
+	"\x05share\x18G \x01(\rR\x05share\x12+\n" +
 	"\anoticed\x18\x82\x01 \x03(\v2\x10.perch.NoticeRunR\anoticedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"Q\n" +
 	"\tNoticeRun\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +

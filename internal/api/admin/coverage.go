@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// neededCopies lets a region lose a node, and still fetch no key from another region. The voters have every key, so no write rests on it.
+const neededCopies = 2
+
+// A coverage says how the members of one region store the keys between them (R35).
+type coverage struct {
+	region        string
+	members, down []Member
+}
+
+func coverageOf(region string, members []Member, isRunning func(Member) bool) coverage {
+	c := coverage{region: region}
+	for _, m := range members {
+		if m.Region != region {
+			continue
+		}
+		if c.members = append(c.members, m); !isRunning(m) {
+			c.down = append(c.down, m)
+		}
+	}
+	return c
+}
+
+// coverage is of the node's own region, whose members it hears directly.
+func (v View) coverage() coverage {
+	r := v.Replica
+	return coverageOf(v.Region, describeMembership(r), func(m Member) bool {
+		if m.Name == string(r.Node) {
+			return r.Flags.Has(wire.HasJoined)
+		}
+		return slices.ContainsFunc(r.Peers, func(p replica.PeerStatus) bool {
+			return string(p.Node) == m.Name && !p.Silent && p.Report.Flags.Has(wire.HasJoined)
+		})
+	})
+}
+
+// coverages are of the regions that use shares.
+func (s *Survey) coverages() (all []coverage) {
+	for _, m := range s.Members {
+		if !m.Share.IsWhole() && !slices.ContainsFunc(all, func(c coverage) bool { return c.region == m.Region }) {
+			all = append(all, coverageOf(m.Region, s.Members, func(m Member) bool { return s.node(m.Name).Joined }))
+		}
+	}
+	return all
+}
+
+func (c coverage) usesShares() bool {
+	return slices.ContainsFunc(c.members, func(m Member) bool { return !m.Share.IsWhole() })
+}
+
+func (c coverage) running() []share.Share {
+	return sharesOf(slices.DeleteFunc(slices.Clone(c.members), func(m Member) bool { return slices.Contains(c.down, m) }))
+}
+
+func sharesOf(members []Member) (shares []share.Share) {
+	for _, m := range members {
+		shares = append(shares, m.Share)
+	}
+	return shares
+}
+
+// copies returns how many of some shares have the least and the most stored bin within another.
+func copies(shares []share.Share, within share.Share) (fewest, most int) {
+	fewest = math.MaxInt
+	for _, edged := range append(slices.Clip(shares), within) { // The count changes only at the edge of a share.
+		first, end := edged.Bounds()
+		for _, bin := range []int{first, end} {
+			if bin < share.Bins && within.Has(share.Bin(bin)) {
+				n := len(slices.DeleteFunc(slices.Clone(shares), func(s share.Share) bool { return !s.Has(share.Bin(bin)) }))
+				fewest, most = min(fewest, n), max(most, n)
+			}
+		}
+	}
+	return fewest, most
+}
+
+// cuts returns the shares of every size that the region uses, the largest first.
+func (c coverage) cuts() (all []share.Share) {
+	var sizes []int
+	for _, m := range c.members {
+		if m.Share.Part > 0 {
+			sizes = append(sizes, int(m.Share.Of))
+		}
+	}
+	if sizes == nil {
+		return []share.Share{share.Whole}
+	}
+	for _, of := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
+		for i := range of {
+			cut, _ := share.New(i+1, of) // A member has a share of that size.
+			all = append(all, cut)
+		}
+	}
+	return all
+}
+
+// lacking returns the shares to add to some, so that each bin has its copies. It prefers those of which every bin is short.
+func (c coverage) lacking(shares []share.Share) (lacking []share.Share) {
+	cuts := c.cuts()
+	for _, cut := range cuts {
+		for _, most := copies(slices.Concat(shares, lacking), cut); most < neededCopies; most++ {
+			lacking = append(lacking, cut)
+		}
+	}
+	for _, cut := range slices.Backward(cuts) {
+		for fewest, _ := copies(slices.Concat(shares, lacking), cut); fewest < neededCopies; fewest++ {
+			lacking = append(lacking, cut)
+		}
+	}
+	return lacking
+}
+
+// shortage says what to start or to add, or is empty if the region has its copies.
+func (c coverage) shortage() string {
+	if !c.usesShares() {
+		return ""
+	}
+	running := c.running()
+	fewest, _ := copies(running, share.Whole)
+	if fewest >= neededCopies {
+		return ""
+	}
+	var remedies, names []string
+	for _, m := range c.down {
+		if n, _ := copies(running, m.Share); n < neededCopies {
+			names = append(names, m.Name)
+		}
+	}
+	if names != nil {
+		remedies = append(remedies, "get "+strings.Join(names, ", ")+" running")
+	}
+	if lacking := c.lacking(sharesOf(c.members)); lacking != nil {
+		remedies = append(remedies, fmt.Sprintf("add a reader there for each of the shares %q", lacking))
+	}
+	state := "only one running copy of some keys, so a failure would send their reads to another region"
+	if fewest == 0 {
+		state = "no running copy of some keys, so their reads go to another region"
+	}
+	return fmt.Sprintf("region %s has %s: %s", c.region, state, strings.Join(remedies, ", and "))
+}
+
+func (s *Survey) shareWarnings(file *config.Cluster) (warnings []string) {
+	for _, c := range s.coverages() {
+		if shortage := c.shortage(); shortage != "" {
+			warnings = append(warnings, shortage)
+		}
+	}
+	for _, listed := range file.Nodes {
+		if n := s.node(listed.Name); n.Error == "" && n.Share != listed.Share {
+			warnings = append(warnings, fmt.Sprintf("%s stores the share %q, and this file gives it %q: to change that, stop it, empty its folder and start it with this file",
+				n.Name, n.Share, listed.Share))
+		}
+	}
+	return warnings
+}
+
+func (s scrape) shares(v View) {
+	first, end := v.Replica.Share.Bounds()
+	s.gauge("share_ratio", "The part of the spread keys that this node stores.", float64(end-first)/share.Bins)
+	if c := v.coverage(); c.usesShares() {
+		fewest, _ := copies(c.running(), share.Whole)
+		s.gauge("share_copies", "The fewest running copies that any key has in this node's region, if that uses shares.", float64(fewest), "region", c.region)
+	}
+}
