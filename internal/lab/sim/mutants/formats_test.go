@@ -10,7 +10,7 @@ func init() {
 			{"kv.call.setPairs", `c.inLegacyTransaction()`, `false`},
 		}},
 		{"result/older_releases_are_locked_out", "store.TestOpeningAnOlderFolderLocksOlderReleasesOut", unitTest, []patch{
-			{"store.Store.load", `format != Format`, `!exists`},
+			{"store.Store.load", `format != owner.Format`, `!exists`},
 		}},
 		{"result/a_lost_reply_is_no_error", "kv.TestARepeatOfAWriteThatFailedGetsItsErrorEvenIfNoLongReplyFits", unitTest, []patch{
 			{"kv.gistOf", `reply[0] != '-'`, `true`},
