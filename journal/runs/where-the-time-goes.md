@@ -4,3 +4,47 @@
 On 30 separate servers, where does the time of a read and of a write go, and what gives way first as the writes grow from 25,000 to 275,000 a second? Which machines are last, and why?
 
 **The smallest cluster that answers it** is the target's 30 servers, a generator in each region, and a time server.
+
+## Method
+Five voters of eight cores and 25 readers of four had the round trips of `kestrel`, and default settings. They were virtual machines on shared hosts, with 2 ms between neighbours. chronyd gave errors of 0.6 to 1.6 ms.
+Every packet passed through a tunnel, which is one thread on each machine. Each row is one run of 40 s of `steady`, on 10 million keys in memory, with a million `in-order` reads a second, and writes under tokens.
+That is the target's servers and writes, but a 25th of its reads and a thousandth of its keys. Each generator checks [what it can know alone](../details/benchmarks.md#one-generator-for-each-machine). Other tenants made most of them late, so the slowest 1% includes their own delay.
+
+- **Phases.** For 12 s, each server read its own `perch_log_slot` every 15 ms. That gives the time at which it passed each stage of each slot, counted from when the leader ordered it, to within about 8 ms.
+- **Work** is from `/proc` and the nodes' counters, over the whole run.
+- **The limit** of a read is the 2 ms to a neighbour and back. That of a write is its floor of 265 ms, and 2 ms more to reach a node. A phase's limit is its shortest path. The last node can receive a slot after 75 ms, and see a majority accept it after 120. A slot can be released everywhere after 205.
+
+## Before the work on fleets and horizons: db068d78
+Times are in ms, for the typical request or slot and for the slowest 1%. Requests are those of the worst region. ∞ means that over 1% failed, or did not get there in 3 s.
+
+| writes offered a second | limit | 25,000 | 100,000 | 275,000 |
+|---|---|---|---|---|
+| carried | all | all | 96% | **51%** |
+| a read | 2 | 5.8; 41 | **374; ∞** | **2,255; ∞** |
+| `PING` | 2 | 5.4; 39 | 3.1; 39 | 4.7; 115 |
+| a write | 267 | 348; 398 | 926; ∞ | ∞ |
+| received by half of the nodes | 40 | 46; 62 | 48; 67 | 175; 596 |
+| by 90% | 75 | 81; 93 | 86; 135 | 609; 2,102 |
+| by the last | 75 | 91; 133 | 131; **1,429** | 4,202; ∞ |
+| seen chosen by half | 103 | 111; 128 | 117; 138 | 204; 637 |
+| by 90% | 120 | 129; 148 | 139; 187 | 609; 2,102 |
+| by the last | 120 | 134; 172 | 153; 1,429 | 4,202; ∞ |
+| released by half | 185 | **262**; 272 | 271; 533 | 1,170; 2,667 |
+| by 90% | 205 | 267; 277 | 281; 585 | 1,269; 2,799 |
+| by the last | 205 | 274; 321 | 319; 1,433 | 4,318; ∞ |
+| the leader: cores computing; in the kernel; in its tunnel | | 1.2; 0.7; **0.8 of 1** | 1.8; 1.0; 0.8 | 1.6; 0.8; 0.8 |
+| it sends, MB and packets a second | | 76; **61,000** | **254**; 45,000 | 209; 34,000 |
+| its time spent saving the log; its idle time | | 70%; 43% | 72%; 30% | 35%; 43% |
+| the median reader: cores computing; in the kernel; in its tunnel | | 0.6; 0.4; 0.4 | 1.0; 0.5; 0.4 | 1.1; 0.5; 0.4 |
+| its time spent saving the log; its idle time | | 40%; 48% | 41%; 32% | 28%; 31% |
+| reads that waited for a write, and for how long | none | 0.001%, 11 | 0.04%, 78 | 0.05%, 144 |
+| reads that went through the log | none | none | 0.007%, 1,932 | 0.03%, 1,716 |
+| reads that waited behind those, on their connections | none | 0.14%, 25 | **35%, 583** | **57%, 687** |
+| the last to receive a slot, and why | | none was 30 ms late for 87% of slots; then a reader whose host took 1.9 of its four cores | one voter, for 45% of slots: its link from the leader fell behind, with half of its cores idle | a reader and a voter, each for half, with leases lapsed and cores to spare |
+
+**The machines mostly waited,** so the cure is in how they coordinate.
+- At 25,000, 90% of the nodes have a slot within 6 ms of the limit. But its stop time is set for the slowest of 30, and so lies 57 ms beyond the limit.
+- At 100,000, 90% are still on time. One voter's link is not, every write waits for that voter, and stop times pass before their writes are released. Only one read in 2,500 meets such a write, but a third of all reads queue behind those.
+- The one busy part is the leader's way out. It orders 10,000 slots a second, of 2.5 writes each at 25,000, and sends each to nine nodes. So a log of about 4 MB a second costs it 76.
+
+A run of a24aee12 in the same sitting is void. Its keys were loaded by its own `perch bench`, whose values the newer generator takes for wrong ones.
