@@ -13,6 +13,9 @@ type Deferral struct {
 	// Outgrew says that the command needs more work than its origin allowed it.
 	Outgrew bool
 
+	// LacksInputs says that it came without the old value of some key, or with one that was too old (R34).
+	LacksInputs bool
+
 	// IsInDoubt says that the command has met a key which may have expired. Its origin gives it ErrDeadlineInDoubt.
 	IsInDoubt bool
 }

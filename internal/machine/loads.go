@@ -15,6 +15,9 @@ type Load struct {
 	// ForReply says that the command is a read, which only its origin runs.
 	ForReply bool
 
+	// Supplied counts those of the keys that only the command's origin needs, since it puts them into the log (R34).
+	Supplied int
+
 	// Requested says that the command is not in the log yet: see Machine.RequestLoad.
 	Requested bool
 
@@ -69,4 +72,20 @@ type Summons interface {
 	// Reset is for when no key is Coming, and makes room for more.
 	Reset()
 	Close()
+}
+
+// Inputs is the outcome of a look for the old values that a command needs in the log (R34). While spreading is off, it has only the Command.
+type Inputs struct {
+	// Command has the inputs that were found. The log defers it if it needs any other.
+	Command []byte
+
+	// Lacking has no keys unless some must be loaded before the next look. Lane is the same for keys of nearby bins.
+	Lacking Load
+	Lane    int
+
+	// HasToken says that the command may be a repeat, which the log answers without inputs.
+	HasToken bool
+
+	// Growth is about how many bytes the command may add to the window, and Room how many one user's may while they are in flight.
+	Growth, Room int
 }

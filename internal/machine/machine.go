@@ -29,6 +29,9 @@ type Machine interface {
 	// PrepareAgain returns a command that the log has deferred, as it is to be quoted.
 	PrepareAgain(command []byte, d Deferral) []byte
 
+	// GatherInputs is as for a Quote, for a chore or a read that is about to go into the log.
+	GatherInputs(command []byte, depth Depth) Inputs
+
 	// Resume returns the command after which the log runs a connection's commands again.
 	Resume(connection uint64) []byte
 
@@ -176,6 +179,10 @@ type Quote interface {
 
 	// AppendLoads is as for an Op.
 	AppendLoads(loads []Load) []Load
+
+	// GatherInputs gives the command the old values that it needs in the log, as far as this node has them (R34).
+	// It follows the last Estimate, and may be repeated. Commit then returns the command with those.
+	GatherInputs(Depth) Inputs
 
 	// Footprint is valid until Shelve or Commit.
 	Footprint() Footprint

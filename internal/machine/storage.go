@@ -132,6 +132,22 @@ type Parts interface {
 	GetPart(dst, key []byte, hash uint64, from, limit int) (part []byte, size int)
 }
 
+// Partial is what a State offers if it may store only a share of the keys. Any goroutine may use it.
+type Partial interface {
+	// Keeps reports whether Get may be called for a key.
+	Keeps(key []byte, hash uint64) bool
+
+	// GetFromMemory is like Get, unless only a disk knows.
+	GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+}
+
+// InputChecker is what a State may offer, so that one node's wrong value does not reach the others unnoticed (R34).
+type InputChecker interface {
+	// CompareInput is told of each input that the applier goes by, before its command changes anything. The record
+	// should be what Get gives with that limit, and is empty for an absent key. Both slices are the log's, and never change.
+	CompareInput(slot wire.Slot, key []byte, hash uint64, record []byte, limit int)
+}
+
 // Scanner reads saved data.
 type Scanner interface {
 	// Scan visits the saved keys of a space in [from, to) in order, all as of

@@ -113,6 +113,8 @@ func (c *call) attempt(work int) bool {
 func (c *call) overdraft() error {
 	isLoggedRead := c.op != nil && c.op.command.Kind == Read
 	switch {
+	case c.op != nil && c.op.lacksValue && c.op.usesWindow:
+		return errTooManyInputs
 	case c.allowance >= maxWork && c.ranScript:
 		return errScriptTooLong
 	case c.allowance >= maxWork && isLoggedRead && !c.isRevised() && c.spent()-c.op.entryWork() <= maxWork:

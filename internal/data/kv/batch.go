@@ -50,6 +50,9 @@ func (m *Machine) beginBatch(slot wire.Slot) {
 // No checkpoint falls between beginBatch and endBatch.
 func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 	changes = m.sealStream(changes)
+	if m.window.IsOn() {
+		changes = m.window.Seal(changes, m.batch.slot, m.windowRoom(), m.spare.take)
+	}
 	changes = m.scripts.clock.save(changes, &m.spare)
 	changes = m.scripts.cache.save(changes, m.isMended())
 	if m.batch.current() != m.batch.first {
@@ -119,7 +122,7 @@ func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 	for commands := b.rest; commands.More(); {
 		parsed := b.machine.parse(commands.Next())
 		before := len(loads)
-		if loads = parsed.AppendLoads(loads); len(loads) == before {
+		if loads = withoutSupplied(parsed.AppendLoads(loads), before); len(loads) == before {
 			b.machine.loopParser.recycle(parsed)
 		}
 	}
@@ -133,6 +136,9 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 	} else {
 		m.beginBatch(slot)
 		m.batch.isShared = true
+		if m.window.IsOn() {
+			m.window.Warm(b.footprint.Hashes)
+		}
 		b.begun = true
 	}
 	next := m.applierParser.parseSingle(b.rest.Next())

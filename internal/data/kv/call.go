@@ -138,7 +138,7 @@ func (c *call) read(i, limit int) []byte {
 			return staged.record[:min(len(staged.record), limit)]
 		}
 	}
-	if limit == maxRecordHeader && c.isLogged() {
+	if limit == maxRecordHeader && c.isLogged() && !c.readsWindow(key) {
 		if header := c.op.machine.largeHeaders.find(key); header != nil {
 			return c.unlessOverdue(i, header)
 		}
@@ -153,10 +153,18 @@ func (c *call) read(i, limit int) []byte {
 
 // get is the one place where a command reads the state.
 func (c *call) get(dst, key []byte, hash uint64, limit int) (record []byte, found bool) {
-	if c.memory == nil {
+	var known bool
+	switch {
+	case c.memory != nil:
+		record, found, known = c.memory.GetFromMemory(dst, key, hash, limit)
+	case c.op == nil:
 		return c.state.Get(dst, key, hash, limit)
+	case c.readsWindow(key):
+		return c.getSpread(dst, key, hash, limit)
+	default:
+		record, found, known = c.op.machine.getOwn(dst, key, hash, limit)
+		c.op.lacksValue = c.op.lacksValue || !known
 	}
-	record, found, known := c.memory.GetFromMemory(dst, key, hash, limit)
 	if !known {
 		c.cramped = true
 	}
@@ -242,7 +250,13 @@ func (c *call) mayBeIndexed(i int) bool {
 	if staged, ok := c.staged[string(c.keys[i])]; ok {
 		return staged.oldDeadline != 0
 	}
-	return c.op.machine.deadlines.keys.mayHave(c.hashes[i])
+	m := c.op.machine
+	mayHave := m.deadlines.keys.mayHave(c.hashes[i])
+	if mayHave && c.readsWindow(c.keys[i]) { // Its input may say no more than that it has none.
+		record, _ := m.findSpread(c.keys[i], c.hashes[i])
+		return deadlineIn(record) != 0
+	}
+	return mayHave
 }
 
 // stage runs a command that must see its own changes, because it may meet a key twice.

@@ -253,7 +253,7 @@ func reap(c *call) error {
 		if stated := c.args[2+2*i]; len(stated) > 0 {
 			entry = stated
 		}
-		if len(entry) != numberSize {
+		if len(entry) != numberSize || !c.knowsHead(key, c.hashes[i]) {
 			continue
 		}
 		if c.op.isClear && int64(numberOf(entry)) > c.op.machine.ClosedTime() { // It has no marks, and time has been set back.

@@ -16,6 +16,7 @@ import (
 //   - A command that passes its allowance comes again with the largest.
 //   - A read or a WATCH that meets an overdue key comes again with its keys marked, so that it may end them.
 //   - A write that meets a key which only may be due comes again as it is: see dueTime.
+//   - A command that lacks an input comes again with new ones: see inputs.go.
 const (
 	// formResent stands in place of formMetered before a write that was deferred. Its origin has set
 	// aside all of a script's allowance, so the log's own account neither lowers that nor pays for it.
@@ -55,10 +56,11 @@ func (o *op) deferralBeforeRun() *machine.Deferral {
 		return nil
 	}
 	_, follows := o.machine.suspended[o.connection]
-	if !follows && !o.meetsKeyThatItMayNotEnd() {
+	lacksInputs := !follows && o.lacksInputs()
+	if !follows && !lacksInputs && !o.meetsKeyThatItMayNotEnd() {
 		return nil
 	}
-	return &machine.Deferral{Connection: o.connection, Follows: follows}
+	return &machine.Deferral{Connection: o.connection, Follows: follows, LacksInputs: lacksInputs}
 }
 
 // deferOverdraft is for an op that has passed its allowance. Only its origin would know that of a read which no other node runs.
@@ -96,10 +98,13 @@ func (m *Machine) sweepSuspensions(changes []machine.Mutation) []machine.Mutatio
 func (m *Machine) PrepareAgain(command []byte, d machine.Deferral) []byte {
 	parsed := m.parse(command)
 	defer m.loopParser.recycle(parsed)
-	again := bytes.Clone(command) // The log has it.
-	again[0] = formEndingRead
-	if opOf(parsed).command.Kind == Write {
+	again := bytes.Clone(WithoutInputs(command)) // The log has it.
+	switch {
+	case d.LacksInputs: // It has met nothing yet.
+	case opOf(parsed).command.Kind == Write:
 		again[0] = formResent
+	default:
+		again[0] = formEndingRead
 	}
 	binary.BigEndian.PutUint16(again[5:], math.MaxUint16)
 	if d.Outgrew {

@@ -154,6 +154,8 @@ type logWriter struct {
 	due      [][]byte // chores that are on their way, and may arrive twice
 	watching [3]*WatchList
 	lists    uint64
+
+	send func(command []byte) (reply []byte) // if set, it takes the place of append, and all commands have today's forms
 }
 
 func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
@@ -175,6 +177,9 @@ func (w *logWriter) now() wire.Time {
 }
 
 func (w *logWriter) append(command []byte) []byte {
+	if w.send != nil {
+		return w.send(command)
+	}
 	op := w.order(command)
 	reply := op.Run(true)
 	w.log = append(w.log, loggedResult{command, reply, chargedWork(op)})
@@ -285,11 +290,11 @@ func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
 // meter gives some commands so small an allowance that they may run out, and
 // some the forms of earlier releases.
 func (w *logWriter) meter(owner Owner, command []byte) []byte {
-	if w.chance(10) {
+	if w.send == nil && w.chance(10) {
 		return command
 	}
 	command = owner.Meter(command)
-	if w.chance(10) {
+	if w.send == nil && w.chance(10) {
 		command[0] = formMeteredLax
 	}
 	if w.chance(3) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // A generation is the pages of one large collection, from when it became large until it is small again or gone (R31).
@@ -80,17 +81,21 @@ func (c *call) setSuspect(n number, generation uint64, value []byte) {
 }
 
 // orphaned returns the type of a generation that has pages, and that no key names. For any other it returns typeNone.
-func (c *call) orphaned(generation uint64) (kind byte) {
+// It does not know if the owner is spread, and is out of reach.
+func (c *call) orphaned(generation uint64) (kind byte, isKnown bool) {
 	page := c.appendPage(nil, pageName{generation, ownerPage})
 	if len(page) == 0 {
-		return typeNone
+		return typeNone, true
 	}
-	owner := page[1:]
-	record, _ := c.get(nil, owner, gate.Hash(owner), maxRecordHeader+summarySize)
-	if parseRecord(record).summary().generation == generation {
-		return typeNone
+	owner, hash := page[1:], gate.Hash(page[1:])
+	if !c.knowsHead(owner, hash) {
+		return typeNone, false
 	}
-	return page[0]
+	record, _ := c.get(nil, owner, hash, maxRecordHeader+summarySize)
+	if c.cramped || parseRecord(record).summary().generation == generation {
+		return typeNone, !c.cramped
+	}
+	return page[0], true
 }
 
 // A freeing is the chore.
@@ -107,8 +112,20 @@ func (m *Machine) parseFreeing(command []byte) staged {
 	return &freeing{op: op{machine: m}, suspects: command[1:]}
 }
 
-func (f *freeing) Order(n number) { f.op.number = n }
+func (f *freeing) Order(n number) { f.op.number, f.op.usesWindow = n, f.op.machine.window.IsOn() }
 func (f *freeing) Work() int      { return f.op.work }
+
+// visitOwners finds the spread keys that the chore will read. It passes lack the pages that it could not read for that.
+func (f *freeing) visitOwners(memory Memory, lack func(key []byte, hash uint64), visit func(owner []byte)) {
+	for suspect := range slices.Chunk(f.suspects, suspectSize) {
+		key := pageName{binary.BigEndian.Uint64(suspect[8:]), ownerPage}.appendKey(nil)
+		if page, _, isKnown := memory.GetFromMemory(nil, key, gate.Hash(key), 1+MaxKeySize); !isKnown {
+			lack(key, gate.Hash(key))
+		} else if len(page) > 0 && share.IsSpread(page[1:]) {
+			visit(page[1:])
+		}
+	}
+}
 
 func (f *freeing) Footprint() machine.Footprint { return machine.Footprint{User: machine.Unmetered} }
 
@@ -133,7 +150,11 @@ func (f *freeing) Run(wantReply bool) []byte {
 	c.scripts = &f.op.machine.scripts
 	for rest := f.suspects; len(rest) > 0 && c.work < maxFreeingWork; rest = rest[suspectSize:] {
 		n, generation := number(binary.BigEndian.Uint64(rest)), binary.BigEndian.Uint64(rest[8:])
-		switch finished := c.free(generation); {
+		kind, isKnown := c.orphaned(generation)
+		if !isKnown {
+			continue
+		}
+		switch finished := kind == typeNone || c.free(kind, generation); {
 		case finished && n != 0:
 			c.setSuspect(n, generation, nil)
 		case !finished && n == 0:
@@ -146,11 +167,7 @@ func (f *freeing) Run(wantReply bool) []byte {
 }
 
 // free deletes some of an orphan's pages, and reports whether nothing is left to do.
-func (c *call) free(generation uint64) (finished bool) {
-	kind := c.orphaned(generation)
-	if kind == typeNone {
-		return true
-	}
+func (c *call) free(kind byte, generation uint64) (finished bool) {
 	defer c.closeForests()
 	for c.work < maxFreeingWork {
 		f := c.openForest(kind, generation)
@@ -211,14 +228,18 @@ func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
 	for suspect := range slices.Chunk(suspects, suspectSize) {
 		listed[binary.BigEndian.Uint64(suspect[8:])] = true
 	}
-	c := &call{memory: &rationedDisk{m, maxPatrolDiskReads}, account: account{allowance: unmetered}}
+	disk := &rationedDisk{machine: m, reads: maxPatrolDiskReads}
+	c := &call{memory: disk, account: account{allowance: unmetered}}
 	for _, generation := range generations {
-		isOrphan := !listed[generation] && c.orphaned(generation) != typeNone
-		if c.cramped {
+		if listed[generation] {
+			continue
+		}
+		kind, isKnown := c.orphaned(generation)
+		if c.cramped && disk.reads == 0 {
 			s.nextPatrol = generation
 			return suspects
 		}
-		if isOrphan {
+		if c.cramped = false; kind != typeNone || !isKnown { // Another node stores its owner, which the chore will fetch.
 			suspects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(suspects, 0), generation)
 		}
 	}

@@ -268,11 +268,10 @@ func (o *op) hasChanged(l *heldList, exempt map[*watchedKey]bool) bool {
 	m, hasChanged := o.machine, len(l.watches[0].keys) == 0
 	for _, w := range l.watches {
 		o.heir.work += workPerLookup * len(w.keys)
-		hasChanged = hasChanged || slices.ContainsFunc(w.keys, func(k *watchedKey) bool {
-			key := []byte(k.key)
+		for i, k := range w.keys {
 			isWritten := max(k.changed, m.watchTable.flushed) > w.slot
-			return !exempt[k] && (isWritten || m.passedDeadline(key, gate.Hash(key), max(o.clock, o.guessedTime())) != 0)
-		})
+			hasChanged = hasChanged || !exempt[k] && (isWritten || o.passedWatchedDeadline(w, i) != 0)
+		}
 	}
 	return hasChanged
 }

@@ -119,6 +119,7 @@ func flushAll(c *call) error {
 	}
 	o := c.op
 	c.state.Clear(o.machine.batch.slot)
+	o.machine.window.Flush(o.machine.batch.slot)
 	o.machine.deadlines.keys.clear()
 	o.machine.largeHeaders.clear()
 	o.machine.watches.clear()

@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/data/putback"
+	"github.com/perchdb/perch/internal/data/window"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/contention"
 	"github.com/perchdb/perch/internal/policy/expiry"
@@ -41,6 +42,9 @@ const (
 	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
+	recordWatchEnds byte = 'e' // by slot
+
+	_ = window.Record // 'W'
 
 	recordClock       byte = 'y' // see logClock
 	recordScript      byte = 'x' // by SHA: see scriptCache
@@ -82,6 +86,10 @@ type Machine struct {
 	state machine.State
 	cache cache // the state, unless it has every key in memory
 
+	// These are the state too, if it offers them.
+	partial machine.Partial
+	checker machine.InputChecker
+
 	// These belong to the applier.
 	_         cpu.CacheLinePad
 	batch     runningBatch
@@ -95,6 +103,8 @@ type Machine struct {
 	stream    stream
 	squeeze   squeeze
 	orphans   orphanSearch
+	window    window.Window
+	inputs    inputs // of the command that is running
 
 	hasStopped func() bool // set by a Limited, which may stop between a command and the expiry before it
 
@@ -115,6 +125,8 @@ type Machine struct {
 	loopParser parser
 	growth     flat.Map[int] // what this node's writes in flight may add to each key
 	peeked     []byte        // scratch
+	gathering  gathering     // scratch
+	gathered   []byte        // scratch
 
 	// These are for both, and have locks.
 	_            cpu.CacheLinePad
@@ -151,6 +163,8 @@ func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
 	m.loopParser.machine = m
 	m.applierParser.machine = m
 	m.cache, _ = state.(cache)
+	m.partial, _ = state.(machine.Partial)
+	m.checker, _ = state.(machine.InputChecker)
 	m.Reload()
 	return m
 }
@@ -205,6 +219,7 @@ func (m *Machine) Reload() {
 	m.scripts.clock.agenda.Forget()
 	m.largeHeaders.clear()
 	m.orphans = orphanSearch{}
+	m.window.Load(m.state, m.windowRoom())
 	m.stream = loadStream(m.state)
 	m.reloadNotices(m.stream.last)
 	m.tip.publish(&m.stream)
@@ -254,6 +269,10 @@ func (p *parser) parse(command []byte) staged {
 		return &loseOp{machine: m, id: numberOf(command)}
 	case isMetered(command):
 		return p.parseMetered(command)
+	case form == formInputs:
+		return p.parseWithInputs(command)
+	case form == formSpread && size == switchSize:
+		return m.parseSpread(command)
 	case form == formReadMasters, form == formChangeMasters:
 		return m.masters.parse(command)
 	case form == formLoad && size >= loadHeaderSize:

@@ -32,6 +32,10 @@ type op struct {
 	isClear bool   // it is such a chore of formClear
 	retry   retry  // if it is a ONCE write
 
+	envelope   envelope
+	usesWindow bool // Order sets it: see call.readsWindow
+	lacksValue bool // it has read beyond its inputs
+
 	heir *heirsClaim // nil unless it is the first EXEC of a connection
 
 	keys   [][]byte
@@ -186,8 +190,10 @@ func (o *op) Footprint() machine.Footprint {
 	return f
 }
 
-func (o *op) blind() bool {
-	return o.command.Name == "MSET" || o.command.Keys == fencedPairs || o.command.Name == "SET" && len(o.args) == 3
+func (o *op) blind() bool { return isBlind(o.command, o.args) }
+
+func isBlind(command *Command, args [][]byte) bool {
+	return command.Name == "MSET" || command.Keys == fencedPairs || command.Name == "SET" && len(args) == 3
 }
 
 func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 || o.isKeptRead() }
@@ -199,6 +205,7 @@ func (o *op) runsEverywhere() bool {
 
 func (o *op) Order(slot wire.Slot) {
 	o.number, o.horizon = slot, o.machine.horizon
+	o.usesWindow = o.machine.window.IsOn() && o.runsEverywhere()
 	o.orderTime()
 	if o.opScripts != nil {
 		o.orderScripts()
@@ -298,7 +305,9 @@ func (o *op) call() []byte {
 	if o.runsScripts {
 		o.finishScripts()
 	}
-	if c.cramped && c.isLogged() {
+	if c.cramped && c.isLogged() && o.lacksValue {
+		return replyEvicted
+	} else if c.cramped && c.isLogged() {
 		return machine.ReplyOverdue
 	} else if c.cramped {
 		return nil // Only the log can answer this read.
@@ -318,6 +327,9 @@ func (o *op) call() []byte {
 // change makes a record visible.
 func (o *op) change(ch *change) {
 	o.machine.state.Put(o.machine.batch.slot, ch.key, ch.hash, ch.record)
+	if o.machine.isSpread(ch.key) {
+		o.machine.window.Put(ch.key, ch.hash, ch.record)
+	}
 	o.breakWatch(ch.hash)
 	o.machine.watchTable.noteChange(ch.key, o.number)
 	o.machine.largeHeaders.note(ch)

@@ -117,7 +117,7 @@ func (e *estimator) expectsOverdueKeys() bool {
 	} else if closesTime { // Other keys will be closed before it arrives.
 		now -= gate.ClosingPatience.Milliseconds()
 	}
-	memory := rationedDisk{m, 0}
+	memory := rationedDisk{machine: m}
 	var room [maxRecordHeader]byte
 	for i, key := range o.keys {
 		if hasOneTry && o.runsScripts && roster.GroupOf(key) != nil {
@@ -140,7 +140,7 @@ func (q *quote) SeemsOverdue(guess wire.Time) bool {
 	m := q.machine
 	known, now := m.TimeAt(wire.Time{}), m.TimeAt(guess)
 	for i, key := range q.op.keys {
-		hash, memory := q.op.hashes[i], &rationedDisk{m, 0}
+		hash, memory := q.op.hashes[i], &rationedDisk{machine: m}
 		if m.deadlines.keys.mayHave(hash) && isOverdueIn(memory, key, hash, now) && !isOverdueIn(memory, key, hash, known) {
 			return true
 		}
@@ -184,8 +184,10 @@ func (m *Machine) passedDeadline(key []byte, hash uint64, now int64) int64 {
 	if now == 0 || !m.deadlines.keys.mayHave(hash) {
 		return 0
 	}
-	header := m.largeHeaders.find(key)
-	if header == nil {
+	var header []byte
+	if m.isSpread(key) {
+		header, _ = m.findSpread(key, hash)
+	} else if header = m.largeHeaders.find(key); header == nil {
 		header, _ = m.state.Get(m.header[:0], key, hash, maxRecordHeader)
 	}
 	if !isOverdue(header, now) {

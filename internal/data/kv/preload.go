@@ -41,7 +41,7 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 	forReply := o.command.Kind == Read && !o.isKeptRead()
 	if o.isDated || forReply && o.mayBeDeferred() { // Every node looks for overdue keys.
 		if load := o.loadOfDeadlines(); len(load.Keys) > 0 {
-			loads = append(loads, load)
+			loads = append(loads, o.noteSupplied(load))
 		}
 	}
 	if !o.readsKeys(true) {
@@ -52,7 +52,7 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 		load = o.loadOfDeadlines()
 	}
 	o.addWalk(&load)
-	return append(loads, load)
+	return append(loads, o.noteSupplied(load))
 }
 
 // loadOfDeadlines is for the headers of those keys that may have a deadline.
@@ -69,6 +69,9 @@ func (o *op) loadOfDeadlines() machine.Load {
 
 // RequestLoad implements machine.Machine.
 func (m *Machine) RequestLoad(load machine.Load) []byte {
+	if load.Supplied > 0 {
+		load = commonPart(load)
+	}
 	command := binary.BigEndian.AppendUint32([]byte{formLoad}, uint32(load.User))
 	command = append(command, 0)
 	if load.Values {

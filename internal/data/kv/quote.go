@@ -67,11 +67,13 @@ func meteredUser(command []byte) admission.User {
 }
 
 func (p *parser) parseMetered(command []byte) staged {
-	if isMeter(command[meterSize]) || isReap(command[meterSize]) {
+	envelope, rest := cutEnvelope(command[meterSize:])
+	if len(rest) == 0 || isMeter(rest[0]) || isReap(rest[0]) || rest[0] == formInputs {
 		return unreadable{err: errUnreadable}
 	}
-	parsed := p.parse(command[meterSize:])
+	parsed := p.parse(rest)
 	if o := opOf(parsed); o != nil {
+		o.envelope = envelope
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
 		o.keepsResult = command[0] >= formMetered
@@ -137,6 +139,8 @@ type quote struct {
 
 	turn *contention.Turn // see findTurn
 	date time.Duration
+
+	supply *supply // nil until it has inputs
 }
 
 // A growth is how many bytes a write in flight may add to a key.
@@ -238,7 +242,7 @@ func (q *quote) Commit(inFlight int) []byte {
 		q.machine.brake.Start(q.lifetimes.weight)
 	}
 	q.Shelve() // the command is parsed again when it comes back in the log
-	return q.command
+	return q.withInputs()
 }
 
 func (q *quote) Shelve() {
@@ -380,8 +384,10 @@ func (e *estimator) read(keys [][]byte, hashes []uint64, i int) int {
 		}
 		e.Effort += workPerDiskRead
 	}
-	record, _ := m.state.Get(m.peeked[:0], keys[i], hashes[i], limit)
-	m.peeked = record
+	record, _, isKnown := m.getOwn(m.peeked[:0], keys[i], hashes[i], limit)
+	if m.peeked = record; !isKnown {
+		return maxRecordSize
+	}
 	e.bytesRead += len(record)
 	e.Effort += workPerLookup + len(record)
 	if len(record) == limit {

@@ -235,7 +235,7 @@ func (e *estimator) addRehearsal() {
 	if e.depth == machine.Glance {
 		allowance, reads = glanceRehearsal, 0
 	}
-	disk := &rationedDisk{e.quote.machine, reads}
+	disk := &rationedDisk{machine: e.quote.machine, reads: reads}
 	work, finished := o.rehearse(disk, allowance)
 	e.Effort += work + workPerDiskRead*(reads-disk.reads)
 	e.Work += 2 * work

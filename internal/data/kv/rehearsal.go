@@ -10,18 +10,33 @@ import (
 // A rationedDisk is a Memory that may read the disk a few times.
 type rationedDisk struct {
 	machine *Machine
-	reads   int // that are left
+	reads   int     // that are left
+	inputs  *inputs // if set, these stand in for keys that are not in memory, however old they are
 }
 
 func (d *rationedDisk) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	if !d.machine.inMemory([][]byte{key}, []uint64{hash}) {
+		if d.inputs != nil {
+			if it := d.inputs.find(key); it != nil {
+				return append(dst, it.record[:min(len(it.record), limit)]...), len(it.record) > 0, true
+			}
+		}
 		if d.reads == 0 {
 			return dst, false, false
 		}
 		d.reads--
 	}
-	value, found = d.machine.state.Get(dst, key, hash, limit)
-	return value, found, true
+	return d.machine.getOwn(dst, key, hash, limit)
+}
+
+// disk is for guesses at what the op will read.
+func (o *op) disk(reads int) *rationedDisk {
+	d := &rationedDisk{machine: o.machine, reads: reads}
+	if len(o.envelope.list) > 0 {
+		d.inputs = new(inputs)
+		d.inputs.read(o)
+	}
+	return d
 }
 
 // rehearse runs an op that has no scripts on the present data, and drops all that it does. It returns
@@ -64,7 +79,9 @@ func (o *op) addWalk(load *machine.Load) {
 		load.WalkKeys = pages
 	}
 	if hasLarge || !known {
-		load.Walk = o.machine.understudy(o.entry).walk // The op itself will be the applier's.
+		understudy := o.machine.understudy(o.entry) // The op itself will be the applier's.
+		understudy.envelope = o.envelope
+		load.Walk = understudy.walk
 		load.WalkCommand = o.entry
 	}
 }
@@ -102,16 +119,16 @@ func (m *Machine) understudy(body []byte) *op {
 // walk is a machine.Load's Walk.
 func (o *op) walk(mayUseDisk bool) (done bool) {
 	if mayUseDisk {
-		o.rehearse(&rationedDisk{o.machine, math.MaxInt}, maxWork)
+		o.rehearse(o.disk(math.MaxInt), maxWork)
 		return true
 	}
-	_, done = o.rehearse(&rationedDisk{o.machine, 0}, glanceRehearsal)
+	_, done = o.rehearse(o.disk(0), glanceRehearsal)
 	return done
 }
 
 // hasLargeKey does not wait for the disk.
 func (o *op) hasLargeKey() (hasLarge, known bool) {
-	memory := rationedDisk{o.machine, 0}
+	memory := o.disk(0)
 	known = true
 	for i, key := range o.keys {
 		header, _, inMemory := memory.GetFromMemory(nil, key, o.hashes[i], maxRecordHeader)

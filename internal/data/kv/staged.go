@@ -40,13 +40,27 @@ func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation
 	return result, s.machine.endBatch(changes)
 }
 
+func (s single) AppendLoads(loads []machine.Load) []machine.Load {
+	return withoutSupplied(s.staged.AppendLoads(loads), len(loads))
+}
+
 // apply carries the command out as the current one of the running batch.
 func (s single) apply(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
+	if m := s.machine; m.window.IsOn() {
+		if o := readerOf(s.staged); o != nil {
+			m.takeInputs(o)
+			defer m.dropInputs(o)
+		}
+	}
 	m, o := s.machine, opOf(s.staged)
 	if o != nil {
 		if d := o.deferralBeforeRun(); d != nil {
 			*result = machine.Result{Reply: replyDeferred, User: o.user, Work: o.entryWork(), Size: s.size, Keys: len(o.keys), Deferral: d}
 			return m.suspend(changes, d)
+		}
+		if !o.mayBeDeferred() && o.lacksInputs() { // No node of this level sends such a command.
+			*result = machine.Result{Reply: replyNoInputs, User: o.user, Size: s.size}
+			return changes
 		}
 	}
 	s.Order(m.batch.current())

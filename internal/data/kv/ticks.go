@@ -24,7 +24,8 @@ const firstTokenMemory = 16 << 20
 //
 // The number of users is left out if it is zero, here and in the log.
 type ticks struct {
-	now once.Tick
+	now    once.Tick
+	memory int64 // for tokens, as the latest states it
 
 	// slots has the slot of each tick from Rule.Oldest(now) on, but for tick zero.
 	slots []wire.Slot
@@ -50,6 +51,7 @@ func (m *Machine) loadTicks() dedup.Limits {
 		return true
 	})
 	m.knownTick.Store(uint64(m.ticks.now))
+	m.ticks.memory = limits.Memory
 	return limits
 }
 
@@ -122,6 +124,7 @@ func (t *tick) Settle(changes []machine.Mutation) []machine.Mutation {
 	}
 	horizon := m.ticks.advance(t.slot, m.Once.Lifetime)
 	m.knownTick.Store(uint64(m.ticks.now))
+	m.ticks.memory = t.limits.Memory
 	oldest := m.Once.Oldest(m.ticks.now)
 	m.retries.Advance(m.ticks.now, oldest, t.limits)
 

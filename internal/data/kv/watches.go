@@ -40,6 +40,7 @@ const (
 //
 //	recordWatchList | slot:64  ->  list:64 | owner:64 | (size | key)…   for each WATCH held
 //	recordSource    | slot:64  ->  a source: see heirs.go               for each of those that has a label
+//	recordWatchEnds | slot:64  ->  deadline:64…                         for each of those that has deadlines
 //	recordChanged   | key      ->  slot:64                              for each such key that has changed
 //	recordFlushed   | 0:64     ->  slot:64                              for the last FLUSHALL
 type watchTable struct {
@@ -66,6 +67,9 @@ type heldWatch struct {
 	cost   int
 	keys   []*watchedKey
 	date   int64 // zero after a restart, so no result may depend on it
+
+	// deadlines has that of each spread key as of the WATCH, or is nil if none had one. So no later command need read the keys.
+	deadlines []int64
 }
 
 type watchedKey struct {
@@ -82,7 +86,7 @@ type watchedKey struct {
 func loadWatchTable(state machine.Scanner) *watchTable {
 	t := &watchTable{lists: map[uint64]*heldList{}, accounts: map[Owner]int{}, keys: map[string]*watchedKey{}}
 	t.byLabel = map[Label]map[*heldList]struct{}{}
-	sources := loadSources(state)
+	sources, deadlines := loadSources(state), loadWatchedDeadlines(state)
 	scanRecords(state, recordWatchList, 0, func(slot uint64, value []byte) bool {
 		id := binary.BigEndian.Uint64(value)
 		owner := Owner(binary.BigEndian.Uint64(value[8:]))
@@ -92,7 +96,9 @@ func loadWatchTable(state machine.Scanner) *watchTable {
 			key, rest, _ = cutField(rest)
 			keys = append(keys, key)
 		}
-		for _, k := range t.hold(id, owner, sources[slot], wire.Slot(slot), keys).keys {
+		w := t.hold(id, owner, sources[slot], wire.Slot(slot), keys)
+		w.deadlines = deadlines[slot]
+		for _, k := range w.keys {
 			k.savedHolders++
 		}
 		return true
@@ -246,6 +252,9 @@ func (t *watchTable) saveChange(changes []machine.Mutation, key []byte, slot wir
 func (t *watchTable) free(changes []machine.Mutation, watches []*heldWatch) []machine.Mutation {
 	for _, w := range watches {
 		changes = append(w.saveSource(changes, nil), machine.Mutation{Space: machine.Records, Key: w.recordKey()})
+		if w.deadlines != nil {
+			changes = append(changes, w.deadlinesRecord(nil))
+		}
 		for _, k := range w.keys {
 			k.savedHolders--
 			if k.savedHolders == 0 && k.changeSaved {

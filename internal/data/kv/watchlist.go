@@ -155,6 +155,9 @@ func (o *watchOp) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.held == nil {
 		return changes
 	}
+	if o.machine.window.IsOn() {
+		changes = o.machine.noteDeadlines(changes, o.held)
+	}
 	return o.held.save(changes, o.id)
 }
 
@@ -192,10 +195,9 @@ func (o *guardedOp) Run(wantReply bool) []byte {
 // watchesAnOverdueKey is for the keys that the transaction does not name, and so has not ended.
 func (o *guardedOp) watchesAnOverdueKey() bool {
 	for _, w := range o.watches {
-		for _, k := range w.keys {
-			key := []byte(k.key)
-			if o.deadline = o.machine.passedDeadline(key, gate.Hash(key), max(o.clock, o.guessedTime())); o.deadline != 0 {
-				o.overdue = key
+		for i, k := range w.keys {
+			if o.deadline = o.passedWatchedDeadline(w, i); o.deadline != 0 {
+				o.overdue = []byte(k.key)
 				return true
 			}
 		}

@@ -43,9 +43,3 @@ type Spreading struct {
 
 // IsOn reports whether the switch has run.
 func (s Spreading) IsOn() bool { return s.Seed != 0 }
-
-// A Listener is a state that must know what is spread. The state machine tells it when it loads the state, at
-// the end of the switch's slot, and at the end of each slot that moves the window's start. That is before those slots are saved.
-type Listener interface {
-	NoteSpreading(Spreading)
-}

@@ -1,0 +1,133 @@
+package window
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/flat"
+)
+
+// Bulky is the size from which a half keeps only a key's last record. So to rewrite one
+// large value again and again neither turns the window over, nor saves each version.
+const Bulky = 1 << 10
+
+// An entry is one change:
+//
+//	tagInline | size | key | size | record
+//	tagBulky  | size | key | 8    | the record's hash:64
+const (
+	tagInline byte = iota
+	tagBulky
+)
+
+// A half's size is that of its entries and bulky records, and these for what finds them in memory. They decide results.
+const (
+	costOfEntry = 40
+	costOfBulky = 64
+	costOfMark  = 16
+)
+
+// Blocks and shards keep the applier from copying all of a half as that grows.
+const (
+	blockBits = 16
+	shardBits = 8
+)
+
+// A half has every change of some consecutive slots.
+type half struct {
+	size  int
+	marks []Mark // in order
+
+	blocks [][]byte                      // of entries
+	index  [1 << shardBits]flat.Map[int] // by hash, the place of the last entry
+	twins  map[string]int                // likewise, for keys whose hash another has taken since
+	bulky  map[string][]byte             // Its records never change.
+}
+
+func appendEntry(dst, key, record []byte) []byte {
+	tag := tagInline
+	if len(record) >= Bulky {
+		tag, record = tagBulky, binary.BigEndian.AppendUint64(nil, xxh3.Hash(record))
+	}
+	dst = append(binary.AppendUvarint(append(dst, tag), uint64(len(key))), key...)
+	return append(binary.AppendUvarint(dst, uint64(len(record))), record...)
+}
+
+// cutEntry takes only what appendEntry has made.
+func cutEntry(b []byte) (key, record, rest []byte) {
+	key, rest = cutField(b[1:])
+	record, rest = cutField(rest)
+	return key, record, rest
+}
+
+func cutField(b []byte) (field, rest []byte) {
+	size, n := binary.Uvarint(b)
+	end := n + int(size)
+	return b[n:end:end], b[end:]
+}
+
+func (h *half) indexOf(hash uint64) *flat.Map[int] { return &h.index[hash>>(64-shardBits)] }
+
+// at returns the bytes from a place on. Blocks are counted from 1, so that no place is zero.
+func (h *half) at(place int) []byte { return h.blocks[place>>blockBits-1][place&(1<<blockBits-1):] }
+
+func (h *half) keyAt(place int) []byte {
+	key, _ := cutField(h.at(place)[1:])
+	return key
+}
+
+// find compares whole keys, since a client can make two with one hash.
+func (h *half) find(key []byte, hash uint64) (record []byte, found bool) {
+	place := h.indexOf(hash).Get(hash)
+	if place != 0 && !bytes.Equal(h.keyAt(place), key) {
+		place = h.twins[string(key)]
+	}
+	if place == 0 {
+		return nil, false
+	}
+	entry := h.at(place)
+	if entry[0] == tagBulky {
+		return h.bulky[string(key)], true
+	}
+	_, record, _ = cutEntry(entry)
+	return record, true
+}
+
+// add copies an entry.
+func (h *half) add(entry []byte, hash uint64) {
+	h.size += costOfEntry + len(entry)
+	if n := len(h.blocks); n == 0 || len(entry) > cap(h.blocks[n-1])-len(h.blocks[n-1]) {
+		h.blocks = append(h.blocks, make([]byte, 0, min(4*h.size, 1<<blockBits)))
+	}
+	block := &h.blocks[len(h.blocks)-1]
+	place := len(h.blocks)<<blockBits | len(*block)
+	*block = append(*block, entry...)
+	if old := h.indexOf(hash).Put(hash, place); old != 0 && !bytes.Equal(h.keyAt(old), h.keyAt(place)) {
+		if h.twins == nil {
+			h.twins = map[string]int{}
+		}
+		h.twins[string(h.keyAt(old))] = old
+	}
+}
+
+// setBulky copies a record, and returns its key.
+func (h *half) setBulky(key, record []byte) string {
+	if h.bulky == nil {
+		h.bulky = map[string][]byte{}
+	}
+	name := string(key)
+	old, found := h.bulky[name]
+	if h.size += len(record) - len(old); !found {
+		h.size += costOfBulky + len(key)
+	}
+	h.bulky[name] = bytes.Clone(record)
+	return name
+}
+
+func (h *half) mark(slot wire.Slot, digest uint64) {
+	h.size += costOfMark
+	h.marks = append(h.marks, Mark{slot, uint32(digest)})
+}
