@@ -30,6 +30,9 @@ type Load struct {
 	WalkCommand []byte
 }
 
+// AppendLoads lets a Load stand for its command.
+func (l Load) AppendLoads(loads []Load) []Load { return append(loads, l) }
+
 // Loaders read keys from the disk, away from the loop.
 type Loaders interface {
 	// TimePerKey returns how long they lately took for each key, all together. It is zero
@@ -79,7 +82,8 @@ type Inputs struct {
 	// Command has the inputs that were found. The log defers it if it needs any other.
 	Command []byte
 
-	// Lacking has no keys unless some must be loaded before the next look. Lane is the same for keys of nearby bins.
+	// Lacking has no keys unless some must be loaded before the next look. Lane is zero if this node stores
+	// them all. Otherwise it stands for a few bins, among which is that of the first that it does not.
 	Lacking Load
 	Lane    int
 

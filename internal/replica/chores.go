@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
@@ -81,7 +82,7 @@ func orderChores(r *Replica, commands [][]byte) {
 		case r.preloader.IsNeeded():
 			r.chores.add(command, r.cfg.Machine.Parse(command))
 		default:
-			r.proposeQuietly(wire.Write{Command: command})
+			r.proposeQuietly(wire.Write{Command: r.cfg.Machine.GatherInputs(command, machine.Thorough).Command})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/preload"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -50,18 +51,20 @@ func (l *choreLine) isFull(r *Replica) bool {
 
 type chore struct {
 	command []byte
-	op      machine.Op // until its loads begin
+	toLoad  preload.Command // until its loads begin
 	loads   intake.LoadWait
+
+	hasLooked bool // for its inputs
 }
 
 func (l *choreLine) add(command []byte, op machine.Op) {
-	l.chores = append(l.chores, &chore{command: command, op: op})
+	l.chores = append(l.chores, &chore{command: command, toLoad: op})
 	l.bytes += len(command)
 }
 
 // outrunsLoaders reports whether some chore's loads have not even begun.
 func (l *choreLine) outrunsLoaders() bool {
-	return slices.ContainsFunc(l.chores, func(c *chore) bool { return c.op != nil })
+	return slices.ContainsFunc(l.chores, func(c *chore) bool { return c.toLoad != nil })
 }
 
 // advance proposes the chores that need wait no longer.
@@ -71,21 +74,31 @@ func (l *choreLine) advance(r *Replica) {
 		r.clocks.ForgetLowerBound()
 	}
 	l.chores = slices.DeleteFunc(l.chores, func(c *chore) bool {
-		if c.op != nil {
-			if r.preloader.MustWait(r.now.Mono, machine.Unmetered, c.op) {
+		if c.toLoad != nil {
+			if r.preloader.MustWait(r.now.Mono, machine.Unmetered, c.toLoad) {
 				return false
 			}
 			v := r.intakeView()
-			if c.loads = r.intake.BeginLoads(&v, machine.Unmetered, c.op); c.loads.Request != nil {
+			if c.loads = r.intake.BeginLoads(&v, machine.Unmetered, c.toLoad); c.loads.Request != nil {
 				r.requestLoad(c.loads.Request)
 			}
-			c.op = nil
+			c.toLoad = nil
 		}
 		if !r.intake.HasLoaded(r.now.Mono, &c.loads) {
 			return false
 		}
+		depth := machine.Glance
+		if c.hasLooked {
+			depth = machine.Thorough
+		}
+		inputs := r.cfg.Machine.GatherInputs(c.command, depth)
+		if len(inputs.Lacking.Keys) > 0 && !c.hasLooked { // After a second look it passes over what it lacks.
+			c.toLoad, c.hasLooked = inputs.Lacking, true
+			r.wakeIn(0)
+			return false
+		}
 		l.bytes -= len(c.command)
-		r.proposeQuietly(wire.Write{Command: c.command})
+		r.proposeQuietly(wire.Write{Command: inputs.Command})
 		return true
 	})
 }

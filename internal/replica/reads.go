@@ -148,7 +148,7 @@ func (r *Replica) readThroughLog(rd *read) {
 		done(nil, machine.ErrLoading)
 		return
 	}
-	p := r.propose(wire.Write{Command: rd.command}, rd.since+readTimeout-r.now.Mono, done)
+	p := r.propose(wire.Write{Command: r.cfg.Machine.GatherInputs(rd.command, machine.Thorough).Command}, rd.since+readTimeout-r.now.Mono, done)
 	if p != nil {
 		r.reads.logged = append(r.reads.logged, p)
 		r.counters.ReadsLogged++

@@ -221,8 +221,13 @@ func (m *Machine) gather(kept **gathering, parsed staged, command []byte, depth 
 	in.Room = max(view.Half, minWindowHalf) / 4
 	if *kept = nil; len(in.Lacking.Keys) > 0 {
 		*kept = &gathering{view: g.view, wants: slices.Clone(g.wants), named: g.named}
-		in.Lacking.User = parsed.Footprint().User
-		in.Lane = int(view.Seed.Bin(in.Lacking.Keys[0]) >> (16 - laneBits))
+		in.Lacking.User, in.Lacking.Supplied = parsed.Footprint().User, len(in.Lacking.Keys)
+	}
+	for i, key := range in.Lacking.Keys {
+		if m.isForeign(key, in.Lacking.Hashes[i]) {
+			in.Lane = 1 + int(view.Seed.Bin(key)>>(16-laneBits))
+			break
+		}
 	}
 	return in
 }
@@ -233,6 +238,7 @@ func (m *Machine) GatherInputs(command []byte, depth machine.Depth) machine.Inpu
 		return machine.Inputs{Command: command}
 	}
 	var kept *gathering
+	command = WithoutInputs(command)
 	parsed := m.parse(command)
 	defer m.loopParser.recycle(parsed)
 	return m.gather(&kept, parsed, command, depth)

@@ -38,6 +38,8 @@ const (
 //     request to load them. It sends the command once the leased nodes report that done.
 //   - A pipeline of small commands can outrun the loaders just as well. So each origin counts the
 //     keys on disk that each user's commands name, and lets them go at the rate of the loaders.
+//
+// With shares on, only a command's origin loads its spread keys, since the log brings them to the others (R34).
 type Preloader struct {
 	loaders machine.Loaders // nil if all data is always in memory
 	loads   []machine.Load  // scratch
@@ -167,11 +169,21 @@ func (p *Preloader) Prepare(now time.Duration, user machine.User, command Comman
 			local, onDisk = p.loaders.Start(load)
 			p.charge(now, user, onDisk)
 		}
-		if max(len(load.Keys), onDisk) > maxKeys && !load.ForReply {
+		if max(len(load.Keys), onDisk)-load.Supplied > maxKeys && !load.ForReply {
 			wide = new(load)
 		}
 	}
 	return local, wide
+}
+
+// Load starts to load keys that only this node needs, and counts them. It returns nil if there is nothing to wait for.
+func (p *Preloader) Load(now time.Duration, load machine.Load) machine.Loading {
+	if p.loaders == nil {
+		return nil
+	}
+	loading, onDisk := p.loaders.Start(load)
+	p.charge(now, load.User, onDisk)
+	return loading
 }
 
 func (p *Preloader) charge(now time.Duration, user machine.User, onDisk int) {

@@ -16,6 +16,7 @@
 //	ticket.go     one command, from its arrival until it starts
 //	queue.go      the commands that wait
 //	loads.go      waiting for keys to be read from the disks
+//	inputs.go     waiting for the old values that a write carries into the log
 //	flood.go      waiting for a holder's disk that falls behind
 //	room.go       refusing and pacing writes as the disks fill
 //	deferred.go   commands that the log has sent back
@@ -106,12 +107,15 @@ type Intake struct {
 	flood flood
 	room  room
 
+	windowUse  windowUse
+	windowRoom int // zero while shares are off
+
 	wake time.Duration // see Wake
 }
 
 // New returns an Intake without commands.
 func New(cfg Config) *Intake {
-	in := &Intake{cfg: cfg, accounts: admission.NewAccounts(cfg.FlightBytes)}
+	in := &Intake{cfg: cfg, accounts: admission.NewAccounts(cfg.FlightBytes), windowUse: windowUse{}}
 	in.flood.writers = map[admission.User]awake.Time{}
 	return in
 }

@@ -126,3 +126,5 @@ func TestACommandThatNeedNotWaitAllocatesNothing(t *testing.T) {
 		t.Errorf("it allocates %v times", n)
 	}
 }
+
+func (q *quote) GatherInputs(machine.Depth) machine.Inputs { return machine.Inputs{} }

@@ -38,6 +38,7 @@ var (
 type Queue struct {
 	user        admission.User
 	awaits      awaited
+	lane        int // zero unless it awaits a keeper
 	hadParcel   bool
 	tickets     []*ticket
 	connections map[uint64]int
@@ -54,6 +55,7 @@ const (
 	ownNode awaited = iota
 	farLoads
 	farParcel
+	keeper       // see inputs.go
 	watchersTurn // see package contention
 
 	// These are for commands that the log has deferred.
@@ -95,7 +97,12 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 	for len(q.tickets) > 0 {
 		t := q.tickets[0]
 		switch {
-		case q.suspension != nil, !in.isLoaded(v, t):
+		case q.suspension != nil:
+			return none
+		case !in.isLoaded(v, t):
+			if in.stepAside(v, q) {
+				continue
+			}
 			return none
 		case q.awaits == watchersTurn && t.yields(v):
 			return none
@@ -114,13 +121,14 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 			*effort += effortPerTicket * len(q.tickets)
 			continue
 		}
-		if t.excess = admission.Excess(estimate.Work, t.Size); !fits(t) {
+		if t.excess = admission.Excess(estimate.Work, t.Size); !fits(t) || !in.hasInputs(v, t) {
 			t.Quote.Shelve()
+			if t.inputs.isLacking && in.stepAside(v, q) {
+				continue
+			}
 			return none
 		}
-		q.tickets[0] = nil
-		q.tickets = q.tickets[1:]
-		in.leave(q, t)
+		in.leave(q, q.pop())
 		return in.start(v, t, estimate)
 	}
 	return none
@@ -137,6 +145,8 @@ func (in *Intake) expire(v *View, q *Queue) {
 	cause := errCostly
 	if in.awaitsExpiry(q.tickets[0], false) {
 		cause = errExpiryIsLate
+	} else if q.tickets[0].inputs.isLacking {
+		cause = errNoInputs
 	}
 	// Going a beat early saves a walk along the queue in every flush.
 	in.refuse(v, q, cause, func(t *ticket) bool { return v.Mono+peers.Beat >= q.giveUpAt(t) })
@@ -230,6 +240,12 @@ func (q *Queue) add(t *ticket) {
 	}
 	q.hadParcel = q.hadParcel || t.Shipment.Digest != nil
 	q.connections[t.Connection]++
+}
+
+func (q *Queue) pop() *ticket {
+	t := q.tickets[0]
+	q.tickets[0], q.tickets = nil, q.tickets[1:]
+	return t
 }
 
 // leave follows a ticket's removal from q.tickets.

@@ -44,6 +44,7 @@ type ticket struct {
 
 	isUnloaded bool // its loads have yet to begin
 	loads      LoadWait
+	inputs     inputWait
 
 	excess      int // as last estimated
 	keys        int
@@ -82,12 +83,16 @@ type Claim struct {
 	quote          machine.Quote // nil unless it must be closed
 	account        *admission.Account
 	size, reserved int
+	window         *windowClaim // usually nil
 }
 
 // Release gives it back.
 func (c Claim) Release() {
 	if c.quote != nil {
 		c.quote.Close()
+	}
+	if c.window != nil {
+		c.window.release()
 	}
 	if c.account != nil {
 		c.account.Release(c.reserved)
@@ -117,11 +122,14 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	}
 	isReady := estimate.Known && in.isLoaded(v, &t) && !in.awaitsExpiry(&t, true) && !t.yields(v)
 	q := cmp.Or(in.queueWith(t.Connection), in.queueOf(user, t.awaits()))
-	if isReady && in.mayPass(v, &t, q, admission.Excess(estimate.Work, t.Size)) {
+	if isReady && in.mayPass(v, &t, q, admission.Excess(estimate.Work, t.Size)) && in.hasInputsAtOnce(&t) {
 		return in.start(v, &t, estimate)
 	}
 	if q == nil {
 		q = in.addQueue(user, t.awaits())
+	}
+	if t.inputs.isLacking {
+		in.wakeIn(0)
 	}
 	t.Quote.Shelve()
 	in.push(q, new(t))
@@ -138,7 +146,7 @@ func (t *ticket) estimate(v *View, depth machine.Depth) machine.Estimate {
 
 // isLoaded reports whether the command's keys and its parcel are where they will be needed, or it has waited long enough.
 func (in *Intake) isLoaded(v *View, t *ticket) bool {
-	if t.isUnloaded || !in.HasLoaded(v.Mono, &t.loads) {
+	if t.isUnloaded || !in.HasLoaded(v.Mono, &t.loads) || in.awaitsInputs(v, t) {
 		return false
 	}
 	return v.Mono >= t.Deadline-WriteTimeout+shipping.Patience || !in.cfg.Shipper.IsOnItsWay(v.Now, t.Shipment)
@@ -190,6 +198,8 @@ func (in *Intake) fits(v *View, t *ticket, excess int) bool {
 		return false
 	case t.IsRead:
 		return true
+	case in.crowdsWindow(t.Quote.User()):
+		return false
 	case accounts.Gap(t.account, excess) > 0:
 		in.wakeIn(accounts.Gap(t.account, excess))
 		return false
@@ -212,6 +222,9 @@ func (in *Intake) start(v *View, t *ticket, estimate machine.Estimate) Step {
 	step.claim = Claim{account: t.account, size: t.Size, reserved: reserved}
 	if estimate.NeedsClose {
 		step.claim.quote = t.Quote
+	}
+	if reserved > 0 && in.windowRoom > 0 && t.inputs.growth > 0 {
+		step.claim.window = in.windowUse.claim(t.Quote.User(), t.inputs.growth)
 	}
 	if !t.IsRead {
 		in.pace(v.Mono, t, reserved)

@@ -34,7 +34,7 @@ func init() {
 			{"kv.op.callOnce", `o.deferral != nil`, `false`},
 		}},
 		{"R29/level_2_is_frozen", "kv.TestReleasedLevelsKeepTheirResults", unitTest, []patch{
-			{"kv.op.deferralBeforeRun", `!follows && `, ``},
+			{"kv.op.deferralBeforeRun", `!follows && !lacksInputs`, `!lacksInputs`},
 		}},
 		{"R29/old_levels_defer_nothing", "kv.TestReleasedLevelsKeepTheirResults", unitTest, []patch{
 			{"kv.op.mayBeDeferred", `isRevised`, `isMended`},

@@ -29,7 +29,7 @@ func init() {
 			{"kv.call.hides", `deadline <= o.guessedTime()`, `false`},
 		}},
 		{"overdue/a_guess_covers_watched_keys", "kv.TestAWatchedKeyThatSeemsOverdueStopsItsTransaction", unitTest, []patch{
-			{"kv.guardedOp.watchesAnOverdueKey", `o.guessedTime()`, `0`},
+			{"kv.op.passedWatchedDeadline", `o.guessedTime()`, `0`},
 		}},
 		{"overdue/a_guess_ends_no_watched_key", "kv.TestAWatchedKeyThatSeemsOverdueStopsItsTransaction", unitTest, []patch{
 			{"kv.guardedOp.sequel", ` || o.deadline > o.clock`, ``},

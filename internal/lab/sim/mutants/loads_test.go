@@ -7,7 +7,7 @@ func init() {
 			{"preload.Preloader.Receive", `load.ForReply && !isOwn`, `!load.Requested`},
 		}},
 		{"loads/wide_commands_ask_first", "sim.TestAWideCommandWaitsForEveryNodesLoaders", timing, []patch{
-			{"preload.Preloader.Prepare", `max(len(load.Keys), onDisk) > maxKeys`, `false`},
+			{"preload.Preloader.Prepare", `max(len(load.Keys), onDisk)-load.Supplied > maxKeys`, `false`},
 		}},
 		{"loads/peers_are_waited_for", "sim.TestAWideCommandWaitsForEveryNodesLoaders", timing, []patch{
 			{"preload.Preloader.IsServed", `slices.Contains(report.Loading, slot)`, `false`},
