@@ -70,7 +70,7 @@ The node has **no bound** in these cases. `perch status`, its log and `perch_clo
 | | until |
 |---|---|
 | chronyd has not answered for 500 ms | it answers |
-| chronyd is not synchronised, goes by its `local` clock, or has missed eight updates and 5 s more | it hears from a source |
+| chronyd is not synchronised, goes by its `local` clock, or has missed eight updates, or eight polls if those are further apart, and 5 s more | it hears from a source |
 | a leap second is due that day | it is over |
 | the error is over 500 ms | it is smaller |
 | the wall clock stepped by over 1 ms | chronyd has made five more updates, since it may not know of the step |

@@ -8,6 +8,7 @@ package chrony
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ const (
 	// as stale once it has missed this many updates, and staleSlack has passed too.
 	staleUpdates = 8
 	staleSlack   = 5 * time.Second
+	staleFault   = "chronyd has not heard from its sources of late"
 
 	// By default chronyd assumes that a crystal wanders by 1 ppm between updates. This adds
 	// the 15 ppm that NTP assumes.
@@ -83,36 +85,75 @@ func (m *Monitor) Run(ctx context.Context) {
 // poll leaves the last reading to grow old if there is no answer.
 func (m *Monitor) poll() {
 	before := m.now()
-	report, err := m.ask()
+	report, err := ask[*chronyc.ReplyTracking](m, chronyc.NewTrackingPacket())
 	if err != nil {
 		m.hangUp()
 		return
 	}
-	reading := interpret(report, before, m.now())
+	after := m.now()
+	reading := interpret(&report.Tracking, seconds(report.LastUpdateInterval), before, after)
+	if reading.Fault == staleFault { // After a burst, the last interval is 2 s and the next is 64.
+		interval, err := m.askInterval()
+		if err != nil {
+			m.hangUp()
+			return
+		}
+		reading = interpret(&report.Tracking, interval, before, after)
+	}
 	m.latest.Store(&reading)
 }
 
-func (m *Monitor) ask() (*chronyc.Tracking, error) {
+// askInterval returns how often chronyd polls the source that it has selected, or zero if that has missed its last polls.
+func (m *Monitor) askInterval() (time.Duration, error) {
+	sources, err := ask[*chronyc.ReplySources](m, chronyc.NewSourcesPacket())
+	if err != nil {
+		return 0, err
+	}
+	for i := range int32(sources.NSources) {
+		source, err := ask[*chronyc.ReplySourceData](m, chronyc.NewSourceDataPacket(i))
+		if err != nil {
+			return 0, err
+		}
+		if source.State == chronyc.SourceStateSync && source.Reachability != 0 {
+			return seconds(math.Ldexp(1, int(source.Poll))), nil
+		}
+	}
+	return 0, nil
+}
+
+func ask[Reply chronyc.ResponsePacket](m *Monitor, request chronyc.RequestPacket) (none Reply, _ error) {
 	if m.conn == nil {
 		conn, err := net.Dial("udp", m.address)
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		m.conn = conn
 		m.client = &chronyc.Client{Connection: conn}
 	}
 	if err := m.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
+		return none, err
 	}
-	reply, err := m.client.Communicate(chronyc.NewTrackingPacket())
+	reply, err := m.client.Communicate(request)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	tracking, ok := reply.(*chronyc.ReplyTracking)
-	if !ok || tracking.Sequence != m.client.Sequence {
-		return nil, errors.New("not an answer to the request")
+	answer, ok := reply.(Reply)
+	if !ok || sequenceOf(reply) != m.client.Sequence {
+		return none, errors.New("not an answer to the request")
 	}
-	return &tracking.Tracking, nil
+	return answer, nil
+}
+
+func sequenceOf(reply chronyc.ResponsePacket) uint32 {
+	switch r := reply.(type) {
+	case *chronyc.ReplyTracking:
+		return r.Sequence
+	case *chronyc.ReplySources:
+		return r.Sequence
+	case *chronyc.ReplySourceData:
+		return r.Sequence
+	}
+	return 0
 }
 
 func (m *Monitor) hangUp() {
@@ -124,8 +165,8 @@ func (m *Monitor) hangUp() {
 
 // interpret takes a report that was made between two readings of the clocks. It dates it by
 // the first, so a slow answer counts as old. If the wall clock moved in between, the report
-// may be about either side of the move, and the error covers both.
-func interpret(t *chronyc.Tracking, before, after wire.Time) clocktrust.Reading {
+// may be about either side of the move, and the error covers both. interval is the time between chronyd's updates.
+func interpret(t *chronyc.Tracking, interval time.Duration, before, after wire.Time) clocktrust.Reading {
 	correction := seconds(t.CurrentCorrection)
 	sinceUpdate := after.Wall + correction - time.Duration(t.RefTime.UnixNano())
 	moved := (after.Wall - before.Wall) - (after.Mono - before.Mono)
@@ -143,8 +184,8 @@ func interpret(t *chronyc.Tracking, before, after wire.Time) clocktrust.Reading 
 		r.Fault = "chronyd has no source but this machine's own clock" // and yet reports no error
 	case t.LeapStatus != leapNormal:
 		r.Fault = "a leap second is due today"
-	case sinceUpdate.Abs() > staleUpdates*seconds(t.LastUpdateInterval)+staleSlack:
-		r.Fault = "chronyd has not heard from its sources of late"
+	case sinceUpdate.Abs() > staleUpdates*interval+staleSlack:
+		r.Fault = staleFault
 	case t.RootDispersion < 0 || t.RootDelay < 0:
 		r.Fault = "chronyd reports a negative error"
 	}

@@ -1,6 +1,7 @@
 package chrony
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -66,20 +67,37 @@ func TestDaemonWithoutASourceGivesNoBound(t *testing.T) {
 	await(t, m, "")
 }
 
+// A burst's updates are 2 s apart, and the next comes after 64 s. The monitor's wall clock runs ahead, so that none of that is waited for.
+func TestBoundOutlastsTheGapAfterABurst(t *testing.T) {
+	t.Parallel()
+	d := chronytest.Start(t, fmt.Sprintf("server 127.0.0.1 port %d iburst", chronytest.OddServer(t, 0, 0)))
+	await(t, monitor(t, d), "")
+	for ahead, fault := range map[time.Duration]string{time.Minute: "", 10 * time.Minute: staleFault} {
+		m := NewMonitor(d.Address, func() wire.Time { return wire.Time{Mono: 1, Wall: time.Duration(time.Now().UnixNano()) + ahead} })
+		go m.Run(t.Context())
+		for m.Latest().At.Mono == 0 {
+			time.Sleep(10 * ms)
+		}
+		if got := m.Latest().Fault; got != fault {
+			t.Errorf("%v after the burst, the fault is %q, want %q", ahead, got, fault)
+		}
+	}
+}
+
 func TestInterpret(t *testing.T) {
 	before := wire.Time{Mono: time.Hour, Wall: 1000 * time.Hour}
 	after := wire.Time{Mono: before.Mono + 5*ms, Wall: before.Wall + 8*ms}
 	report := chronyc.Tracking{
-		RefTime: time.Unix(0, int64(after.Wall-100*time.Second)), LastUpdateInterval: 64, RootDelay: 0.004, RootDispersion: 0.001,
+		RefTime: time.Unix(0, int64(after.Wall-100*time.Second)), RootDelay: 0.004, RootDispersion: 0.001,
 	}
 	// Half the delay, the dispersion, 15 ppm of 100 s, and the step in between.
 	const want = 2*ms + ms + 1500*time.Microsecond + 3*ms
-	if r := interpret(&report, before, after); r.Fault != "" || r.At != before || (r.Error-want).Abs() > time.Microsecond {
+	if r := interpret(&report, 64*time.Second, before, after); r.Fault != "" || r.At != before || (r.Error-want).Abs() > time.Microsecond {
 		t.Errorf("got %+v, want an error of %v", r, want)
 	}
 	for _, leap := range []uint16{1, 2} {
 		report.LeapStatus = leap
-		if r := interpret(&report, before, after); r.Fault == "" {
+		if r := interpret(&report, 64*time.Second, before, after); r.Fault == "" {
 			t.Error("a leap second was let through")
 		}
 	}
