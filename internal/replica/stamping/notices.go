@@ -63,7 +63,7 @@ func (s *Stamper) makeTiming(v View, audience *roster.Audience) schedule.Announc
 	}
 	noticed := make([]time.Duration, len(nodes))
 	for _, responder := range audience.Responders {
-		if s.isAbsent(responder) {
+		if s.isAbsent(s.peers.Get(responder)) {
 			continue
 		}
 		for i, node := range nodes {
@@ -73,10 +73,4 @@ func (s *Stamper) makeTiming(v View, audience *roster.Audience) schedule.Announc
 	sites := s.sites(v, leader, nodes, nil)
 	conditions := schedule.Conditions{Bound: s.clocks.Doubt(), Lateness: leader.Survey().Lateness}
 	return schedule.Announce(sites[self], sites, noticed, conditions)
-}
-
-// isAbsent reports whether writes need not wait for a responder.
-func (s *Stamper) isAbsent(responder wire.NodeID) bool {
-	p := s.peers.Get(responder)
-	return p.IsSilent() || !p.Is(wire.Leased)
 }

@@ -86,13 +86,30 @@ func (s *Stamper) oneWay(v View, from, to wire.NodeID) time.Duration {
 // misses reports whether p says that it does not hear a node directly.
 func misses(p *peers.Peer, node wire.NodeID) bool { return slices.Contains(p.Report().Silent, node) }
 
-// countMissed changes whenever one link is cut or mended.
-func (s *Stamper) countMissed() int {
-	count := len(s.peers.Self().Report().Silent)
+// isAbsent reports whether writes need not wait for a responder. One that is on its way back is planned for
+// already, since the writes that are in flight at its first grant wait for it too.
+func (s *Stamper) isAbsent(p *peers.Peer) bool {
+	return p.IsSilent() || !(p.Is(wire.Leased) || s.isReturning(p))
+}
+
+func (s *Stamper) isReturning(p *peers.Peer) bool {
+	isMeasured := p.IsVoter() || len(p.Survey().Links) == len(s.peers.View().Voters) // Nobody measures a reader.
+	isFit := !p.Is(wire.Leaving) && !p.Survey().SittingOut && !s.peers.SlowsTakeovers(p)
+	return p.Is(wire.Current) && isMeasured && isFit
+}
+
+// A census changes whenever a link is cut or mended, or a responder comes or goes.
+type census struct{ missed, absent int }
+
+func (s *Stamper) takeCensus() census {
+	c := census{missed: len(s.peers.Self().Report().Silent)}
 	for _, p := range s.peers.Others() {
-		count += len(p.Report().Silent)
+		c.missed += len(p.Report().Silent)
+		if s.isAbsent(p) {
+			c.absent++
+		}
 	}
-	return count
+	return c
 }
 
 // measuredWay is oneWay by the surveys alone. The offset that a node

@@ -37,7 +37,7 @@ type Turn struct {
 	// These are made for one view, and again whenever the surveys may have changed.
 	view   *roster.View
 	madeAt awake.Time
-	missed int                // see countMissed
+	census census
 	advice []planner.Stamping // for each range
 	isRead bool               // some range is, whether or not reads meet writes there
 	widest *roster.Audience   // it has the responders of every range
@@ -129,11 +129,11 @@ func (t *Turn) stopTime(v View, own *roster.Audience, now time.Duration) (stop, 
 }
 
 func (t *Turn) refreshAdvice(now awake.Time) {
-	view, missed := t.peers.View(), t.countMissed()
-	if t.view == view && t.missed == missed && now < t.madeAt.Add(peers.SurveyInterval) {
+	view, census := t.peers.View(), t.takeCensus()
+	if t.view == view && t.census == census && now < t.madeAt.Add(peers.SurveyInterval) {
 		return
 	}
-	t.missed = missed
+	t.census = census
 	if t.view != view {
 		t.view = view
 		t.recent = nil
@@ -189,10 +189,11 @@ func (t *Turn) makePlan(v View, key planKey) schedule.Plan {
 		conditions.Budget = schedule.NoLimit // No leader may be left that can keep both reads and writes quick.
 	}
 	nodes := t.peers.HeardMembers()
-	sites := t.sites(v, t.peers.Self(), nodes, slices.DeleteFunc(slices.Clone(key.awaited.Responders), t.isAbsent))
+	awaited := slices.DeleteFunc(slices.Clone(key.awaited.Responders), func(node wire.NodeID) bool { return t.isAbsent(t.peers.Get(node)) })
+	sites := t.sites(v, t.peers.Self(), nodes, awaited)
 	for i, node := range nodes {
 		p := t.peers.Get(node)
-		sites[i].Reads = key.own.Includes(node) && !t.isAbsent(node) && !p.Is(wire.BadClock)
+		sites[i].Reads = key.own.Includes(node) && !t.isAbsent(p) && !p.Is(wire.BadClock)
 		if len(writers) > 0 && !slices.Contains(writers, p.Member().Region) {
 			sites[i].Writes = false
 		}

@@ -194,6 +194,9 @@ var table = []mutant{
 	{"R9/floor_passes_a_write", "sim.TestR9StampsBelowTheFloorAreSpent/write_first", wrongAnswer, []patch{
 		{"replica.Replica.raiseFloor", `r.cfg.Gate.Expose(s.mark)`, ``},
 	}},
+	{"R9/write_that_came_without_a_lease", "sim.TestR9StampsBelowTheFloorAreSpent", wrongAnswer, []patch{
+		{"replica.Replica.receive", ` && r.now.Mono < r.permit.until`, ``},
+	}},
 	{"R9/grant_waits_for_its_floor", "replica.TestAGrantCountsOnlyOnceTheStampsBelowItsFloorAreSpent", unitTest, []patch{
 		{"replica.Replica.leaseEnd", `max(p.floor, r.settled.slot)`, `p.offered`},
 	}},
