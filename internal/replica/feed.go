@@ -12,7 +12,10 @@ import (
 const mostBacklog = 128 << 10
 
 func (r *Replica) feedView() feeding.View {
-	return feeding.View{Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate()}
+	return feeding.View{
+		Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate(),
+		IsHasty: r.cfg.Tuning.HastyFeeds && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake), ReportGap: r.peers.ReportGap(),
+	}
 }
 
 func (r *Replica) feed() {

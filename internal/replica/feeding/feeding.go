@@ -3,6 +3,7 @@
 //
 //	sender.go    whom this node sends the log, and how much at a time
 //	upstream.go  from whom it takes the log
+//	haste.go     how it finds the log again in time for its horizons
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
 // Any node may send any other the log of its ballot, so no right answer rests on these choices.
@@ -44,6 +45,9 @@ type View struct {
 	IsLeader  bool    // this node is ordering writes
 	IsSettled bool    // the ballot's takeover is well past
 	ByteRate  float64 // of the log, a second
+
+	IsHasty   bool          // writes do not wait for a node that lacks the log (R32)
+	ReportGap time.Duration // the longest between two reports of a voter, while that is so
 }
 
 // A Delivery is a message that the caller must send.
@@ -63,6 +67,8 @@ type Feeder struct {
 	upstream wire.NodeID // as this node's reports name it
 	gaps     peers.Each[gap]
 	catchUp  catchUp
+	haste    haste
+	dueAt    awake.Time // see TakeDue
 
 	subscribers peers.Each[subscriber]
 	lastBatch   []wire.Entry // in this call of Feed; most peers need the same
@@ -72,4 +78,16 @@ type Feeder struct {
 // New returns a Feeder that feeds nobody, and has no upstream.
 func New(cfg Config) *Feeder {
 	return &Feeder{peers: cfg.Peers, self: cfg.Peers.Self(), phase: cfg.Phase, log: cfg.Log, cfg: cfg}
+}
+
+// TakeDue returns when Feed and ChooseUpstream must be called again, if their last calls have asked for that.
+func (f *Feeder) TakeDue() (at awake.Time, ok bool) {
+	at, f.dueAt = f.dueAt, 0
+	return at, at != 0
+}
+
+func (f *Feeder) wakeAt(at awake.Time) {
+	if f.dueAt == 0 || at < f.dueAt {
+		f.dueAt = at
+	}
 }

@@ -1,6 +1,8 @@
 package feeding
 
 import (
+	"time"
+
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -24,10 +26,11 @@ type subscriber struct {
 
 // subscription is the log on its way to one peer.
 type subscription struct {
-	active bool
-	epoch  uint64    // counts restarts, so that one gap causes one rewind
-	sent   wire.Slot // the last slot sent
-	beats  awake.Timer
+	active  bool
+	epoch   uint64    // counts restarts, so that one gap causes one rewind
+	sent    wire.Slot // the last slot sent
+	beats   awake.Timer
+	spokeAt awake.Time
 
 	inFlight []shipment
 	bytes    int
@@ -55,15 +58,19 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (f *Feeder) Feed(v *View, mayGive bool) []Delivery {
 	clear(f.deliveries)
 	f.deliveries, f.lastBatch = f.deliveries[:0], nil
+	isStarved := f.isStarved(v)
 	for _, p := range f.peers.Others() {
 		if p.Report().Feed == f.self.Node {
 			f.subscribers.Of(p).namedAt = v.Now
 		}
 		if f.shouldFeed(v, p) {
-			f.feedPeer(v, p, mayGive)
+			f.feedPeer(v, p, mayGive, isStarved)
 		} else {
 			f.Drop(p)
 		}
+	}
+	if mayGive {
+		f.passOnTail(v)
 	}
 	return f.deliveries
 }
@@ -89,10 +96,15 @@ func (f *Feeder) OnRewind(ballot wire.Ballot, from *peers.Peer, w *wire.Rewind) 
 	}
 }
 
+// mayBeFed reports whether a peer has the same log as this node (R14, R21).
+func (f *Feeder) mayBeFed(p *peers.Peer) bool {
+	return f.peers.IsInCluster(p) && p.Apart == nil && p.Fork == nil
+}
+
 // shouldFeed reports whether this node should send a peer the log.
 func (f *Feeder) shouldFeed(v *View, p *peers.Peer) bool {
 	switch {
-	case !f.peers.IsInCluster(p) || p.Apart != nil || p.Fork != nil:
+	case !f.mayBeFed(p):
 		return false
 	case p.Report().Feed == f.self.Node:
 		return true
@@ -103,20 +115,22 @@ func (f *Feeder) shouldFeed(v *View, p *peers.Peer) bool {
 	if s := f.subscribers.Of(p); !s.active || v.Now >= s.namedAt.Add(f.peers.Farthest()) {
 		return false
 	}
-	return f.peers.IsNeighbour(p) || f.turnedAfarInTakeover(v, p)
+	return f.peers.IsNeighbour(p) || f.turnedAfarInTakeover(v, p) || (v.IsHasty && f.turnedFarther(p, overtaking))
 }
 
 // turnedAfarInTakeover reports whether a reader now names a feed that is clearly farther from it than this node,
 // while the ballot is new. The takeover has then used up most of the second that writes may stall for.
 func (f *Feeder) turnedAfarInTakeover(v *View, p *peers.Peer) bool {
-	feed := f.peers.UpstreamOf(p)
-	if feed == nil || p.IsVoter() || v.IsSettled {
-		return false
-	}
-	return f.peers.RoundTrip(p, feed) > f.peers.RoundTrip(p, f.self)+clearlyFarther
+	return !v.IsSettled && f.turnedFarther(p, clearlyFarther)
 }
 
-func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
+// turnedFarther reports whether a reader's round trip to its upstream is longer than that to this node, by more than a margin.
+func (f *Feeder) turnedFarther(p *peers.Peer, margin time.Duration) bool {
+	upstream := f.peers.UpstreamOf(p)
+	return upstream != nil && !p.IsVoter() && f.peers.RoundTrip(p, upstream) > f.peers.RoundTrip(p, f.self)+margin
+}
+
+func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive, isStarved bool) {
 	has := p.Report().Chosen
 	if p.Report().Lead.Ballot == v.Lead.Ballot {
 		has = p.Report().Received
@@ -139,11 +153,12 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 		if heartbeat = false; a.Trimmed {
 			return
 		}
-		sent := shipment{through: s.sent + wire.Slot(len(a.Entries))}
-		for i := range a.Entries {
-			sent.bytes += a.Entries[i].Size()
-		}
+		sent := shipment{through: s.sent + wire.Slot(len(a.Entries)), bytes: sizeOf(a.Entries)}
 		s.sent, s.inFlight, s.bytes = sent.through, append(s.inFlight, sent), s.bytes+sent.bytes
+	}
+	if isStarved && s.sent >= f.log.Received() {
+		heartbeat = heartbeat || v.Now >= s.spokeAt.Add(overtaking)
+		f.wakeAt(v.Now.Add(overtaking))
 	}
 	if heartbeat { // so that a lost last batch shows as a gap
 		f.deliveries = append(f.deliveries, Delivery{p, f.nextAppend(v, s)})
@@ -151,6 +166,7 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 }
 
 func (f *Feeder) nextAppend(v *View, s *subscription) *wire.Append {
+	s.spokeAt = v.Now
 	return &wire.Append{Lead: v.Lead, Epoch: s.epoch, After: s.sent, Chosen: f.log.Chosen()}
 }
 
@@ -164,4 +180,11 @@ func (f *Feeder) entriesAfter(slot wire.Slot) []wire.Entry {
 	// Beyond the base, the disk may still hold what an earlier ballot left.
 	entries := f.cfg.Archive.Entries(slot+1, f.cfg.BatchBytes)
 	return entries[:min(wire.Slot(len(entries)), f.log.Base()-slot)]
+}
+
+func sizeOf(entries []wire.Entry) (bytes int) {
+	for i := range entries {
+		bytes += entries[i].Size()
+	}
+	return bytes
 }

@@ -34,35 +34,59 @@ func (f *Feeder) OnGap(now awake.Time, from *peers.Peer, a *wire.Append) *wire.R
 }
 
 // ChooseUpstream decides what Upstream returns. source returns where the log is expected to begin, or nil.
-func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) { f.upstream = f.pick(v, source) }
+func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) {
+	f.haste.tail.note(v.Now, f.log.Received())
+	f.reviewDeserted(v)
+	next := f.pick(v, source)
+	if stalled := f.stalledUpstream(v); stalled != nil && stalled == next {
+		next = f.desert(v, stalled, source)
+	}
+	if next == nil {
+		f.upstream = ""
+	} else if next.Node != f.upstream {
+		f.upstream, f.haste.upstreamAt = next.Node, v.Now
+	}
+}
 
-func (f *Feeder) pick(v *View, source func() *peers.Peer) wire.NodeID {
+func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 	if f.phase.IsEmpty() || v.IsLeader || f.phase.IsFrozen() {
-		return ""
+		return nil
 	}
 	if p := f.sequel(v.Now); p != nil {
-		return p.Node
+		return p
 	}
 	f.catchUp.sequel = ""
-	var best *peers.Peer
 	if f.self.IsVoter() {
-		if p := f.peers.Get(v.Lead.Leader.Node); p != nil && p != f.self && !p.IsSilent() && p.Is(wire.Leading) {
-			return p.Node
-		}
-		// With nobody ordering writes, a voter may still have some to catch up on.
-		best = f.steadyAhead(v.Lead.Ballot)
-	} else {
-		leader, mayLookAfar := source(), !f.regionFetchesTwice()
-		for _, p := range f.peers.Others() {
-			if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(leader, p, best) < 0) {
-				best = p
-			}
+		return f.pickAsVoter(v)
+	}
+	leader, mayLookAfar := source(), !f.regionFetchesTwice()
+	for _, p := range f.peers.Others() {
+		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(v, leader, p, best) < 0) {
+			best = p
 		}
 	}
-	if best == nil {
-		return ""
+	return best
+}
+
+func (f *Feeder) pickAsVoter(v *View) *peers.Peer {
+	leader := f.peers.Get(v.Lead.Leader.Node)
+	if leader != nil && f.isDeserted(leader) {
+		return cmp.Or(f.standIn(v), leader)
 	}
-	return best.Node
+	if leader != nil && leader != f.self && !leader.IsSilent() && leader.Is(wire.Leading) {
+		return leader
+	}
+	// With nobody ordering writes, a voter may still have some to catch up on.
+	return f.steadyAhead(v.Lead.Ballot)
+}
+
+// standIn returns the voter from which this one takes the log in the leader's place, or nil.
+// It keeps one that is no longer ahead, since that shows only that the log is arriving.
+func (f *Feeder) standIn(v *View) *peers.Peer {
+	if p := f.peers.Get(f.upstream); p != nil && !p.IsSilent() && !f.isDeserted(p) && p.Report().Feed != f.self.Node {
+		return p
+	}
+	return f.peers.Nearest(func(p *peers.Peer) bool { return f.isVoterAhead(v, p) && !f.isDeserted(p) })
 }
 
 // steadyAhead keeps the present feed unless another is clearly nearer. Each turn would queue another copy of the log.
@@ -151,11 +175,12 @@ func (f *Feeder) regionFetchesTwice() bool {
 	return voter && reader
 }
 
-// compareFeeds prefers a peer that the log is reaching (R12), then one that does not
+// compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that does not
 // keep freezing, then one that is heard directly, then one of this region, then a voter, then the quickest way from the leader.
-func (f *Feeder) compareFeeds(leader, a, b *peers.Peer) int {
+func (f *Feeder) compareFeeds(v *View, leader, a, b *peers.Peer) int {
 	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
+		prefer(!f.isDeserted(a), !f.isDeserted(b)),
 		prefer(a.Is(wire.Current), b.Is(wire.Current)),
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
@@ -163,6 +188,9 @@ func (f *Feeder) compareFeeds(leader, a, b *peers.Peer) int {
 		prefer(a.IsVoter(), b.IsVoter()),
 	); order != 0 || !a.IsVoter() {
 		return order
+	}
+	if v.Now < f.haste.lastAt.Add(hasteSpell) {
+		leader = nil
 	}
 	return cmp.Compare(f.delayThrough(leader, a)/coarse, f.delayThrough(leader, b)/coarse)
 }

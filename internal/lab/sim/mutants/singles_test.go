@@ -88,7 +88,7 @@ func init() {
 			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
 		}},
 		{"singles/forked_peer_is_not_fed", "feeding.TestAPeerThatHasForkedIsNotFed", unitTest, []patch{
-			{"feeding.Feeder.shouldFeed", `p.Fork != nil`, `false`},
+			{"feeding.Feeder.mayBeFed", `p.Fork == nil`, `true`},
 		}},
 		{"singles/frozen_process_proposes_nothing", "phase.TestWhatEachPhaseMayDo", unitTest, []patch{
 			{"phase.State.MayPropose", `s.Current()`, `s.reached`},

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+var hasty = replica.Tuning{HastyFeeds: true}
+
+// feedTrial plays a script on kestrel, with three nodes in each region, while all of them write.
+func feedTrial(t *testing.T, tuning replica.Tuning, script func(*trial)) {
+	t.Helper()
+	tuning.LargeCluster = 1
+	playSeeds(t, 2, Options{Geography: "kestrel", Readers: 10, Tuning: tuning}, func(w *World) {
+		c := newTrial(w, int(w.options.Seed))
+		script(c)
+		c.load.Stop()
+	})
+}
+
+// longestHunger runs for a while, and returns the longest time for which one of some nodes received no slot.
+func (w *World) longestHunger(nodes []*Node, over time.Duration) (longest time.Duration) {
+	received, fedAt := map[*Node]wire.Slot{}, map[*Node]time.Duration{}
+	for end := w.Now() + over; w.Now() < end; w.Run(2 * ms) {
+		for _, n := range nodes {
+			if slot := n.Status().Received; slot > received[n] {
+				received[n], fedAt[n] = slot, w.Now()
+			}
+			longest = max(longest, w.Now()-fedAt[n])
+		}
+	}
+	return longest
+}
+
+// logBytes counts the bytes of entries that each link has carried.
+type logBytes map[*Link]int
+
+func (w *World) countLog() logBytes {
+	counts := logBytes{}
+	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		if a, ok := m.Body.(*wire.Append); ok {
+			for i := range a.Entries {
+				counts[from.Link(to)] += a.Entries[i].Size()
+			}
+		}
+		return false, 0
+	})
+	return counts
+}
+
+func (counts logBytes) over(links Links) (bytes float64) {
+	for _, l := range links {
+		bytes += float64(counts[l])
+	}
+	return bytes
+}
+
+// countTurns counts how often each node names another upstream. One that never does has no entry.
+func (w *World) countTurns() map[*Node]int {
+	turns, last := map[*Node]int{}, map[*Node]*wire.Report{}
+	w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+		if r, ok := m.Body.(*wire.Report); ok && m.From.Node == from.Name {
+			if last[from] != nil && last[from].Feed != r.Feed {
+				turns[from]++
+			}
+			last[from] = r
+		}
+		return false, 0
+	})
+	return turns
+}
+
+// into returns the links that enter a node's region.
+func (w *World) into(n *Node) Links { return From(w.Others(w.regionOf(n)...), w.regionOf(n)) }
+
+func (w *World) nearestVoter(to *Node) (best *Node) {
+	for _, v := range w.Voters() {
+		if v != to && (best == nil || w.RoundTrip(to, v) < w.RoundTrip(to, best)) {
+			best = v
+		}
+	}
+	return best
+}
+
+// The readers lack the log for a round trip to the nearest voter, and then never again: not when their voter
+// counts as silent, not when they turn to a quicker way, and not when it wakes. Their region takes one copy.
+func TestReadersOfAFrozenVoterFindTheLogInOneRoundTrip(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		voter := c.Node([]wire.NodeID{"sae-1", "apn-1", "euw-1", "usw-1"}[c.number%4])
+		readers, counts := c.readersBeside(voter), c.countLog()
+		roundTrip := c.RoundTrip(voter, c.nearestVoter(voter))
+		voter.Pause()
+		c.atMost("the readers' first hunger", c.longestHunger(readers, 300*ms), roundTrip+45*ms)
+		c.After(2700*ms, voter.Wake)
+		c.atMost("their later hunger", c.longestHunger(readers, 4*time.Second), 30*ms)
+		log := counts.over(Links{c.leader.Link(voter)})
+		if copies := counts.over(From(c.Others(c.regionOf(voter)...), readers)) / log; copies > 1 {
+			c.Failf("too slow: the readers took %.1f copies of the log from other regions", copies)
+		}
+		clear(counts)
+		if c.Run(time.Second); counts.over(From(c.Others(c.regionOf(voter)...), readers)) > 0 {
+			c.Failf("too slow: the readers did not come back to %s", voter)
+		}
+	})
+}
+
+// The voter asks one other, and keeps to that. Its readers hear that it is running, and stay with it until it suspects the leader.
+func TestAVoterThatIsCutFromTheLeaderFindsTheLogInOneRoundTrip(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		voter, turns := c.Node("apn-1"), c.countTurns()
+		limit := c.RoundTrip(voter, c.Node("usw-1")) + 50*ms
+		Between(c.leader, voter).Cut(Drop)
+		c.After(180*ms, func() {
+			for _, n := range c.readersBeside(voter) {
+				if turns[n] > 0 {
+					c.Failf("too slow: %s passed %s by", n, voter)
+				}
+			}
+		})
+		c.atMost("the region's hunger", c.longestHunger(c.regionOf(voter), time.Second), limit)
+		if turns[voter] > 2 {
+			c.Failf("too slow: %s changed its upstream %d times", voter, turns[voter])
+		}
+	})
+}
+
+// The leader's last slots reach one voter. The rest have them a single trip later.
+func TestVotersPassOnATornTail(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		lucky := c.Node("usw-1")
+		From([]*Node{c.leader}, c.Others(lucky)).Cut(Drop)
+		c.Run(15 * ms)
+		c.leader.Pause()
+		c.Run(c.OneWay(c.leader, lucky) + 3*ms)
+		last, deprived := lucky.Status().Received, c.Node("sae-1")
+		within := c.OneWay(lucky, deprived) + 22*ms
+		c.Await("the farthest voter has the last slot", within, func() bool { return deprived.Status().Received >= last })
+	})
+}
+
+func TestHasteChangesNothingInAHealthyCluster(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		turns := c.countTurns()
+		c.Run(time.Second)
+		c.load.Stop()
+		c.load = c.StartLoad("sparse:", time.Second, c.nodes)
+		if c.Run(2 * time.Second); len(turns) > 0 {
+			c.Failf("too slow: nodes changed their upstreams: %v", turns)
+		}
+	})
+}
+
+// Each voter keeps freezing, for too short a time to count as silent. Without an allowance, every region takes the log twice.
+func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
+		c := newTrial(w, 0)
+		c.load.Stop()
+		value := strings.Repeat("v", 16<<10)
+		c.load = &Load{world: w, requests: map[*Node][]*Request{}}
+		for _, n := range c.nodes {
+			c.load.poisson(n, 20, func() []string { return []string{"SET", n.String(), c.unique() + value} })
+		}
+		for i, v := range c.Voters() {
+			v.Stutter(40*ms, 300*ms+time.Duration(i)*17*ms)
+		}
+		c.Run(4 * time.Second) // The allowance starts full.
+		counts := c.countLog()
+		c.Run(6 * time.Second)
+		var sent float64
+		for _, v := range c.Voters() {
+			sent += counts.over(c.into(v))
+		}
+		if copies := sent / counts.over(Links{c.leader.Link(c.anotherVoter())}); copies > 5 {
+			c.Failf("too slow: %.1f copies of the log went between five regions", copies)
+		}
+		c.load.Stop()
+	})
+}

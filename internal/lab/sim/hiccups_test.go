@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A hiccup is one kind of freeze, which each machine has by itself at random times.
+type hiccup struct {
+	every             time.Duration // on average
+	shortest, longest time.Duration
+}
+
+var (
+	// Ordinary cloud machines have both of these.
+	briefFreezes = hiccup{time.Minute, 50 * ms, 300 * ms}
+	longFreezes  = hiccup{10 * time.Minute, 3 * time.Second, 3 * time.Second}
+
+	// A crowded host is frozen for a tenth of the time.
+	crowdedHosts = hiccup{1750 * ms, 50 * ms, 300 * ms}
+)
+
+// A spell is a time for which a node was frozen.
+type spell struct{ from, to time.Duration }
+
+// hiccups freezes nodes, and remembers when.
+type hiccups struct {
+	world   *World
+	stopped bool
+	spells  map[*Node][]spell
+}
+
+// startHiccups gives each of some nodes all of some kinds of hiccup. A freeze that falls within another is skipped.
+func (w *World) startHiccups(nodes []*Node, kinds ...hiccup) *hiccups {
+	h := &hiccups{world: w, spells: map[*Node][]spell{}}
+	for _, n := range nodes {
+		for _, kind := range kinds {
+			h.plan(n, kind)
+		}
+	}
+	return h
+}
+
+func (h *hiccups) plan(n *Node, kind hiccup) {
+	w := h.world
+	w.After(time.Duration(w.rand.ExpFloat64()*float64(kind.every)), func() {
+		if h.stopped {
+			return
+		}
+		if !h.touches(n, w.Now(), w.Now()) {
+			length := w.between(kind.shortest, kind.longest)
+			h.spells[n] = append(h.spells[n], spell{w.Now(), w.Now() + length})
+			n.Pause()
+			w.After(length, n.Wake)
+		}
+		h.plan(n, kind)
+	})
+}
+
+// stop begins no more freezes.
+func (h *hiccups) stop() { h.stopped = true }
+
+// touches reports whether a node was frozen at any time in [from, to].
+func (h *hiccups) touches(n *Node, from, to time.Duration) bool {
+	return slices.ContainsFunc(h.spells[n], func(s spell) bool { return s.from <= to && from <= s.to })
+}
+
+// measure is Load.Measure for clients that leave a frozen node, as those of an edge do. It leaves out the
+// requests that were due up to 400 ms before their own node froze, or a second after, and pools each region's.
+func (h *hiccups) measure(load *Load, from, to time.Duration) (worst Figures) {
+	byRegion := map[string][]*Request{}
+	for _, n := range h.world.nodes {
+		for _, r := range load.requests[n] {
+			if due := time.Duration(r.Call); !h.touches(n, due-time.Second, due+400*ms) {
+				byRegion[n.Region] = append(byRegion[n.Region], r)
+			}
+		}
+	}
+	for _, requests := range byRegion {
+		slices.SortStableFunc(requests, func(a, b *Request) int { return int(a.Call - b.Call) })
+		worst = Worst(worst, measure(requests, from, to))
+	}
+	return worst
+}
+
+func (h *hiccups) String() string {
+	var brief, long int
+	for _, spells := range h.spells {
+		for _, s := range spells {
+			if s.to-s.from > time.Second {
+				long++
+			} else {
+				brief++
+			}
+		}
+	}
+	return fmt.Sprintf("%d brief freezes and %d long ones", brief, long)
+}
