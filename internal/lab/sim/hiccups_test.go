@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"testing"
 	"time"
 )
 
@@ -96,4 +97,42 @@ func (h *hiccups) String() string {
 		}
 	}
 	return fmt.Sprintf("%d brief freezes and %d long ones", brief, long)
+}
+
+// TestExperimentHiccups makes the simulator's table in journal/shared-noise.md.
+func TestExperimentHiccups(t *testing.T) {
+	if !*experimentsFlag {
+		t.Skip("needs -experiments")
+	}
+	for _, run := range []struct {
+		name   string
+		nodes  int
+		length time.Duration
+		kinds  []hiccup
+	}{
+		{"ordinary", 5, 10 * time.Minute, []hiccup{briefFreezes, longFreezes}},
+		{"ordinary", 30, 3 * time.Minute, []hiccup{briefFreezes, longFreezes}},
+		{"crowded", 5, 2 * time.Minute, []hiccup{crowdedHosts}},
+		{"crowded", 15, time.Minute, []hiccup{crowdedHosts}},
+	} {
+		t.Run(fmt.Sprint(run.name, "/", run.nodes), func(t *testing.T) {
+			playSeeds(t, 3, Options{Geography: "kestrel", Readers: run.nodes - 5, MaxClockOffset: ms, Newest: true}, func(w *World) {
+				c := newTrial(w, 0)
+				c.load.Stop()
+				c.load = w.StartLoad("k:", time.Duration(run.nodes)*time.Second/200, w.Nodes())
+				c.mark()
+				h := w.startHiccups(c.nodes, run.kinds...)
+				var without time.Duration
+				for _, d := range c.watchLeases(run.length) {
+					without += d
+				}
+				h.stop()
+				end, now := c.Now(), c.Counters()
+				c.load.Stop()
+				t.Logf("%s/%d, %v: %v; %d takeovers, %d handovers; %.2f%% of the time without a lease", run.name, run.nodes, h, h.measure(c.load, c.start, end),
+					(now.Ballots-c.before.Ballots)/uint64(run.nodes), (now.Handovers-c.before.Handovers)/uint64(run.nodes), 100*without.Seconds()/run.length.Seconds()/float64(run.nodes))
+				c.replace(where(c.nodes, (*Node).sitsOut)...)
+			})
+		})
+	}
 }
