@@ -153,8 +153,9 @@ type Client struct {
 	prover  *proof.Prover // nil unless the password is proved
 	secured sync.Map      // its keys are the open *tls.Conns: see trust.go
 
-	routes atomic.Pointer[routes]
-	turn   atomic.Uint64 // counts commands, to rotate over connections
+	routes  atomic.Pointer[routes]
+	binSeed atomic.Uint64 // as a node last gave it
+	turn    atomic.Uint64 // counts commands, to rotate over connections
 
 	sender *once.Sender  // numbers the writes
 	tick   atomic.Uint64 // one more than KnownTick

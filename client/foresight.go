@@ -39,7 +39,7 @@ func (c *Client) Foresee(cmd Command) Foresight {
 		return f
 	}
 	// Reads that are not fetched must all go to one node, to stay in order. It would have most of their keys only on its disk.
-	cn, need := c.pickFor(cmd.place(), false, nil), cache.ForLater
+	cn, need := c.pickFor(cmd.place(c.seed()), false, nil), cache.ForLater
 	if cn != nil && cn.overflows.Load() && c.hasSeveralNodes() {
 		need = cache.ForOrder
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/protocol/logid"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/proof"
@@ -21,6 +22,7 @@ import (
 type nodeInfo struct {
 	region    string
 	nameHash  uint64 // see place
+	share     share.Share
 	roundTrip time.Duration
 	condition condition    // at the handshake
 	tick      string       // likewise
@@ -123,6 +125,7 @@ func (g greeting) describe() (*nodeInfo, error) {
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
 	node.claim = claimIn(fields, asked)
 	node.nameHash = xxh3.HashString(fields["perch_node"])
+	node.share, _ = share.Parse(fields["perch_share"]) // One of a later form counts as whole.
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}

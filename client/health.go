@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -143,13 +144,20 @@ func (cn *conn) hasBeenUsed() bool {
 func (c *Client) hasSeveralNodes() bool { return len(c.routes.Load().local) > c.opts.ConnsPerNode }
 
 // condition is what a node says of itself.
-type condition struct{ lapsed, warming, overflows bool }
+type condition struct {
+	lapsed, warming, overflows bool
+	binSeed                    uint64 // zero until it knows that keys are spread
+}
 
 func conditionIn(info map[string]string) condition {
-	return condition{lapsed: info["perch_lease"] == "none", warming: info["perch_warming"] == "1", overflows: info["perch_beyond_memory"] == "1"}
+	seed, _ := strconv.ParseUint(info["perch_bin_seed"], 16, 64)
+	return condition{info["perch_lease"] == "none", info["perch_warming"] == "1", info["perch_beyond_memory"] == "1", seed}
 }
 
 func (cn *conn) note(c condition) {
+	if c.binSeed != 0 {
+		cn.client.binSeed.Store(c.binSeed)
+	}
 	cn.overflows.Store(c.overflows)
 	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging

@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // A place says which of a region's nodes a command prefers. It is the hash of its first key.
@@ -15,28 +17,61 @@ import (
 // its name alone, and the usable node with the highest score gets the command (rendezvous hashing). When
 // a node goes, only its own keys move, and they spread evenly over the others.
 //
+// Where nodes have shares, those that store the key come first, since any other would have to fetch it from them.
+//
 // No answer rests on this, since any node can answer for any key.
-type place uint64
+type place struct {
+	hash     uint64
+	bin      share.Bin
+	isSpread bool // only some nodes store the key
+}
 
 // anywhere is the place of a command without keys. The nodes take those in turn.
-const anywhere place = 0
+var anywhere place
 
 // placeOf goes by the key's {tag} if it has one, as Redis Cluster does.
-func placeOf(key []byte) place {
+// The seed is zero unless the region has shares.
+func placeOf(key []byte, seed share.Seed) (p place) {
+	if seed != 0 && share.IsSpread(key) {
+		p.bin, p.isSpread = seed.Bin(key), true
+	}
 	if _, rest, opens := bytes.Cut(key, []byte("{")); opens {
 		if tag, _, closes := bytes.Cut(rest, []byte("}")); closes && len(tag) > 0 {
 			key = tag
 		}
 	}
-	return place(xxh3.Hash(key) | 1)
+	p.hash = xxh3.Hash(key) | 1
+	return p
 }
 
 // score is the last step of SplitMix64. Clients of different releases must agree on it.
 func (p place) score(node *nodeInfo) uint64 {
-	x := uint64(p) ^ node.nameHash
+	x := p.hash ^ node.nameHash
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+	if x ^= x >> 31; p.isSpread {
+		return p.weigh(x, node.share)
+	}
+	return x
+}
+
+// weigh puts the keepers of the place's bin above all other nodes. Among those, a node wins in inverse proportion to
+// the size of its share. So a whole node beside three thirds gets a quarter of the keys, as each of them does.
+func (p place) weigh(score uint64, of share.Share) uint64 {
+	if !of.Has(p.bin) {
+		return score >> 1
+	}
+	first, end := of.Bounds()
+	uniform := (float64(score>>12) + 0.5) / (1 << 52)
+	return ^math.Float64bits(-math.Log(uniform) * float64(end-first)) // The bits of positive numbers sort as they do.
+}
+
+// seed returns zero unless some node of the client's region has a share.
+func (c *Client) seed() share.Seed {
+	if !c.routes.Load().hasShares {
+		return 0
+	}
+	return share.Seed(c.binSeed.Load())
 }
 
 // choose returns a usable connection, or nil. Those that lead to the same node take turns.
@@ -68,7 +103,7 @@ func (p place) choose(conns []*conn, turn uint64, usable func(*conn) bool) *conn
 var prefixWords = [...]string{"ONCE", "TICK", "SEQ", "FLOOR", "NOLOOP"}
 
 // place finds the command's first key.
-func (c *Command) place() place {
+func (c *Command) place(seed share.Seed) place {
 	name, rest := cutWord(c.body)
 	for _, prefix := range prefixWords {
 		if resp.Is(name, prefix) {
@@ -85,7 +120,7 @@ func (c *Command) place() place {
 	if key == nil || isCounted && string(before) == "0" {
 		return anywhere
 	}
-	return placeOf(key)
+	return placeOf(key, seed)
 }
 
 // firstKeyOf returns which argument is a command's first key, or zero. If its keys are counted, their number comes before.

@@ -2,21 +2,24 @@ package client
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // keyAt returns a key that belongs with one of the client's nodes.
 func keyAt(c *Client, node int) string {
 	for i := 0; ; i++ {
 		key := strconv.Itoa(i)
-		if placeOf([]byte(key)).choose(c.routes.Load().local, 0, func(*conn) bool { return true }) == c.conns[node] {
+		if placeOf([]byte(key), 0).choose(c.routes.Load().local, 0, func(*conn) bool { return true }) == c.conns[node] {
 			return key
 		}
 	}
@@ -82,6 +85,38 @@ func TestAFrozenNodesKeysGoToItsNeighbour(t *testing.T) {
 	})
 }
 
+func TestEachKeyGoesToAKeeperAndAllNodesGetAsMany(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const seed share.Seed = 0xabc
+		cluster := fakeserver.Start(t, "a", "a", "a", "a", "a")
+		shares := map[string]share.Share{}
+		for i, text := range []string{"all", "1/3", "2/3", "3/3", "none"} {
+			node := cluster.Nodes[i]
+			shares[node.Name], _ = share.Parse(text)
+			node.SetHook(func(args []string, run func() string) string {
+				if args[0] == "GET" {
+					return "+" + node.Name + "\r\n"
+				}
+				reply := run()
+				if _, fields, _ := strings.Cut(reply, "\r\n"); args[0] == "INFO" {
+					return string(resp.AppendBulk(nil, []byte(fields+"perch_bin_seed:abc\r\nperch_share:"+text+"\r\n")))
+				}
+				return reply
+			})
+		}
+		c := connect(t, cluster, Options{DisableHedging: true})
+		counts := map[string]int{}
+		for i, node := range nodesOfKeys(t, c) {
+			if counts[node]++; !shares[node].Stores(seed, fmt.Append(nil, "ent:", i)) {
+				t.Fatalf("key %d went to %s, which stores %v", i, node, shares[node])
+			}
+		}
+		if all := slices.Sorted(maps.Values(counts)); len(all) != 4 || all[0] < 120 {
+			t.Errorf("600 keys went to %v", counts)
+		}
+	})
+}
+
 func TestACommandGoesByItsFirstKeysTag(t *testing.T) {
 	for line, key := range map[string]string{
 		"get a":                               "a",
@@ -97,14 +132,14 @@ func TestACommandGoesByItsFirstKeysTag(t *testing.T) {
 	} {
 		want := anywhere
 		if key != "" {
-			want = placeOf([]byte(key))
+			want = placeOf([]byte(key), 0)
 		}
 		words := strings.Fields(line)
-		if newCommand(words[0], words[1:]...).place() != want {
+		if newCommand(words[0], words[1:]...).place(0) != want {
 			t.Errorf("%s does not go by %q", line, key)
 		}
 	}
-	if placeOf([]byte("{}a")) == placeOf([]byte("{}b")) {
+	if placeOf([]byte("{}a"), 0) == placeOf([]byte("{}b"), 0) {
 		t.Error("an empty tag counts as one")
 	}
 }

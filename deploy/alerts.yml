@@ -183,6 +183,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The nodes of {{ $labels.job }} keep backups in different locations."}
 
+      - alert: PerchShareShortOfCopies
+        expr: max by (job, region) (perch_share_copies) < 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Some keys have fewer than two running copies in {{ $labels.region }} of {{ $labels.job }}."}
+
       - alert: PerchUpgradeUnfinished
         expr: max by (job) (perch_build_feature_level) > max by (job) (perch_feature_level)
         for: 14d

@@ -133,3 +133,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="PerchBackupFailing"}', value: 1}
           - {labels: '{alertname="PerchBackupOverdue"}', value: 1}
+
+  - name: a share is short of copies only if every node of its region says so
+    interval: 1m
+    input_series:
+      - {series: 'perch_share_copies{job="perch", instance="a", region="euw"}', values: "1x20"}
+      - {series: 'perch_share_copies{job="perch", instance="b", region="euw"}', values: "2x9 1x10"}
+      - {series: 'perch_share_copies{job="perch", instance="c", region="use"}', values: "2x20"}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="PerchShareShortOfCopies"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (region) (ALERTS{alertstate="firing", alertname="PerchShareShortOfCopies"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{region="euw"}', value: 1}

@@ -20,6 +20,8 @@ import (
 const clocksUsage = "set the wall clocks by `TARGET=OFFSET`, as in all=behind,use=ahead,apn=-10ms; " +
 	"ahead and behind are half the bound (default: spread over 80% of it)"
 
+const sharesUsage = "cut the keys into so many shares, which the readers of each region take in turn; it adds readers if there are fewer"
+
 func newDevCommand() *cobra.Command {
 	var opts devcluster.Options
 	var geography string
@@ -50,8 +52,9 @@ can be paused, killed and restarted too.
 	cmd.PersistentFlags().StringVar(&opts.Dir, "dir", "perch-dev", "the cluster's `folder`")
 	flags := cmd.Flags()
 	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance), random-NUMBER or a TOML `file`")
-	// devcluster.Options says when to use --readers, --clock-daemon, --clocks and --no-sentinel.
+	// devcluster.Options says when to use --readers, --shares, --clock-daemon, --clocks and --no-sentinel.
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
+	flags.IntVar(&opts.Shares, "shares", 0, sharesUsage)
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, edges 300, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	flags.StringSliceVar(&opts.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
@@ -114,6 +117,8 @@ func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geograph
 		role := "reader"
 		if n.Voter {
 			role = "voter"
+		} else if !n.Share.IsWhole() {
+			role += " " + n.Share.String()
 		}
 		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, "http://" + n.Admin, edge, ""}
 		for _, r := range g.Regions {

@@ -75,10 +75,11 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.BoolVar(&opts.EdgeFaults, "edge-faults", false, "freeze, cut off and kill the edges (default: unless --faults is none)")
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
+	flags.IntVar(&dev.Shares, "shares", 0, sharesUsage)
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
 	// For when to use it, see devcluster.Options.ClockDaemons.
 	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
-	for _, name := range []string{"faults", "long-faults", "edges", "edge-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
+	for _, name := range []string{"faults", "long-faults", "edges", "edge-faults", "geography", "readers", "shares", "max-clock-offset", "clock-daemon"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd
@@ -97,6 +98,9 @@ func verifyRunning(cmd *cobra.Command, opts verify.Options, configPath string) e
 }
 
 func verifyOwn(cmd *cobra.Command, opts verify.Options, dev devcluster.Options, geography string) (err error) {
+	if slices.Contains(opts.Faults, "split-share") && dev.Shares < 2 {
+		return errors.New("the fault split-share needs --shares 2 or more")
+	}
 	switch strings.Join(opts.Faults, ",") {
 	case "all":
 		opts.Faults = verify.FaultNames()

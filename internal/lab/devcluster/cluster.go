@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/wan"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -35,6 +36,10 @@ type Options struct {
 	// machine). There are none by default, and each is one more process on this machine. Add them to try a region with
 	// several nodes. journal/runs/many-nodes.md has their cost.
 	ReadersPerRegion int
+
+	// Shares, unless zero, spreads the keys, and cuts them into so many shares, which each region's readers take in
+	// turn. A region then has at least as many readers. See config.Node.Share for what that gains.
+	Shares int
 
 	// MaxClockOffset goes into the cluster file unless it is zero: see config.Cluster for what it gains. The nodes'
 	// clocks are skewed either way, but never by more than this.
@@ -131,6 +136,10 @@ func (o *Options) fillDefaults() (err error) {
 	if o.ReadersPerRegion < 0 {
 		return errors.New("the number of readers cannot be negative")
 	}
+	if o.Shares < 0 || o.Shares > share.MaxParts {
+		return fmt.Errorf("the number of shares must lie between 0 and %d", share.MaxParts)
+	}
+	o.ReadersPerRegion = max(o.ReadersPerRegion, o.Shares)
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
 			return fmt.Errorf("cannot find the perch binary: %w", err)

@@ -103,9 +103,15 @@ func (h *host) form(ctx context.Context) error {
 	if _, err := os.Stat(h.dir.formed()); err == nil {
 		return nil
 	}
-	out, err := exec.CommandContext(ctx, h.opts.Binary, "init", "--config", h.dir.config()).CombinedOutput()
-	if err != nil && !strings.Contains(string(out), "already") {
-		return errors.Join(fmt.Errorf("perch init: %w: %s", err, strings.TrimSpace(string(out))), h.crashes())
+	commands := []string{"init"}
+	if h.opts.Shares > 0 { // That finishes an init that was interrupted, and spreads the keys even if all nodes are whole.
+		commands = append(commands, "upgrade", "shares enable")
+	}
+	for _, command := range commands {
+		out, err := exec.CommandContext(ctx, h.opts.Binary, append(strings.Fields(command), "--config", h.dir.config())...).CombinedOutput()
+		if err != nil && !strings.Contains(string(out), "already") {
+			return errors.Join(fmt.Errorf("perch %s: %w: %s", command, err, strings.TrimSpace(string(out))), h.crashes())
+		}
 	}
 	return os.WriteFile(h.dir.formed(), nil, 0o644)
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -63,13 +64,14 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 		MaxClockOffset: opts.MaxClockOffset,
 		Nodes:          nameNodes(opts.Geography.Regions, opts.ReadersPerRegion),
 	}
+	shareOut(c.Nodes[len(opts.Geography.Regions):], len(opts.Geography.Regions), opts.Shares)
 	old, err := config.Load(dir.config())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case !slices.EqualFunc(old.Nodes, c.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }):
-		return nil, fmt.Errorf("%s holds a cluster with other regions or readers: start it as before, delete it, or choose another folder", dir)
+	case !slices.EqualFunc(old.Nodes, c.Nodes, func(a, b config.Node) bool { return a.Name == b.Name && a.Share == b.Share }):
+		return nil, fmt.Errorf("%s holds a cluster with other regions, readers or shares: start it as before, delete it, or choose another folder", dir)
 	default:
 		c.Name, c.Nodes = old.Name, old.Nodes
 	}
@@ -115,6 +117,15 @@ func nameNodes(regions []string, readers int) []config.Node {
 		}
 	}
 	return nodes
+}
+
+// shareOut takes readers in the order of nameNodes.
+func shareOut(readers []config.Node, regions, shares int) {
+	for i := range readers {
+		if shares > 0 {
+			readers[i].Share, _ = share.New(i/regions%shares+1, shares) // fillDefaults has checked the number.
+		}
+	}
 }
 
 func assignPorts(nodes []config.Node, base, stride int) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/wan"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -30,9 +31,10 @@ type node struct {
 	isEdge     bool
 	valve      *valve // of an edge; may be nil
 
-	renames   atomic.Int64 // see Cluster.Rename
-	logStart  atomic.Int64 // where in the log the latest process began
-	syncDelay atomic.Int64 // nanoseconds; it is the disk's, so it outlives a process
+	reshared  atomic.Pointer[share.Share] // takes the place of Share in the files
+	renames   atomic.Int64                // see Cluster.Rename
+	logStart  atomic.Int64                // where in the log the latest process began
+	syncDelay atomic.Int64                // nanoseconds; it is the disk's, so it outlives a process
 
 	mu          sync.Mutex
 	process     *process        // nil if never started, or stopped by us

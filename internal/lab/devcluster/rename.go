@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -18,12 +19,13 @@ func machineOf(member string) string {
 }
 
 // Rename gives a node that is down a new name in every cluster file. Its folder must be empty at its next start.
-func (c *Cluster) Rename(node string) error {
-	h, isHost := c.driver.(*host)
-	if !isHost {
-		return fmt.Errorf("only the process that started the cluster can rename %s", node)
-	}
-	return h.rename(node)
+func (c *Cluster) Rename(target string) error {
+	return c.rewrite(target, func(n *node) { n.renames.Add(1) })
+}
+
+// Reshare gives a reader another share in every cluster file. It takes that at its next start with an empty folder.
+func (c *Cluster) Reshare(target string, to share.Share) error {
+	return c.rewrite(target, func(n *node) { n.reshared.Store(&to) })
 }
 
 // MemberName returns the name under which a node is a member now. Any other word comes back as it is.
@@ -45,14 +47,18 @@ func (n *node) memberName() string {
 	return n.Name
 }
 
-func (h *host) rename(target string) error {
+func (c *Cluster) rewrite(target string, change func(*node)) error {
+	h, isHost := c.driver.(*host)
+	if !isHost {
+		return fmt.Errorf("only the process that started the cluster can change %s in its files", target)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	i := slices.IndexFunc(h.nodes, func(n *node) bool { return n.Name == target })
 	if i < 0 {
 		return fmt.Errorf("there is no node %q", target)
 	}
-	h.nodes[i].renames.Add(1)
+	change(h.nodes[i])
 	return h.writeFiles()
 }
 
@@ -72,6 +78,9 @@ func (h *host) writeFile(path string, nodes []config.Node) error {
 	file.Nodes = slices.Clone(nodes)
 	for i, n := range h.nodes {
 		file.Nodes[i].Name = n.memberName()
+		if reshared := n.reshared.Load(); reshared != nil {
+			file.Nodes[i].Share = *reshared
+		}
 	}
 	if err := os.WriteFile(path+".new", file.Marshal(), 0o644); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -277,6 +278,7 @@ func (f *fake) Terminate(target string) error                       { return f.P
 func (f *fake) FailSync(target string) error                        { return f.Pause(target) }
 func (f *fake) Cut(target string) error                             { return f.set(f.cut, target, true) }
 func (f *fake) Deafen(target string) error                          { return f.Cut(target) }
+func (f *fake) Reshare(string, share.Share) error                   { return nil }
 func (f *fake) Rename(string) error                                 { return nil }
 func (f *fake) MemberName(node string) string                       { return node }
 func (f *fake) CutLink(_, _ string) error                           { return nil }

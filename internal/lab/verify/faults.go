@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // Cluster is a cluster that a run may harm. A target is a node, a region or "all".
@@ -21,6 +23,9 @@ type Cluster interface {
 	// MemberName returns its present one. To all other methods the node keeps its first.
 	Rename(node string) error
 	MemberName(node string) string
+
+	// Reshare gives a reader another share, which it takes at its next start with an empty folder.
+	Reshare(node string, to share.Share) error
 
 	Pause(target string) error
 	Resume(target string) error
@@ -60,6 +65,8 @@ type fault struct {
 	// damages marks harm to a disk. The promises allow one such disk at a time.
 	damages   bool
 	linuxOnly bool
+	// needsShares leaves it out of a run whose nodes are all whole.
+	needsShares bool
 }
 
 // The faults that the judge treats specially.
@@ -104,6 +111,7 @@ var faults = []fault{
 	{name: "reorder", begin: (*blow).reorder},
 	{name: "block-udp", begin: func(b *blow) error { return b.cluster.BlockUDP(b.someLinks()) }},
 	{name: "black-hole", begin: (*blow).dropLargeDatagrams},
+	{name: "split-share", begin: (*blow).splitShare, end: (*blow).restart, damages: true, needsShares: true},
 }
 
 // FaultNames lists the kinds of fault that this system can inject.

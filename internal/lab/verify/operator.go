@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -47,8 +48,10 @@ func (b *blow) replaceMember() error { return b.inBackground(b.replacement()) }
 // promoteReader makes a reader of the target's region a voter for a while. Where
 // there is none, the target is only replaced.
 func (b *blow) promoteReader() error {
-	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && !n.Voter }); i >= 0 {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && !n.Voter && n.Share.IsWhole() }); i >= 0 {
 		b.target = b.nodes[i].Name
+	} else if slices.ContainsFunc(b.nodes, hasShare) { // The target may have one, and so be refused.
+		return b.replaceMember()
 	}
 	asVoter, replace := b.moment(), b.replacement()
 	return b.inBackground(func() error {
@@ -58,6 +61,21 @@ func (b *blow) promoteReader() error {
 		time.Sleep(asVoter)
 		return replace()
 	})
+}
+
+func hasShare(n config.Node) bool { return !n.Share.IsWhole() }
+
+// splitShare rebuilds a reader of the target's region with one half of its first share, or with all of that again.
+func (b *blow) splitShare() error {
+	n := pick(b.random, slices.DeleteFunc(slices.Clone(b.nodes), func(n config.Node) bool { return n.Region != b.region || !hasShare(n) }))
+	to := n.Share
+	if half, err := share.New(2*int(to.Part)-b.random.IntN(2), 2*int(to.Of)); err == nil && b.random.IntN(3) > 0 {
+		to = half
+	}
+	b.target = n.Name
+	err := onDisk(emptyDisk)(b)
+	b.detail = "to " + to.String()
+	return errors.Join(err, b.cluster.Reshare(n.Name, to))
 }
 
 // replacement sometimes lets the removed node stop by itself, and sometimes kills

@@ -258,7 +258,9 @@ func (r *run) harm(ctx context.Context) []Event {
 	n := &nemesis{
 		cluster: r.Cluster, nodes: r.Nodes, login: r.Login, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
 		now: r.recorder.now, second: cmp.Or(r.second, time.Second), progress: r.Progress,
-		kinds: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(r.Faults, f.name) }),
+		kinds: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
+			return !slices.Contains(r.Faults, f.name) || f.needsShares && !slices.ContainsFunc(r.Nodes, hasShare)
+		}),
 	}
 	timed, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
