@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -105,6 +106,7 @@ func TestEachKeyGoesToAKeeperAndAllNodesGetAsMany(t *testing.T) {
 			})
 		}
 		c := connect(t, cluster, Options{DisableHedging: true})
+		time.Sleep(time.Second) // New waits for only one node.
 		counts := map[string]int{}
 		for i, node := range nodesOfKeys(t, c) {
 			if counts[node]++; !shares[node].Stores(seed, fmt.Append(nil, "ent:", i)) {

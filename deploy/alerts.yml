@@ -63,6 +63,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The time daemon of {{ $labels.instance }} gives no bound, so reads there are slower."}
 
+      - alert: PerchInputContradicted
+        expr: perch_inputs_contradicted == 1
+        labels: {severity: page}
+        annotations: {summary: "Writes have gone by other old values than {{ $labels.instance }} had."}
+
       - alert: PerchTimeInDoubt
         expr: perch_time_in_doubt == 1 and perch_has_leader == 1
         for: 1m

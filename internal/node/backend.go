@@ -90,6 +90,7 @@ func (n *node) View() admin.View {
 		Leased: n.gate.Leased(n.now()), Traffic: n.peers.Traffic(), Expires: n.certificateExpires(),
 		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(), Files: *n.settings.status.Load(),
 		ScheduledBackups: n.scheduledBackups(),
+		Contradicted:     n.store.Contradicted(),
 		Declined:         n.store.Declined(),
 		NoRoom:           n.store.Refusal(),
 		MasterOf:         n.sentinel.Regions(),

@@ -47,6 +47,9 @@ func (r *Replica) compareOutcomes(from *peers.Peer, g *wire.Grant) {
 // reviewResults runs once a beat.
 func (r *Replica) reviewResults() {
 	r.tally.Review()
+	if r.cfg.Contradictions != nil {
+		r.tally.NoteContradictions(r.cfg.Contradictions(), r.awake)
+	}
 	if r.tally.WantsAudit(r.self.IsVoter(), r.awake) && r.proposeQuietly(wire.Write{}) {
 		r.tally.AskedForAudit(r.awake)
 	}

@@ -164,12 +164,19 @@ func (s *Survey) shareWarnings(file *config.Cluster) (warnings []string) {
 				n.Name, n.Share, listed.Share))
 		}
 	}
+	for _, n := range s.Nodes {
+		if n.Contradicted != "" {
+			warnings = append(warnings, fmt.Sprintf("writes have gone by other old values than %s had, so some node's data was altered: check the keys in %s there, and then remove that file",
+				n.Name, n.Contradicted))
+		}
+	}
 	return warnings
 }
 
 func (s scrape) shares(v View) {
 	first, end := v.Replica.Share.Bounds()
 	s.gauge("share_ratio", "The part of the spread keys that this node stores.", float64(end-first)/share.Bins)
+	s.gauge("inputs_contradicted", "Whether this node lists writes that went by other old values than it had.", bit(v.Contradicted != ""))
 	if c := v.coverage(); c.usesShares() {
 		fewest, _ := copies(c.running(), share.Whole)
 		s.gauge("share_copies", "The fewest running copies that any key has in this node's region, if that uses shares.", float64(fewest), "region", c.region)

@@ -150,6 +150,8 @@ func (s scrape) usage(u Usage) {
 	s.counter("memory_unindexed_misses_total", "Those of them whose file had no index in memory, which is many times as slow.", u.Store.UnindexedMisses)
 	s.gauge("memory_index_bytes", "Memory that the filters and indexes of the files take.", float64(u.Store.IndexBytes))
 	s.counter("disk_scrubs_total", "Times that every block on the disk has been checked since the start.", u.Store.Scrubs)
+	s.counter("inputs_compared_total", "Old values in the log that were compared with this node's own.", u.Store.InputsCompared)
+	s.counter("inputs_unchecked_total", "Those that it should have read from its disk, and had no time for.", u.Store.InputsUnchecked)
 	s.gauge("table_keys", "Keys in memory.", float64(u.Store.Entries))
 	s.gauge("table_bytes", "The memory that they take.", float64(u.Store.TableBytes))
 	s.gauge("table_complete", "Whether all data is in memory, so that no read goes to the disk.", bit(u.Store.Complete))

@@ -92,6 +92,7 @@ type View struct {
 	SetAside        []store.SetAside
 	Receiving       *store.Progress // of a snapshot or a backup, or nil
 	NoRoom          string          // why the last of those did not fit
+	Contradicted    string          // see NodeStatus
 	Declined        string          // why the last source sent no share
 	StrayVoters     []string        // see NodeStatus
 	LevelInUse      wire.Level      // by its state machine

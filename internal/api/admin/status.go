@@ -115,6 +115,9 @@ type NodeStatus struct {
 	// Displaced counts the writes that recoveries have pushed out of its log, and that its folder lists.
 	Displaced int `json:"displaced,omitempty"`
 
+	// Contradicted names its file of the writes that went by other old values than it had (R34).
+	Contradicted string `json:"contradicted,omitempty"`
+
 	// SetAside is the data that it no longer uses, and keeps for an operator.
 	SetAside []store.SetAside `json:"set_aside,omitempty"`
 
@@ -237,7 +240,7 @@ func describe(v View) NodeStatus {
 	s.Roster = describeRoster(r)
 	s.Placement = describePlacement(r.Placement)
 	s.Displaced = r.Displaced
-	s.SetAside = v.SetAside
+	s.SetAside, s.Contradicted = v.SetAside, v.Contradicted
 	for _, p := range r.Peers {
 		traffic := v.Traffic[p.Node]
 		s.Peers = append(s.Peers, Peer{

@@ -31,7 +31,7 @@ type Survey struct {
 	// Warning says what the loss of one region would do, unless those members would go on without it.
 	Warning string `json:"warning,omitempty"`
 
-	// ShareWarnings name the shares that are short of copies, and the nodes that store another than the file says.
+	// ShareWarnings name the shares that are short of copies, the nodes that store another than the file says, and contradicted inputs.
 	ShareWarnings []string `json:"share_warnings,omitempty"`
 
 	// FileWarnings say what is wrong with the nodes' cluster files and certificates.

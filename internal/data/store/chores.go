@@ -22,6 +22,7 @@ func (s *Store) runChores() {
 			s.must(s.chores(now))
 			s.must(s.noteVoters(s.view.Load().state.latest.Load()))
 			s.lookForAside(s.SetAside())
+			s.lookForContradicted()
 		}
 	}
 }

@@ -33,21 +33,22 @@ const Format = 6
 const oldestFormat = 3
 
 const (
-	dataName       = "data"
-	quarantineName = "damaged"
-	identityName   = "IDENTITY"
-	damageName     = "DAMAGED"
-	unreadableName = "UNREADABLE"
-	scrubbedName   = "SCRUBBED"
-	displacedName  = "DISPLACED"
-	historyName    = "PROCESSES"
-	votersName     = "VOTERS"
-	copyName       = "copy"
-	logName        = "log"
-	openingSuffix  = ".opening"
-	statePrefix    = "state-"
-	imagePrefix    = "image-"
-	litterPrefix   = "litter-"
+	dataName         = "data"
+	quarantineName   = "damaged"
+	identityName     = "IDENTITY"
+	damageName       = "DAMAGED"
+	unreadableName   = "UNREADABLE"
+	scrubbedName     = "SCRUBBED"
+	displacedName    = "DISPLACED"
+	contradictedName = "CONTRADICTED"
+	historyName      = "PROCESSES"
+	votersName       = "VOTERS"
+	copyName         = "copy"
+	logName          = "log"
+	openingSuffix    = ".opening"
+	statePrefix      = "state-"
+	imagePrefix      = "image-"
+	litterPrefix     = "litter-"
 )
 
 // A folder is a node's data folder:
@@ -64,6 +65,7 @@ const (
 //	data/SECRET     a wire.Secret in hex, then a line with its checksum
 //	data/FINDINGS   a wire.Findings, then a line with its checksum
 //	data/DISPLACED  writes that a forced recovery pushed out of the log; only operators read it
+//	data/CONTRADICTED  inputs that differed from this node's copies; likewise
 //	data/SYNCED     how many batches the log has synced, then a line with its checksum
 //	data/log/       the vote, the entries, and which N is the state
 //	data/log.mark   random bytes that begin each batch of the log since the last start

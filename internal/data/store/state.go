@@ -43,6 +43,8 @@ type stateDB struct {
 	options    *pebble.Options
 	gatherer   gatherer
 	garbage    garbage
+	inputs     inputChecks
+	seed       atomic.Uint64 // for those; zero until the first has been read from the disk
 	keyCount   keyCount
 	swept      atomic.Bool // no key has changed since the last sweep began
 

@@ -142,6 +142,7 @@ type Store struct {
 	refiled queue.Bell // rung when its files have changed in any way, or the view has
 	misses  misses
 	rereads rereads
+	inputs  inputCounts
 	fences  atomic.Pointer[fences] // those of the last set
 
 	// ctx ends when Close begins. Close then waits for the background
@@ -414,6 +415,7 @@ func (s *Store) saveState(saves []*machine.Save) error {
 	if len(saves) > 0 && state.part.share != s.share {
 		return errors.New("a node with a share can start only from a snapshot")
 	}
+	s.checkInputs(state)
 	for i, save := range saves {
 		save = state.part.filter(save)
 		saves[i] = save
@@ -459,6 +461,8 @@ type Stats struct {
 	IndexBytes      int64  // of the files' filters and indexes in memory
 	Misses          uint64 // keys read from the files since Open
 	UnindexedMisses uint64 // those of them whose file had no index in memory, which cost many times as much
+
+	InputsCompared, InputsUnchecked uint64 // since Open: see CompareInput
 }
 
 // Stats may be called from any goroutine.
@@ -477,6 +481,9 @@ func (s *Store) Stats() Stats {
 		IndexBytes:      v.catalog.Load().Bytes(),
 		Misses:          s.misses.count.Load(),
 		UnindexedMisses: s.misses.unindexed.Load(),
+
+		InputsCompared:  s.inputs.compared.Load(),
+		InputsUnchecked: s.inputs.unchecked.Load(),
 	}
 }
 

@@ -123,7 +123,7 @@ func TestFolderOutlivesCluster(t *testing.T) {
 
 	opts.ReadersPerRegion = 1
 	_, err = Start(t.Context(), opts)
-	mustFail(t, err, "other regions or readers")
+	mustFail(t, err, "other regions, readers or shares")
 }
 
 func TestCrashesAreReported(t *testing.T) {

@@ -67,7 +67,11 @@ func hasShare(n config.Node) bool { return !n.Share.IsWhole() }
 
 // splitShare rebuilds a reader of the target's region with one half of its first share, or with all of that again.
 func (b *blow) splitShare() error {
-	n := pick(b.random, slices.DeleteFunc(slices.Clone(b.nodes), func(n config.Node) bool { return n.Region != b.region || !hasShare(n) }))
+	keepers := slices.DeleteFunc(slices.Clone(b.nodes), func(n config.Node) bool { return n.Region != b.region || !hasShare(n) })
+	if len(keepers) == 0 {
+		return onDisk(emptyDisk)(b)
+	}
+	n := pick(b.random, keepers)
 	to := n.Share
 	if half, err := share.New(2*int(to.Part)-b.random.IntN(2), 2*int(to.Of)); err == nil && b.random.IntN(3) > 0 {
 		to = half

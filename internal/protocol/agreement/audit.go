@@ -47,6 +47,8 @@ type audits struct {
 
 	beganAt   awake.Time // the latest
 	routineAt awake.Time // zero until WantsAudit has seen the time
+
+	isSuspicious bool // an input has been contradicted since the latest began
 }
 
 func (a *audits) hurry() {
@@ -68,7 +70,7 @@ func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
 	if t.audits.routineAt == 0 {
 		t.audits.routineAt = now.Add(t.cfg.Interval / shareAfterStart)
 	}
-	if isVoter && t.isRoutineDue(now) {
+	if (isVoter || t.audits.isSuspicious) && t.isRoutineDue(now) {
 		return true
 	}
 	if now < t.audits.repeatAt {
@@ -78,6 +80,15 @@ func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
 		return true
 	}
 	return isVoter && t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
+}
+
+// NoteContradictions is told how many inputs have differed from this node's copies (R34). A new one brings
+// the routine audit forward, since the node whose value was wrong may have more.
+func (t *Tally) NoteContradictions(count uint64, now awake.Time) {
+	if count != t.contradictions && !t.audits.isSuspicious {
+		t.audits.isSuspicious, t.audits.routineAt = true, now
+	}
+	t.contradictions = count
 }
 
 func (t *Tally) isRoutineDue(now awake.Time) bool {
@@ -109,7 +120,7 @@ func (t *Tally) AskedForAudit(now awake.Time) {
 
 // BeginAudit follows the Note of an audit's slot.
 func (t *Tally) BeginAudit(slot wire.Slot, now awake.Time) {
-	t.audits.slot = slot
+	t.audits.slot, t.audits.isSuspicious = slot, false
 	t.audits.result, _ = t.results.at(slot)
 	t.audits.beganAt, t.audits.routineAt = now, now.Add(t.cfg.Interval)
 }

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -43,5 +44,47 @@ func TestRoutineAuditsComeDailyAndLetASlowOneEnd(t *testing.T) {
 	}
 	if got := hoursOfAudits(false, time.Hour); got != nil {
 		t.Errorf("a reader asks in the hours %v", got)
+	}
+}
+
+func startTally(part share.Share, audited func(share.Share) (wire.Slot, uint64)) *Tally {
+	voters := func([]Voter) []Voter { return []Voter{{Node: "voter", Heard: true, Flags: wire.HasJoined}} }
+	t := New(Config{
+		Self: "a", Share: part, Voters: voters, Source: func() wire.NodeID { return "a" }, Digest: func(wire.Slot) uint64 { return 7 },
+		Interval: RoutineInterval, Audited: audited, Log: slog.New(slog.DiscardHandler),
+	}, nil)
+	t.StartOver()
+	t.Note(1, 0, 0)
+	t.BeginAudit(1, 1)
+	return t
+}
+
+func TestAShareIsComparedOnlyWithTheSameShare(t *testing.T) {
+	half := share.Share{Part: 1, Of: 2}
+	hashes := func(altered uint64) func(share.Share) (wire.Slot, uint64) {
+		return func(part share.Share) (wire.Slot, uint64) { return 1, uint64(part.Of) + altered }
+	}
+	voter := startTally(share.Whole, hashes(0))
+	finding := func(told share.Share, altered uint64) Finding {
+		return startTally(half, hashes(altered)).Compare("voter", &wire.Grant{Outcome: voter.OutcomeAt(1), Audit: voter.AuditedFor(told)}, 1)
+	}
+	if finding(half, 0) != Nothing || finding(half, 100) != Outvoted {
+		t.Error("a reader's share is not judged by the voter's hash of it")
+	}
+	if finding(share.Whole, 0) != Nothing || finding(share.Share{Part: 1, Of: 4}, 0) != Nothing {
+		t.Error("a reader is outvoted by the hash of the share that it had before")
+	}
+}
+
+func TestAContradictedInputBringsOneAudit(t *testing.T) {
+	reader := startTally(share.Whole, func(share.Share) (wire.Slot, uint64) { return 1, 0 })
+	reader.NoteContradictions(1, 2)
+	if !reader.WantsAudit(false, 2) {
+		t.Fatal("no audit is wanted")
+	}
+	reader.BeginAudit(1, 3)
+	reader.NoteContradictions(1, 4)
+	if reader.WantsAudit(false, 4) {
+		t.Error("a second audit is wanted")
 	}
 }

@@ -80,9 +80,10 @@ type Tally struct {
 	// disputes has one element at most for each voter. It is replaced, and never changed.
 	disputes []wire.Dispute
 
-	compared    bool // since the node started
-	answers     bool // see Answers
-	differences uint64
+	compared       bool // since the node started
+	answers        bool // see Answers
+	differences    uint64
+	contradictions uint64
 }
 
 // verdict is how the results of a voter's present process have compared with this node's.

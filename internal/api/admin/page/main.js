@@ -127,7 +127,8 @@ function nodeCells({ name, region, voter, share, pulse, points }) {
 function stateCell(pulse) {
   if (!pulse) return ["", "state"];
   if (pulse.error) return [pulse.error, "state bad"];
-  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound") || pulse.shortage;
+  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound")
+    || (pulse.contradicted && `writes went by other old values than it had: see ${pulse.contradicted}`) || pulse.shortage;
   return trouble ? [trouble, "state warn"] : ["ready", "state dim"];
 }
 
