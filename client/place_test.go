@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
@@ -94,17 +93,9 @@ func TestEachKeyGoesToAKeeperAndAllNodesGetAsMany(t *testing.T) {
 		for i, text := range []string{"all", "1/3", "2/3", "3/3", "none"} {
 			node := cluster.Nodes[i]
 			shares[node.Name], _ = share.Parse(text)
-			node.SetHook(func(args []string, run func() string) string {
-				if args[0] == "GET" {
-					return "+" + node.Name + "\r\n"
-				}
-				reply := run()
-				if _, fields, _ := strings.Cut(reply, "\r\n"); args[0] == "INFO" {
-					return string(resp.AppendBulk(nil, []byte(fields+"perch_bin_seed:abc\r\nperch_share:"+text+"\r\n")))
-				}
-				return reply
-			})
+			node.AddToInfo("perch_bin_seed:abc\r\nperch_share:" + text + "\r\n")
 		}
+		signReads(cluster)
 		c := connect(t, cluster, Options{DisableHedging: true})
 		time.Sleep(time.Second) // New waits for only one node.
 		counts := map[string]int{}

@@ -85,6 +85,7 @@ type Node struct {
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
+	more    atomic.Value // see AddToInfo
 	reads   atomic.Int64
 	ring    ring
 	running bubble.RWMutex // locked for writing while the node is paused
@@ -130,6 +131,9 @@ func (c *Cluster) Addrs() (addrs []string) {
 	}
 	return addrs
 }
+
+// AddToInfo has INFO end with some lines.
+func (n *Node) AddToInfo(lines string) { n.more.Store(lines) }
 
 // SetHook replaces the node's hook.
 func (n *Node) SetHook(h Hook) { n.hook.Store(&h) }
@@ -305,7 +309,8 @@ func (n *Node) execute(name string, args []string) string {
 		if n.cluster.RefusesInfo.Load() {
 			return "-NOAUTH Authentication required.\r\n"
 		}
-		return bulk(n.info() + n.cluster.identity())
+		more, _ := n.more.Load().(string)
+		return bulk(n.info() + n.cluster.identity() + more)
 	case "GET":
 		return n.get(args[0])
 	case "MGET":
