@@ -8,7 +8,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
-- [A slow reader that an edge disconnects loses what its pops took](evicted-reader-loses-its-pops.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
@@ -288,6 +287,7 @@ No system can avoid these. Each has a test of its bound.
 - [An edge's hang-up destroyed unread replies, and ioredis repeated their writes](edge-overflow-makes-ioredis-repeat-writes.md)
 - [An edge used a stray node until more of its own answered](edge-uses-a-stray-node-until-its-own-answer.md)
 - [A short cut moved an edge to a restored copy of its cluster, for good](edge-defects-to-a-restored-copy.md)
+- [A slow reader that an edge disconnected lost what its pops took](evicted-reader-loses-its-pops.md)
 - [The edge dropped elements that it had popped for waiting clients](edge-drops-a-popped-element.md)
 - [An edge that was short of memory dropped large popped elements](edge-drops-large-popped-elements.md)
 - [The edge dropped a tracking client with a write in flight, which then applied twice](edge-drops-tracking-client-and-repeats-write.md)

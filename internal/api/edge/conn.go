@@ -85,7 +85,7 @@ type conn struct {
 
 	blockedBy *request // an untagged pop that is not over
 	takings   map[*taking]struct{}
-	probed    []*taking // those whose replies are held in the outbox: see probe
+	isProbing bool // replies are held in the outbox: see probe
 	departure poll.Departure
 	pipeline  pipeline
 

@@ -17,7 +17,7 @@ import (
 // This file returns the elements of a pop whose client was told UNKNOWN, or has gone: see package putback.
 // All of it runs under the connection's lock, except where it says otherwise.
 
-// A taking is one attempt of a pop under the edge's own number, from when a node may have it until its client has its reply.
+// A taking is one attempt of a pop under the edge's own number, from when a node may have it until its reply is in the outbox.
 type taking struct {
 	*putback.Claim
 	pop      *putback.Pop
@@ -86,31 +86,24 @@ func (c *conn) abandonTakings() {
 		t.abandon()
 	}
 	c.takings = nil
+	c.out.AbandonParcels()
 }
 
-// sendElements is for a pop that has taken some.
+// sendElements is for a pop that has taken some. They are its client's once the socket has taken the whole reply.
 func (c *conn) sendElements(t *taking, header, reply []byte) {
-	switch {
-	case c.isGone:
-	case c.probed != nil:
-		c.probed = append(c.probed, t)
-		c.out.Add(header, reply)
-	case c.departure.IsSuspected(c.lender):
-		c.probed = []*taking{t}
+	if c.isGone {
+		return
+	}
+	if !c.isProbing && c.departure.IsSuspected(c.lender) {
+		c.isProbing = true
 		c.pending++
 		c.out.Add(header, reply[:1])
 		c.out.Hold()
-		c.out.Add(reply[1:])
+		header, reply = nil, reply[1:]
 		go c.probe()
-	default:
-		c.deliver(t)
-		c.out.Add(header, reply)
 	}
-}
-
-func (c *conn) deliver(t *taking) {
-	t.Deliver()
 	delete(c.takings, t)
+	c.out.AddParcel(t.Claim, header, reply)
 }
 
 // probe runs without the lock. It lets the replies that are held go, unless their client has closed its socket.
@@ -121,10 +114,7 @@ func (c *conn) probe() {
 		c.kill()
 	}
 	c.visit(func() {
-		for _, t := range c.probed {
-			c.deliver(t)
-		}
-		c.probed = nil
+		c.isProbing = false
 		c.departure.NoteReader()
 		c.pending--
 		c.out.Resume()

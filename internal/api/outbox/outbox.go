@@ -37,6 +37,23 @@ type Outbox struct {
 	behindSince  time.Time // of the present batch, or of the first since it has had a backlog
 	isUrged      bool      // see FlushUnlessUrged
 	held         []byte    // comes behind data, but must wait; nil unless Hold has been called
+
+	finished int       // bytes, ever, whose writing has ended
+	receipts []receipt // in the order of their bytes
+}
+
+// A Parcel is a reply that holds the only copy of some data.
+type Parcel interface {
+	// Deliver says that the socket has taken its last byte. It is called under the outbox's lock.
+	Deliver()
+
+	// Abandon says that the socket never will.
+	Abandon()
+}
+
+type receipt struct {
+	Parcel
+	end int // as finished counts
 }
 
 // New returns an empty outbox. It tells count of the memory that it takes or frees, and calls fail if the socket fails.
@@ -50,6 +67,43 @@ func New(count func(bytes int), socket io.Writer, fail func()) *Outbox {
 func (o *Outbox) Add(parts ...[]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.add(parts)
+}
+
+// AddParcel is Add for a reply whose fate matters. AbandonParcels must follow in the end.
+func (o *Outbox) AddParcel(p Parcel, parts ...[]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.add(parts)
+	o.receipts = append(o.receipts, receipt{p, o.finished + o.inFlight + o.unsent() + len(o.held)})
+}
+
+// AbandonParcels gives up those that have not been delivered. It must come after Seal.
+func (o *Outbox) AbandonParcels() {
+	o.mu.Lock()
+	undelivered := o.receipts
+	o.receipts = nil
+	o.mu.Unlock()
+	for _, r := range undelivered {
+		r.Abandon()
+	}
+}
+
+// noteWritten takes where a write began, and how many bytes the socket has taken.
+func (o *Outbox) noteWritten(from, taken int) {
+	if len(o.receipts) == 0 || o.socket == io.Discard {
+		return
+	}
+	o.receipts = slices.DeleteFunc(o.receipts, func(r receipt) bool {
+		isDelivered := from < r.end && r.end <= from+taken
+		if isDelivered {
+			r.Deliver()
+		}
+		return isDelivered
+	})
+}
+
+func (o *Outbox) add(parts [][]byte) {
 	to := &o.data
 	if o.held != nil {
 		to = &o.held
@@ -101,7 +155,13 @@ func (o *Outbox) AddRead(header, reply []byte) {
 func (o *Outbox) Shorten(failure []byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	saved := o.backlog.Shorten(failure)
+	saved := o.backlog.Shorten(failure, func(offset, saved int) {
+		for i := range o.receipts {
+			if r := &o.receipts[i]; r.end > o.finished+o.inFlight+offset {
+				r.end -= saved
+			}
+		}
+	})
 	o.count(-saved)
 	o.written.Broadcast()
 	return saved > 0
@@ -152,6 +212,8 @@ func (o *Outbox) FlushAtOnce() {
 	}
 	if n := poll.TryWrite(o.socket, o.data); n > 0 {
 		o.count(-n)
+		o.noteWritten(o.finished, n)
+		o.finished += n
 		o.data = slices.Delete(o.data, 0, n)
 		o.written.Broadcast()
 	}
@@ -184,11 +246,11 @@ func (o *Outbox) Urge(isUrged bool) {
 }
 
 // FlushHurried is for a guest. It writes once, and leaves to the socket what does not fit.
-// No budget counts those bytes, so it leaves a large batch alone.
+// No budget counts those bytes, and nothing tells their fate. So it leaves a large batch alone, and one with a Parcel.
 func (o *Outbox) FlushHurried(socket poll.Lender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && o.unsent() > 0 && o.unsent() <= 2*Allowance {
+	if o.inFlight == 0 && o.unsent() > 0 && o.unsent() <= 2*Allowance && len(o.receipts) == 0 {
 		socket.HurryWrites(true)
 		o.write()
 		socket.HurryWrites(false)
@@ -237,17 +299,21 @@ func (o *Outbox) write() {
 		batch = o.backlog.Take(chunkSize)
 	}
 	o.inFlight = len(batch)
+	from := o.finished
 	for chunk := range slices.Chunk(batch, chunkSize) {
 		o.writingSince = time.Now()
 		o.mu.Unlock()
-		if _, err := o.socket.Write(chunk); err != nil {
+		n, err := o.socket.Write(chunk)
+		if err != nil {
 			o.hasFailed.Store(true)
 			o.fail()
 		}
 		o.mu.Lock()
+		o.noteWritten(from, n)
+		from += len(chunk)
 	}
 	o.count(-len(batch))
-	o.inFlight = 0
+	o.inFlight, o.finished = 0, from
 	if o.backlog.Len() == 0 {
 		o.behindSince = time.Time{}
 	}

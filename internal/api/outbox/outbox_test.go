@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"io"
 	"strings"
 	"testing"
 )
@@ -25,5 +26,56 @@ func TestAnOutboxWritesOverNoBytesThatItWasGiven(t *testing.T) {
 	}
 	if want := text + "+OK\r\n+OK\r\n+OK\r\n"; !strings.HasSuffix(socket.String(), want) {
 		t.Errorf("the replies end in %q", socket.Bytes()[socket.Len()-len(want):])
+	}
+}
+
+type parcel struct{ deliveries, abandonments int }
+
+func (p *parcel) Deliver() { p.deliveries++ }
+func (p *parcel) Abandon() { p.abandonments++ }
+
+// A fullSocket takes so many bytes, and then fails.
+type fullSocket struct {
+	bytes.Buffer
+	room int
+}
+
+func (s *fullSocket) Write(p []byte) (int, error) {
+	n, _ := s.Buffer.Write(p[:min(len(p), s.room-s.Len())])
+	if n < len(p) {
+		return n, io.ErrClosedPipe
+	}
+	return n, nil
+}
+
+func TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte(t *testing.T) {
+	const first = chunkSize + 100
+	for room := first - 1; room < first+30; room++ {
+		socket := &fullSocket{room: room}
+		o := New(func(int) {}, socket, func() {})
+		parcels := map[string]*parcel{"<a>": {}, "<b>": {}, "<c>": {}, "<held>": {}, "<late>": {}}
+		o.Add(make([]byte, first))
+		for _, text := range []string{"<a>", "<b>", "<c>"} {
+			o.AddParcel(parcels[text], []byte(text))
+			o.AddRead([]byte("tag"), make([]byte, 1000))
+		}
+		o.Shorten([]byte("-NO"))
+		o.Hold()
+		o.AddParcel(parcels["<held>"], []byte("<held>"))
+		o.Drain()
+		o.Seal()
+		o.Resume()
+		o.AddParcel(parcels["<late>"], []byte("<late>"))
+		o.Drain()
+		o.AbandonParcels()
+		for text, p := range parcels {
+			want := parcel{abandonments: 1}
+			if strings.Contains(socket.String(), text) {
+				want = parcel{deliveries: 1}
+			}
+			if *p != want {
+				t.Errorf("the socket took %q, and %s has %+v", socket.Bytes()[first-1:], text, *p)
+			}
+		}
 	}
 }

@@ -49,12 +49,16 @@ func (q *queue) Take(limit int) []byte {
 }
 
 // Shorten puts an error in place of each read's reply, and returns how many bytes that has saved.
-func (q *queue) Shorten(failure []byte) (saved int) {
+// It tells note of each: where that now begins, and what it has saved.
+func (q *queue) Shorten(failure []byte, note func(offset, saved int)) (saved int) {
+	offset := 0
 	for i, p := range q.parts {
 		if p.isRead {
+			note(offset, len(p.bytes)-len(failure))
 			saved += len(p.bytes) - len(failure)
 			q.parts[i] = part{bytes: failure}
 		}
+		offset += len(q.parts[i].bytes)
 	}
 	q.bytes -= saved
 	return saved

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	goclient "github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	levels "github.com/perchdb/perch/internal/protocol/version"
 )
@@ -255,4 +257,25 @@ func TestNothingIsPutBackBelowItsFeatureLevel(t *testing.T) {
 	n.manual.Store(false)
 	n.carryOut(attempt)
 	n.expectNoPutBack("[b]")
+}
+
+// The reply before the pop's is too large for the kernel, so no reprieve helps.
+func TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		n, dials := startWithJobs(t)
+		n.dial().send("SET large " + strings.Repeat("x", 1<<20)).expect("+OK")
+		c := dials["edge"]()
+		c.send("MGET" + strings.Repeat(" large", 6) + "; LPOP jobs; QUIT")
+		time.Sleep(time.Minute)
+		check(t, c.SetDeadline(time.Now().Add(time.Minute)))
+		replies, _ := io.ReadAll(c.in)
+		left := n.dial().send("LINDEX jobs 0").reply()
+		wasSent := strings.Contains(string(replies), "$1\r\na\r\n")
+		if wasSent && left == "a" {
+			t.Error("the element has come twice")
+		} else if !wasSent && left != "a" {
+			t.Errorf("the element is lost: its client got %d bytes, and the list begins with %q", len(replies), left)
+		}
+	})
 }

@@ -59,7 +59,7 @@ func (c *Claim) IsHolding() bool {
 	return c.state == holding
 }
 
-// Deliver must come before any element is written to the client.
+// Deliver says that the client may have got the elements.
 func (c *Claim) Deliver() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -12,6 +12,7 @@ func init() {
 		outages   = "cluster.TestEachJobComesExactlyOnceThroughOutages"
 		cleared   = "kv.TestAPopIsPutBackUnlessItsKeyHasBeenClearedSince"
 		deadline  = "kv.TestAnElementThatIsPutBackKeepsItsKeysDeadline"
+		parcels   = "outbox.TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte"
 	)
 	for _, m := range []struct {
 		name, test string
@@ -26,6 +27,10 @@ func init() {
 		{"an_edge_follows_a_pop_in_doubt", unknown + "/edge_LPOP_jobs_2", patch{"edge.request.endAttempt", `outcome.Of(reply) != outcome.Unknown`, `outcome.Of(reply) != outcome.Forfeited`}},
 		{"an_edge_looks_for_a_hang-up", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.sendElements", `c.departure.IsSuspected(c.lender)`, `false`}},
 		{"an_edge_follows_the_pops_of_a_closed_connection", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.release", `c.abandonTakings()`, ``}},
+		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonTakings", `c.out.AbandonParcels()`, ``}},
+		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `r.end <= from+taken`, `r.end <= from+taken+1`}},
+		{"a_sealed_outbox_delivers_nothing", parcels, patch{"outbox.Outbox.noteWritten", ` || o.socket == io.Discard`, ``}},
+		{"a_shortened_reply_moves_those_behind_it", parcels, patch{"outbox.Outbox.Shorten", `r.end -= saved`, ``}},
 		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.taking.abandon", `t.number.Abandon()`, ``}},
 		{"the_Go_client_follows_a_pop_in_doubt", goClient, patch{"client.call.settle", `k.putBackIfInDoubt(err)`, ``}},
 		{"the_Go_client_holds_the_floor", goClient, patch{"client.call.putBackIfInDoubt", `k.number.Abandon()`, ``}},
