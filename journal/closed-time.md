@@ -94,6 +94,22 @@ A write is released only after the closings before it. These are simulated, on `
 
 Unstamped writes paid as much before, 290 and 214, whenever due keys were being read.
 
+## Slow readings of the clocks
+A node knows the voters' time only to within half a round trip. It dates a lifetime by a late estimate, and ends keys by an early one. [A check from outside](runs/outside-check-19.md) found a fault in each.
+
+**A key was shown after its deadline.** A command that met a key between the two estimates came again once, on the guess that the leader had closed that time by then. A leader with slow readings has not, and the second try ran at the early estimate.
+Now it comes again until the key is closed, and a script is refused if it meets such a key that it has not declared. `TestSlowReadingsOfTheClocksShowNoKeyAfterItsTime` showed both a read and a `SET NX` finding the key.
+The first suspect was the date of a local read. That was wrong: it is the node's own clock.
+
+**A lifetime counted from after its reply,** by 325 ms in `TestALifetimeHasBegunByItsReply`, since slow readings outlast slow links.
+
+| option | verdict |
+|---|---|
+| Date it by the node's own clock. | A wrong clock behind a queue then ends keys early, by up to 450 ms. |
+| Hold the write until its date. | Every such write from a far node pays up to 30 ms, always. |
+| Hold the node's replies, in log order. | One write with a TTL holds up all others, just as the links heal. |
+| **Hold that write's reply until its date.** | It costs nothing unless the write was quicker than its date is late. A repeat under `ONCE` may be answered by another node, so it waits for the latest such date that this node has applied. |
+
 ## Checks
 - `TestClosingSeeds` and `TestLockSeeds` run TTLs and locks under faults. The simulator's checker knows each closing, so it demands the exact reply. Each guard has a mutant: `-run TestMutants/R33`.
 - `TestSeedsAtLevel3` keeps the slow path honest.
@@ -113,7 +129,6 @@ Unstamped writes paid as much before, 290 and 214, whenever due keys were being 
 ## What remains
 - Without a clock bound, a closing cannot be ordered ahead. A read of a key that has just fallen due waits a write's time, as does one whose TTL was shorter than about two writes.
 - `EXPIRED`, keyspace events and `CLIENT TRACKING` follow the clearing. After a mass expiry they trail by seconds.
-- A node that has only slow readings of the voters' clocks dates a TTL late, so as not to date it early. If its link heals just then, the TTL counts from after the reply: by 227 ms in a trial, and 266 at a24aee12.
 - A renewal must be sent a takeover and two writes before the deadline, or it may find the key gone.
 - Withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
 - Below level 4, each read of a due key takes a slot, so a hot key may again get `NOLEASE` until the upgrade is finished.

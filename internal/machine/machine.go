@@ -23,7 +23,7 @@ type Machine interface {
 	Quote(command []byte) Quote
 
 	// PrepareRead returns a read that can be sent again, as it is to be quoted. The log may
-	// then give it ReplyOverdue, unless it has had that already.
+	// then give it ReplyOverdue.
 	PrepareRead(read []byte, hasMetOverdueKey bool) []byte
 
 	// PrepareAgain returns a command that the log has deferred, as it is to be quoted.

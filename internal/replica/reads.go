@@ -47,8 +47,6 @@ type read struct {
 	done    machine.Done
 	to      *peers.Peer
 	since   time.Duration
-
-	hasMetOverdueKey bool
 }
 
 // Read answers a read that the gate refused, or fails with ErrNoLease.
@@ -133,8 +131,7 @@ func (r *Replica) readThroughLog(rd *read) {
 		rd.command = quote.Bytes()
 	}
 	done := func(reply []byte, err error) {
-		if !rd.hasMetOverdueKey && bytes.Equal(reply, machine.ReplyOverdue) {
-			rd.hasMetOverdueKey = true
+		if bytes.Equal(reply, machine.ReplyOverdue) && r.now.Mono < rd.since+readTimeout {
 			rd.command = r.cfg.Machine.PrepareRead(rd.command, true)
 			r.applier.Tell(func() { r.readThroughLog(rd) })
 			return

@@ -4,7 +4,7 @@ Someone who wrote none of the changes since a24aee12 recorded clients under load
 
 The product's code is the same at bc7234a4, its last change, and at 635237ab, where the last runs were.
 
-**The check did not pass in full.** In 24 records of 9 million commands, no acknowledged write was lost or repeated, and no log forked. No read missed a write, but for a void run that is listed below. These failed, and none is mended:
+**The check did not pass in full.** In 24 records of 9 million commands, no acknowledged write was lost or repeated, and no log forked. No read missed a write, but for a void run that is listed below. These failed. The first two were [mended later](../closed-time.md#slow-readings-of-the-clocks):
 
 - **An `MGET` showed a key 196 ms after its logged deadline,** once, at level 4. [The manual](../../docs/commands.md#expiry) has no such exception. Its node had just regained a majority, and the write that set the key was still unanswered.
   The likely cause is that a node with only slow readings of the voters' clocks dates its reads early (`Dating.NotTooLate`). One trial with a slow link did not repeat it.

@@ -15,6 +15,7 @@ import (
 //
 //   - TIME tells this node's clock, or the state's time if that is later. No later command finds a key that is due by either (R33).
 //   - A command is dated on arrival, and again when it leaves for the log or another node, if it has waited.
+//   - A lifetime counts from a late estimate of the time. Its write is not answered before that has come.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
 //   - In a transaction that waits for the log or for other nodes, TIME tells when that was started.
 //     In one that this node answers, it tells the time by which its keys were judged.
@@ -28,6 +29,9 @@ type dated struct {
 	// These are zero if the clocks were in doubt. True time was no earlier than vouched.
 	wall, vouched time.Duration
 
+	givesLifetime bool
+	sent          time.Duration // the date with which it last left
+
 	toTell time.Duration // zero unless its TIME is not to tell the present
 }
 
@@ -36,6 +40,7 @@ func (d *dated) note(date wire.Time, dating calendar.Dating, now wire.Time) {
 	if d.place != 0 && !dating.InDoubt(now) {
 		d.wall, d.vouched = date.Wall, dating.NotTooLate(now).Wall
 	}
+	d.sent = d.wall
 }
 
 // redate is for a command that is leaving this node. A lifetime that it gives must not be shortened by its wait.
@@ -51,7 +56,23 @@ func (o *Options) redate(p *pending, command []byte, now wire.Time) []byte {
 	if dating.InDoubt(now) || date.Milliseconds() <= p.date.wall.Milliseconds() {
 		return command
 	}
+	p.date.sent = date
 	return p.date.place.Redate(command, date)
+}
+
+// timeUntilLifetime returns how long a write's reply must wait. Normally the write has taken longer than its date was late.
+// But slow readings of the voters' clocks outlast the slow links on which they were made.
+func (p *pending) timeUntilLifetime() time.Duration {
+	if !p.date.givesLifetime {
+		return 0
+	}
+	o := &p.conn.server.options
+	now := o.date(o.Backend.Now()).Wall
+	wait := min(p.date.sent-now, calendar.MaxDateError)
+	if first := o.Machine.RepeatedStart() - now; p.once && first < calendar.MaxDateError {
+		wait = max(wait, first)
+	}
+	return wait
 }
 
 func (r *request) isTime() bool { return r.err == nil && r.local != nil && r.local.name == "TIME" }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -16,6 +17,10 @@ func (p *pending) done(reply []byte, err error) {
 	p.reply, p.failure = reply, err
 	p.claim.Learn(reply)
 	p.End(p.outcome())
+	if wait := p.timeUntilLifetime(); wait > 0 && reply != nil {
+		time.AfterFunc(wait, func() { p.conn.mail.post(p) })
+		return
+	}
 	p.conn.mail.post(p)
 }
 

@@ -230,6 +230,7 @@ func (c *conn) encode(p *pending, r *request) {
 		if date, err = c.server.options.Machine.Date(p.command, r.args, dating, now); err != nil {
 			p.refusal = err
 		}
+		p.date.givesLifetime = p.command.MayGiveLifetime(r.args)
 	}
 	p.shapes = p.command.Shapes(r.args)
 	if p.isOnceTransaction() {

@@ -104,10 +104,10 @@ func (o *op) earlyDate() int64 {
 	return max(o.time-o.doubt, 0)
 }
 
-// dueTime returns the time by which the op must not find a key alive on its first try.
+// dueTime returns the time by which the op must not find a key alive.
 //
 // Where the voters are far, its date is later than what its origin vouches for. A key that is due between the two may be neither
-// ended nor shown. So the op comes again, and by then the leader has closed that time.
+// ended nor shown. So the op comes again, until the leader has closed that time.
 func (o *op) dueTime() int64 {
 	clock := &o.machine.scripts.clock
 	if o.doubt != totalDoubt && o.machine.scripts.closesTime() {

@@ -172,6 +172,31 @@ func TestACommandThatMeetsAKeyWhichMayBeDueComesAgain(t *testing.T) {
 	expectStart(t, got, "-NOLEASE")
 }
 
+// The leader may know the time no better than the origin, so a second try can come before the closing too.
+func TestACommandComesAgainUntilItsKeyIsClosed(t *testing.T) {
+	for line, want := range map[string]string{"SET bull:k 1 NX": "+OK", "MGET a bull:k": "*2 _ _"} {
+		n := newClosingNode(t)
+		command := Owner(0).Meter(n.dated(10_110, 50, line))
+		for range 3 {
+			command = n.expectDeferral(command, machine.Deferral{})
+		}
+		n.applySlot(Close(10_100))
+		got, _ := n.applySlot(command)
+		expectStart(t, got, want)
+	}
+}
+
+func TestAScriptFindsNoUndeclaredKeyThatMayBeDue(t *testing.T) {
+	for _, eval := range []string{"EVAL ", "EVAL_RO "} {
+		n := newClosingNode(t)
+		n.slot++
+		result, _ := n.Parse(Owner(0).Meter(n.dated(10_110, 50, eval+relay+" 1 bull:other GET bull:k"))).Apply(n.slot, true, nil)
+		if result.Deferral == nil && !bytes.HasPrefix(result.Reply, []byte("-NOLEASE")) {
+			t.Errorf("%s got %q", eval, result.Reply)
+		}
+	}
+}
+
 func TestSettingTimeBackRevivesNoKey(t *testing.T) {
 	const hour = 3_600_000
 	n := newClosingNode(t)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/notice"
@@ -131,6 +133,31 @@ func (o expiryOption) timeUse(now estimates) timeUse {
 		return statesDeadline | nearDeadline
 	}
 	return statesDeadline
+}
+
+// MayGiveLifetime reports whether a write may count a lifetime from its date.
+func (c *Command) MayGiveLifetime(args [][]byte) bool {
+	return c.timeUse(args, estimates{})&countsFromNow != 0 || c.RunsScript(args)
+}
+
+// lateStarts remembers the dates of lifetimes whose origins knew the time only roughly. Such a date may lie ahead.
+// Nodes differ in it, and no result depends on it.
+type lateStarts struct {
+	latest   int64        // in milliseconds
+	repeated atomic.Int64 // latest, as of the last repeat of a ONCE write
+}
+
+// note takes an op that has set a deadline. A date that is far behind the latest shows that the clocks were set back.
+func (s *lateStarts) note(o *op) {
+	if o.doubt > 0 && (o.time > s.latest || o.time < s.latest-maxClockLag) {
+		s.latest = o.time
+	}
+}
+
+// RepeatedStart returns the latest date from which the first copy of a repeated write may count a lifetime,
+// unless its origin was sure of that date. Any goroutine may call it.
+func (m *Machine) RepeatedStart() time.Duration {
+	return time.Duration(m.lateStarts.repeated.Load()) * time.Millisecond
 }
 
 // Date returns the time that a write is to carry in the log, or else replica.ErrClocksInDoubt.

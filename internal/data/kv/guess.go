@@ -39,11 +39,13 @@ func (o *op) takeDoubt(doubt int64) {
 	}
 }
 
-// guessedTime returns the time by which a key seems overdue to an op that has no date, or zero.
+// guessedTime returns the time by which a key seems overdue to an op that may not end it, or zero.
 func (o *op) guessedTime() int64 {
 	guess := o.guess
 	if o.doubt == totalDoubt {
 		guess = o.time
+	} else if o.doubt > 0 && o.runsScripts && o.marksKeys() && o.machine.scripts.closesTime() {
+		guess = o.dueTime() // It has been deferred for its declared keys, but a script may name others.
 	}
 	if guess == 0 || o.blind() || o.machine.Level() < version.Timed {
 		return 0

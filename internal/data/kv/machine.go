@@ -106,6 +106,8 @@ type Machine struct {
 	window    window.Window
 	inputs    inputs // of the command that is running
 
+	lateStarts lateStarts
+
 	hasStopped func() bool // set by a Limited, which may stop between a command and the expiry before it
 
 	watchTable *watchTable

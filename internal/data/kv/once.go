@@ -103,6 +103,7 @@ func (o *op) callOnce() []byte {
 	refusal := o.admitOnce(&w)
 	if reply, status := retries.Find(&w); status != dedup.Unknown {
 		o.entry = nil
+		o.machine.lateStarts.repeated.Store(o.machine.lateStarts.latest)
 		if o.lax && o.command.UsesFence() && refusal == nil {
 			_, _ = o.passFence()
 		}

@@ -314,6 +314,7 @@ func (o *op) call() []byte {
 	}
 	if c.setsDeadline {
 		o.redateEntry()
+		o.machine.lateStarts.note(o)
 	}
 	for i := range o.changes {
 		o.change(&o.changes[i])

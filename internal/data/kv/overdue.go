@@ -49,10 +49,18 @@ func (m *Machine) PrepareRead(read []byte, hasMetOverdueKey bool) []byte {
 		read = Owner(0).Meter(read)
 	}
 	read[0] = formWaryRead
-	if hasMetOverdueKey {
+	if hasMetOverdueKey && !m.awaitsClosing(read) {
 		read[0] = formEndingRead
 	}
 	return read
+}
+
+// awaitsClosing reports whether a read may have met a key that its origin could not end: see dueTime.
+func (m *Machine) awaitsClosing(read []byte) bool {
+	parsed := m.parse(read)
+	defer m.loopParser.recycle(parsed)
+	o := opOf(parsed)
+	return o != nil && o.dueTime() > m.scripts.clock.at(o.earlyDate()) && m.scripts.clock.expectsClosings()
 }
 
 // foreseeOverdueKeys makes a formEndingRead of a read whose origin expects it to need that.
@@ -159,7 +167,7 @@ func (o *op) meetsKeyThatItMayNotEnd() bool {
 	switch {
 	case !o.marksKeys() && m.looksForOverdueKeys(o):
 		ended = m.ClosedTime()
-	case o.command.Kind == Write && o.meter == formMetered && o.doubt > 0 && !o.blind():
+	case o.doubt > 0 && !o.blind():
 		ended = m.scripts.clock.at(o.earlyDate())
 	default:
 		return false
@@ -313,9 +321,15 @@ func (c *call) hides(i int, deadline int64) bool {
 	}
 	if c.firstDeadline == 0 || deadline < c.firstDeadline {
 		c.firstDeadline = deadline
-		c.cramped = c.cramped || c.isLogged() && o.meter == formWaryRead && c.isMended() && deadline <= o.dueTime()
+		c.cramped = c.cramped || c.isLogged() && o.mayAskForEnding() && deadline <= o.dueTime()
 	}
 	return false
+}
+
+// mayAskForEnding reports whether a logged read replies machine.ReplyOverdue if it has shown a key that is due.
+// Any but a formWaryRead has been deferred for its declared keys, so that is one which a script has named.
+func (o *op) mayAskForEnding() bool {
+	return o.meter == formWaryRead && o.machine.isMended() || o.runsScripts && o.machine.scripts.closesTime()
 }
 
 // HoldsLittle reports whether some keys are in memory, and have less than so many bytes in all.

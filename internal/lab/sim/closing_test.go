@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/expiry"
 	levels "github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -329,6 +330,33 @@ func TestAFarNodeShowsNoKeyAfterItsTime(t *testing.T) {
 				if r := n.Send("SET k w NX").Wait(); r.Reply != "+OK\r\n" {
 					w.Failf("wrong answer: the key ends at %v: %v", due, r)
 				}
+			}
+		})
+	}
+}
+
+// Each node knows the time only to within 450 ms, so the leader closes it late, and no origin vouches for its own dates.
+func TestSlowReadingsOfTheClocksShowNoKeyAfterItsTime(t *testing.T) {
+	for line, want := range map[string]string{"MGET k other": "*2\r\n" + absent + absent, "SET k w NX": "+OK\r\n"} {
+		playCase(t, line, newest(Options{Voters: 3, RoundTrip: 20 * ms, NoClockBound: true}), func(w *World) {
+			leader, others := w.castWithExactClocks()
+			leader.mustRun([]string{"SET", "k", "v", "PX", "5000"})
+			due := leader.dueOf("k")
+			for _, n := range w.nodes {
+				delayRenewals[*wire.Grant](n, 880*ms)
+			}
+			w.Run(due + 10*ms - w.Now())
+			r := others[0].newRequest(strings.Fields(line))
+			others[0].onLoop(fromWrites, func(p *process) {
+				if r.Args[0] == "SET" {
+					p.write(r)
+					return
+				}
+				r.Path = Forwarded // as if the gate had refused it
+				p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer))
+			})
+			if r.Wait().Reply != want {
+				w.Failf("wrong answer: the key ends at %v: %v", due, r)
 			}
 		})
 	}

@@ -14,6 +14,10 @@ func init() {
 		mayBeDue  = "kv.TestACommandThatMeetsAKeyWhichMayBeDueComesAgain"
 		jump      = "kv.TestAJumpOfTheClocksLeavesKeysToThePacedChore"
 		byArrival = "server.TestQueuedReadsAndTimeGoByTheirArrival"
+
+		slowReadings = "sim.TestSlowReadingsOfTheClocksShowNoKeyAfterItsTime"
+		undeclared   = "kv.TestAScriptFindsNoUndeclaredKeyThatMayBeDue"
+		lifetimes    = "cluster.TestALifetimeHasBegunByItsReply"
 	)
 	table = append(table, []mutant{
 		// Reads.
@@ -112,6 +116,27 @@ func init() {
 		}},
 		{"R33/nor_does_a_logged_read", mayBeDue, unitTest, []patch{
 			{"kv.call.hides", `o.dueTime()`, `o.clock`},
+		}},
+		{"R33/nor_does_a_second_try", slowReadings, wrongAnswer, []patch{
+			{"kv.op.meetsKeyThatItMayNotEnd", `o.doubt > 0`, `o.doubt > 0 && o.meter == formMetered`},
+		}},
+		{"R33/a_lone_read_waits_for_the_closing", slowReadings, wrongAnswer, []patch{
+			{"kv.Machine.PrepareRead", ` && !m.awaitsClosing(read)`, ``},
+		}},
+		{"R33/a_script_finds_no_key_that_may_be_due", undeclared, unitTest, []patch{
+			{"kv.op.guessedTime", `o.doubt > 0`, `false`},
+		}},
+		{"R33/nor_does_one_that_only_reads", undeclared, unitTest, []patch{
+			{"kv.op.mayAskForEnding", `o.runsScripts`, `false`},
+		}},
+		{"R33/a_reply_waits_for_its_lifetime", lifetimes + "/SET", unitTest, []patch{
+			{"server.pending.done", `wait > 0`, `false`},
+		}},
+		{"R33/a_script_may_give_one", lifetimes + "/script", unitTest, []patch{
+			{"kv.Command.MayGiveLifetime", ` || c.RunsScript(args)`, ``},
+		}},
+		{"R33/a_repeat_waits_for_its_first_copy's", lifetimes + "/repeat", unitTest, []patch{
+			{"server.pending.timeUntilLifetime", `p.once`, `false`},
 		}},
 		{"R33/only_closed_keys_are_cleared", setBack, unitTest, []patch{
 			{"kv.reap", `c.op.isClear`, `false`},
