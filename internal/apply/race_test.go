@@ -165,13 +165,13 @@ func (r *race) Claim(int) machine.Done {
 // query is a read that a peer has forwarded.
 func (r *race) query() {
 	command, _ := kv.Encode(readBoth, 0, frozenClock())
-	op := r.machine.Parse(kv.Owner(0).Meter(command))
+	op := r.machine.ParseForwarded(kv.Owner(0).Meter(command))
 	keys := op.Footprint().Keys
 	least := r.shown.Load()
 	r.open.Add(1)
 	var reply []byte
 	look := func(wire.Time) gate.Sight {
-		result, sight := op.Query()
+		result, sight := op.Look(nil, 0)
 		reply = result.Reply
 		return sight
 	}

@@ -91,10 +91,15 @@ type Op interface {
 	// Apply carries out the next command, and appends its changes for the disk. It may skip
 	// building the reply if that is not wanted. It is called again while the result says More.
 	Apply(slot wire.Slot, wantReply bool, changes []Mutation) (Result, []Mutation)
+}
 
-	// Query answers a read that a peer has forwarded, and changes nothing. It may be
-	// repeated. There is no reply if only the log can give one. Any goroutine may call it.
-	Query() (Result, gate.Sight)
+// A Query is a read that a peer has forwarded. Any goroutine may use it, but only one at a time.
+type Query interface {
+	Footprint() Footprint
+
+	// Look changes nothing, and may be repeated. There is no reply if the read needs a key that the memory
+	// does not know, or more than room bytes of values or as much work, or if only the log can give one.
+	Look(memory Memory, room int) (Result, gate.Sight)
 }
 
 // A Result is what came of one command.

@@ -125,6 +125,15 @@ type State interface {
 	Scanner
 }
 
+// A Memory is the part of a State that can be read without waiting.
+type Memory interface {
+	// GetFromMemory is like Get, unless only a disk knows.
+	GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+}
+
+// A Getter is GetFromMemory, or a way of reading that goes further.
+type Getter func(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+
 // Parts is what a State may also offer, so that a little of a large value costs little.
 type Parts interface {
 	// GetPart is like Get from an offset, and returns the size of the whole value. That is

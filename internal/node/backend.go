@@ -35,15 +35,26 @@ func (n *node) submitAll(all []server.Submission) {
 
 // Read implements server.Backend.
 func (n *node) Read(command []byte, done machine.Done) {
-	if n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono) {
-		done(nil, errOverloaded)
-		return
+	if !n.sheds(command, done) {
+		n.readThroughLog(command, 0, done)
 	}
+}
+
+func (l *loop) readThroughLog(command []byte, waited time.Duration, done machine.Done) {
 	// Charging each read a kilobyte bounds their number as well as their bytes.
 	const overhead = 1 << 10
-	if !n.readInbox.Offer(kv.UserOf(command), read{command, done, n.now().Mono}, overhead+len(command)) {
+	if !l.readInbox.Offer(kv.UserOf(command), read{command, done, l.now().Mono, waited}, overhead+len(command)) {
 		done(nil, errOverloaded)
 	}
+}
+
+// sheds may refuse a read that would be passed on.
+func (n *node) sheds(command []byte, done machine.Done) bool {
+	isShed := n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono)
+	if isShed {
+		done(nil, errOverloaded)
+	}
+	return isShed
 }
 
 // seemsOverloaded reports whether the node should be sparing with the reads that it passes on.

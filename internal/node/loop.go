@@ -17,6 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -31,7 +32,7 @@ var (
 	laneShares = [wire.Lanes]share{
 		wire.ControlLane: {4 << 20, math.MaxInt},
 		wire.LogLane:     {16 << 20, 256 << 10},
-		wire.ReadLane:    {limit: 4 << 20}, // see step
+		wire.ReadLane:    {4 << 20, 256 << 10},
 	}
 	clientShare = share{64 << 20, 2 << 20}
 )
@@ -67,6 +68,7 @@ type loop struct {
 	disk      *disk
 	snapshots *snapshots
 	applier   *applier
+	caller    *link.Caller
 
 	bell      queue.Bell // rung by every inbox, and by the disk
 	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
@@ -100,6 +102,7 @@ type read struct {
 	command []byte
 	done    machine.Done
 	arrived time.Duration
+	waited  time.Duration // before that
 }
 
 // A shortage is what connections are told of a lack of room for writes.
@@ -278,22 +281,7 @@ func (l *loop) reportSaves() {
 }
 
 func (l *loop) step(lane wire.Lane) {
-	if lane != wire.ReadLane {
-		l.stepSome(lane, laneShares[lane].perRound)
-		return
-	}
-	// The size of a query says nothing of its answer's, so these are timed as well.
-	const longest = 3 * time.Millisecond
-	end := l.now().Mono + longest
-	for l.stepSome(lane, 1) > 0 {
-		if l.now().Mono > end {
-			return
-		}
-	}
-}
-
-func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
-	l.messages = l.lanes[lane].Take(l.messages[:0], bytes)
+	l.messages = l.lanes[lane].Take(l.messages[:0], laneShares[lane].perRound)
 	for _, m := range l.messages {
 		if lane != wire.ControlLane {
 			l.pace.count(m.Weight())
@@ -301,7 +289,6 @@ func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
 		l.replica.Step(m)
 	}
 	clear(l.messages)
-	return len(l.messages)
 }
 
 // takeRequests is timed, since a command of many keys takes milliseconds to parse and estimate.
@@ -341,7 +328,7 @@ func (l *loop) takeReads(now time.Duration, budget int) (bytes int) {
 		if l.shedsAsLate(r, now) {
 			r.done(nil, errOverloaded)
 		} else {
-			l.replica.Read(r.command, r.done)
+			l.replica.Read(r.command, r.waited, r.done)
 		}
 		return true
 	})
@@ -374,6 +361,7 @@ func (l *loop) restore(staged *store.Staged) error {
 
 func (l *loop) publish() {
 	status := l.replica.Status()
+	status.Counters.Forwarded = l.caller.Counts().Sent[link.Read]
 	l.status.Store(&status)
 	l.published, l.pace.distance = l.now().Mono, toMajority(&status)
 	if !slices.Equal(status.Members, l.members) {

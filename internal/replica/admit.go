@@ -102,7 +102,7 @@ func (r *Replica) takeStep(s *intake.Step) {
 	switch {
 	case s.Starts && s.IsRead:
 		command, _ := s.Commit()
-		r.forward(command, s.Arrived, r.intake.DoneElsewhere(s))
+		r.readThroughLog(&read{command: command, deadline: s.Deadline, done: r.intake.DoneElsewhere(s)})
 	case s.Starts:
 		r.startWrite(s)
 	}

@@ -14,9 +14,6 @@ import (
 
 func pollLoads(r *Replica) {
 	r.preloader.Poll(r.now.Mono, r.settled.slot)
-	if r.preloader.HasQueries() {
-		r.wakeIn(intake.LoadPoll)
-	}
 }
 
 // requestLoad asks every node to load some keys.

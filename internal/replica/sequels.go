@@ -11,8 +11,8 @@ func sendSequels(r *Replica, p *proposal, applied *apply.Slot) {
 		if done == nil {
 			continue
 		}
-		since := min(r.now.Mono, p.callers[s.Command].deadline-readTimeout)
-		r.readThroughLog(&read{command: s.Read, since: since, done: func([]byte, error) { done(s.Reply, nil) }})
+		deadline := min(r.now.Mono+readTimeout, p.callers[s.Command].deadline)
+		r.readThroughLog(&read{command: s.Read, deadline: deadline, done: func([]byte, error) { done(s.Reply, nil) }})
 		r.wakeIn(0)
 	}
 }

@@ -109,6 +109,9 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.order.MayBeLarge = (*pending).mayHaveLargeReply
+	if s.options.Forwarder != nil {
+		c.order.HasResponder = s.options.Forwarder.HasResponder
+	}
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
 	c.reader.init(&s.options, ownRoom)

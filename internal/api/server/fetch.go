@@ -105,7 +105,7 @@ func (r *request) allowedFetches(missed uint64) int {
 // foreseeMisses is for a read that has to wait before it looks. It leaves out one that another node will answer.
 func (c *conn) foreseeMisses(p *pending) {
 	o := &c.server.options
-	if p.is(kv.Read) && !o.State.LoadAtOnce(p.keys, p.hashes) && o.Gate.Allows(c.now(), p.keys) {
+	if p.is(kv.Read) && o.Gate.Allows(c.now(), p.keys) && !o.State.LoadAtOnce(p.keys, p.hashes) {
 		c.nearby.reset()
 		p.cold = true
 	}

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -52,6 +54,8 @@ func (r *request) isInert() bool {
 
 func (p *pending) outcome() sequence.Outcome {
 	switch {
+	case errors.Is(p.failure, forward.ErrReturned):
+		return sequence.Returned
 	case outcome.IsRefusal(p.err):
 		return sequence.Refused
 	case p.failure == nil:
@@ -66,6 +70,7 @@ func (p *pending) outcome() sequence.Outcome {
 
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {
+	p.reply, p.failure = nil, nil // It may have been returned.
 	p.checkRights()
 	if !p.conn.answer(&p.request) {
 		if p.cold {

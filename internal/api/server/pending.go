@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -59,6 +60,7 @@ type backlog struct {
 
 	barrierRead *barrierRead // nil unless one is running
 	queuedPops  []*pending   // see atFront
+	forwarded   *link.Order  // of the latest run of forwarded reads
 
 	tellsTime, keptTime, lastTold time.Duration // see answerTime
 }
@@ -328,10 +330,12 @@ func (c *conn) launch(p *pending) {
 		c.askLogForTime(p)
 	case p.Between():
 		c.submit(p, p.encoded)
+	case p.Forwarded():
+		c.forwardInOrder(p)
 	case p.is(kv.Read) && p.verdict == gate.Held:
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
-		o.Backend.Read(o.redate(p, p.meter(p.encoded), c.now()), c.beforeNextWrite(p))
+		o.readElsewhere(p, c.now(), c.beforeNextWrite(p))
 	case p.is(kv.Watch):
 		p.watches.sent = true
 		c.submit(p, p.encoded)

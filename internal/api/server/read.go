@@ -35,8 +35,7 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	return true
 }
 
-// sampleQueued tells the planner of a read on its arrival. Forwarded reads go one at a time, so
-// by their turns it would see only a trickle of them, and be slow to make them local.
+// sampleQueued tells the planner of a read on its arrival. One that is forwarded ahead of its turn never asks the gate.
 func (c *conn) sampleQueued(p *pending) {
 	o := &c.server.options
 	o.Reads.Note(&c.dice, p.keys, !o.Gate.Allows(c.now(), p.keys))
@@ -146,7 +145,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 	o, rate, now := &c.server.options, &c.share.held, c.now().Mono
 	if len(p.keys) > cheapHeldKeys && rate.exceeded(now) {
 		p.verdict = gate.Refused
-		o.Backend.Read(o.redate(p, p.meter(p.encoded), c.now()), done)
+		o.readElsewhere(p, c.now(), done)
 		return
 	}
 	rate.charge(now, workPerHeldKey*len(p.keys))
@@ -172,7 +171,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 			return
 		}
 		p.verdict = gate.Refused
-		o.Backend.Read(o.redate(p, p.meter(p.encoded), o.Backend.Now()), done)
+		o.readElsewhere(p, o.Backend.Now(), done)
 	}
 	if p.tagged {
 		o.Gate.Hold(o.Gate.Ticket(c.now(), p.keys), p.keys, look, resumed)

@@ -38,7 +38,7 @@ type Backend interface {
 	Now() wire.Time
 
 	// Submit orders a command through the log, keeping the order of its calls whose places have one Line.
-	// Read serves a read that the gate has refused. Neither blocks, and each
+	// Read puts a read that the gate has refused through the log. Neither blocks, and each
 	// calls done exactly once. When its turn comes, a command whose place is Vetoed
 	// fails with inbox.ErrBehindRefusal. The place may be nil.
 	Submit(command []byte, place *sequence.Place, done machine.Done)
@@ -76,6 +76,9 @@ type Options struct {
 
 	State   State
 	Loaders Loaders
+
+	// Forwarder, if set, has other nodes answer the reads that the gate refuses.
+	Forwarder Forwarder
 
 	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
 	SubmitAll func([]Submission)

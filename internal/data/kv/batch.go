@@ -5,7 +5,6 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
-	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -151,6 +150,3 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 	}
 	return result, changes
 }
-
-// Query gives no reply, since no node forwards a batch.
-func (*batchOp) Query() (machine.Result, gate.Sight) { return machine.Result{}, gate.Sight{} }

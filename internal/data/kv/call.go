@@ -373,10 +373,7 @@ func (r *Reader) Confine(room int) {
 }
 
 // A Memory is the part of a state that can be read without waiting.
-type Memory interface {
-	// GetFromMemory is like Get, unless only the disk knows.
-	GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
-}
+type Memory = machine.Memory
 
 // KeepTo confines reads to the state's memory. Nil lets them use the disk again.
 func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }

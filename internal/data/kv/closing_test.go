@@ -45,7 +45,7 @@ func TestAClosedKeyIsAbsentToEveryRead(t *testing.T) {
 			t.Errorf("%s is not answered locally", line)
 		}
 		read := Owner(0).Meter(n.dated(10_200, 0, line))
-		forwarded, sight := n.Parse(read).Query()
+		forwarded, sight := n.ParseForwarded(read).Look(nil, 0)
 		if expectStart(t, oneLine(forwarded.Reply), want); showsDueKey(sight) {
 			t.Errorf("%s is not answered by a responder", line)
 		}

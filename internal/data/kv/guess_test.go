@@ -56,7 +56,7 @@ func TestNoNodeAnswersAReadThatMeetsAKeyWhichSeemsOverdue(t *testing.T) {
 			t.Fatal(err)
 		}
 		read = n.PrepareRead(ForScripts(read, nil, n.Doubt(wallAt(guess), calendar.Dating{}, wallAt(guess))), false)
-		forwarded, _ := n.Parse(read).Query()
+		forwarded, _ := n.ParseForwarded(read).Look(nil, 0)
 		expectStart(t, oneLine(forwarded.Reply), want)
 		logged, _ := n.applySlot(read)
 		expectStart(t, logged, want)

@@ -22,7 +22,7 @@ func TestTheRecordOfTheMastersIsReadAndWrittenLikeAKey(t *testing.T) {
 	state.Apply(changes)
 
 	restarted := kv.NewMachine(state)
-	read, _ := restarted.Parse(kv.ReadMasters()).Query()
+	read, _ := restarted.ParseForwarded(kv.ReadMasters()).Look(nil, 0)
 	record, err := kv.ParseMasters(read.Reply)
 	if err != nil || record.Seat("use").Node != "use-1" || restarted.Position() != 0 {
 		t.Errorf("after a restart, the record is %+v, %v, and the stream has %d entries", record, err, restarted.Position())

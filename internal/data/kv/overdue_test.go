@@ -102,7 +102,7 @@ func TestAReadOfAnOverdueKeyGetsTheLogsWord(t *testing.T) {
 		n.expectAt(1000, "SET bull:k 5 PX 100", "+OK")
 		for _, now := range []int64{1099, 1100} {
 			isLocal := n.answersLocally(now, line)
-			result, sight := n.Parse(Owner(0).Meter(n.dated(now, 0, line))).Query()
+			result, sight := n.ParseForwarded(Owner(0).Meter(n.dated(now, 0, line))).Look(nil, 0)
 			isForwarded := result.Reply != nil && !showsDueKey(sight)
 			if isLive := now < 1100; isLocal != isLive || isForwarded != isLive {
 				t.Errorf("%s at %d: answered locally: %v, by a responder: %v", line, now, isLocal, isForwarded)

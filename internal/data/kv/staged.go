@@ -2,7 +2,6 @@ package kv
 
 import (
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -74,22 +73,6 @@ func (s single) apply(result *machine.Result, wantReply bool, changes []machine.
 	s.run(result, wantReply)
 	result.Work += endingWork
 	return m.suspend(s.Settle(changes), result.Deferral)
-}
-
-func (s single) Query() (result machine.Result, _ gate.Sight) {
-	o := opOf(s.staged)
-	if o == nil {
-		s.run(&result, true)
-		return result, gate.Sight{}
-	}
-	if o.command.Kind == Watch || o.isKeptRead() || s.staged != staged(o) || len(o.watched) > 0 {
-		return machine.Result{}, gate.Sight{} // It writes no key, but it does use the applier's state.
-	}
-	o.desk = s.machine.queryDesks.Get().(*desk)
-	defer s.machine.queryDesks.Put(o.desk)
-	o.desk.call.deadlineState = deadlineState{} // in case it does not run
-	s.run(&result, true)
-	return result, o.desk.call.sight()
 }
 
 // run fills in a result. One is too large for registers, and to return it would cost a stalled copy at each level.

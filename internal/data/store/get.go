@@ -52,6 +52,12 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 	return value[:len(dst)+min(size, limit)], answer == catalog.Present
 }
 
+// GetFromDisk is Get as a machine.Getter.
+func (s *Store) GetFromDisk(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	value, found = s.Get(dst, key, hash, limit)
+	return value, found, true
+}
+
 var _ machine.Parts = (*Store)(nil)
 
 // GetPart implements machine.Parts.

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -39,7 +40,7 @@ const (
 	Write     Path = iota
 	Local          // a read that the gate answered at once
 	Held           // a read that the gate answered after a wait
-	Forwarded      // a read that the gate refused, and the replica took over
+	Forwarded      // a read that the gate refused, and another node or the log answered
 	Cached         // a read that a Child answered by itself
 )
 
@@ -215,7 +216,7 @@ func hadNoEffect(err error) bool {
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,
-// and otherwise leaves the read to the replica.
+// and otherwise has the read answered elsewhere.
 func (p *process) read(r *Request, command *kv.Command) {
 	args := toBytes(r.Args)
 	keys := command.Keys.Of(args)
@@ -234,10 +235,10 @@ func (p *process) read(r *Request, command *kv.Command) {
 		}
 		return p.reader.Sight()
 	}
-	forward := func() {
-		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
-	}
 	verdict := p.gate.Try(p.clock(), keys, look)
+	elsewhere := func() {
+		p.readElsewhere(forward.Read{Command: p.encode(r.Args, 0), Keys: keys, Done: p.once(r, r.answer)}, verdict)
+	}
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
 	if verdict == gate.Answered && needsLog {
 		verdict = gate.Refused
@@ -247,7 +248,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 		r.Path = Local
 		r.answer(reply, nil)
 	case gate.Refused, gate.Lapsed:
-		forward()
+		elsewhere()
 	case gate.Held:
 		answered := p.expect(r)
 		p.gate.Hold(p.gate.Ticket(p.clock(), keys), keys, look, func(ok bool) {
@@ -256,7 +257,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 				r.Path = Held
 				r.answer(reply, nil)
 			} else {
-				p.after(0, forward) // The loop cannot be entered from within.
+				p.afterAside(0, elsewhere)
 			}
 		})
 	}

@@ -353,7 +353,7 @@ func TestSlowReadingsOfTheClocksShowNoKeyAfterItsTime(t *testing.T) {
 					return
 				}
 				r.Path = Forwarded // as if the gate had refused it
-				p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer))
+				p.replica.Read(p.encode(r.Args, 0), 0, p.once(r, r.answer))
 			})
 			if r.Wait().Reply != want {
 				w.Failf("wrong answer: the key ends at %v: %v", due, r)

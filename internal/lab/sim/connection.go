@@ -12,7 +12,9 @@ import (
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -41,6 +43,7 @@ type Connection struct {
 	id      int      // also the tie of its writes
 	last    int      // the After of its next request
 	queue   *sequence.Queue[*queued]
+	order   *link.Order // of its latest run of forwarded reads
 
 	socket   []*Request // arrived, and not yet read
 	inHand   int        // read, and not yet taken
@@ -58,6 +61,7 @@ func (n *Node) Connect() *Connection {
 	c := &Connection{world: w, node: n, process: n.process, id: len(w.connections) + 1}
 	if c.process != nil {
 		c.queue = sequence.New[*queued](c, c.process.gate, c.process.clock)
+		c.queue.HasResponder = c.process.hasResponder
 	}
 	w.connections = append(w.connections, c)
 	return c
@@ -264,7 +268,7 @@ func (q *queued) Start() {
 	switch {
 	case q.Kind == sequence.Write || q.Between():
 		q.submit()
-	case q.verdict == gate.Held:
+	case q.verdict == gate.Held && !q.Forwarded():
 		q.hold()
 	default:
 		q.forward()
@@ -303,7 +307,7 @@ func (q *queued) hold() {
 	c.queue.Hold(look, func() bool { return !q.needsLog }, func(answered bool) {
 		resumed()
 		if !answered {
-			p.after(0, q.forward) // The loop cannot be entered from within.
+			p.afterAside(0, q.forward)
 			return
 		}
 		q.request.Path = Held
@@ -312,10 +316,18 @@ func (q *queued) hold() {
 }
 
 func (q *queued) forward() {
-	c := q.connection
-	c.process.run(task{fromWrites, func(p *process) {
-		p.replica.Read(p.encode(q.request.Args, uint64(c.id)), p.once(q.request, q.done))
-	}})
+	c, p := q.connection, q.connection.process
+	r := forward.Read{Command: p.encode(q.request.Args, uint64(c.id)), Keys: q.Keys, Done: p.once(q.request, q.done)}
+	if !q.Forwarded() {
+		p.readElsewhere(r, q.verdict)
+		return
+	}
+	if !q.IsAhead() {
+		c.order = new(link.Order)
+	}
+	c.world.probeIf(q.IsAhead(), "a read was forwarded ahead")
+	r.Order, r.IsAhead = c.order, q.IsAhead()
+	p.readElsewhere(r, gate.Refused)
 }
 
 // done is a machine.Done, which heeds only its first call.
@@ -330,6 +342,10 @@ func (q *queued) done(reply []byte, err error) {
 	switch {
 	case err == nil:
 		q.End(sequence.Answered)
+	case errors.Is(err, forward.ErrReturned):
+		q.connection.world.probes["a forwarded read was returned"]++
+		q.ended, q.failure = false, nil
+		q.End(sequence.Returned)
 	case q.Kind == sequence.Write && hadNoEffect(err):
 		q.End(sequence.Refused)
 	default:

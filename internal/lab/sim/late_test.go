@@ -80,7 +80,7 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 				outcome := errors.New("no answer")
 				done := func(_ []byte, err error) { outcome = err }
 				if p := frozen.process; name == "read" {
-					p.replica.Read(p.encode(args, 0), done)
+					p.replica.Read(p.encode(args, 0), 0, done)
 				} else {
 					p.replica.Submit(p.machine.Quote(p.encode(args, 0)), 0, done)
 				}

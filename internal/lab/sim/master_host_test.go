@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/forward"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -62,13 +64,12 @@ func (h *masterHost) readRecord(began time.Duration) {
 		h.keeper.EndRead(record, began, h.now())
 		return
 	}
-	h.run(task{fromOperator, func(p *process) {
-		p.replica.Read(kv.ReadMasters(), func(reply []byte, err error) {
-			if record, garbled := kv.ParseMasters(reply); err == nil && garbled == nil {
-				h.keeper.EndRead(record, began, h.now())
-			}
-		})
-	}})
+	command := kv.ReadMasters()
+	h.readElsewhere(forward.Read{Command: command, Keys: h.machine.ParseForwarded(command).Footprint().Keys, Done: func(reply []byte, err error) {
+		if record, garbled := kv.ParseMasters(reply); err == nil && garbled == nil {
+			h.afterAside(0, func() { h.keeper.EndRead(record, began, h.now()) })
+		}
+	}}, gate.Refused)
 }
 
 // hears returns the host of a node whose listing this one would have.

@@ -148,15 +148,9 @@ func (l *Link) send(m *wire.Message) {
 	w.mixMessage(l, m)
 	w.traceMessage(l.from, "->", l.to, m)
 	w.probeMessage(m)
-	var late time.Duration
-	for _, filter := range w.filters {
-		drop, delay := (*filter)(l.from, l.to, m)
-		if drop {
-			return
-		}
-		late += delay
-	}
+	drop, late := l.filter(m)
 	switch {
+	case drop:
 	case l.cut == Hold && len(l.held) < maxHeld:
 		l.held = append(l.held, m)
 	case l.cut != 0 || w.chance(l.Loss):
@@ -169,6 +163,17 @@ func (l *Link) send(m *wire.Message) {
 			l.carry(m, w.scale(time.Millisecond, 3*time.Second))
 		}
 	}
+}
+
+func (l *Link) filter(m *wire.Message) (drop bool, late time.Duration) {
+	for _, filter := range l.from.world.filters {
+		drop, delay := (*filter)(l.from, l.to, m)
+		if drop {
+			return true, 0
+		}
+		late += delay
+	}
+	return false, late
 }
 
 // carry schedules a message's arrival. It reaches whichever process runs on the

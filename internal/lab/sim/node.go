@@ -127,7 +127,7 @@ func (n *Node) Status() replica.Status {
 	if !n.Up() {
 		return replica.Status{}
 	}
-	return n.process.replica.Status()
+	return n.process.status()
 }
 
 // Leased reports whether the node holds a lease.

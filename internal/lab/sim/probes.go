@@ -62,8 +62,6 @@ func (w *World) probeMessage(m *wire.Message) {
 		w.probeIf(b.Flags.Has(wire.GoingRound), "went round a trickle")
 	case *wire.Rewind:
 		w.probes["feed rewound"]++
-	case *wire.Answer:
-		w.probeIf(b.Refused, "forwarded read refused")
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
+	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -41,6 +42,8 @@ type process struct {
 	lender      *lending.Lender
 	machine     *kv.Machine
 	store       *store
+	loaders     *loaders
+	requests    requests
 
 	leftoverCalledAt time.Duration // like calledAt, of the node that is left over from a lost cluster
 	reader           *kv.Reader
@@ -130,6 +133,8 @@ func newProcess(n *Node) *process {
 	p.build = n.Build
 	p.inbox = inbox.New(inboxBytes, queue.NewBell())
 	p.applier = newApplier(p)
+	p.loaders = newLoaders(p)
+	p.assembleLink()
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		Build:          n.Build,
@@ -159,7 +164,8 @@ func newProcess(n *Node) *process {
 		Machine:        watchedMachine{p.machine, n},
 		OnChosen:       n.checkCommand,
 		Archive:        n.disk,
-		Loaders:        newLoaders(p),
+		Loaders:        p.loaders,
+		Views:          &p.requests.views,
 		Log:            n.logger(),
 		Tuning:         w.options.Tuning,
 	}, boot)
@@ -254,8 +260,14 @@ func (p *process) runTime() time.Duration {
 	return p.world.now - p.frozenFor - p.excusedTime()
 }
 
-func (p *process) end() {
+func (p *process) status() replica.Status {
 	status := p.replica.Status()
+	status.Counters.Forwarded = p.requests.caller.Counts().Sent[link.Read]
+	return status
+}
+
+func (p *process) end() {
+	status := p.status()
 	addCounters(&p.world.retired, status.Counters)
 	if status.Flags.Has(wire.HasJoined) {
 		p.node.joinedUntil = p.world.now
@@ -310,7 +322,7 @@ func (p *process) flush() {
 	case p.state == ended: // A filter crashed the node.
 	case out.Halt != nil:
 		p.halt(out.Halt)
-	case p.leaving && p.replica.Left():
+	case p.leaving && p.replica.Left() && p.requests.caller.Counts().Open == 0:
 		n.logf("has left")
 		w.probes["left gracefully"]++
 		p.end()

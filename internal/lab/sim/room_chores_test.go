@@ -88,7 +88,7 @@ func TestReadsThroughTheLogArePacedOnFullDisks(t *testing.T) {
 		}
 		for range 100 {
 			leader.onLoop(fromWrites, func(p *process) {
-				p.replica.Read(offender.Meter(p.encode(args, 0)), func([]byte, error) {})
+				p.replica.Read(offender.Meter(p.encode(args, 0)), 0, func([]byte, error) {})
 			})
 			w.Run(10 * ms)
 		}

@@ -15,7 +15,7 @@ func readBriefKeysOnFullDisks(w *World) (leader *Node, refused int) {
 	w.Run(due + time.Second - w.Now())
 	for i := range briefKeys {
 		leader.onLoop(fromWrites, func(p *process) {
-			p.replica.Read(offender.Meter(p.encode([]string{"GET", briefKey(i)}, 0)), func(reply []byte, err error) {
+			p.replica.Read(offender.Meter(p.encode([]string{"GET", briefKey(i)}, 0)), 0, func(reply []byte, err error) {
 				if err != nil {
 					refused++
 				} else if string(reply) != "_\r\n" {

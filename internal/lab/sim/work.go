@@ -9,7 +9,6 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -106,12 +105,6 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 		o.node.world.probeIf(d.Follows, "a command was deferred behind another")
 	}
 	return result, changes
-}
-
-func (o *watchedOp) Query() (machine.Result, gate.Sight) {
-	result, sight := o.Op.Query()
-	o.node.spend(result.Work)
-	return result, sight
 }
 
 // spend charges the node's process for some work.
@@ -221,6 +214,20 @@ func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
 		p.world.probes["a key was read from disk"]++
 	}
 	return s.State.Get(dst, key, hash, limit)
+}
+
+// GetFromMemory implements machine.Memory.
+func (s *store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	if s.process.evicted[string(key)] {
+		return dst, false, false
+	}
+	return s.getFromDisk(dst, key, hash, limit)
+}
+
+// getFromDisk is for goroutines whose time does not count.
+func (s *store) getFromDisk(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	value, found = s.State.Get(dst, key, hash, limit)
+	return value, found, true
 }
 
 // InMemory is what kv asks before it reads keys on the loop.

@@ -92,6 +92,12 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	}
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
+	if h.Requests {
+		p.takesRequests.Ring()
+	}
+	if h.Lane == requestLane {
+		return p.answer(ctx, raw, conn)
+	}
 	if h.Lane == scanLane {
 		p.serveScan(ctx, conn)
 		return nil

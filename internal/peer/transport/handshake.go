@@ -45,6 +45,9 @@ type hello struct {
 	Series uint64 `json:"series,omitempty"`
 	First  uint64 `json:"first,omitempty"`
 
+	// Requests says that the dialler has a requestLane. Earlier releases would refuse one.
+	Requests bool `json:"requests,omitempty"`
+
 	// Transfer names the snapshot that is asked for.
 	Transfer uint64 `json:"transfer,omitempty"`
 }
@@ -66,7 +69,7 @@ func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
 	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
 	h := hello{
 		Version: Version, Cluster: t.opts.Cluster, From: t.opts.Self, To: to, Lane: lane,
-		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted, Levels: version.Build,
+		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted, Levels: version.Build, Requests: t.opts.Answer != nil,
 	}
 	if t.opts.Datagrams != nil {
 		h.Region = t.opts.Region
@@ -92,7 +95,7 @@ func (t *Transport) judge(h hello) refusal {
 		why = fmt.Sprintf("%q dialled %q and reached %q: correct the peer addresses in the cluster file", h.From, h.To, self)
 	case h.From == self || h.From == "":
 		why = fmt.Sprintf("%q was dialled by a node named %q: give each node its own name", self, h.From)
-	case h.Lane >= wire.Lanes && h.Lane != snapshotLane && h.Lane != scanLane:
+	case h.Lane >= wire.Lanes && h.Lane != snapshotLane && h.Lane != scanLane && (h.Lane != requestLane || t.opts.Answer == nil):
 		why = fmt.Sprintf("%q has no lane %d: upgrade it", self, h.Lane)
 	}
 	return refusal(why)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/queue"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
@@ -40,6 +41,8 @@ type peer struct {
 	path    *path
 	copier  copier
 
+	takesRequests queue.Bell // rung by each hello that says so
+
 	proofs   proofs
 	trusted  context.Context // ends when one of the proofs no longer holds
 	distrust context.CancelFunc
@@ -58,6 +61,9 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 	for _, l := range p.links {
 		t.running.Go(func() { l.run(p.ctx) })
 	}
+	if t.opts.Caller != nil {
+		t.running.Go(p.keepCalling)
+	}
 	t.running.Go(func() {
 		<-p.ctx.Done()
 		p.path.close()
@@ -70,6 +76,7 @@ func (t *Transport) newPeer(name wire.NodeID, address string) *peer {
 	p.ctx, p.stop = context.WithCancel(t.ctx)
 	p.trusted, p.distrust = context.WithCancel(context.Background())
 	p.path = newPath(p)
+	p.takesRequests = queue.NewBell()
 	for lane := range wire.Lanes {
 		p.links[lane] = newLink(p, lane)
 	}

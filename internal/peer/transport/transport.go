@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	calls "github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/tcp"
 	"github.com/perchdb/perch/internal/sys/udp"
@@ -54,6 +55,10 @@ type Options struct {
 
 	// ServeScan, if set, is the same for DialScan.
 	ServeScan func(ctx context.Context, from wire.NodeID, conn net.Conn)
+
+	// Caller gets a connection to each peer that has an Answer. That makes the session for each such connection. Both may be nil.
+	Caller *calls.Caller
+	Answer func(from wire.NodeID, wake func()) *calls.Session
 
 	// Unstarted reports whether this node has yet to know of a ballot. It may be nil.
 	Unstarted func() bool

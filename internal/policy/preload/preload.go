@@ -50,8 +50,7 @@ type Preloader struct {
 	// due has the time by which each user's keys so far should be loaded.
 	due map[machine.User]time.Duration
 
-	window  window
-	queries []query
+	window window
 
 	serving  []served
 	reported []wire.Slot // the slots of those; replaced and never changed, as reports share it
@@ -136,7 +135,6 @@ func (p *Preloader) Receive(now time.Duration, slot wire.Slot, command Command, 
 // Poll starts the loads whose turn has come, and notices those that have finished.
 func (p *Preloader) Poll(now time.Duration, applied wire.Slot) {
 	p.window.advance(p.loaders, applied)
-	p.answerQueries(now)
 	p.serving = slices.DeleteFunc(p.serving, func(s served) bool { return s.loading.Left() == 0 })
 	if len(p.serving) == len(p.reported) {
 		return

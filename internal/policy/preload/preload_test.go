@@ -51,20 +51,3 @@ func TestSlotsThatWereReplacedHoldUpNoLoad(t *testing.T) {
 		t.Errorf("%d more keys were loaded", d.started-maxAhead)
 	}
 }
-
-func TestAForwardedReadWaitsForItsKeys(t *testing.T) {
-	var d disk
-	var answers []bool
-	answer := func(isLoaded bool) { answers = append(answers, isLoaded) }
-	p := New(&d)
-	p.Await(0, reads(1), answer)
-	p.Await(MaxWait/2, reads(1), answer)
-	if p.Poll(MaxWait-1, 0); len(answers) > 0 {
-		t.Fatal("a read was answered while its key was on disk")
-	}
-	p.Poll(MaxWait, 0)
-	d.left = 0
-	if p.Poll(MaxWait, 0); len(answers) != 2 || answers[0] || !answers[1] {
-		t.Errorf("the reads found their keys loaded: %v", answers)
-	}
-}

@@ -2,8 +2,8 @@ package sequence
 
 import "time"
 
-// Reads that the gate refuses are forwarded one at a time, since two responders could answer two of them in
-// the wrong order. If the responders are far, a pipeline of such reads would outlast its client's time-out.
+// If no one node can answer a pipeline of reads that the gate refuses, they go one at a time, since two nodes could
+// answer two of them in the wrong order. By way of far nodes or the log, that would outlast the client's time-out.
 // So they then go through the log together, which keeps their order as it does for reads between writes.
 // That costs every node some work, so it is done only where it saves much time.
 const (
@@ -25,10 +25,6 @@ type farReads struct {
 	isLapsed  bool          // they do so since the first has lapsed
 }
 
-func (q *Queue[C]) isForwarded(p *Place) bool {
-	return p.Kind == Read && !q.gate.Allows(q.Now(), p.Keys)
-}
-
 // planRead is for a read that starts at the front of the queue. It reports whether that goes through the log.
 func (q *Queue[C]) planRead(first *Place) bool {
 	f := &q.far
@@ -37,13 +33,17 @@ func (q *Queue[C]) planRead(first *Place) bool {
 		f.through = q.lastToJoinLapsed()
 		return f.through != 0
 	}
-	if !q.isForwarded(first) {
+	if !q.isRefused(first) {
 		return false
 	}
-	if f.lastTrip >= farTrip {
+	mayForward := q.mayForward(first)
+	if f.lastTrip >= farTrip && (!mayForward || q.forwarding.window == 1) {
 		f.through = q.lastWorthJoining()
 	}
 	f.isAway = f.through == 0
+	if f.isAway && mayForward {
+		q.beginForwarding(first)
+	}
 	f.startedAt = q.Now().Mono
 	return !f.isAway
 }
@@ -56,7 +56,7 @@ func (q *Queue[C]) lastWorthJoining() (number uint64) {
 		if p.Kind == Local || p.Kind == Barrier {
 			break
 		}
-		if q.isForwarded(p) {
+		if q.isRefused(p) {
 			count++
 			number = p.number
 		}

@@ -3,7 +3,8 @@
 //
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
-//	far.go       reads that are forwarded together
+//	forwarded.go reads that another node answers together
+//	far.go       reads that go through the log together
 //	lapsed.go    reads of due keys that only the log can end
 //	refusal.go   why a refused write takes the rest of its pipeline with it
 //	strict.go    connections on which a refusal never ends
@@ -58,6 +59,9 @@ const (
 
 	// Failed commands got no answer in time, or none that can be passed on.
 	Failed
+
+	// Returned reads were forwarded ahead of their turn, in vain. They are started again.
+	Returned
 )
 
 // Cause says why a command is given up before it has started.
@@ -79,7 +83,7 @@ type Command interface {
 
 	// Start hands the command over, and returns at once. When the command ends, the host
 	// calls End, and later Queue.Finish. A read that Try held must go to Queue.Hold. If
-	// Between is true, it must go through the log instead.
+	// Between is true, it must go through the log instead, and if Forwarded is, to another node.
 	Start()
 
 	// Abort takes the place of Start, and makes the reply an error.
@@ -135,6 +139,8 @@ type Place struct {
 	strict   bool // it came after MakeStrict
 	outcome  Outcome
 	finished bool
+
+	forwarded, isAhead bool
 }
 
 func (p *Place) place() *Place { return p } //nolint:unused // The linter misses calls through a type parameter.
@@ -159,7 +165,7 @@ func (p *Place) End(outcome Outcome) {
 // What has started is always the front of the queue. It is either one command, or a run
 // of commands that the log keeps in order. A run has writes, and the reads between them:
 // if those waited for their turn here, each would cost the writes behind it a round trip.
-// Any other command starts only when all before it have been answered.
+// Reads that the gate refuses make another kind of run: see forwarded.go. Any other command starts only when all before it have been answered.
 //
 // A connection that only makes local reads never adds to its queue. It asks Idle and Try.
 //
@@ -175,6 +181,9 @@ type Queue[C Command] struct {
 	// MayBeLarge, if set, guesses whether a read's reply will be large.
 	MayBeLarge func(C) bool
 
+	// HasResponder, if set, reports whether another node can be asked for some keys.
+	HasResponder func(keys [][]byte) bool
+
 	connection Connection
 	gate       *gate.Gate
 	clock      func() wire.Time
@@ -188,9 +197,10 @@ type Queue[C Command] struct {
 	strict   bool
 	expects  bool // see Expect
 
-	reads   reads
-	far     farReads
-	refusal refusal
+	reads      reads
+	far        farReads
+	forwarding forwarding
+	refusal    refusal
 }
 
 // New returns an empty queue. The clock must be the gate's.
@@ -222,6 +232,9 @@ func (q *Queue[C]) Add(c C) {
 	if p.Kind == Write {
 		q.writes++
 	}
+	if q.HasResponder != nil && q.isRefused(p) {
+		q.forwarding.through = p.number
+	}
 	if tried {
 		q.start(c, false)
 	}
@@ -234,6 +247,7 @@ func (q *Queue[C]) Finish(c C) {
 	p.finished = true
 	q.noteFinished(p)
 	q.noteTrip(p)
+	q.forwarding.noteFinished(p)
 	switch p.outcome {
 	case Refused:
 		q.beginRefusing(p.pipeline)
@@ -245,7 +259,11 @@ func (q *Queue[C]) Finish(c C) {
 // Advance replies to the finished commands at the front, and starts those whose turn has come.
 func (q *Queue[C]) Advance() {
 	for len(q.commands) > 0 && q.connection.Alive() && !q.WithholdsReply() {
-		if front := q.commands[0]; front.place().finished {
+		if front := q.commands[0]; front.place().finished && front.place().outcome == Returned {
+			if !q.takeBack() {
+				break
+			}
+		} else if front.place().finished {
 			front.Reply()
 			q.started--
 			q.dequeue()
@@ -286,6 +304,9 @@ func (q *Queue[C]) startNext() bool {
 // joinsRun reports whether the next command may start before those that have are done.
 func (q *Queue[C]) joinsRun(next *Place) bool {
 	front := q.commands[0].place()
+	if front.forwarded {
+		return q.joinsForwarded(next)
+	}
 	if front.Kind != Write && front.Kind != Relayed && !front.between {
 		return false
 	}
@@ -303,9 +324,14 @@ func (q *Queue[C]) joinsRun(next *Place) bool {
 
 func (q *Queue[C]) start(c C, doomed bool) {
 	p := c.place()
-	p.between = p.Kind == Read && q.started > 0
-	if p.Kind == Read && q.started == 0 && !doomed {
-		p.between = q.planRead(p)
+	switch {
+	case p.Kind != Read:
+	case q.started == 0:
+		p.between = !doomed && q.planRead(p)
+	case q.commands[0].place().forwarded:
+		p.forwarded, p.isAhead = true, true
+	default:
+		p.between = true
 	}
 	q.started++
 	if p.Kind == Write {

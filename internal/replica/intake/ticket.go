@@ -27,8 +27,8 @@ type Command struct {
 	Size  int // as a write of its own
 	Done  machine.Done
 
-	IsRead   bool          // the gate refused it; otherwise it goes through the log
-	Deadline time.Duration // of a write, on the monotonic clock
+	IsRead   bool          // the gate refused it
+	Deadline time.Duration // on the monotonic clock
 	Shipment shipping.Shipment
 
 	// Take sets these.
@@ -149,7 +149,7 @@ func (in *Intake) isLoaded(v *View, t *ticket) bool {
 	if t.isUnloaded || !in.HasLoaded(v.Mono, &t.loads) || in.awaitsInputs(v, t) {
 		return false
 	}
-	return v.Mono >= t.Deadline-WriteTimeout+shipping.Patience || !in.cfg.Shipper.IsOnItsWay(v.Now, t.Shipment)
+	return t.IsRead || v.Mono >= t.Deadline-WriteTimeout+shipping.Patience || !in.cfg.Shipper.IsOnItsWay(v.Now, t.Shipment)
 }
 
 // yields reports whether the command must let a watched transaction go first: see package contention.

@@ -52,7 +52,7 @@ func init() {
 			{"server.series.read", `sight.Join(reader.Sight())`, `reader.Sight()`},
 		}},
 		{"R33/a_responder_waits_too", "kv.TestAReadOfAnOverdueKeyGetsTheLogsWord", unitTest, []patch{
-			{"kv.single.Query", `o.desk.call.sight()`, `gate.Sight{}`},
+			{"kv.forwardedRead.Look", `c.sight()`, `gate.Sight{}`},
 		}},
 		{"R33/a_queued_time_is_its_tickets", byArrival, unitTest, []patch{
 			{"sequence.Queue.TimeInTurn", `q.reads.ticketed > 0`, `false`},

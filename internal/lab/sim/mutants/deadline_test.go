@@ -33,7 +33,7 @@ func init() {
 		{"edge/a_blocked_read_keeps_its_start", "edge.TestABlockingReadThatMovesKeepsItsStart", unitTest, []patch{
 			{"blocking.Read.First", `r.NeedsPosition()`, `false`},
 		}},
-		{"R20/far_reads_travel_together", "sim.TestAPipelineOfFarReadsTravelsTogether", timing, []patch{
+		{"R20/far_reads_travel_together", "sim.TestWithoutTheLinkAPipelineGoesThroughTheLogTogether", timing, []patch{
 			{"sequence.Queue.planRead", `f.lastTrip >= farTrip`, `false`},
 		}},
 		{"edge/a_go_clients_blocked_read_keeps_its_start", "client.TestABlockingReadThatMovesKeepsItsStart", unitTest, []patch{

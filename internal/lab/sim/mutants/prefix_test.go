@@ -7,8 +7,8 @@ func init() {
 	skipCheck := patch{"gate.Gate.redeem", `g.overlapped(keys, shown)`, `0 * shown.last`}
 	// Only a barrier is as short as a command of one byte.
 	skipBarrier := patch{"replica.Replica.Submit", `r.sampleWrite(quote)`, `if m := r.cfg.Machine; quote.Size() == m.Quote([]byte{0}).Size() {
-		result, _ := m.Parse(quote.Bytes()).Query()
-		done(result.Reply, nil)
+		quote.Footprint()
+		done(quote.(interface{ Run(bool) []byte }).Run(true), nil)
 		return
 	}`}
 	table = append(table, []mutant{

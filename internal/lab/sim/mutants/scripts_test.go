@@ -63,7 +63,7 @@ func init() {
 			{"kv.call.eval", `c.cramped = true`, `c.cramped = false`},
 		}},
 		{"R23/responder_refuses", "sim.TestR23AResponderThatLacksAScriptLeavesItToTheLog", wrongAnswer, []patch{
-			{"replica.answerQuery", ` && reply != nil`, ``},
+			{"forward.Responder.judge", `rd.reply != nil`, `true`},
 		}},
 		{"R23/flush_is_total", "sim.TestR23NoNodeRunsAScriptThatHasBeenFlushed", wrongAnswer, []patch{
 			{"kv.op.Footprint", `o.flushesScripts`, `false`},

@@ -14,7 +14,7 @@ func init() {
 			{"server.Options.redate", `p.locals != nil`, `p.locals != nil && p.is(kv.Write)`},
 		}},
 		{"told/a_read_under_once_is_dated_again", "server.TestAReadUnderOnceGoesByTheTimeThatItsConnectionWasTold", unitTest, []patch{
-			{"server.conn.launch", `o.redate(p, p.meter(p.encoded), c.now())`, `p.meter(p.encoded)`},
+			{"server.Options.readElsewhere", `o.redate(p, p.meter(p.encoded), now)`, `p.meter(p.encoded)`},
 		}},
 		{"told/a_write_is_dated_at_its_turn", "server.TestAWriteThatHasWaitedForItsTurnIsDatedAgain", unitTest, []patch{
 			{"server.Options.redate", `now == p.date.at`, `true`},

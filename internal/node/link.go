@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/forward"
+	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/fair"
+)
+
+// assembleLink makes this node's ends of package link, and returns a transport.Options' Answer.
+func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.NodeID, wake func()) *link.Session {
+	host := link.Host{
+		Views: views, Clock: n.now, Applied: n.applied,
+		After: func(d time.Duration, do func()) { time.AfterFunc(d, do) },
+	}
+	n.caller = link.NewCaller(host)
+	n.forwarder = forward.Forwarder{Caller: n.caller, Clock: n.now, ThroughLog: n.readThroughLog}
+	n.asides.turns = fair.NewTurns(max(n.memory.builders, 1))
+	data := &forward.Data{
+		Gate: n.gate, Clock: n.now, Parse: m.ParseForwarded, Memory: n.store.GetFromMemory, Disk: n.store.GetFromDisk,
+		HasKeys: n.store.LoadAtOnce, Load: n.loadForPeer, Aside: n.asides.run,
+	}
+	return func(from wire.NodeID, wake func()) *link.Session {
+		session := link.NewSession(host, from, wake)
+		forward.Respond(session, data)
+		return session
+	}
+}
+
+func (n *node) applied() wire.Slot {
+	_, applied := n.gate.Progress()
+	return applied
+}
+
+func (n *node) loadForPeer(load machine.Load, done func(isLoaded bool)) bool {
+	return n.loaders.StartRead(load, n.now().Mono, link.Timeout/2, done)
+}
+
+// Forward implements server.Forwarder.
+func (n *node) Forward(r forward.Read) {
+	if !n.sheds(r.Command, r.Done) {
+		n.forwarder.Forward(r)
+	}
+}
+
+// HasResponder implements server.Forwarder.
+func (n *node) HasResponder(keys [][]byte) bool { return n.forwarder.HasResponder(keys) }
+
+// A mastersBackend forwards the sentinel's reads as it would a client's.
+type mastersBackend struct {
+	*node
+	machine *kv.Machine
+}
+
+func (b mastersBackend) Read(command []byte, done machine.Done) {
+	b.Forward(forward.Read{Command: command, Keys: b.machine.ParseForwarded(command).Footprint().Keys, Done: done})
+}
+
+// asides are the peers' requests that are large, or wait for the disk.
+type asides struct {
+	turns   *fair.Turns
+	running sync.WaitGroup // The store must stay open until they have ended.
+}
+
+func (a *asides) run(user machine.User, work func()) {
+	a.running.Go(func() {
+		turn, _ := a.turns.Take(context.Background(), strconv.Itoa(int(user))) // Only the end of its context can fail it.
+		defer turn.End()
+		work()
+	})
+}

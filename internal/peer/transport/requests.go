@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+// requestLane marks a connection of package link. The dialler sends requests on it, and gets the replies. Neither passes the loop.
+const requestLane wire.Lane = 253
+
+// An exchange is either end of such a connection.
+type exchange interface {
+	Receive(frame []byte) error
+	Take(dst []byte) (_ []byte, found bool)
+}
+
+// keepCalling keeps the connection open while it is idle too, since a node loses its lease without warning.
+func (p *peer) keepCalling() {
+	select {
+	case <-p.takesRequests:
+	case <-p.ctx.Done():
+	}
+	for wait := time.Duration(0); clock.Sleep(p.ctx, wait); {
+		wait = steadyRedial
+		if p.welcomed.Load() == 0 { // The lanes find out when the peer is back, and say why it is not.
+			continue
+		}
+		if _, refused := errors.AsType[refusal](p.call()); refused {
+			wait = refusedRedial
+		}
+	}
+}
+
+// call returns when its connection has ended.
+func (p *peer) call() error {
+	ctx, hangUp := context.WithCancel(p.ctx)
+	defer hangUp()
+	raw, err := p.dial(ctx)
+	if err != nil {
+		return err
+	}
+	limitSilence(raw)
+	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout)) // if it is closed, the next call says so
+	conn, err := p.greet(ctx, raw, p.t.hello(p.name, requestLane))
+	if err == nil {
+		_, err = readVerdict(conn)
+	}
+	if err != nil {
+		return err
+	}
+	_ = raw.SetDeadline(time.Time{})
+	bell := queue.NewBell()
+	line := p.t.opts.Caller.Connect(p.name, bell.Ring)
+	defer line.Close()
+	p.t.running.Go(func() {
+		defer hangUp()
+		_ = readFrames(conn, line.Receive) // The lanes complain of whatever has ended it.
+	})
+	return writeFrames(ctx, conn, line, bell, nil)
+}
+
+// answer serves a connection that a peer's call has opened.
+func (p *peer) answer(ctx context.Context, raw, conn net.Conn) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	limitSilence(raw)
+	bell, arrivals := queue.NewBell(), make(chan []byte)
+	session := p.t.opts.Answer(p.name, bell.Ring)
+	p.t.running.Go(func() {
+		defer hangUp()
+		_ = readFrames(conn, func(frame []byte) error {
+			select {
+			case arrivals <- frame:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	if err := writeFrames(ctx, conn, session, bell, arrivals); errors.Is(err, errGarbled) {
+		return err
+	}
+	return nil
+}
+
+func limitSilence(conn net.Conn) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			prepareLane(raw)
+		}
+	}
+}
+
+// readFrames hands on copies.
+func readFrames(conn net.Conn, receive func([]byte) error) error {
+	in := frames{r: conn}
+	for {
+		frame, err := in.next(headerSize + maxPayload)
+		if err == nil {
+			err = receive(bytes.Clone(frame))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// writeFrames also gives e the frames that arrive on a channel, so that one goroutine makes all calls of e.
+func writeFrames(ctx context.Context, conn net.Conn, e exchange, bell queue.Bell, arrivals <-chan []byte) error {
+	var buffer []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-bell:
+		case frame := <-arrivals:
+			if err := e.Receive(frame); err != nil {
+				return errors.Join(errGarbled, err)
+			}
+		}
+		found := false
+		buffer = appendFrame(reuse(buffer), func(b []byte) []byte {
+			b, found = e.Take(b)
+			return b
+		})
+		if !found {
+			continue
+		}
+		bell.Ring() // There may be more.
+		if _, err := conn.Write(buffer); err != nil {
+			return err
+		}
+	}
+}

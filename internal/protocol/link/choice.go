@@ -1,0 +1,79 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// A peer is as near as the nearest if it would answer within a quarter more, and asNear besides.
+const asNear = 2 * time.Millisecond
+
+func tolerance(delay time.Duration) time.Duration { return delay + delay/4 + asNear }
+
+func (p *peer) isReachable() bool { return p.Peer != nil && p.line != nil }
+
+// delay guesses how soon a reachable peer would answer. One that has been silent for some time may take as long again.
+func (p *peer) delay() time.Duration { return max(p.RoundTrip, p.line.silence) }
+
+// delayOf is delay for the peer that has the call.
+func (p *peer) delayOf(call *Call) time.Duration {
+	if call.Hedge == 0 {
+		return p.delay()
+	}
+	return max(p.delay(), call.waited-call.Hedge)
+}
+
+func (c *Caller) mayAsk(p *peer, call *Call, now time.Duration) bool {
+	if !p.isReachable() || p == call.peer || now < p.unfitUntil[call.Kind] || slices.Contains(call.declined, p) {
+		return false
+	}
+	return call.Task.Suits(c.view, p.Peer)
+}
+
+// choose returns a peer other than the call's last, or nil, and the least delay of any such peer.
+//
+// Of those that are as near as the nearest, it takes the one with the fewest open calls, and equals take turns.
+// The leader is everybody's bottleneck, so it gets calls only if it is the only one of them.
+func (c *Caller) choose(call *Call, now time.Duration) (best *peer, least time.Duration) {
+	if call.attempts >= maxAttempts {
+		return nil, 0
+	}
+	var room [8]*peer
+	near := room[:0]
+	for _, p := range c.listed {
+		if len(near) > 0 && p.RoundTrip > tolerance(least) {
+			break
+		}
+		if !c.mayAsk(p, call, now) {
+			continue
+		}
+		if len(near) == 0 || p.delay() < least {
+			least = p.delay()
+		}
+		near = append(near, p)
+	}
+	c.turn++
+	for i := range near {
+		p := near[(c.turn+i)%len(near)]
+		if p.delay() <= tolerance(least) && (best == nil || p.isPreferredTo(best)) {
+			best = p
+		}
+	}
+	return best, least
+}
+
+func (p *peer) isPreferredTo(other *peer) bool {
+	if p.IsLeader != other.IsLeader {
+		return other.IsLeader
+	}
+	return p.open < other.open
+}
+
+// betterPeer returns one that would clearly answer before the call's own, or nil. A tick more keeps calls from going to and fro.
+func (c *Caller) betterPeer(call *Call, now time.Duration) *peer {
+	to, least := c.choose(call, now)
+	if to == nil || call.peer.delayOf(call) <= tolerance(least)+tick {
+		return nil
+	}
+	return to
+}

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// publishView keeps the link's view up to date (R36). What names the log is published before any slot of it is applied.
+// Whom to ask is only a guess, and is renewed once a tick.
+func publishView(r *Replica) {
+	last := r.cfg.Views.Load()
+	isSameLog := last.Cluster == r.cluster && last.Era == r.lead.Ballot.Era && slices.Equal(last.Lineage, r.chosen.lineage)
+	if !r.published.Due(r.awake, tick) && isSameLog && last.Roster == r.chosen.view {
+		return
+	}
+	r.cfg.Views.Store(&link.View{
+		Cluster: r.cluster, Era: r.lead.Ballot.Era, Lineage: r.chosen.lineage,
+		Roster: r.chosen.view, ShutOut: r.door.ShutOut(), Peers: neighbours(r),
+	})
+}
+
+func neighbours(r *Replica) []link.Peer {
+	if r.phase.IsStopped() || r.life.leftAt != 0 && r.awake >= r.life.leftAt {
+		return nil
+	}
+	all := make([]link.Peer, 0, len(r.peers.Others()))
+	for _, p := range r.peers.Others() {
+		isDirect := !p.IsSilent() && p.Route.Way(wire.ControlLane).Via == ""
+		if isDirect && p.IsMember() && !hasParted(p) {
+			all = append(all, link.Peer{
+				Member: p.Member(), RoundTrip: r.peers.RoundTripTo(p), IsLeased: p.Is(wire.Leased), IsLeader: p.Node == r.lead.Leader.Node,
+			})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b link.Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	return all
+}
