@@ -12,9 +12,11 @@ import (
 const mostBacklog = 128 << 10
 
 func (r *Replica) feedView() feeding.View {
+	plan := &r.horizons.Plan
+	wantsHaste := plan.Timed || plan.Reach > 0 || r.cfg.Tuning.HastyFeeds
 	return feeding.View{
 		Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate(),
-		IsHasty: r.cfg.Tuning.HastyFeeds && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake), ReportGap: r.peers.ReportGap(),
+		IsHasty: wantsHaste && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake), ReportGap: max(r.peers.ReportGap(), plan.Gap),
 	}
 }
 

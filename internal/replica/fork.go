@@ -68,7 +68,7 @@ func (r *Replica) answerDetour(from *peers.Peer, m *wire.Message) {
 func (r *Replica) stopForFork(why string) {
 	r.out.Halt = fmt.Errorf("%w: %s", ErrForked, why)
 	r.applier.Halt()
-	r.holder.HandBack(r.now.Mono)
+	handBack(r)
 	r.updatePermit()
 }
 

@@ -19,7 +19,7 @@ func assert(holds bool, invariant string) {
 
 // assertReportable is called before this node's report is used, by itself or by its peers.
 func assertReportable(r *Replica) {
-	assert(r.phase.MayAnswer() || r.permit.until == 0, "the gate is closed at a node that may not answer (R21)")
+	assert(r.phase.MayAnswer() || r.permit.lease.Until == 0, "the gate is closed at a node that may not answer (R21)")
 	assert(!r.phase.IsFrozen() || r.leader == nil, "a frozen process does not lead (R14)")
 	if r.phase.IsEmpty() {
 		return

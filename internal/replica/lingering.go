@@ -13,32 +13,68 @@ import (
 // A node whose clock breaks the bound by too little to be distrusted goes on serving the old value for a moment after
 // a stamped write is released (R9). So the write's origin keeps the reply until the stop time has passed on the
 // slowest clock that it has measured. The write runs on time, and no read waits for this.
+//
+// Likewise it keeps the reply to a write that horizons have released, until that is proved without any wall clock (R32).
 
 // A lingering slot is one whose replies are kept back. It implements apply.Callers.
 type lingering struct {
-	callers apply.Callers
-	until   time.Duration // on the monotonic clock
+	own   *proposal
+	slot  wire.Slot
+	until time.Duration // on the monotonic clock
 
 	mu      sync.Mutex
 	isOver  bool
-	replies []func()
+	replies []keptReply
+}
+
+type keptReply struct {
+	done, late machine.Done // as in caller; done is nil once its deadline has passed
+	deadline   time.Duration
+
+	reply []byte
+	err   error
 }
 
 // Claim implements apply.Callers.
 func (l *lingering) Claim(command int) machine.Done {
-	done := l.callers.Claim(command)
-	if done == nil {
+	c := &l.own.callers[command]
+	return l.keep(keptReply{done: l.own.claimInTime(command), late: c.late, deadline: c.deadline})
+}
+
+func (l *lingering) keep(k keptReply) machine.Done {
+	if k.done == nil && k.late == nil {
 		return nil
 	}
 	return func(reply []byte, err error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.isOver {
-			done(reply, err)
+		if k.reply, k.err = reply, err; l.isOver {
+			k.give()
 			return
 		}
-		reply = bytes.Clone(reply)
-		l.replies = append(l.replies, func() { done(reply, err) })
+		k.reply = bytes.Clone(reply)
+		l.replies = append(l.replies, k)
+	}
+}
+
+func (k *keptReply) give() {
+	switch {
+	case k.done != nil:
+		k.done(k.reply, k.err)
+	case k.late != nil:
+		k.late(k.reply, k.err)
+	}
+}
+
+// expire answers the callers whose time is up, as proposal.expire does.
+func (l *lingering) expire(now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.replies {
+		if k := &l.replies[i]; k.done != nil && now >= k.deadline {
+			k.done(nil, errTimedOut)
+			k.done = nil
+		}
 	}
 }
 
@@ -46,8 +82,8 @@ func (l *lingering) end() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.isOver = true
-	for _, give := range l.replies {
-		give()
+	for i := range l.replies {
+		l.replies[i].give()
 	}
 	l.replies = nil
 }
@@ -58,10 +94,14 @@ func (r *Replica) linger(own *proposal, e *wire.Entry) apply.Callers {
 	if e.StopTime != 0 {
 		wait = r.clocks.ReplyDelay(r.now, e.StopTime)
 	}
-	if wait <= 0 && len(r.origin.lingering) == 0 {
+	isProved := r.tracker.IsProved(e.Slot)
+	if wait <= 0 && isProved && len(r.origin.lingering) == 0 {
 		return own
 	}
-	l := &lingering{callers: own, until: r.now.Mono + wait}
+	l := &lingering{own: own, slot: e.Slot, until: r.now.Mono + wait}
+	if !isProved {
+		own.divertOthers(func(c *caller) machine.Done { return l.keep(keptReply{done: c.done, deadline: c.deadline}) })
+	}
 	r.origin.lingering = append(r.origin.lingering, l)
 	return l
 }
@@ -73,6 +113,9 @@ func (r *Replica) endLingering() {
 		l := o.lingering[0]
 		if wait := l.until - r.now.Mono; wait > 0 {
 			r.wakeIn(wait)
+			return
+		}
+		if !r.tracker.IsProved(l.slot) { // The tracker asks to be woken.
 			return
 		}
 		o.lingering[0], o.lingering = nil, o.lingering[1:]

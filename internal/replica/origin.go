@@ -181,4 +181,9 @@ func (r *Replica) expireWrites() {
 			o.waiting = append(o.waiting, p)
 		}
 	}
+	for _, l := range o.lingering {
+		if r.now.Mono >= l.own.deadline && !r.tracker.IsProved(l.slot) {
+			l.expire(r.now.Mono)
+		}
+	}
 }

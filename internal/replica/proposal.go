@@ -159,6 +159,17 @@ func (p *proposal) claimInTime(command int) machine.Done {
 	return p.takeDone(command)
 }
 
+// divertOthers wraps the answers of the callers that are no clients, since the applier claims none of those.
+func (p *proposal) divertOthers(wrap func(*caller) machine.Done) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range p.callers {
+		if c := &p.callers[i]; !c.isClient {
+			c.done = wrap(c)
+		}
+	}
+}
+
 func (p *proposal) takeDone(i int) machine.Done {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -93,7 +93,7 @@ func (r *Replica) tellOfRemoval(m *wire.Message) {
 	report.MembersVersion = r.settled.view.Version
 	report.Flags |= wire.ShutsOut
 	// Without a lease, this node might be speaking for a majority that is long gone.
-	if r.now.Mono < r.permit.until && r.removalIsSaved(r.disk.membersAt) {
+	if r.now.Mono < r.permit.lease.Until && r.removalIsSaved(r.disk.membersAt) {
 		report.Flags |= wire.Dismisses
 	}
 	r.answer(m, &report)

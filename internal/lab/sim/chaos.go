@@ -52,6 +52,7 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		}
 		n.attackClocks()
 		n.attackDaemons()
+		n.shiftPlans()
 		n.start()
 		if options.Seed%3 == 0 {
 			n.strain()
@@ -134,7 +135,7 @@ type ambush struct {
 }
 
 var moments = []moment{
-	func(b wire.Body) bool { g, ok := b.(*wire.Grant); return ok && g.Length > 0 },
+	func(b wire.Body) bool { g, ok := b.(*wire.Grant); return ok && g.Length+g.TimedLength > 0 },
 	func(b wire.Body) bool { _, ok := b.(*wire.Promise); return ok },
 	func(b wire.Body) bool { _, ok := b.(*wire.Rewind); return ok },
 	carries(func(e wire.Entry) bool { return e.Command != nil }),

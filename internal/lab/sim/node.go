@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/horizon"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -34,6 +35,9 @@ type Node struct {
 	// File is the cluster file, from which an empty node learns whom it may copy. Nil
 	// stands for one that names every node, and is up to date about the voters.
 	File *config.Cluster
+
+	// Horizons is the node's plan for R32, if the run's Tuning has one. A change takes effect at once.
+	Horizons horizon.Plan
 
 	// SyncTime is how long the disk takes to sync.
 	SyncTime time.Duration
@@ -102,6 +106,9 @@ func (w *World) NewNode(region string) *Node {
 	n.MaxClockOffset = w.drawBound()
 	n.wallError = w.drawWallErrorWithin(n.MaxClockOffset)
 	n.Daemon = w.drawDaemon()
+	if plan := w.options.Tuning.Horizons; plan != nil {
+		n.Horizons = *plan
+	}
 	w.nodes, w.byName[n.Name] = append(w.nodes, n), n
 	for _, other := range w.nodes {
 		n.links = append(n.links, &Link{from: n, to: other})
@@ -114,6 +121,14 @@ func (w *World) NewNode(region string) *Node {
 }
 
 func (n *Node) String() string { return string(n.Name) }
+
+func (n *Node) tuning() replica.Tuning {
+	tuning := n.world.options.Tuning
+	if tuning.Horizons != nil {
+		tuning.Horizons = &n.Horizons
+	}
+	return tuning
+}
 
 func (n *Node) member() wire.Member {
 	return wire.Member{Node: n.Name, Region: n.Region, Address: string(n.Name) + ":7401"}

@@ -167,7 +167,7 @@ func newProcess(n *Node) *process {
 		Loaders:        p.loaders,
 		Views:          &p.requests.views,
 		Log:            n.logger(),
-		Tuning:         w.options.Tuning,
+		Tuning:         n.tuning(),
 	}, boot)
 	p.machine.Retention.Users.Store(uint32(n.index % 3)) // The files differ, and only the leader's may count.
 	p.machine.Retention.TokenMemory = p.replica.Bounds().TokenMemory

@@ -70,9 +70,9 @@ func describe(body wire.Body) string {
 	case *wire.Promise:
 		return fmt.Sprintf("Promise %v %s after=%d more=%t%s", b.Ballot, describeFlags(b.Flags), b.After, b.More, describeEntries(b.Entries))
 	case *wire.Report:
-		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d withheld=%d %s owes=%s feed=%s silent=%v gathered=%s through %d",
+		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d withheld=%d %s owes=%s feed=%s silent=%v gathered=%s through %d%s",
 			b.Seq, describeLead(b.Lead), b.Received, b.Accepted, b.Chosen, b.Highest, b.Released, b.Withheld,
-			describeFlags(b.Flags), describeAll(b.Owes, describePeer), b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough)
+			describeFlags(b.Flags), describeAll(b.Owes, describePeer), b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough, describeHorizon(b))
 	case *wire.Submit:
 		return fmt.Sprintf("Submit %s probe=%v passed=%t", describeAll(b.Writes, describeWrite), b.Probe, b.Passed)
 	case *wire.Sounding:
@@ -80,6 +80,15 @@ func describe(body wire.Body) string {
 	}
 	name := strings.TrimPrefix(fmt.Sprintf("%T", body), "*wire.")
 	return name + " " + strings.TrimPrefix(fmt.Sprintf("%+v", body), "&")
+}
+
+func describeHorizon(r *wire.Report) string {
+	if r.Horizon.Until == 0 && len(r.OwesTimed) == 0 {
+		return ""
+	}
+	h := r.Horizon
+	return fmt.Sprintf(" timed=%s horizon=%v for %v through %d clock=%v proved=%d",
+		describeAll(r.OwesTimed, describePeer), h.Until, h.Held.Ballot, h.Held.Through, r.Clock, r.Proved)
 }
 
 func describeAll[T any](items []T, one func(T) string) string {

@@ -23,7 +23,8 @@ import (
 // it has not seen its clock step in the last second. The record works that out from the true
 // clocks and the messages, and asks a replica only who the voters are. A read is then excused
 // by as much as the promise is broken, unless none of its keys has had a stamped write, or the
-// exchanges had shown that one of the two nodes must give way.
+// exchanges had shown that one of the two nodes must give way. Under timed grants (R32), a read of other
+// keys has that excuse too, but only for writes that had not been acknowledged.
 //
 // Only random runs keep such a record. A scenario is excused nothing.
 type clockRecord struct {
@@ -31,6 +32,8 @@ type clockRecord struct {
 	seen  map[*Node]*clockSeen // by each node's present process
 	open  map[*Node]*credit
 	spans []*credit
+
+	hasTimedGrants bool
 
 	parser   *kv.Machine
 	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
@@ -178,6 +181,7 @@ func (c *clockRecord) hear(p *process, m *wire.Message) {
 	case *wire.Renew:
 		c.look(p.node)
 	case *wire.Grant:
+		c.hasTimedGrants = c.hasTimedGrants || body.TimedLength > 0
 		c.look(p.node)
 		if body.Holder == p.incarnation {
 			c.noteExchange(p, m.From, body)
@@ -337,6 +341,9 @@ func (c *clockRecord) agrees(n, voter *Node) bool {
 // excess returns by how much a trusted clock was too far ahead of that of a read's responder.
 func (c *clockRecord) excess(r *Request) (most time.Duration) {
 	from, to := time.Duration(r.Call)-stampLife, time.Duration(r.Return)
+	if c.hasTimedGrants {
+		from = time.Duration(r.Call) - coasting
+	}
 	spans := where(c.spans, func(s *credit) bool { return s.from <= to && s.to >= from })
 	for _, responder := range spans {
 		if responder.node != r.node && r.Path != Forwarded && !slices.Contains(r.parents, responder.node) {
@@ -357,7 +364,7 @@ func (c *clockRecord) excess(r *Request) (most time.Duration) {
 // each of its keys is checked by a read that stands alone.
 func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 	op = r.Op
-	if c == nil || r.Path == Write || !r.OK() || !c.readsStamped(op) {
+	if c == nil || r.Path == Write || !r.OK() || !c.mayBeStale(op) {
 		return op, nil
 	}
 	excess := min(c.excess(r), stampLife)
@@ -368,6 +375,8 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 	backdated := func(part history.Op) history.Op {
 		if c.readsStamped(part) {
 			part.Call -= int64(excess)
+		} else if c.hasTimedGrants {
+			part = c.excuseUnstamped(r, part, excess)
 		}
 		return part
 	}
@@ -416,14 +425,22 @@ func (c *clockRecord) checkTallies(ops []history.Op, options history.Options) er
 	return nil
 }
 
-// readsStamped reports whether a write to one of a read's keys had been stamped by its end.
-func (c *clockRecord) readsStamped(op history.Op) bool {
+func (c *clockRecord) mayBeStale(op history.Op) bool {
+	return c.readsStamped(op) || c.hasTimedGrants && len(keysRead(op)) > 0
+}
+
+func keysRead(op history.Op) [][]byte {
 	args := toBytes(op.Args)
 	command, err := kv.Resolve(args)
 	if err != nil || command.Kind != kv.Read {
-		return false
+		return nil
 	}
-	return slices.ContainsFunc(command.Keys.Of(args), func(key []byte) bool {
+	return command.Keys.Of(args)
+}
+
+// readsStamped reports whether a write to one of a read's keys had been stamped by its end.
+func (c *clockRecord) readsStamped(op history.Op) bool {
+	return slices.ContainsFunc(keysRead(op), func(key []byte) bool {
 		at, ok := c.stamped[gate.Hash(key)]
 		return ok && at <= time.Duration(op.Return)
 	})

@@ -356,6 +356,8 @@ func addCounters(sum *replica.Counters, c replica.Counters) {
 	sum.Ballots += c.Ballots
 	sum.Handovers += c.Handovers
 	sum.LeaseLapses += c.LeaseLapses
+	sum.Lapsed += c.Lapsed
+	sum.Doubts.Add(c.Doubts)
 	sum.Stamped += c.Stamped
 	sum.Announced += c.Announced
 	sum.Closings += c.Closings

@@ -29,13 +29,14 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 // the readers that a node speaks for, and with the lineage that every message carries.
 type Stream struct {
 	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
+	owesTimed      []wire.Peer // likewise
 	lineage        []wire.Run  // of the last message
 	milestones     []wire.Run
 }
 
 // Equal reports whether two streams would encode and parse every message alike.
 func (s *Stream) Equal(other *Stream) bool {
-	samePeers := slices.Equal(s.owes, other.owes) && slices.Equal(s.gathered, other.gathered)
+	samePeers := slices.Equal(s.owes, other.owes) && slices.Equal(s.gathered, other.gathered) && slices.Equal(s.owesTimed, other.owesTimed)
 	sameRuns := slices.Equal(s.lineage, other.lineage) && slices.Equal(s.milestones, other.milestones)
 	return samePeers && sameRuns
 }

@@ -126,6 +126,9 @@ func (s *Stream) remember(r *wire.Report) *wire.Report {
 	if len(r.Owes) > 0 {
 		s.owes = r.Owes
 	}
+	if len(r.OwesTimed) > 0 {
+		s.owesTimed = r.OwesTimed
+	}
 	if len(r.Gathered) > 0 {
 		s.gathered = r.Gathered
 	}
@@ -170,6 +173,10 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		Feed: string(r.Feed), Silent: names[string](r.Silent), Noticed: each(r.Noticed, packNoticeRun),
 		LoadTime: int64(r.LoadTime), Loading: each(r.Loading, func(slot wire.Slot) uint64 { return uint64(slot) }),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
+		OwesTimedAsBefore: repeats(r.OwesTimed, s.owesTimed), Horizon: packHorizon(r.Horizon), Clock: int64(r.Clock), Proved: uint64(r.Proved),
+	}
+	if !p.OwesTimedAsBefore {
+		p.OwesTimed = each(r.OwesTimed, packPeer)
 	}
 	if !p.GatheredAsBefore {
 		p.Gathered = each(r.Gathered, packPeer)
@@ -187,11 +194,30 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent), Noticed: each(p.Noticed, unpackNoticeRun),
 		LoadTime: time.Duration(p.LoadTime), Loading: each(p.Loading, func(slot uint64) wire.Slot { return wire.Slot(slot) }),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
+		OwesTimed: each(p.OwesTimed, unpackPeer), Horizon: unpackHorizon(p.Horizon), Clock: time.Duration(p.Clock), Proved: wire.Slot(p.Proved),
+	}
+	if p.OwesTimedAsBefore {
+		r.OwesTimed = s.owesTimed
 	}
 	if p.GatheredAsBefore {
 		r.Gathered = s.gathered
 	}
 	return r
+}
+
+func packHorizon(h wire.Horizon) *pb.Horizon {
+	if h == (wire.Horizon{}) {
+		return nil
+	}
+	return &pb.Horizon{Until: int64(h.Until), Bound: int64(h.Bound), Ballot: packBallot(h.Held.Ballot), Through: uint64(h.Held.Through), Reach: int64(h.Reach)}
+}
+
+func unpackHorizon(p *pb.Horizon) wire.Horizon {
+	if p == nil {
+		return wire.Horizon{}
+	}
+	held := wire.Holding{Ballot: unpackBallot(p.Ballot), Through: wire.Slot(p.Through)}
+	return wire.Horizon{Until: time.Duration(p.Until), Bound: time.Duration(p.Bound), Held: held, Reach: time.Duration(p.Reach)}
 }
 
 func packLink(l wire.Link) *pb.Link {
@@ -223,7 +249,7 @@ func unpackSurvey(p *pb.Survey) *wire.Survey {
 func packRenew(r *wire.Renew) *pb.Renew {
 	return &pb.Renew{
 		Sent: int64(r.Sent), Length: int64(r.Length), Disowned: int64(r.Disowned),
-		Compare:    uint64(r.Compare),
+		Compare: uint64(r.Compare), Timed: r.Timed, NotPlain: r.NotPlain,
 		ClockAhead: int64(r.Clock.Ahead), ClockMargin: int64(r.Clock.Margin), ClockBound: int64(r.Clock.Bound),
 	}
 }
@@ -231,14 +257,15 @@ func packRenew(r *wire.Renew) *pb.Renew {
 func unpackRenew(p *pb.Renew) *wire.Renew {
 	return &wire.Renew{
 		Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Disowned: time.Duration(p.Disowned),
-		Compare: wire.Slot(p.Compare),
-		Clock:   wire.Sighting{Ahead: time.Duration(p.ClockAhead), Margin: time.Duration(p.ClockMargin), Bound: time.Duration(p.ClockBound)},
+		Compare: wire.Slot(p.Compare), Timed: p.Timed, NotPlain: p.NotPlain,
+		Clock: wire.Sighting{Ahead: time.Duration(p.ClockAhead), Margin: time.Duration(p.ClockMargin), Bound: time.Duration(p.ClockBound)},
 	}
 }
 
 func packGrant(g *wire.Grant) *pb.Grant {
 	return &pb.Grant{
 		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
+		TimedLength: int64(g.TimedLength), TimedFloor: uint64(g.TimedFloor),
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies, Defends: g.Defends, SawMove: g.SawMove,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
@@ -250,6 +277,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 func unpackGrant(p *pb.Grant) *wire.Grant {
 	return &wire.Grant{
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
+		TimedLength: time.Duration(p.TimedLength), TimedFloor: wire.Slot(p.TimedFloor),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies, Defends: p.Defends, SawMove: p.SawMove,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},

@@ -5,6 +5,7 @@
 //	marks.go  which keys have a write in flight, and from when it holds reads (R7, R9, R17)
 //	early.go  the same for writes that are announced, and have no slot yet (R30)
 //	closing.go  the same for slots that end all keys which are due (R33)
+//	horizon.go  reads that arrive beyond the voters' horizons (R32)
 //	read.go   the rule for every read, and why it is right (R20)
 //	hold.go   reads that wait for a write
 //	index.go  how a key's marks are found without a lock
@@ -68,7 +69,7 @@ func (a *atomicSlot) load() wire.Slot      { return wire.Slot(a.slot.Load()) }
 func (a *atomicSlot) store(slot wire.Slot) { a.slot.Store(uint64(slot)) }
 
 type permit struct {
-	until time.Duration
+	Lease
 	keys  roster.Keys
 	epoch uint64 // counts calls of Close
 }
@@ -86,7 +87,12 @@ func New(clock func() wire.Time, buckets int) *Gate {
 
 // Open lets the given keys be read until the given time on the monotonic clock. It is for the loop.
 func (g *Gate) Open(until time.Duration, keys roster.Keys) {
-	g.permit.Store(&permit{until: until, keys: keys, epoch: g.permit.Load().epoch})
+	g.OpenUnder(Lease{Until: until, Plain: until}, keys)
+}
+
+// OpenUnder is Open for a lease that may rest on timed grants (R32).
+func (g *Gate) OpenUnder(lease Lease, keys roster.Keys) {
+	g.permit.Store(&permit{Lease: lease, keys: keys, epoch: g.permit.Load().epoch})
 }
 
 // Close refuses all reads, and voids the looks in progress. The loop calls it before any change to
@@ -96,7 +102,7 @@ func (g *Gate) Close() {
 }
 
 // Leased reports whether the node holds a lease.
-func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().until }
+func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().Until }
 
 // Allows reports whether the node holds a lease and responds for some keys.
 func (g *Gate) Allows(now wire.Time, keys [][]byte) bool { return g.permit.Load().allowsAll(now, keys) }
@@ -104,12 +110,12 @@ func (g *Gate) Allows(now wire.Time, keys [][]byte) bool { return g.permit.Load(
 // allows checks the lease against the clock itself. A flag that a timer cleared
 // would still be set when a paused node woke.
 func (p *permit) allows(now wire.Time, key []byte) bool {
-	return now.Mono < p.until && p.keys.Contains(key)
+	return now.Mono < p.Until && p.keys.Contains(key)
 }
 
 func (p *permit) allowsAll(now wire.Time, keys [][]byte) bool {
 	if len(keys) == 0 { // A script without keys still reads the cache of scripts, and the time.
-		return now.Mono < p.until && len(p.keys) > 0
+		return now.Mono < p.Until && len(p.keys) > 0
 	}
 	for _, key := range keys {
 		if !p.allows(now, key) {

@@ -81,13 +81,17 @@ func (g *Gate) park(h *hold, force bool) (parked bool) {
 	if slot <= g.applied.load() && !force {
 		return false
 	}
+	s.add(slot, h)
+	return true
+}
+
+func (s *holds) add(slot wire.Slot, h *hold) {
 	i, found := s.find(slot)
 	if !found {
 		s.waits = slices.Insert(s.waits, i, wait{slot: slot})
 	}
 	s.waits[i].holds = append(s.waits[i].holds, h)
 	s.oldest = min(s.oldest, h.since)
-	return true
 }
 
 func (s *holds) find(slot wire.Slot) (i int, found bool) {

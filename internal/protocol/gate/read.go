@@ -9,7 +9,7 @@ import (
 // Every local read follows one rule, whatever the number of its keys (R20):
 //
 //  1. At any time after it arrives, it checks the permit and takes a ticket. That names the newest
-//     slot with a mark in effect on one of its keys.
+//     slot with a mark in effect on one of its keys. Under timed grants it may have to wait first: see horizon.go.
 //  2. It waits until that slot is applied.
 //  3. It looks at the data, and then checks that no slot wrote its keys meanwhile. If one did, it looks
 //     again, and in the end the applier looks for it between two slots.
@@ -62,8 +62,12 @@ func (t Ticket) Arrival() wire.Time { return t.arrival }
 // Ticket starts the wait of a read. now must have been read after the read arrived. For an untagged read,
 // it must also be after the end of each earlier command of its connection that this gate did not answer.
 func (g *Gate) Ticket(now wire.Time, keys [][]byte) Ticket {
-	if !g.Allows(now, keys) {
+	p := g.permit.Load()
+	if !p.allowsAll(now, keys) {
 		return Ticket{}
+	}
+	if !p.isSure(now) {
+		return Ticket{valid: true, slot: inDoubt, arrival: now}
 	}
 	early := g.earlyInEffect(now, keys) // first, since a slot gets its mark before the early one ends
 	slot := g.newest(now, keys, g.appliedPrefix())
@@ -84,6 +88,9 @@ func (g *Gate) Redeem(t Ticket, keys [][]byte, look Look) Verdict {
 
 // redeem also returns the key whose closing a held read waits for, if any.
 func (g *Gate) redeem(t *Ticket, keys [][]byte, look Look) (Verdict, dueKey) {
+	if t.slot == inDoubt {
+		*t = g.retake(*t, keys)
+	}
 	if !t.valid {
 		return Refused, dueKey{}
 	}

@@ -1,12 +1,13 @@
 // Package release decides when a chosen slot may be revealed.
 //
 // This file is the rule itself, R5 and R6. The Tracker applies it to the slots
-// that are waiting, and releases them in log order.
+// that are waiting, and releases them in log order. horizons.go and proof.go are for timed grants (R32).
 package release
 
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/horizon"
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -24,6 +25,10 @@ type Evidence struct {
 
 	// Passed is a time that true time is known to have passed, or zero (R17).
 	Passed time.Duration
+
+	// Records has the nodes' horizons, and some peer has found everything through Proved to be proved (R32).
+	Records horizon.Records
+	Proved  wire.Slot
 
 	notice Notice // see clearedByNotice
 }
@@ -56,6 +61,12 @@ func (e *Evidence) Cleared(a *roster.Audience, wanted wire.Slot) wire.Slot {
 
 // vouched returns the slot through which one voter's report satisfies R5.
 func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot) wire.Slot {
+	_, report := e.Report(voter.Node)
+	return e.receivedBy(report.OwesTimed, e.vouchedPlain(voter, a, wanted), a, wanted)
+}
+
+// vouchedPlain is vouched without the voter's timed debts.
+func (e *Evidence) vouchedPlain(voter wire.Peer, a *roster.Audience, wanted wire.Slot) wire.Slot {
 	incarnation, report := e.Report(voter.Node)
 	if !report.Flags.Has(wire.Witness) { // R4
 		return 0
@@ -66,15 +77,24 @@ func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot
 		// that starts after a slot is chosen, though, joins beyond it.
 		slot = report.Chosen
 	}
-	for _, holder := range report.Owes {
+	return e.receivedBy(report.Owes, slot, a, wanted)
+}
+
+// receivedBy lowers a slot to what the responders among some holders have reported receiving.
+func (e *Evidence) receivedBy(holders []wire.Peer, slot wire.Slot, a *roster.Audience, wanted wire.Slot) wire.Slot {
+	for _, holder := range holders {
 		if slot < wanted {
 			return 0
 		}
-		if receipt := e.receipt(holder); receipt < slot && a.Includes(holder.Node) && !e.hasNoticed(holder) {
-			slot = receipt
+		if e.lacksReceipt(holder, a, slot) {
+			slot = e.receipt(holder)
 		}
 	}
 	return slot
+}
+
+func (e *Evidence) lacksReceipt(holder wire.Peer, a *roster.Audience, slot wire.Slot) bool {
+	return e.receipt(holder) < slot && a.Includes(holder.Node) && !e.hasNoticed(holder)
 }
 
 // receipt returns the slot through which a holder has marked the chosen writes, and its caches need no more time (R25).

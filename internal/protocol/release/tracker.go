@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/horizon"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -12,7 +13,7 @@ import (
 // monotonic clock: a leader whose clock is an hour fast blocks no key (R9).
 const (
 	// LongestStop is how long after its receipt a stamp takes effect at the latest.
-	LongestStop = 450 * time.Millisecond
+	LongestStop = horizon.Longest
 
 	// longestWait is how long after R5 holds a stamp's wait ends at the latest.
 	// Every responder had the write by then, so all their stamps are in effect. It is over
@@ -24,6 +25,10 @@ const (
 type Needs struct {
 	// Audiences must each be cleared (R5).
 	Audiences []*roster.Audience
+
+	// ByHorizons lets horizons stand in for the receipts of timed holders. Ballot is then at least as high as the one that chose the slot (R32).
+	ByHorizons bool
+	Ballot     wire.Ballot
 
 	// Notice, if set, is one whose receipt counts as that of the slot (R30).
 	Notice Notice
@@ -48,11 +53,16 @@ type Tracker struct {
 	// OnCleared, if set, hears of each slot that has only its stop time left to wait for.
 	OnCleared func(wire.Slot, *Needs)
 
+	// Lapsed counts the slots for which horizons have stood in for a receipt (R32). The caller may reset it.
+	Lapsed uint64
+
+	now        time.Duration // of the last Advance, on the monotonic clock
 	released   wire.Slot
 	unreleased []*waiter // in log order; the first of them is not due
 
 	queues  []*queue  // for R5; none is empty
 	stopped []*waiter // cleared, and waiting for a stop time
+	proofs  proofs
 }
 
 type waiter struct {
@@ -62,6 +72,11 @@ type waiter struct {
 	uncleared int           // audiences for which R5 does not hold yet
 	clearedAt time.Duration // when the last of them was
 	due       bool
+
+	// R32. Invariant: hasLapsed implies needsProof.
+	hasLapsed  bool // horizons have cleared an audience here
+	needsProof bool // or they may have at the peer on whose word this node went
+	releasedAt time.Duration
 }
 
 type queue struct {
@@ -71,7 +86,7 @@ type queue struct {
 
 // NewTracker returns a tracker for the slots after one that is released.
 func NewTracker(released wire.Slot) *Tracker {
-	return &Tracker{released: released}
+	return &Tracker{released: released, proofs: proofs{start: released, inDoubt: true}}
 }
 
 // Released returns the slot through which all are released.
@@ -94,7 +109,12 @@ func (t *Tracker) Add(slot wire.Slot, needs Needs) {
 func (t *Tracker) fallDue(w *waiter) {
 	w.due = true
 	for len(t.unreleased) > 0 && t.unreleased[0].due {
-		t.released = pop(&t.unreleased).slot
+		next := pop(&t.unreleased)
+		t.released = next.slot
+		if next.needsProof {
+			next.releasedAt = t.now
+			t.proofs.waiters = append(t.proofs.waiters, next)
+		}
 	}
 }
 
@@ -112,31 +132,57 @@ func (t *Tracker) queue(audience *roster.Audience) *queue {
 // known to be released. bound is this node's max_clock_offset, or zero if it
 // does not trust its wall clock.
 //
-// It returns how soon a stop time's wait ends, or zero if none is waiting.
+// It returns how soon time alone ends a wait, or zero if it ends none.
 func (t *Tracker) Advance(evidence *Evidence, known wire.Slot, now wire.Time, bound time.Duration) time.Duration {
+	t.now = now.Mono
+	soonest := never
 	t.queues = slices.DeleteFunc(t.queues, func(q *queue) bool {
-		cleared := max(known, evidence.Cleared(q.audience, q.waiters[0].slot))
-		for len(q.waiters) > 0 && q.waiters[0].slot <= cleared {
-			t.clear(pop(&q.waiters), now)
-		}
-		for len(q.waiters) > 0 && evidence.clearedByNotice(q.audience, q.waiters[0].slot, q.waiters[0].Notice) {
-			t.clear(pop(&q.waiters), now)
-		}
+		soonest = min(soonest, t.advanceQueue(q, evidence, known, now, bound))
 		return len(q.waiters) == 0
 	})
-	var soonest time.Duration
 	t.stopped = slices.DeleteFunc(t.stopped, func(w *waiter) bool {
+		if w.hasLapsed && w.stopWait(now, bound, evidence.Passed) > longestWait && w.hasReceipts(evidence) {
+			w.hasLapsed, w.clearedAt = false, now.Mono
+		}
 		left := w.stopWait(now, bound, evidence.Passed)
 		if left <= 0 || w.slot <= known {
 			t.fallDue(w)
 			return true
 		}
-		if soonest == 0 || left < soonest {
-			soonest = left
-		}
+		soonest = min(soonest, left)
 		return false
 	})
+	if soonest = min(soonest, t.proofs.advance(evidence, now.Mono)); soonest == never {
+		return 0
+	}
 	return soonest
+}
+
+// advanceQueue clears the slots for which R5 holds, and returns how soon horizons clear the next.
+func (t *Tracker) advanceQueue(q *queue, evidence *Evidence, known wire.Slot, now wire.Time, bound time.Duration) time.Duration {
+	cleared := evidence.Cleared(q.audience, q.waiters[0].slot)
+	for len(q.waiters) > 0 {
+		switch w := q.waiters[0]; {
+		case w.slot <= cleared:
+		case w.slot <= known:
+			w.needsProof = w.ByHorizons
+		case evidence.clearedByNotice(q.audience, w.slot, w.Notice):
+		case !w.ByHorizons:
+			return never
+		default:
+			if left := evidence.untilLapsed(q.audience, w, now, bound); left > 0 {
+				return left
+			}
+			w.hasLapsed, w.needsProof = true, true
+			t.Lapsed++
+		}
+		t.clear(pop(&q.waiters), now)
+	}
+	return never
+}
+
+func (w *waiter) hasReceipts(e *Evidence) bool {
+	return !slices.ContainsFunc(w.Audiences, func(a *roster.Audience) bool { return e.Cleared(a, w.slot) < w.slot })
 }
 
 func (t *Tracker) clear(w *waiter, now wire.Time) {
@@ -155,14 +201,11 @@ func (t *Tracker) clear(w *waiter, now wire.Time) {
 
 // stopWait returns how long some responder may go on ignoring the write (R9, R17).
 func (w *waiter) stopWait(now wire.Time, bound, passed time.Duration) time.Duration {
-	left := w.clearedAt + longestWait - now.Mono
-	if w.TrueTime {
-		return min(w.StopTime-passed, left)
+	left := untilPassed(w.StopTime, w.ClockBound, w.TrueTime, now, bound, passed)
+	if w.hasLapsed { // The limit counts from receipts, and some responder may have yet to receive the write.
+		return left
 	}
-	if bound > 0 {
-		left = min(left, w.StopTime+max(w.ClockBound, bound)-now.Wall)
-	}
-	return left
+	return min(left, w.clearedAt+longestWait-now.Mono)
 }
 
 func pop[T any](s *[]*T) *T {

@@ -2,7 +2,10 @@
 // slots are chosen and released (R5), so every way in which it can change is in this file.
 package reports
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"github.com/perchdb/perch/internal/protocol/horizon"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // Latest is the newest report of one node, and the process that it is from.
 //
@@ -14,6 +17,9 @@ import "github.com/perchdb/perch/internal/protocol/wire"
 type Latest struct {
 	from   wire.Incarnation
 	report wire.Report // blank, or made by from
+
+	// Horizons is what from's reports have said for R32. It is forgotten whenever they are.
+	Horizons horizon.Record
 }
 
 // Report returns the report, which is blank if there is none. The caller must not change it.
@@ -35,10 +41,13 @@ func (l *Latest) Hear(report *wire.Report) { l.report = *report }
 
 // Disregard takes a report that says nothing of this node's log, such as one from another era.
 // Earlier reports no longer count either.
-func (l *Latest) Disregard(report *wire.Report) { l.report = wire.Report{Seq: report.Seq} }
+func (l *Latest) Disregard(report *wire.Report) {
+	l.Forget()
+	l.report.Seq = report.Seq
+}
 
 // Forget drops the report.
-func (l *Latest) Forget() { l.report = wire.Report{} }
+func (l *Latest) Forget() { *l = Latest{from: l.from} }
 
 // Receipt returns the slot through which a process has received the log of a ballot. It is not
 // known unless the latest report is from that process (R3) and at that ballot (R6).

@@ -68,6 +68,9 @@ const MarkedTime = unreleased
 // Shares lets a logged command switch spreading on, after which writes carry their inputs (R34).
 const Shares = unreleased
 
+// Horizons lets voters give timed grants, whose debts an earlier build would overlook (R32).
+const Horizons = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

@@ -153,6 +153,12 @@ type Report struct {
 	// It is complete only if Witness is set (R4).
 	Owes []Peer
 
+	// These are for R32. OwesTimed is Owes for timed grants, which count only as far as Horizon.
+	OwesTimed []Peer
+	Horizon   Horizon
+	Clock     time.Duration // see horizon.Clock.Statement
+	Proved    Slot          // everything through it is released, and may be acknowledged
+
 	Noticed []NoticeRun // at most one for each origin (R30)
 
 	// In a large cluster, a node speaks for the readers that it feeds. Each of Gathered has
@@ -280,6 +286,9 @@ type Renew struct {
 	// that it sent at or before this time.
 	Disowned time.Duration
 
+	// Timed asks for a timed grant (R32), and NotPlain for no other.
+	Timed, NotPlain bool
+
 	Clock Sighting // zero unless the holder is a reader with a max_clock_offset
 
 	Compare Slot // asks for the grantor's Outcome there (R21)
@@ -299,6 +308,10 @@ type Grant struct {
 	Length time.Duration
 	Floor  Slot          // R2
 	Wall   time.Duration // the grantor's wall clock
+
+	// These are Length and Floor for a timed grant, which is a debt of its own (R32).
+	TimedLength time.Duration
+	TimedFloor  Slot
 
 	// ClockBound is the max_clock_offset on which the grantor relies, or zero while it does
 	// not trust its wall clock (R9).

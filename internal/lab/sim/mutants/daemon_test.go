@@ -37,7 +37,7 @@ func init() {
 			{"release.waiter.stopWait", `w.TrueTime`, `w.TrueTime && bound == 0`},
 		}},
 		{"R17/wait_ends_in_time", "sim.TestR17WaitEndsWithoutAnyBound", noProgress, []patch{
-			{"release.waiter.stopWait", `min(w.StopTime-passed, left)`, `w.StopTime - passed`},
+			{"release.waiter.stopWait", `w.hasLapsed`, `w.hasLapsed || w.TrueTime`},
 		}},
 		{"R17/peers_say_what_has_passed", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_follower", timing, []patch{
 			{"replica.Replica.onReport", `r.wall.Hear(report.Passed)`, ``},

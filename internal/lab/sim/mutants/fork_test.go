@@ -31,7 +31,7 @@ func init() {
 			{"agreement.Tally.doubt", `theirs.Slot != t.doubted`, `true`},
 		}},
 		{"R21/lease_ends_at_once", "sim.TestR21VoterWithALeaseChoosesAnotherWrite", wrongAnswer, []patch{
-			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
+			{"replica.Replica.stopForFork", `handBack(r)`, ``},
 		}},
 		{"R21/majority_agrees_on_the_log", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/logs", fork, []patch{
 			{"fork.Rival.RunsWith", `!own.Differ(r.log, other.log)`, `true`},

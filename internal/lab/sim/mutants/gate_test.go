@@ -32,7 +32,7 @@ func init() {
 		}},
 
 		{"R20/lease_at_its_ticket", "gate.TestNoTicketWithoutALease", unitTest, []patch{
-			{"gate.Gate.Ticket", `!g.Allows(now, keys)`, `false`},
+			{"gate.Gate.Ticket", `!p.allowsAll(now, keys)`, `false`},
 		}},
 		{"R20/ticket_covers_every_key", "sim.TestMultiKeyReadWaitsForItsLastKey", wrongAnswer, []patch{
 			{"gate.Gate.newest", `range keys`, `range keys[:min(len(keys), 1)]`},

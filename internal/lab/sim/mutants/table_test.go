@@ -14,8 +14,9 @@ var table = []mutant{
 		{"lease.Grantor.Grant", `max(d.until, `, `(`},
 	}},
 	{"R1/clock_not_flag", "sim.TestR1LeaseLapsesWhileTheLoopIsStalled", wrongAnswer, []patch{
-		{"gate.permit.allows", `now.Mono < p.until`, `0 < p.until`},
-		{"replica.Replica.updatePermit", `if changed ||`, `if until <= r.now.Mono { until = 0 }; if changed ||`},
+		{"gate.permit.allows", `now.Mono < p.Until`, `0 < p.Until`},
+		{"replica.Replica.updatePermit", `if changed ||`, `if terms.Until <= r.now.Mono { terms.Until = 0 }; if changed ||`},
+		{"gate.Lease.isSure", `arrival.Mono < l.Plain`, `0 < l.Plain`},
 	}},
 	{"R1/hand_back_disowns_all", "sim.TestHandBackDisownsGrantsOnTheirWay", wrongAnswer, []patch{
 		{"lease.Holder.Granted", ` || g.Sent <= h.disowned`, ``},
@@ -27,7 +28,7 @@ var table = []mutant{
 		{"lease.Holder.Until", ` && g.floor <= applied`, ``},
 	}},
 	{"R2/floor_is_the_highest_slot", "sim.TestR2FloorIncludesWhatIsNotSeenChosen", wrongAnswer, []patch{
-		{"replica.Replica.onRenew", `r.log.Highest()`, `r.log.Chosen()`},
+		{"replica.grantBy", `r.log.Highest()`, `r.log.Chosen()`},
 	}},
 	{"R3/grants", "sim.TestR3GrantsAreForOneIncarnation", wrongAnswer, []patch{
 		leaseBeforeComparing,
@@ -68,7 +69,7 @@ var table = []mutant{
 
 	// Release.
 	{"R5/responders", "sim.TestR5WriteWaitsForEveryResponder", wrongAnswer, []patch{
-		{"release.Evidence.vouched", `a.Includes(holder.Node)`, `false`},
+		{"release.Evidence.lacksReceipt", `a.Includes(holder.Node)`, `false`},
 	}},
 	{"R5/slowest_of_the_gathered", "sim.TestGatheredReceiptIsTheSlowestReaders", wrongAnswer, []patch{
 		{"peers.Table.GatheredThrough", `< through`, `> through`},
@@ -77,7 +78,7 @@ var table = []mutant{
 		{"release.Evidence.Cleared", `len(a.Voters)/2+1`, `1`},
 	}},
 	{"R5/in_one_report", "sim.TestR5ReportsFromBeforeAWriteDoNotCount", wrongAnswer, []patch{
-		{"release.Evidence.vouched", `slot := report.Highest`, `slot := ^wire.Slot(0)`},
+		{"release.Evidence.vouchedPlain", `slot := report.Highest`, `slot := ^wire.Slot(0)`},
 	}},
 	{"R5/log_order", "sim.TestNoWriteBecomesVisibleOutOfLogOrder/unrelated", wrongAnswer, []patch{
 		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
@@ -139,13 +140,13 @@ var table = []mutant{
 		{"replica.Replica.scopePermit", `!roster.Names(e.Roster.Responders, self)`, `true`},
 	}},
 	{"R9/wait_for_the_bound", "sim.TestR9ReleaseWaitsForTheSlowestClock", wrongAnswer, []patch{
-		{"release.waiter.stopWait", `w.StopTime+max(w.ClockBound, bound)`, `w.StopTime`},
+		{"release.untilPassed", `max(bound, own)`, `0`},
 	}},
 	{"R9/stamp_takes_effect_in_time", "sim.TestR9UnnoticedClockErrorBlocksNothing", wrongAnswer, []patch{
 		{"gate.From", `min(stopTime-now.Wall, limit)`, `stopTime - now.Wall`},
 	}},
 	{"R9/wait_ends_in_time", "sim.TestR9UnnoticedClockErrorBlocksNothing", noProgress, []patch{
-		{"release.waiter.stopWait", `min(left, `, `(`},
+		{"release.waiter.stopWait", `w.hasLapsed`, `w.hasLapsed || bound > 0`},
 	}},
 	{"R9/bad_clock", "sim.TestR9NodeWithABadClockStopsRelyingOnIt", wrongAnswer, []patch{
 		{"clocktrust.Judge.Bound", `!j.trusted`, `false`},
@@ -162,10 +163,10 @@ var table = []mutant{
 		{"clocktrust.Judge.Heeds", ` && own <= stamped`, ``},
 	}},
 	{"R9/releaser_has_a_wider_bound", "sim.TestR9FilesThatDiffer/wider_at_a_fast_releaser", wrongAnswer, []patch{
-		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `w.ClockBound`},
+		{"release.untilPassed", `max(bound, own)`, `bound`},
 	}},
 	{"R9/releaser_has_a_narrower_bound", "sim.TestR9FilesThatDiffer/narrower_at_a_fast_releaser", wrongAnswer, []patch{
-		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `bound`},
+		{"release.untilPassed", `max(bound, own)`, `own`},
 	}},
 	{"R9/small_steps_add_up", "sim.TestR9ClockThatSteppedIsNotTrustedAgain/creeping_forward", wrongAnswer, []patch{
 		{"clocktrust.stepDetector.read", `d.moved + `, ``},
@@ -182,7 +183,7 @@ var table = []mutant{
 	// Random seeds alone must find the two ways in which the first release trusted clocks.
 	{"R9/seeds/each_file_its_own_bound", "sim.TestSeeds", wrongAnswer, []patch{
 		{"clocktrust.Judge.Heeds", ` && own <= stamped`, ``},
-		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `bound`},
+		{"release.untilPassed", `max(bound, own)`, `own`},
 	}},
 	{"R9/seeds/step_forgets_nothing", "sim.TestSeeds", wrongAnswer, []patch{
 		{"clocktrust.Judge.Read", `j.steppedAt = now.Mono`, ``},
@@ -195,7 +196,7 @@ var table = []mutant{
 		{"replica.Replica.raiseFloor", `r.cfg.Gate.Expose(s.mark)`, ``},
 	}},
 	{"R9/write_that_came_without_a_lease", "sim.TestR9StampsBelowTheFloorAreSpent", wrongAnswer, []patch{
-		{"replica.Replica.receive", ` && r.now.Mono < r.permit.until`, ``},
+		{"replica.Replica.receive", ` && r.cfg.Gate.IsSure(r.now)`, ``},
 	}},
 	{"R9/grant_waits_for_its_floor", "replica.TestAGrantCountsOnlyOnceTheStampsBelowItsFloorAreSpent", unitTest, []patch{
 		{"replica.Replica.leaseEnd", `max(p.floor, r.settled.slot)`, `p.offered`},
@@ -286,7 +287,7 @@ var table = []mutant{
 		{"lease.Holder.Until", `g.from == voter.Incarnation && `, ``},
 	}},
 	{"R13/counts_in_R5", "release.TestCleared", unitTest, []patch{
-		{"release.Evidence.vouched", `incarnation != voter.Incarnation`, `incarnation == 0`},
+		{"release.Evidence.vouchedPlain", `incarnation != voter.Incarnation`, `incarnation == 0`},
 	}},
 	{"R13/late_join", "sim.TestR13LateJoinDoesNotUndoANewerOne", noProgress, []patch{
 		{"roster.View.withJoin", ` || v.Members[i].Incarnation != j.Replaces`, ``},

@@ -2009,30 +2009,35 @@ func (*Message_Parcel) isMessage_Body() {}
 func (*Message_ParcelHeld) isMessage_Body() {}
 
 type Report struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Seq              uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Lead             *Lead                  `protobuf:"bytes,2,opt,name=lead,proto3" json:"lead,omitempty"`
-	Received         uint64                 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
-	Accepted         uint64                 `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Chosen           uint64                 `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
-	Highest          uint64                 `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
-	Released         uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
-	Owes             []*Peer                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
-	Flags            uint32                 `protobuf:"varint,9,opt,name=flags,proto3" json:"flags,omitempty"`
-	Feed             string                 `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
-	Silent           []string               `protobuf:"bytes,11,rep,name=silent,proto3" json:"silent,omitempty"`
-	Gathered         []*Peer                `protobuf:"bytes,12,rep,name=gathered,proto3" json:"gathered,omitempty"`
-	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
-	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
-	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
-	Withheld         uint64                 `protobuf:"varint,16,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	LoadTime         int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
-	Loading          []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
-	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
-	Share            uint32                 `protobuf:"varint,71,opt,name=share,proto3" json:"share,omitempty"`
-	Noticed          []*NoticeRun           `protobuf:"bytes,130,rep,name=noticed,proto3" json:"noticed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Seq               uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Lead              *Lead                  `protobuf:"bytes,2,opt,name=lead,proto3" json:"lead,omitempty"`
+	Received          uint64                 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	Accepted          uint64                 `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Chosen            uint64                 `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Highest           uint64                 `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
+	Released          uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
+	Owes              []*Peer                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
+	Flags             uint32                 `protobuf:"varint,9,opt,name=flags,proto3" json:"flags,omitempty"`
+	Feed              string                 `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
+	Silent            []string               `protobuf:"bytes,11,rep,name=silent,proto3" json:"silent,omitempty"`
+	Gathered          []*Peer                `protobuf:"bytes,12,rep,name=gathered,proto3" json:"gathered,omitempty"`
+	GatheredThrough   uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
+	GatheredAsBefore  bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
+	Passed            int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
+	Withheld          uint64                 `protobuf:"varint,16,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	LoadTime          int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
+	Loading           []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
+	MembersVersion    uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	Share             uint32                 `protobuf:"varint,71,opt,name=share,proto3" json:"share,omitempty"`
+	Noticed           []*NoticeRun           `protobuf:"bytes,130,rep,name=noticed,proto3" json:"noticed,omitempty"`
+	OwesTimed         []*Peer                `protobuf:"bytes,140,rep,name=owes_timed,json=owesTimed,proto3" json:"owes_timed,omitempty"`
+	OwesTimedAsBefore bool                   `protobuf:"varint,141,opt,name=owes_timed_as_before,json=owesTimedAsBefore,proto3" json:"owes_timed_as_before,omitempty"` // on this connection
+	Horizon           *Horizon               `protobuf:"bytes,142,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Clock             int64                  `protobuf:"fixed64,143,opt,name=clock,proto3" json:"clock,omitempty"`
+	Proved            uint64                 `protobuf:"varint,144,opt,name=proved,proto3" json:"proved,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2212,6 +2217,117 @@ func (x *Report) GetNoticed() []*NoticeRun {
 	return nil
 }
 
+func (x *Report) GetOwesTimed() []*Peer {
+	if x != nil {
+		return x.OwesTimed
+	}
+	return nil
+}
+
+func (x *Report) GetOwesTimedAsBefore() bool {
+	if x != nil {
+		return x.OwesTimedAsBefore
+	}
+	return false
+}
+
+func (x *Report) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+func (x *Report) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Report) GetProved() uint64 {
+	if x != nil {
+		return x.Proved
+	}
+	return 0
+}
+
+type Horizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Until         int64                  `protobuf:"fixed64,1,opt,name=until,proto3" json:"until,omitempty"`
+	Bound         int64                  `protobuf:"varint,2,opt,name=bound,proto3" json:"bound,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Through       uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	Reach         int64                  `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_perch_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Horizon) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Horizon) GetBound() int64 {
+	if x != nil {
+		return x.Bound
+	}
+	return 0
+}
+
+func (x *Horizon) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
+func (x *Horizon) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Horizon) GetReach() int64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
 type NoticeRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -2223,7 +2339,7 @@ type NoticeRun struct {
 
 func (x *NoticeRun) Reset() {
 	*x = NoticeRun{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2351,7 @@ func (x *NoticeRun) String() string {
 func (*NoticeRun) ProtoMessage() {}
 
 func (x *NoticeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2364,7 @@ func (x *NoticeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoticeRun.ProtoReflect.Descriptor instead.
 func (*NoticeRun) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NoticeRun) GetOrigin() uint64 {
@@ -2281,7 +2397,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2409,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2422,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Notices) GetWrites() []*Announced {
@@ -2326,7 +2442,7 @@ type Announced struct {
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2454,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2467,7 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Announced) GetNotice() *Notice {
@@ -2387,7 +2503,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2515,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2528,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2503,7 +2619,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2631,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2644,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Link) GetTo() string {
@@ -2561,13 +2677,15 @@ type Renew struct {
 	ClockMargin   int64                  `protobuf:"varint,9,opt,name=clock_margin,json=clockMargin,proto3" json:"clock_margin,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,10,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	Compare       uint64                 `protobuf:"varint,14,opt,name=compare,proto3" json:"compare,omitempty"`
+	Timed         bool                   `protobuf:"varint,140,opt,name=timed,proto3" json:"timed,omitempty"`
+	NotPlain      bool                   `protobuf:"varint,141,opt,name=not_plain,json=notPlain,proto3" json:"not_plain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2697,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2710,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2644,6 +2762,20 @@ func (x *Renew) GetCompare() uint64 {
 	return 0
 }
 
+func (x *Renew) GetTimed() bool {
+	if x != nil {
+		return x.Timed
+	}
+	return false
+}
+
+func (x *Renew) GetNotPlain() bool {
+	if x != nil {
+		return x.NotPlain
+	}
+	return false
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -2667,13 +2799,15 @@ type Grant struct {
 	Defends       bool                   `protobuf:"varint,10,opt,name=defends,proto3" json:"defends,omitempty"`
 	Sightings     []*Link                `protobuf:"bytes,31,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	SawMove       bool                   `protobuf:"varint,32,opt,name=saw_move,json=sawMove,proto3" json:"saw_move,omitempty"`
+	TimedLength   int64                  `protobuf:"varint,140,opt,name=timed_length,json=timedLength,proto3" json:"timed_length,omitempty"`
+	TimedFloor    uint64                 `protobuf:"varint,141,opt,name=timed_floor,json=timedFloor,proto3" json:"timed_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2819,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2832,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2848,6 +2982,20 @@ func (x *Grant) GetSawMove() bool {
 	return false
 }
 
+func (x *Grant) GetTimedLength() int64 {
+	if x != nil {
+		return x.TimedLength
+	}
+	return 0
+}
+
+func (x *Grant) GetTimedFloor() uint64 {
+	if x != nil {
+		return x.TimedFloor
+	}
+	return 0
+}
+
 type Promise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -2863,7 +3011,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3023,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3036,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2954,7 +3102,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3114,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3127,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -3037,7 +3185,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3197,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3210,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fetch) GetAttempt() uint64 {
@@ -3112,7 +3260,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3272,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3285,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Page) GetAttempt() uint64 {
@@ -3179,7 +3327,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3339,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3352,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -3239,7 +3387,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3399,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3412,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -3298,7 +3446,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3458,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3471,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -3353,7 +3501,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3513,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3526,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -3435,7 +3583,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3595,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3608,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -3550,7 +3698,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3710,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3723,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3603,7 +3751,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3763,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3776,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Proof) GetSignatures() []*Signature {
@@ -3665,7 +3813,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3825,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3838,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Stop) GetSlot() uint64 {
@@ -3738,7 +3886,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3898,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3911,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{39}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Omission) GetIndex() uint32 {
@@ -3789,7 +3937,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3949,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3962,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{40}
+	return file_perch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Parcel) GetBody() []byte {
@@ -3833,7 +3981,7 @@ type ParcelHeld struct {
 
 func (x *ParcelHeld) Reset() {
 	*x = ParcelHeld{}
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3993,7 @@ func (x *ParcelHeld) String() string {
 func (*ParcelHeld) ProtoMessage() {}
 
 func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4006,7 @@ func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHeld.ProtoReflect.Descriptor instead.
 func (*ParcelHeld) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{41}
+	return file_perch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ParcelHeld) GetDigest() []byte {
@@ -3879,7 +4027,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4039,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4052,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{42}
+	return file_perch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3938,7 +4086,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[43]
+	mi := &file_perch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4098,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[43]
+	mi := &file_perch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4111,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{43}
+	return file_perch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3992,7 +4140,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4152,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4165,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{44}
+	return file_perch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -4060,7 +4208,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4220,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4233,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{45}
+	return file_perch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -4126,7 +4274,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4286,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4299,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{46}
+	return file_perch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -4352,7 +4500,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeldB\x06\n" +
-	"\x04body\"\x95\x05\n" +
+	"\x04body\"\xcf\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4375,7 +4523,19 @@ const file_perch_proto_rawDesc = "" +
 	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12\x14\n" +
 	"\x05share\x18G \x01(\rR\x05share\x12+\n" +
-	"\anoticed\x18\x82\x01 \x03(\v2\x10.perch.NoticeRunR\anoticedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"Q\n" +
+	"\anoticed\x18\x82\x01 \x03(\v2\x10.perch.NoticeRunR\anoticed\x12+\n" +
+	"\n" +
+	"owes_timed\x18\x8c\x01 \x03(\v2\v.perch.PeerR\towesTimed\x120\n" +
+	"\x14owes_timed_as_before\x18\x8d\x01 \x01(\bR\x11owesTimedAsBefore\x12)\n" +
+	"\ahorizon\x18\x8e\x01 \x01(\v2\x0e.perch.HorizonR\ahorizon\x12\x15\n" +
+	"\x05clock\x18\x8f\x01 \x01(\x10R\x05clock\x12\x17\n" +
+	"\x06proved\x18\x90\x01 \x01(\x04R\x06provedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
+	"\aHorizon\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x10R\x05until\x12\x14\n" +
+	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12%\n" +
+	"\x06ballot\x18\x03 \x01(\v2\r.perch.BallotR\x06ballot\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\"Q\n" +
 	"\tNoticeRun\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
@@ -4404,7 +4564,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x02 \x01(\x03R\troundTrip\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x12R\x06offset\"\xce\x01\n" +
+	"\x06offset\x18\x03 \x01(\x12R\x06offset\"\x83\x02\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
@@ -4415,7 +4575,9 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
 	"clockBound\x12\x18\n" +
-	"\acompare\x18\x0e \x01(\x04R\acompare\"\xed\x04\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\x12\x15\n" +
+	"\x05timed\x18\x8c\x01 \x01(\bR\x05timed\x12\x1c\n" +
+	"\tnot_plain\x18\x8d\x01 \x01(\bR\bnotPlain\"\xb3\x05\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -4443,7 +4605,10 @@ const file_perch_proto_rawDesc = "" +
 	"\adefends\x18\n" +
 	" \x01(\bR\adefends\x12)\n" +
 	"\tsightings\x18\x1f \x03(\v2\v.perch.LinkR\tsightings\x12\x19\n" +
-	"\bsaw_move\x18  \x01(\bR\asawMove\"\xce\x01\n" +
+	"\bsaw_move\x18  \x01(\bR\asawMove\x12\"\n" +
+	"\ftimed_length\x18\x8c\x01 \x01(\x03R\vtimedLength\x12 \n" +
+	"\vtimed_floor\x18\x8d\x01 \x01(\x04R\n" +
+	"timedFloor\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -4559,7 +4724,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -4581,33 +4746,34 @@ var file_perch_proto_goTypes = []any{
 	(*Session)(nil),      // 17: perch.Session
 	(*Message)(nil),      // 18: perch.Message
 	(*Report)(nil),       // 19: perch.Report
-	(*NoticeRun)(nil),    // 20: perch.NoticeRun
-	(*Notices)(nil),      // 21: perch.Notices
-	(*Announced)(nil),    // 22: perch.Announced
-	(*Survey)(nil),       // 23: perch.Survey
-	(*Link)(nil),         // 24: perch.Link
-	(*Renew)(nil),        // 25: perch.Renew
-	(*Grant)(nil),        // 26: perch.Grant
-	(*Promise)(nil),      // 27: perch.Promise
-	(*Append)(nil),       // 28: perch.Append
-	(*Fetch)(nil),        // 29: perch.Fetch
-	(*Page)(nil),         // 30: perch.Page
-	(*Rewind)(nil),       // 31: perch.Rewind
-	(*Submit)(nil),       // 32: perch.Submit
-	(*Probe)(nil),        // 33: perch.Probe
-	(*Echo)(nil),         // 34: perch.Echo
-	(*Listing)(nil),      // 35: perch.Listing
-	(*Distance)(nil),     // 36: perch.Distance
-	(*Proof)(nil),        // 37: perch.Proof
-	(*Stop)(nil),         // 38: perch.Stop
-	(*Omission)(nil),     // 39: perch.Omission
-	(*Parcel)(nil),       // 40: perch.Parcel
-	(*ParcelHeld)(nil),   // 41: perch.ParcelHeld
-	(*Sounding)(nil),     // 42: perch.Sounding
-	(*Query)(nil),        // 43: perch.Query
-	(*Answer)(nil),       // 44: perch.Answer
-	(*Traffic)(nil),      // 45: perch.Traffic
-	(*Sample)(nil),       // 46: perch.Sample
+	(*Horizon)(nil),      // 20: perch.Horizon
+	(*NoticeRun)(nil),    // 21: perch.NoticeRun
+	(*Notices)(nil),      // 22: perch.Notices
+	(*Announced)(nil),    // 23: perch.Announced
+	(*Survey)(nil),       // 24: perch.Survey
+	(*Link)(nil),         // 25: perch.Link
+	(*Renew)(nil),        // 26: perch.Renew
+	(*Grant)(nil),        // 27: perch.Grant
+	(*Promise)(nil),      // 28: perch.Promise
+	(*Append)(nil),       // 29: perch.Append
+	(*Fetch)(nil),        // 30: perch.Fetch
+	(*Page)(nil),         // 31: perch.Page
+	(*Rewind)(nil),       // 32: perch.Rewind
+	(*Submit)(nil),       // 33: perch.Submit
+	(*Probe)(nil),        // 34: perch.Probe
+	(*Echo)(nil),         // 35: perch.Echo
+	(*Listing)(nil),      // 36: perch.Listing
+	(*Distance)(nil),     // 37: perch.Distance
+	(*Proof)(nil),        // 38: perch.Proof
+	(*Stop)(nil),         // 39: perch.Stop
+	(*Omission)(nil),     // 40: perch.Omission
+	(*Parcel)(nil),       // 41: perch.Parcel
+	(*ParcelHeld)(nil),   // 42: perch.ParcelHeld
+	(*Sounding)(nil),     // 43: perch.Sounding
+	(*Query)(nil),        // 44: perch.Query
+	(*Answer)(nil),       // 45: perch.Answer
+	(*Traffic)(nil),      // 46: perch.Traffic
+	(*Sample)(nil),       // 47: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -4633,60 +4799,63 @@ var file_perch_proto_depIdxs = []int32{
 	15, // 20: perch.Checkpoint.milestones:type_name -> perch.Run
 	14, // 21: perch.Checkpoint.offers:type_name -> perch.Offer
 	0,  // 22: perch.Message.from:type_name -> perch.Peer
-	39, // 23: perch.Message.omitted:type_name -> perch.Omission
+	40, // 23: perch.Message.omitted:type_name -> perch.Omission
 	15, // 24: perch.Message.lineage:type_name -> perch.Run
 	15, // 25: perch.Message.milestones:type_name -> perch.Run
 	19, // 26: perch.Message.report:type_name -> perch.Report
-	23, // 27: perch.Message.survey:type_name -> perch.Survey
-	25, // 28: perch.Message.renew:type_name -> perch.Renew
-	26, // 29: perch.Message.grant:type_name -> perch.Grant
-	27, // 30: perch.Message.promise:type_name -> perch.Promise
-	28, // 31: perch.Message.append:type_name -> perch.Append
-	31, // 32: perch.Message.rewind:type_name -> perch.Rewind
-	32, // 33: perch.Message.submit:type_name -> perch.Submit
-	34, // 34: perch.Message.echo:type_name -> perch.Echo
-	43, // 35: perch.Message.query:type_name -> perch.Query
-	44, // 36: perch.Message.answer:type_name -> perch.Answer
-	45, // 37: perch.Message.traffic:type_name -> perch.Traffic
+	24, // 27: perch.Message.survey:type_name -> perch.Survey
+	26, // 28: perch.Message.renew:type_name -> perch.Renew
+	27, // 29: perch.Message.grant:type_name -> perch.Grant
+	28, // 30: perch.Message.promise:type_name -> perch.Promise
+	29, // 31: perch.Message.append:type_name -> perch.Append
+	32, // 32: perch.Message.rewind:type_name -> perch.Rewind
+	33, // 33: perch.Message.submit:type_name -> perch.Submit
+	35, // 34: perch.Message.echo:type_name -> perch.Echo
+	44, // 35: perch.Message.query:type_name -> perch.Query
+	45, // 36: perch.Message.answer:type_name -> perch.Answer
+	46, // 37: perch.Message.traffic:type_name -> perch.Traffic
 	19, // 38: perch.Message.brief_report:type_name -> perch.Report
-	42, // 39: perch.Message.sounding:type_name -> perch.Sounding
-	21, // 40: perch.Message.notices:type_name -> perch.Notices
-	37, // 41: perch.Message.proof:type_name -> perch.Proof
-	38, // 42: perch.Message.stop:type_name -> perch.Stop
-	35, // 43: perch.Message.listing:type_name -> perch.Listing
-	29, // 44: perch.Message.fetch:type_name -> perch.Fetch
-	30, // 45: perch.Message.page:type_name -> perch.Page
-	40, // 46: perch.Message.parcel:type_name -> perch.Parcel
-	41, // 47: perch.Message.parcel_held:type_name -> perch.ParcelHeld
+	43, // 39: perch.Message.sounding:type_name -> perch.Sounding
+	22, // 40: perch.Message.notices:type_name -> perch.Notices
+	38, // 41: perch.Message.proof:type_name -> perch.Proof
+	39, // 42: perch.Message.stop:type_name -> perch.Stop
+	36, // 43: perch.Message.listing:type_name -> perch.Listing
+	30, // 44: perch.Message.fetch:type_name -> perch.Fetch
+	31, // 45: perch.Message.page:type_name -> perch.Page
+	41, // 46: perch.Message.parcel:type_name -> perch.Parcel
+	42, // 47: perch.Message.parcel_held:type_name -> perch.ParcelHeld
 	2,  // 48: perch.Report.lead:type_name -> perch.Lead
 	0,  // 49: perch.Report.owes:type_name -> perch.Peer
 	0,  // 50: perch.Report.gathered:type_name -> perch.Peer
-	20, // 51: perch.Report.noticed:type_name -> perch.NoticeRun
-	22, // 52: perch.Notices.writes:type_name -> perch.Announced
-	6,  // 53: perch.Announced.notice:type_name -> perch.Notice
-	24, // 54: perch.Survey.links:type_name -> perch.Link
-	24, // 55: perch.Grant.sightings:type_name -> perch.Link
-	1,  // 56: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 57: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 58: perch.Append.lead:type_name -> perch.Lead
-	4,  // 59: perch.Append.entries:type_name -> perch.Entry
-	4,  // 60: perch.Page.entries:type_name -> perch.Entry
-	1,  // 61: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 62: perch.Submit.writes:type_name -> perch.Write
-	33, // 63: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 64: perch.Echo.lead:type_name -> perch.Lead
-	33, // 65: perch.Echo.probe:type_name -> perch.Probe
-	36, // 66: perch.Listing.distances:type_name -> perch.Distance
-	11, // 67: perch.Proof.signatures:type_name -> perch.Signature
-	11, // 68: perch.Stop.signature:type_name -> perch.Signature
-	46, // 69: perch.Traffic.local:type_name -> perch.Sample
-	46, // 70: perch.Traffic.forwarded:type_name -> perch.Sample
-	46, // 71: perch.Traffic.writes:type_name -> perch.Sample
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	21, // 51: perch.Report.noticed:type_name -> perch.NoticeRun
+	0,  // 52: perch.Report.owes_timed:type_name -> perch.Peer
+	20, // 53: perch.Report.horizon:type_name -> perch.Horizon
+	1,  // 54: perch.Horizon.ballot:type_name -> perch.Ballot
+	23, // 55: perch.Notices.writes:type_name -> perch.Announced
+	6,  // 56: perch.Announced.notice:type_name -> perch.Notice
+	25, // 57: perch.Survey.links:type_name -> perch.Link
+	25, // 58: perch.Grant.sightings:type_name -> perch.Link
+	1,  // 59: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 60: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 61: perch.Append.lead:type_name -> perch.Lead
+	4,  // 62: perch.Append.entries:type_name -> perch.Entry
+	4,  // 63: perch.Page.entries:type_name -> perch.Entry
+	1,  // 64: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 65: perch.Submit.writes:type_name -> perch.Write
+	34, // 66: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 67: perch.Echo.lead:type_name -> perch.Lead
+	34, // 68: perch.Echo.probe:type_name -> perch.Probe
+	37, // 69: perch.Listing.distances:type_name -> perch.Distance
+	11, // 70: perch.Proof.signatures:type_name -> perch.Signature
+	11, // 71: perch.Stop.signature:type_name -> perch.Signature
+	47, // 72: perch.Traffic.local:type_name -> perch.Sample
+	47, // 73: perch.Traffic.forwarded:type_name -> perch.Sample
+	47, // 74: perch.Traffic.writes:type_name -> perch.Sample
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -4724,7 +4893,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

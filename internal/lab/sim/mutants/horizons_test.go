@@ -1,0 +1,109 @@
+package mutants
+
+// Horizons (R32).
+func init() {
+	const r32 = "sim.TestR32"
+	const hidden = r32 + "AHiddenClockErrorHidesNoAcknowledgedWrite/"
+	table = append(table, []mutant{
+		// The node that releases.
+		{"R32/timed_debts_need_receipts", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
+			{"release.Evidence.vouched", `report.OwesTimed`, `report.Owes`},
+		}},
+		{"R32/release_waits_for_the_horizon", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
+			{"release.Evidence.untilLapsed", `untilPassed(h.Until,`, `untilPassed(0,`},
+		}},
+		{"R32/release_waits_for_the_bound", r32 + "AWriteOutwaitsTheHorizonOfAHolderThatIsCutOff", wrongAnswer, []patch{
+			{"release.untilPassed", `max(bound, own)`, `0`},
+		}},
+		{"R32/release_needs_a_majority", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
+			{"release.Evidence.untilMajority", `len(waits)/2`, `0`},
+		}},
+		{"R32/plain_debts_outlast_horizons", r32 + "APlainGrantOutlastsHorizons", wrongAnswer, []patch{
+			{"release.Evidence.untilMajority", `with.vouchedPlain(voter, a, w.slot)`, `report.Highest`},
+		}},
+		{"R32/release_needs_a_trusted_clock", r32 + "AClockThatSteppedReleasesNothing", wrongAnswer, []patch{
+			{"release.untilPassed", `own != 0`, `true`},
+		}},
+		{"R32/release_waits_for_the_stop_time_itself", r32 + "HorizonsDoNotStartTheLimitsOfR9", wrongAnswer, []patch{
+			{"release.waiter.stopWait", `w.hasLapsed`, `false`},
+		}},
+		{"R32/release_needs_the_ballot", r32 + "AHorizonFromAnEarlierBallotReleasesNothing", wrongAnswer, []patch{
+			{"release.waiter.holding", `w.Ballot`, `wire.Ballot{}`},
+		}},
+
+		// The voter.
+		{"R32/a_horizon_never_falls", r32 + "AHorizonNeverFalls", wrongAnswer, []patch{
+			{"horizon.Node.Advance", `max(n.until,`, `max(0,`},
+		}},
+		{"R32/a_holding_never_falls", r32 + "AHorizonAlsoNeedsWhatAnEarlierBallotLeft", wrongAnswer, []patch{
+			{"horizon.marked.held", `m.holdings[0]`, `m.holdings[len(m.holdings)-1]`},
+		}},
+		{"R32/timed_grants_need_their_level", r32 + "NoTimedGrantBelowItsLevel", wrongAnswer, []patch{
+			{"replica.Replica.onRenew", `hasHorizons(r)`, `true`},
+		}},
+		{"R32/a_voter_goes_on_after_a_step", r32 + "SmallStepsHoldNoRead/of_three_voters", timing, []patch{
+			{"horizon.Node.Advance", `n.Clock.HasStarted()`, `n.Clock.IsTrusted()`},
+		}},
+
+		// The holder.
+		{"R32/a_read_needs_the_horizon", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
+			{"gate.Gate.Ticket", `!p.isSure(now)`, `false`},
+		}},
+		{"R32/a_horizon_needs_its_slots", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
+			{"horizon.marked.covers", `h.Through <= chosen`, `true`},
+		}},
+		{"R32/a_horizon_needs_their_ballot", r32 + "SlotsOfAnEarlierBallotDoNotCoverAHorizon", wrongAnswer, []patch{
+			{"horizon.marked.covers", `own.Includes(h)`, `own.Through >= h.Through`},
+		}},
+		{"R32/a_read_needs_a_majority", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
+			{"horizon.Node.Lease", `paxos.Reached(ends, majority)`, `paxos.Reached(ends, 1)`},
+		}},
+		{"R32/a_horizon_needs_its_voters_grant", r32 + "AHorizonCountsOnlyWithItsVotersGrant", wrongAnswer, []patch{
+			{"horizon.Node.Lease", `min(n.Clock.deadline(h.Until), granted)`, `max(n.Clock.deadline(h.Until), granted*0)`},
+		}},
+		{"R32/a_horizon_needs_a_wide_enough_bound", r32 + "AHolderCountsNoHorizonWithASmallerBound", wrongAnswer, []patch{
+			{"horizon.Clock.Heeds", `c.trusted.Bound <= h.Bound`, `true`},
+		}},
+		{"R32/a_timed_grant_has_a_floor", r32 + "ATimedGrantHasAFloor", wrongAnswer, []patch{
+			{"replica.Replica.onGrant", `Floor: g.TimedFloor`, `Floor: 0`},
+		}},
+		{"R32/timed_grants_are_handed_back", r32 + "TimedGrantsAreHandedBack", wrongAnswer, []patch{
+			{"replica.handBack", `r.horizons.Holder.HandBack(r.now.Mono)`, ``},
+		}},
+		{"R32/a_sub-lease_ends_with_the_horizon", r32 + "ASubLeaseEndsWithTheHorizon", wrongAnswer, []patch{
+			{"replica.Replica.updatePermit", `Permit(terms.Sure(),`, `Permit(terms.Until,`},
+		}},
+		{"R32/a_daemons_ceiling_ends_a_horizon", r32 + "WithTimeDaemons", wrongAnswer, []patch{
+			{"horizon.Clock.deadline", `ceiling.At == 0`, `true`},
+		}},
+		{"R32/a_holders_clock_never_steps_back", r32 + "AHolderWhoseClockSteppedBackStopsOnTime", wrongAnswer, []patch{
+			{"horizon.Clock.Tick", `ahead > 0 &&`, ``},
+		}},
+		{"R32/coasting_ends", r32 + "CoastingEndsBeforeAnyClockIsTrustedAgain", wrongAnswer, []patch{
+			{"horizon.Clock.IsUsable", `c.isCoasting()`, `true`},
+		}},
+		{"R32/a_holder_coasts_after_a_step", r32 + "SmallStepsHoldNoRead/its_own", timing, []patch{
+			{"horizon.Clock.IsUsable", `c.isCoasting()`, `false`},
+		}},
+		{"R32/a_ticket_is_as_of_arrival", r32 + "AReadWaitsForTheHorizonsToPassItsArrival", timing, []patch{
+			{"gate.Gate.retake", `g.Ticket(t.arrival,`, `g.Ticket(g.clock(),`},
+		}},
+
+		// The reply, if the clocks break their bound.
+		{"R32/reply_waits_for_the_proof", hidden + "starved", wrongAnswer, []patch{
+			{"replica.Replica.endLingering", `!r.tracker.IsProved(l.slot)`, `false`},
+		}},
+		{"R32/a_peers_release_is_no_proof", hidden + "on_a_peers_word", wrongAnswer, []patch{
+			{"release.Tracker.advanceQueue", `w.needsProof = w.ByHorizons`, ``},
+		}},
+		{"R32/proof_goes_by_the_holders_clock", hidden + "cut_off", wrongAnswer, []patch{
+			{"release.Evidence.untilProved", `e.Records(holder)`, `e.Records(a.Voters[0])`},
+		}},
+		{"R32/proof_allows_for_slews", hidden + "as_clocks_slew_apart", wrongAnswer, []patch{
+			{"horizon.Record.reaches", ` + left/5`, ``},
+		}},
+		{"R32/proof_covers_the_stop_time", r32 + "AReplyOutwaitsTheStopTimeOfAHolderWithoutAReceipt", wrongAnswer, []patch{
+			{"release.Evidence.untilProved", `max(h.Until, w.StopTime)`, `h.Until`},
+		}},
+	}...)
+}
