@@ -16,7 +16,7 @@ A connection is *open* for 3 s after a write has started. A write that arrives m
 - If more follows after 0.4 s, it is refused, and so are all writes until the connection is no longer open.
 - If the connection is to be closed and its client is likely to resend, the write never runs. It is refused: see [why](bugs/stop-repeats-a-stalled-pipeline.md).
 
-The connection ends once the client's machine has acknowledged those replies. `sequence.Lull` has the rule.
+The connection ends once the client's machine has acknowledged those replies. Package `drain` has the rule.
 
 Waiting *before* the write runs matters. If the reply were kept back for 2.1 s instead, a client with a time-out of 1 or 2 s would resend a write that had run.
 The 2.1 s cannot be 3 s, since the write must still run and be answered before go-redis 8 times out.
@@ -71,3 +71,14 @@ A client that stalls between two commands has sent the same bytes as one that is
 
 One more thing goes by the library: go-redis gets [a tab after `TRYAGAIN`](bugs/late-packet-repeats-pipeline.md). A wrong guess changes one space.
 Without the tab, `server.TestGoRedisResendsNoPipelineHoweverLateItsPackets` fails, as its mutant shows. A tab for all would break programs that cut an error at its first space.
+
+## One machine
+
+Node and edge shared the lull, but each drove it with rules of its own, and the simulator with a third copy. All three now call `drain.Drain`, which holds the writes, judges them and asserts their order.
+
+| the copies differed in | now |
+|---|---|
+| How long a stop waits for an `EXEC`: at a node 3 s from the last `WATCH` or `MULTI`, and 6 s at most; at an edge 3 s from the stop's start. | The node's rule. An edge thus waits for a transaction that is opened during its stop, and not for a watch that has long been abandoned. |
+| A node refuses a write on arrival once it is refusing. An edge held each until its next look. | The node's rule. |
+| An edge looks again after it has refused the last held write. | Both do. We took its absence for a bug of the node, but a test showed none: a node's queue refuses those writes before the drain sees them. |
+| Only a node's drain can be called off. Only an edge waits 9.5 s for a client that keeps sending. | Fields of the `View`. |

@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -363,7 +364,7 @@ func (c *conn) killOnceSettled() {
 			c.lane.relay.RefuseUnsent()
 			hasWrites = c.lane.relay.HasWrites()
 		})
-		if !hasWrites || !clock.Sleep(c.alive, sequence.LookInterval) {
+		if !hasWrites || !clock.Sleep(c.alive, drain.LookInterval) {
 			return
 		}
 	}

@@ -160,8 +160,8 @@ func (l *lane) After(d time.Duration, do func()) { time.AfterFunc(d, func() { l.
 
 // HangUp implements relay.Host.
 func (l *lane) HangUp() {
-	if c := l.conn; !c.parting.isStopping {
-		c.parting.isStopping = true
+	if c := l.conn; !c.parting.IsLeaving() {
+		c.parting.Leave(c.age(), true)
 		go c.stopBetweenPipelines()
 	}
 }

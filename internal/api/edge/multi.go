@@ -37,6 +37,7 @@ func (c *conn) transact(w *words) {
 	switch action {
 	case redisconn.Open:
 		kind, w.once = relay.Multi, nil
+		c.parting.NoteTransaction(c.age())
 	case redisconn.Queue:
 		kind = relay.Step
 		m.writes = m.writes || w.route.mayWrite()
@@ -49,6 +50,7 @@ func (c *conn) transact(w *words) {
 		kind, *m = relay.Discard, multi{}
 	case redisconn.Watch:
 		kind = relay.Watch
+		c.parting.NoteTransaction(c.age())
 	case redisconn.FailWatch:
 		c.lane.relay.AddFailedWatch(true)
 	case redisconn.Unwatch:

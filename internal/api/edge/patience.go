@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/relay"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -46,7 +46,7 @@ func (c *conn) notePacket(bytes int) {
 func (c *conn) awaitPause() {
 	wait := profile.ReplyTime/2 - c.silence()
 	if c.order.AwaitsMore = wait > 0; c.order.AwaitsMore {
-		c.After(min(wait, sequence.LookInterval), c.awaitPause)
+		c.After(min(wait, drain.LookInterval), c.awaitPause)
 	}
 }
 

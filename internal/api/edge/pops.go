@@ -236,7 +236,7 @@ func (r *request) endIfGone() {
 
 // isPresent is false if an element might be lost on the client, or if the pop would hold up a stop.
 func (c *conn) isPresent() bool {
-	return c.isTaking() && !c.parting.isStopping && !poll.HasHungUp(c.lender)
+	return c.isTaking() && !c.parting.IsLeaving() && !poll.HasHungUp(c.lender)
 }
 
 // awaitElements runs without the lock.

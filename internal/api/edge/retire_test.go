@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
-	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/drain"
 )
 
 func TestAnEdgeWithASuccessorLetsAPipelineArriveForNearlyAMinute(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAnEdgeWithASuccessorLetsAPipelineArriveForNearlyAMinute(t *testing.T) {
 		for i := range bursts {
 			sender.say("INCR n; INCR n")
 			time.Sleep(time.Second)
-			if isOpen := len(h.connections()) == 2; isOpen != (time.Duration(i+1)*time.Second < sequence.MaxStall) {
+			if isOpen := len(h.connections()) == 2; isOpen != (time.Duration(i+1)*time.Second < drain.MaxStall) {
 				t.Fatalf("after %d s, the idle connection is open: %t", i+1, isOpen)
 			}
 		}

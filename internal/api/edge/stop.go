@@ -5,19 +5,16 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// A stopping edge ends each connection by a node's rule, sequence.Lull. Some clients send a whole pipeline again
+// A stopping edge ends each connection by a node's rule: see package drain. Some clients send a whole pipeline again
 // if a part of it has no reply, and others send the rest of a transaction without its start.
 
 const (
-	// transactionPatience is how long a stop waits for an EXEC.
-	transactionPatience = sequence.OpenFor
-
-	// sendingPatience is how long it refuses the writes of a pipeline that keeps arriving. A shared connection looks the same.
+	// sendingPatience is how long a stop refuses the writes of a pipeline that keeps arriving. A shared connection looks the same.
 	sendingPatience = 9500 * time.Millisecond
 
 	// maxParting is how long it waits for a pipeline that the edge has no room to read.
@@ -29,22 +26,11 @@ const (
 
 // parting is what a connection needs in order to end between two pipelines.
 type parting struct {
-	lull     sequence.Lull
-	openedAt time.Time // the lull's clock counts from it
-	taken    uint64    // the lull's number for the newest command
-
-	library   profile.Profile
-	pipelines bool // its client has sent a write without waiting for a reply, before or behind it
-
-	isStopping bool
-	hasEnded   bool // it is the stop that has ended the connection
-	held       []heldWrite
-}
-
-// A heldWrite waits in its relay for the lull's verdict.
-type heldWrite struct {
-	*request
-	number uint64
+	drain.Drain[*request]
+	openedAt time.Time // the drain's clock counts from it
+	taken    uint64    // the drain's number for the newest command
+	library  profile.Profile
+	hasEnded bool // it is the stop that has ended the connection
 }
 
 func (c *conn) age() time.Duration { return c.lane.Now().Sub(c.parting.openedAt) }
@@ -63,26 +49,29 @@ func (p *parting) noteLibrary(w *words) {
 	}
 }
 
-// notePipelining is for each untagged command that is about to join the queue.
-func (c *conn) notePipelining(r *request) {
-	if !c.order.Idle() && (r.writes || c.lane.relay.HasWrites()) {
-		c.parting.pipelines = true
+// admit is for the newest command, before it reaches the relay. One with the application's own token may be repeated.
+func (c *conn) admit(r *request) drain.Action {
+	p := &c.parting
+	p.NoteHabits(r.writes, !c.order.Idle())
+	if !r.writes || r.hasToken {
+		return drain.Start
 	}
+	c.noteResendableWrite()
+	entry := drain.Entry[*request]{Command: r, Role: drain.Write, Number: p.taken, Arrived: r.relayed.Arrived.Sub(p.openedAt)}
+	if r.isWatched {
+		entry.Role = drain.WatchedExec
+	}
+	return p.Admit(&drain.View{Now: c.age()}, entry)
 }
 
-// noteWrite is for the newest command, before it reaches the relay. One with the application's own token may be repeated.
-func (c *conn) noteWrite(r *request) {
-	if !r.hasToken {
-		c.noteResendableWrite()
+// unhold starts or refuses a write that its relay holds.
+func (c *conn) unhold(r *request, action drain.Action) {
+	if action == drain.Start || action == drain.StartUnhurried {
+		r.lane.relay.Unhold(&r.relayed)
+		return
 	}
-	switch p := &c.parting; {
-	case r.hasToken:
-	case p.isStopping:
-		r.relayed.IsHeld = true
-		p.held = append(p.held, heldWrite{r, p.taken})
-	default:
-		p.lull.Start(p.taken, c.age())
-	}
+	r.mayBeRetried = c.parting.library.Resender().IsGoRedis()
+	r.lane.relay.RefuseHeld(&r.relayed)
 }
 
 // finishConnections comes before the stop of an edge that has a successor. That is in no hurry, so it ends
@@ -94,7 +83,7 @@ func (e *Edge) finishConnections(ctx context.Context) {
 		for _, c := range open {
 			c.visit(func() {
 				isOwedNothing := c.pending == 0 && !c.hasInput && c.out.Size() == 0 && !c.multi.IsOpen() && !c.multi.IsWatching()
-				if isOwedNothing && min(c.age(), time.Since(c.inputAt), time.Since(c.out.LastWrite())) > sequence.MaxStall {
+				if isOwedNothing && min(c.age(), time.Since(c.inputAt), time.Since(c.out.LastWrite())) > drain.MaxStall {
 					c.lane.HangUp()
 				}
 			})
@@ -104,9 +93,9 @@ func (e *Edge) finishConnections(ctx context.Context) {
 
 // stopBetweenPipelines takes no more commands from the client's next lull.
 func (c *conn) stopBetweenPipelines() {
-	for began, isOver := time.Now(), false; !isOver; {
-		c.visit(func() { isOver = c.lookForLull(time.Since(began)) })
-		if !isOver && !clock.Sleep(c.alive, sequence.LookInterval) {
+	for isOver := false; !isOver; {
+		c.visit(func() { isOver = c.lookForLull() })
+		if !isOver && !clock.Sleep(c.alive, drain.LookInterval) {
 			return
 		}
 	}
@@ -131,7 +120,7 @@ func (c *conn) lastWords() string {
 // mayBeInPipeline is for a connection that a stop has ended. That does not outwait a time-out which the client has stated.
 func (c *conn) mayBeInPipeline() bool {
 	p := &c.parting
-	return p.lull.IsSending() || p.isStopping && p.library.HasStatedTimeOut() && c.overflow.hasWritten.Load()
+	return p.IsSending() || p.IsLeaving() && p.library.HasStatedTimeOut() && c.overflow.hasWritten.Load()
 }
 
 // stopReading has the receiver send the replies that are owed, and close the connection.
@@ -141,52 +130,25 @@ func (c *conn) stopReading() {
 }
 
 // lookForLull reports whether the connection takes no more commands. All that it has taken will be answered.
-func (c *conn) lookForLull(waited time.Duration) bool {
+func (c *conn) lookForLull() bool {
 	p := &c.parting
-	p.isStopping = true
-	sight := sequence.Sight{Now: c.age(), MayLinger: true}
-	_, sight.More = c.Input()
+	v := drain.View{Now: c.age(), IsResender: p.library.Resender() != 0}
+	p.Leave(v.Now, true)
+	_, v.HasMore = c.Input()
+	isUnread := v.HasMore && !c.hasRoom()
+	v.IsUnread = isUnread && p.UrgedFor(v.Now) < maxParting
 	if p.library.MayReadLast() {
-		sight.SendingTime = sendingPatience
+		v.SendingTime = sendingPatience
 	}
-	if len(p.held) > 0 {
-		sight.Waiting = true
-		sight.WaitingSince = p.held[0].relayed.Arrived.Sub(p.openedAt)
-		sight.MayResend = (p.pipelines || p.library.Resender() != 0) && !p.held[0].isWatched
-	} else if waited < transactionPatience {
-		sight.InTransaction = c.multi.IsOpen() || c.multi.IsWatching()
+	if c.multi.IsOpen() || c.multi.IsWatching() {
+		v.Transaction = drain.Opened
 	}
-	// The rest of the pipeline has been waiting for the edge, and perhaps for long. So its time starts afresh.
-	isUnread := sight.More && !c.hasRoom()
-	if isUnread && p.lull.IsOpen() && waited < maxParting {
-		p.lull.Start(p.taken, sight.Now)
-	}
-	p.lull.Look(sight)
-	c.judgeHeldWrites()
-	// The lull does not close while a write waits, and a steady writer has another waiting at every look.
-	if wereRefused := sight.Waiting && len(p.held) == 0; wereRefused && p.lull.IsOpen() {
-		return c.lookForLull(waited)
-	}
-	if !p.lull.IsOpen() && !p.lull.Lingers() && !c.ending {
+	p.Look(&v, c.unhold)
+	if p.MayStopTaking() && !c.ending {
 		c.ending, p.hasEnded = true, true
 	}
-	if c.ending || isUnread || !p.lull.IsOpen() {
+	if c.ending || isUnread || !p.IsOpen() {
 		c.lane.relay.EndBlockedReads()
 	}
-	return c.ending && len(p.held) == 0
-}
-
-func (c *conn) judgeHeldWrites() {
-	for p := &c.parting; len(p.held) > 0; p.held = p.held[1:] {
-		r := p.held[0]
-		switch p.lull.Judge(r.number) {
-		case sequence.Wait:
-			return
-		case sequence.Run:
-			r.lane.relay.Unhold(&r.relayed)
-		case sequence.Refuse:
-			r.mayBeRetried = p.library.Resender().IsGoRedis()
-			r.lane.relay.RefuseHeld(&r.relayed)
-		}
-	}
+	return c.ending && !p.IsHolding()
 }

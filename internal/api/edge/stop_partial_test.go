@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
-	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/drain"
 )
 
 func TestAStopOutwaitsAStallInsideACommand(t *testing.T) {
@@ -20,9 +20,8 @@ func TestAStopOutwaitsAStallInsideACommand(t *testing.T) {
 		var c *conn
 		h.count(func(only *conn) bool { c = only; return true })
 		c.visit(func() {
-			c.parting.lull.Start(c.parting.taken, c.age())
-			c.parting.skip(sequence.MaxStall)
-			if c.lookForLull(0) {
+			c.parting.skip(drain.MaxStall)
+			if c.lookForLull() {
 				t.Error("the connection ends inside a command")
 			}
 		})

@@ -27,14 +27,14 @@ func sendThroughStop(t *testing.T, greeting string, duration time.Duration) {
 // sendWrites is for a holder of the connection's lock. It calls onEnd if the stop is over before the writes are.
 func sendWrites(c *conn, duration time.Duration, onEnd func(sent time.Duration)) {
 	const gap = 100 * time.Millisecond
-	c.parting.lull.Start(c.parting.taken, c.age())
-	c.parting.pipelines, c.parting.isStopping = true, true
+	c.parting.NoteHabits(true, true)
+	c.parting.Leave(c.age(), true)
 	for sent := gap; sent <= duration && !c.ending; sent += gap {
 		c.now = c.lane.Now().Add(gap)
 		c.arrivedAt = c.now
 		w := split([][]byte{[]byte("INCR"), []byte("n")}, nil)
 		c.take(&w)
-		if c.lookForLull(sent) {
+		if c.lookForLull() {
 			onEnd(sent)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/relay"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 // agreeToAll has no elements or entries for the commands that block.
@@ -49,7 +49,7 @@ func (h *harness) finishPipeline(a *application, rest string) {
 }
 
 func TestAStopHoldsNoWriteUntilItsTimeIsUp(t *testing.T) {
-	if longest := max(sequence.Silence, sequence.MaxWait) + sequence.LookInterval; longest >= relay.Timeout {
+	if longest := max(drain.Silence, drain.MaxWait) + drain.LookInterval; longest >= relay.Timeout {
 		t.Errorf("a write may be held for %v of its %v", longest, relay.Timeout)
 	}
 }
@@ -88,7 +88,7 @@ func TestAStopWaitsLongerForTheRestOfACommand(t *testing.T) {
 		check(t, err)
 		a.expect("+OK")
 		h.count(func(c *conn) bool {
-			c.parting.skip(sequence.OpenFor)
+			c.parting.skip(drain.OpenFor)
 			return true
 		})
 		h.stop()
@@ -123,7 +123,7 @@ func TestAStopGivesUpOnATransactionThatNeverEnds(t *testing.T) {
 		a.say("MULTI").expect("+OK")
 		began := time.Now()
 		h.stop()
-		if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < sequence.OpenFor || time.Since(began) > sequence.OpenFor+100*time.Millisecond {
+		if _, err := a.in.ReadByte(); err != io.EOF || time.Since(began) < drain.OpenFor || time.Since(began) > drain.OpenFor+100*time.Millisecond {
 			t.Errorf("%v after the stop: %v", time.Since(began), err)
 		}
 	})

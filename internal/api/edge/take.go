@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -26,7 +27,7 @@ func (c *conn) take(w *words) {
 	}
 	c.sendHits()
 	if w.tag == nil {
-		c.parting.taken = c.parting.lull.Take(c.age())
+		c.parting.taken = c.parting.Take(c.age())
 		c.parting.noteLibrary(w)
 	}
 	if _, malformed := w.err.(resp.ProtocolError); malformed {
@@ -90,16 +91,19 @@ func (c *conn) describe(w *words) relay.Command {
 
 // addInOrder is for an untagged command. It reaches the relay at once, unless it is a write that follows a refusal.
 func (c *conn) addInOrder(r *request) {
-	c.notePipelining(r)
+	action := c.admit(r)
+	r.relayed.IsHeld = action != drain.Start
 	r.lane = c.lane
 	r.Kind = sequence.Relayed
 	if r.writes {
 		r.Kind = sequence.Write
-		c.noteWrite(r)
 	}
 	c.notePipelined(r)
 	c.unstarted++
 	c.order.Add(r)
+	if action != drain.Start && action != drain.Hold {
+		c.unhold(r, action)
+	}
 }
 
 // takeTagged leaves a command to the Go client, unless it needs a line.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -134,7 +135,7 @@ func (s *Sentinel) countUnnamedWriters(seat master.Seat, now time.Time) int {
 	}
 	fate := s.fateIn(s.keeper.HandBackOf(seat))
 	c = census{at: now}
-	c.writers = s.server.CountClients(func(c server.Client) bool { return c.Wrote && fate(c) == server.Paused })
+	c.writers = s.server.CountClients(func(c server.Client) bool { return c.Wrote && fate(c) == drain.Paused })
 	s.censuses[seat.Region] = c
 	return c.writers
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/profile"
 )
@@ -45,9 +46,9 @@ func (c *clients) Evict() {
 
 // fateIn spares the connections that cannot be those of a region that moves: those that name
 // another, and those from before any sentinel can have named this node.
-func (s *Sentinel) fateIn(move master.Move) func(server.Client) server.Fate {
+func (s *Sentinel) fateIn(move master.Move) func(server.Client) drain.Fate {
 	if move.Wish == master.Leave {
-		return func(server.Client) server.Fate { return server.Closed }
+		return func(server.Client) drain.Fate { return drain.Closed }
 	}
 	now := s.record.Now()
 	var longest time.Duration
@@ -56,15 +57,15 @@ func (s *Sentinel) fateIn(move master.Move) func(server.Client) server.Fate {
 	}
 	namedAt := time.Now().Add(-longest)
 	record := s.keeper.Reading().Record
-	return func(c server.Client) server.Fate {
+	return func(c server.Client) drain.Fate {
 		_, moves := move.Since[c.Region]
 		switch {
 		case moves:
-			return server.Closed
+			return drain.Closed
 		case record.Seat(c.Region).Term != 0, c.Opened.Before(namedAt):
-			return server.Spared
+			return drain.Spared
 		}
-		return server.Paused
+		return drain.Paused
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 func TestTheFirstQuestionNamesEveryMasterInTheLog(t *testing.T) {
@@ -55,7 +55,7 @@ func TestASentinelThatIsCutOffNamesNoMaster(t *testing.T) {
 		s.expect("REPLICAS use", "-LOADING...")
 		s.expect("MASTERS", "*0")
 		time.Sleep(master.AbandonAfter)
-		if text, open := drain(events); open || strings.Contains(text, "message") {
+		if text, open := readRest(events); open || strings.Contains(text, "message") {
 			t.Errorf("the subscriber got %q, and its connection is open: %t", text, open)
 		}
 		s.cut(false)
@@ -64,7 +64,7 @@ func TestASentinelThatIsCutOffNamesNoMaster(t *testing.T) {
 	})
 }
 
-func drain(lines <-chan string) (text string, open bool) {
+func readRest(lines <-chan string) (text string, open bool) {
 	for {
 		select {
 		case line, open := <-lines:
@@ -91,10 +91,10 @@ func TestLateNewsGoesOnlyToThoseWhoCannotHaveHeardIt(t *testing.T) {
 		s.cut(false)
 		time.Sleep(time.Second)
 		const news = "use use-1 6401 usw-1 6401"
-		if text, _ := drain(early); !strings.Contains(text, news) {
+		if text, _ := readRest(early); !strings.Contains(text, news) {
 			t.Errorf("the early subscriber got %q", text)
 		}
-		if text, _ := drain(late); strings.Contains(text, news) {
+		if text, _ := readRest(late); strings.Contains(text, news) {
 			t.Errorf("the late subscriber got %q", text)
 		}
 	})
@@ -125,7 +125,7 @@ func TestAMasterThatIsCutOffStartsNoWrite(t *testing.T) {
 			t.Error("a write started")
 		}
 		time.Sleep(2 * time.Second)
-		if _, open := drain(replies); open {
+		if _, open := readRest(replies); open {
 			t.Error("the writer is not sent away")
 		}
 		meanwhile, _ := s.dial(server.ClientPort, "PING\r\n")
@@ -152,7 +152,7 @@ func TestANodeThatIsCutOffAnswersItsWritesInTime(t *testing.T) {
 			_, replies := s.dial(server.ClientPort, "INCR n\r\n")
 			s.cut(true)
 			time.Sleep(limit)
-			if text, _ := drain(replies); !strings.HasPrefix(text, "-UNKNOWN") {
+			if text, _ := readRest(replies); !strings.HasPrefix(text, "-UNKNOWN") {
 				t.Errorf("after %v, the client has %q", limit, text)
 			}
 		})
@@ -239,7 +239,7 @@ func TestAMasterThatStopsWhileItIsCutOffFirstAnswersItsWrites(t *testing.T) {
 		s.backend.hangs.Store(true)
 		_, replies := s.dial(server.ClientPort, "INCR n\r\n")
 		s.Withdraw()
-		if text, _ := drain(replies); !strings.HasPrefix(text, "-UNKNOWN") {
+		if text, _ := readRest(replies); !strings.HasPrefix(text, "-UNKNOWN") {
 			t.Errorf("the client has %q", text)
 		}
 	})
@@ -270,7 +270,7 @@ func TestAMasterThatStopsListsItsReplicaPortUntilItHasASuccessor(t *testing.T) {
 		time.AfterFunc(time.Second, func() { s.expect("REPLICAS use", "*1 *22 name use-1:6501...") })
 		began := time.Now()
 		s.Withdraw()
-		if took := time.Since(began); s.masterOf("use") != "usw-1" || took > sequence.OpenFor+time.Second || s.writes(writer) {
+		if took := time.Since(began); s.masterOf("use") != "usw-1" || took > drain.OpenFor+time.Second || s.writes(writer) {
 			t.Errorf("after %v, the master is %s, or a write has started", took, s.masterOf("use"))
 		}
 		s.expect("REPLICAS use", "*1 *22 name usw-1:6501...")
@@ -354,7 +354,7 @@ func TestAMasterThatWasAskedToLeaveIsWillingAgainLater(t *testing.T) {
 		s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
 		writer, _ := s.dial(server.ClientPort, "INCR n\r\n")
 		s.RequestLeave()
-		time.Sleep(sequence.OpenFor + time.Second)
+		time.Sleep(drain.OpenFor + time.Second)
 		if s.masterOf("use") != "usw-1" || s.writes(writer) {
 			t.Errorf("the master is %s, or a write has started", s.masterOf("use"))
 		}

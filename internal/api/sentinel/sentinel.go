@@ -29,8 +29,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -145,7 +145,7 @@ func (s *Sentinel) isListed() bool { return s.self.Replica != "" || s.self.Senti
 func (s *Sentinel) Listing() *wire.Listing { return s.listing.Load() }
 
 // Permit is for server.Options.
-func (s *Sentinel) Permit(now time.Duration) sequence.Verdict {
+func (s *Sentinel) Permit(now time.Duration) drain.Verdict {
 	return s.reading.Load().Permit(now)
 }
 

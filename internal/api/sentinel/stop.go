@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -54,7 +55,7 @@ func (s *Sentinel) Dismiss() {
 // closeWriters answers and closes every connection that has written, while the client port is still open. If this
 // node is a master after all, its successor takes it for dead once that port closes, and does not wait.
 func (s *Sentinel) closeWriters() {
-	hold := s.server.HoldWrites(func(server.Client) server.Fate { return server.Closed })
+	hold := s.server.HoldWrites(func(server.Client) drain.Fate { return drain.Closed })
 	s.waitWhile(withdrawTime, func() bool { return !hold.Drained() || !hold.Seal() })
 	hold.Close()
 }

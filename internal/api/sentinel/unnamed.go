@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/profile"
 )
@@ -36,12 +37,12 @@ func (u *unnamedClients) gather(all []*candidate) {
 
 // closeToo takes the fates of a move that begins now. It spares the connections that come when
 // no sentinel names this node any longer, so that a plain client can come back at once.
-func (u *unnamedClients) closeToo(fateOf func(server.Client) server.Fate) func(server.Client) server.Fate {
+func (u *unnamedClients) closeToo(fateOf func(server.Client) drain.Fate) func(server.Client) drain.Fate {
 	libraries, lastGuest := u.anywhere, time.Now().Add(master.ClosingTime)
-	return func(c server.Client) server.Fate {
+	return func(c server.Client) drain.Fate {
 		fate := fateOf(c)
-		if fate == server.Paused && c.Resender&libraries != 0 && c.Opened.Before(lastGuest) {
-			return server.Closed
+		if fate == drain.Paused && c.Resender&libraries != 0 && c.Opened.Before(lastGuest) {
+			return drain.Closed
 		}
 		return fate
 	}

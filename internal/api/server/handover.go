@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
@@ -73,35 +74,22 @@ func (s *Server) Resenders(selected func(Client) bool) (all profile.Resender) {
 
 func onClientPort(c Client) bool { return c.Port == ClientPort }
 
-// A Fate is what a Hold means for one connection.
-type Fate uint8
-
-const (
-	// Spared connections cannot be those of the clients that are moving.
-	Spared Fate = iota
-
-	// Paused connections may be plain clients', so they stay open. Their writes run when the hold ends.
-	Paused
-
-	// Closed connections end. Their writes that were waiting are dropped.
-	Closed
-)
-
 // A Hold brings connections to the end of their pipelines, and keeps their next writes from starting.
 //
 // Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
 // unless it is behind a held write on its connection.
 type Hold struct {
 	server *Server
-	fate   func(Client) Fate
+	id     uint64
+	fate   func(Client) drain.Fate
 
 	sealed  atomic.Bool // clients may be sent away at any moment
 	closing atomic.Bool
 }
 
 // HoldWrites starts a hold on the client port's connections, present and future. It takes the place of any earlier one.
-func (s *Server) HoldWrites(fate func(Client) Fate) *Hold {
-	h := &Hold{server: s, fate: fate}
+func (s *Server) HoldWrites(fate func(Client) drain.Fate) *Hold {
+	h := &Hold{server: s, id: s.holds.Add(1), fate: fate}
 	s.hold.Store(h)
 	for _, c := range h.connections() {
 		c.progress.Store(unseen)
@@ -110,21 +98,21 @@ func (s *Server) HoldWrites(fate func(Client) Fate) *Hold {
 	return h
 }
 
-func (h *Hold) fateOf(c Client) Fate {
+func (h *Hold) fateOf(c Client) drain.Fate {
 	if h == nil || c.Port != ClientPort {
-		return Spared
+		return drain.Spared
 	}
 	return h.fate(c)
 }
 
 func (h *Hold) connections() []*conn {
-	return h.server.connections(func(c Client) bool { return h.fateOf(c) != Spared })
+	return h.server.connections(func(c Client) bool { return h.fateOf(c) != drain.Spared })
 }
 
 // How far a held connection has come.
 const (
 	unseen  int32 = iota
-	open          // see sequence.Lull
+	open          // see drain.Drain.IsOpen
 	drained       // its pipeline has arrived
 	quiet         // and has been answered
 )
@@ -159,7 +147,7 @@ func (h *Hold) Close() {
 	h.sealed.Store(true)
 	h.closing.Store(true)
 	for _, c := range h.connections() {
-		if h.fateOf(c.client()) == Closed {
+		if h.fateOf(c.client()) == drain.Closed {
 			c.barred.Store(true)
 			go c.leave(true)
 		}

@@ -15,15 +15,15 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 func everyClient(Client) bool { return true }
 
-func allPaused(Client) Fate { return Paused }
+func allPaused(Client) drain.Fate { return drain.Paused }
 
-func allClosed(Client) Fate { return Closed }
+func allClosed(Client) drain.Fate { return drain.Closed }
 
 // drain does as a master.Keeper does before it names a successor. It reports false if it gave up.
 func (h *Hold) drain() bool {
@@ -44,7 +44,7 @@ func (n *node) noCall() {
 }
 
 // sealedHold is one that no write gets past.
-func (n *node) sealedHold(fate func(Client) Fate) *Hold {
+func (n *node) sealedHold(fate func(Client) drain.Fate) *Hold {
 	hold := n.HoldWrites(fate)
 	hold.Seal()
 	return hold
@@ -64,7 +64,7 @@ func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
 		mustSend(t, c, packet("INCR a"))
 		inFlight := n.nextCall()
 		hold := n.HoldWrites(allClosed)
-		time.Sleep(sequence.OpenFor + 100*time.Millisecond)
+		time.Sleep(drain.OpenFor + 100*time.Millisecond)
 		if !hold.Drained() || hold.Seal() {
 			t.Fatal("the pipeline should have ended, and not be answered")
 		}
@@ -131,7 +131,9 @@ func TestAHoldTreatsEachConnectionByItsName(t *testing.T) {
 		guest, own := n.dialPipe(), n.dialPipe()
 		guest.ask("CLIENT SETNAME shop,region=usw")
 		own.ask("CLIENT SETNAME region=use")
-		hold := n.sealedHold(func(c Client) Fate { return map[string]Fate{"usw": Closed, "": Paused}[c.Region] })
+		hold := n.sealedHold(func(c Client) drain.Fate {
+			return map[string]drain.Fate{"usw": drain.Closed, "": drain.Paused}[c.Region]
+		})
 		mustSend(t, guest, packet("INCR guest"))
 		mustSend(t, plain, packet("INCR plain"))
 		if own.ask("INCR own") == nil || n.has("plain") {
@@ -192,11 +194,11 @@ func TestAnEvictedConnectionStartsNoWrite(t *testing.T) {
 func TestAWriteStartsOnlyWithAPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var permit atomic.Int32
-		n := newNode(t, Options{Permit: func(time.Duration) sequence.Verdict { return sequence.Verdict(permit.Load()) }})
+		n := newNode(t, Options{Permit: func(time.Duration) drain.Verdict { return drain.Verdict(permit.Load()) }})
 		defer n.followTime()()
 		c := n.dialPipe()
-		for then, want := range map[sequence.Verdict]string{sequence.Run: ":1", sequence.Wait: "-TRYAGAIN", sequence.Refuse: "-TRYAGAIN"} {
-			permit.Store(int32(sequence.Wait))
+		for then, want := range map[drain.Verdict]string{drain.Run: ":1", drain.Wait: "-TRYAGAIN", drain.Refuse: "-TRYAGAIN"} {
+			permit.Store(int32(drain.Wait))
 			time.AfterFunc(time.Second, func() { permit.Store(int32(then)) })
 			sent := time.Now()
 			reply := c.exchange(1, 0, packet("INCR a"))[0]
@@ -204,7 +206,7 @@ func TestAWriteStartsOnlyWithAPermit(t *testing.T) {
 				t.Errorf("after %v, the reply is %q, and should be %s", took, reply, want)
 			}
 		}
-		permit.Store(int32(sequence.Refuse))
+		permit.Store(int32(drain.Refuse))
 		if c.ask("ONCE token INCR b") == nil {
 			t.Error("a write with a token needs a permit")
 		}

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
@@ -29,7 +28,6 @@ type multi struct {
 	charged int // to the server's budget
 
 	watches *watchList // nil unless it IsWatching
-	renewed time.Time  // by the last MULTI, or WATCH that succeeded
 }
 
 // transact turns a request into what it means at this point of a transaction.
@@ -71,7 +69,7 @@ func (c *conn) follow(r *request) {
 	var action redisconn.Action
 	switch action, r.err = c.multi.Take(r.oncePrefix(), r.args); action {
 	case redisconn.Open:
-		c.multi.renewed = time.Now()
+		c.drain.NoteTransaction(c.age())
 		c.noteSpelling(r.args[0])
 		r.heldMulti = c.isLoneMultiHeld()
 		r.becomes(statusOK)
@@ -173,4 +171,11 @@ func (c *conn) endTransaction() {
 	c.unwatch()
 	c.share.buffered.add(-c.multi.charged)
 	c.multi = multi{}
+}
+
+// demandWatch is for a command whose turn has come. One before it may have changed the connection's name since it arrived.
+func (c *conn) demandWatch(r *request) {
+	if r.unwatched && r.err == nil {
+		r.err = redisconn.CheckUnwatched(c.name)
+	}
 }

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// These are as in package drain.
+const transactionPatience, lastWatch = 3 * time.Second, 3 * time.Second
+
 // onSimulatedTime plays with a node whose log takes a while, and one client.
 func onSimulatedTime(t *testing.T, logTime time.Duration, play func(*testing.T, *node, *pipedClient)) {
 	synctest.Test(t, func(t *testing.T) {

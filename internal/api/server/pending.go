@@ -97,7 +97,7 @@ type pending struct {
 
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
-	// These are for the lull, and are not set if it is tagged.
+	// These are for the drain, and are not set if it is tagged.
 	number uint64
 	taken  time.Duration // the connection's age at its arrival
 	cutOff time.Duration // like its connection's when it was taken
@@ -150,7 +150,7 @@ func (c *conn) postpone(r *request) {
 		c.progressAt = p.taken
 	}
 	c.noteHabits(p, r)
-	p.number = c.lull.Take(p.taken)
+	p.number = c.drain.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys
 	if p.is(kv.Read) && !c.order.Idle() {
@@ -288,7 +288,7 @@ func (c *conn) discard(p *pending) {
 		c.blocking--
 	}
 	if !p.tagged {
-		c.lull.Answer()
+		c.drain.Answer()
 		c.advancePops()
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size

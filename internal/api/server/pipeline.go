@@ -10,21 +10,12 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
-// This file keeps a hold or a close from cutting a pipeline in two: sequence.Lull has the rule.
+// This file joins a connection to package drain, which keeps a hold or a close from cutting a pipeline in two.
 // Except where it says otherwise, it runs under the connection's lock.
-
-// A write that has waited is answered before a client with a time-out of 3 s would send it again. Or else it
-// starts only after that, when such a client has hung up. A hand-back can need that long: the write may wait almost
-// for its lull, and then for the news to reach the other clients.
-const (
-	beforeTimeOut = sequence.MaxWait + timeToRun
-	afterTimeOut  = profile.GoneBy
-	maxPause      = profile.MinTimeOut + profile.Margin
-)
 
 // A client whose machine acknowledges nothing for this long is taken to have gone.
 const deliveryPatience = 5 * time.Second
@@ -33,6 +24,9 @@ var (
 	errMoving   = fmt.Errorf("%w: this node is sending its clients elsewhere", machine.ErrTryAgain)
 	errMoved    = fmt.Errorf("%w: this node is sending its clients elsewhere, and runs no more writes on this connection", machine.ErrTryAgain)
 	errNoPermit = fmt.Errorf("%w: this node cannot reach a majority of voters to confirm that it may keep its clients", machine.ErrTryAgain)
+
+	// go-redis may be left to send the pipeline again after errMoved: see refusals.go.
+	refusals = [...]error{drain.RefuseMoving: errMoving, drain.RefuseLast: errMoved, drain.RefuseUnpermitted: errNoPermit, drain.RefuseVetoed: inbox.ErrBehindRefusal}
 )
 
 // mobility is the part of a connection that lets its client be moved.
@@ -56,29 +50,23 @@ type mobility struct {
 	strikes  int // under the server's mutex: see DismissStrays
 
 	// These are under the connection's mutex.
-	lull        sequence.Lull
-	parked      []parkedCommand
-	looking     bool      // a look is due
-	leaving     bool      // it is to close as soon as it is quiet
-	urgentSince time.Time // zero unless the node cannot wait for ever
-	written     int       // bytes of replies
-	delivery    *delivery // nil unless the lull is quiet
-	urgentHold  *Hold     // the last that has set that
+	drain    drain.Drain[parkedCommand]
+	looking  bool      // a look is due
+	written  int       // bytes of replies
+	delivery *delivery // nil unless the drain is quiet
 
-	library         profile.Profile
-	cutOff          time.Duration // the age by which the pipeline must be answered, or zero: see patience.go
-	lastWords       string        // its farewell, once all that it has started is answered
-	pipelines       bool          // its client has sent a write without waiting for a reply, before or behind it
-	lastMayBeResent bool          // the last command that joined the queue
+	library   profile.Profile
+	cutOff    time.Duration // the age by which the pipeline must be answered, or zero: see patience.go
+	lastWords string        // its farewell, once all that it has started is answered
 }
 
-// A parkedCommand has not started. The first of a connection is one that must wait, and the rest keep their order.
+// A parkedCommand has not started.
 type parkedCommand struct {
 	*pending
 	command []byte
 }
 
-// age is the lull's clock.
+// age is the drain's clock.
 func (c *conn) age() time.Duration { return time.Since(c.opened) }
 
 // isResendable reports whether an untagged command would apply twice if it were sent again.
@@ -87,67 +75,93 @@ func (p *pending) isResendable() bool { return p.is(kv.Write) && !p.once }
 // holdsUpAHandover tells a blocked read to give up, as if it had timed out. It needs no lock.
 func (p *pending) holdsUpAHandover() bool { return !p.tagged && p.conn.owing.Load() }
 
-// fate returns the present hold, and what it or a close means for the connection.
-func (c *conn) fate() (*Hold, Fate) {
-	h := c.server.hold.Load()
+func (p *pending) role() drain.Role {
 	switch {
-	case c.leaving || c.barred.Load():
-		return h, Closed
-	case h == nil:
-		return nil, Spared
+	case p.heldMulti:
+		return drain.Multi
+	case p.is(kv.Watch):
+		return drain.Watch
+	case !p.isResendable():
+		return drain.Other
+	case p.watches != nil:
+		return drain.WatchedExec
 	}
-	return h, h.fateOf(c.client())
+	return drain.Write
+}
+
+// drainView returns all but what only a look needs.
+func (c *conn) drainView() drain.View {
+	v := drain.View{Now: c.age(), IsBarred: c.barred.Load(), Permit: c.server.options.Permit(c.now().Mono)}
+	if h := c.server.hold.Load(); h != nil {
+		v.Move = drain.Move{ID: h.id, Fate: h.fateOf(c.client()), IsSealed: h.sealed.Load(), IsClosing: h.closing.Load()}
+	}
+	return v
+}
+
+func (c *conn) isSpared() bool {
+	v := c.drainView()
+	return c.drain.Fate(&v) == drain.Spared
 }
 
 // park reports whether an untagged command that is about to be submitted has to wait, or is refused.
 func (c *conn) park(p *pending, command []byte) bool {
-	if len(c.parked) == 0 {
-		switch verdict, refusal := c.judge(p); verdict {
-		case sequence.Run:
-			c.noteStart(p)
-			return false
-		case sequence.Refuse:
-			p.done(nil, refusal)
-			return true
-		}
+	role := p.role()
+	if role == drain.Other && !c.drain.IsHolding() {
+		return false
 	}
-	c.parked = append(c.parked, parkedCommand{p, command})
-	c.keepLooking()
+	v := c.drainView()
+	switch action := c.drain.Admit(&v, drain.Entry[parkedCommand]{Command: parkedCommand{p, command}, Role: role, Number: p.number, Arrived: p.taken}); action {
+	case drain.Start:
+		c.noteStart(p)
+		return false
+	case drain.Hold:
+		c.keepLooking()
+	default:
+		p.done(nil, refusals[action])
+	}
 	return true
 }
 
-// judge decides on a command when none before it waits. The error is for a refusal.
-func (c *conn) judge(p *pending) (sequence.Verdict, error) {
-	if !p.isResendable() && !p.opensTransaction() {
-		return sequence.Run, nil
+// unpark starts or refuses a command whose wait is over.
+func (c *conn) unpark(p parkedCommand, action drain.Action) {
+	limit := drain.MaxWait
+	switch action {
+	case drain.StartUnhurried:
+		limit = drain.MaxPause
+		fallthrough
+	case drain.Start:
+		c.noteStart(p.pending)
+		c.send(p.pending, p.command, limit+timeToRun)
+	default:
+		p.done(nil, refusals[action])
 	}
-	if _, fate := c.fate(); fate != Spared {
-		if verdict := c.judgeInParting(p); verdict != sequence.Run {
-			return verdict, errMoving
-		}
-	}
-	return c.server.options.Permit(c.now().Mono), errNoPermit
-}
-
-func (c *conn) judgeInParting(p *pending) sequence.Verdict {
-	verdict := c.lull.Judge(p.number)
-	switch {
-	case c.barred.Load() && (c.lull.IsOpen() || verdict == sequence.Run):
-		return sequence.Refuse
-	case verdict == sequence.Wait && (p.watches != nil || p.opensTransaction()):
-		return c.judgeTransaction(p)
-	}
-	return verdict
 }
 
 func (c *conn) noteStart(p *pending) {
-	if !p.isResendable() && !p.is(kv.Watch) {
-		return
-	}
-	if !c.wrote.Load() {
+	if !c.wrote.Load() && (p.isResendable() || p.is(kv.Watch)) {
 		c.wrote.Store(true)
 	}
-	c.lull.Start(p.number, c.age())
+}
+
+// isLoneMultiHeld is for a MULTI that is being taken. If nothing follows it, the client may be waiting for
+// its reply. Any other is answered at once, since its transaction may be one of reads, which no hold stops.
+func (c *conn) isLoneMultiHeld() bool {
+	if c.isSpared() {
+		return false
+	}
+	c.keepLooking()
+	return c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end && !c.drain.IsOpen()
+}
+
+func (c *conn) transaction() drain.Transaction {
+	switch m := &c.multi; {
+	case c.port != ClientPort || c.ending:
+	case m.watches != nil && m.watches.unanswered > 0:
+		return drain.Opening
+	case m.IsOpen() || m.watches != nil && m.watches.trusted:
+		return drain.Opened
+	}
+	return drain.NoTransaction
 }
 
 // lookNow takes the lock itself.
@@ -163,7 +177,7 @@ func (c *conn) keepLooking() {
 		return
 	}
 	c.looking = true
-	c.After(sequence.LookInterval, func() {
+	c.After(drain.LookInterval, func() {
 		c.looking = false
 		c.look()
 	})
@@ -180,35 +194,32 @@ func (c *conn) look() {
 		}
 		return
 	}
-	h, fate := c.fate()
-	if fate != Spared {
+	if !c.isSpared() {
 		c.progress.Store(min(c.progress.Load(), drained)) // A hold that is sealed from now on waits for this look.
-		c.noteUrgency(h)
-		sight := c.sight(h != nil && !c.leaving && !c.barred.Load() && !h.sealed.Load())
-		sight.MayLinger = c.mayLinger(h, fate)
-		c.lull.Look(sight)
 	}
-	c.unpark(fate)
-	owesFarewell := fate == Closed && c.farewell() != ""
-	if c.barred.Load() || fate == Closed && h != nil && (h.closing.Load() || owesFarewell && h.sealed.Load()) {
-		c.leaving = true
-	}
-	c.owing.Store(fate != Spared && !c.lull.IsQuiet())
-	isQuiet := c.hasDelivered(fate != Spared && c.lull.IsQuiet())
+	d, v := &c.drain, c.drainView()
+	v.IsResender, v.RetriesElsewhere = c.region.Load() != nil || c.library.Resender() != 0, c.library.Resender().IsGoRedis()
+	v.TakesFarewell, v.Transaction = c.library.Farewell() != "", c.transaction()
+	_, v.HasMore = c.Input()
+	d.Look(&v, c.unpark)
+
+	isHeld := d.Fate(&v) != drain.Spared
+	c.owing.Store(isHeld && !d.IsQuiet())
+	isQuiet := c.hasDelivered(isHeld && d.IsQuiet())
 	switch {
-	case fate == Spared:
+	case !isHeld:
 		c.progress.Store(unseen)
-	case isQuiet && !owesFarewell:
+	case isQuiet && !d.OwesFarewell(&v):
 		c.progress.Store(quiet)
-	case c.lull.IsOpen():
+	case d.IsOpen():
 		c.progress.Store(open)
 	default:
 		c.progress.Store(drained)
 	}
-	if c.leaving && isQuiet && !c.lull.Lingers() {
+	if isQuiet && d.MayStopTaking() {
 		c.closeInLull()
 	}
-	if len(c.parked) > 0 || fate != Spared && (!isQuiet || !c.order.Idle() || c.lull.Lingers()) {
+	if d.IsHolding() || isHeld && (!isQuiet || !c.order.Idle() || d.Lingers()) {
 		c.keepLooking()
 	}
 }
@@ -237,89 +248,26 @@ func (c *conn) hasDelivered(answered bool) bool {
 
 // isDeserted reports whether the client has hung up on commands that were held. It may have sent them elsewhere.
 func (c *conn) isDeserted() bool {
-	if len(c.parked) > 0 {
+	if c.drain.IsHolding() {
 		return c.hungUp.Load() || c.isReset()
 	}
-	_, fate := c.fate()
-	return fate != Spared && c.hungUp.Load() && c.hasQueuedWhatWouldBeHeld()
+	return c.hungUp.Load() && !c.isSpared() && c.hasQueuedWhatWouldBeHeld()
 }
 
 // hasQueuedWhatWouldBeHeld looks behind a slow command. The hold may be over when that ends.
 func (c *conn) hasQueuedWhatWouldBeHeld() bool {
 	for p := range c.order.Waiting() {
-		if p.isResendable() || p.opensTransaction() {
+		if p.role() != drain.Other {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *conn) sight(stays bool) sequence.Sight {
-	s := sequence.Sight{Now: c.age(), Stays: stays}
-	_, s.More = c.Input()
-	if len(c.parked) == 0 {
-		s.InTransaction = c.isInTransaction()
-		return s
-	}
-	first := c.parked[0]
-	s.Waiting = true
-	s.WaitingSince = first.taken
-	s.MayResend = c.mayResend(first.pending)
-	s.Stays = stays && !first.opensTransaction() // The hold would have to wait for its EXEC.
-	return s
-}
-
-// unpark starts or refuses the commands whose wait is over.
-func (c *conn) unpark(fate Fate) {
-	for len(c.parked) > 0 {
-		p := c.parked[0]
-		verdict, refusal := c.judge(p.pending)
-		if p.Vetoed() {
-			verdict, refusal = sequence.Refuse, inbox.ErrBehindRefusal
-		}
-		waited := c.age() - p.taken
-		overdue := waited >= maxPause || waited >= sequence.MaxWait && fate != Paused
-		switch {
-		case verdict == sequence.Run && waited <= sequence.MaxWait:
-			c.noteStart(p.pending)
-			c.send(p.pending, p.command, c.timeForHeldWrite())
-		case verdict == sequence.Run && waited < afterTimeOut && c.awaitsReplies():
-			return
-		case verdict == sequence.Run:
-			c.noteStart(p.pending)
-			c.send(p.pending, p.command, maxPause+timeToRun)
-		case verdict == sequence.Refuse:
-			c.refuseParked(p.pending, refusal)
-		case !overdue:
-			return
-		case fate == Closed && c.lull.IsQuiet():
-			c.leaving = true // A stock client takes a closed connection to another node, and passes a refusal to its caller.
-			return
-		default:
-			p.done(nil, refusal)
-		}
-		c.parked[0] = parkedCommand{}
-		c.parked = c.parked[1:]
-	}
-}
-
-// timeForHeldWrite returns how soon a write that has waited for under sequence.MaxWait is answered, if only by UNKNOWN.
-func (c *conn) timeForHeldWrite() time.Duration {
-	if c.isLikelyToResend() {
-		return beforeTimeOut
-	}
-	return maxPause + timeToRun
-}
-
-// awaitsReplies is false for a connection that many callers share. Each of its writes would delay the next for ever.
-func (c *conn) awaitsReplies() bool {
-	return c.age()-c.parked[len(c.parked)-1].taken >= sequence.Silence
-}
-
 // closeInLull ends a quiet connection once the commands before those that wait have been answered.
 func (c *conn) closeInLull() {
 	c.stopTaking()
-	if len(c.parked) > 0 && c.lull.IsNext(c.parked[0].number) {
+	if c.drain.IsLeftWithHeld() {
 		c.flush()
 		c.noteLastReply()
 		c.drop()
@@ -327,7 +275,7 @@ func (c *conn) closeInLull() {
 }
 
 func (c *conn) drop() {
-	c.parked = nil
+	c.drain.DropHeld()
 	c.die()
 	c.dismiss()
 }
@@ -337,10 +285,7 @@ func (c *conn) drop() {
 func (c *conn) leave(urgent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.leaving = true
-	if urgent && c.urgentSince.IsZero() {
-		c.urgentSince = time.Now()
-	}
+	c.drain.Leave(c.age(), urgent)
 	c.begin()
 	c.look()
 }
@@ -357,7 +302,7 @@ func (c *conn) giveUpWrites(after time.Duration) {
 		case now-p.taken < after:
 		case p.sent:
 			p.doneOnce(nil, errTimeIsUp)
-		case c.barrierRead != nil && c.lull.MayFollowAWrite(p.taken):
+		case c.barrierRead != nil && c.drain.MayFollowAWrite(p.taken):
 			c.barrierRead.giveUp(errTimeIsUp)
 		}
 	}

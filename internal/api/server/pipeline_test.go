@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/master"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -264,7 +264,7 @@ func TestAHandoverRefusesASharedConnectionOnlyUntilItsLull(t *testing.T) {
 				ran++
 			}
 		}
-		if ran+refused != writes || time.Duration(refused)*gap > sequence.OpenFor+300*time.Millisecond {
+		if ran+refused != writes || time.Duration(refused)*gap > drain.OpenFor+300*time.Millisecond {
 			t.Errorf("%d writes ran, and %d were refused", ran, refused)
 		}
 	})
@@ -282,7 +282,7 @@ func TestAHandoverAnswersABlockedReadBehindAWrite(t *testing.T) {
 		if got := <-replies; len(got) != 2 || time.Since(began) > 2*time.Second {
 			t.Errorf("after %v, the replies are %v", time.Since(began), got)
 		}
-		if c.exchange(1, 0) != nil || time.Since(began) > sequence.OpenFor+time.Second {
+		if c.exchange(1, 0) != nil || time.Since(began) > drain.OpenFor+time.Second {
 			t.Errorf("the news came after %v", time.Since(began))
 		}
 		check(t, n.Shutdown(t.Context()))

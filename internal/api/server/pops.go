@@ -97,7 +97,7 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	p.arrived = c.now().Mono
 	p.taken = c.age()
 	p.hurry()
-	switch next := pop.series.Woken(now, pop.isCalled, !c.leaving && !c.hasGone()); {
+	switch next := pop.series.Woken(now, pop.isCalled, !c.drain.IsLeaving() && !c.hasGone()); {
 	case p.failure != nil:
 	case p.isTooLate() && (next == redisconn.Attempt || !pop.series.IsDue(now)):
 		p.failure = errTooLate
@@ -115,7 +115,7 @@ func (c *conn) defersPop(p *pending) bool {
 	if !pop.series.IsFresh() || pop.series.Begin(pop.IsWellFormed && c.room().HasLine(pop.Pop)) == redisconn.Attempt {
 		return false
 	}
-	if !p.tagged && !c.lull.IsNext(p.number) {
+	if !p.tagged && !c.drain.IsNext(p.number) {
 		pop.atFront = make(chan struct{})
 		c.queuedPops = append(c.queuedPops, p)
 	}
@@ -125,7 +125,7 @@ func (c *conn) defersPop(p *pending) bool {
 
 // advancePops follows the reply to each untagged command.
 func (c *conn) advancePops() {
-	if len(c.queuedPops) > 0 && c.lull.IsNext(c.queuedPops[0].number) {
+	if len(c.queuedPops) > 0 && c.drain.IsNext(c.queuedPops[0].number) {
 		close(c.queuedPops[0].pop.atFront)
 		c.queuedPops = slices.Delete(c.queuedPops, 0, 1)
 	}
@@ -286,5 +286,5 @@ func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {
 func (c *conn) isLeaving() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leaving
+	return c.drain.IsLeaving()
 }

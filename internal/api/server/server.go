@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/sample"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -111,7 +112,7 @@ type Options struct {
 	Sentinel Sentinel
 
 	// Permit, if set, says whether a write that a stock client would resend may start now (R22). It must not block.
-	Permit func(now time.Duration) sequence.Verdict
+	Permit func(now time.Duration) drain.Verdict
 
 	Cluster      string // its name
 	Node, Region string
@@ -189,7 +190,8 @@ type Server struct {
 	commonPlaces      int               // their connections, beyond the places that are kept for each
 	users, firstUsers int               // how many there are, and were at the start
 
-	hold atomic.Pointer[Hold] // nil unless there is one
+	hold  atomic.Pointer[Hold] // nil unless there is one
+	holds atomic.Uint64        // ever
 
 	turnedAway atomic.Int32 // and still open
 
@@ -231,7 +233,7 @@ func New(o Options) *Server {
 		o.DiskIsHung = func() bool { return false }
 	}
 	if o.Permit == nil {
-		o.Permit = func(time.Duration) sequence.Verdict { return sequence.Run }
+		o.Permit = func(time.Duration) drain.Verdict { return drain.Run }
 	}
 	if o.Inbox == nil {
 		o.Inbox = func(admission.User) inbox.Level { return inbox.Clear }

@@ -120,7 +120,7 @@ func (c *conn) noteWatchOutcome(p *pending) {
 	case list.Confirm(p.keys, p.reply):
 		list.held = true
 		list.trusted = true
-		c.multi.renewed = time.Now()
+		c.drain.NoteTransaction(c.age())
 	}
 	c.releaseIfIdle(list)
 }

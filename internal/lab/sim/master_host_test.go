@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/master"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
 // A masterHost stands in for packages sentinel and server in one process. The keeper, the record's way
-// through the log and the gate, and each connection's lull are the real ones.
+// through the log and the gate, and each connection's drain are the real ones.
 type masterHost struct {
 	*process
 	stage   *masterStage
@@ -24,6 +24,7 @@ type masterHost struct {
 
 	conns    []*stockConn
 	move     *master.Move
+	moves    uint64 // ever
 	sealed   bool
 	closing  bool
 	stopping bool
@@ -129,15 +130,18 @@ func (h *masterHost) Wish(master.Seat) master.Wish {
 	return master.Keep
 }
 
-func (h *masterHost) Pause(move master.Move) { h.move, h.sealed, h.closing = &move, false, false }
+func (h *masterHost) Pause(move master.Move) {
+	h.move, h.sealed, h.closing = &move, false, false
+	h.moves++
+}
 
 func (h *masterHost) Drained() bool {
-	return !slices.ContainsFunc(h.conns, func(c *stockConn) bool { return c.lull.IsOpen() })
+	return !slices.ContainsFunc(h.conns, func(c *stockConn) bool { return c.drain.IsOpen() })
 }
 
 func (h *masterHost) Seal() bool {
 	h.sealed = true
-	return all(h.conns, func(c *stockConn) bool { return c.lull.IsQuiet() })
+	return all(h.conns, func(c *stockConn) bool { return c.drain.IsQuiet() })
 }
 
 func (h *masterHost) Close() { h.sealed, h.closing = true, true }
@@ -156,7 +160,7 @@ func (h *masterHost) Evict() {
 type stockConn struct {
 	host   *masterHost
 	caller *stockCaller
-	lull   sequence.Lull
+	drain  drain.Drain[*queuedWrite]
 	queue  []*queuedWrite // not yet answered
 	barred bool
 	closed bool
@@ -164,36 +168,42 @@ type stockConn struct {
 
 type queuedWrite struct {
 	pipeline *stockPipeline // if it is the first of one
-	number   uint64
 	arrived  time.Duration
 	started  bool
 	answerAt time.Duration // zero while it waits to start
 }
 
+func (*queuedWrite) Vetoed() bool { return false }
+
+func (c *stockConn) view() *drain.View {
+	h := c.host
+	v := &drain.View{Now: h.now(), IsBarred: c.barred, Permit: h.reading.Permit(h.now())}
+	if h.move != nil {
+		v.Move = drain.Move{ID: h.moves, Fate: drain.Paused, IsSealed: h.sealed, IsClosing: h.closing}
+		if h.move.Wish == master.Leave || c.caller.named {
+			v.Move.Fate = drain.Closed
+		}
+	}
+	return v
+}
+
 func (c *stockConn) arrive(p *stockPipeline) {
 	if now := c.host.now(); !c.closed {
-		c.queue = append(c.queue, &queuedWrite{pipeline: p, number: c.lull.Take(now), arrived: now})
-		c.start()
+		w := &queuedWrite{pipeline: p, arrived: now}
+		c.queue = append(c.queue, w)
+		c.act(w, c.drain.Admit(c.view(), drain.Entry[*queuedWrite]{Command: w, Role: drain.Write, Number: c.drain.Take(now), Arrived: now}))
 	}
 }
 
 func (c *stockConn) look() {
-	h, now := c.host, c.host.now()
-	closes := c.barred || h.move != nil && (h.move.Wish == master.Leave || c.caller.named)
-	if c.barred || h.move != nil {
-		sight := sequence.Sight{Now: now, Stays: !c.barred && !h.sealed}
-		if i := slices.IndexFunc(c.queue, func(w *queuedWrite) bool { return w.answerAt == 0 }); i >= 0 {
-			sight.Waiting, sight.WaitingSince = true, c.queue[i].arrived
-		}
-		c.lull.Look(sight)
-	}
-	c.start()
+	h := c.host
+	c.drain.Look(c.view(), c.act)
 	for len(c.queue) > 0 && c.queue[0].isAnswered(h) {
 		c.queue = c.queue[1:]
-		c.lull.Answer()
+		c.drain.Answer()
 		c.caller.reply(c)
 	}
-	if closes && (c.barred || h.closing) && c.lull.IsQuiet() {
+	if c.drain.IsQuiet() && c.drain.MayStopTaking() {
 		c.close()
 	}
 }
@@ -207,34 +217,14 @@ func (w *queuedWrite) isAnswered(h *masterHost) bool {
 	return !w.started || h.node.Leased() || now >= w.arrived+master.AnswerWithin-masterLook
 }
 
-func (c *stockConn) start() {
-	h, now := c.host, c.host.now()
-	for _, w := range c.queue {
-		if w.answerAt != 0 {
-			continue
-		}
-		verdict := sequence.Run
-		switch {
-		case c.barred && c.lull.IsOpen():
-			verdict = sequence.Refuse
-		case c.barred && c.lull.Judge(w.number) == sequence.Run:
-			verdict = sequence.Refuse
-		case c.barred || h.move != nil:
-			verdict = c.lull.Judge(w.number)
-		}
-		if verdict == sequence.Run {
-			verdict = h.reading.Permit(now)
-		}
-		switch {
-		case verdict == sequence.Run:
-			c.lull.Start(w.number, now)
-			w.started, w.answerAt = true, now+h.stage.writeTime
-			h.stage.ran(w.pipeline, h)
-		case verdict == sequence.Refuse, now-w.arrived >= sequence.MaxWait:
-			w.answerAt = now
-		default:
-			return
-		}
+func (c *stockConn) act(w *queuedWrite, action drain.Action) {
+	switch h := c.host; action {
+	case drain.Hold:
+	case drain.Start, drain.StartUnhurried:
+		w.started, w.answerAt = true, h.now()+h.stage.writeTime
+		h.stage.ran(w.pipeline, h)
+	default:
+		w.answerAt = h.now()
 	}
 }
 

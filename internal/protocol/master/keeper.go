@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -236,14 +236,14 @@ func (r Reading) Master(region string, now time.Duration) (_ Seat, named bool) {
 }
 
 // Permit says whether a write that a stock client would resend may start now.
-func (r Reading) Permit(now time.Duration) sequence.Verdict {
+func (r Reading) Permit(now time.Duration) drain.Verdict {
 	switch {
 	case now < r.WritesUntil:
-		return sequence.Run
+		return drain.Run
 	case r.UnsureFor < permitPatience:
-		return sequence.Wait
+		return drain.Wait
 	}
-	return sequence.Refuse
+	return drain.Refuse
 }
 
 // Kept returns the regions of the node's seats, if it has a permit. Its peers' Advice.IsKept goes by that.

@@ -8,7 +8,6 @@
 //	lapsed.go    reads of due keys that only the log can end
 //	refusal.go   why a refused write takes the rest of its pipeline with it
 //	strict.go    connections on which a refusal never ends
-//	lull.go      when a connection may be held or closed without cutting a pipeline in two
 //
 // It has no goroutines, sockets or parser. The server runs it on real connections, and
 // the simulator runs the same code on simulated ones.

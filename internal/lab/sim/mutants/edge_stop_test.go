@@ -3,10 +3,10 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"edge/a_stop_runs_the_last_write", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
-			{"edge.conn.judgeHeldWrites", `Unhold`, `RefuseHeld`},
+			{"edge.conn.unhold", `Unhold`, `RefuseHeld`},
 		}},
 		{"edge/a_stop_waits_for_a_whole_command", "edge.TestAStopOutwaitsAStallInsideACommand", unitTest, []patch{
-			{"edge.conn.lookForLull", `_, sight.More = c.Input()`, ``},
+			{"edge.conn.lookForLull", `_, v.HasMore = c.Input()`, ``},
 		}},
 	}...)
 }

@@ -10,7 +10,7 @@ func init() {
 			{"edge.conn.assumedTick", `once.Standard.Assume(`, `(`},
 		}},
 		{"edge/a_stop_waits_for_a_pause", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
-			{"edge.conn.noteWrite", `p.lull.Start(p.taken, c.age())`, ``},
+			{"drain.Drain.start", `d.lull.start(e.Number, v.Now)`, ``},
 		}},
 		{"edge/a_stop_waits_for_a_transaction", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
 			{"edge.conn.lookForLull", `c.multi.IsOpen() || `, ``},

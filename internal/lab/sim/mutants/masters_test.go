@@ -79,31 +79,31 @@ func init() {
 			{"kv.mastersOp.Footprint", `Writes: o.writes`, `Writes: false`},
 		}},
 		{"R22/lull_outlasts_a_stall", "sim.TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing", wrongAnswer, []patch{
-			{"sequence.Lull.Look", `s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= time.Second`},
+			{"drain.lull.look", `s.now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= time.Second`},
 		}},
 		{"R22/lone_write_awaits_silence", "server.TestNoPartingCutsAPipelineThatBeginsInItAndStalls", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && silentFor >= time.Second`},
+			{"drain.lull.look", `s.waiting && silentFor >= Silence`, `s.waiting && silentFor >= time.Second`},
 		}},
 		{"R22/lull_is_answered", "server.TestAHoldStopsNewWritesAndDrainsTheRest", unitTest, []patch{
-			{"sequence.Lull.IsQuiet", `l.answered >= l.owed`, `true`},
+			{"drain.Drain.IsQuiet", `d.lull.answered >= d.lull.owed`, `true`},
 		}},
 		{"R22/replies_are_acknowledged", "server.TestAHandoverWaitsUntilItsRepliesAreAcknowledged", unitTest, []patch{
 			{"server.conn.hasDelivered", `c.lender == nil`, `true`},
 		}},
 		{"R22/no_write_starts_just_before_a_time-out", "server.TestAHandoverMakesNoPlainClientRepeatAWriteAtItsTimeOut", unitTest, []patch{
-			{"server.conn.unpark", `waited < afterTimeOut`, `false`},
+			{"drain.Drain.decide", `waited < afterTimeOut`, `false`},
 		}},
 		{"R22/staying_write_awaits_silence", "server.TestAHandoverCutsNoStalledPipelineOfAConnectionThatStays", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && (silentFor >= Silence || !l.open && silentFor >= time.Second)`},
+			{"drain.lull.look", `s.waiting && silentFor >= Silence`, `s.waiting && (silentFor >= Silence || !l.open && silentFor >= time.Second)`},
 		}},
 		{"R22/no_lull_inside_a_command", "server.TestAPartingWaitsForAClientThatStallsInsideACommand", unitTest, []patch{
-			{"server.conn.sight", `_, s.More = c.Input()`, ``},
+			{"server.conn.look", `_, v.HasMore = c.Input()`, ``},
 		}},
 		{"R22/lone_write_is_not_refused", "server.TestNoPartingRefusesAClientThatSendsOneCommandAtATime", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Now-silentFor+Silence > s.WaitingSince+MaxWait`, `true`},
+			{"drain.lull.look", `s.now-silentFor+Silence > s.waitingSince+MaxWait`, `true`},
 		}},
 		{"R22/plain_client_writes_in_a_hand-back", "server.TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries", unitTest, []patch{
-			{"sequence.Lull.Look", `|| s.Stays`, ``},
+			{"drain.lull.look", `|| s.stays`, ``},
 		}},
 		{"R22/held_write_is_dropped", "server.TestAHeldWriteIsDroppedIfItsClientHangsUp", unitTest, []patch{
 			{"server.conn.look", `c.isDeserted()`, `false`},
@@ -112,7 +112,7 @@ func init() {
 			{"server.conn.isDeserted", `c.hasQueuedWhatWouldBeHeld()`, `false`},
 		}},
 		{"R22/held_write_keeps_the_promise", "server.TestAHoldKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
-			{"server.conn.unpark", `waited >= maxPause`, `false`},
+			{"drain.Drain.decide", `waited < MaxPause`, `true`},
 		}},
 		{"R22/evicted_connection_is_barred", "server.TestAnEvictedConnectionStartsNoWrite", unitTest, []patch{
 			{"server.evict", `c.barred.Store(true)`, ``},
@@ -130,7 +130,7 @@ func init() {
 			{"server.conn.giveUpWrites", `c.barrierRead != nil`, `false`},
 		}},
 		{"R22/server_asks_for_the_permit", "server.TestAWriteStartsOnlyWithAPermit", unitTest, []patch{
-			{"server.conn.judge", `c.server.options.Permit(c.now().Mono)`, `sequence.Run`},
+			{"server.conn.drainView", `c.server.options.Permit(c.now().Mono)`, `drain.Run`},
 		}},
 		{"R22/server_gives_up_in_time", "server.TestANodeInDoubtAnswersItsWritesBeforeTheyAreSentAgain", unitTest, []patch{
 			{"server.conn.giveUpWrites", `case p.sent:`, `case false:`},
@@ -160,25 +160,26 @@ func init() {
 			{"sentinel.Sentinel.lookUp", `d.isOfMember()`, `true`},
 		}},
 		{"transaction/lull_awaits_the_exec", "server.TestNoPartingComesBetweenAWatchAndItsExec", unitTest, []patch{
-			{"server.conn.sight", `c.isInTransaction()`, `false`},
+			{"drain.Drain.lookForLull", `d.awaits(v.Now, v.Transaction)`, `false`},
 		}},
 		{"transaction/watch_begins_a_pipeline", "server.TestAHandoverAnswersAnExecThatIsQueuedBehindItsWatch", unitTest, []patch{
-			{"server.conn.noteStart", ` && !p.is(kv.Watch)`, ``},
+			{"drain.Drain.start", `e.Role == Multi`, `e.Role.opensTransaction()`},
+			{"server.conn.noteStart", ` || p.is(kv.Watch)`, ``},
 		}},
 		{"transaction/watch_is_held", "server.TestNoPartingComesBetweenAWatchAndItsExec", unitTest, []patch{
-			{"server.conn.judge", ` && !p.opensTransaction()`, ``},
+			{"drain.Drain.judge", `e.Role == Other`, `e.Role == Other || e.Role.opensTransaction()`},
 		}},
 		{"transaction/stray_waits_without_limit", "server.TestAStrayIsNeverClosedInsideATransaction", unitTest, []patch{
-			{"server.conn.leave", `urgent &&`, ``},
+			{"drain.Drain.Leave", `isUrgent &&`, ``},
 		}},
 		{"transaction/last_watch", "server.TestAHandoverEndsAlthoughAWatchDoesNot", unitTest, []patch{
-			{"server.conn.judgeTransaction", `c.hasUrgedFor(lastWatch)`, `false`},
+			{"drain.transactions.judge", `t.UrgedFor(now) > lastWatch`, `false`},
 		}},
 		{"transaction/late_exec_is_null", "server.TestAWatchedExecThatMissesAHandoverRepliesNullAtOnce", unitTest, []patch{
-			{"server.conn.judgeInParting", `p.watches != nil ||`, ``},
+			{"drain.Drain.judgeInParting", `e.Role != Write`, `e.Role.opensTransaction()`},
 		}},
 		{"transaction/queued_watch_is_dropped", "server.TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold", unitTest, []patch{
-			{"server.conn.hasQueuedWhatWouldBeHeld", ` || p.opensTransaction()`, ``},
+			{"server.conn.hasQueuedWhatWouldBeHeld", `p.role() != drain.Other`, `p.isResendable()`},
 		}},
 	}...)
 }

@@ -19,10 +19,10 @@ func init() {
 			{"edge.lane.makeRoom", `!isOfWrite`, `!isOfWrite || true`},
 		}},
 		{"edge/a_stop_waits_for_a_sender", "edge.TestAStopDoesNotCutAPipelineThatIsStillArriving", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Now-l.lastWrite < s.SendingTime`, `false`},
+			{"drain.lull.look", `s.now-l.lastWrite < s.sendingTime`, `false`},
 		}},
 		{"edge/a_sender_gets_a_farewell", "edge.TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt", unitTest, []patch{
-			{"edge.conn.mayBeInPipeline", `p.lull.IsSending()`, `false`},
+			{"edge.conn.mayBeInPipeline", `p.IsSending()`, `false`},
 		}},
 		{"edge/a_vanished_clients_writes_are_awaited", "edge.TestAClientThatVanishesAbandonsNoSession", unitTest, []patch{
 			{"edge.conn.killOnceSettled", `c.lane.relay.HasWrites()`, `func() bool { c.kill(); return false }()`},

@@ -13,7 +13,7 @@ func init() {
 			{"kv.op.findRoomForReply", `!o.machine.isMended()`, `false`},
 		}},
 		{"R22/no_guess_for_a_client_that_resends", "server.TestNoWriteStartsInAPartingIfItsClientMayResend", unitTest, []patch{
-			{"server.conn.sight", `c.mayResend(first.pending)`, `false`},
+			{"drain.Drain.lookForLull", `d.mayResend(v, first)`, `false`},
 		}},
 		{"replies/the_only_copy_is_not_dropped", "server.TestNoReplyIsDroppedThatHasTheOnlyCopy", unitTest, []patch{
 			{"server.mailbox.post", `p.takesData`, `false`},

@@ -4,16 +4,16 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R22/a_stalled_connection_lingers", "server.TestNoClosingCutsAPipelineOfAResenderThatStallsForFiveSeconds", unitTest, []patch{
-			{"sequence.Lull.Lingers", `l.lingering`, `false`},
+			{"drain.Drain.Lingers", `d.lull.lingering`, `false`},
 		}},
 		{"R22/a_late_write_opens_a_lingering_connection", "server.TestNoStopCutsAPipelineThatStallsForLong", unitTest, []patch{
-			{"sequence.Lull.Look", `l.open = l.open || l.lingering`, ``},
+			{"drain.lull.look", `l.open = l.open || l.lingering`, ``},
 		}},
 		{"R22/a_resender_gets_a_farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
-			{"server.conn.noteLastReply", `c.lastWords = c.farewell()`, ``},
+			{"server.conn.noteLastReply", `c.lastWords = c.library.Farewell()`, ``},
 		}},
 		{"R22/a_farewell_precedes_the_news", "server.TestAHoldDrainsOnlyOnceItsFarewellsAreAcknowledged", unitTest, []patch{
-			{"server.conn.look", `isQuiet && !owesFarewell`, `isQuiet`},
+			{"server.conn.look", `isQuiet && !d.OwesFarewell(&v)`, `isQuiet`},
 		}},
 		{"R22/a_hand-back_closes_unnamed_followers", "sentinel.TestAHandBackRunsNoWriteOfAnUnnamedFollowerThatStallsOrIsSlow", unitTest, []patch{
 			{"sentinel.unnamedClients.gather", `u.anywhere |= profile.Resender(c.Unnamed)`, `_ = c`},

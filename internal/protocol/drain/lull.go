@@ -1,4 +1,4 @@
-package sequence
+package drain
 
 import (
 	"time"
@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// LookInterval is the time between two calls of Lull.Look.
+	// LookInterval is the time between two calls of Drain.Look.
 	LookInterval = 20 * time.Millisecond
 
 	// OpenFor is how long the rest of a pipeline may take to arrive after a write has started.
@@ -34,7 +34,7 @@ const (
 	maxOpen = 2*OpenFor + profile.Margin
 )
 
-// A Lull finds a moment at which a connection can end without cutting a pipeline in two (R22).
+// A lull finds a moment at which a connection can end without cutting a pipeline in two.
 //
 // Some clients send a whole pipeline again if its connection ends before the last reply, whichever
 // side ends it. So once a write has started, the rest of its pipeline must arrive and be answered.
@@ -57,10 +57,8 @@ const (
 //
 // A connection that has sent no write since its last that ran may still be stalled after OpenFor. It then lingers until MaxStall:
 // it holds up no move, but its host does not close it, and a write opens it again.
-//
-// The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
-// Judge only while it means to end the connection, or to make its client leave.
-type Lull struct {
+type lull struct {
+	// Commands are numbered from 1, in the order of arrival. Invariant: answered <= taken.
 	taken, answered uint64
 
 	// The commands through owed must be answered before the connection ends. The writes through cleared may start.
@@ -79,21 +77,14 @@ type Lull struct {
 	whole                int           // see wholeLooks
 }
 
-// Take returns the number of a command that has arrived, and could not be answered at once.
-func (l *Lull) Take(now time.Duration) uint64 {
+func (l *lull) take(now time.Duration) uint64 {
 	l.taken++
 	l.lastInput = now
 	return l.taken
 }
 
-// Answer follows the reply to the oldest of those.
-func (l *Lull) Answer() { l.answered++ }
-
-// IsNext reports whether all commands before one have been answered.
-func (l *Lull) IsNext(number uint64) bool { return l.answered+1 >= number }
-
-// Start is for a write that a client would resend, and for a WATCH.
-func (l *Lull) Start(number uint64, now time.Duration) {
+// start is for a write that a client would resend, and for a WATCH.
+func (l *lull) start(number uint64, now time.Duration) {
 	l.lastStart = now
 	if number > l.cleared {
 		l.open = true
@@ -102,77 +93,66 @@ func (l *Lull) Start(number uint64, now time.Duration) {
 	}
 }
 
-// A Sight is a connection at one look.
-type Sight struct {
-	Now time.Duration
+// A sight is a connection at one look.
+type sight struct {
+	now           time.Duration
+	more          bool // see View.HasMore
+	sendingTime   time.Duration
+	inTransaction bool
 
-	// More says that input is waiting, or that a command is incomplete.
-	More bool
+	// A write waits to start. The oldest arrived at waitingSince.
+	waiting      bool
+	waitingSince time.Duration
 
-	// InTransaction says that the client counts on a WATCH or a MULTI of this connection.
-	InTransaction bool
-
-	// Waiting says that a write waits to start. The oldest arrived at WaitingSince.
-	Waiting      bool
-	WaitingSince time.Duration
-
-	// Stays says that the connection is not about to be closed, nor its client to be sent away.
-	Stays bool
-
-	// MayResend says that the connection is to end, and that its client is likely to resend the waiting write if that goes wrong.
-	MayResend bool
-
-	// MayLinger says that the connection is to end, but need not do so before MaxStall.
-	MayLinger bool
-
-	// SendingTime takes the place of OpenFor while the client IsSending. It is zero where that would delay others.
-	SendingTime time.Duration
+	stays     bool // the connection is not about to be closed, nor its client to be sent away
+	mayResend bool // it is to end, and its client is likely to resend the waiting write if that goes wrong
+	mayLinger bool // it is to end, but need not do so before MaxStall
 }
 
-// Look brings the verdicts up to date.
-func (l *Lull) Look(s Sight) {
+// look brings the verdicts up to date.
+func (l *lull) look(s sight) {
 	l.whole++
-	if s.More {
+	if s.more {
 		l.whole = 0
 	}
-	silentFor := s.Now - l.lastInput
-	if s.More {
+	silentFor := s.now - l.lastInput
+	if s.more {
 		silentFor = 0
 	}
-	if s.Waiting {
+	if s.waiting {
 		l.mayBeStalled = false
 		l.open = l.open || l.lingering
 	}
-	sendsOn := s.Waiting && s.Now-silentFor-s.WaitingSince > MaxWait-Silence
+	sendsOn := s.waiting && s.now-silentFor-s.waitingSince > MaxWait-Silence
 	l.isSending = (l.isSending || sendsOn) && silentFor < sendingPause
 	switch {
-	case s.InTransaction:
+	case s.inTransaction:
 		l.open = true
-	case s.MayResend && !l.open:
-	case s.MayResend && (silentFor >= Silence || s.Now-l.lastWrite >= OpenFor):
+	case s.mayResend && !l.open:
+	case s.mayResend && (silentFor >= Silence || s.now-l.lastWrite >= OpenFor):
 		l.refused = l.taken
-	case s.Waiting && silentFor >= Silence && (l.open || s.Stays):
+	case s.waiting && silentFor >= Silence && (l.open || s.stays):
 		l.clear()
 	case !l.open:
-	case s.Waiting:
-		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
-	case l.isSending && s.Now-l.lastWrite < s.SendingTime:
-	case s.Now-l.lastWrite >= maxOpen:
+	case s.waiting:
+		l.refusing = s.now-silentFor+Silence > s.waitingSince+MaxWait
+	case l.isSending && s.now-l.lastWrite < s.sendingTime:
+	case s.now-l.lastWrite >= maxOpen:
 		l.close()
-	case s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence):
+	case s.now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence):
 		l.close()
 	}
-	l.lingering = s.MayLinger && l.mayBeStalled && s.Now-l.lastWrite < MaxStall
+	l.lingering = s.mayLinger && l.mayBeStalled && s.now-l.lastWrite < MaxStall
 }
 
 // clear lets the commands that have arrived run, as one whole pipeline.
-func (l *Lull) clear() {
+func (l *lull) clear() {
 	l.cleared = l.taken
 	l.close()
 }
 
 // close makes the next command the first of a pipeline.
-func (l *Lull) close() {
+func (l *lull) close() {
 	l.owed = l.taken
 	l.open = false
 	l.refusing = false
@@ -188,8 +168,8 @@ const (
 	Refuse
 )
 
-// Judge returns the verdict on a write, for now.
-func (l *Lull) Judge(number uint64) Verdict {
+// judge returns the verdict on a write, for now.
+func (l *lull) judge(number uint64) Verdict {
 	switch {
 	case number <= l.cleared:
 		return Run
@@ -198,18 +178,3 @@ func (l *Lull) Judge(number uint64) Verdict {
 	}
 	return Wait
 }
-
-// MayFollowAWrite reports whether a command that arrived at a time may be in one pipeline with a write that has started.
-func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastStart < OpenFor }
-
-// IsOpen reports whether more of a pipeline that has written may arrive.
-func (l *Lull) IsOpen() bool { return l.open }
-
-// IsSending reports whether the client has gone on sending behind a write that waited, and has not paused since.
-func (l *Lull) IsSending() bool { return l.isSending }
-
-// IsQuiet reports whether the connection may end now. Its client would resend no write that has started.
-func (l *Lull) IsQuiet() bool { return !l.open && l.answered >= l.owed }
-
-// Lingers reports whether a connection should not be closed yet, although it is not open.
-func (l *Lull) Lingers() bool { return l.lingering }
