@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -68,18 +69,20 @@ func TestAWriteThatHasWaitedForItsTurnIsDatedAgain(t *testing.T) {
 
 func TestATokensLookUpDoesNotMoveTheLogsClock(t *testing.T) {
 	t.Parallel()
-	n, tick := startDated(t)
-	n.raiseToMended()
-	tick(100)
-	n.wall.Store(int64(time.Second))
-	n.dial().send("SET ban 1 EX 60").expect("+OK")
-	n.inDoubt.Store(true)
-	n.wall.Add(int64(time.Hour))
-	_, nextLookUp := n.blockBeforeTokens("ONCE new INCR n")
-	n.carryOut(nextLookUp())
-	if now := n.machine.TimeAt(wire.Time{}); now != 1000 {
-		t.Errorf("a node that doubts its clock has moved the log's to %d ms", now)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n, tick := startDated(t)
+		n.raiseToMended()
+		tick(100)
+		n.wall.Store(int64(time.Second))
+		n.dial().send("SET ban 1 EX 60").expect("+OK")
+		n.inDoubt.Store(true)
+		n.wall.Add(int64(time.Hour))
+		_, nextLookUp := n.blockBeforeTokens("ONCE new INCR n")
+		n.carryOut(nextLookUp())
+		if now := n.machine.TimeAt(wire.Time{}); now != 1000 {
+			t.Errorf("a node that doubts its clock has moved the log's to %d ms", now)
+		}
+	})
 }
 
 func TestAReadUnderOnceGoesByTheTimeThatItsConnectionWasTold(t *testing.T) {
@@ -144,20 +147,22 @@ func (n *node) catchUp(c *client) {
 }
 
 func TestTimeIsTheClockByWhichKeysEndWhereTheVotersAreFar(t *testing.T) {
-	for _, teller := range []string{"TIME", "EVAL_RO return(redis.call('TIME')) 0"} {
-		for command, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK", "TAGGED t GET k": "[t $-1]"} {
-			n, c := startLagging(t)
-			c.send(teller + "; " + command).expect("[1 110000]")
-			n.catchUp(c)
-			c.expect(reply)
+	bubble.Test(t, func(t *testing.T) {
+		for _, teller := range []string{"TIME", "EVAL_RO return(redis.call('TIME')) 0"} {
+			for command, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK", "TAGGED t GET k": "[t $-1]"} {
+				n, c := startLagging(t)
+				c.send(teller + "; " + command).expect("[1 110000]")
+				n.catchUp(c)
+				c.expect(reply)
+			}
 		}
-	}
-	for step, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK"} { // These tell when they left.
-		n, c := startLagging(t)
-		c.send("MULTI; TIME; "+step+"; EXEC").expect("+OK", "+QUEUED", "+QUEUED")
-		n.catchUp(c)
-		c.expect("[[1 170000] " + reply + "]")
-	}
+		for step, reply := range map[string]string{"GET k": "$-1", "SET k w NX": "+OK"} { // These tell when they left.
+			n, c := startLagging(t)
+			c.send("MULTI; TIME; "+step+"; EXEC").expect("+OK", "+QUEUED", "+QUEUED")
+			n.catchUp(c)
+			c.expect("[[1 170000] " + reply + "]")
+		}
+	})
 }
 
 func TestTheCommandsBehindAQueuedScriptWaitForItsTime(t *testing.T) {
@@ -179,14 +184,16 @@ func TestTheCommandsBehindAForwardedScriptWaitForItsTime(t *testing.T) {
 }
 
 func TestTimeNeverFallsBehindAtANodeThatIsCutOff(t *testing.T) {
-	n, c := startLagging(t)
-	c.send("TIME").expect("[1 110000]")
-	n.earliest.Add(int64(-2 * time.Second))
-	c.send("TIME; SET k w XX").expect("[1 110000]")
-	c.sync()
-	n.mono.Add(int64(maxVouchingWait))
-	n.carryOut(n.nextCall()) // The wait is bounded.
-	c.expect("+OK")
+	bubble.Test(t, func(t *testing.T) {
+		n, c := startLagging(t)
+		c.send("TIME").expect("[1 110000]")
+		n.earliest.Add(int64(-2 * time.Second))
+		c.send("TIME; SET k w XX").expect("[1 110000]")
+		c.sync()
+		n.mono.Add(int64(maxVouchingWait))
+		n.carryOut(n.nextCall()) // The wait is bounded.
+		c.expect("+OK")
+	})
 }
 
 func TestTimeIsNotBehindAWriteThatHasEndedAKey(t *testing.T) {

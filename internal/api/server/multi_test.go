@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 )
@@ -81,28 +82,30 @@ func TestScanGoesOnFromItsCursor(t *testing.T) {
 }
 
 func TestBlockedStreamReads(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	block := func() *client {
-		c := n.dial().send("XREAD BLOCK 0 STREAMS perch:log $")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		block := func() *client {
+			c := n.dial().send("XREAD BLOCK 0 STREAMS perch:log $")
+			n.carryOut(n.nextCall())
+			c.sync()
+			return c
+		}
+		c := block()
+		c.send("TAGGED t SET a 1")
 		n.carryOut(n.nextCall())
-		c.sync()
-		return c
-	}
-	c := block()
-	c.send("TAGGED t SET a 1")
-	n.carryOut(n.nextCall())
-	if replies := c.reply() + c.reply(); !strings.Contains(replies, "[[perch:log [[1-0 [command") {
-		t.Errorf("got %s", replies)
-	}
+		if replies := c.reply() + c.reply(); !strings.Contains(replies, "[[perch:log [[1-0 [command") {
+			t.Errorf("got %s", replies)
+		}
 
-	check(t, block().Close())
-	n.eventually("the read of a client that has gone is dropped", func() bool { return n.Stats().Connections == 1 })
+		check(t, block().Close())
+		n.eventually("the read of a client that has gone is dropped", func() bool { return n.Stats().Connections == 1 })
 
-	c = block()
-	n.mono.Store(int64(time.Hour)) // the lease lapses
-	n.nextCall().done(nil, machine.ErrTryAgain)
-	c.expect("-NOLEASE ...")
+		c = block()
+		n.mono.Store(int64(time.Hour)) // the lease lapses
+		n.nextCall().done(nil, machine.ErrTryAgain)
+		c.expect("-NOLEASE ...")
+	})
 }
 
 func TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction(t *testing.T) {

@@ -215,16 +215,18 @@ func (s *instantSocket) Write(b []byte) (n int, err error) {
 }
 
 func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
-	var full atomic.Bool
-	n := startNode(t, Options{Full: func(admission.User) bool { return full.Load() }})
-	c := n.dial()
-	c.send("SET a 1").expect("+OK")
-	full.Store(true)
-	c.send("TAGGED 7 INCR a; SET a 2; MULTI; INCR a; EXEC; GET a")
-	c.expect("[7 -TRYAGAIN ...", "-TRYAGAIN ...", "+OK", "+QUEUED", "-TRYAGAIN ...", "1")
-	if stats := n.Stats(); stats.WritesRefused != 3 {
-		t.Errorf("%+v", stats)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		n := startNode(t, Options{Full: func(admission.User) bool { return full.Load() }})
+		c := n.dial()
+		c.send("SET a 1").expect("+OK")
+		full.Store(true)
+		c.send("TAGGED 7 INCR a; SET a 2; MULTI; INCR a; EXEC; GET a")
+		c.expect("[7 -TRYAGAIN ...", "-TRYAGAIN ...", "+OK", "+QUEUED", "-TRYAGAIN ...", "1")
+		if stats := n.Stats(); stats.WritesRefused != 3 {
+			t.Errorf("%+v", stats)
+		}
+	})
 }
 
 func TestAReplyLargerThanTheSocketsBuffersArrivesWhole(t *testing.T) {

@@ -97,12 +97,14 @@ func TestAPopThatGetsUnknownLosesNothing(t *testing.T) {
 		for pop, unknown := range map[string]string{"LPOP jobs 2": "-UNKNOWN...", "TAGGED 1 RPOP jobs": "[1 -UNKNOWN..."} {
 			t.Run(way+" "+pop, func(t *testing.T) {
 				t.Parallel()
-				n, dials := startWithJobs(t)
-				c := dials[way]()
-				attempt := timeOut(n.beginOutage(c, pop))
-				c.expect(unknown)
-				go n.endOutage(attempt)
-				n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+				bubble.Test(t, func(t *testing.T) {
+					n, dials := startWithJobs(t)
+					c := dials[way]()
+					attempt := timeOut(n.beginOutage(c, pop))
+					c.expect(unknown)
+					go n.endOutage(attempt)
+					n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+				})
 			})
 		}
 	}
@@ -111,74 +113,82 @@ func TestAPopThatGetsUnknownLosesNothing(t *testing.T) {
 // The edge's question about the pop is slower than a later write, whose floor must not make the nodes forget the reply.
 func TestAnEdgeCanStillAskAboutAPopAfterLaterWrites(t *testing.T) {
 	t.Parallel()
-	n, dials := startWithJobs(t)
-	c := dials["edge"]()
-	attempt := n.beginOutage(c, "TAGGED 1 LPOP jobs")
-	c.expect("[1 -UNKNOWN...")
-	asked := n.nextCall()
-	for !bytes.Contains(asked.command, []byte("FORFEIT")) {
-		asked = n.nextCall()
-	}
-	n.manual.Store(false)
-	n.carryOut(attempt)
-	c.send("TAGGED 2 SET k v").expect("[2 +OK]")
-	go n.endOutage(asked)
-	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	bubble.Test(t, func(t *testing.T) {
+		n, dials := startWithJobs(t)
+		c := dials["edge"]()
+		attempt := n.beginOutage(c, "TAGGED 1 LPOP jobs")
+		c.expect("[1 -UNKNOWN...")
+		asked := n.nextCall()
+		for !bytes.Contains(asked.command, []byte("FORFEIT")) {
+			asked = n.nextCall()
+		}
+		n.manual.Store(false)
+		n.carryOut(attempt)
+		c.send("TAGGED 2 SET k v").expect("[2 +OK]")
+		go n.endOutage(asked)
+		n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	})
 }
 
 // The pop has waited for its turn, so the server's time is up before the backend's.
 func TestAPopThatTheServerGivesUpLosesNothing(t *testing.T) {
 	t.Parallel()
-	n, _ := startWithJobs(t)
-	c := n.dial()
-	watch := n.beginOutage(c, "WATCH k; LPOP jobs")
-	c.sync()
-	n.mono.Add(int64(longestWait))
-	n.carryOut(watch)
-	attempt := n.nextCall()
-	c.expect("+OK", "-UNKNOWN...")
-	go n.endOutage(attempt)
-	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := startWithJobs(t)
+		c := n.dial()
+		watch := n.beginOutage(c, "WATCH k; LPOP jobs")
+		c.sync()
+		n.mono.Add(int64(longestWait))
+		n.carryOut(watch)
+		attempt := n.nextCall()
+		c.expect("+OK", "-UNKNOWN...")
+		go n.endOutage(attempt)
+		n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	})
 }
 
 func TestAPopOfTheGoClientThatEndsInDoubtLosesNothing(t *testing.T) {
 	t.Parallel()
-	n, _ := startWithJobs(t)
-	c, err := goclient.New(t.Context(), goclient.Options{Addrs: []string{n.address}})
-	check(t, err)
-	n.manual.Store(true)
-	ctx, cancel := context.WithCancel(t.Context())
-	ended := make(chan error)
-	go func() {
-		_, err := c.Do(ctx, "LPOP", "jobs")
-		ended <- err
-	}()
-	attempt := n.nextCall()
-	cancel()
-	if err := <-ended; !errors.Is(err, goclient.ErrUnknown) {
-		t.Fatal(err)
-	}
-	asked := n.nextCall()
-	n.manual.Store(false)
-	n.carryOut(attempt)
-	_, err = c.Do(t.Context(), "SET", "k", "v") // It must not raise the floor of the pop's session.
-	check(t, err)
-	go n.endOutage(asked)
-	defer c.Close()
-	n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := startWithJobs(t)
+		c, err := goclient.New(t.Context(), goclient.Options{Addrs: []string{n.address}, Dial: bubble.Dialer(t)})
+		check(t, err)
+		n.manual.Store(true)
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() {
+			_, err := c.Do(ctx, "LPOP", "jobs")
+			ended <- err
+		}()
+		attempt := n.nextCall()
+		cancel()
+		if err := <-ended; !errors.Is(err, goclient.ErrUnknown) {
+			t.Fatal(err)
+		}
+		asked := n.nextCall()
+		n.manual.Store(false)
+		n.carryOut(attempt)
+		_, err = c.Do(t.Context(), "SET", "k", "v") // It must not raise the floor of the pop's session.
+		check(t, err)
+		go n.endOutage(asked)
+		defer c.Close()
+		n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+	})
 }
 
 func TestAClientThatHasOnlyStoppedSendingGetsItsElements(t *testing.T) {
 	for _, way := range []string{"node", "edge"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			n, dials := startWithJobs(t)
-			c := dials[way]()
-			attempt := n.beginOutage(c, "LPOP jobs; PING; MULTI; RPOP jobs; LPOP none 1; EXEC")
-			check(t, c.CloseWrite())
-			go n.endOutage(attempt)
-			c.expect("a", "+PONG", "+OK", "+QUEUED", "+QUEUED", "[c *-1]", "EOF")
-			n.expectNoPutBack("[b]")
+			bubble.Test(t, func(t *testing.T) {
+				n, dials := startWithJobs(t)
+				c := dials[way]()
+				attempt := n.beginOutage(c, "LPOP jobs; PING; MULTI; RPOP jobs; LPOP none 1; EXEC")
+				check(t, c.CloseWrite())
+				go n.endOutage(attempt)
+				c.expect("a", "+PONG", "+OK", "+QUEUED", "+QUEUED", "[c *-1]", "EOF")
+				n.expectNoPutBack("[b]")
+			})
 		})
 	}
 }
@@ -192,27 +202,31 @@ func (n *node) expectNoPutBack(jobs string) {
 
 func TestAnElementThatAClientHasGotIsNotPutBack(t *testing.T) {
 	t.Parallel()
-	n, dials := startWithJobs(t)
-	for _, dial := range dials {
-		c := dial().send("LPOP jobs")
-		c.reply()
-		check(t, c.Close())
-	}
-	n.expectNoPutBack("[c]")
+	bubble.Test(t, func(t *testing.T) {
+		n, dials := startWithJobs(t)
+		for _, dial := range dials {
+			c := dial().send("LPOP jobs")
+			c.reply()
+			check(t, c.Close())
+		}
+		n.expectNoPutBack("[c]")
+	})
 }
 
 func TestAPopUnderItsClientsOwnTokenIsNotPutBack(t *testing.T) {
 	for _, way := range []string{"node", "edge"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			n, dials := startWithJobs(t)
-			c := dials[way]()
-			attempt := n.beginOutage(c, "ONCE t LPOP jobs")
-			check(t, c.Close())
-			go n.endOutage(attempt)
-			n.eventually("the pop ran", func() bool { return n.machine.Position() == 2 })
-			n.expectNoPutBack("[b c]")
-			n.dial().send("ONCE t LPOP jobs").expect("a")
+			bubble.Test(t, func(t *testing.T) {
+				n, dials := startWithJobs(t)
+				c := dials[way]()
+				attempt := n.beginOutage(c, "ONCE t LPOP jobs")
+				check(t, c.Close())
+				go n.endOutage(attempt)
+				n.eventually("the pop ran", func() bool { return n.machine.Position() == 2 })
+				n.expectNoPutBack("[b c]")
+				n.dial().send("ONCE t LPOP jobs").expect("a")
+			})
 		})
 	}
 }
@@ -221,42 +235,48 @@ func TestATransactionThatDoesMoreThanPopIsNotUndone(t *testing.T) {
 	for _, way := range []string{"node", "edge"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			n, dials := startWithJobs(t)
-			c := dials[way]()
-			attempt := n.beginOutage(c, "MULTI; LPOP jobs; INCR taken; EXEC")
-			check(t, c.Close())
-			go n.endOutage(attempt)
-			n.eventually("it ran", func() bool { return n.has("taken") })
-			n.expectNoPutBack("[b c]")
+			bubble.Test(t, func(t *testing.T) {
+				n, dials := startWithJobs(t)
+				c := dials[way]()
+				attempt := n.beginOutage(c, "MULTI; LPOP jobs; INCR taken; EXEC")
+				check(t, c.Close())
+				go n.endOutage(attempt)
+				n.eventually("it ran", func() bool { return n.has("taken") })
+				n.expectNoPutBack("[b c]")
+			})
 		})
 	}
 }
 
 func TestALaterPopOfAnEqualElementDoesNotReviveAClearedQueue(t *testing.T) {
 	t.Parallel()
-	n, _ := startWithJobs(t)
-	c := n.dial()
-	attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
-	c.expect("-UNKNOWN...")
-	n.carryOut(attempt)
-	push := n.nextCall()
-	n.manual.Store(false)
-	c.send("DEL jobs; RPUSH jobs a; LPOP jobs").expect(":1", ":1", "a")
-	n.carryOut(push)
-	c.send("LLEN jobs").expect(":0")
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := startWithJobs(t)
+		c := n.dial()
+		attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
+		c.expect("-UNKNOWN...")
+		n.carryOut(attempt)
+		push := n.nextCall()
+		n.manual.Store(false)
+		c.send("DEL jobs; RPUSH jobs a; LPOP jobs").expect(":1", ":1", "a")
+		n.carryOut(push)
+		c.send("LLEN jobs").expect(":0")
+	})
 }
 
 func TestNothingIsPutBackBelowItsFeatureLevel(t *testing.T) {
 	t.Parallel()
-	n := startNode(t, Options{}).raiseTo(levels.PutBack - 1)
-	c := n.dial()
-	c.send("RPUSH jobs a b").expect(":2")
-	c.send("ONCE putback:0000000000000000:x PUTBACK LPUSH jobs x").expect("-ERR unknown command 'PUTBACK'...")
-	attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
-	c.expect("-UNKNOWN...")
-	n.manual.Store(false)
-	n.carryOut(attempt)
-	n.expectNoPutBack("[b]")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{}).raiseTo(levels.PutBack - 1)
+		c := n.dial()
+		c.send("RPUSH jobs a b").expect(":2")
+		c.send("ONCE putback:0000000000000000:x PUTBACK LPUSH jobs x").expect("-ERR unknown command 'PUTBACK'...")
+		attempt := timeOut(n.beginOutage(c, "LPOP jobs"))
+		c.expect("-UNKNOWN...")
+		n.manual.Store(false)
+		n.carryOut(attempt)
+		n.expectNoPutBack("[b]")
+	})
 }
 
 // The reply before the pop's is too large for the kernel, so no reprieve helps.

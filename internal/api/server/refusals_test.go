@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 )
@@ -39,35 +40,38 @@ func (s lateSocket) Write(p []byte) (int, error) {
 }
 
 func TestGoRedisResendsNoPipelineHoweverLateItsPackets(t *testing.T) {
-	for _, anonymous := range []bool{false, true} {
-		var refusals atomic.Int32
-		n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
-		c := redis.NewClient(&redis.Options{
-			Addr: n.address, ReadTimeout: patience, WriteTimeout: patience, DisableIdentity: anonymous,
-			Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
-				socket, err := net.Dial(network, address)
-				return lateSocket{socket, bufio.NewReader(socket)}, err
-			},
-		})
-		refusals.Store(1)
-		pipeline := c.Pipeline()
-		pipeline.Set(t.Context(), "session", "x", 0)
-		pipeline.Incr(t.Context(), "coins")
-		if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(err, "TRYAGAIN") {
-			t.Errorf("the application got %v, and not the refusal", err)
+	bubble.Test(t, func(t *testing.T) {
+		for _, anonymous := range []bool{false, true} {
+			var refusals atomic.Int32
+			n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
+			c := bubble.Redis(t, &redis.Options{
+				Addr: n.address, ReadTimeout: patience, WriteTimeout: patience, DisableIdentity: anonymous,
+				Dialer: func(ctx context.Context, _, address string) (net.Conn, error) {
+					socket, err := bubble.Dialer(t)(ctx, address)
+					return lateSocket{socket, bufio.NewReader(socket)}, err
+				},
+			})
+			refusals.Store(1)
+			pipeline := c.Pipeline()
+			pipeline.Set(t.Context(), "session", "x", 0)
+			pipeline.Incr(t.Context(), "coins")
+			if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(err, "TRYAGAIN") {
+				t.Errorf("the application got %v, and not the refusal", err)
+			}
+			n.dial().send("GET coins").expect("1")
 		}
-		n.dial().send("GET coins").expect("1")
-		check(t, c.Close())
-	}
+	})
 }
 
 // redis-py takes LOADING for a broken connection, and sends its whole pipeline again.
 func TestOnlyATaggedWriteIsRefusedWithLoading(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	for command, want := range map[string]string{"SET a 1": "-TRYAGAIN ...", "TAGGED 1 SET a 1": "[1 -LOADING ..."} {
-		c := n.dial().send(command)
-		n.nextCall().done(nil, machine.ErrLoading)
-		c.expect(want)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		for command, want := range map[string]string{"SET a 1": "-TRYAGAIN ...", "TAGGED 1 SET a 1": "[1 -LOADING ..."} {
+			c := n.dial().send(command)
+			n.nextCall().done(nil, machine.ErrLoading)
+			c.expect(want)
+		}
+	})
 }

@@ -159,18 +159,20 @@ func TestOversizedAndMalformedCommands(t *testing.T) {
 }
 
 func TestServerWideLimits(t *testing.T) {
-	n := startNode(t, Options{MaxConnections: 1, MaxBuffered: 100 << 10})
-	c := n.dial()
-	c.send("SET k "+strings.Repeat("v", 200<<10)+"; PING").expect("-TRYAGAIN ...", "+PONG")
-	n.dial().expect("-ERR max number of clients reached", "EOF")
-	n.tick(1, 80) // room for one token
-	c.send("ONCE a INCR n").expect(":1")
-	c.send("ONCE b INCR n; INCR n").expect("-OOM ...", ":2")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{MaxConnections: 1, MaxBuffered: 100 << 10})
+		c := n.dial()
+		c.send("SET k "+strings.Repeat("v", 200<<10)+"; PING").expect("-TRYAGAIN ...", "+PONG")
+		n.dial().expect("-ERR max number of clients reached", "EOF")
+		n.tick(1, 80) // room for one token
+		c.send("ONCE a INCR n").expect(":1")
+		c.send("ONCE b INCR n; INCR n").expect("-OOM ...", ":2")
 
-	n.manual.Store(true)
-	c.send("SET k v") // With GET, its reply would be the only copy of a value, and so be kept.
-	n.nextCall().done(resp.AppendBulk(nil, make([]byte, 200<<10)), nil)
-	c.expect("-UNKNOWN ...")
+		n.manual.Store(true)
+		c.send("SET k v") // With GET, its reply would be the only copy of a value, and so be kept.
+		n.nextCall().done(resp.AppendBulk(nil, make([]byte, 200<<10)), nil)
+		c.expect("-UNKNOWN ...")
+	})
 }
 
 func TestBackpressure(t *testing.T) {
@@ -425,32 +427,36 @@ func TestSlowReadsGiveWayToTheWriteBehindThem(t *testing.T) {
 
 // As behind a blocked XREAD: to refuse the read would not bring the write's reply in time.
 func TestAReadDoesNotGiveWayToAWriteThatIsLateAlready(t *testing.T) {
-	n := startNode(t, Options{})
-	n.gate.Open(time.Minute, roster.Keys{{}})
-	first, second := n.mark("a"), n.mark("b")
-	c := n.dial().send("GET a; GET b; SET c 1")
-	c.sync()
-	n.mono.Add(int64(5 * time.Second))
-	n.gate.Finish(first)
-	c.expect("$-1")
-	c.sync()
-	n.gate.Finish(second)
-	c.expect("$-1", "-TRYAGAIN ...")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.gate.Open(time.Minute, roster.Keys{{}})
+		first, second := n.mark("a"), n.mark("b")
+		c := n.dial().send("GET a; GET b; SET c 1")
+		c.sync()
+		n.mono.Add(int64(5 * time.Second))
+		n.gate.Finish(first)
+		c.expect("$-1")
+		c.sync()
+		n.gate.Finish(second)
+		c.expect("$-1", "-TRYAGAIN ...")
+	})
 }
 
 func TestAWriteHasNoTimeWhileThatIsInDoubt(t *testing.T) {
-	n := startNode(t, Options{})
-	n.wall.Store(int64(time.Hour))
-	c := n.dial()
-	c.send("SET a 1").expect("+OK")
-	n.inDoubt.Store(true)
-	c.send("SET a 2").expect("+OK")
-	c.send("MULTI; SET a 3; TTL a; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...")
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if e := kv.Entries(n.state); len(e) != 2 || e[0].Time != time.Hour.Milliseconds() || e[1].Time != 0 {
-		t.Errorf("the log has %v", e)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.wall.Store(int64(time.Hour))
+		c := n.dial()
+		c.send("SET a 1").expect("+OK")
+		n.inDoubt.Store(true)
+		c.send("SET a 2").expect("+OK")
+		c.send("MULTI; SET a 3; TTL a; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...")
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if e := kv.Entries(n.state); len(e) != 2 || e[0].Time != time.Hour.Milliseconds() || e[1].Time != 0 {
+			t.Errorf("the log has %v", e)
+		}
+	})
 }
 
 func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 )
@@ -62,35 +63,39 @@ func (n *node) failExec(c *client, exec string, failure error, ran bool) {
 }
 
 func TestAWatchedExecThatHadNoEffectRepliesNull(t *testing.T) {
-	n := startNode(t, Options{})
-	for _, failure := range []error{machine.ErrTryAgain, machine.ErrLoading} {
-		c := n.dial()
-		n.failExec(c, "EXEC", failure, false)
-		c.expect("*-1")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		for _, failure := range []error{machine.ErrTryAgain, machine.ErrLoading} {
+			c := n.dial()
+			n.failExec(c, "EXEC", failure, false)
+			c.expect("*-1")
+		}
+	})
 }
 
 func TestAWatchedExecThatIsSentAgainNeverRunsUnwatched(t *testing.T) {
-	for ran, want := range map[bool]string{false: "*-1", true: "[:1]"} {
-		n := startNode(t, Options{})
-		c := n.dial()
-		n.failExec(c, "ONCE w:t EXEC", machine.ErrUnknown, ran)
-		c.expect("-UNKNOWN ...")
+	bubble.Test(t, func(t *testing.T) {
+		for ran, want := range map[bool]string{false: "*-1", true: "[:1]"} {
+			n := startNode(t, Options{})
+			c := n.dial()
+			n.failExec(c, "ONCE w:t EXEC", machine.ErrUnknown, ran)
+			c.expect("-UNKNOWN ...")
 
-		// Null would say that the first copy had no effect either.
-		n.manual.Store(true)
-		c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED")
-		n.nextCall().done(nil, machine.ErrTryAgain)
-		c.expect("-TRYAGAIN ...")
-		n.manual.Store(false)
-		other := n.dial()
-		n.failExec(other, "ONCE w:t EXEC", machine.ErrTryAgain, false)
-		other.expect("-TRYAGAIN ...")
+			// Null would say that the first copy had no effect either.
+			n.manual.Store(true)
+			c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED")
+			n.nextCall().done(nil, machine.ErrTryAgain)
+			c.expect("-TRYAGAIN ...")
+			n.manual.Store(false)
+			other := n.dial()
+			n.failExec(other, "ONCE w:t EXEC", machine.ErrTryAgain, false)
+			other.expect("-TRYAGAIN ...")
 
-		for _, c := range []*client{n.dial(), c} {
-			c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED", want)
+			for _, c := range []*client{n.dial(), c} {
+				c.send("MULTI; INCR a; ONCE w:t EXEC").expect("+OK", "+QUEUED", want)
+			}
 		}
-	}
+	})
 }
 
 // Each round takes a quarter of the account, so the test passes only if each is given back.
@@ -118,29 +123,33 @@ func TestWatchesAreReleased(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNode(t, Options{}).raiseTo(version.LostWatches)
-			n.tick(1, 1<<10)
-			for range 5 {
-				c := n.dial()
-				c.send(watch).expect("+OK")
-				c.send("ONCE t SET z 1").expect("+OK")
-				leave(n, c)
-			}
+			bubble.Test(t, func(t *testing.T) {
+				n := startNode(t, Options{}).raiseTo(version.LostWatches)
+				n.tick(1, 1<<10)
+				for range 5 {
+					c := n.dial()
+					c.send(watch).expect("+OK")
+					c.send("ONCE t SET z 1").expect("+OK")
+					leave(n, c)
+				}
+			})
 		})
 	}
 }
 
 func TestARefusedUnwatchIsSentAgain(t *testing.T) {
-	n := startNode(t, Options{})
-	c := n.dial()
-	c.send("WATCH a").expect("+OK")
-	n.manual.Store(true)
-	c.send("UNWATCH").expect("+OK")
-	refused := n.nextCall()
-	refused.done(nil, machine.ErrTryAgain)
-	if again := n.nextCall(); string(again.command) != string(refused.command) {
-		t.Errorf("got %q, want %q", again.command, refused.command)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := n.dial()
+		c.send("WATCH a").expect("+OK")
+		n.manual.Store(true)
+		c.send("UNWATCH").expect("+OK")
+		refused := n.nextCall()
+		refused.done(nil, machine.ErrTryAgain)
+		if again := n.nextCall(); string(again.command) != string(refused.command) {
+			t.Errorf("got %q, want %q", again.command, refused.command)
+		}
+	})
 }
 
 // Only the first WATCH of each pipeline leaves the connection's queue. The backend then refuses everything.
@@ -177,15 +186,17 @@ func TestHangingUpBehindWatchesCostsTheLogLittle(t *testing.T) {
 }
 
 func TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun(t *testing.T) {
-	n := startNode(t, Options{})
-	c := n.dial()
-	n.failExec(c, "EXEC", machine.ErrDisksFull, false)
-	c.expect("-OOM ...")
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := n.dial()
+		n.failExec(c, "EXEC", machine.ErrDisksFull, false)
+		c.expect("-OOM ...")
 
-	n.manual.Store(true)
-	for command, want := range map[string]string{"SET a 1": "-OOM ...", "ONCE t SET a 1": "-TRYAGAIN ..."} {
-		c := n.dial().send(command)
-		n.nextCall().done(nil, machine.ErrDisksFull)
-		c.expect(want)
-	}
+		n.manual.Store(true)
+		for command, want := range map[string]string{"SET a 1": "-OOM ...", "ONCE t SET a 1": "-TRYAGAIN ..."} {
+			c := n.dial().send(command)
+			n.nextCall().done(nil, machine.ErrDisksFull)
+			c.expect(want)
+		}
+	})
 }
