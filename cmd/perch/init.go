@@ -23,6 +23,9 @@ If it is interrupted, run it again with the same nodes in the file.`,
 				cmd.PrintErrln("Newer features stay off until you run perch upgrade:", err)
 			}
 		}
+		if err == nil {
+			err = c.AddShares(cmd.Context())
+		}
 		return announce(cmd, err, "The cluster is formed, and takes writes.")
 	})
 }

@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newMemberCommand(),
 		newRosterCommand(),
+		newSharesCommand(),
 		newLeaderCommand(),
 		newMasterCommand(),
 		newCertsCommand(),

@@ -49,7 +49,11 @@ Those need --key, and can be restored to any --position or --time that they cove
 			defer func() { _ = file.Close() }() // That removes it.
 			path = file.Path()
 		}
-		r, err := admin.NewClient(cluster, login, cmd.ErrOrStderr()).Restore(cmd.Context(), path)
+		c := admin.NewClient(cluster, login, cmd.ErrOrStderr())
+		r, err := c.Restore(cmd.Context(), path)
+		if err == nil {
+			err = c.AddShares(cmd.Context())
+		}
 		return describeBackup(cmd, r, err, "The cluster is restored, and takes writes.")
 	})
 }

@@ -102,6 +102,7 @@ func (n *node) View() admin.View {
 		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(), Files: *n.settings.status.Load(),
 		ScheduledBackups: n.scheduledBackups(),
 		Contradicted:     n.store.Contradicted(),
+		UsesShares:       n.machine.Spreading().IsOn(),
 		Declined:         n.store.Declined(),
 		NoRoom:           n.store.Refusal(),
 		MasterOf:         n.sentinel.Regions(),

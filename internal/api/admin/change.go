@@ -94,6 +94,9 @@ func (c *Client) Add(ctx context.Context, name string) error {
 		return fmt.Errorf("%w; give it a [[node]] table in the cluster file first", err)
 	}
 	err = c.change(ctx, patience, func(s *Survey) error {
+		if err := s.checkShare(n); err != nil {
+			return err
+		}
 		m, isMember := s.member(name)
 		if !isMember {
 			if err := c.checkSpread(s.Members, s.withVoter(memberOf(n))); n.Voter && err != nil {

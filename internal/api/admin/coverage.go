@@ -47,11 +47,15 @@ func (v View) coverage() coverage {
 	})
 }
 
+func (s *Survey) coverageOf(region string) coverage {
+	return coverageOf(region, s.Members, func(m Member) bool { return s.node(m.Name).Joined })
+}
+
 // coverages are of the regions that use shares.
 func (s *Survey) coverages() (all []coverage) {
 	for _, m := range s.Members {
 		if !m.Share.IsWhole() && !slices.ContainsFunc(all, func(c coverage) bool { return c.region == m.Region }) {
-			all = append(all, coverageOf(m.Region, s.Members, func(m Member) bool { return s.node(m.Name).Joined }))
+			all = append(all, s.coverageOf(m.Region))
 		}
 	}
 	return all
@@ -159,7 +163,9 @@ func (s *Survey) shareWarnings(file *config.Cluster) (warnings []string) {
 		}
 	}
 	for _, listed := range file.Nodes {
-		if n := s.node(listed.Name); n.Error == "" && n.Share != listed.Share {
+		if err := s.checkShare(listed); err != nil && s.foremost != nil {
+			warnings = append(warnings, err.Error())
+		} else if n := s.node(listed.Name); n.Error == "" && n.Share != listed.Share {
 			warnings = append(warnings, fmt.Sprintf("%s stores the share %q, and this file gives it %q: to change that, stop it, empty its folder and start it with this file",
 				n.Name, n.Share, listed.Share))
 		}

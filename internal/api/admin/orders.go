@@ -32,6 +32,7 @@ const (
 	verbPromote verb = "promote"
 	verbRemove  verb = "remove"
 	verbUpgrade verb = "upgrade"
+	verbSpread  verb = "spread"
 )
 
 // These answers say what became of an order that did not succeed. Any other
@@ -82,6 +83,8 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.Keep(o.Seen)) }, nil
 	case verbUpgrade:
 		return func(r *replica.Replica, done machine.Done) { replica.RaiseLevel(r, o.Seen, o.Level, done) }, nil
+	case verbSpread:
+		return n.SpreadKeys(), nil
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:

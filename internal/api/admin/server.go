@@ -62,6 +62,9 @@ type Node interface {
 	// Operate runs an operation on the protocol's loop, and waits for its result.
 	Operate(context.Context, Operation) error
 
+	// SpreadKeys returns the operation that switches shares on (R34).
+	SpreadKeys() Operation
+
 	// AwaitAcknowledged returns once a backup would have every write that was
 	// acknowledged before the call.
 	AwaitAcknowledged(context.Context) error
@@ -93,9 +96,10 @@ type View struct {
 	Receiving       *store.Progress // of a snapshot or a backup, or nil
 	NoRoom          string          // why the last of those did not fit
 	Contradicted    string          // see NodeStatus
-	Declined        string          // why the last source sent no share
-	StrayVoters     []string        // see NodeStatus
-	LevelInUse      wire.Level      // by its state machine
+	UsesShares      bool
+	Declined        string     // why the last source sent no share
+	StrayVoters     []string   // see NodeStatus
+	LevelInUse      wire.Level // by its state machine
 	Files           Files
 
 	ScheduledBackups *ScheduledBackups // nil unless the cluster file asks for them

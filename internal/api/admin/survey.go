@@ -28,6 +28,8 @@ type Survey struct {
 
 	Level wire.Level `json:"level"` // the feature level, from the same node as Members
 
+	UsesShares bool `json:"uses_shares,omitempty"` // by the word of any node of its era
+
 	// Warning says what the loss of one region would do, unless those members would go on without it.
 	Warning string `json:"warning,omitempty"`
 
@@ -71,6 +73,7 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 	s.Members, s.Roster = s.foremost.Members, s.foremost.Roster
 	s.Warning = placementWarning(s.Members)
 	s.Level = s.foremost.Level
+	s.UsesShares = slices.ContainsFunc(nodes, func(n NodeStatus) bool { return n.UsesShares && !s.isForeign(n) && n.Era == s.foremost.Era })
 	voters, followers := s.voters(), map[string]int{}
 	for _, voter := range voters {
 		n := s.node(voter)

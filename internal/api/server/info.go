@@ -133,6 +133,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_warming", flag(o.Warming)},
 		{"perch_beyond_memory", flag(o.Overflows)},
 		{"perch_share", status.Share},
+		{"perch_bin_seed", fmt.Sprintf("%x", o.Machine.Spreading().Seed)},
 		{"perch_clock", clock},
 		{"perch_clock_source", status.Clock.Source},
 		{"perch_clock_bound_us", status.Clock.Error.Microseconds()},

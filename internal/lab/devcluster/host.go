@@ -107,6 +107,11 @@ func (h *host) form(ctx context.Context) error {
 	if h.opts.Shares > 0 { // That finishes an init that was interrupted, and spreads the keys even if all nodes are whole.
 		commands = append(commands, "upgrade", "shares enable")
 	}
+	for _, n := range h.config.Nodes {
+		if !n.Share.IsWhole() {
+			commands = append(commands, "member add "+n.Name)
+		}
+	}
 	for _, command := range commands {
 		out, err := exec.CommandContext(ctx, h.opts.Binary, append(strings.Fields(command), "--config", h.dir.config())...).CombinedOutput()
 		if err != nil && !strings.Contains(string(out), "already") {

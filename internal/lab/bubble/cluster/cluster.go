@@ -84,6 +84,7 @@ func Start(t *testing.T, o Options) *Cluster {
 		_, err := c.Operator.Upgrade(t.Context())
 		c.check(err)
 	}
+	c.check(c.Operator.AddShares(t.Context()))
 	c.AwaitHealth()
 	return c
 }

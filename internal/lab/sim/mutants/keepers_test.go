@@ -1,0 +1,50 @@
+package mutants
+
+// These guards keep a share from passing for all keys, and one node's wrong value from going unnoticed.
+func init() {
+	const (
+		copies   = "store.TestAShareIsCopiedFromAnyThatContainsIt"
+		folder   = "store.TestAFolderKeepsItsShareOnceItHasData"
+		backup   = "store.TestAShareIsNeverABackup"
+		voters   = "roster.TestNoOrderOfWritesGivesAVoterAShare"
+		inputs   = "store.TestAnInputIsComparedWithWhatItsWriteReplaces"
+		noVoter  = "cluster.TestNoVoterGetsAShare"
+		outvoted = "cluster.TestAKeepersAlteredValueIsNoticedAndTheKeeperOutvoted"
+	)
+	table = append(table, []mutant{
+		{"R35/no_voter_joins_with_a_share", voters, unitTest, []patch{{"roster.View.withJoin", `isPartialVoter(members[i])`, `false`}}},
+		{"R35/no_share_is_promoted", voters, unitTest, []patch{
+			{"roster.View.WithMembership", `!slices.ContainsFunc(next.Members, isPartialVoter)`, `true`},
+		}},
+		{"R35/a_change_of_members_keeps_shares", "roster.TestAMembersShareIsThatOfItsLastJoin", unitTest, []patch{
+			{"roster.View.WithMembers", `if stays`, `if stays && false`},
+		}},
+		{"R35/a_voter_with_a_share_stops", noVoter, unitTest, []patch{{"replica.Replica.checkMembership", `!r.cfg.Share.IsWhole()`, `false`}}},
+		{"R35/a_share_counts_in_no_restart", noVoter, unitTest, []patch{{"replica.Replica.diskFlags", `r.cfg.Share.IsWhole()`, `true`}}},
+		{"R35/a_source_contains_the_share", copies, unitTest, []patch{{"store.Store.checkSupplies", `!d.part.share.Contains(wanted)`, `false`}}},
+		{"R35/a_walk_keeps_the_records", copies, unitTest, []patch{{"store.filteredWalk.read", `machine.Space(key[0]) != machine.Data ||`, ``}}},
+		{"R35/a_walk_is_of_one_moment", "store.TestAWalkGoesOnAfterBreaksAsOfItsStart", unitTest, []patch{
+			{"store.filteredWalk.read", `w.snapshot`, `w.state.db.NewSnapshot()`},
+		}},
+		{"R35/a_share_saves_every_flush", "store.TestAShareSavesOnlyItsOwnKeys", unitTest, []patch{{"store.part.filter", `!m.Ranged && !p.stores(m.Key)`, `(m.Ranged || !p.stores(m.Key))`}}},
+		{"R35/a_share_counts_no_keys", "store.TestAShareSavesOnlyItsOwnKeys", unitTest, []patch{{"store.Store.CountInMemory", `s.share.IsWhole()`, `true`}}},
+		{"R35/a_folder_keeps_its_share", folder, unitTest, []patch{{"store.Store.chooseShare", `state.saved.Load() == nil`, `true`}}},
+		{"R35/a_share_needs_its_record", folder, unitTest, []patch{{"store.Store.chooseShare", `format > partialFormats`, `false`}}},
+		{"R35/older_builds_refuse_a_share", folder, unitTest, []patch{{"store.formatOf", `partialFormats + Format`, `Format`}}},
+		{"R35/a_share_is_not_restored", backup, unitTest, []patch{{"store.Staged.finish", `has != st.store.share`, `false`}}},
+		{"R35/a_share_is_not_salvaged", backup, unitTest, []patch{{"store.Store.load", `s.options.isCopy && !s.share.IsWhole()`, `false`}}},
+		{"R35/a_share_scans_at_a_peer", "cluster.TestANodeWithAShareListsAndCountsEveryKey", unitTest, []patch{
+			{"server.pending.runScan", `s.isPartial()`, `false`},
+		}},
+		{"R35/a_peer_scans_after_the_barrier", "cluster.TestANodeWithAShareListsAndCountsEveryKey", unitTest, []patch{
+			{"server.Server.scanForPeer", `request.Barrier)`, `0)`},
+		}},
+		{"R35/audits_name_their_share", "agreement.TestAShareIsComparedOnlyWithTheSameShare", unitTest, []patch{
+			{"agreement.Tally.AuditedFor", `!part.IsWhole()`, `false`},
+		}},
+		{"R35/common_keys_are_audited", "store.TestAnAuditOfAllKeysVouchesForEachShare", unitTest, []patch{{"store.binSums.of", `b.common +`, ``}}},
+		{"R35/a_voter_audits_each_share", outvoted, unitTest, []patch{{"replica.Replica.onRenew", `r.tally.AuditedFor(from.Member().Share)`, `r.tally.Audited()`}}},
+		{"R34/cold_inputs_are_compared", inputs, unitTest, []patch{{"store.Store.saveState", `s.checkInputs(state)`, `defer s.checkInputs(state)`}}},
+		{"R34/a_contradiction_brings_an_audit", outvoted, unitTest, []patch{{"replica.Replica.reviewResults", `r.cfg.Contradictions != nil`, `false`}}},
+	}...)
+}
