@@ -23,13 +23,9 @@ func TestAnInputIsComparedWithWhatItsWriteReplaces(t *testing.T) {
 	d := start(t, spreadOptions(t, vfs.NewMem(), "all"))
 	d.put("first", []byte("kept"))
 	d.put("second", []byte("kept"))
-	d.fill(3000, 10<<10)
-	eventually(t, "the first keys have left memory", func() bool {
-		d.fill(300, 10<<10)
-		_, _, hasFirst := d.GetFromMemory(nil, []byte("first"), xxh3.HashString("first"), 1)
-		_, _, hasSecond := d.GetFromMemory(nil, []byte("second"), xxh3.HashString("second"), 1)
-		return !hasFirst && !hasSecond
-	})
+	d.save()
+	must(t, d.show(d.view.Load().state, true)) // Those two are now only on the disk.
+	d.view.Load().warm.Store(false)
 	save := func() {
 		d.queued.Checkpoint.Members = []wire.Member{{Node: "use-1"}}
 		d.save()

@@ -136,6 +136,7 @@ func TestAShareSavesOnlyItsOwnKeys(t *testing.T) {
 			t.Fatal("the caller's save has been changed")
 		}
 		d.expectShare("1/2")
+		eventually(t, "its own keys are in memory", d.view.Load().warm.Load)
 		if _, isKnown := d.CountInMemory(); isKnown {
 			t.Error("it claims to know the number of all keys")
 		}
@@ -147,8 +148,11 @@ func TestAShareSavesOnlyItsOwnKeys(t *testing.T) {
 
 func TestAFolderKeepsItsShareOnceItHasData(t *testing.T) {
 	reopen := func(d *driver, part string) *driver {
-		d.options.Share = shareOf(t, part)
-		return d.restart()
+		options := spreadOptions(t, d.options.FS, part)
+		d.stop()
+		next := start(t, options)
+		next.data = d.data
+		return next
 	}
 	format := func(d *driver) int {
 		format, err := d.folder.check(d.identity())
