@@ -17,6 +17,7 @@ func (r *Replica) feedView() feeding.View {
 	return feeding.View{
 		Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate(),
 		IsHasty: wantsHaste && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake), ReportGap: max(r.peers.ReportGap(), plan.Gap),
+		KnownChosen: r.takeover.knownChosen,
 	}
 }
 

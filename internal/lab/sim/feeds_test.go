@@ -181,3 +181,106 @@ func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
 		c.load.Stop()
 	})
 }
+
+// Each region has ten nodes. One region's voter goes down halfway through.
+func TestNoNodeSendsMoreThanFiveCopies(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 80 * ms, Readers: 27}, func(w *World) {
+		leader, others := w.cast()
+		load := w.StartLoad("k:", 200*ms, w.Nodes())
+		gathered := map[*Node]int{}
+		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if r, ok := m.Body.(*wire.Report); ok {
+				gathered[from] = len(r.Gathered)
+			}
+			return false, 0
+		})
+		judge := func(mostFromLeader float64) {
+			w.Run(1500 * ms)
+			counts := w.countLog()
+			w.Run(time.Second)
+			log := counts.over(Links{leader.Link(others[0])})
+			for _, n := range w.Nodes() {
+				if copies := counts.over(n.Outbound()) / log; copies > 5.5 || (n == leader && copies > mostFromLeader+0.5) {
+					w.Failf("too slow: %s sent %.1f copies of the log", n, copies)
+				}
+			}
+		}
+		judge(3)
+		for _, v := range w.Voters() {
+			if gathered[v] != len(w.readersBeside(v)) {
+				w.Failf("too slow: %s gathers the receipts of only %d readers", v, gathered[v])
+			}
+		}
+		others[1].Crash()
+		judge(4)
+		load.Stop()
+	})
+}
+
+// The first reader beside the leader feeds the second.
+func TestChildrenOfAFrozenReaderFindTheLogAtOnce(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		parent := c.Node("use-2")
+		parent.Pause()
+		c.After(500*ms, parent.Wake)
+		c.atMost("the child's hunger", c.longestHunger([]*Node{c.Node("use-3")}, 1500*ms), 35*ms)
+	})
+}
+
+// The region has no voter. While its first reader waits for another upstream, the second must not take it for frozen, and ask for another copy.
+func TestAReaderThatLacksTheLogKeepsItsChildren(t *testing.T) {
+	feedTrial(t, hasty, func(c *trial) {
+		c.Node("apn-1").Crash()
+		c.Run(2500 * ms)
+		counts := c.countLog()
+		Between(c.leader, c.Node("apn-2")).Cut(Drop)
+		if c.Run(250 * ms); counts.over(From(c.Voters(), []*Node{c.Node("apn-3")})) > 0 {
+			c.Failf("too slow: apn-3 took the log from afar")
+		}
+	})
+}
+
+func TestALateReaderCostsItsChildrenNoLeaseForLong(t *testing.T) {
+	feedTrial(t, replica.Tuning{}, func(c *trial) {
+		Links{c.leader.Link(c.Node("use-2"))}.Slow(60*ms, wire.LogLane)
+		c.Run(3 * time.Second)
+		if without := c.watchLeases(2 * time.Second)[c.Node("use-3")]; without > 0 {
+			c.Failf("too slow: use-3 had no lease for %v", without)
+		}
+	})
+}
+
+// A voter whose nearest peer is the leader, or the first reader beside the leader, misses 12 s of a log of 8 MiB a second.
+// The leader may have sent it a window of 16 MiB, by a detour and then directly, before the node has found a tutor.
+func TestANodeCatchesUpFromAnotherThanTheLeader(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	value := strings.Repeat("v", 128<<10)
+	for name, readers := range map[wire.NodeID]int{"euw-1": 0, "use-2": 6} {
+		t.Run(string(name), func(t *testing.T) {
+			playSeeds(t, 1, Options{Geography: "kestrel", Readers: readers}, func(w *World) {
+				c, absent := newTrial(w, 0), w.Node(name)
+				c.load.Stop()
+				load := &Load{world: w, requests: map[*Node][]*Request{}}
+				load.poisson(c.leader, 64, func() []string { return []string{"SET", "k", c.unique() + value} })
+				c.Run(time.Second)
+				absent.Crash()
+				c.Run(12 * time.Second)
+				missed, resent := c.leader.Status().Received, 0
+				c.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+					if a, ok := m.Body.(*wire.Append); ok && from == c.leader && to == absent && a.After < missed {
+						resent += m.Weight()
+					}
+					return false, 0
+				})
+				absent.Start()
+				c.Await("it serves again", 5*time.Second, absent.Serving)
+				if resent > 34<<20 {
+					c.Failf("too slow: the leader sent it %d MiB of what it had missed", resent>>20)
+				}
+				load.Stop()
+			})
+		})
+	}
+}

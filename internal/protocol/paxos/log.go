@@ -92,6 +92,9 @@ func (l *Log) Accepted() wire.Slot { return l.accepted }
 // Highest returns the highest slot held at any ballot. It never falls.
 func (l *Log) Highest() wire.Slot { return l.highest }
 
+// MeanBytes returns the mean size of the entries in memory.
+func (l *Log) MeanBytes() int { return l.bytes / int(max(l.highest-l.base, 1)) }
+
 // At returns the entry of a slot in (Base, Highest], until the log next changes.
 func (l *Log) At(slot wire.Slot) *wire.Entry {
 	if slot <= l.base || slot > l.highest {

@@ -110,7 +110,7 @@ func (f *Feeder) WatchSource(now awake.Time, t Transfers) (hangUp bool) {
 	return false
 }
 
-// ChooseSource names a peer whose snapshot has what this node lacks: the nearest of those that have failed it least.
+// ChooseSource names a peer whose snapshot has what this node lacks: the least missed of those that have failed it least.
 // It names none if there is none. mayJoin says which peers an empty node may copy.
 func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	c := &f.catchUp
@@ -135,7 +135,7 @@ func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	source := f.peers.Get(c.source)
 	if !c.resumable || source == nil || !fit(source) {
 		// One that the log is not reaching may be unsure of the members, and refuse (R15).
-		source = cmp.Or(bestSource(f.peers, f.cfg.Share, func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), f.peers.Nearest(fit))
+		source = cmp.Or(f.bestSource(func(p *peers.Peer) bool { return p.Is(wire.Current) && fit(p) }), f.peers.Nearest(fit))
 	}
 	if source == nil {
 		return ""
@@ -149,15 +149,14 @@ func canSupply(p *peers.Peer, wanted share.Share) bool {
 	return p.Report().Share.Contains(wanted) && (wanted.IsWhole() || p.Log.Level >= version.Shares)
 }
 
-// bestSource returns the nearest peer that is fit, or one about as near with an equal share. That sends its files, and need not walk them.
-func bestSource(table *peers.Table, wanted share.Share, fit func(*peers.Peer) bool) *peers.Peer {
-	const aboutAsNear = 5 * time.Millisecond
-	nearest := table.Nearest(fit)
-	equal := table.Nearest(func(p *peers.Peer) bool { return p.Report().Share == wanted && fit(p) })
-	if equal != nil && table.RoundTripTo(equal) <= table.RoundTripTo(nearest)+aboutAsNear {
+// bestSource returns the least missed peer that is fit, or one as near with an equal share. That sends its files, and need not walk them.
+func (f *Feeder) bestSource(fit func(*peers.Peer) bool) *peers.Peer {
+	best := f.leastMissed(fit)
+	equal := f.leastMissed(func(p *peers.Peer) bool { return p.Report().Share == f.cfg.Share && fit(p) })
+	if equal != nil && f.compareSources(equal, best) == 0 {
 		return equal
 	}
-	return nearest
+	return best
 }
 
 // NoteSnapshot is told that this node has installed one from a source.
@@ -174,6 +173,9 @@ func (f *Feeder) OnTrimmed(now awake.Time, from *peers.Peer, slot wire.Slot) {
 		return // That was said before the snapshot came.
 	}
 	c, sequel := &f.catchUp, f.sequel(now)
+	if sequel == nil && f.noteTrimmedAtTutor(from) {
+		return
+	}
 	if sequel == from { // it sent the log more slowly than that grew
 		c.passedOver = append(c.passedOver, from.Node)
 	}

@@ -3,7 +3,9 @@
 //
 //	sender.go    whom this node sends the log, and how much at a time
 //	upstream.go  from whom it takes the log
+//	tree.go      which reader of a region feeds which
 //	haste.go     how it finds the log again in time for its horizons
+//	tutor.go     from whom it takes the log while it is far behind
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
 // Any node may send any other the log of its ballot, so no right answer rests on these choices.
@@ -46,6 +48,8 @@ type View struct {
 	IsSettled bool    // the ballot's takeover is well past
 	ByteRate  float64 // of the log, a second
 
+	KnownChosen wire.Slot // the most that any peer has seen chosen
+
 	IsHasty   bool          // writes do not wait for a node that lacks the log (R32)
 	ReportGap time.Duration // the longest between two reports of a voter, while that is so
 }
@@ -67,6 +71,7 @@ type Feeder struct {
 	upstream wire.NodeID // as this node's reports name it
 	gaps     peers.Each[gap]
 	catchUp  catchUp
+	tutoring tutoring
 	haste    haste
 	dueAt    awake.Time // see TakeDue
 

@@ -14,6 +14,9 @@ import (
 // a neighbour with a much longer round trip than this would always seem late: see peers.LateSlack.
 const farthestNeighbour = 50 * time.Millisecond
 
+// Delays are compared no more finely than this, so that jitter does not switch feeds.
+const coarse = 10 * time.Millisecond
+
 // gap is the last one in what a peer has sent this node.
 type gap struct {
 	epoch uint64
@@ -56,6 +59,9 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 		return p
 	}
 	f.catchUp.sequel = ""
+	if p := f.tutor(v); p != nil {
+		return p
+	}
 	if f.self.IsVoter() {
 		return f.pickAsVoter(v)
 	}
@@ -176,18 +182,19 @@ func (f *Feeder) regionFetchesTwice() bool {
 }
 
 // compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that does not
-// keep freezing, then one that is heard directly, then one of this region, then a voter, then the quickest way from the leader.
+// keep freezing, then one that is heard directly, then the best of this region, then the quickest way from the leader.
 func (f *Feeder) compareFeeds(v *View, leader, a, b *peers.Peer) int {
-	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
 		prefer(!f.isDeserted(a), !f.isDeserted(b)),
 		prefer(a.Is(wire.Current), b.Is(wire.Current)),
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
 		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
-		prefer(a.IsVoter(), b.IsVoter()),
-	); order != 0 || !a.IsVoter() {
+	); order != 0 {
 		return order
+	}
+	if f.peers.IsNeighbour(a) {
+		return cmp.Compare(f.rankInTree(a), f.rankInTree(b))
 	}
 	if v.Now < f.haste.lastAt.Add(hasteSpell) {
 		leader = nil

@@ -18,6 +18,9 @@ const (
 	// defaultLargeCluster is how many members make gathering worth its two extra hops.
 	defaultLargeCluster = 20
 
+	// The log is followed upstream for this many hops at most, since old reports may show a cycle.
+	maxDepth = 6
+
 	// Reports of progress are at least this far apart, times the number of peers,
 	// so a node sends and handles about the same number in a cluster of any size.
 	reportSpacing = 400 * time.Microsecond
@@ -60,6 +63,7 @@ func (t *Table) IsLarge() bool { return len(t.view.Members) >= t.largeCluster }
 func (t *Table) DrawCircles(upstream wire.NodeID, ballot wire.Ballot) {
 	isLarge := t.IsLarge()
 	aggregates := isLarge && t.isAggregator(t.self)
+	aggregator := t.aggregatorFrom(t.byName[upstream])
 	g := gathering{regionSize: 1}
 	for _, p := range t.others {
 		isNeighbour := t.IsNeighbour(p)
@@ -73,7 +77,7 @@ func (t *Table) DrawCircles(upstream wire.NodeID, ballot wire.Ballot) {
 			p.circle, g.readers = Inner, append(g.readers, p.Peer)
 		case aggregates && t.isAggregator(p) && !p.silent:
 			p.circle = Inner
-		case p.Node == upstream && !p.silent && slices.Contains(p.Report().Gathered, t.self.Peer):
+		case p == aggregator && !p.silent && slices.Contains(p.Report().Gathered, t.self.Peer):
 			p.circle, g.hasAggregator = Inner, true
 		case t.isRemote(p):
 			p.circle = Remote
@@ -90,10 +94,21 @@ func (t *Table) isAggregator(p *Peer) bool {
 	return p.IsVoter() || (p.IsMember() && upstream != nil && upstream.member.Region != p.member.Region)
 }
 
+// aggregatorFrom follows the log upstream from a node, which may be nil, to the first aggregator. It returns nil if it finds none.
+func (t *Table) aggregatorFrom(p *Peer) *Peer {
+	for range maxDepth {
+		if p == nil || t.isAggregator(p) {
+			return p
+		}
+		p = t.UpstreamOf(p)
+	}
+	return nil
+}
+
 // mayGather leaves out a reader that would only hold back the receipts of the others. One
 // that stays late then reports for itself, and the other voters can judge it closely (R10).
 func (t *Table) mayGather(p *Peer, ballot wire.Ballot) bool {
-	isFed := !p.IsVoter() && p.Report().Feed == t.self.Node && p.Report().Lead.Ballot == ballot
+	isFed := !p.IsVoter() && t.aggregatorFrom(t.UpstreamOf(p)) == t.self && p.Report().Lead.Ballot == ballot
 	return isFed && !p.silent && p.Is(wire.Leased) && p.Standing.Admitted() && t.RoundTripTo(p) < LateSlack
 }
 
@@ -107,8 +122,8 @@ func (t *Table) HasAggregator() bool { return t.gathering.hasAggregator }
 
 // IsSecondHand reports whether another node brings p's receipts.
 func (t *Table) IsSecondHand(p *Peer) bool {
-	upstream := t.UpstreamOf(p)
-	return upstream != nil && upstream != t.self && slices.Contains(upstream.Report().Gathered, p.Peer)
+	aggregator := t.aggregatorFrom(t.UpstreamOf(p))
+	return aggregator != nil && aggregator != t.self && slices.Contains(aggregator.Report().Gathered, p.Peer)
 }
 
 // ReportGap returns how long progress may wait for a report to all.

@@ -29,6 +29,7 @@ type Peer struct {
 
 	index   int
 	member  wire.Member
+	place   int
 	cluster uint64
 	survey  wire.Survey
 	listing *wire.Listing
@@ -54,6 +55,9 @@ func (p *Peer) IsMember() bool { return p.member.Node != "" }
 
 // IsVoter reports whether the node votes in the table's view.
 func (p *Peer) IsVoter() bool { return p.member.Voter }
+
+// Place returns how many readers of the node's region sort before it, in the table's view.
+func (p *Peer) Place() int { return p.place }
 
 // Cluster returns the cluster that the process says it belongs to. It is zero for an empty one, and for this node.
 func (p *Peer) Cluster() uint64 { return p.cluster }

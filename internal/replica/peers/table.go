@@ -100,6 +100,15 @@ func (t *Table) SetView(cluster uint64, view *roster.View) {
 		p.member, _ = view.Member(p.Node)
 	}
 	t.self.member, _ = view.Member(t.self.Node)
+	for _, m := range view.Members {
+		p := t.byName[m.Node]
+		p.place = 0
+		for _, other := range view.Members {
+			if !other.Voter && other.Region == m.Region && other.Node < m.Node {
+				p.place++
+			}
+		}
+	}
 	t.voters = make([]*Peer, len(view.Voters))
 	for i, v := range view.Voters {
 		t.voters[i] = t.byName[v.Node]

@@ -13,6 +13,24 @@ func init() {
 		{"feeds/old_upstream_overlaps", frozenVoter, stall, []patch{
 			{"feeding.Feeder.shouldFeed", `v.IsHasty &&`, `false &&`},
 		}},
+		{"feeds/starved_upstream_speaks", "sim.TestAReaderThatLacksTheLogKeepsItsChildren", stall, []patch{
+			{"feeding.Feeder.isStarved", `v.IsHasty`, `false`},
+		}},
+		{"feeds/leader_feeds_one_neighbour", "sim.TestNoNodeSendsMoreThanFiveCopies", stall, []patch{
+			{"feeding.Feeder.rankInTree", `p.Is(wire.Leading)`, `p.Is(wire.Leading) && false`},
+		}},
+		{"feeds/unfit_parent", "sim.TestALateReaderCostsItsChildrenNoLeaseForLong", stall, []patch{
+			{"feeding.Feeder.rankInTree", `!p.Is(wire.Leased) || !p.Standing.Admitted()`, `false`},
+		}},
+		{"feeds/gathered_through_the_tree", "sim.TestNoNodeSendsMoreThanFiveCopies", stall, []patch{
+			{"peers.Table.aggregatorFrom", `p = t.UpstreamOf(p)`, `p = nil`},
+		}},
+		{"feeds/tutor", "sim.TestANodeCatchesUpFromAnotherThanTheLeader", stall, []patch{
+			{"feeding.Feeder.compareSources", `!a.Is(wire.Leading), !b.Is(wire.Leading)`, `a.Is(wire.Leading), b.Is(wire.Leading)`},
+		}},
+		{"feeds/leader_leaves_it_to_the_tutor", "sim.TestANodeCatchesUpFromAnotherThanTheLeader", stall, []patch{
+			{"feeding.Feeder.shouldFeed", `!f.isFarBehind(v, p)`, `true`},
+		}},
 		{"feeds/stand_in_is_kept", cutVoter, stall, []patch{
 			{"feeding.Feeder.standIn", `p != nil &&`, `false &&`},
 		}},
