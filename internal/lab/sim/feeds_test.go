@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ var hasty = replica.Tuning{HastyFeeds: true}
 // feedTrial plays a script on kestrel, with three nodes in each region, while all of them write.
 func feedTrial(t *testing.T, tuning replica.Tuning, script func(*trial)) {
 	t.Helper()
-	tuning.LargeCluster = 1
+	tuning.LargeCluster = cmp.Or(tuning.LargeCluster, 1)
 	playSeeds(t, 2, Options{Geography: "kestrel", Readers: 10, Tuning: tuning}, func(w *World) {
 		c := newTrial(w, int(w.options.Seed))
 		script(c)
@@ -230,7 +231,9 @@ func TestChildrenOfAFrozenReaderFindTheLogAtOnce(t *testing.T) {
 
 // The region has no voter. While its first reader waits for another upstream, the second must not take it for frozen, and ask for another copy.
 func TestAReaderThatLacksTheLogKeepsItsChildren(t *testing.T) {
-	feedTrial(t, hasty, func(c *trial) {
+	ungathered := hasty // An aggregator has other things to tell its readers.
+	ungathered.LargeCluster = 100
+	feedTrial(t, ungathered, func(c *trial) {
 		c.Node("apn-1").Crash()
 		c.Run(2500 * ms)
 		counts := c.countLog()
