@@ -1,6 +1,9 @@
 package machine
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // Boot is what a replica finds on its disk when it starts.
 type Boot struct {
@@ -148,6 +151,22 @@ type Partial interface {
 
 	// GetFromMemory is like Get, unless only a disk knows.
 	GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+}
+
+// A Borrower is a Partial state whose table also takes the keys of other shares (R35).
+type Borrower interface {
+	Partial
+	Seed() share.Seed
+	Shelf() Shelf
+}
+
+// A Shelf is a Borrower's table, as of one moment.
+type Shelf interface {
+	// Floor is a slot such that each key which has changed after it has an entry.
+	Floor() wire.Slot
+
+	// Fill gives a key a value, or an absence if that is nil, unless the key has an entry. It fails if the floor has risen.
+	Fill(key []byte, hash uint64, value []byte) bool
 }
 
 // InputChecker is what a State may offer, so that one node's wrong value does not reach the others unnoticed (R34).

@@ -31,6 +31,7 @@ func (n *node) newApplier(m *kv.Machine) *applier {
 		Reply: a.courier.take,
 		EndStep: func(hasNews bool) {
 			a.courier.endStep()
+			n.fetcher.Advance()
 			if hasNews {
 				n.bell.Ring()
 			}

@@ -115,7 +115,7 @@ func (n *node) Masters() admin.Masters { return n.sentinel }
 // Usage implements admin.Node.
 func (n *node) Usage() admin.Usage {
 	return admin.Usage{
-		Server: n.server.Stats(), Store: n.store.Stats(), Rounds: n.rounds.Load(),
+		Server: n.server.Stats(), Facts: n.fetcher.Counts(), Link: n.caller.Counts(), Store: n.store.Stats(), Rounds: n.rounds.Load(),
 		Saves: n.disk.batches.Load(), SaveTime: time.Duration(n.disk.busy.Load()), SaveBacklog: n.disk.backlog.Load(),
 		DroppedLogLines: n.opts.DroppedLogLines(), Commands: n.server.Usage,
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/facts"
 	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -27,9 +28,18 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 		Gate: n.gate, Clock: n.now, Parse: m.ParseForwarded, Memory: n.store.GetFromMemory, Disk: n.store.GetFromDisk,
 		HasKeys: n.store.LoadAtOnce, Load: n.loadForPeer, Aside: n.asides.run,
 	}
+	kept := &facts.Data{
+		Gate: n.gate, Views: views, Clock: n.now, Keeps: n.store.Keeps, Memory: n.store.GetAtOnce, Disk: n.store.GetFromDisk,
+		Load: n.loadForPeer, Aside: n.asides.run,
+	}
+	n.fetcher = facts.NewFetcher(host, n.caller, n.store)
+	if !n.store.Share().IsWhole() {
+		n.loaders.Keepers = n.fetcher
+	}
 	return func(from wire.NodeID, wake func()) *link.Session {
 		session := link.NewSession(host, from, wake)
 		forward.Respond(session, data)
+		facts.Serve(session, kept)
 		return session
 	}
 }

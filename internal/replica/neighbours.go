@@ -13,13 +13,19 @@ import (
 func publishView(r *Replica) {
 	last := r.cfg.Views.Load()
 	isSameLog := last.Cluster == r.cluster && last.Era == r.lead.Ballot.Era && slices.Equal(last.Lineage, r.chosen.lineage)
-	if !r.published.Due(r.awake, tick) && isSameLog && last.Roster == r.chosen.view {
+	if !r.published.Due(r.awake, tick) && isSameLog && last.Roster == r.chosen.view && last.MayTell == r.answers() {
 		return
 	}
 	r.cfg.Views.Store(&link.View{
-		Cluster: r.cluster, Era: r.lead.Ballot.Era, Lineage: r.chosen.lineage,
+		Cluster: r.cluster, Era: r.lead.Ballot.Era, Lineage: r.chosen.lineage, MayTell: r.answers(),
 		Roster: r.chosen.view, ShutOut: r.door.ShutOut(), Peers: neighbours(r),
 	})
+}
+
+// withdrawView comes before a snapshot replaces the data. A fact that is read meanwhile is void, or names the snapshot's slot (R35).
+func withdrawView(r *Replica, snapshot wire.Slot) {
+	r.cfg.Views.Store(&link.View{})
+	r.cfg.Gate.Start(snapshot)
 }
 
 func neighbours(r *Replica) []link.Peer {

@@ -36,6 +36,8 @@ import (
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/facts"
+	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -110,6 +112,8 @@ type View struct {
 type Usage struct {
 	Server      server.Stats
 	Store       store.Stats
+	Link        link.Counts
+	Facts       facts.Counts
 	Rounds      uint64        // of the protocol's loop
 	Saves       int64         // batches
 	SaveTime    time.Duration // that they took

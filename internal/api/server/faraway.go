@@ -54,6 +54,9 @@ func (f *faraway) GetFromMemory(dst, key []byte, hash uint64, limit int) (value 
 	if value, found, known = s.options.State.GetAtOnce(dst, key, hash, limit); known {
 		return value, found, true
 	}
+	if !s.options.Keeps(key, hash) { // The read then goes to a keeper: see readElsewhere.
+		return dst, false, false
+	}
 	if f.gaveUpOn == nil {
 		f.gaveUpOn = s.lateRead.unfinished()
 	}
@@ -96,24 +99,38 @@ func (r *diskRead) hasEnded() bool {
 	}
 }
 
-// poppable is kv.Poppable, unless the disk hangs. The key then counts as missing.
-func (s *Server) poppable(key []byte) (kind blocking.Kind, size int, known bool) {
-	state := &patientState{s.options.State, faraway{server: s, patience: hungDiskTime}}
+// poppable is kv.Poppable, unless the disk hangs or no keeper answers. The key then counts as missing.
+func (s *Server) poppable(user machine.User, key []byte) (kind blocking.Kind, size int, _ error) {
+	state := &patientState{State: s.options.State, far: faraway{server: s, patience: hungDiskTime}, user: user}
 	kind, size = kv.Poppable(state, key)
-	return kind, size, state.far.gaveUpOn == nil
+	return kind, size, state.failure
 }
 
 type patientState struct {
 	machine.State
-	far faraway
+	far     faraway
+	user    machine.User
+	failure error
 }
 
 func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	for {
-		value, found, known := s.far.GetFromMemory(dst, key, hash, limit)
-		if known || !s.far.gaveUpOn.endsWithin(hungDiskTime) {
+	for fetches := 0; s.failure == nil; s.far.gaveUpOn = nil {
+		switch value, found, known := s.far.GetFromMemory(dst, key, hash, limit); {
+		case known:
 			return value, found
+		case s.far.gaveUpOn == nil:
+			if fetches++; fetches > maxFetches || !s.awaitKeeper(key, hash) {
+				s.failure = errNoKeeper
+			}
+		case !s.far.gaveUpOn.endsWithin(hungDiskTime):
+			s.failure = errDiskHangs
 		}
-		s.far.gaveUpOn = nil
 	}
+	return dst, false
+}
+
+func (s *patientState) awaitKeeper(key []byte, hash uint64) (isLoaded bool) {
+	o, ended := &s.far.server.options, make(chan bool, 1)
+	load := machine.Load{User: s.user, Keys: [][]byte{key}, Hashes: []uint64{hash}}
+	return o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ended <- isLoaded }) && <-ended
 }

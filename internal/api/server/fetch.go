@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
-// This file has the reads whose keys are only on the disk.
+// This file has the reads whose keys are only on the disk, or at a keeper (R35).
 //
 // Such a read becomes pending, and the loaders bring its keys into memory. They answer nothing: the read
 // comes back to its connection, and starts like any other. Meanwhile the connection goes on taking commands.
@@ -38,6 +39,11 @@ const (
 )
 
 var errDiskIsBusy = outcome.Refusal("this node is overloaded: a key is not in memory, and too many reads are waiting for the disk")
+
+var (
+	errNoKeeper        = errors.New("a key is outside this node's share, and no keeper of it has answered in time")
+	errRefusedNoKeeper = outcome.Refusal(errNoKeeper.Error())
+)
 
 // Loaders is a loader.Pool.
 type Loaders interface {
@@ -126,22 +132,33 @@ func (c *conn) fetch(p *pending) {
 	p.Unready = c.server.options.Loaders.StartRead(load, c.now().Mono, patience, p.fetched)
 	switch {
 	case !p.Unready:
-		c.refuseColdRead(p)
+		c.refuseColdRead(p, errDiskIsBusy)
 	case !p.tagged:
 		c.fetching += len(p.keys)
 	}
 }
 
 func (p *pending) fetched(isLoaded bool) {
-	p.metHungDisk = !isLoaded
+	p.isUnloaded = !isLoaded
 	p.conn.mail.post(p)
 }
 
-func (c *conn) refuseColdRead(p *pending) {
-	p.err = errDiskIsBusy
+func (c *conn) refuseColdRead(p *pending, why error) {
+	p.err = why
 	c.counters.refused.Add(uint64(len(p.keys)))
 	p.keys = nil
-	c.shedsUntil = c.now().Mono + shedTime
+	if why == errDiskIsBusy { //nolint:errorlint // It is never wrapped. A silent share says nothing of the other reads.
+		c.shedsUntil = c.now().Mono + shedTime
+	}
+}
+
+func (o *Options) whyUnloaded(p *pending) error {
+	for i, key := range p.keys {
+		if _, _, known := o.State.GetFromMemory(nil, key, p.hashes[i], 0); !known && !o.Keeps(key, p.hashes[i]) {
+			return errRefusedNoKeeper
+		}
+	}
+	return errDiskIsBusy
 }
 
 func (c *conn) shedsColdRead(r *request) bool {
@@ -157,8 +174,8 @@ func (c *conn) resume(p *pending) {
 	} else if !p.tagged {
 		c.fetching -= len(p.keys)
 	}
-	if p.metHungDisk {
-		c.refuseColdRead(p)
+	if p.isUnloaded {
+		c.refuseColdRead(p, c.server.options.whyUnloaded(p))
 		p.Kind, p.Keys = p.kind(), nil // It has not started, so it is now like one refused on arrival.
 	}
 	p.checkRights()

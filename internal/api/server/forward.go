@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/link"
+	shares "github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -24,7 +25,20 @@ func (o *Options) readElsewhere(p *pending, now wire.Time, done machine.Done) {
 		o.Backend.Read(command, done)
 		return
 	}
-	o.Forwarder.Forward(forward.Read{Command: command, Keys: p.keys, Done: done})
+	r := forward.Read{Command: command, Keys: p.keys, Done: done}
+	if p.verdict == gate.Answered { // Its keys may not fit in memory together. Only a keeper can read them one by one.
+		r.Bins = binsOf(o.Machine.Spreading(), p.keys)
+	}
+	o.Forwarder.Forward(r)
+}
+
+func binsOf(spreading shares.Spreading, keys [][]byte) (bins []shares.Bin) {
+	for _, key := range keys {
+		if spreading.IsOn() && shares.IsSpread(key) {
+			bins = append(bins, spreading.Seed.Bin(key))
+		}
+	}
+	return bins
 }
 
 // forwardInOrder is for a read of a run: see sequence/forwarded.go.

@@ -109,7 +109,7 @@ type pending struct {
 	failure error  // from the backend
 
 	awaitsVouching bool // see overdue.go
-	metHungDisk    bool // while its keys were fetched
+	isUnloaded     bool // its keys could not be fetched
 	isProbed       bool // a probe has its reply
 	hasBlocked     bool // it has waited for a later write
 }

@@ -230,9 +230,9 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 	expired, checks := time.After(round.Timeout), time.Tick(leaseCheck)
 	for currentAt := time.Now(); ; {
 		for _, key := range keys {
-			kind, size, known := c.server.poppable(key)
-			if !known {
-				return false, fmt.Errorf("%w: %w", machine.ErrTryAgain, errDiskHangs)
+			kind, size, err := c.server.poppable(p.owner.User(), key)
+			if err != nil {
+				return false, fmt.Errorf("%w: %w", machine.ErrTryAgain, err)
 			}
 			room.Note(key, kind, size)
 		}
@@ -277,7 +277,7 @@ func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
 
 func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool {
-		kind, _, _ := p.conn.server.poppable(key)
+		kind, _, _ := p.conn.server.poppable(p.owner.User(), key)
 		return kind != blocking.Missing && kind != wanted
 	})
 }

@@ -81,6 +81,9 @@ type Options struct {
 	// Forwarder, if set, has other nodes answer the reads that the gate refuses.
 	Forwarder Forwarder
 
+	// Keeps, if set, says whether State.Get may be called for a key. Only the Loaders can bring in another.
+	Keeps func(key []byte, hash uint64) bool
+
 	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
 	SubmitAll func([]Submission)
 
@@ -228,6 +231,9 @@ func New(o Options) *Server {
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }
+	}
+	if o.Keeps == nil {
+		o.Keeps = func([]byte, uint64) bool { return true }
 	}
 	if o.DiskIsHung == nil {
 		o.DiskIsHung = func() bool { return false }

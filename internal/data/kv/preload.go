@@ -28,7 +28,7 @@ func (m *Machine) Fetch(buffer, key []byte, hash uint64, wholeValue bool) []byte
 		limit = largeRecord
 	}
 	entry := m.largeHeaders.reserve(key)
-	record, _ := m.state.Get(buffer, key, hash, limit)
+	record, _, _ := m.getOwn(buffer, key, hash, limit)
 	m.largeHeaders.fill(key, entry, record)
 	return record
 }

@@ -59,6 +59,9 @@ type Source interface {
 //
 // The Queue has no goroutines or clock. A [Pool] gives it real loaders, and the simulator has its own.
 type Queue struct {
+	// Keepers, if set before the first load, get the keys that this node does not store.
+	Keepers Keepers
+
 	source Source
 	wake   func()
 
@@ -109,7 +112,8 @@ type Task struct {
 
 // A job is the keys of one machine.Load.
 type job struct {
-	left       atomic.Int64 // keys
+	left       atomic.Int64 // keys; those that keepers have count as one
+	foreign    atomic.Int64 // how many of them are left
 	valueBytes atomic.Int64 // how much more of whole values is worth reading
 
 	// These are set for a read.
@@ -120,6 +124,12 @@ type job struct {
 
 func (j *job) Left() int { return int(j.left.Load()) }
 
+func (j *job) finishOne() {
+	if j.left.Add(-1) == 0 {
+		j.end(true)
+	}
+}
+
 // NewQueue returns a queue for so many loaders. It calls wake whenever it has new keys.
 func NewQueue(source Source, loaders int, wake func()) *Queue {
 	q := &Queue{source: source, loaders: loaders, wake: wake}
@@ -129,7 +139,11 @@ func NewQueue(source Source, loaders int, wake func()) *Queue {
 
 // TimePerKey implements machine.Loaders.
 func (q *Queue) TimePerKey() time.Duration {
-	if q.source.AllInMemory() {
+	switch {
+	case !q.source.AllInMemory():
+	case q.Keepers != nil:
+		return 1 // Keys must still be loaded ahead, but cost no disk here.
+	default:
 		return 0
 	}
 	return max(time.Duration(q.readTime.Load())/time.Duration(q.loaders), 1)
@@ -138,38 +152,56 @@ func (q *Queue) TimePerKey() time.Duration {
 // Start implements machine.Loaders.
 func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	var room [4]Task
-	tasks := q.appendTasks(room[:0], load)
-	if len(tasks) == 0 {
+	tasks, foreign := q.appendTasks(room[:0], load)
+	if len(tasks)+len(foreign) == 0 {
 		return nil, 0
 	}
-	j := &job{}
+	j, id := &job{}, lineID{user: load.User, isLong: len(tasks) > maxShortLoad, forReply: load.ForReply}
 	if load.Values {
 		j.valueBytes.Store(maxValueBytes)
 	}
-	q.mu.Lock()
-	q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad, forReply: load.ForReply}).push(j, tasks)
-	q.mu.Unlock()
-	q.wake()
+	j.expectForeign(foreign)
+	q.push(id, j, tasks)
+	q.fetch(id, j, load, foreign)
 	return j, len(tasks) + load.WalkKeys
 }
 
-// StartRead begins to load the keys of a local read, and calls done once they are in memory or the disk has hung, from any goroutine.
-// It does nothing, and returns false, if the user's earlier reads would keep this one waiting for too long.
+func (q *Queue) push(id lineID, j *job, tasks []Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	q.mu.Lock()
+	q.lineOf(id).push(j, tasks)
+	q.mu.Unlock()
+	q.wake()
+}
+
+// StartRead begins to load the keys of a local read, and calls done once they are in memory, the disk has hung or no keeper has
+// answered, from any goroutine. It does nothing, and returns false, if the user's earlier reads would keep this one waiting for too long.
 func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done func(isLoaded bool)) bool {
 	var room [8]Task
-	tasks := q.appendTasks(room[:0], load)
-	if len(tasks) == 0 {
+	tasks, foreign := q.appendTasks(room[:0], load)
+	if len(tasks)+len(foreign) == 0 {
 		done(true)
 		return true
 	}
+	j, id := &job{since: now, done: done}, lineID{user: load.User, isLong: len(tasks) > maxShortLoad, isRead: true}
+	j.valueBytes.Store(maxValueBytes)
+	j.expectForeign(foreign)
+	if len(tasks) > 0 && !q.pushRead(id, j, tasks, patience) {
+		return false
+	}
+	q.fetch(id, j, load, foreign)
+	return true
+}
+
+func (q *Queue) pushRead(id lineID, j *job, tasks []Task, patience time.Duration) bool {
 	q.mu.Lock()
-	l := q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad, isRead: true})
-	if q.isTooLong(l, now, patience) {
+	l := q.lineOf(id)
+	if q.isTooLong(l, j.since, patience) {
 		q.mu.Unlock()
 		return false
 	}
-	j := &job{since: now, done: done}
-	j.valueBytes.Store(maxValueBytes)
 	l.push(j, tasks)
 	q.noteRead(j)
 	q.mu.Unlock()
@@ -177,16 +209,21 @@ func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done f
 	return true
 }
 
-func (q *Queue) appendTasks(tasks []Task, load machine.Load) []Task {
-	for i := range load.Keys {
-		if !q.source.InMemory(load.Keys[i:i+1], load.Hashes[i:i+1]) {
-			tasks = append(tasks, Task{key: load.Keys[i], hash: load.Hashes[i]})
+// appendTasks also returns the indexes of the keys that only a keeper has. If there are any, the walk is left for later.
+func (q *Queue) appendTasks(tasks []Task, load machine.Load) (_ []Task, foreign []int) {
+	for i, key := range load.Keys {
+		switch {
+		case q.source.InMemory(load.Keys[i:i+1], load.Hashes[i:i+1]):
+		case q.Keepers != nil && !q.Keepers.Keeps(key, load.Hashes[i]):
+			foreign = append(foreign, i)
+		default:
+			tasks = append(tasks, Task{key: key, hash: load.Hashes[i]})
 		}
 	}
-	if load.Walk != nil && (len(tasks) > 0 || !load.Walk(false)) {
+	if load.Walk != nil && len(foreign) == 0 && (len(tasks) > 0 || !load.Walk(false)) {
 		tasks = append(tasks, Task{walk: load.Walk, walkKeys: load.WalkKeys})
 	}
-	return tasks
+	return tasks, foreign
 }
 
 // isTooLong needs the lock. The age of the line's front shows a disk that has stopped, which no average does.
@@ -218,7 +255,7 @@ func (q *Queue) lineOf(id lineID) *line {
 
 func (l *line) push(j *job, tasks []Task) {
 	tasks = tasks[:min(len(tasks), maxWaiting-len(l.tasks))]
-	j.left.Store(int64(len(tasks)))
+	j.left.Add(int64(len(tasks)))
 	for _, task := range tasks {
 		task.job = j
 		l.tasks = append(l.tasks, task)
@@ -271,9 +308,7 @@ func (q *Queue) Finish(task Task, took time.Duration) {
 	if !q.hasProgressed.Load() {
 		q.hasProgressed.Store(true)
 	}
-	if task.job.left.Add(-1) == 0 {
-		task.job.end(true)
-	}
+	task.job.finishOne()
 	if took > 0 {
 		q.noteReads(1, took)
 	}

@@ -56,6 +56,9 @@ func (s *Store) runCataloguer() {
 		case <-s.overfull:
 			c.isStale = true
 		case <-ticker.C:
+			if !s.share.IsWhole() {
+				s.unpin() // The trail moves without saves too.
+			}
 		}
 		start := time.Now()
 		s.must(c.step())

@@ -24,7 +24,7 @@ func TestAnInputIsComparedWithWhatItsWriteReplaces(t *testing.T) {
 	d.put("first", []byte("kept"))
 	d.put("second", []byte("kept"))
 	d.save()
-	must(t, d.show(d.view.Load().state, true)) // Those two are now only on the disk.
+	must(t, d.show(d.view.Load().state, d.slot)) // Those two are now only on the disk.
 	d.view.Load().warm.Store(false)
 	save := func() {
 		d.queued.Checkpoint.Members = []wire.Member{{Node: "use-1"}}

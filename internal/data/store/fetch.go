@@ -303,7 +303,7 @@ func (st *Staged) Install() error {
 	// From here on the disk may name either state, so a failure must stop the node.
 	s.staging.current = nil
 	s.must(s.log.adopt(st.state.generation, st.Checkpoint.Slot))
-	s.must(s.show(st.state, false))
+	s.must(s.show(st.state, 0))
 	s.background.Go(func() { s.must(old.state.destroy()) })
 	return nil
 }

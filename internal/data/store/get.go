@@ -12,18 +12,29 @@ import (
 //	GetAtOnce, LoadAtOnce     the system's cache of files, while that has nearly everything
 //	a summons                 the same, and asks the disk for what it lacks
 //	Get                       waits for the disk
+//
+// None of them knows a key outside the store's share, unless the table has it: see foreign.go.
 
 // A small value is worth caching even if only its header is wanted.
 const worthCaching = catalog.MaxTried
 
 // Get implements machine.State.
 func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool) {
+	value, found, known := s.GetFromDisk(dst, key, hash, limit)
+	if !known {
+		panic(errForeign(key))
+	}
+	return value, found
+}
+
+// GetFromDisk is Get, unless only a keeper knows.
+func (s *Store) GetFromDisk(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	v := s.view.Load()
 	if v.table.Evicted() {
 		s.rereads.note(hash)
 	}
-	if value, found, known := v.get(dst, key, hash, limit); known {
-		return value, found
+	if value, found, known := v.get(dst, key, hash, limit); known || v.isForeign(key) {
+		return value, found, known
 	}
 	ticket := v.table.Ticket()
 	read := max(limit, worthCaching)
@@ -36,26 +47,20 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 		s.must(err)
 	}
 	if answer == catalog.Excluded {
-		return dst, false
+		return dst, false, true
 	}
 	if !answer.IsFinal() {
 		value, answer = s.askPebble(v, dst, key, read)
 	}
 	if !answer.IsFinal() {
-		return s.Get(dst, key, hash, limit)
+		return s.GetFromDisk(dst, key, hash, limit)
 	}
 	s.misses.count.Add(1)
 	size := len(value) - len(dst)
 	if size < read { // or it may be cut short
 		v.fill(ticket, key, hash, value[len(dst):], answer)
 	}
-	return value[:len(dst)+min(size, limit)], answer == catalog.Present
-}
-
-// GetFromDisk is Get as a machine.Getter.
-func (s *Store) GetFromDisk(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
-	value, found = s.Get(dst, key, hash, limit)
-	return value, found, true
+	return value[:len(dst)+min(size, limit)], answer == catalog.Present, true
 }
 
 var _ machine.Parts = (*Store)(nil)
@@ -91,10 +96,13 @@ func (v *view) get(dst, key []byte, hash uint64, limit int) (value []byte, found
 	// was evicted until after it.
 	warm := v.warm.Load()
 	value, answer := v.table.GetUpTo(dst, hash, key, limit)
-	return value, answer == table.Present, answer != table.Unknown || warm && !v.table.Evicted()
+	return value, answer == table.Present, answer != table.Unknown || warm && !v.table.Evicted() && !v.isForeign(key)
 }
 
 func (s *Store) excludes(v *view, key []byte) bool {
+	if v.isForeign(key) {
+		return false
+	}
 	files := s.catalogOf(v)
 	if files == nil {
 		return false
@@ -102,6 +110,10 @@ func (s *Store) excludes(v *view, key []byte) bool {
 	defer files.Release()
 	var room keyRoom
 	return files.Excludes(room.dataKey(key))
+}
+
+func (v *view) knows(key []byte, hash uint64) bool {
+	return v.complete() && !v.isForeign(key) || v.table.Knows(hash, key)
 }
 
 // A keyRoom keeps most keys of the state's database off the heap.
@@ -112,11 +124,11 @@ func (r *keyRoom) dataKey(key []byte) []byte { return appendStateKey(r[:0], mach
 // InMemory reports whether a Get of each key would, just now, need no disk.
 func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 	v := s.view.Load()
-	if v.complete() {
+	if v.hasAll() {
 		return true
 	}
 	for i, key := range keys {
-		if !v.table.Knows(hashes[i], key) && !s.excludes(v, key) {
+		if !v.knows(key, hashes[i]) && !s.excludes(v, key) {
 			return false
 		}
 	}
@@ -126,7 +138,7 @@ func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 // LoadAtOnce is InMemory, but first brings in a few keys as GetAtOnce would.
 func (s *Store) LoadAtOnce(keys [][]byte, hashes []uint64) bool {
 	const maxKeys = 16
-	if s.AllInMemory() {
+	if s.view.Load().hasAll() {
 		return true
 	}
 	quick := summons{store: s}

@@ -127,6 +127,7 @@ type Store struct {
 	reads     readWatch
 
 	unpinning sync.Mutex
+	trail     trail
 	overfull  chan struct{} // unbuffered: see yieldToCataloguer
 
 	keptAfter atomic.Pointer[wire.Slot] // see KeepLogAfter
@@ -201,7 +202,7 @@ func openIdle(dir string, options Options) (*Store, error) {
 	}
 	state, err := s.load()
 	if err == nil {
-		err = s.show(state, false)
+		err = s.show(state, 0)
 	}
 	if s.staysUnreadable(err) {
 		err = s.folder.damaged(err)
@@ -416,6 +417,7 @@ func (s *Store) saveState(saves []*machine.Save) error {
 		return errors.New("a node with a share can start only from a snapshot")
 	}
 	s.checkInputs(state)
+	s.noteTrail(saves)
 	for i, save := range saves {
 		save = state.part.filter(save)
 		saves[i] = save
@@ -437,6 +439,9 @@ func (s *Store) unpin() {
 	through := v.state.savedSlot()
 	if v.pinned != 0 {
 		through = min(through, v.pinned-1)
+	}
+	if !s.share.IsWhole() {
+		through = min(through, s.trail.advance(s.options.tableSize()))
 	}
 	v.table.Unpin(uint64(through))
 }

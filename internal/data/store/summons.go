@@ -25,7 +25,7 @@ var smallValues = sync.Pool{New: func() any { return new([worthCaching]byte) }}
 
 func (m *summons) Ask(key []byte, hash uint64) machine.Whereabouts {
 	v := m.store.view.Load()
-	if v.complete() || v.table.Knows(hash, key) {
+	if v.knows(key, hash) {
 		return machine.Here
 	}
 	room := smallValues.Get().(*[worthCaching]byte)
@@ -41,6 +41,9 @@ func (m *summons) Ask(key []byte, hash uint64) machine.Whereabouts {
 
 // ask follows a miss in v's table. It appends the whole of a value that is Present, and tries to keep it in the table.
 func (m *summons) ask(v *view, dst, key []byte, hash uint64) (value []byte, _ catalog.Answer, isKept bool) {
+	if v.isForeign(key) {
+		return dst, catalog.Unknown, false
+	}
 	s := m.store
 	ticket := v.table.Ticket()
 	files := s.catalogOf(v)

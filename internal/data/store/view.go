@@ -32,7 +32,7 @@ type view struct {
 	state *stateDB
 	warm  atomic.Bool // every key on disk has been in the table
 
-	cleared wire.Slot // of the Clear that made this view, if one did
+	base wire.Slot // the table has had every change after it
 
 	catalog atomic.Pointer[catalog.Catalog] // nil while reads must ask Pebble
 	pinned  wire.Slot                       // unless zero, nothing is unpinned from this slot on; guarded by Store.unpinning
@@ -41,23 +41,26 @@ type view struct {
 	lookahead table.Lookahead  // belongs to the applier
 }
 
-// complete reports whether all data is in the table, so that no read needs the disk.
+// complete reports whether all that the store keeps is in the table, so that no read needs the disk.
 func (v *view) complete() bool { return v.warm.Load() && !v.table.Evicted() }
+
+// hasAll reports whether no read needs a keeper either.
+func (v *view) hasAll() bool { return v.complete() && v.state.part.share.IsWhole() }
 
 // maxRetiring bounds the tables that are yet to be closed. Each holds address space
 // for twice the memory, and a client can ask for thousands of Clears at once.
 const maxRetiring = 8
 
-// show replaces the view. Unless the data is known to be empty, it starts to
-// load it.
-func (s *Store) show(state *stateDB, empty bool) error {
+// show replaces the view. Unless the data is known to be empty, since a slot has cleared it, it starts to load it.
+func (s *Store) show(state *stateDB, cleared wire.Slot) error {
+	empty := cleared != 0
 	t, err := table.New(s.options.tableSize())
 	if err != nil {
 		return err
 	}
 	t.LeaveUncounted(s.options.Uncounted)
 	s.background.Go(func() { t.RunEvictor(s.ctx) })
-	v := &view{table: t, state: state}
+	v := &view{table: t, state: state, base: max(cleared, state.savedSlot(), slotOf(state.latest.Load()))}
 	v.warm.Store(empty)
 	if old := s.view.Swap(v); old != nil {
 		s.retiring <- struct{}{}
@@ -105,11 +108,10 @@ func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
 
 // highestSlot is the last slot whose effect reads may have seen.
 func (v *view) highestSlot() wire.Slot {
-	return max(v.cleared, wire.Slot(v.table.Highest()), slotOf(v.state.latest.Load()))
+	return max(v.base, wire.Slot(v.table.Highest()), slotOf(v.state.latest.Load()))
 }
 
 // Clear implements machine.State.
 func (s *Store) Clear(slot wire.Slot) {
-	s.must(s.show(s.view.Load().state, true))
-	s.view.Load().cleared = slot
+	s.must(s.show(s.view.Load().state, slot))
 }

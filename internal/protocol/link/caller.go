@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -56,8 +57,13 @@ type Call struct {
 	// for this call, even if it answers others. It is not for calls of an Order.
 	Hedge time.Duration
 
-	id       uint64 // zero once it has ended
-	began    time.Duration
+	// SparesVoters prefers any reader that is as near.
+	SparesVoters bool
+
+	// Deadline is on the monotonic clock. Zero means a Timeout after the start.
+	Deadline time.Duration
+
+	id       uint64        // zero once it has ended
 	peer     *peer         // the last that it was sent to
 	waited   time.Duration // for that one, in ticks
 	attempts int
@@ -127,7 +133,7 @@ func (c *Caller) Start(call *Call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.loadView()
-	call.began = now
+	call.Deadline = cmp.Or(call.Deadline, now+Timeout)
 	var to *peer
 	if call.Order != nil {
 		to = c.joinOrder(call, now)
@@ -283,7 +289,7 @@ func (l *Line) tick(interval time.Duration) {
 
 func (c *Caller) review(call *Call, now time.Duration) {
 	switch p := call.peer; {
-	case now-call.began >= Timeout:
+	case now >= call.Deadline:
 		c.fail(call, Failed)
 	case !p.isReachable():
 		c.moveOn(call, now)

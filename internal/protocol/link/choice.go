@@ -55,16 +55,19 @@ func (c *Caller) choose(call *Call, now time.Duration) (best *peer, least time.D
 	c.turn++
 	for i := range near {
 		p := near[(c.turn+i)%len(near)]
-		if p.delay() <= tolerance(least) && (best == nil || p.isPreferredTo(best)) {
+		if p.delay() <= tolerance(least) && (best == nil || p.isPreferredTo(best, call)) {
 			best = p
 		}
 	}
 	return best, least
 }
 
-func (p *peer) isPreferredTo(other *peer) bool {
+func (p *peer) isPreferredTo(other *peer, call *Call) bool {
 	if p.IsLeader != other.IsLeader {
 		return other.IsLeader
+	}
+	if call.SparesVoters && p.Voter != other.Voter {
+		return other.Voter
 	}
 	return p.open < other.open
 }

@@ -70,11 +70,21 @@ type header struct {
 }
 
 func appendHeader(dst []byte, h header) []byte {
-	return AppendNumbers(dst, h.number, h.Cluster, uint64(h.Era), uint64(h.Slot), h.Digest)
+	return h.Append(AppendNumbers(dst, h.number))
+}
+
+// Append appends what Cursor.Stamp reads.
+func (s Stamp) Append(dst []byte) []byte {
+	return AppendNumbers(dst, s.Cluster, uint64(s.Era), uint64(s.Slot), s.Digest)
+}
+
+// Stamp reads the next field.
+func (c *Cursor) Stamp() Stamp {
+	return Stamp{c.Number(), wire.Era(c.Number()), wire.Slot(c.Number()), c.Number()}
 }
 
 func (c *Cursor) header() header {
-	return header{c.Number(), Stamp{c.Number(), wire.Era(c.Number()), wire.Slot(c.Number()), c.Number()}}
+	return header{c.Number(), c.Stamp()}
 }
 
 func appendRequest(dst []byte, r Request) []byte {

@@ -58,6 +58,9 @@ func (s *Session) Reply(id uint64, status Status, body []byte) {
 	s.backlog += len(body)
 }
 
+// IsBacklogged reports whether a reply that may be large should be made Later.
+func (s *Session) IsBacklogged() bool { return s.backlog >= maxFrame }
+
 // Later has the session's goroutine call do, unless the connection has ended. Any goroutine may call it.
 func (s *Session) Later(do func()) {
 	s.mu.Lock()
@@ -69,7 +72,7 @@ func (s *Session) Later(do func()) {
 // Take appends the next frame, if there is one. The host calls it until there is none.
 // Work that was put off waits for the replies before it, so a caller that does not read them pins few.
 func (s *Session) Take(dst []byte) (_ []byte, found bool) {
-	for s.backlog < maxFrame && s.runNext() {
+	for !s.IsBacklogged() && s.runNext() {
 	}
 	if len(s.replies) == 0 && !s.owesAck {
 		return dst, false

@@ -27,6 +27,9 @@ type View struct {
 	Era     wire.Era
 	Lineage lineage.Lineage // of the chosen log, which includes all that is applied
 
+	// MayTell is false while this node's data is being replaced, or is in dispute (R21).
+	MayTell bool
+
 	Roster  *roster.View
 	ShutOut []wire.NodeID // they get no answers (R15)
 

@@ -1,0 +1,69 @@
+// Package facts lets a node read the keys that it does not store (R35).
+//
+// Every node runs every write, and puts each change in its table. So the table has a key's newest value, or no entry.
+// For a key outside the node's share, a miss goes to a keeper, as any other goes to the disk.
+//
+//	keeper.go   the keeper reads High, its applied slot; then the value; then Low, its started slot
+//	fetcher.go  the asker waits until it has applied Low, and then fills its table if that is safe
+//
+// Why that is right. The value is the key's at some moment from the end of slot High to the end of slot Low. The asker has
+// applied Low. Its table has a pinned entry for each key that has changed after the table's floor, and High is no earlier.
+// So if the key has no entry, it has not changed since High, and the fact is its value now.
+//
+// The table therefore shows only the node's own prefix of the log, which is all that the gate assumes (R20). A keeper
+// needs no lease, and a read of keys from several keepers still has one instant.
+package facts
+
+import (
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A question asks for one key.
+//
+//	user | floor | size | key
+type question struct {
+	user  machine.User // whose turn at the disk it takes
+	floor wire.Slot    // a fact with an earlier High is of no use
+	key   []byte
+}
+
+func (q question) encode() []byte {
+	const numbers = 20
+	return link.AppendBytes(link.AppendNumbers(make([]byte, 0, numbers+len(q.key)), uint64(q.user), uint64(q.floor)), q.key)
+}
+
+func parseQuestion(body []byte) (q question, ok bool) {
+	in := link.Cursor{Rest: body}
+	q = question{machine.User(in.Number()), wire.Slot(in.Number()), in.Bytes()}
+	return q, !in.IsGarbled
+}
+
+// A fact is a keeper's answer.
+//
+//	high | low | is present | size | value
+type fact struct {
+	high  wire.Slot
+	low   link.Stamp // names the keeper's log, since its slots mean nothing in another
+	value []byte     // nil if the key is absent
+}
+
+func (f fact) encode() []byte {
+	const numbers = 64
+	var isPresent uint64
+	if f.value != nil {
+		isPresent = 1
+	}
+	body := link.AppendNumbers(make([]byte, 0, numbers+len(f.value)), uint64(f.high))
+	return link.AppendBytes(link.AppendNumbers(f.low.Append(body), isPresent), f.value)
+}
+
+func parseFact(body []byte) (f fact, ok bool) {
+	in := link.Cursor{Rest: body}
+	f.high, f.low = wire.Slot(in.Number()), in.Stamp()
+	if isPresent, value := in.Number() != 0, in.Bytes(); isPresent {
+		f.value = value
+	}
+	return f, !in.IsGarbled
+}
