@@ -118,7 +118,7 @@ func (r *Replica) startWrite(s *intake.Step) {
 		r.origin.widen(r.chosen.view, s.Quote)
 	}
 	command, claim := s.Commit()
-	client := caller{done: s.Done, late: s.Late, deadline: s.Deadline, claim: claim, isClient: true}
+	client := caller{done: s.Done, late: s.Late, deadline: s.Deadline, connection: s.Connection, claim: claim, isClient: true}
 	switch err := r.refusal(); {
 	case err != nil:
 		s.Done(nil, err)
@@ -156,6 +156,7 @@ func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
 		quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareAgain(commands[d.Command], d.Deferral))
 		q, mustResume := r.intake.Suspend(quote.User(), d.Connection)
 		if mustResume {
+			r.origin.suspend(d.Connection, p)
 			r.proposeResume(q, d.Connection)
 		}
 		if mustResume && d.Follows { // This node has missed the first, as after a snapshot.
@@ -173,6 +174,7 @@ func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
 func (r *Replica) proposeResume(q *intake.Queue, connection uint64) {
 	w := wire.Write{Command: r.cfg.Machine.Resume(connection)}
 	c := caller{deadline: r.now.Mono + writeTimeout, done: func(_ []byte, err error) {
+		delete(r.origin.suspended, connection)
 		v := r.intakeView()
 		r.intake.Resume(&v, q, err)
 	}}

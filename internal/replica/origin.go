@@ -50,6 +50,9 @@ type origin struct {
 
 	waiting []*proposal // includes all that owe an answer
 
+	// suspended has each connection whose commands the log is deferring, with the number of the write that began that.
+	suspended map[uint64]uint64
+
 	lingering []*lingering // in log order
 
 	// forming is the batch that clients' commands join, or nil. It gets its number when it is sealed.
@@ -160,6 +163,22 @@ func (o *origin) chosen(seq uint64) *proposal {
 	return p
 }
 
+func (o *origin) suspend(connection uint64, deferred *proposal) {
+	if o.suspended == nil {
+		o.suspended = map[uint64]uint64{}
+	}
+	o.suspended[connection] = deferred.write.Seq
+}
+
+// failure turns an unknown fate into a refusal if the log is sure to defer the command. The one ahead
+// of it may have been refused by now, and a client that sends its pipeline again must know that nothing behind that runs.
+func (o *origin) failure(p *proposal, command int, err error) error {
+	if since, isSuspended := o.suspended[p.callers[command].connection]; err != nil && isSuspended && p.write.Seq > since {
+		return intake.ErrBehindLost
+	}
+	return err
+}
+
 // skipThrough gives up on the writes that a snapshot includes.
 func (o *origin) skipThrough(seq uint64) {
 	for len(o.unchosen) > 0 && o.unchosen[0].write.Seq <= seq {
@@ -176,7 +195,7 @@ func (r *Replica) expireWrites() {
 		if removed {
 			p.answerAll(errTimedOut)
 		}
-		p.expire(r.now.Mono)
+		o.expire(p, r.now.Mono)
 		if p.owesAnswers() {
 			o.waiting = append(o.waiting, p)
 		}

@@ -35,11 +35,12 @@ type proposal struct {
 
 // A caller is whoever waits for one command.
 type caller struct {
-	done     machine.Done // nil once called
-	late     machine.Done // if set, it gets a reply that comes after that
-	deadline time.Duration
-	claim    intake.Claim // if it is a client's write
-	isClient bool         // so done may be called on any goroutine
+	done       machine.Done // nil once called
+	late       machine.Done // if set, it gets a reply that comes after that
+	deadline   time.Duration
+	connection uint64       // of a client's write that keeps an order
+	claim      intake.Claim // if it is a client's write
+	isClient   bool         // so done may be called on any goroutine
 }
 
 // join adds a command to the batch that is forming. If it does not fit, it begins the next.
@@ -135,7 +136,7 @@ func (o *origin) finish(p *proposal, reply []byte, err error) {
 	}
 	if p.owesAnswers() {
 		for i := range p.callers {
-			p.answer(i, reply, err)
+			p.answer(i, reply, o.failure(p, i, err))
 		}
 	}
 }
@@ -194,13 +195,13 @@ func (p *proposal) answerAll(err error) {
 }
 
 // expire answers the callers whose time is up. Their commands go on.
-func (p *proposal) expire(now time.Duration) {
+func (o *origin) expire(p *proposal, now time.Duration) {
 	if now < p.deadline {
 		return
 	}
 	for i := range p.callers {
 		if now >= p.callers[i].deadline {
-			p.answer(i, nil, errTimedOut)
+			p.answer(i, nil, o.failure(p, i, errTimedOut))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/data/window"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
@@ -27,20 +29,21 @@ var inputSeeds = flag.Uint64("inputs.seeds", 64, "how many logs TestInputsChange
 // The replies, the work, the notifications and the saved state must agree.
 func TestInputsChangeNoResult(t *testing.T) {
 	t.Parallel()
-	var commands, deferred, compared int
+	var commands, deferred, compared, putBack int
 	for seed := range *inputSeeds {
 		d := newDifferential(t, seed)
 		for switchAt := d.random.IntN(150); d.commands < 500; d.step() {
 			if d.commands >= switchAt && !d.first.window.IsOn() {
-				d.spread([]int{200, 1000, 5000, 100_000}[seed/2%4])
+				d.spread([]int{100, 300, 3000, 100_000}[seed/2%4])
 			}
 		}
 		d.endSlot()
 		d.compareSaved(d.replayWithCrashes())
 		commands, deferred, compared = commands+d.commands, deferred+d.deferred, compared+d.first.state.compared
+		putBack += d.putBack
 	}
-	t.Logf("of %d commands %d lacked an input at first; %d inputs were used", commands, deferred, compared)
-	if deferred < commands/100 || deferred > commands/2 || compared < commands/20 {
+	t.Logf("of %d commands %d lacked an input at first; %d inputs were used; %d pops were put back", commands, deferred, compared, putBack)
+	if deferred < commands/400 || deferred > commands/2 || compared < commands/20 || putBack == 0 {
 		t.Error("the logs do not try both ways")
 	}
 }
@@ -133,7 +136,9 @@ type differential struct {
 	pending [][]byte // the replies of that
 	changes []machine.Mutation
 
-	commands, deferred int
+	pushes []putback.Push
+
+	commands, deferred, putBack int
 }
 
 func newDifferential(t *testing.T, seed uint64) *differential {
@@ -245,6 +250,23 @@ func (d *differential) foresee(command []byte) (lacks, isRepeat bool) {
 func (d *differential) submit(command []byte) (reply []byte) {
 	if d.commands++; d.chance(15) {
 		d.submit(Close(d.millis + 5))
+	}
+	if len(d.pushes) > 0 && d.chance(3) {
+		push, _ := Encode(slices.Concat(words(fmt.Sprint("ONCE ", d.pushes[0].Token, " TICK ", d.Tick())), d.pushes[0].Args), 0, d.now())
+		if d.pushes = d.pushes[1:]; d.submit(Owner(0).Meter(push))[0] == ':' {
+			d.putBack++
+		}
+	}
+	if o := opOf(d.parse(command)); o != nil && len(o.token) == 0 && isMetered(command) {
+		if pop, isPop := o.command.AsPop(o.args); isPop {
+			nonce := binary.BigEndian.AppendUint64(nil, uint64(d.commands))
+			command = slices.Concat(command[:meterSize], d.NamePop(command[meterSize:], nonce))
+			defer func() {
+				if pop.Took(reply) {
+					d.pushes = append(d.pushes, pop.Pushes(nonce, reply)...)
+				}
+			}()
+		}
 	}
 	if o := opOf(d.parse(command)); o != nil && o.command.Kind == Read && o.connection == 0 && !d.chance(3) {
 		command = d.PrepareRead(command, d.chance(2))

@@ -91,6 +91,9 @@ func drawOptions(seed uint64) Options {
 		Clustered: w.chance(0.3),
 	}
 	options.NoClockBound = options.MaxClockOffset == 0
+	if alwaysSpread {
+		options.Newest, options.Spreads = true, true
+	}
 	return options
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/horizon"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -43,6 +44,9 @@ type Node struct {
 	SyncTime time.Duration
 
 	Hardware
+
+	// Borrows has the bins whose keys the node must get from a keeper, once spreading is on: see inputs.go.
+	Borrows share.Share
 
 	// Backups, if set, stands for the node's scheduled backups from its next start.
 	Backups replica.Backups
@@ -264,6 +268,7 @@ func (n *Node) SwapDisk(d *Disk) {
 // Heal ends every fault, and starts every node that has not been removed.
 func (w *World) Heal() {
 	w.Logf("heal everything")
+	w.wasHealed = true
 	w.filters = nil
 	Links(where(w.Links(), func(l *Link) bool { return l.Faults != Faults{} })).Mend()
 	for _, n := range w.nodes {

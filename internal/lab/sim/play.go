@@ -41,6 +41,9 @@ func Play(options Options, script func(*World)) (result Result) {
 		options.Seed, w.options.Voters, options.Readers, options.MaxClockOffset, options.Tuning)
 	w.form()
 	clear(w.probes) // Every cluster is formed by a restart from disks.
+	if options.Spreads {
+		w.spreadAtRandom()
+	}
 	script(w)
 	w.stopChildren()
 	w.Heal()

@@ -35,6 +35,9 @@ type Hardware struct {
 	// NoLoaders leaves all those reads to the applier, as if the keys had been evicted at the last moment.
 	NoLoaders bool
 
+	// KeeperDelay is how much longer a key takes that the node Borrows.
+	KeeperDelay time.Duration
+
 	// DiskRate, unless zero, is how many bytes the disk saves in a second. MaxBacklog is how
 	// many may wait for it, as in package node.
 	DiskRate   int
@@ -103,6 +106,7 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 	if d := result.Deferral; d != nil {
 		o.node.world.probes["a command was deferred"]++
 		o.node.world.probeIf(d.Follows, "a command was deferred behind another")
+		o.node.world.probeIf(d.LacksInputs, "a command lacked an input")
 	}
 	return result, changes
 }
@@ -208,6 +212,9 @@ func (n *Node) Evict() {
 
 // Get charges for a key that is on disk. The loop pays if a client's goroutine reads it.
 func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	if p := s.process; p.applier != nil && p.applier.isOnFiber && p.applier.isInCommand && !s.Keeps(key, hash) {
+		p.world.Failf("violation: the applier of %s waits for a keeper of %q", p.node, key)
+	}
 	if p := s.process; p.evicted[string(key)] {
 		delete(p.evicted, string(key))
 		p.charge(p.readFromDisk(p.world.now + p.owed))

@@ -79,6 +79,9 @@ type Options struct {
 	Collections bool // and that of addCollections
 	BriefKeys   bool // and that of addBriefKeys
 
+	// Spreads switches spreading on at some point, with a small window and cold keys: see spreadAtRandom. It needs Newest.
+	Spreads bool
+
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool
 
@@ -143,7 +146,8 @@ type World struct {
 	longestCommand time.Duration // that one has kept an applier, with its waits for the disk
 	unrecorded     bool          // some writes are not among the requests
 	earlierRelease bool          // copies of disks are as that left them, and the script may add a removed name again
-	forked         bool          // the script has forced a fork
+	wasHealed      bool
+	forked         bool // the script has forced a fork
 }
 
 const (

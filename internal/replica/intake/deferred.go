@@ -20,7 +20,8 @@ import (
 // timeToRerun is how long before its deadline a deferred write must start.
 const timeToRerun = 600 * time.Millisecond
 
-var errBehindLost = fmt.Errorf("%w: a command before it on this connection could not run in time", machine.ErrTryAgain)
+// ErrBehindLost refuses a command behind one that the log has deferred for too long.
+var ErrBehindLost = fmt.Errorf("%w: a command before it on this connection could not run in time", machine.ErrTryAgain)
 
 // A suspension is the state of a queue from step 1 to step 4.
 //
@@ -71,7 +72,7 @@ func (in *Intake) MayRerun(v *View, q *Queue, d machine.Deferral, done machine.D
 	case done == nil:
 		in.Break(v, q)
 	case s != nil && s.isBroken:
-		in.refuseReturned(v, q, done, errBehindLost)
+		in.refuseReturned(v, q, done, ErrBehindLost)
 	case d.IsInDoubt:
 		in.refuseReturned(v, q, done, machine.ErrDeadlineInDoubt)
 	default:
@@ -116,7 +117,7 @@ func (in *Intake) Break(v *View, q *Queue) {
 	s.isBroken = true
 	if s.returned < len(q.tickets) {
 		first := q.tickets[s.returned]
-		in.refuse(v, q, errBehindLost, func(t *ticket) bool { return t == first })
+		in.refuse(v, q, ErrBehindLost, func(t *ticket) bool { return t == first })
 	}
 }
 

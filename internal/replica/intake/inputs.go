@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -73,7 +74,7 @@ func (in *Intake) awaitsInputs(v *View, t *ticket) bool {
 // stepAside moves a queue's first command to its lane, if that is what it waits for. It reports whether it has.
 func (in *Intake) stepAside(v *View, q *Queue) bool {
 	t := q.tickets[0]
-	if q.awaits != ownNode && q.awaits != farLoads && q.awaits != keeper || t.isUnloaded || v.Mono < t.Arrived+laneAfter {
+	if !slices.Contains([]awaited{ownNode, farLoads, keeper, secondTry}, q.awaits) || t.isUnloaded || v.Mono < t.Arrived+laneAfter {
 		return false
 	}
 	if !t.inputs.hasLooked {

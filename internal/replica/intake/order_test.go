@@ -128,3 +128,16 @@ func TestACommandThatNeedNotWaitAllocatesNothing(t *testing.T) {
 }
 
 func (q *quote) GatherInputs(machine.Depth) machine.Inputs { return machine.Inputs{} }
+
+func TestACommandThatCameBackLateIsRefusedByItsOwnDeadline(t *testing.T) {
+	r := newRig()
+	older := r.command(&quote{name: "older"})
+	r.advance(time.Second)
+	q, _ := r.Suspend(0, 0)
+	r.PutBack(q, r.command(&quote{name: "younger"}))
+	r.PutBack(q, older)
+	r.view.Refusal = ErrOverloaded // so that neither starts
+	if r.advance(WriteTimeout - timeToRerun - time.Second); !slices.Equal(r.refused, []string{"older"}) {
+		t.Errorf("refused %v", r.refused)
+	}
+}

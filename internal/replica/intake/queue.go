@@ -42,6 +42,7 @@ type Queue struct {
 	hadParcel   bool
 	tickets     []*ticket
 	connections map[uint64]int
+	reviewAt    time.Duration // no ticket is given up before this
 
 	unloaded []*ticket // those whose loads have not begun, and some that have left since
 
@@ -136,10 +137,17 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 
 // expire refuses the commands that have waited too long.
 func (in *Intake) expire(v *View, q *Queue) {
-	if v.IsLeaving && q.awaits >= watchersTurn { // Their clients must hear before the node stops.
+	if v.IsLeaving && q.awaits >= keeper { // Their clients must hear before the node stops.
 		in.refuse(v, q, ErrLeaving, func(*ticket) bool { return true })
 	}
-	if len(q.tickets) == 0 || v.Mono < q.giveUpAt(q.tickets[0]) {
+	if len(q.tickets) == 0 || v.Mono < q.reviewAt {
+		return
+	}
+	q.reviewAt = q.giveUpAt(q.tickets[0])
+	for _, t := range q.tickets[1:] { // Those that have come back from the log, or from another queue, may be older.
+		q.reviewAt = min(q.reviewAt, q.giveUpAt(t))
+	}
+	if v.Mono < q.reviewAt {
 		return
 	}
 	cause := errCostly
@@ -154,7 +162,7 @@ func (in *Intake) expire(v *View, q *Queue) {
 
 // giveUpAt lets a write that the log has deferred, or one behind that, wait for as long as it could still be answered in time.
 func (q *Queue) giveUpAt(t *ticket) time.Duration {
-	if q.awaits >= secondTry && !t.IsRead {
+	if (q.awaits >= secondTry || t.wasDeferred) && !t.IsRead {
 		return t.Deadline - timeToRerun
 	}
 	return t.Arrived + q.timeout()
@@ -240,6 +248,7 @@ func (q *Queue) add(t *ticket) {
 	}
 	q.hadParcel = q.hadParcel || t.Shipment.Digest != nil
 	q.connections[t.Connection]++
+	q.reviewAt = min(q.reviewAt, q.giveUpAt(t))
 }
 
 func (q *Queue) pop() *ticket {

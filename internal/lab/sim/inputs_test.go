@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// These are for R34. Every node compares each input that it uses with its own copy, and the audit finds wrong answers and forks.
+
+func init() {
+	flag.BoolVar(&alwaysSpread, "spread", false, "switch spreading on in every run that is drawn from a seed")
+}
+
+func TestInputSeeds(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	const usual = 30
+	sweepSeeds(t, effort(6, usual, 60), usual, func(seed uint64, trace io.Writer, messages bool) Result {
+		options := newest(drawOptions(seed))
+		options.Spreads = true
+		options.Collections, options.Scripts, options.BriefKeys, options.Sessions = seed%5 == 0, seed%5 == 1, seed%5 == 2, seed%5 == 3
+		return chaos(options, trace, messages)
+	}, "an input was used", "a command lacked an input", "a keeper was slow", "snapshot installed")
+}
+
+// spreadCast is cast with spreading on. The keys are written first, and are then in no node's memory or window.
+func (w *World) spreadCast(half int, keys ...string) (leader *Node, others []*Node) {
+	leader, others = w.cast()
+	for _, key := range keys {
+		leader.set(key, "1")
+	}
+	leader.Spread(half)
+	w.Run(time.Second)
+	for _, n := range w.nodes {
+		n.Borrows = share.None
+		n.Evict()
+	}
+	return leader, others
+}
+
+// keysOfHalves returns a key in the first half of the bins and one in the second, of those given.
+func (n *Node) keysOfHalves(keys []string) (first, second string) {
+	seed := n.process.machine.Spreading().Seed
+	isFirst := func(key string) bool { return firstHalf.Stores(seed, []byte(key)) }
+	return where(keys, isFirst)[0], where(keys, func(key string) bool { return !isFirst(key) })[0]
+}
+
+var (
+	firstHalf = share.Share{Part: 1, Of: 2}
+	manyKeys  = strings.Fields("a b c d e f g h i j k l m n o p q r s t")
+)
+
+func TestAConditionalWriteToAColdKeyReadsOneDisk(t *testing.T) {
+	playSeeds(t, 1, newest(even(3, 2, replica.Tuning{})), func(w *World) {
+		_, others := w.spreadCast(0, "a", "b", "c", "d", "e")
+		for _, commands := range [][]string{{"SET a 2 IFEQ 1"}, {"INCR b", "INCR c", "DEL d"}} {
+			clear(w.probes)
+			for _, r := range others[0].Pipeline(commands...) {
+				r.Wait()
+			}
+			w.Run(time.Second)
+			if reads := w.probes["a key was loaded ahead"] + w.probes["a key was read from disk"]; reads != len(commands) || w.probes["a command was deferred"] > 0 {
+				w.Failf("too slow: %q read %d keys from disks, or was deferred", commands, reads)
+			}
+		}
+	})
+}
+
+func TestASilentKeeperHoldsUpOnlyTheConnectionsThatNeedIt(t *testing.T) {
+	playSeeds(t, 2, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		_, others := w.spreadCast(0, manyKeys...)
+		n := others[0]
+		far, near := n.keysOfHalves(manyKeys)
+		n.Borrows, n.KeeperDelay = firstHalf, 500*ms
+		held := n.Pipeline("APPEND "+far+" x", "SET "+near+" last")
+		n.send("APPEND", far, "y")
+		start := w.Now()
+		if r := n.Pipeline("APPEND " + near + " z")[0].Wait(); !r.OK() || w.Now()-start > 150*ms {
+			w.Failf("too slow: %v", r)
+		}
+		if r := held[1].Wait(); !r.OK() || w.Now()-start < n.KeeperDelay {
+			w.Failf("wrong answer: %v has passed %v", r, held[0])
+		}
+	})
+}
+
+func TestWithoutAKeeperARepeatIsAnsweredAndANewWriteRefused(t *testing.T) {
+	playSeeds(t, 2, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.spreadCast(300)
+		leader.Send("ONCE t INCR k").Wait()
+		for _, key := range manyKeys {
+			leader.set(key, "1")
+		}
+		w.Run(time.Second)
+		n := others[0]
+		n.Evict()
+		n.Borrows, n.KeeperDelay = share.Whole, time.Hour
+		repeat, fresh, plain := n.Send("ONCE t INCR k"), n.Send("ONCE u INCR k"), n.Send("INCR k")
+		if repeat.Wait().Reply != ":1\r\n" || fresh.Wait().Outcome != history.Refused || plain.Wait().Outcome != history.Refused {
+			w.Failf("wrong answer: %v, %v and %v", repeat, fresh, plain)
+		}
+	})
+}
+
+func TestOneUsersLargeResultsVoidNobodysInputs(t *testing.T) {
+	options := newest(even(3, 0, replica.Tuning{}))
+	options.RoundTrip = 200 * ms
+	playSeeds(t, 1, options, func(w *World) {
+		_, others := w.spreadCast(4 << 20)
+		load := w.StartLoad("other:", loadGap, w.Nodes())
+		for i := range 40 {
+			others[0].SendAs(offender, 0, []string{"SETRANGE", fmt.Sprint("offender:", i), "400000", "x"}, func([]byte, error) {})
+		}
+		w.Run(2 * time.Second)
+		if load.Stop(); w.probes["a command lacked an input"] > 0 {
+			w.Failf("too slow: %d commands lacked an input", w.probes["a command lacked an input"])
+		}
+	})
+}
+
+func TestKeysExpireThoughTheLeaderBorrowsThem(t *testing.T) {
+	playSeeds(t, 2, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, _ := w.cast()
+		leader.send("SET", "k", "v", "PX", "3000").Wait()
+		leader.Spread(0)
+		w.Run(time.Second)
+		leader.Borrows, leader.KeeperDelay = share.Whole, 20*ms
+		leader.Evict()
+		w.Await("the key is cleared away", 4*time.Second, func() bool {
+			_, found := leader.process.store.State.Get(nil, []byte("k"), 0, 1)
+			return !found
+		})
+	})
+}
+
+// The first write is deferred, since it has met the switch. The second is stuck on its way to the leader.
+func TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp(t *testing.T) {
+	playSeeds(t, 2, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.cast()
+		leader.offerSwitch(0)
+		requests := others[0].Connect().SendInTwo([]string{"INCR a", "INCR b"}, 1, false, 5*ms)
+		w.Run(3 * ms)
+		w.Intercept(func(_, _ *Node, m *wire.Message) (drop bool, _ time.Duration) {
+			submit, isSubmit := m.Body.(*wire.Submit)
+			return isSubmit && len(submit.Writes) > 0 && m.From.Node == others[0].Name, 0
+		})
+		if requests[1].Wait(); requests[0].Outcome != history.Refused || requests[1].Outcome != history.Refused {
+			w.Failf("wrong answer: %v", requests)
+		}
+	})
+}
