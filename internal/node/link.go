@@ -29,7 +29,7 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 		HasKeys: n.store.LoadAtOnce, Load: n.loadForPeer, Aside: n.asides.run,
 	}
 	kept := &facts.Data{
-		Gate: n.gate, Views: views, Clock: n.now, Keeps: n.store.Keeps, Memory: n.store.GetAtOnce, Disk: n.store.GetFromDisk,
+		Gate: n.gate, Views: views, Clock: n.now, Keeps: n.store.Keeps, LastChange: n.store.LastChange, Memory: n.store.GetAtOnce, Disk: n.store.GetFromDisk,
 		Load: n.loadForPeer, Aside: n.asides.run,
 	}
 	n.fetcher = facts.NewFetcher(host, n.caller, n.store)

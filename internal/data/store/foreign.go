@@ -24,6 +24,11 @@ func errForeign(key []byte) error {
 // Seed implements machine.Borrower.
 func (s *Store) Seed() share.Seed { return s.view.Load().state.part.seed }
 
+// LastChange is for facts.Data.
+func (s *Store) LastChange(hash uint64) wire.Slot {
+	return max(wire.Slot(s.recent.Last(hash)), s.view.Load().base)
+}
+
 // Shelf implements machine.Borrower.
 func (s *Store) Shelf() machine.Shelf {
 	v := s.view.Load()

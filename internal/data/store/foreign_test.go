@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func (d *driver) firstKey(isKept bool) (key []byte, hash uint64) {
@@ -92,6 +93,25 @@ func TestAFactYieldsToAChange(t *testing.T) {
 	if early.Fill(key, hash, []byte("fact")) {
 		t.Error("a shelf from before the deletion has taken a fact")
 	}
+}
+
+func TestLastChangeIsNeverTooEarly(t *testing.T) {
+	d := startWhole(t, 10)
+	expect := func(key string, least, most wire.Slot) {
+		t.Helper()
+		if got := d.LastChange(gate.Hash([]byte(key))); got < least || got > most {
+			t.Errorf("at slot %d, the last change of %s seems to be %d", d.slot, key, got)
+		}
+	}
+	d.put("early", []byte("v"))
+	early := d.slot
+	expect("early", early, math.MaxUint64)
+	d.put("next", []byte("v"))
+	d.put("late", nil)
+	expect("early", early, early+1)
+	expect("late", d.slot, d.slot)
+	d.clear()
+	expect("early", d.slot, d.slot)
 }
 
 func TestUnpinningTrailsTheSavesWithinBounds(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -118,6 +119,7 @@ type Store struct {
 	unlockSource func() error  // set by OpenCopy
 
 	view     atomic.Pointer[view]
+	recent   table.Recent
 	retiring chan struct{} // has a value for each replaced table that is still open
 	offers   offers
 	staging  staging

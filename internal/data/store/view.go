@@ -103,6 +103,7 @@ func (s *Store) AllInMemory() bool { return s.view.Load().complete() }
 
 // Put implements machine.State.
 func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
+	s.recent.Note(uint64(slot), hash)
 	s.must(s.view.Load().table.Put(uint64(slot), hash, key, value))
 }
 

@@ -10,6 +10,9 @@
 // applied Low. Its table has a pinned entry for each key that has changed after the table's floor, and High is no earlier.
 // So if the key has no entry, it has not changed since High, and the fact is its value now.
 //
+// Half of the time a keeper is a little ahead of its asker. But if the key has not changed since the asker's slot, the value is
+// also that slot's. The keeper then gives it as both High and Low, and the asker need not wait.
+//
 // The table therefore shows only the node's own prefix of the log, which is all that the gate assumes (R20). A keeper
 // needs no lease, and a read of keys from several keepers still has one instant.
 package facts
@@ -22,21 +25,22 @@ import (
 
 // A question asks for one key.
 //
-//	user | floor | size | key
+//	user | floor | applied | size | key
 type question struct {
-	user  machine.User // whose turn at the disk it takes
-	floor wire.Slot    // a fact with an earlier High is of no use
-	key   []byte
+	user    machine.User // whose turn at the disk it takes
+	floor   wire.Slot    // a fact with an earlier High is of no use
+	applied wire.Slot    // one with a later Low has to wait
+	key     []byte
 }
 
 func (q question) encode() []byte {
-	const numbers = 20
-	return link.AppendBytes(link.AppendNumbers(make([]byte, 0, numbers+len(q.key)), uint64(q.user), uint64(q.floor)), q.key)
+	const numbers = 24
+	return link.AppendBytes(link.AppendNumbers(make([]byte, 0, numbers+len(q.key)), uint64(q.user), uint64(q.floor), uint64(q.applied)), q.key)
 }
 
 func parseQuestion(body []byte) (q question, ok bool) {
 	in := link.Cursor{Rest: body}
-	q = question{machine.User(in.Number()), wire.Slot(in.Number()), in.Bytes()}
+	q = question{machine.User(in.Number()), wire.Slot(in.Number()), wire.Slot(in.Number()), in.Bytes()}
 	return q, !in.IsGarbled
 }
 

@@ -70,7 +70,7 @@ func (r *rig) addKeeper(line *link.Line, part share.Share) {
 	applied := func() wire.Slot { _, applied := k.gate.Progress(); return applied }
 	k.session = link.NewSession(link.Host{Views: &k.views, Applied: applied}, "asker", func() {})
 	keeps := func(key []byte, _ uint64) bool { return part.Stores(seed, key) }
-	Serve(k.session, &Data{Gate: k.gate, Views: &k.views, Clock: r.clock, Keeps: keeps, Memory: k.get})
+	Serve(k.session, &Data{Gate: k.gate, Views: &k.views, Clock: r.clock, Keeps: keeps, LastChange: k.lastChange, Memory: k.get})
 	r.keepers = append(r.keepers, k)
 }
 
@@ -87,6 +87,13 @@ func (k *rigKeeper) get(dst, _ []byte, _ uint64, _ int) (value []byte, found, kn
 	value, found = append(dst, k.value...), k.value != ""
 	callOnce(&k.afterGet)
 	return value, found, true
+}
+
+func (k *rigKeeper) lastChange(uint64) wire.Slot {
+	if k.value == "old" {
+		return 1
+	}
+	return 11
 }
 
 func (k *rigKeeper) startChange() {
@@ -200,6 +207,25 @@ func TestAFactFromTheFutureWaits(t *testing.T) {
 			r.mustLoad("k", "new", 0)
 		})
 	}
+}
+
+func TestAKeeperThatIsAheadAnswersAsOfTheAskersSlotIfItCan(t *testing.T) {
+	r := newRig(t)
+	r.keepers[0].gate.Finish(20)
+	r.fetch("k")
+	r.mustLoad("k", "old", time.Millisecond)
+}
+
+// The keeper has yet to apply the change, and so sees none since the asker's slot.
+func TestAKeeperThatIsBehindDoesNotAnswerAsOfTheAskersSlot(t *testing.T) {
+	r := newRig(t)
+	k := r.keepers[0]
+	r.applied = 11
+	k.afterGet = r.changeAndEvict
+	r.fetch("k")
+	r.pass(time.Millisecond)
+	k.change()
+	r.mustLoad("k", "new", 5*time.Millisecond)
 }
 
 func TestAWaitForAStuckApplierEnds(t *testing.T) {

@@ -122,7 +122,7 @@ func (f *Fetcher) add(t *fetch, done func(bool)) (isNew, hasRoom bool) {
 
 func (t *fetch) ask() {
 	f := t.fetcher
-	q := question{user: t.lane.user, floor: f.table.Shelf().Floor(), key: t.key}
+	q := question{user: t.lane.user, floor: f.table.Shelf().Floor(), applied: f.host.Applied(), key: t.key}
 	f.caller.Start(&link.Call{Task: t, Kind: link.Fact, Body: q.encode(), Hedge: hedge, SparesVoters: true, Deadline: t.deadline})
 }
 

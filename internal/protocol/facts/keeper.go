@@ -17,6 +17,9 @@ type Data struct {
 
 	Keeps func(key []byte, hash uint64) bool
 
+	// LastChange returns a slot no earlier than the last that has changed a key so far.
+	LastChange func(hash uint64) wire.Slot
+
 	// Memory never waits, and Disk may.
 	Memory, Disk machine.Getter
 
@@ -54,13 +57,13 @@ func (k *keeper) take(r link.Request) {
 		k.session.Reply(r.ID, link.Declined, nil)
 	case k.session.IsBacklogged():
 		k.session.Later(func() { k.take(r) })
-	case !k.tellFromMemory(r.ID, q.key, hash):
+	case !k.tellFromMemory(r.ID, q, hash):
 		k.load(r.ID, q, hash)
 	}
 }
 
-func (k *keeper) tellFromMemory(id uint64, key []byte, hash uint64) (isKnown bool) {
-	status, body, isKnown := k.look(k.Memory, &k.scratch, key, hash)
+func (k *keeper) tellFromMemory(id uint64, q question, hash uint64) (isKnown bool) {
+	status, body, isKnown := k.look(k.Memory, &k.scratch, q, hash)
 	if isKnown {
 		k.session.Reply(id, status, body)
 	}
@@ -72,7 +75,7 @@ func (k *keeper) load(id uint64, q question, hash uint64) {
 		k.session.Later(func() {
 			if !isLoaded {
 				k.session.Reply(id, link.Unfit, nil)
-			} else if !k.tellFromMemory(id, q.key, hash) {
+			} else if !k.tellFromMemory(id, q, hash) {
 				k.tellFromDisk(id, q, hash)
 			}
 		})
@@ -90,7 +93,7 @@ func (k *keeper) tellFromDisk(id uint64, q question, hash uint64) {
 	}
 	k.asides++
 	k.Aside(q.user, func() {
-		status, body, _ := k.look(k.Disk, &[]byte{}, q.key, hash)
+		status, body, _ := k.look(k.Disk, &[]byte{}, q, hash)
 		k.session.Later(func() {
 			k.asides--
 			k.session.Reply(id, status, body)
@@ -98,11 +101,15 @@ func (k *keeper) tellFromDisk(id uint64, q question, hash uint64) {
 	})
 }
 
-// look must take its four steps in this order. The view comes last, so it shows any install or dispute that the value may be from.
-func (k *keeper) look(get machine.Getter, scratch *[]byte, key []byte, hash uint64) (_ link.Status, body []byte, isKnown bool) {
+// look must take its steps in this order. The view comes last, so it shows any install or dispute that the value may be from.
+func (k *keeper) look(get machine.Getter, scratch *[]byte, q question, hash uint64) (_ link.Status, body []byte, isKnown bool) {
 	_, high := k.Gate.Progress()
-	value, found, isKnown := get((*scratch)[:0], key, hash, math.MaxInt)
+	value, found, isKnown := get((*scratch)[:0], q.key, hash, math.MaxInt)
 	started, applied := k.Gate.Progress()
+	low := max(started, applied)
+	if k.LastChange(hash) <= q.applied && q.applied <= high {
+		high, low = q.applied, q.applied
+	}
 	view := k.Views.Load()
 
 	if *scratch = value; !isKnown {
@@ -111,7 +118,7 @@ func (k *keeper) look(get machine.Getter, scratch *[]byte, key []byte, hash uint
 	if !view.MayTell {
 		return link.Unfit, nil, true
 	}
-	f := fact{high: high, low: view.Stamp(max(started, applied))}
+	f := fact{high: high, low: view.Stamp(low)}
 	if found {
 		f.value = value
 	}

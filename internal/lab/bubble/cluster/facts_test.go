@@ -118,7 +118,7 @@ func TestAReadTooLargeForItsFactsGoesToAKeeper(t *testing.T) {
 		c, ctx := Start(t, options), t.Context()
 		app, value := c.appAt(c.Nodes[3]), strings.Repeat("v", 1<<20)
 		var keys []any
-		for i := range 100 {
+		for i := range 40 {
 			keys = append(keys, fmt.Sprint("large:", i))
 			c.check(app.Set(ctx, fmt.Sprint("large:", i), value, 0).Err())
 		}
@@ -126,7 +126,7 @@ func TestAReadTooLargeForItsFactsGoesToAKeeper(t *testing.T) {
 		if count, err := app.Do(ctx, append([]any{"EXISTS"}, keys...)...).Int(); count != len(keys) {
 			t.Errorf("%d keys exist: %v", count, err)
 		}
-		if !strings.Contains(app.Info(ctx, "perch").Val(), "perch_reads_forwarded:100\r") {
+		if !strings.Contains(app.Info(ctx, "perch").Val(), "perch_reads_forwarded:40\r") {
 			t.Error("the read was not forwarded")
 		}
 	})

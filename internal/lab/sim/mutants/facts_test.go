@@ -6,10 +6,18 @@ func init() {
 		future  = "facts.TestAFactFromTheFutureWaits"
 		evicted = "facts.TestAFactFromBeforeAnEvictedChangeIsVoid"
 		miss    = "store.TestAMissOutsideTheShareIsNoAbsence"
+		last    = "store.TestLastChangeIsNeverTooEarly"
 		base    = "store.TestANewTableTakesNoFactFromBeforeIt"
 	)
 	table = append(table, []mutant{
 		{"R35/high_comes_first", evicted, unitTest, []patch{{"facts.keeper.look", `high: high,`, `high: max(high, applied),`}}},
+		{"R35/only_an_unchanged_key_is_backdated", future, unitTest, []patch{{"facts.keeper.look", `k.LastChange(hash) <= q.applied && `, ``}}},
+		{"R35/no_fact_is_dated_ahead", "facts.TestAKeeperThatIsBehindDoesNotAnswerAsOfTheAskersSlot", unitTest, []patch{
+			{"facts.keeper.look", ` && q.applied <= high`, ``},
+		}},
+		{"R35/changes_are_noted", last, unitTest, []patch{{"table.Recent.Note", `.Store(number)`, `.Store(0)`}}},
+		{"R35/earlier_ones_are_allowed_for", last, unitTest, []patch{{"table.Recent.Last", `notes.since`, `0`}}},
+		{"R35/a_new_table_changes_all", last, unitTest, []patch{{"store.Store.LastChange", `s.view.Load().base`, `0`}}},
 		{"R35/low_comes_last", future, unitTest, []patch{{"facts.keeper.look", `max(started, applied)`, `max(high, 0*started*applied)`}}},
 		{"R35/low_counts_a_started_slot", future, unitTest, []patch{{"facts.keeper.look", `max(started, applied)`, `max(0*started, applied)`}}},
 		{"R35/no_fact_in_doubt", "facts.TestAKeeperWhoseDataIsInDoubtGivesNoFact", unitTest, []patch{{"facts.keeper.look", `!view.MayTell`, `false`}}},
