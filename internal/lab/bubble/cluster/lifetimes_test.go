@@ -1,9 +1,17 @@
 package cluster
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
@@ -53,5 +61,77 @@ func TestALifetimeHasBegunByItsReply(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// looks are the ways to find a key, each a pipeline that ends with the look. That replies 1 if the key is there.
+var looks = []func(key string) [][]any{
+	func(key string) [][]any { return [][]any{{"EXISTS", key}} },
+	func(key string) [][]any { return [][]any{{"INCR", "n"}, {"EXISTS", key, "other"}} },
+	func(key string) [][]any { return [][]any{{"COPY", key, "copy:" + key, "REPLACE"}} },
+	func(key string) [][]any {
+		return [][]any{{"EVAL", "redis.call('INCR', KEYS[1]) return redis.call('EXISTS', ARGV[1])", 1, "bull:n", key}}
+	},
+}
+
+func TestKeysEndOnTimeWhileLinksSlowDownAndHeal(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*lifetimeSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) { raceLifetimes(t, seed) })
+		})
+	}
+}
+
+var lifetimeSeeds = flag.Int("lifetime-seeds", 2, "how many seeds race lifetimes with changes of the links")
+
+func raceLifetimes(t *testing.T, seed uint64) {
+	c := Start(t, Options{Readers: []string{"d"}, RoundTrip: 10 * time.Millisecond})
+	random := rand.New(rand.NewPCG(seed, 0))
+	var apps []*redis.Client
+	for _, address := range append(c.File.ClientAddresses(), c.StartEdge("d", edge.Options{}).Address) {
+		apps = append(apps, c.RedisOn(c.Network.Local, &redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: Patience}))
+	}
+	var clients sync.WaitGroup
+	var answers atomic.Int64
+	for round := range 6 {
+		slow, roundTrip := random.IntN(len(c.Nodes)+1), 10*time.Millisecond
+		if round%2 == 0 {
+			roundTrip = time.Duration(400+random.IntN(550)) * time.Millisecond
+		}
+		for i, a := range c.Nodes {
+			for j, b := range c.Nodes[:i] {
+				if round%2 == 1 || slow == i || slow == j || slow == len(c.Nodes) {
+					c.Network.SetRoundTrip(a.Region, b.Region, roundTrip)
+				}
+			}
+		}
+		for i := range 60 {
+			key, lifetime := fmt.Sprint("bull:", round, ":", i), time.Duration(50+random.IntN(2000))*time.Millisecond
+			writer, reader, look := apps[random.IntN(len(apps))], apps[random.IntN(len(apps))], looks[random.IntN(len(looks))](key)
+			clients.Go(func() {
+				if writer.Set(t.Context(), key, "v", lifetime).Err() != nil {
+					return
+				}
+				time.Sleep(lifetime + time.Millisecond)
+				pipeline := reader.Pipeline()
+				var last *redis.Cmd
+				for _, words := range look {
+					last = pipeline.Do(t.Context(), words...)
+				}
+				_, _ = pipeline.Exec(t.Context()) // A refusal is no wrong answer.
+				if found, err := last.Int(); err == nil {
+					if answers.Add(1); found != 0 {
+						t.Errorf("%v at %s finds a key that was set at %s for %v", look, reader.Options().Addr, writer.Options().Addr, lifetime)
+					}
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	clients.Wait()
+	t.Log(answers.Load(), "of 360 looks were answered")
+	if answers.Load() < 120 {
+		t.Error("that is too few")
 	}
 }
