@@ -52,6 +52,8 @@ The figures before are from two busy cores, and those after from one run on a sh
 No limit became looser. Five excuses for a busy machine went, and so did the edge's option for a longer wait at a stop. `TestGoClient` now holds each command to 1 s through every fault; the slowest took 458 ms.
 Two things are weaker. The test that a pipeline of 100 MB ends in 5 s now sees only waits, and no work. And a freeze here holds a node's sockets, and not its goroutines. `node`, `verify`, `blackbox` and the stock clients' tests still send real signals, and `sim` freezes for real.
 
+31 more of `server` followed, with the same limits. They wait for a pause in the input, for a blocked command, or for an edge's deadline.
+
 The other tests of `server` stay on real sockets, where they also cover `poll`. Those of `node` stay on real processes: they are about commands, signals and folders, and judge answers and not times.
 
 ## The search

@@ -110,6 +110,8 @@ The first suspect was the date of a local read. That was wrong: it is the node's
 | Hold the node's replies, in log order. | One write with a TTL holds up all others, just as the links heal. |
 | **Hold that write's reply until its date.** | It costs nothing unless the write was quicker than its date is late. A repeat under `ONCE` may be answered by another node, so it waits for the latest such date that this node has applied. |
 
+`TestKeysEndOnTimeWhileLinksSlowDownAndHeal` looks for both faults on real nodes and an edge, with reads, writes and scripts. It failed 10 seeds of 12 at db068d78, and none of 60 with the two fixes.
+
 ## Checks
 - `TestClosingSeeds` and `TestLockSeeds` run TTLs and locks under faults. The simulator's checker knows each closing, so it demands the exact reply. Each guard has a mutant: `-run TestMutants/R33`.
 - `TestSeedsAtLevel3` keeps the slow path honest.

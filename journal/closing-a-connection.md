@@ -82,3 +82,5 @@ Node and edge shared the lull, but each drove it with rules of its own, and the 
 | A node refuses a write on arrival once it is refusing. An edge held each until its next look. | The node's rule. |
 | An edge looks again after it has refused the last held write. | Both do. We took its absence for a bug of the node, but a test showed none: a node's queue refuses those writes before the drain sees them. |
 | Only a node's drain can be called off. Only an edge waits 9.5 s for a client that keeps sending. | Fields of the `View`. |
+
+It made the code no shorter. `server`, `edge` and `sequence` lost 438 lines, and `drain` has 627. What it gains is one copy of each rule, which the simulator runs too.

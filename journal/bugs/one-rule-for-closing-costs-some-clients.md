@@ -57,5 +57,7 @@ The tests are `admin.TestARemovalWaitsForAMastersClientsToLeave` and `sentinel.T
 
 - **A shared connection.** Some write is the first that does not run. It may be in one pipeline with the one before, so it must be answered, and only a refusal is true. The same holds for each write within the bound on stalls.
   ioredis and rueidis resend no answered write, so theirs could wait instead. But the move lasts for longer than a write may wait, so most would be refused all the same.
+- **9.5 s at an edge, for a library that gives no name.** A shared connection and a client that is still sending one long pipeline send the same bytes. The edge cannot see whether small replies have been read.
+  To close the first after 3 s would cut the second, which then repeats its writes.
 - **A stalled pipeline of an unknown library.** One client has had its reply and is idle. Another has stalled between two commands. They have sent the same bytes, so a node must send them the same and close both. A longer wait only moves the bound.
 - **2.1 s, and not 3.** A pool's write must be answered before a time-out of 3 s. What follows the answer may be its next write or a pipeline's end. To run or refuse each would keep the pool for ever, or fail it.

@@ -19,7 +19,7 @@ Someone who wrote none of them read the tests of the pacer, of takeovers and of 
 | The excuse of a cached `MGET` | No test held that each key has only its own parent's. | `TestEachKeyOfACachedReadHasOnlyItsOwnParentsExcuse` fails without that. |
 
 A later reader checked the narrowed mutants of the first three rows, and the last row's test. Narrowing had left three guards with no mutant at all: that a daemon's fault is no update, that a forked peer is not fed,
-and that milestones can differ. Each now has a unit test and a mutant. That reader also read the three tests of the pacer and of UDP as they stand, and the limits are those above. The other rows have had no second reader.
+and that milestones can differ. Each now has a unit test and a mutant. That reader also read the three tests of the pacer and of UDP as they stand, and the limits are those above. A third reader has read the other four rows against the tests as they stand, and found each as described. That reader ran none of their mutants.
 
 ## Still weaker
 
