@@ -304,7 +304,7 @@ func TestEachReportArrivesWithItsOwnList(t *testing.T) {
 			}
 		}
 	}
-	if fields := reflect.TypeFor[codec.Stream]().NumField(); fields != 4 {
+	if fields := reflect.TypeFor[codec.Stream]().NumField(); fields != 5 {
 		t.Errorf("codec.Stream has %d fields now: see that Equal compares each, and correct this count", fields)
 	}
 }
