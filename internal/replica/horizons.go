@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/perchdb/perch/internal/protocol/horizon"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
 )
 
 // This file joins package horizon to the replica (R32). The policy is in reach.go.
@@ -29,7 +32,28 @@ func giveHorizon(r *Replica) {
 func stateHorizons(r *Replica, report *wire.Report) {
 	report.OwesTimed = r.horizons.Grantor.Owes(r.now.Mono)
 	if hasHorizons(r) {
-		report.Horizon, report.Clock, report.Proved = r.horizons.Horizon(), r.horizons.Clock.Statement(), r.tracker.Proved()
+		report.Horizon, report.Proved = r.horizons.Horizon(), r.tracker.Proved()
+		report.Clock, report.SecondClock = r.horizons.Clock.Statement(), r.horizons.SecondClock()
+	}
+}
+
+// askSecondClock comes with each renewal. A holder with no voter beside it asks a neighbour for the time instead.
+func askSecondClock(r *Replica) {
+	if !r.horizons.Plan.Timed || !r.permit.wanting {
+		return
+	}
+	var second *peers.Peer
+	for _, p := range r.peers.Others() {
+		if !r.peers.IsNeighbour(p) || p.IsSilent() || p.Report().SecondClock == 0 {
+			continue
+		}
+		if p.IsVoter() {
+			return
+		}
+		second = cmp.Or(second, p)
+	}
+	if second != nil {
+		r.send(second, r.holder.Request(r.now.Mono, 0))
 	}
 }
 

@@ -96,19 +96,33 @@ func TestR32SmallStepsHoldNoRead(t *testing.T) {
 	}
 }
 
-// hideSlowClock makes a node's clock slow, and its links lopsided to match. No measurement then shows the error.
-func hideSlowClock(n *Node, by time.Duration) {
-	w := n.world
-	for _, other := range w.Others(n) {
-		for lane := range wire.Lanes {
-			other.Link(n).Delay[lane] = 2 * by
+// hideClockError puts some nodes' clocks ahead, and makes their links lopsided to match. No measurement then shows the error.
+func hideClockError(ahead time.Duration, nodes ...*Node) {
+	w := nodes[0].world
+	agreeClocks(w)
+	late := From(nodes, w.Others(nodes...))
+	if ahead < 0 {
+		late = From(w.Others(nodes...), nodes)
+	}
+	for _, link := range late {
+		for lane := range link.Delay {
+			link.Delay[lane] = 2 * ahead.Abs()
 		}
 	}
-	agreeClocks(w)
-	n.restartWith(n.MaxClockOffset, -by)
+	for _, n := range nodes {
+		n.Crash()
+		n.SetWallError(ahead)
+	}
+	w.Run(time.Second)
+	for _, n := range nodes {
+		n.Start()
+	}
+	w.awaitServing(nodes...)
 	w.Run(5 * time.Second)
-	if clock := n.Status().Clock; clock.Fault != "" || clock.Ahead != 0 {
-		w.Failf("the script's wrong clock was noticed: %+v", clock)
+	for _, n := range w.nodes {
+		if clock := n.Status().Clock; clock.Fault != "" || clock.Ahead != 0 {
+			w.Failf("the script's wrong clock was noticed at %s: %+v", n, clock)
+		}
 	}
 }
 
@@ -154,7 +168,7 @@ func TestR32AHiddenClockErrorHidesNoAcknowledgedWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, options, func(w *World) {
-				hideSlowClock(w.nodes[3], 40*ms)
+				hideClockError(-40*ms, w.nodes[3])
 				leader, voters, holder := w.castTimed()
 				script(w, leader, voters[0], holder)
 				w.mustHaveLapsed()
@@ -163,13 +177,116 @@ func TestR32AHiddenClockErrorHidesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
+// The holder and the voter beside it have one error.
+func TestR32TwoHiddenClockErrorsHideNoWriteWithoutAStopTime(t *testing.T) {
+	scenario(t, withHorizons(3, ms), func(w *World) {
+		holder := w.nodes[3]
+		hideClockError(-30*ms, w.nodes[0], holder)
+		w.castTimed()
+		starve(holder)
+		strike(w.nodes[1], holder.send)
+		w.mustHaveLapsed()
+	})
+}
+
+// heatAt has a key's writes stamped, by reads at a node whose clock is right.
+func heatAt(n *Node) {
+	w := n.world
+	w.castTimed()
+	for end := w.Now() + 3*time.Second; w.Now() < end; w.Run(20 * ms) {
+		n.send("SET", "k", w.unique())
+		n.send("GET", "k")
+	}
+	w.Run(600 * ms)
+}
+
+func strikeStamped(writer, victim *Node) *Request {
+	w := writer.world
+	before := w.Counters()
+	r := strike(writer, victim.send)
+	switch now := w.Counters(); {
+	case now.Stamped == before.Stamped:
+		w.Failf("the script's write was not stamped")
+	case now.Lapsed == before.Lapsed:
+		w.Failf("the script's write was not released by horizons")
+	}
+	return r
+}
+
+func TestR32OneHiddenClockErrorHidesNoStampedWrite(t *testing.T) {
+	t.Parallel()
+	options := withHorizons(3, ms)
+	options.Readers, options.RoundTrip, options.Tuning.Horizons.Reach = 3, 60*ms, 250*ms
+	for name, script := range map[string]func(w *World, right, writer, holder *Node){
+		"slow holder": func(_ *World, right, _, holder *Node) {
+			hideClockError(-40*ms, holder)
+			heatAt(right)
+			starve(holder)
+		},
+		"fast origin": func(_ *World, right, writer, holder *Node) {
+			hideClockError(40*ms, writer)
+			heatAt(right)
+			starve(holder)
+		},
+		"slewing holder": func(w *World, right, _, holder *Node) {
+			heatAt(right)
+			holder.slow(defaultSlew, time.Second)
+			From([]*Node{holder}, w.nodes).Cut(Drop)
+			w.Run(300 * ms)
+			starve(holder)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, options, func(w *World) {
+				writer, holder := w.nodes[1], w.nodes[3]
+				script(w, w.nodes[2], writer, holder)
+				strikeStamped(writer, holder)
+			})
+		})
+	}
+}
+
+// The holder and the voter beside it are outside the bound, by too little to be distrusted or to allow for it.
+func TestR32TwoClocksThatSeemSlowHideNoAcknowledgedWrite(t *testing.T) {
+	options := timed(Options{Voters: 3, Readers: 3, RoundTrip: 260 * ms, MaxClockOffset: 50 * ms, Tuning: longLeases}, 400*ms)
+	scenario(t, options, func(w *World) {
+		agreeClocks(w)
+		writer, holder := w.nodes[1], w.nodes[3]
+		for n, ahead := range [...]time.Duration{0: -31 * ms, 3: -31 * ms, 1: 31 * ms, 4: 31 * ms} {
+			if ahead != 0 {
+				w.nodes[n].restartWith(50*ms, ahead)
+			}
+		}
+		heatAt(w.nodes[2])
+		starve(holder)
+		withhold(holder, is[*wire.Notices])
+		strikeStamped(writer, holder)
+	})
+}
+
+func TestR32AFrozenHolderWithANeighbourCostsStampedWritesLittle(t *testing.T) {
+	options := timed(Options{Geography: "kestrel", Readers: 5, MaxClockOffset: ms}, 170*ms)
+	playSeeds(t, 2, options, func(w *World) {
+		use, frozen := w.Node("use-1"), w.Node("apn-1")
+		heatAt(w.Node("euw-1"))
+		if w.Leader() != use {
+			w.Leader().MoveLeader(use)
+			heatAt(w.Node("euw-1"))
+		}
+		frozen.Pause()
+		r := strikeStamped(use, use)
+		released := 170*ms + 60*ms // by the horizon of sae-1, since that of apn-1 does not come
+		w.atMost("the write", time.Duration(r.Return-r.Call), released+40*ms)
+	})
+}
+
 // The holder has the write, with a stop time beyond the horizons, but its receipt is lost.
 func TestR32AReplyOutwaitsTheStopTimeOfAHolderWithoutAReceipt(t *testing.T) {
 	options := withHorizons(3, ms)
 	options.Tuning.Horizons.Reach = 150 * ms
 	scenario(t, options, func(w *World) {
 		holder := w.nodes[3]
-		hideSlowClock(holder, 40*ms)
+		hideClockError(-40*ms, holder)
 		leader, _ := heat(w, "k")
 		for _, v := range w.Voters() {
 			v.Horizons.Reach = 20 * ms

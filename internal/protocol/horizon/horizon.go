@@ -16,6 +16,7 @@
 //	horizon.go  the voter's promise, and the holder's lease
 //	marked.go   which slots a node has, so which horizons it may count
 //	record.go   what a peer has promised, and said of its clock
+//	second.go   a quicker proof that a holder has stopped, for a write with a stop time
 //	clock.go    the time by which all this goes
 //
 // The rule for the node that releases is in package release, and that for a read in package gate.
@@ -61,6 +62,7 @@ type Node struct {
 	Records Records
 
 	marked marked
+	second secondClock
 
 	until time.Duration // of this voter's horizon
 

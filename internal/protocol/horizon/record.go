@@ -1,6 +1,7 @@
 package horizon
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type Record struct {
 
 	stated  time.Duration // see Clock.Statement
 	heardAt time.Duration // on this node's monotonic clock
+
+	latest struct{ stated, second, passed, heardAt time.Duration } // see second.go
 }
 
 // Hear takes a report that is later than the last, and arrived no later than now. No horizon is needed for a slot through proved.
@@ -28,6 +31,8 @@ func (r *Record) Hear(report *wire.Report, now time.Duration, proved wire.Slot) 
 	if report.Clock != 0 && (r.stated == 0 || now <= r.reaches(report.Clock)) {
 		r.stated, r.heardAt = report.Clock, now
 	}
+	r.latest.stated, r.latest.second = report.Clock, report.SecondClock
+	r.latest.passed, r.latest.heardAt = cmp.Or(report.Passed, report.Clock), now
 	h := report.Horizon
 	if h.Until == 0 {
 		return

@@ -13,6 +13,7 @@ import (
 //
 // There are two steps. A slot is released once a majority's horizons have passed by the wall clocks. It is
 // proved, and may be acknowledged, once each of those holders has stopped whatever the wall clocks say.
+// For a slot with a stop time it is enough that no single clock could hide the contrary.
 
 // never is the length of a wait that time alone does not end.
 const never = time.Duration(math.MaxInt64)
@@ -26,20 +27,34 @@ func (e *Evidence) untilLapsed(a *roster.Audience, w *waiter, now wire.Time, bou
 
 // untilProved returns how long it is until those holders have provably stopped serving without the slot.
 // One that has the slot, and whose receipt was lost, serves until the stop time.
-func (e *Evidence) untilProved(a *roster.Audience, w *waiter, now time.Duration) time.Duration {
+func (e *Evidence) untilProved(a *roster.Audience, w *waiter, now wire.Time, bound time.Duration) time.Duration {
 	return e.untilMajority(a, w, func(report *wire.Report, h wire.Horizon) (left time.Duration) {
 		for _, holder := range report.OwesTimed {
 			if !e.lacksReceipt(holder, a, w.slot) {
 				continue
 			}
-			at, known := e.Records(holder).Stops(max(h.Until, w.StopTime))
+			record, until := e.Records(holder), max(h.Until, w.StopTime)
+			at, known := record.Stops(until)
 			if !known {
 				return never
 			}
-			left = max(left, at-now)
+			wait := at - now.Mono
+			if by, known := record.StopsBy(until); known && wait > left && w.StopTime != 0 {
+				wait = min(wait, e.untilAgreed(by, h.Bound, now, bound))
+			}
+			left = max(left, wait)
 		}
 		return left
 	})
+}
+
+// untilAgreed is untilPassed for a time that a second clock must have passed too, and so must any that seems slow (R9).
+func (e *Evidence) untilAgreed(t, bound time.Duration, now wire.Time, own time.Duration) time.Duration {
+	if left := untilPassed(t, bound, bound == 0, now, own, e.Passed); left > 0 {
+		return left
+	}
+	slowest, second := e.Others()
+	return max(t-slowest, t+max(bound, own)-second)
 }
 
 // untilMajority returns how long it is until a majority of voters satisfy R5 for a slot. A voter that lacks only

@@ -43,14 +43,14 @@ func (t *Tracker) Proved() wire.Slot {
 }
 
 // advance returns how soon the next slot is proved by time alone.
-func (p *proofs) advance(e *Evidence, now time.Duration) time.Duration {
+func (p *proofs) advance(e *Evidence, now wire.Time, bound time.Duration) time.Duration {
 	if p.startedAt == 0 {
-		p.startedAt = now
+		p.startedAt = now.Mono
 	}
-	p.inDoubt = p.inDoubt && e.Proved < p.start && now < p.startedAt+longestProof
+	p.inDoubt = p.inDoubt && e.Proved < p.start && now.Mono < p.startedAt+longestProof
 	for len(p.waiters) > 0 {
 		w := p.waiters[0]
-		if left := w.untilProved(e, now); left > 0 {
+		if left := w.untilProved(e, now, bound); left > 0 {
 			return left
 		}
 		pop(&p.waiters)
@@ -58,12 +58,12 @@ func (p *proofs) advance(e *Evidence, now time.Duration) time.Duration {
 	return never
 }
 
-func (w *waiter) untilProved(e *Evidence, now time.Duration) (left time.Duration) {
+func (w *waiter) untilProved(e *Evidence, now wire.Time, bound time.Duration) (left time.Duration) {
 	if w.slot <= e.Proved {
 		return 0
 	}
 	for _, audience := range w.Audiences {
-		left = max(left, e.untilProved(audience, w, now))
+		left = max(left, e.untilProved(audience, w, now, bound))
 	}
-	return min(left, w.releasedAt+longestProof-now)
+	return min(left, w.releasedAt+longestProof-now.Mono)
 }

@@ -30,6 +30,9 @@ type Evidence struct {
 	Records horizon.Records
 	Proved  wire.Slot
 
+	// Others returns the time on the slowest clock that this node has measured, and a time that a second node's has provably passed.
+	Others func() (slowest, second time.Duration)
+
 	notice Notice // see clearedByNotice
 }
 

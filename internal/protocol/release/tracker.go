@@ -152,7 +152,7 @@ func (t *Tracker) Advance(evidence *Evidence, known wire.Slot, now wire.Time, bo
 		soonest = min(soonest, left)
 		return false
 	})
-	if soonest = min(soonest, t.proofs.advance(evidence, now.Mono)); soonest == never {
+	if soonest = min(soonest, t.proofs.advance(evidence, now, bound)); soonest == never {
 		return 0
 	}
 	return soonest

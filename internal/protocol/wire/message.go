@@ -156,8 +156,10 @@ type Report struct {
 	// These are for R32. OwesTimed is Owes for timed grants, which count only as far as Horizon.
 	OwesTimed []Peer
 	Horizon   Horizon
-	Clock     time.Duration // see horizon.Clock.Statement
-	Proved    Slot          // everything through it is released, and may be acknowledged
+	Proved    Slot // everything through it is released, and may be acknowledged
+
+	// Clock is as in horizon.Clock.Statement. SecondClock, unless zero, is a time that another node's trusted clock had not passed then.
+	Clock, SecondClock time.Duration
 
 	Noticed []NoticeRun // at most one for each origin (R30)
 

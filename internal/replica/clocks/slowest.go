@@ -15,6 +15,14 @@ func (c *Clocks) ReplyDelay(now wire.Time, stopTime time.Duration) time.Duration
 	return min(stopTime-c.slowest(now), clocktrust.Tolerance(c.peers.Farthest()))
 }
 
+// Others is for release.Evidence (R32).
+func (c *Clocks) Others(now wire.Time) (slowest, second time.Duration) {
+	for _, p := range c.peers.Others() {
+		second = max(second, p.Evidence.Horizons.Passed(now.Mono))
+	}
+	return c.slowest(now), second
+}
+
 // slowest returns the earliest time that a node seems to compare with stop times.
 func (c *Clocks) slowest(now wire.Time) time.Duration {
 	slowest, ok := c.Wall.Slowest()

@@ -4,6 +4,7 @@ package mutants
 func init() {
 	const r32 = "sim.TestR32"
 	const hidden = r32 + "AHiddenClockErrorHidesNoAcknowledgedWrite/"
+	const stamped = r32 + "OneHiddenClockErrorHidesNoStampedWrite/"
 	table = append(table, []mutant{
 		// The node that releases.
 		{"R32/timed_debts_need_receipts", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
@@ -98,6 +99,24 @@ func init() {
 		}},
 		{"R32/proof_goes_by_the_holders_clock", hidden + "cut_off", wrongAnswer, []patch{
 			{"release.Evidence.untilProved", `e.Records(holder)`, `e.Records(a.Voters[0])`},
+		}},
+		{"R32/two_clocks_do_only_with_a_stop_time", r32 + "TwoHiddenClockErrorsHideNoWriteWithoutAStopTime", wrongAnswer, []patch{
+			{"release.Evidence.untilProved", `w.StopTime != 0`, `true`},
+		}},
+		{"R32/a_second_clock_beside_the_holder", stamped + "slow_holder", wrongAnswer, []patch{
+			{"horizon.Record.StopsBy", `return r.latest.second +`, `return r.latest.stated +`},
+		}},
+		{"R32/a_second_clock_beside_the_origin", stamped + "fast_origin", wrongAnswer, []patch{
+			{"release.Evidence.untilAgreed", `t+max(bound, own)-second`, `0*second`},
+		}},
+		{"R32/two_clocks_allow_for_a_slew", stamped + "slewing_holder", wrongAnswer, []patch{
+			{"horizon.mostWhile", ` + counted/10`, ``},
+		}},
+		{"R32/two_clocks_allow_for_what_is_measured", r32 + "TwoClocksThatSeemSlowHideNoAcknowledgedWrite", wrongAnswer, []patch{
+			{"release.Evidence.untilAgreed", `t-slowest`, `0*slowest`},
+		}},
+		{"R32/a_voter_asks_a_neighbour_for_the_time", r32 + "AFrozenHolderWithANeighbourCostsStampedWritesLittle", timing, []patch{
+			{"replica.Replica.renewLease", `askSecondClock(r)`, ``},
 		}},
 		{"R32/proof_allows_for_slews", hidden + "as_clocks_slew_apart", wrongAnswer, []patch{
 			{"horizon.Record.reaches", ` + left/5`, ``},

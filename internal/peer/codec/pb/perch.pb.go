@@ -2036,6 +2036,7 @@ type Report struct {
 	Horizon           *Horizon               `protobuf:"bytes,142,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Clock             int64                  `protobuf:"fixed64,143,opt,name=clock,proto3" json:"clock,omitempty"`
 	Proved            uint64                 `protobuf:"varint,144,opt,name=proved,proto3" json:"proved,omitempty"`
+	SecondClock       int64                  `protobuf:"fixed64,145,opt,name=second_clock,json=secondClock,proto3" json:"second_clock,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2248,6 +2249,13 @@ func (x *Report) GetClock() int64 {
 func (x *Report) GetProved() uint64 {
 	if x != nil {
 		return x.Proved
+	}
+	return 0
+}
+
+func (x *Report) GetSecondClock() int64 {
+	if x != nil {
+		return x.SecondClock
 	}
 	return 0
 }
@@ -4500,7 +4508,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeldB\x06\n" +
-	"\x04body\"\xcf\x06\n" +
+	"\x04body\"\xf3\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4529,7 +4537,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x14owes_timed_as_before\x18\x8d\x01 \x01(\bR\x11owesTimedAsBefore\x12)\n" +
 	"\ahorizon\x18\x8e\x01 \x01(\v2\x0e.perch.HorizonR\ahorizon\x12\x15\n" +
 	"\x05clock\x18\x8f\x01 \x01(\x10R\x05clock\x12\x17\n" +
-	"\x06proved\x18\x90\x01 \x01(\x04R\x06provedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
+	"\x06proved\x18\x90\x01 \x01(\x04R\x06proved\x12\"\n" +
+	"\fsecond_clock\x18\x91\x01 \x01(\x10R\vsecondClockJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
 	"\aHorizon\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x10R\x05until\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12%\n" +

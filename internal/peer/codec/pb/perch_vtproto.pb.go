@@ -2049,6 +2049,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SecondClock != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondClock))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.Proved != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Proved))
 		i--
@@ -5152,6 +5160,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Proved != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Proved))
+	}
+	if m.SecondClock != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11245,6 +11256,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 145:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondClock", wireType)
+			}
+			m.SecondClock = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondClock = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
