@@ -112,7 +112,7 @@ func init() {
 		{"R32/two_clocks_allow_for_a_slew", stamped + "slewing_holder", wrongAnswer, []patch{
 			{"horizon.mostWhile", ` + counted/10`, ``},
 		}},
-		{"R32/two_clocks_allow_for_what_is_measured", r32 + "TwoClocksThatSeemSlowHideNoAcknowledgedWrite", wrongAnswer, []patch{
+		{"R32/two_clocks_allow_for_what_is_measured", "release.TestWhenAnAbsentHolderIsProvedToHaveStopped", unitTest, []patch{
 			{"release.Evidence.untilAgreed", `t-slowest`, `0*slowest`},
 		}},
 		{"R32/a_voter_asks_a_neighbour_for_the_time", r32 + "AFrozenHolderWithANeighbourCostsStampedWritesLittle", timing, []patch{
@@ -124,5 +124,37 @@ func init() {
 		{"R32/proof_covers_the_stop_time", r32 + "AReplyOutwaitsTheStopTimeOfAHolderWithoutAReceipt", wrongAnswer, []patch{
 			{"release.Evidence.untilProved", `max(h.Until, w.StopTime)`, `h.Until`},
 		}},
+		{"R32/a_kept_reply_has_its_deadline", r32 + "AReplyWithoutAProofKeepsItsDeadline", failure{"late answer", `gave no answer within`}, []patch{
+			{"replica.Replica.expireWrites", `l.expire(r.now.Mono)`, ``},
+		}},
 	}...)
+
+	// Other guards back these up, or they need several faults of clocks at once.
+	const clock, inDoubt = "horizon.TestAStatementHoldsForEveryDeadline", "gate.TestAReadInDoubt"
+	for _, m := range []struct {
+		name, test string
+		patch      patch
+	}{
+		{"the_clock_goes_back_slowly", clock, patch{"horizon.Clock.Tick", `c.offset-elapsed/slowdown`, `0`}},
+		{"a_statement_lags", clock, patch{"horizon.Clock.Statement", `min(c.older.offset, c.newer.offset)`, `c.offset`}},
+		{"a_deadline_is_near", clock, patch{"horizon.Clock.Reaches", `min(t-c.Now(), Longest)`, `t - c.Now()`}},
+		{"evidence_ends_coasting", "horizon.TestOnlyAnInterruptedClockCoasts", patch{"horizon.Clock.isCoasting", `c.wasInterrupted`, `true`}},
+		{"coasting_follows_a_small_step", "horizon.TestACoastingClockFollowsASmallStep", patch{"horizon.Clock.Tick", `c.offset += ahead`, ``}},
+		{"a_daemon_heeds_only_true_time", "horizon.TestAHorizonOfTheOtherKindIsNotHeeded", patch{"horizon.Clock.Heeds", `h.Bound == 0`, `true`}},
+		{"every_set_of_voters", "horizon.TestHorizonsAreNeededInEverySetOfVoters", patch{"horizon.Node.Lease", `min(horizon, paxos`, `min(math.MaxInt64, paxos`}},
+		{"stamps_keep_the_statements", "horizon.TestStampsKeepTheStatements", patch{"horizon.Node.Limit", `n.Clock.Reaches(stopTime)`, `stamp.From.Mono`}},
+		{"no_timed_lease_under_other_stamps", "horizon.TestStampsKeepTheStatements", patch{"horizon.Node.Lease", `n.Clock.now.Mono < n.unlimited`, `false`}},
+		{"a_second_clock_has_no_wider_bound", "horizon.TestASecondClockMustBeTrustedAndRecent", patch{"horizon.Node.Compare", `answer.ClockBound <= own.Bound`, `true`}},
+		{"a_second_clock_is_trusted", "horizon.TestASecondClockMustBeTrustedAndRecent", patch{"horizon.Node.Compare", `answer.ClockBound > 0`, `true`}},
+		{"a_second_clock_is_recent", "horizon.TestASecondClockMustBeTrustedAndRecent", patch{"horizon.Node.SecondClock", `n.Clock.now.Mono > n.second.at+maxSecondAge`, `false`}},
+		{"proof_needs_a_statement", "release.TestAHolderThatHasStatedNoClockProvesNothing", patch{"release.Evidence.untilProved", `if !known {`, `if !known { continue }; if false {`}},
+		{"receipts_start_the_limits_of_R9", "release.TestALateReceiptStartsTheLimitOfAStopTime", patch{"release.Tracker.Advance", `w.hasReceipts(evidence)`, `false`}},
+		{"a_disk_proves_nothing", "release.TestSlotsFromADiskAreNotProvedAtOnce", patch{"release.NewTracker", `inDoubt: true`, `inDoubt: false`}},
+		{"doubt_ends_with_the_lease", inDoubt + "IsRefusedWhenTheLeaseEnds", patch{"gate.permit.mustWait", `now < p.Until`, `true`}},
+		{"a_new_ticket_has_the_new_marks", inDoubt + "WaitsForTheMarksThatComeMeanwhile", patch{"gate.Gate.retake", `return t`, `if t.slot != inDoubt { t.slot = 0 }; return t`}},
+		{"a_new_ticket_has_the_new_closings", inDoubt + "HeedsAClosingThatComesMeanwhile", patch{"gate.Gate.retake", `return t`, `t.closings = &closingList{}; return t`}},
+		{"a_horizon_ends_by_the_wall_clock_too", "gate.TestAHorizonEndsByEitherClock", patch{"gate.Lease.isSure", `&& !hasStepped`, `|| false && hasStepped`}},
+	} {
+		table = append(table, mutant{"R32/" + m.name, m.test, unitTest, []patch{m.patch}})
+	}
 }
