@@ -128,7 +128,7 @@ func sumMetrics(names ...string) (sum int64) {
 	return sum
 }
 
-// discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens,
+// discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens or of the window (R34),
 // which cost the collector nothing. Memory that a virtual machine has never used can be
 // so slow to come that the loop falls behind.
 func discountTokens(ctx context.Context, tokenBytes func() int64) {

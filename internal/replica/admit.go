@@ -153,6 +153,9 @@ func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
 	}
 	v, commands := r.intakeView(), slices.Collect(batch.Commands(applied.Command))
 	for _, d := range applied.Deferred {
+		if d.LacksInputs {
+			r.counters.Resupplied++
+		}
 		quote := r.cfg.Machine.Quote(r.cfg.Machine.PrepareAgain(commands[d.Command], d.Deferral))
 		q, mustResume := r.intake.Suspend(quote.User(), d.Connection)
 		if mustResume {

@@ -79,6 +79,7 @@ func (s scrape) protocol(v View) {
 	s.counter("announced_writes_total", "Batches of writes announced before they were ordered.", r.Counters.Announced)
 	s.counter("queries_forwarded_total", "Read commands sent to another responder.", r.Counters.Forwarded)
 	s.counter("queries_logged_total", "Read commands sent through the log.", r.Counters.ReadsLogged)
+	s.counter("inputs_lacked_total", "Commands that were sent again because their old values were missing or too old.", r.Counters.Resupplied)
 }
 
 func (s scrape) peers(v View) {

@@ -134,7 +134,8 @@ type inputs struct {
 // read takes an op's list, up to any part that is unreadable.
 func (in *inputs) read(o *op) {
 	next := 0
-	for list, ok := o.envelope.list, true; len(list) > 0; {
+	for list := o.envelope.list; len(list) > 0; {
+		var ok bool
 		it := input{depth: depth(list[0] &^ flagNamed)}
 		if isNamed := list[0]&flagNamed != 0; isNamed {
 			it.key, list, ok = cutField(list[1:])

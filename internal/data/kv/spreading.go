@@ -50,6 +50,14 @@ func (m *Machine) Spreading() share.Spreading {
 	return share.Spreading{}
 }
 
+// WindowBytes returns about how much memory the window takes. Any goroutine may call it.
+func (m *Machine) WindowBytes() int64 {
+	if view := m.window.View(); view != nil {
+		return int64(view.Size)
+	}
+	return 0
+}
+
 // SavedSpreading is Spreading for a saved state.
 func SavedSpreading(state machine.Scanner) share.Spreading { return window.Saved(state) }
 
