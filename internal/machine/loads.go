@@ -81,6 +81,7 @@ type Summons interface {
 type Inputs struct {
 	// Command has the inputs that were found. The log defers it if it needs any other.
 	Command []byte
+	Size    int // of those inputs
 
 	// Lacking has no keys unless some must be loaded before the next look. Lane is zero if this node stores
 	// them all. Otherwise it stands for a few bins, among which is that of the first that it does not.
@@ -89,6 +90,9 @@ type Inputs struct {
 
 	// HasToken says that the command may be a repeat, which the log answers without inputs.
 	HasToken bool
+
+	// NeedsClose is as in an Estimate. Either is enough.
+	NeedsClose bool
 
 	// Growth is about how many bytes the command may add to the window, and Room how many one user's may while they are in flight.
 	Growth, Room int

@@ -100,6 +100,8 @@ func (r *Replica) takeStep(s *intake.Step) {
 		r.requestLoad(s.Load)
 	}
 	switch {
+	case s.Parcel != nil:
+		*s.Parcel.Shipment = r.sendAhead(s.Parcel.Command)
 	case s.Starts && s.IsRead:
 		command, _ := s.Commit()
 		r.readThroughLog(&read{command: command, deadline: s.Deadline, done: r.intake.DoneElsewhere(s)})

@@ -129,7 +129,7 @@ func (g *gathering) fill(m *Machine, w *want, disk *rationedDisk, hasRoom bool) 
 		w.isDone = true
 		return true
 	}
-	if size, holds := g.view.Holds(w.key, w.hash); holds || w.depth == depthWhole && !hasRoom {
+	if size, holds := m.expectsInWindow(g.view, w); holds || w.depth == depthWhole && !hasRoom {
 		if holds && w.depth == depthWhole {
 			w.size = size
 		}
@@ -149,6 +149,14 @@ func (g *gathering) fill(m *Machine, w *want, disk *rationedDisk, hasRoom bool) 
 		w.depth, w.record = depthHead, headOf(record)
 	}
 	return w.isDone
+}
+
+// expectsInWindow guesses whether a key will be there, and its size. It will if a write of this node's is bringing it.
+func (m *Machine) expectsInWindow(view *window.View, w *want) (size int, isExpected bool) {
+	if size = m.carried.Get(w.hash); size > 0 {
+		return size, true
+	}
+	return view.Holds(w.key, w.hash)
 }
 
 // headOf keeps a payload out of the log. It leaves zeros in place of the bytes for which a look at the header is charged.
@@ -201,13 +209,9 @@ func (g *gathering) wrap(command []byte, scratch *[]byte) (wrapped []byte, size 
 	return wrapped, len(wrapped) - len(command)
 }
 
-// gather takes one look for a command. It goes on from what *kept has, and leaves its own work there if keys are lacking.
-func (m *Machine) gather(kept **gathering, parsed staged, command []byte, depth machine.Depth) (in machine.Inputs) {
-	view := m.window.View()
-	if view == nil {
-		return machine.Inputs{Command: command}
-	}
-	g := *kept
+// gather takes one look for a command, and goes on from the last if that lacked some keys.
+func (m *Machine) gather(s *supply, view *window.View, parsed staged, command []byte, depth machine.Depth) (in machine.Inputs) {
+	g := s.kept
 	if g == nil || uint64(g.view.Mark.Slot) < view.Start {
 		g = &m.gathering
 		g.begin(view, parsed)
@@ -217,10 +221,16 @@ func (m *Machine) gather(kept **gathering, parsed staged, command []byte, depth 
 		disk.reads = maxDiskReads
 	}
 	in.Lacking = g.look(m, parsed, &disk)
-	in.Command, in.Growth = g.wrap(command, &m.gathered)
-	in.Room = max(view.Half, minWindowHalf) / 4
-	if *kept = nil; len(in.Lacking.Keys) > 0 {
-		*kept = &gathering{view: g.view, wants: slices.Clone(g.wants), named: g.named}
+	in.Command, in.Size = g.wrap(command, &m.gathered)
+	in.Growth, in.Room = in.Size, max(view.Half, minWindowHalf)/4
+	*s = supply{command: in.Command}
+	for i := range g.wants {
+		if w := &g.wants[i]; len(w.record) >= window.Bulky {
+			s.bulky = append(s.bulky, growth{w.hash, len(w.record)})
+		}
+	}
+	if len(in.Lacking.Keys) > 0 {
+		s.kept = &gathering{view: g.view, wants: slices.Clone(g.wants), named: g.named}
 		in.Lacking.User, in.Lacking.Supplied = parsed.Footprint().User, len(in.Lacking.Keys)
 	}
 	for i, key := range in.Lacking.Keys {
@@ -234,46 +244,61 @@ func (m *Machine) gather(kept **gathering, parsed staged, command []byte, depth 
 
 // GatherInputs implements machine.Machine.
 func (m *Machine) GatherInputs(command []byte, depth machine.Depth) machine.Inputs {
-	if m.window.View() == nil {
+	view := m.window.View()
+	if view == nil {
 		return machine.Inputs{Command: command}
 	}
-	var kept *gathering
 	command = WithoutInputs(command)
 	parsed := m.parse(command)
 	defer m.loopParser.recycle(parsed)
-	return m.gather(&kept, parsed, command, depth)
+	return m.gather(new(supply), view, parsed, command, depth)
 }
 
 func (q *quote) GatherInputs(depth machine.Depth) machine.Inputs {
-	if q.machine.window.View() == nil {
+	view := q.machine.window.View()
+	if view == nil {
 		return machine.Inputs{Command: q.command}
 	}
 	if q.supply == nil {
 		q.supply = new(supply)
 	}
 	q.parse()
-	in := q.machine.gather(&q.supply.kept, q.staged, q.command, depth)
-	q.supply.command = in.Command
+	in := q.machine.gather(q.supply, view, q.staged, q.command, depth)
 	in.HasToken = q.op != nil && q.op.once()
+	in.NeedsClose = len(q.supply.bulky) > 0
 	for _, g := range q.growth {
 		in.Growth += g.bytes
 	}
 	return in
 }
 
-// A supply is the part of a quote that has to do with inputs.
+// A supply is what the last look for a command's inputs has left.
 type supply struct {
-	kept    *gathering
-	command []byte // with the inputs of the last look
+	kept    *gathering // nil unless it lacked some
+	command []byte     // with those that it found
+	bulky   []growth   // those of them that will join the window
 }
 
-// withInputs returns the command for the log. Its meter may have changed since it got its inputs.
-func (q *quote) withInputs() []byte {
-	if q.supply == nil {
+// commitInputs returns the command for the log. Its meter may have changed since it got its inputs.
+func (q *quote) commitInputs() []byte {
+	s := q.supply
+	if s == nil {
 		return q.command
 	}
-	command := q.supply.command
+	for _, b := range s.bulky {
+		q.machine.carried.Put(b.hash, b.bytes)
+	}
+	command := s.command
 	copy(command, q.command[:meterSize])
-	q.supply = nil
+	s.kept, s.command = nil, nil
 	return command
+}
+
+func (q *quote) closeInputs() {
+	if q.supply == nil {
+		return
+	}
+	for _, b := range q.supply.bulky {
+		q.machine.carried.Remove(b.hash, b.bytes)
+	}
 }

@@ -126,6 +126,7 @@ type Machine struct {
 	_          cpu.CacheLinePad
 	loopParser parser
 	growth     flat.Map[int] // what this node's writes in flight may add to each key
+	carried    flat.Map[int] // the sizes of the bulky inputs that those writes bring
 	peeked     []byte        // scratch
 	gathering  gathering     // scratch
 	gathered   []byte        // scratch

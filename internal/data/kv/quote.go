@@ -242,7 +242,7 @@ func (q *quote) Commit(inFlight int) []byte {
 		q.machine.brake.Start(q.lifetimes.weight)
 	}
 	q.Shelve() // the command is parsed again when it comes back in the log
-	return q.withInputs()
+	return q.commitInputs()
 }
 
 func (q *quote) Shelve() {
@@ -254,6 +254,7 @@ func (q *quote) Shelve() {
 }
 
 func (q *quote) Close() {
+	q.closeInputs()
 	if q.lifetimes.weight > 0 {
 		q.machine.brake.Finish(q.lifetimes.weight)
 	}

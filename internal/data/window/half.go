@@ -38,8 +38,9 @@ const (
 
 // A half has every change of some consecutive slots.
 type half struct {
-	size  int
-	marks []Mark // in order
+	size      int
+	marks     []Mark // in order
+	lastFound int    // among those; a batch's commands usually share one
 
 	blocks [][]byte                      // of entries
 	index  [1 << shardBits]flat.Map[int] // by hash, the place of the last entry

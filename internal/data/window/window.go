@@ -103,18 +103,21 @@ func (w *Window) Find(key []byte, hash uint64) (record []byte, isKnown bool) {
 
 // Covers reports whether the window has every change since a mark.
 func (w *Window) Covers(mark Mark) bool {
-	marks := w.newer.marks
-	if len(marks) == 0 || mark.Slot < marks[0].Slot {
-		marks = w.older.marks
+	h := w.newer
+	if len(h.marks) == 0 || mark.Slot < h.marks[0].Slot {
+		h = w.older
 	}
-	i, found := slices.BinarySearchFunc(marks, mark.Slot, func(m Mark, slot wire.Slot) int { return cmp.Compare(m.Slot, slot) })
-	return found && marks[i].Digest == mark.Digest
+	if h.lastFound >= len(h.marks) || h.marks[h.lastFound].Slot != mark.Slot {
+		h.lastFound, _ = slices.BinarySearchFunc(h.marks, mark.Slot, func(m Mark, slot wire.Slot) int { return cmp.Compare(m.Slot, slot) })
+	}
+	return h.lastFound < len(h.marks) && h.marks[h.lastFound] == mark
 }
 
-// Warm starts to fetch the memory that a Put of some keys will touch.
+// Warm starts to fetch the memory that a Find or a Put of some keys will touch.
 func (w *Window) Warm(hashes []uint64) {
 	for _, hash := range hashes {
 		w.newer.indexOf(hash).Warm(hash)
+		w.older.indexOf(hash).Warm(hash)
 	}
 }
 

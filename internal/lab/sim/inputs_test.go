@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -155,6 +156,23 @@ func TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp(t *testing.T) {
 		})
 		if requests[1].Wait(); requests[0].Outcome != history.Refused || requests[1].Outcome != history.Refused {
 			w.Failf("wrong answer: %v", requests)
+		}
+	})
+}
+
+func TestLargeInputsDoNotHoldUpTheLog(t *testing.T) {
+	playSeeds(t, 2, newest(Options{Geography: "kestrel"}), func(w *World) {
+		leader, others := w.cast()
+		leader.set("large", megabyte)
+		leader.Spread(0)
+		w.Run(10 * time.Second) // so that nobody has its parcel
+		bulk, start := w.countBulk(), w.Now()
+		requests := others[0].Pipeline(slices.Repeat([]string{"APPEND large x"}, 6)...)
+		if other := others[0].Send("INCR other").Wait(); !other.OK() || requests[0].Answered {
+			w.Failf("too slow: %v has waited for the parcel", other)
+		}
+		if requests[5].Wait().Reply != ":1000006\r\n" || *bulk > 0 {
+			w.Failf("too slow: the log's lanes carried %d bytes of it, and after %v the last got %q", *bulk, w.Now()-start, requests[5].Reply)
 		}
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/policy/preload"
+	"github.com/perchdb/perch/internal/replica/shipping"
 )
 
 // With shares on, a write starts only once it has its inputs: the old values that it reads (R34). They are read just
@@ -22,30 +24,43 @@ var errNoInputs = fmt.Errorf("%w: the command's keys could not be read in time, 
 
 // An inputWait is what a ticket's last look for its inputs has left.
 type inputWait struct {
-	hasLooked bool
-	isLacking bool
-	hasToken  bool
-	lane      int
-	growth    int
-	loading   machine.Loading // of what is lacking, or nil
+	hasLooked  bool
+	isLacking  bool
+	hasToken   bool
+	needsClose bool
+	lane       int
+	growth     int
+	loading    machine.Loading // of what is lacking, or nil
+
+	large     []byte // the command with its inputs, if those alone are worth a parcel
+	isShipped bool   // so they must not change any more
+}
+
+// A ParcelRequest is a command whose large inputs would hold up the log. The replica sends it ahead, and sets Shipment.
+type ParcelRequest struct {
+	Command  []byte
+	Shipment *shipping.Shipment
 }
 
 // look gives the command the inputs that this node has.
 func (in *Intake) look(t *ticket, depth machine.Depth) (lacking machine.Load) {
 	found := t.Quote.GatherInputs(depth)
-	t.inputs = inputWait{hasLooked: true, isLacking: len(found.Lacking.Keys) > 0, hasToken: found.HasToken, lane: found.Lane, growth: found.Growth}
-	in.windowRoom = found.Room
+	t.inputs = inputWait{hasLooked: true, isLacking: len(found.Lacking.Keys) > 0, lane: found.Lane, growth: found.Growth}
+	t.inputs.hasToken, t.inputs.needsClose = found.HasToken, found.NeedsClose
+	if in.windowRoom = found.Room; found.Size >= route.LargeWrite && !t.wasDeferred { // A second try has no time to wait.
+		t.inputs.large = found.Command
+	}
 	return found.Lacking
 }
 
 // hasInputsAtOnce is for a command that has just come. A read gets its own only if it goes through the log.
 func (in *Intake) hasInputsAtOnce(t *ticket) bool {
-	return t.IsRead || len(in.look(t, machine.Glance).Keys) == 0
+	return t.IsRead || len(in.look(t, machine.Glance).Keys) == 0 && t.inputs.large == nil
 }
 
 // hasInputs reports whether a waiting command may start, and otherwise has the keys loaded that it lacks.
 func (in *Intake) hasInputs(v *View, t *ticket) bool {
-	if t.IsRead {
+	if t.IsRead || t.inputs.isShipped {
 		return true
 	}
 	lacking := in.look(t, machine.Thorough)
@@ -55,6 +70,17 @@ func (in *Intake) hasInputs(v *View, t *ticket) bool {
 	t.inputs.loading = in.cfg.Preloader.Load(v.Mono, lacking)
 	in.wakeIn(LoadPoll)
 	return false
+}
+
+// ship returns nil unless a command that has its inputs must send them ahead first.
+func (t *ticket) ship() *ParcelRequest {
+	command := t.inputs.large
+	if command == nil {
+		return nil
+	}
+	t.inputs.large, t.inputs.isShipped = nil, true
+	t.Quote.Shelve()
+	return &ParcelRequest{command, &t.Shipment}
 }
 
 // goesWithoutInputs lets the log answer a command that may be a repeat. A refusal would tell its client that it has not run.
@@ -71,38 +97,42 @@ func (in *Intake) awaitsInputs(v *View, t *ticket) bool {
 	return true
 }
 
-// stepAside moves a queue's first command to its lane, if that is what it waits for. It reports whether it has.
+// stepAside moves a queue's first command to the queue for what it awaits, if that is a keeper or its parcel. It reports whether it has.
 func (in *Intake) stepAside(v *View, q *Queue) bool {
 	t := q.tickets[0]
-	if !slices.Contains([]awaited{ownNode, farLoads, keeper, secondTry}, q.awaits) || t.isUnloaded || v.Mono < t.Arrived+laneAfter {
+	if !slices.Contains([]awaited{ownNode, farLoads, keeper, secondTry}, q.awaits) || t.isUnloaded {
 		return false
+	}
+	awaits, lane := farParcel, 0
+	if !t.inputs.isShipped {
+		if awaits, lane = keeper, in.laneOf(v, t); lane == 0 || lane == q.lane {
+			return false
+		}
+	}
+	i := slices.IndexFunc(in.queues, func(other *Queue) bool { return other.user == q.user && other.awaits == awaits && other.lane == lane })
+	if i < 0 {
+		i = len(in.queues)
+		in.addQueue(q.user, awaits).lane = lane
+	}
+	if t.Connection != 0 {
+		moveConnection(t.Connection, q, in.queues[i])
+		return true
+	}
+	in.leave(q, q.pop())
+	in.push(in.queues[i], t)
+	return true
+}
+
+// laneOf returns zero unless a command has waited for a keeper for a while.
+func (in *Intake) laneOf(v *View, t *ticket) int {
+	if v.Mono < t.Arrived+laneAfter {
+		return 0
 	}
 	if !t.inputs.hasLooked {
 		in.look(t, machine.Glance)
 		t.Quote.Shelve()
 	}
-	if t.inputs.lane == 0 || t.inputs.lane == q.lane {
-		return false
-	}
-	lane := in.laneOf(q.user, t.inputs.lane)
-	if t.Connection != 0 {
-		moveConnection(t.Connection, q, lane)
-		return true
-	}
-	in.leave(q, q.pop())
-	in.push(lane, t)
-	return true
-}
-
-func (in *Intake) laneOf(user machine.User, lane int) *Queue {
-	for _, q := range in.queues {
-		if q.user == user && q.lane == lane {
-			return q
-		}
-	}
-	q := in.addQueue(user, keeper)
-	q.lane = lane
-	return q
+	return t.inputs.lane
 }
 
 // A costly command can add far more to the window than to the log. If one user turned the window over in less than

@@ -82,7 +82,7 @@ func (in *Intake) Advance(v *View) iter.Seq[Step] {
 				}
 			}
 			effort := 0
-			for step := in.nextStart(v, q, &effort); step.Starts; step = in.nextStart(v, q, &effort) {
+			for step := in.nextStart(v, q, &effort); step.Starts || step.Parcel != nil; step = in.nextStart(v, q, &effort) {
 				if !yield(step) {
 					return
 				}
@@ -128,6 +128,9 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 				continue
 			}
 			return none
+		}
+		if parcel := t.ship(); parcel != nil {
+			return Step{Parcel: parcel}
 		}
 		in.leave(q, q.pop())
 		return in.start(v, t, estimate)

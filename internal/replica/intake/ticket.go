@@ -51,9 +51,10 @@ type ticket struct {
 	wasDeferred bool
 }
 
-// A Step is what the replica must do before it next calls the Intake. It has a Load, a command to start, or neither.
+// A Step is what the replica must do before it next calls the Intake. It has a Load, a Parcel, a command to start, or none.
 type Step struct {
-	Load *LoadRequest
+	Load   *LoadRequest
+	Parcel *ParcelRequest
 
 	Starts bool
 	Command
@@ -128,7 +129,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	if q == nil {
 		q = in.addQueue(user, t.awaits())
 	}
-	if t.inputs.isLacking {
+	if t.inputs.hasLooked {
 		in.wakeIn(0)
 	}
 	t.Quote.Shelve()
@@ -220,7 +221,7 @@ func (in *Intake) start(v *View, t *ticket, estimate machine.Estimate) Step {
 	reserved := admission.Excess(estimate.Work, t.Size)
 	step := Step{Starts: true, Command: t.Command, work: estimate.Work}
 	step.claim = Claim{account: t.account, size: t.Size, reserved: reserved}
-	if estimate.NeedsClose {
+	if estimate.NeedsClose || t.inputs.needsClose {
 		step.claim.quote = t.Quote
 	}
 	if reserved > 0 && in.windowRoom > 0 && t.inputs.growth > 0 {

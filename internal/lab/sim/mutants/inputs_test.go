@@ -35,7 +35,7 @@ func init() {
 
 		// The applier.
 		{"an_old_mark_is_void", "sim.TestInputSeeds", wrongAnswer, patch{"kv.Machine.takeInputs", `!m.window.Covers(o.envelope.mark)`, `false`}},
-		{"another_logs_mark_is_void", forked, unitTest, patch{"window.Window.Covers", ` && marks[i].Digest == mark.Digest`, ` && i >= 0`}},
+		{"another_logs_mark_is_void", forked, unitTest, patch{"window.Window.Covers", `h.marks[h.lastFound] == mark`, `h.marks[h.lastFound].Slot == mark.Slot`}},
 		{"the_digest_covers_the_past", forked, unitTest, patch{"window.Window.Seal", `w.digest^uint64(slot)`, `uint64(slot)`}},
 		{"the_digest_covers_what_came_before_the_switch", forked, unitTest, patch{"kv.spreadOp.Settle", `m.StreamHash()`, `0`}},
 		{"a_lack_defers", "kv.TestAKeyThatCannotBeReadIsNotTakenForAbsent", unitTest, patch{"kv.op.deferralBeforeRun", `!follows && o.lacksInputs()`, `false`}},
@@ -54,7 +54,7 @@ func init() {
 		{"the_seed_never_changes", "kv.TestSpreadingNeedsItsFeatureLevelAndKeepsItsSeed", unitTest, patch{"window.Window.Open", `!w.IsOn()`, `true`}},
 
 		// The origin.
-		{"the_mark_is_read_first", "kv.TestInputsAreNoYoungerThanTheirMark", unitTest, patch{"kv.Machine.gather", `in.Command, in.Growth =`, `g.view = m.window.View(); in.Command, in.Growth =`}},
+		{"the_mark_is_read_first", "kv.TestInputsAreNoYoungerThanTheirMark", unitTest, patch{"kv.Machine.gather", `in.Command, in.Size =`, `g.view = m.window.View(); in.Command, in.Size =`}},
 		{"an_unread_key_has_no_input", "kv.TestAKeyThatCannotBeReadIsNotTakenForAbsent", unitTest, patch{"kv.gathering.wrap", `w := &g.wants[i]`, `w := &g.wants[i]; w.isDone = true`}},
 		{"a_plain_SET_brings_a_deadline", differs, unitTest, patch{"kv.gathering.fill", ` && !m.deadlines.keys.mayHave(w.hash)`, ``}},
 		{"a_repeated_key_gets_its_deepest_need", differs, unitTest, patch{"kv.gathering.begin", `max(g.wants[i].depth, need)`, `min(g.wants[i].depth, depthWhole)`}},
@@ -63,8 +63,10 @@ func init() {
 		{"what_the_window_holds_is_left_out", rewrite, unitTest, patch{"window.View.Holds", `cell != 0 &&`, `false &&`}},
 		{"large_inputs_join_the_window", large, unitTest, patch{"kv.Machine.dropInputs", `it.depth == depthWhole &&`, `false &&`}},
 		{"only_the_origin_loads", "sim.TestAConditionalWriteToAColdKeyReadsOneDisk", timing, patch{"kv.withoutSupplied", `load.Supplied > 0`, `false`}},
-		{"a_silent_keeper_has_a_lane", silent, timing, patch{"intake.Intake.stepAside", `t.inputs.lane == 0 ||`, `true ||`}},
+		{"a_silent_keeper_has_a_lane", silent, timing, patch{"intake.Intake.laneOf", `return t.inputs.lane`, `return 0`}},
 		{"a_lane_keeps_a_connections_order", silent, wrongAnswer, patch{"intake.Intake.stepAside", `t.Connection != 0`, `false`}},
+		{"large_inputs_go_ahead", "sim.TestLargeInputsDoNotHoldUpTheLog", timing, patch{"intake.ticket.ship", `command == nil`, `command == nil || true`}},
+		{"a_large_input_goes_once", "sim.TestLargeInputsDoNotHoldUpTheLog", timing, patch{"kv.Machine.expectsInWindow", `size > 0`, `size < 0`}},
 		{"a_repeat_goes_without_inputs", absent, wrongAnswer, patch{"intake.ticket.goesWithoutInputs", `t.inputs.hasToken &&`, `false &&`}},
 		{"large_results_are_paced", "sim.TestOneUsersLargeResultsVoidNobodysInputs", timing, patch{"intake.Intake.crowdsWindow", `in.windowRoom > 0`, `false`}},
 		{"a_chore_waits_for_its_inputs", "sim.TestKeysExpireThoughTheLeaderBorrowsThem", noProgress, patch{"replica.choreLine.advance", ` && !c.hasLooked {`, ` && false {`}},
