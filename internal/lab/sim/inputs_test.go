@@ -166,13 +166,19 @@ func TestLargeInputsDoNotHoldUpTheLog(t *testing.T) {
 		leader.set("large", megabyte)
 		leader.Spread(0)
 		w.Run(10 * time.Second) // so that nobody has its parcel
-		bulk, start := w.countBulk(), w.Now()
+		bulk, start, parcels := w.countBulk(), w.Now(), 0
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			if _, isParcel := m.Body.(*wire.Parcel); isParcel && to == leader {
+				parcels++
+			}
+			return false, 0
+		})
 		requests := others[0].Pipeline(slices.Repeat([]string{"APPEND large x"}, 6)...)
 		if other := others[0].Send("INCR other").Wait(); !other.OK() || requests[0].Answered {
 			w.Failf("too slow: %v has waited for the parcel", other)
 		}
-		if requests[5].Wait().Reply != ":1000006\r\n" || *bulk > 0 {
-			w.Failf("too slow: the log's lanes carried %d bytes of it, and after %v the last got %q", *bulk, w.Now()-start, requests[5].Reply)
+		if requests[5].Wait().Reply != ":1000006\r\n" || *bulk > 0 || parcels != 1 {
+			w.Failf("too slow: it went in %d parcels and %d bytes of the log, and after %v the last got %q", parcels, *bulk, w.Now()-start, requests[5].Reply)
 		}
 	})
 }
