@@ -9,8 +9,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
-- [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
-- [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
@@ -234,6 +232,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Takeovers and stalls
 
+- [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
+- [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
 - [A cut that leaked a few messages passed for a record of freezes](a-cut-passes-for-freezes.md)
 - [A bare majority that went round a link changed ballots for ever](bare-majority-changes-ballots-for-ever.md)
 - [Both ends of a dead link kept detours that led nowhere](blind-detours.md)

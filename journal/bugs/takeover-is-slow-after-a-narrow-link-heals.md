@@ -1,6 +1,6 @@
 # A takeover is slow just after the standby's narrow links heal
 
-Status: open.
+Status: fixed.
 
 Found by a test of promise 5 on real processes, by someone who did not write the transport.
 
@@ -26,8 +26,8 @@ The pacer does not explain that trial: the voters' links were open before the pa
 
 **Cost.** One more sounding after a back-off, of up to about 400 KB.
 
-**What is open.** A takeover within about 3.5 s of the healing. A busy link that stands by for nothing can also stay slow for 7 s, until it has outgrown its best. A quiet one that was sounded while still narrow is not sounded again.
-`datagram.TestANewLeaderUsesALinkThatHasJustWidened` is expected to fail: a new leader's backlog takes 2.4 s.
+**The second fix.** That left a takeover within about 3.5 s of the healing. A full link now has [a window that keeps a short queue standing](../log-transport.md), and sees it vanish one round trip after the healing.
+In `datagram.TestANewLeaderUsesALinkThatHasJustWidened`, a new leader's backlog took 2.4 s, and now takes under 0.3. A link that has no queue, such as a policed one, still takes about 2 s to be found wide.
 
 **What failed.** The wait of 2 s was kept, since [soundings without it misjudged full links](brief-loss-throttles-the-next-leader.md).
 - Sounding every link that carries under 40% of its capacity failed two tests of links that are really narrow. One was offered 1.49 times what it carried, and on the other the log's p99 rose from 5 to 75 ms.

@@ -6,6 +6,9 @@ const (
 	// A back-off is judged by so many packets, or by fewer if so many of them are lost.
 	trialPackets, trialLosses = 300, 30
 
+	// A rate from longer ago than this is not taken back.
+	longestQuestion = 3 * time.Second
+
 	// More loss than this is never put down to the link.
 	maxAmbient = 0.6
 )
@@ -21,6 +24,7 @@ type ambient struct {
 
 	// These are the limit's, from before the first back-off that is still in question. The rate is zero if none is.
 	rate, capacity float64
+	askedAt        time.Duration
 
 	confirmed float64 // what the link delivered when a back-off last helped
 	trial     trial
@@ -44,8 +48,8 @@ func (a *ambient) noteIdle(l *limit) {
 
 // question is told that a limit is about to back off for loss.
 func (a *ambient) question(l *limit, m *measurement) {
-	if a.rate == 0 {
-		a.rate, a.capacity = l.rate, l.capacity
+	if a.rate == 0 || m.now > a.askedAt+longestQuestion {
+		a.rate, a.capacity, a.askedAt = l.rate, l.capacity, m.now
 	}
 	a.trial = trial{delivered: m.median, loss: max(l.loss, m.recentLoss)}
 }

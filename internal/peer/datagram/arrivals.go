@@ -26,11 +26,14 @@ const (
 	// The share of packets that are lost singly is averaged over about so many.
 	chancePackets = 4096
 
-	// A link is expected to have outages for this long after its last, and outages as long
-	// as the longest in the last two such spans.
-	outageMemory = 5 * time.Minute
-	outageSpan   = time.Minute
-	minOutage    = 16 * time.Millisecond
+	// Late repairs double a link's bytes, and an outage that comes seldom costs only a round trip. So another is
+	// expected for firstOutageMemory after one, and for twice as long after each that comes meanwhile.
+	firstOutageMemory = 10 * time.Second
+	outageMemory      = 2 * time.Minute
+
+	// It is expected to be as long as the longest in the last two such spans.
+	outageSpan = time.Minute
+	minOutage  = 16 * time.Millisecond
 )
 
 // arrivals remembers which packets have come. That serves to reject replays, and to measure
@@ -50,9 +53,11 @@ type arrivals struct {
 	unjudged uint64
 	judged   arrival
 
-	chance      float64 // that a packet is lost by itself
+	chance      float64                  // that a packet is lost by itself
+	floor       recentMax[time.Duration] // of delays, negated
 	outages     recentMax[time.Duration]
 	outageUntil time.Duration
+	memory      time.Duration // of the last outage
 }
 
 type arrival struct {
@@ -62,6 +67,9 @@ type arrival struct {
 	// isRush says that its sender was going as fast as it could. What is lost then has probably
 	// overflowed a queue, and says nothing of outages.
 	isRush bool
+
+	// hasWaited says that it met a queue, which has then probably overflowed too.
+	hasWaited bool
 }
 
 func (a *arrivals) has(number uint64) bool {
@@ -77,6 +85,8 @@ func (a *arrivals) add(packet arrival, size int, now, roundTrip time.Duration) {
 	if packet.number >= replayWindow {
 		a.judgeBelow(packet.number-replayWindow+1, now, roundTrip) // before they are forgotten
 	}
+	a.floor.add(packet.sent-now, now, floorMemory)
+	packet.hasWaited = now-packet.sent > minTarget-a.floor.value()
 	a.recent[packet.number%replayWindow] = packet
 	a.hasFirst = a.hasFirst || packet.number == 0
 	if a.packets == 0 {
@@ -126,7 +136,7 @@ func (a *arrivals) judgeGap(before, after arrival, now, roundTrip time.Duration)
 	if run == 1 {
 		a.chance += 1.0 / chancePackets
 	}
-	if before.isRush || after.isRush || a.isChance(run) {
+	if before.isRush || after.isRush || before.hasWaited || a.isChance(run) {
 		return
 	}
 	if a.bundlesEndedBefore(after) {
@@ -136,7 +146,12 @@ func (a *arrivals) judgeGap(before, after arrival, now, roundTrip time.Duration)
 	length := time.Duration(float64(after.sent-before.sent) * float64(run-1) / float64(run+1))
 	if length < roundTrip { // After a longer outage, resending is as quick as a late repair.
 		a.outages.add(length, now, outageSpan)
-		a.outageUntil = now + outageMemory
+		if now >= a.outageUntil {
+			a.memory = firstOutageMemory
+		} else if now > a.outageUntil-a.memory+roundTrip { // One mishap may tear several holes.
+			a.memory = min(2*a.memory, outageMemory)
+		}
+		a.outageUntil = now + a.memory
 	}
 }
 

@@ -16,7 +16,7 @@ type Cover struct {
 // CoverFor returns the cover of so many bytes, on a link that has lately lost the given share of its packets.
 func CoverFor(bytes int, priority Priority, loss float64, isBacklog bool) Cover {
 	data := min((bytes+maxChunk-1)/maxChunk, maxDataShards)
-	c := Cover{Bytes: min(bytes, data*maxChunk), Data: data, Spare: parityFor(data, loss), Wait: parityBy}
+	c := Cover{Bytes: min(bytes, data*maxChunk), Data: data, Spare: parityFor(data, max(loss, minLoss)), Wait: parityBy}
 	switch {
 	case bytes <= smallChunk:
 		c.Wait = repeatBy

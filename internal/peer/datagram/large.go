@@ -5,8 +5,9 @@ import "time"
 const (
 	// A lane's chunks are bundled once it sends so many bytes a second, and until it sends under half
 	// of that. A block of 5 ms then has six packets, and never under three. With fewer, its parity
-	// would take more bytes than its data.
-	bundlingRate = 10e6
+	// would take more bytes than its data. But on a clean link a block has one shard of parity.
+	bundlingRate      = 10e6
+	cleanBundlingRate = 3e6
 
 	// A lane's rate is averaged over about this long. A new leader's backlog reaches it within 30 ms.
 	rateMemory = 50 * time.Millisecond
@@ -26,6 +27,9 @@ const (
 	// A tunnel that cuts each into six loses six times as many.
 	largeLoss     = 0.03
 	largeLossGain = 3
+
+	// Only a packet of LargeSize shows that all bundles pass. So one is padded to that if there has been none for this long.
+	witnessGap = 15 * time.Millisecond
 
 	// A receiver reports a large packet for this long.
 	largeNews = time.Second
@@ -51,6 +55,8 @@ type sizer struct {
 
 	// Bundles have left from the first of these times to the second.
 	since, sent time.Duration
+
+	fullAt time.Duration // the last packet of LargeSize left
 
 	smallLoss float64 // the link's loss when it last carried no bundles
 
@@ -110,10 +116,14 @@ type gauge struct {
 	isBusy bool
 }
 
-// review forgets what is old.
-func (g *gauge) review(now time.Duration) {
+// review forgets what is old. It is told the loss for which blocks get parity.
+func (g *gauge) review(loss float64, now time.Duration) {
 	g.bytes *= max(1-(now-g.at).Seconds()/rateMemory.Seconds(), 0)
 	g.at = now
 	rate := g.bytes / rateMemory.Seconds()
-	g.isBusy = rate >= bundlingRate || (g.isBusy && rate >= bundlingRate/2)
+	least := bundlingRate
+	if loss < minLoss/4 {
+		least = cleanBundlingRate
+	}
+	g.isBusy = rate >= least || (g.isBusy && rate >= least/2)
 }

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,12 +9,12 @@ import (
 )
 
 // allowLarge also gives the log the window that it has between nodes.
-func (w *world) allowLarge() {
+func (e *end) allowLarge() {
 	const window = 65536
-	w.a.out.streams[log].Window = window
-	w.b.in.streams[log].window = window
-	w.a.AllowLarge(true)
-	w.run(time.Second)
+	e.out.streams[log].Window = window
+	e.peer.in.streams[log].window = window
+	e.AllowLarge(true)
+	e.run(time.Second)
 }
 
 func (e *end) meanPacket() float64 { return float64(e.bytesSent) / float64(e.packetsSent) }
@@ -32,7 +33,7 @@ func TestTheFullLogTakesLargePackets(t *testing.T) {
 		{"1% in bursts", func(c *conditions) { c.bursts = 0.01 }, 25 * ms, 2.45},
 	} {
 		scenario(t, c.name, func(w *world) {
-			w.allowLarge()
+			w.a.allowLarge()
 			w.both(c.spoil)
 			w.a.stream(log, fullLog, 2*ms)
 			w.run(3 * time.Second)
@@ -50,7 +51,7 @@ func TestTheFullLogTakesLargePackets(t *testing.T) {
 func TestANewLeaderCarriesTheFullLogThroughATunnel(t *testing.T) {
 	scenario(t, "10,000 packets a second", func(w *world) {
 		w.a.packetTime = 100 * time.Microsecond
-		w.allowLarge()
+		w.a.allowLarge()
 		w.a.Expect(fullLog)
 		w.a.stream(log, fullLog, 2*ms)
 		w.measure(2 * time.Second)
@@ -60,11 +61,11 @@ func TestANewLeaderCarriesTheFullLogThroughATunnel(t *testing.T) {
 }
 
 func TestALightLogKeepsToSmallPackets(t *testing.T) {
-	scenario(t, "25,000 writes a second", func(w *world) {
-		w.allowLarge()
+	scenario(t, "8,000 writes a second", func(w *world) {
+		w.a.allowLarge()
 		load := w.a.stream(log, 2*bundlingRate, 2*ms)
 		w.run(time.Second)
-		load.rate = 3.6e6
+		load.rate = 1.2e6
 		w.run(time.Second)
 		w.a.maxSize = MaxSize
 		w.measure(3 * time.Second)
@@ -74,10 +75,26 @@ func TestALightLogKeepsToSmallPackets(t *testing.T) {
 	})
 }
 
+// Where packets are lost, a block needs several shards of parity, and large ones would outweigh its data.
+func TestAMiddlingLogTakesLargePacketsOnlyOnACleanLink(t *testing.T) {
+	const rate = 3.6e6
+	for loss, packets := range map[float64][2]float64{0: {500, 1500}, 0.001: {3000, 6000}} {
+		scenario(t, fmt.Sprint(loss), func(w *world) {
+			w.a.allowLarge()
+			w.a.loss = loss
+			w.a.stream(log, rate, 2*ms)
+			w.run(5 * time.Second)
+			w.measure(3 * time.Second)
+			w.between("packets a second", float64(w.a.packetsSent)/3, packets[0], packets[1])
+			w.between("bytes for each of the payload's", float64(w.a.bytesSent)/3/rate, 1, 1.5)
+		})
+	}
+}
+
 func TestLargeProbesThatVanishCostNothing(t *testing.T) {
 	scenario(t, "an MTU of 1,500", func(w *world) {
 		w.a.maxSize = 1472
-		w.allowLarge()
+		w.a.allowLarge()
 		w.a.stream(log, 1.5*bundlingRate, 2*ms)
 		w.measure(3 * time.Second)
 		w.atMost("the slowest message", w.a.flows[log].quantile(1), 10*ms)
@@ -92,7 +109,7 @@ func TestABlackHoleForLargePacketsCostsOneResending(t *testing.T) {
 	for name, size := range map[string]int{"Ethernet": 1472, "one byte short": LargeSize - 1} {
 		scenario(t, name, func(w *world) {
 			const rate = 2 * bundlingRate
-			w.allowLarge()
+			w.a.allowLarge()
 			w.a.Expect(rate)
 			w.a.stream(log, rate, 2*ms)
 			w.run(time.Second)
@@ -113,7 +130,7 @@ func TestABlackHoleForLargePacketsCostsOneResending(t *testing.T) {
 
 func TestATunnelThatFragmentsOnALossyLinkGetsSmallPackets(t *testing.T) {
 	scenario(t, "1%", func(w *world) {
-		w.allowLarge()
+		w.a.allowLarge()
 		w.a.loss = 0.01
 		w.a.fragments = true
 		w.a.stream(log, 2*bundlingRate, 2*ms)

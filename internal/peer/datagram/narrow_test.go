@@ -18,7 +18,6 @@ func TestANewSessionRemembersAFullLink(t *testing.T) {
 	w.between("bytes sent for each that fits", float64(w.a.bytesSent)/narrowRate, 0.5, 1.1)
 }
 
-// Untold, it takes 39% of the link in the next second.
 func TestAPathReclaimsTheRoomOfARivalThatHasGone(t *testing.T) {
 	w := newWorld(t, 1, 150*ms)
 	w.chatter()
@@ -32,7 +31,6 @@ func TestAPathReclaimsTheRoomOfARivalThatHasGone(t *testing.T) {
 		return w.now < rivalEnds
 	})
 	w.run(800 * ms)
-	w.a.Reclaim()
 	w.a.flood(log)
 	w.measure(time.Second)
 	w.between("bytes sent for each that fits", float64(w.a.bytesSent)/narrowRate, 0.75, 1.1)

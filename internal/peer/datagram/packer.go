@@ -9,6 +9,7 @@ import (
 // A packer puts frames into packets, and seals each when it is full.
 type packer struct {
 	sealer *sealer
+	sizer  *sizer
 	batch  *Batch
 	now    time.Duration
 	isRush bool
@@ -45,8 +46,9 @@ func (p *packer) add(frame []byte) {
 func (p *packer) addLarge(frame []byte) {
 	p.begin(LargeSize)
 	p.batch.Data = append(p.batch.Data, frame...)
-	if p.room(false) <= maxLargePadding {
+	if p.room(false) <= maxLargePadding || p.now >= p.sizer.fullAt+witnessGap {
 		p.pad()
+		p.sizer.fullAt = p.now
 	}
 	p.close()
 }

@@ -26,10 +26,11 @@ const (
 	// A light log has as many small chunks, and each further repeat of one costs few bytes.
 	smallChunkFailure = 1e-6
 
-	// Parity is chosen for at least this much loss, since a link gives no warning. Beyond the
-	// most, loss is a sign of congestion, which more parity would only worsen.
-	minLoss = 0.005
-	maxLoss = 0.08
+	// Repairs are chosen for at least minLoss, since a link gives no warning, and for cleanLoss once it has proved
+	// clean: see pacer.blockLoss. Beyond the most, loss is a sign of congestion, which more parity would only worsen.
+	cleanLoss = 0.0001
+	minLoss   = 0.005
+	maxLoss   = 0.08
 
 	// keptBlocks is how many later blocks of a tier may arrive before a block's parity. At 40 MB
 	// a second that is about maxLateDelay.
@@ -62,10 +63,10 @@ func parityFor(data int, loss float64) int {
 }
 
 // repeatsFor is parityFor for a small chunk that later ones must wait for.
-func repeatsFor(loss float64) int { return parityWithin(1, loss, smallChunkFailure) }
+func repeatsFor(loss float64) int { return parityWithin(1, max(loss, minLoss), smallChunkFailure) }
 
 func parityWithin(data int, loss, failure float64) (parity int) {
-	loss = min(max(loss, minLoss), maxLoss)
+	loss = min(loss, maxLoss)
 	// The block is rebuilt if its last needed shard comes after at most `parity` lost ones.
 	term := math.Pow(1-loss, float64(data))
 	for rebuilt := term; 1-rebuilt > failure && parity < maxPromptShards; rebuilt += term {

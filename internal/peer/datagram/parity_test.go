@@ -34,7 +34,7 @@ func TestLateParityRebuildsALostBlockWithoutOneOfItsOwnShards(t *testing.T) {
 func TestTheFullLogLosesABlockLessThanOnceInTenMinutes(t *testing.T) {
 	const blocks = 10 * 60 * fullLog / (maxDataShards * maxChunk)
 	for _, loss := range []float64{0.001, 0.003, 0.006, 0.008, 0.01, 0.02} {
-		parity := parityFor(maxDataShards, loss)
+		parity := parityFor(maxDataShards, max(loss, minLoss)) // The least of these losses makes blockLoss minLoss.
 		packets := maxDataShards + parity
 		var failure float64
 		for lost := parity + 1; lost <= packets; lost++ {

@@ -10,7 +10,7 @@
 //	             than the longest of them lasted.
 //	resending    What is still missing a round trip later is sent again.           outstream.go
 //
-// Since those hide loss, congestion is recognised by growing delay: see pacer.go. The
+// Since those hide loss, congestion is recognised by growing delay: see limit.go. The
 // layout of a packet is in frame.go, and its encryption in seal.go. A busy lane gets larger
 // packets where the path takes them: see large.go.
 //
@@ -164,13 +164,6 @@ func (p *Path) Abandon(now time.Duration) {
 func (p *Path) Expect(rate float64) {
 	if p.out != nil {
 		p.out.pacer.expect(rate)
-	}
-}
-
-// Reclaim says that a flow which shared the link has ended. The path would otherwise take up to 15 s to find the room.
-func (p *Path) Reclaim() {
-	if p.out != nil {
-		p.out.pacer.reclaim()
 	}
 }
 

@@ -32,7 +32,7 @@ type repair struct {
 // How much it adds follows from the link's measured loss: see parityFor. No right answer rests on
 // it. A chunk that it fails to repair is sent again a round trip later.
 type repairer struct {
-	loss, steadyLoss float64 // see pacer
+	loss, steadyLoss, blockLoss float64 // see pacer
 
 	// On a tight link, repairs would take the room that the next burst needs. So blocks stay open for as
 	// long as behind a backlog, and small chunks join them unless they are urgent.
@@ -53,12 +53,12 @@ type repairer struct {
 
 // parityFor adds a margin on a link that loses packets all the time. It may have 400 blocks and small
 // chunks a second, of which one would fail every few minutes. Full blocks have a margin of their own.
-func (r *repairer) parityFor(data int) int {
+func (r *repairer) parityFor(data int, loss float64) int {
 	const margin = 1.5
 	if data == maxDataShards {
-		return parityFor(data, r.loss)
+		return parityFor(data, loss)
 	}
-	return parityFor(data, max(r.loss, margin*r.steadyLoss))
+	return parityFor(data, max(loss, margin*r.steadyLoss))
 }
 
 // send sends a chunk or a bundle, and returns when the last of its repairs will have left.
@@ -90,7 +90,7 @@ func (r *repairer) send(pieces []piece, priority Priority, isBacklog bool, out *
 
 func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedBy time.Duration) {
 	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
-	repeats := r.parityFor(1)
+	repeats := r.parityFor(1, max(r.loss, minLoss))
 	if priority != Urgent { // A report that is lost holds up no other.
 		repeats = max(repeats, repeatsFor(r.loss))
 	}
@@ -149,7 +149,7 @@ func (r *repairer) reviewBlock(isBacklog bool, out *packer) {
 }
 
 func (r *repairer) closeBlock(out *packer) {
-	parity := r.parityFor(len(r.block.sent))
+	parity := r.parityFor(len(r.block.sent), r.blockLoss)
 	room := r.block.roomFor(parity)
 	r.parity = slices.Grow(r.parity[:0], room)[:room]
 	for _, frame := range r.block.close(parity, r.parity) {

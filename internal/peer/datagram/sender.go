@@ -50,7 +50,7 @@ func newSender(lanes []Lane, secret Secret, now time.Duration) *sender {
 		sealer:     newSealer(secret, now),
 		health:     newHealth(now),
 		pacer:      newPacer(now),
-		repairs:    repairer{blockDue: Never},
+		repairs:    repairer{blockDue: Never, blockLoss: minLoss},
 		unanswered: Never,
 	}
 	for _, lane := range lanes {
@@ -132,7 +132,7 @@ func (s *sender) probeDue(now time.Duration) time.Duration {
 func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 	s.pacer.refill(now)
 	wantsProbe := now >= s.probeDue(now)
-	out := packer{sealer: &s.sealer, batch: batch, now: now, isRush: s.isRushing(now), spend: s.pacer.spend}
+	out := packer{sealer: &s.sealer, sizer: &s.sizer, batch: batch, now: now, isRush: s.isRushing(now), spend: s.pacer.spend}
 	if s.health.works && now >= s.sizer.probeDue() {
 		out.addLargeProbe()
 		s.sizer.noteProbe(now)
@@ -164,6 +164,7 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 		}
 	}
 	out.close()
+	s.pacer.noteFlush(s.sealer.number, s.lastReport.bytes, s.isBacklog, now)
 }
 
 // blankOldStates shrinks the repeats of the states that this flush replaces.
@@ -246,7 +247,7 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 // that the open packet has.
 func (s *sender) takePieces(lane int, now time.Duration, room int) []piece {
 	stream := &s.streams[lane]
-	stream.gauge.review(now)
+	stream.gauge.review(s.repairs.blockLoss, now)
 	pieces := s.pieces[:0]
 	if !s.bundles(stream) {
 		size := min(room-chunkOverhead, maxChunk)
@@ -326,13 +327,14 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		s.roundTrip = roundTrip
 	}
 	s.roundTrip += (roundTrip - s.roundTrip) / 8
-	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
+	s.pacer.observe(&s.lastReport, r, roundTrip, now)
 	s.sounder.observe(r, &s.pacer, now)
 	s.quality.observe(r, s.health.works && s.isBacklog && s.pacer.firm.capacity > 0 && s.pacer.firm.isPoliced, now)
 	if s.sizer.observe(r, s.pacer.steadyLoss, s.lostAt(), now) {
 		s.leaveBlackHole(now)
 	}
 	s.repairs.loss = s.pacer.loss
+	s.repairs.blockLoss = s.pacer.blockLoss(now)
 	s.repairs.isTight = s.pacer.isTight(now)
 	s.repairs.steadyLoss = s.pacer.steadyLoss
 	s.lastReport = *r

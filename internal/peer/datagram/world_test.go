@@ -63,6 +63,7 @@ type end struct {
 	*Path
 	conditions
 	peer   *end
+	shares *end          // the bottleneck of this one, if it is set
 	offset time.Duration // of its clock
 
 	freeAt, lastArrival time.Duration
@@ -100,24 +101,29 @@ type flow struct {
 
 func newWorld(t *testing.T, seed uint64, roundTrip time.Duration) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1))}
-	for i, e := range []**end{&w.a, &w.b} {
+	w.a, w.b = w.addLink(roundTrip)
+	return w
+}
+
+func (w *world) addLink(roundTrip time.Duration) (a, b *end) {
+	for i, e := range []**end{&a, &b} {
 		*e = &end{world: w, Path: NewPath(testLanes), offset: time.Duration(i) * time.Hour, wakeAt: Never, deaf: map[int]bool{}}
 		(*e).conditions = conditions{delay: roundTrip / 2, jitter: 2 * ms, queue: 250 * ms}
 	}
-	w.a.peer = w.b
-	w.b.peer = w.a
-	w.a.connect()
-	w.b.connect()
+	a.peer = b
+	b.peer = a
+	a.connect()
+	b.connect()
 	w.run(time.Second)
-	if !w.a.Works() || !w.b.Works() {
-		t.Fatal("the path does not work on a perfect link")
+	if !a.Works() || !b.Works() {
+		w.t.Fatal("the path does not work on a perfect link")
 	}
-	return w
+	return a, b
 }
 
 // clock runs 200 ppm fast at one end, and as slow at the other.
 func (e *end) clock() time.Duration {
-	if e == e.a {
+	if e.offset == 0 {
 		return e.now + e.now/5000
 	}
 	return e.offset + e.now - e.now/5000
@@ -210,6 +216,9 @@ func (e *end) transmit(datagram []byte) {
 
 // enqueue returns when a packet will have passed the bottleneck, unless its queue is full.
 func (e *end) enqueue(size int) (leaves time.Duration, ok bool) {
+	if e.shares != nil {
+		return e.shares.enqueue(size)
+	}
 	if e.rate == 0 && e.packetTime == 0 {
 		return e.now, true
 	}

@@ -48,7 +48,7 @@ type link struct {
 	hasNotes  atomic.Bool // the path may have some for this lane
 
 	standby standby
-	backlog backlog
+	losses  losses
 
 	// narrowUntil outlasts a connection, since the next one starts with a backlog. Only the writer uses it.
 	reopenWait  time.Duration // after the last opening that wrongly found the link narrow
@@ -77,6 +77,12 @@ func (l *link) send(m *wire.Message) {
 		l.peer.path.wake()
 	}
 	if w != byUDP || l.lane == wire.ControlLane {
+		l.queued.Ring()
+	}
+}
+
+func (l *link) setWay(w way) {
+	if l.outbox.setWay(w) {
 		l.queued.Ring()
 	}
 }
@@ -270,7 +276,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 			continue
 		}
 		l.review(congestion, time.Now())
-		l.backlog.noteWrite(congestion)
+		l.losses.noteWrite(congestion)
 		if _, err := w.Write(buf); err != nil {
 			return
 		}

@@ -143,14 +143,15 @@ func (o *outbox) lastAcknowledged() uint64 {
 	return o.acknowledged
 }
 
-func (o *outbox) setWay(w way) {
+func (o *outbox) setWay(w way) (isChange bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.way = w
+	isChange, o.way = w != o.way, w
 	if w == byTCP {
 		o.entrust(o.tcp)
 		o.udp = o.first
 	}
+	return isChange
 }
 
 // reconnect has a new connection start from the oldest message that is left. It returns the number

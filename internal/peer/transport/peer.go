@@ -40,6 +40,7 @@ type peer struct {
 	links   [wire.Lanes]*link
 	path    *path
 	copier  copier
+	pulse   pulse
 
 	takesRequests queue.Bell // rung by each hello that says so
 
@@ -148,7 +149,10 @@ type metered struct {
 
 func (c metered) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	c.peer.received.Add(uint64(n))
+	if n > 0 {
+		c.peer.received.Add(uint64(n))
+		c.peer.pulse.note(c.peer.t.pump.now())
+	}
 	return n, err
 }
 

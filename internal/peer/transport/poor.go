@@ -25,7 +25,7 @@ func (p *path) leavePoorUDP(now time.Duration) {
 	if !p.isConnected || !p.state.IsPoor() {
 		return
 	}
-	isSound := now >= p.doubtsTCPUntil && !p.peer.links[wire.ControlLane].backlog.hasLostWithin(soundAfter)
+	isSound := now >= p.doubtsTCPUntil && !p.peer.links[wire.ControlLane].losses.hasLostWithin(soundAfter)
 	switch {
 	case !p.state.Works():
 	case p.way() == byTCP: // Enough probes have got through, but too many have not.

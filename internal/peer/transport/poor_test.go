@@ -119,7 +119,7 @@ func (r *rig) playTCP() {
 		if !r.tcp(100) {
 			r.congestion.lostAt = time.Now()
 		}
-		r.peer.links[wire.ControlLane].backlog.noteWrite(&r.congestion)
+		r.peer.links[wire.ControlLane].losses.noteWrite(&r.congestion)
 	}
 	if q := r.question; q != nil {
 		r.appendNotes(nil)
@@ -138,7 +138,7 @@ func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
 		"80% is lost":           {func(r *rig) { r.out, r.back = losing(0.8, 1), losing(0.8, 2) }, mostly},
 		"policed to a quarter":  {func(r *rig) { r.out = policing(200e3, 200e3) }, mostly},
 		"policed to two thirds": {func(r *rig) { r.out = policing(600e3, 20e3) }, mostly},
-		"policed to the log":    {func(r *rig) { r.out = policing(900e3, 900e3) }, 12 * time.Second},
+		"policed to the log":    {func(r *rig) { r.out = policing(900e3, 300e3) }, 12 * time.Second},
 	} {
 		onRigs(t, name, func(t *testing.T, r *rig) {
 			c.spoil(r)

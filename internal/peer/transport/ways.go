@@ -23,6 +23,9 @@ const (
 	// A session that has not come to work in this long counts as blocked, though it goes on probing.
 	longestStart = 2 * time.Second
 
+	// heavyFlight is the log of about 20,000 writes a second, on a link of middling length.
+	heavyFlight = 512 << 10
+
 	// choiceInterval is how often an overdue path is looked at.
 	choiceInterval = 25 * time.Millisecond
 )
@@ -178,6 +181,9 @@ func (p *path) chooseWay() {
 			p.noteBlocked()
 		}
 	case byBoth:
+		if p.peer.pulse.hasLasted(now) {
+			p.peer.links[wire.LogLane].setWay(byBoth)
+		}
 		p.resolveDoubt(now)
 	case byUDP:
 	}
@@ -222,7 +228,7 @@ func (p *path) resolveDoubt(now time.Duration) {
 	switch {
 	case p.isCut && now < p.overdueAt+longestCut:
 	case now > p.overdueAt+longestOverdue:
-		isAboutToBreak := p.peer.links[wire.ControlLane].backlog.isResending() // A paused peer's kernel would answer.
+		isAboutToBreak := p.peer.links[wire.ControlLane].losses.isResending() // A paused peer's kernel would answer.
 		if !isAboutToBreak || now >= p.overdueAt+longestCut {
 			p.startSending()
 		}
@@ -247,14 +253,21 @@ func (p *path) noteBlocked() {
 	}
 }
 
+// isHeavy reports whether a lane has so much in flight that it should go both ways only to a peer that is seen to run.
+// Most answers are overdue because one of the two hosts has stalled, and that is no time to double their work.
+func (p *path) isHeavy(l *link) bool {
+	return l.lane == wire.LogLane && p.state.Unacknowledged(int(l.lane)) > heavyFlight && !p.peer.pulse.hasLasted(p.pump.now())
+}
+
 func (p *path) setWay(w way) {
 	before := way(p.using.Swap(int32(w)))
 	if w == before {
 		return
 	}
 	for _, l := range p.peer.links {
-		l.outbox.setWay(w)
-		l.queued.Ring()
+		if w != byBoth || !p.isHeavy(l) {
+			l.setWay(w)
+		}
 	}
 	if before == byTCP {
 		p.isBlocked = false

@@ -35,7 +35,7 @@ func TestASessionOutlastsAShortCutAndNoOtherSilence(t *testing.T) {
 		p.connect(destination{})
 		bringToWork(t, p)
 		session := p.out
-		control.backlog.noteWrite(&congestion{read: func() sendState { return sendState{repairing: c.resends} }})
+		control.losses.noteWrite(&congestion{read: func() sendState { return sendState{repairing: c.resends} }})
 		if c.redial != nil {
 			p.disconnect()
 			control.noteFailure(c.redial)
@@ -63,18 +63,6 @@ func bringToWork(t *testing.T, p *path) *datagram.Path {
 		t.Fatal("the path does not work")
 	}
 	return other
-}
-
-func TestTheEndOfABacklogIsToldOnce(t *testing.T) {
-	var b backlog
-	var state sendState
-	b.noteWrite(&congestion{read: func() sendState { return state }})
-	for i, unsent := range []int{1 << 20, minBacklog, 100, 0} {
-		state.unsent = unsent
-		if got := b.hasEnded(); got != (i == 2) {
-			t.Errorf("with %d bytes left, it has ended: %v", unsent, got)
-		}
-	}
 }
 
 func TestOnlyANodesOwnReportsReplaceEachOther(t *testing.T) {
