@@ -35,6 +35,11 @@ const (
 	// Up to this much more is put down to causes other than a queue: see admission.Baseline.
 	maxUnexplained = 300 * time.Millisecond
 
+	// While its writes meet no queue, an origin may have this many times its best window in flight, to make up for a stall.
+	// That best is forgotten over about bestWindowMemory.
+	catchUpGain      = 1.5
+	bestWindowMemory = 10 * time.Second
+
 	// A leader that pauses under a heavy load brings the signs of an overload too. It
 	// must have been replaced before they can excuse it.
 	overloadAfter = time.Second
@@ -61,6 +66,11 @@ type Gauge struct {
 	// in lumps, and a window that faded between two lumps would leave room unused.
 	peak   float64
 	peakAt awake.Time
+
+	// A stall shrinks released, which then grows by only a fifth in each write's time. So the window
+	// of before the stall is kept, and applies again as soon as writes are prompt.
+	bestWindow float64
+	isPrompt   bool
 
 	weighedAt     awake.Time
 	windowUntil   awake.Time // this node's writes have lately been overdue, so the window applies
@@ -104,6 +114,8 @@ func (g *Gauge) Weigh(now awake.Time, table *peers.Table, delays Delays) {
 		g.peak = g.released.windows()
 		g.peakAt = now
 	}
+	g.bestWindow = max(g.released.windows(), g.bestWindow*float64(bestWindowMemory)/float64(bestWindowMemory+elapsed))
+	g.isPrompt = delays.Oldest < due-allowedQueue/2
 	g.released.fade(elapsed, due)
 	g.stretch.fade()
 	if g.IsQueuing(now) {
@@ -146,6 +158,9 @@ func (g *Gauge) IsQueuing(now awake.Time) bool {
 func (g *Gauge) Admits(now awake.Time, flight Flight, stuck *wire.Write) bool {
 	inFlight := volume{writes: float64(flight.Commands), bytes: float64(flight.Bytes)}
 	least := max(g.peak, 1)
+	if g.isPrompt {
+		least = max(least, catchUpGain*g.bestWindow)
+	}
 	if stuck != nil {
 		var oldest volume // It may be slow only because it is large.
 		oldest.add(stuck)
