@@ -17,7 +17,7 @@ func init() {
 			{"transport.path.leavePoorUDP", `p.state.Abandon(now)`, ``},
 		}},
 		{"poor/tcp_must_lose_nothing", kept, unitTest, []patch{
-			{"transport.path.leavePoorUDP", `!p.peer.links[wire.ControlLane].backlog.hasLostWithin(soundAfter)`, `true`},
+			{"transport.path.leavePoorUDP", `!p.peer.links[wire.ControlLane].losses.hasLostWithin(soundAfter)`, `true`},
 		}},
 		{"poor/tcp_must_answer_in_time", kept, unitTest, []patch{
 			{"transport.path.leavePoorUDP", `now >= p.doubtsTCPUntil`, `true`},
