@@ -142,6 +142,7 @@ After [the design](../docs/design.md), in this order:
 | [Closed time](closed-time.md) | The leader ends due keys a write ahead, so their reads need no entry. |
 | [Overdue keys](overdue-keys.md) | Only the log ends a key, so a read that meets one waits for it. |
 | [Deferred commands](deferred-commands.md) | The log puts off a command that its origin misjudged, with the rest of its connection. |
+| [Inputs](inputs.md) | A write carries the old values that it reads, so that no other node need store them. |
 | [Watches](watches.md) | No hash that a client can choose may change an answer. |
 | [Large collections](large-collections.md) | Trees of pages under hidden keys. |
 | [Lua](scripts.md) | Our own evaluator, with gopher-lua's parser. |
