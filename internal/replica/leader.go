@@ -62,7 +62,7 @@ func (r *Replica) startLeading() {
 	r.leader = &leader{since: r.awake, after: r.log.Received(), ordered: maps.Clone(r.chosen.sessions)}
 	r.leader.author = lineage.AuthorOf(r.lead.Ballot)
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
-	r.leader.stamping = r.stamper.BeginTurn(r.leader.planning.planner, r.cfg.Machine)
+	r.leader.stamping = r.stamper.BeginTurn(r.awake, r.leader.planning.planner, r.cfg.Machine)
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
 		r.noteOrdered(r.log.At(number))
 	}

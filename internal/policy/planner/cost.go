@@ -86,11 +86,13 @@ type model struct {
 	budget  time.Duration
 	price   time.Duration     // of each responding region, for every write
 	chosen  []time.Duration   // by writer: when it has heard from a majority
+	spared  []time.Duration   // by writer: and from one voter more
 	heard   [][]time.Duration // by writer and responder: when it has that receipt
 	earlier []time.Duration   // by writer: when the writes before its own are usually released
 	oneWay  [][]time.Duration // from one region to another
 
 	conditions schedule.Conditions
+	horizon    time.Duration // zero if there are none
 	toLeader   []time.Duration
 	fromLeader []time.Duration
 	ahead      []time.Duration // of the leader's clock
@@ -125,13 +127,19 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 			heard = append(heard, through(node))
 			oneWay = append(oneWay, c.Distance(writer, node))
 		}
-		slices.Sort(votes)
-		m.chosen = append(m.chosen, max(votes[c.View.Majority()-1], through(writer)))
+		chosen, spared := schedule.Votes(votes, len(votes), 0)
+		m.chosen = append(m.chosen, max(chosen, through(writer)))
+		m.spared = append(m.spared, spared)
 		m.heard = append(m.heard, heard)
 		m.oneWay = append(m.oneWay, oneWay)
 	}
+	if c.HasHorizons {
+		m.horizon, _ = schedule.ChooseHorizon(m.sites(nil, 0, m.everyone()), m.conditions)
+	}
 	return m
 }
+
+func (m *model) everyone() set { return 1<<len(m.oneWay) - 1 }
 
 func (m *model) roundTrip(a, b int) time.Duration { return m.oneWay[a][b] + m.oneWay[b][a] }
 

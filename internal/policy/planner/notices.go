@@ -58,7 +58,7 @@ func (m *model) announced() *model {
 func (pl *plan) adviseNotices(c Cluster, handicap time.Duration) {
 	// The model counts on every vote. Without one, announced writes may be the slower.
 	lacksVoter := slices.ContainsFunc(c.View.Voters, func(v wire.Peer) bool { return c.Silent(v.Node) })
-	pl.sparesReads = !lacksVoter && pl.noticesSpareReads(handicap+c.Lingering)
+	pl.sparesReads = !lacksVoter && !c.HasHorizons && pl.noticesSpareReads(handicap+c.Lingering)
 	pl.notices = pl.noticesPay(nil)
 }
 

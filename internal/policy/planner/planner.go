@@ -107,6 +107,7 @@ type Cluster struct {
 	// Met reports whether reads meet the writes of the view's i-th range. It is needed only with a clock bound.
 	Met func(i int) bool
 
+	HasHorizons bool // the stop times of writes that every region responds for wait for them (R32)
 	CanAnnounce bool // the leader would follow advice for notices
 
 	// Lingering is the longest that a node keeps the replies to its writes, for clocks that seem slow (R9).

@@ -30,15 +30,12 @@ type stamps map[roster.Span]Stamping
 
 // schedule predicts the stop times of a load's writes.
 func (m *model) schedule(l load, responders set, contended bool) schedule.Plan {
-	writers := l.writers(rareWriter)
 	var room [8]schedule.Site
-	sites := room[:0]
-	for i := range m.chosen {
-		s := m.site(i, responders)
-		s.Writes = writers == 0 || writers.has(i)
-		sites = append(sites, s)
-	}
+	sites := m.sites(room[:0], l.writers(rareWriter), responders)
 	conditions := m.conditions
+	if responders == m.everyone() {
+		conditions.Horizon = m.horizon
+	}
 	conditions.Contended = contended
 	if !l.met {
 		conditions.Bound = 0
@@ -46,11 +43,22 @@ func (m *model) schedule(l load, responders set, contended bool) schedule.Plan {
 	return schedule.Make(sites, conditions)
 }
 
+// sites appends a site for each region. With no writers given, all of them write.
+func (m *model) sites(sites []schedule.Site, writers, responders set) []schedule.Site {
+	for i := range m.chosen {
+		s := m.site(i, responders)
+		s.Writes = writers == 0 || writers.has(i)
+		sites = append(sites, s)
+	}
+	return sites
+}
+
 func (m *model) site(region int, responders set) schedule.Site {
 	way := m.toLeader[region]
 	return schedule.Site{
 		ToLeader: way, Received: m.fromLeader[region], Heard: m.latency(region, responders) - way,
 		Ahead: m.ahead[region], Reads: responders.has(region),
+		Spared: m.spared[region] - way, HeardPlain: m.chosen[region] - way,
 	}
 }
 

@@ -92,6 +92,18 @@ func (l *Lateness) recent(now awake.Time, node wire.NodeID) []finding {
 
 // Estimate returns the margin that would have served the responder that needs the most.
 func (l *Lateness) Estimate(now awake.Time) time.Duration {
+	return max(slices.Max(l.estimates(now)), 0)
+}
+
+// Common returns the margin that half of the responders need.
+func (l *Lateness) Common(now awake.Time) time.Duration {
+	estimates := l.estimates(now)
+	slices.Sort(estimates)
+	return max(estimates[(len(estimates)-1)/2]-firstLateness, 0)
+}
+
+// estimates returns one margin or more.
+func (l *Lateness) estimates(now awake.Time) []time.Duration {
 	first := max(firstLateness, l.inherited)
 	var estimates []time.Duration
 	for node := range l.findings {
@@ -104,9 +116,9 @@ func (l *Lateness) Estimate(now awake.Time) time.Duration {
 		}
 	}
 	if len(estimates) == 0 {
-		return first
+		return []time.Duration{first}
 	}
-	return max(slices.Max(estimates), 0)
+	return estimates
 }
 
 // Overruns is a responder's part in Lateness.

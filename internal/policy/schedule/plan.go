@@ -9,6 +9,7 @@
 //
 //	meetings.go  which ranges can gain by stop times
 //	plan.go      how late a stop time should be, and what it costs
+//	horizon.go   when the voters' horizons should fall, so that no stop time need allow for a receipt (R32)
 //	lateness.go  how much later the responders have their reports than distance explains
 package schedule
 
@@ -43,6 +44,10 @@ type Site struct {
 	Chosen   time.Duration // when it sees the write chosen
 	Heard    time.Duration // when it has every report that it needs to release it (R5)
 
+	// These are for horizons (R32).
+	Spared     time.Duration // when it has heard from one voter more than a majority
+	HeardPlain time.Duration // Heard, without the receipts of the holders that have only timed grants
+
 	// Ahead is how far the site's clock is ahead of the leader's.
 	Ahead time.Duration
 
@@ -54,6 +59,12 @@ type Site struct {
 type Conditions struct {
 	Bound    time.Duration // how long a release waits past the stop time
 	Lateness time.Duration // see Lateness
+
+	// CommonLateness is the part of that which most responders share. Writes would suffer it without stop times too.
+	CommonLateness time.Duration
+
+	// Horizon, unless zero, is when the voters' horizons fall. The stop time is no earlier, unless a Budget demands it.
+	Horizon time.Duration
 
 	// Budget, unless zero, takes the place of the floor plus the allowance.
 	Budget time.Duration
@@ -86,7 +97,7 @@ type Plan struct {
 	Hold time.Duration // the longest that a read would wait without stop times
 	Wait time.Duration // and with them
 
-	bound time.Duration
+	bound, horizon time.Duration
 }
 
 // Make returns the plan for some sites.
@@ -94,8 +105,13 @@ func Make(sites []Site, c Conditions) Plan {
 	p := Plan{bound: c.Bound}
 	p.Floor, p.Hold = p.worst(sites)
 	if c.Bound > 0 {
-		p.Due = lastHeard(sites) - c.Bound
-		p.Delay = max(min(p.Due+c.Lateness, affordable(sites, c, p.Floor)-c.Bound), 0)
+		p.horizon = c.Horizon
+		p.Due = max(p.lastCleared(sites)-c.Bound, c.Horizon)
+		latest := affordable(sites, c, p.Floor) - c.Bound
+		if c.Budget == 0 && c.Horizon != 0 { // ChooseHorizon has counted the cost.
+			latest = max(latest, c.Horizon+firstLateness)
+		}
+		p.Delay = max(min(p.Due+c.Lateness, latest), 0)
 	}
 	p.Write, p.Wait = p.worst(sites)
 	if p.Wait >= p.Hold {
@@ -104,27 +120,38 @@ func Make(sites []Site, c Conditions) Plan {
 	return p
 }
 
-// lastHeard returns when the last responder has its reports, by the clocks of those who wait.
-func lastHeard(sites []Site) (latest time.Duration) {
+// lastCleared returns when the last responder waits for no more reports, by the clocks of those who wait.
+func (p Plan) lastCleared(sites []Site) (latest time.Duration) {
 	for _, s := range sites {
 		if s.Reads {
-			latest = max(latest, s.Heard+s.Ahead)
+			latest = max(latest, p.cleared(s)+s.Ahead)
 		}
 	}
 	return latest
+}
+
+func (p Plan) cleared(s Site) time.Duration {
+	if p.horizon == 0 {
+		return s.Heard
+	}
+	return max(s.HeardPlain, min(s.Heard, p.horizon+p.bound-s.Ahead))
 }
 
 // affordable returns the latest release that keeps every writer within its limit.
 func affordable(sites []Site, c Conditions, floor time.Duration) time.Duration {
 	limit := c.Budget
 	if limit == 0 {
-		limit = floor + max(maxAllowance-c.Bound, minAllowance) - c.Handicap
+		limit = floor + max(maxAllowance-c.Bound, minAllowance) - c.Handicap + c.CommonLateness
 		if c.Contended {
 			limit += time.Duration(skewShare * float64(skew(sites)))
 		}
 	}
 	overhead := min(c.Lateness*3/2, maxOverhead) // Lateness is of two trips, and a write makes three.
-	limit = max(limit-overhead, floor)
+	return latestRelease(sites, max(limit-overhead, floor))
+}
+
+// latestRelease returns the latest release with which no write takes longer than a limit.
+func latestRelease(sites []Site, limit time.Duration) time.Duration {
 	latest := time.Duration(math.MaxInt64)
 	for _, s := range sites {
 		if s.Writes {
@@ -156,8 +183,8 @@ func (p Plan) worst(sites []Site) (write, wait time.Duration) {
 	return write, wait
 }
 
-// Latency returns how long a site's writes take.
-func (p Plan) Latency(s Site) time.Duration { return s.ToLeader + p.release(s) }
+// Latency returns how long a site's writes take. A reply waits for the receipts even if the release does not.
+func (p Plan) Latency(s Site) time.Duration { return s.ToLeader + max(p.release(s), s.Heard) }
 
 // Excess returns how much longer than the clock bound a read may wait because the stop time
 // is as early as writes need it to be.
@@ -172,7 +199,7 @@ func (p Plan) release(s Site) time.Duration {
 	if p.Delay == 0 {
 		return s.Heard
 	}
-	return max(s.Heard, p.Delay+p.bound-s.Ahead)
+	return max(p.cleared(s), p.Delay+p.bound-s.Ahead)
 }
 
 func (p Plan) holdsFrom(s Site) time.Duration {

@@ -150,6 +150,9 @@ func (n *Node) Lease(sets [][]wire.Peer, log Log) (until, horizon time.Duration)
 	return until, horizon
 }
 
+// IsAhead reports whether one voter's horizon was ahead at the last call of Lease. Only speed rests on it.
+func (n *Node) IsAhead(voter wire.Peer) bool { return n.Records(voter).covered.Until > n.Clock.Now() }
+
 // Lead returns how far the horizons of a majority were ahead at the last call of Lease, whatever grants this
 // node has. It is negative if they were behind. Only speed rests on it.
 func (n *Node) Lead() (_ time.Duration, ok bool) { return n.lead, n.hasLead }

@@ -188,6 +188,11 @@ type Report struct {
 	Share share.Share
 }
 
+// OwesOnlyTimed reports whether a holder has timed grants from this voter, and no plain ones (R32).
+func (r *Report) OwesOnlyTimed(holder Peer) bool {
+	return slices.Contains(r.OwesTimed, holder) && !slices.Contains(r.Owes, holder)
+}
+
 // Receipt returns how much of the log through a slot the reporter lets others release.
 func (r *Report) Receipt(held Slot) Slot {
 	if r.Withheld == 0 {
@@ -262,6 +267,7 @@ type Survey struct {
 	Overrun Overrun // the greatest since its last survey
 
 	Lateness time.Duration // from the leader: what it adds to stop times, beyond what distances explain
+	Horizon  time.Duration // from the leader: how long after it orders a slot the horizons should fall; zero for none (R32)
 }
 
 // An Overrun says how long after a slot's planned release (R9) a responder had all the reports

@@ -18,16 +18,21 @@ func (s *Stamper) sites(v View, leader *peers.Peer, nodes, responders []wire.Nod
 		return s.peers.LogDelay(leader, p) - s.peers.Distance(leader.Node, p.Node) + s.oneWay(v, leader.Node, p.Node)
 	}
 	received := make([]time.Duration, len(responders))
+	isPlain := make([]bool, len(responders))
 	for i, node := range responders {
+		isPlain[i] = s.needsReceipt(s.peers.Get(node))
 		received[i] = receivedAt(s.peers.Get(node))
 	}
 	sites := make([]schedule.Site, len(nodes))
 	for i, node := range nodes {
 		p := s.peers.Get(node)
-		chosen := s.majorityHeard(v, leader, p)
-		heard := chosen
+		chosen, spared := s.votesHeard(v, leader, p)
+		heard, heardPlain := chosen, chosen
 		for j, responder := range responders {
-			heard = max(heard, received[j]+s.oneWay(v, responder, node))
+			receipt := received[j] + s.oneWay(v, responder, node)
+			if heard = max(heard, receipt); isPlain[j] {
+				heardPlain = max(heardPlain, receipt)
+			}
 		}
 		heeds := !p.Is(wire.BadClock)
 		sites[i] = schedule.Site{
@@ -38,19 +43,25 @@ func (s *Stamper) sites(v View, leader *peers.Peer, nodes, responders []wire.Nod
 			Ahead:    s.ahead(node) - s.ahead(leader.Node),
 			Writes:   heeds,
 			Reads:    heeds && slices.Contains(responders, node),
+
+			Spared:     spared + max(s.peers.ReportGap()-schedule.HorizonGap, 0),
+			HeardPlain: heardPlain,
 		}
 	}
 	return sites
 }
 
-// majorityHeard returns how long after a leader orders a write p sees it chosen.
-func (s *Stamper) majorityHeard(v View, leader, p *peers.Peer) time.Duration {
-	return s.peers.NearestMajority(func(voter *peers.Peer) time.Duration {
-		if voter.IsSilent() {
-			return release.LongestStop
+// votesHeard returns how long after a leader orders a write p sees it chosen, and when it has one
+// more vote. While a voter is silent, no other is spared.
+func (s *Stamper) votesHeard(v View, leader, p *peers.Peer) (chosen, spared time.Duration) {
+	view := s.peers.View()
+	var votes []time.Duration
+	for _, voter := range view.Voters {
+		if !s.peers.Get(voter.Node).IsSilent() {
+			votes = append(votes, s.oneWay(v, leader.Node, voter.Node)+s.oneWay(v, voter.Node, p.Node))
 		}
-		return s.oneWay(v, leader.Node, voter.Node) + s.oneWay(v, voter.Node, p.Node)
-	})
+	}
+	return schedule.Votes(votes, len(view.Voters), release.LongestStop)
 }
 
 // ahead returns how far a node's wall clock seems to be ahead of this voter's. With a time daemon
@@ -98,11 +109,11 @@ func (s *Stamper) isReturning(p *peers.Peer) bool {
 	return p.Is(wire.Current) && isMeasured && isFit
 }
 
-// A census changes whenever a link is cut or mended, or a responder comes or goes.
-type census struct{ missed, absent int }
+// A census changes whenever a link is cut or mended, a responder comes or goes, or its grants change in kind.
+type census struct{ missed, absent, plain int }
 
 func (s *Stamper) takeCensus() census {
-	c := census{missed: len(s.peers.Self().Report().Silent)}
+	c := census{missed: len(s.peers.Self().Report().Silent), plain: len(s.peers.Self().Report().Owes)}
 	for _, p := range s.peers.Others() {
 		c.missed += len(p.Report().Silent)
 		if s.isAbsent(p) {

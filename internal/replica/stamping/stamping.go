@@ -1,9 +1,11 @@
-// Package stamping chooses the times that go into the log: the stop times of writes (R9), and the times of closings (R33).
+// Package stamping chooses the times that go into the log: the stop times of writes (R9), the times of
+// closings (R33), and the horizons that those wait for (R32).
 //
 //	stamping.go   what every node measures for that
 //	sites.go      how long messages take between the nodes, as package schedule needs to know
 //	notices.go    how long an origin holds a write that it announces (R30)
 //	turn.go       the leader's stop times
+//	horizon.go    when the voters' horizons fall (R32)
 //	closing.go    the leader's closings
 //
 // Any stop time is safe, and a poor one only makes reads or writes wait. One right answer does
@@ -40,6 +42,7 @@ type Stamper struct {
 	clocks      *clocks.Clocks
 	writeBudget time.Duration
 	timings     timings
+	offer       offer
 }
 
 // New is given the write latency that the operator asks for, or zero.

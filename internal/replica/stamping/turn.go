@@ -15,7 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-// TakeoverSpell is how long a leader that took over sets no stop times. The writes that it orders
+// TakeoverSpell is how long a leader that took over sets no stop times, unless there are horizons. The writes that it orders
 // first have waited long already, and promise 5 leaves them no time to spare.
 const TakeoverSpell = 500 * time.Millisecond
 
@@ -28,6 +28,9 @@ type Turn struct {
 	*Stamper
 	planner *planner.Planner
 	closer  closer
+
+	offeredUntil awake.Time // see Offer
+	hasOffered   bool
 
 	// A write is released after all earlier ones (R5). A stop time that came before they are
 	// due would only hold reads for longer, so the leader remembers this much of them.
@@ -55,8 +58,12 @@ type lastWrite struct {
 type planKey struct{ own, awaited *roster.Audience }
 
 // BeginTurn is for a node that has begun to lead.
-func (s *Stamper) BeginTurn(adviser *planner.Planner, agenda Agenda) *Turn {
-	return &Turn{Stamper: s, planner: adviser, closer: closer{agenda: agenda}}
+func (s *Stamper) BeginTurn(now awake.Time, adviser *planner.Planner, agenda Agenda) *Turn {
+	t := &Turn{Stamper: s, planner: adviser, closer: closer{agenda: agenda}}
+	if s.IsOffered() {
+		t.offeredUntil = now.Add(offerMemory)
+	}
+	return t
 }
 
 // Stamp gives an entry that is being ordered a stop time, unless its keys are hardly read.
@@ -174,6 +181,9 @@ func (t *Turn) planFor(v View, key planKey) schedule.Plan {
 func (t *Turn) makePlan(v View, key planKey) schedule.Plan {
 	conditions := t.conditions(v.Now)
 	conditions.Handicap = t.Handicap
+	if key.awaited.Covers(t.view.Everyone()) { // A narrow range keeps its quicker writes.
+		conditions.Horizon = t.horizonInForce(v)
+	}
 	var writers []string
 	for i, advice := range t.advice {
 		if t.view.AudienceOf(i) != key.own || advice.Unread {
@@ -202,7 +212,9 @@ func (t *Turn) makePlan(v View, key planKey) schedule.Plan {
 }
 
 func (t *Turn) conditions(now awake.Time) schedule.Conditions {
-	return schedule.Conditions{Bound: t.clocks.Doubt(), Lateness: t.Lateness.Estimate(now), Budget: t.writeBudget}
+	return schedule.Conditions{
+		Bound: t.clocks.Doubt(), Lateness: t.Lateness.Estimate(now), CommonLateness: t.Lateness.Common(now), Budget: t.writeBudget,
+	}
 }
 
 // EvenCost is the planner's cost of a leader, if some voters all write and read alike.
@@ -211,6 +223,9 @@ func (t *Turn) EvenCost(v View, leader *peers.Peer, voters []wire.NodeID) time.D
 	conditions := t.conditions(v.Now)
 	if !t.hasMetAnywhere(v.Now) {
 		conditions.Bound = 0
+	}
+	if t.IsOffered() {
+		conditions.Horizon, _ = schedule.ChooseHorizon(sites, conditions)
 	}
 	plan := schedule.Make(sites, conditions)
 	var writes []planner.Writes
@@ -229,6 +244,7 @@ func (t *Turn) Cluster(v View) planner.Cluster {
 		Ahead:       t.ahead,
 		Met:         func(i int) bool { return t.hasMet(v.Now, i) },
 		Stamps:      t.conditions(v.Now),
+		HasHorizons: t.IsOffered(),
 		CanAnnounce: t.SuitsNotices() && t.allKeepTime(v.Now),
 		Silent:      func(node wire.NodeID) bool { return t.peers.Get(node).IsSilent() },
 		Lingering:   t.clocks.MaxReplyDelay(),

@@ -1,0 +1,110 @@
+package stamping
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/policy/schedule"
+	"github.com/perchdb/perch/internal/protocol/release"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/sys/awake"
+)
+
+// The leader chooses when the horizons for a slot fall (R32), and offers that in its surveys. Each voter works out
+// its own reach from the offer. Stop times go by the offer, or by the reaches that the voters state if those are longer.
+// So they grow before the reaches do, and shrink after.
+
+// offerMemory is how long horizons stay on offer after they last seemed worth their cost.
+// It outlasts a takeover, and the measurements that a fault spoils.
+const offerMemory = 5 * time.Second
+
+// An offer is what a node last heard from a leader.
+type offer struct {
+	horizon time.Duration // zero if there are none
+	reach   time.Duration // this voter's; it outlasts the offer, since holders need time to get plain grants
+}
+
+// HearLeader takes the survey of the leader, which may be this node.
+func (s *Stamper) HearLeader(v View, survey *wire.Survey) {
+	self := s.peers.Self()
+	if v.Leader != self.Node {
+		s.Overruns.HearLeader(survey.Lateness)
+	}
+	if s.offer.horizon = survey.Horizon; survey.Horizon != 0 && self.IsVoter() {
+		s.offer.reach = survey.Horizon - s.arrival(v, self.Node)
+	}
+}
+
+// arrival returns how long after the leader orders a slot a voter has it, by the clock that its horizons go by.
+func (s *Stamper) arrival(v View, voter wire.NodeID) time.Duration {
+	arrival := s.oneWay(v, v.Leader, voter) + s.ahead(voter) - s.ahead(v.Leader)
+	if s.clocks.HasDaemon { // That clock is the middle of an interval, and stop times go by its end.
+		arrival -= s.clocks.Doubt() / 2
+	}
+	return arrival
+}
+
+// IsOffered reports whether holders may ask for timed grants.
+func (s *Stamper) IsOffered() bool { return s.offer.horizon != 0 }
+
+// Reach returns how far ahead this voter puts its horizon, or zero if no holder needs one.
+func (s *Stamper) Reach() time.Duration {
+	if !s.IsOffered() && len(s.peers.Self().Report().OwesTimed) == 0 {
+		return 0
+	}
+	return max(s.offer.reach, 0)
+}
+
+// Offer returns the leader's horizon, for its survey. It is for a cluster whose level has horizons.
+func (t *Turn) Offer(v View) time.Duration {
+	responders := slices.DeleteFunc(t.peers.HeardMembers(), func(node wire.NodeID) bool { return t.isAbsent(t.peers.Get(node)) })
+	if len(responders) == 0 || len(t.peers.View().Voters) < 3 {
+		return t.keepOffer(v.Now, t.offer.horizon)
+	}
+	horizon, isWorthwhile := schedule.ChooseHorizon(t.sites(v, t.peers.Self(), responders, responders), t.conditions(v.Now))
+	lacksVoter := t.peers.CountVoters(peers.Any) < len(t.peers.View().Voters)
+	if isWorthwhile || (lacksVoter && t.IsOffered()) { // They are of most use then.
+		t.offeredUntil = v.Now.Add(offerMemory)
+	}
+	if lacksVoter && t.hasOffered { // The voter will be back.
+		horizon = max(horizon, t.offer.horizon)
+	}
+	t.hasOffered = true
+	return t.keepOffer(v.Now, min(horizon, release.LongestStop))
+}
+
+func (t *Turn) keepOffer(now awake.Time, horizon time.Duration) time.Duration {
+	if now >= t.offeredUntil {
+		return 0
+	}
+	return horizon
+}
+
+// horizonInForce returns how long after now the horizons fall for a slot that is ordered now, or zero if there are none.
+// The latest voter is left out if a majority and one more remain.
+func (t *Turn) horizonInForce(v View) time.Duration {
+	if !t.IsOffered() {
+		return 0
+	}
+	var stated []time.Duration
+	for _, voter := range t.peers.View().Voters {
+		if p := t.peers.Get(voter.Node); !p.IsSilent() && p.Report().Horizon.Reach > 0 {
+			stated = append(stated, t.arrival(v, p.Node)+p.Report().Horizon.Reach)
+		}
+	}
+	slices.Sort(stated)
+	var horizon time.Duration
+	if len(stated) > 0 {
+		horizon = stated[min(t.peers.View().Majority(), len(stated)-1)]
+	}
+	if t.hasOffered { // Otherwise the offer is the last leader's, and counts from another place.
+		horizon = max(horizon, t.offer.horizon)
+	}
+	return horizon
+}
+
+// needsReceipt reports whether a responder has plain grants, or may be about to.
+func (s *Stamper) needsReceipt(p *peers.Peer) bool {
+	return !s.peers.Self().Report().OwesOnlyTimed(p.Peer)
+}
