@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/policy/terms"
 	"github.com/perchdb/perch/internal/protocol/horizon"
@@ -22,4 +24,21 @@ func planHorizons(r *Replica) horizon.Plan {
 	timed, plain := r.terms.Choose(v)
 	reach := r.stamper.Reach()
 	return horizon.Plan{Reach: reach, StatedReach: reach, Gap: schedule.HorizonGap, Timed: timed, NotPlain: !plain}
+}
+
+// HorizonStatus is a node's part in R32, for operators.
+type HorizonStatus struct {
+	Offered time.Duration // how long after a write is ordered the leader has the horizons fall; zero if there are none
+	Lead    time.Duration // how far they are ahead here; reads under timed grants wait while it is negative
+
+	IsTimed   bool   // its lease rests on timed grants alone, so no write waits for it if it stops
+	Fallbacks uint64 // how often horizons that were behind have made it ask for plain grants
+}
+
+func horizonStatus(r *Replica) HorizonStatus {
+	s := HorizonStatus{Offered: r.stamper.Offered(), IsTimed: r.permit.isTimed, Fallbacks: r.terms.Fallbacks}
+	if lead, ok := r.horizons.Lead(); ok && s.Offered != 0 {
+		s.Lead = lead
+	}
+	return s
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 func metricsHandler(n Node) http.Handler {
@@ -60,6 +61,7 @@ func (s scrape) protocol(v View) {
 	s.gauge("has_leader", "Whether this node knows of a leader that orders writes.", bit(r.Leader != ""))
 	s.gauge("bad_clock", "Whether this node's wall clock seems to be outside its bound.", bit(r.Flags.Has(wire.BadClock)))
 	s.clock(r.Clock)
+	s.horizons(r)
 	s.gauge("time_in_doubt", "Whether too few of the voters' clocks are seen to agree for this node to set deadlines.", bit(r.SureUntil == 0))
 	if !v.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))
@@ -80,6 +82,16 @@ func (s scrape) protocol(v View) {
 	s.counter("queries_forwarded_total", "Read commands sent to another responder.", r.Counters.Forwarded)
 	s.counter("queries_logged_total", "Read commands sent through the log.", r.Counters.ReadsLogged)
 	s.counter("inputs_lacked_total", "Commands that were sent again because their old values were missing or too old.", r.Counters.Resupplied)
+}
+
+func (s scrape) horizons(r *replica.Status) {
+	s.gauge("lease_timed", "Whether this node's lease rests on horizons alone, so that writes go on if it stops.", bit(r.Horizons.IsTimed))
+	s.gauge("horizon_seconds", "How long after a write is ordered the voters' horizons fall, or 0 if there are none.", r.Horizons.Offered.Seconds())
+	s.gauge("horizon_lead_seconds", "How far the horizons are ahead of this node's clock.", r.Horizons.Lead.Seconds())
+	s.counter("horizon_fallbacks_total", "Times that late horizons made this node ask for a plain lease.", r.Horizons.Fallbacks)
+	s.counter("horizon_reads_total", "Reads that waited for the horizons.", r.Counters.Doubts.Reads)
+	s.add(prometheus.CounterValue, "horizon_wait_seconds_total", "How long those waited, all together.", r.Counters.Doubts.Waited.Seconds())
+	s.counter("horizon_releases_total", "Slots that this node released by the horizons, in place of a receipt.", r.Counters.Lapsed)
 }
 
 func (s scrape) peers(v View) {

@@ -80,6 +80,10 @@ type NodeStatus struct {
 	Era  wire.Era  `json:"era,string"`
 	Kept wire.Slot `json:"kept"`
 
+	// Timed says that its lease rests on horizons alone (R32). HorizonWaitMS is how long its reads have waited for those.
+	Timed         bool    `json:"timed,omitempty"`
+	HorizonWaitMS float64 `json:"horizon_wait_ms,omitempty"`
+
 	Lease    bool   `json:"lease"`
 	Ready    bool   `json:"ready"`
 	Waiting  string `json:"waiting,omitempty"` // why it is not ready
@@ -209,6 +213,7 @@ func describe(v View) NodeStatus {
 		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
+	s.Timed, s.HorizonWaitMS = v.Leased && r.Horizons.IsTimed, milliseconds(r.Counters.Doubts.Waited)
 	s.Moment = r.Moment
 	s.Retired = r.Retired
 	s.Files = v.Files

@@ -244,6 +244,9 @@ func (s *Survey) row(n NodeStatus) []string {
 	if n.Lease {
 		lease = "held"
 	}
+	if n.Timed {
+		lease += "/timed"
+	}
 	if s.isForeign(n) {
 		notes = []string{foreignData}
 	} else if m, isMember := s.member(n.Name); isMember && m.Region != n.Region {

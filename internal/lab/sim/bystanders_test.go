@@ -290,6 +290,70 @@ func playUnaudited(t *testing.T, options Options, trials int, script func(*trial
 	})
 }
 
+// An ordeal is what the clients of noisy machines saw, if they left a node while it was frozen.
+type ordeal struct {
+	Figures
+	slowReads float64 // the share in the worst region
+	timed     float64 // the share of the nodes' time
+	fallbacks uint64
+}
+
+func (o ordeal) String() string {
+	return fmt.Sprintf("write p99 %s, stall %s, %d failed; %.2f%% of reads slow; timed for %.1f%% of the time, %d fallbacks",
+		millis(o.WriteP99), millis(o.Stall), o.FailedWrites, 100*o.slowReads, 100*o.timed, o.fallbacks)
+}
+
+func (c *trial) undergo(k crowd, length time.Duration, kinds ...hiccup) (o ordeal) {
+	reads := k.start(c)
+	c.Run(3 * time.Second)
+	c.mark()
+	h := c.startHiccups(c.nodes, kinds...)
+	const step = 100 * ms
+	for c.Now() < c.start+length {
+		c.Run(step)
+		timed := where(c.nodes, func(n *Node) bool { return n.Status().Horizons.IsTimed })
+		o.timed += float64(len(timed)) / float64(len(c.nodes)) * float64(step) / float64(length)
+	}
+	h.stop()
+	c.Run(time.Second)
+	c.load.Stop()
+	o.Figures = h.measure(c.load, c.start, c.start+length)
+	all, slow := map[string]float64{}, map[string]float64{}
+	for _, n := range c.nodes {
+		o.fallbacks += n.Status().Horizons.Fallbacks
+		for _, r := range reads[n] {
+			if due := time.Duration(r.Call); due >= c.start && !h.touches(n, due-time.Second, due+400*ms) {
+				if all[n.Region]++; !r.OK() || time.Duration(r.Return)-due > c.slowAfter() {
+					slow[n.Region]++
+				}
+			}
+		}
+	}
+	for region := range all {
+		o.slowReads = max(o.slowReads, slow[region]/all[region])
+	}
+	return o
+}
+
+func TestExperimentNoisyBystanders(t *testing.T) {
+	if !*experimentsFlag {
+		t.Skip("pass -experiments")
+	}
+	noises := map[string][]hiccup{"calm": nil, "ordinary": {briefFreezes, longFreezes}, "crowded": {crowdedHosts}}
+	for _, keys := range []string{"even", "hot"} {
+		for _, perRegion := range []int{1, 3, 6} {
+			for _, noise := range []string{"calm", "ordinary", "crowded"} {
+				t.Run(fmt.Sprintf("%s/%d/%s", keys, perRegion, noise), func(t *testing.T) {
+					k := crowd{keys: 20_000, writes: 400, reads: 200, isEven: keys == "even"}
+					playUnaudited(t, experimentOptions(perRegion), 4, func(c *trial) {
+						fmt.Printf("%-4s %d %-8s trial %d: %v\n", keys, perRegion, noise, c.number, c.undergo(k, time.Minute, noises[noise]...))
+					})
+				})
+			}
+		}
+	}
+}
+
 func TestExperimentBystanders(t *testing.T) {
 	if !*experimentsFlag {
 		t.Skip("pass -experiments")

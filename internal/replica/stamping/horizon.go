@@ -45,6 +45,9 @@ func (s *Stamper) arrival(v View, voter wire.NodeID) time.Duration {
 	return arrival
 }
 
+// Offered returns the leader's horizon, or zero.
+func (s *Stamper) Offered() time.Duration { return s.offer.horizon }
+
 // IsOffered reports whether holders may ask for timed grants.
 func (s *Stamper) IsOffered() bool { return s.offer.horizon != 0 }
 
