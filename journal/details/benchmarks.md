@@ -198,6 +198,7 @@ Below the trials come the median and the worst of each column.
 | waking stall, second stall | write stall from the end of the fault, and whether it was 100 ms above the usual |
 | slowest write, failed writes | over the whole trial |
 | p99 from 3s, floor | of the writes from 3 s into the fault until its end; and the floor for the remaining nodes under the best leader among them |
+| over PING | the p99 of all reads less that of `PING`, over the whole trial |
 | read p99, failed reads | of uncontended reads, over the whole trial |
 | not local | keys forwarded or refused, by `INFO`, which does not tell contended reads from others |
 | lease lapses | in the other regions |

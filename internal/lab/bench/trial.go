@@ -61,6 +61,9 @@ type Trial struct {
 	SettledP99 Millis `json:"settled_write_p99_ms"`
 	Floor      Millis `json:"floor_ms"`
 
+	// OverPing is by how much the p99 of all reads exceeds that of PING.
+	OverPing Millis `json:"read_p99_over_ping_ms"`
+
 	UncontendedP99 Millis `json:"uncontended_read_p99_ms"`
 	FailedReads    int64  `json:"failed_uncontended_reads"`
 	NonLocalReads  int64  `json:"reads_not_local"` // forwarded or refused, from INFO
@@ -73,7 +76,7 @@ type Trial struct {
 }
 
 func (t *Trial) times() []*Millis {
-	return []*Millis{&t.UsualStall, &t.Stall, &t.WakingStall, &t.Resume, &t.SlowestWrite, &t.SettledP99, &t.Floor, &t.UncontendedP99, &t.LocalAgain}
+	return []*Millis{&t.UsualStall, &t.Stall, &t.WakingStall, &t.Resume, &t.SlowestWrite, &t.SettledP99, &t.Floor, &t.OverPing, &t.UncontendedP99, &t.LocalAgain}
 }
 
 func (t *Trial) counts() []*int64 {
@@ -203,6 +206,8 @@ func (l *load) measureTrial(w *window, e episode) Trial {
 		t.addWrites(w.regions[i].timeline(), w.from, e)
 		reads, info := w.regions[i].latency(uncontendedReads), l.monitor.increase(region, e.began, w.to)
 		t.UncontendedP99 = worse(t.UncontendedP99, reads.P99)
+		all, ping := w.regions[i].latency(uncontendedReads, contendedReads, readBacks), w.regions[i].latency(pings)
+		t.OverPing = worse(t.OverPing, max(all.P99-ping.P99, 0))
 		t.FailedReads += reads.Failed
 		t.NonLocalReads += info[readsForwarded] + info[readsRefused]
 		t.LeaseLapses += info[leaseLapses]
