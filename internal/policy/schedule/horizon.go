@@ -17,12 +17,9 @@ const (
 
 	minMargin   = 20 * time.Millisecond // with less, jitter would hold reads while a voter is missing
 	usualMargin = 30 * time.Millisecond
-	maxMargin   = 50 * time.Millisecond
+	maxMargin   = 50 * time.Millisecond // where more than the usual costs the slowest write nothing
 
-	// The margin exceeds the usual one only as far as the slowest write stays within this of its floor.
-	smallCost = 8 * time.Millisecond
-
-	// Horizons must add no more than one part in this many to that floor. So nodes that are near each other go without.
+	// Horizons must add no more than one part in this many to the slowest write's floor. So nodes that are near each other go without.
 	maxCostShare = 3
 
 	// MaxHorizonBound is the widest clock bound with which horizons are worth their cost.
@@ -56,7 +53,7 @@ func ChooseHorizon(sites []Site, c Conditions) (horizon time.Duration, isWorthwh
 	// Lateness is left out, so that horizons do not come and go with the load.
 	c.Lateness, c.CommonLateness, c.Handicap, c.Contended = firstLateness, 0, 0, false
 	latest := min(affordable(sites, c, floor), latestRelease(sites, floor+floor/maxCostShare)) - c.Bound
-	cheap := latestRelease(sites, floor+smallCost) - c.Bound
-	horizon = min(max(cheap, base+usualMargin), base+maxMargin, latest)
+	free := latestRelease(sites, floor) - c.Bound
+	horizon = min(max(free, base+usualMargin), base+maxMargin, latest)
 	return max(horizon, base+minMargin), horizon >= base+minMargin && c.Bound > 0 && c.Bound <= MaxHorizonBound
 }
