@@ -48,6 +48,73 @@ func TestTheDial(t *testing.T) {
 	}
 }
 
+// Under a leader in use, kestrel's apn and sae. The floor is 265 ms, and the last of them has a spare vote at 150.
+func farSites() []Site {
+	return []Site{
+		{ToLeader: 75 * ms, Received: 75 * ms, HeardPlain: 82 * ms, Spared: 150 * ms, Heard: 190 * ms, Writes: true, Reads: true},
+		{ToLeader: 60 * ms, Received: 60 * ms, HeardPlain: 120 * ms, Spared: 132 * ms, Heard: 205 * ms, Writes: true, Reads: true},
+	}
+}
+
+func TestChooseHorizon(t *testing.T) {
+	near := func(s []Site) {
+		for i := range s {
+			s[i] = Site{ToLeader: 5 * ms, Received: 5 * ms, Spared: 10 * ms, Heard: 10 * ms, Writes: true, Reads: true}
+		}
+	}
+	for name, c := range map[string]struct {
+		conditions   Conditions
+		change       func(sites []Site)
+		horizon      time.Duration
+		isWorthwhile bool
+	}{
+		"a margin that is free":   {Conditions{Bound: ms}, nil, 189 * ms, true},
+		"whatever the load":       {Conditions{Bound: ms, Lateness: time.Second, CommonLateness: time.Second}, nil, 189 * ms, true},
+		"the widest margin":       {Conditions{Bound: ms}, func(s []Site) { s[0].Spared = 100 * ms }, 182 * ms, true},
+		"the usual margin":        {Conditions{Bound: ms}, func(s []Site) { s[0].Spared = 190 * ms }, 220 * ms, true},
+		"a log on a detour":       {Conditions{Bound: ms}, func(s []Site) { s[0].Received = 180 * ms }, 210 * ms, true},
+		"a clock that is ahead":   {Conditions{Bound: 10 * ms}, func(s []Site) { s[0].Ahead = 10 * ms }, 190 * ms, true},
+		"a tight budget":          {Conditions{Bound: ms, Budget: 275 * ms}, func(s []Site) { s[0].Spared = 165 * ms }, 190 * ms, true},
+		"a budget too small":      {Conditions{Bound: ms, Budget: 275 * ms}, func(s []Site) { s[0].Spared = 190 * ms }, 210 * ms, false},
+		"no bound":                {Conditions{}, nil, 190 * ms, false},
+		"a wide bound":            {Conditions{Bound: 50 * ms}, nil, 170 * ms, false},
+		"nodes that are too near": {Conditions{Bound: ms, Budget: time.Second}, near, 30 * ms, false},
+	} {
+		sites := farSites()
+		if c.change != nil {
+			c.change(sites)
+		}
+		if horizon, isWorthwhile := ChooseHorizon(sites, c.conditions); horizon != c.horizon || isWorthwhile != c.isWorthwhile {
+			t.Errorf("%s: got %v, %v; want %v, %v", name, horizon, isWorthwhile, c.horizon, c.isWorthwhile)
+		}
+	}
+}
+
+func TestStopTimesUnderHorizons(t *testing.T) {
+	for name, c := range map[string]struct {
+		conditions   Conditions
+		change       func(sites []Site)
+		delay, write time.Duration
+	}{
+		"no receipt is awaited":    {Conditions{Horizon: 180 * ms}, nil, 180 * ms, 265 * ms},
+		"a plain holder's is":      {Conditions{Horizon: 180 * ms}, func(s []Site) { s[1].HeardPlain = s[1].Heard }, 204 * ms, 280 * ms},
+		"beyond the receipts":      {Conditions{Horizon: 220 * ms}, nil, 220 * ms, 296 * ms},
+		"beyond the allowance":     {Conditions{Horizon: 300 * ms}, nil, 300 * ms, 376 * ms},
+		"but not beyond a budget":  {Conditions{Horizon: 300 * ms, Budget: 300 * ms}, nil, 224 * ms, 300 * ms},
+		"one late responder":       {Conditions{Horizon: 189 * ms, Lateness: 150 * ms}, nil, 256 * ms, 332 * ms},
+		"lateness that all suffer": {Conditions{Horizon: 189 * ms, Lateness: 150 * ms, CommonLateness: 100 * ms}, nil, 339 * ms, 415 * ms},
+	} {
+		sites := farSites()
+		if c.change != nil {
+			c.change(sites)
+		}
+		c.conditions.Bound = ms
+		if p := Make(sites, c.conditions); p.Delay != c.delay || p.Write != c.write {
+			t.Errorf("%s: the delay is %v and writes take %v, want %v and %v", name, p.Delay, p.Write, c.delay, c.write)
+		}
+	}
+}
+
 func TestLatenessFollowsTheLatestResponderAndNotAStall(t *testing.T) {
 	var l Lateness
 	var now awake.Time

@@ -100,7 +100,7 @@ func misses(p *peers.Peer, node wire.NodeID) bool { return slices.Contains(p.Rep
 // isAbsent reports whether writes need not wait for a responder. One that is on its way back is planned for
 // already, since the writes that are in flight at its first grant wait for it too.
 func (s *Stamper) isAbsent(p *peers.Peer) bool {
-	return p.IsSilent() || !(p.Is(wire.Leased) || s.isReturning(p))
+	return p.IsSilent() || (!p.Is(wire.Leased) && !s.isReturning(p))
 }
 
 func (s *Stamper) isReturning(p *peers.Peer) bool {

@@ -1,0 +1,93 @@
+package terms
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/awake"
+)
+
+const ms = time.Millisecond
+
+var (
+	healthy     = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: 60 * ms}
+	shortOfVote = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -time.Second}
+	hiccuping   = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -20 * ms, LogIsLate: true}
+	farBehind   = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -time.Second, LogIsLate: true}
+	lapsed      = View{CanBeTimed: true, HasLead: true, Lead: -time.Second, LogIsLate: true}
+)
+
+type holder struct {
+	Chooser
+	t   *testing.T
+	now awake.Time
+}
+
+// see returns for how much of a time the holder asks for plain grants.
+func (h *holder) see(v View, length time.Duration) (plainFor time.Duration) {
+	for range length / ms {
+		h.now = h.now.Add(ms)
+		v.Now = h.now
+		timed, plain := h.Choose(v)
+		if timed != v.CanBeTimed || (!timed && !plain) {
+			h.t.Fatalf("with %+v, it asks for timed grants: %v, and for plain ones: %v", v, timed, plain)
+		}
+		if plain {
+			plainFor += ms
+		}
+	}
+	return plainFor
+}
+
+func (h *holder) expect(what string, v View, length, plainFor time.Duration) {
+	h.t.Helper()
+	if got := h.see(v, length); (got - plainFor).Abs() > 2*ms {
+		h.t.Errorf("%s: it asked for plain grants for %v of %v, want %v", what, got, length, plainFor)
+	}
+}
+
+func timedHolder(t *testing.T) *holder {
+	h := &holder{t: t}
+	h.expect("without an offer", View{IsLeased: true}, time.Second, time.Second)
+	h.expect("at first", healthy, time.Second, firstSpell)
+	return h
+}
+
+func TestItsOwnAbsencesCountForNothing(t *testing.T) {
+	h := timedHolder(t)
+	for range 100 {
+		h.expect("without a lease", lapsed, 3*time.Second, 0)
+		h.expect("catching up", farBehind, time.Second, 0)
+		h.expect("back", healthy, 100*ms, 0)
+	}
+	h.expect("behind for good, and yet renewed", farBehind, 3*time.Second, 3*time.Second-maxAbsence-maxExcess)
+}
+
+func TestPlainGrantsEndOnlyAfterAWholeSpell(t *testing.T) {
+	h := timedHolder(t)
+	h.expect("without a majority's horizons", shortOfVote, time.Minute, time.Minute-maxExcess)
+	for range 50 {
+		h.expect("while they come", healthy, 500*ms, 500*ms)
+		h.expect("and go", shortOfVote, 20*ms, 20*ms)
+	}
+	h.expect("far behind", farBehind, time.Second, 0)
+	h.expect("once they stay", healthy, time.Minute, minSpell)
+	h.see(shortOfVote, time.Second)
+	h.expect("the second time", healthy, maxSpell+time.Minute, 2*minSpell)
+	h.see(shortOfVote, time.Second)
+	h.expect("after a long calm", healthy, time.Minute, minSpell)
+}
+
+func TestOnlyHiccupsThatShowInTheP99BringPlainGrants(t *testing.T) {
+	for hiccup, wantsPlain := range map[time.Duration]bool{20 * ms: false, 100 * ms: true} {
+		h := timedHolder(t)
+		var plainFor time.Duration
+		const rounds, round = 200, 5 * time.Second
+		for range rounds {
+			plainFor += h.see(hiccuping, hiccup) + h.see(healthy, round-hiccup)
+		}
+		if share := float64(plainFor) / float64(rounds*round); (wantsPlain && share < 0.9) || (!wantsPlain && share > 0) {
+			t.Errorf("behind for %v in %v, it asked for plain grants for %.0f%% of the time", hiccup, round, 100*share)
+		}
+	}
+}
