@@ -39,7 +39,7 @@ The window's size follows the least memory for tokens, which ticks state already
 
 ## What the tests found
 
-- **The differential test** found nothing in a million commands, with batches, the switch, closings, lost watches and pops that are put back. Its mutants show that it can see: 15 of them fail within 0.3 s.
+- **The differential test** found nothing in a million commands, with batches, the switch, closings, lost watches and pops that are put back. Its mutants show that it can see: 11 of them fail within 0.3 s.
 - **The simulator** found two faults in deferral, both older than inputs. With a window of 200 bytes most commands are deferred, which nothing had done before.
   - 16 of 400 seeds gave no answer in 3.5 s. A queue judged only its first command's age, and commands come back from the log in another order than that of their deadlines.
   - 1 of 800 had a pipeline's first write refused, and its second `UNKNOWN`, because the log stalled between them. The origin knows that the log will defer the second, and now says so.

@@ -101,8 +101,8 @@ func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Muta
 		}()
 	}
 	result, changes := o.Op.Apply(slot, wantReply, changes)
+	o.node.noteStateTime(slot, o.Op) // Readers see a closing at once, and the applier may sleep now.
 	o.node.spend(result.Work)
-	o.node.noteStateTime(slot, o.Op)
 	if d := result.Deferral; d != nil {
 		o.node.world.probes["a command was deferred"]++
 		o.node.world.probeIf(d.Follows, "a command was deferred behind another")
