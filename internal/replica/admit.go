@@ -198,6 +198,7 @@ func (r *Replica) weighPressure() {
 		delays.Oldest = r.now.Mono - waiting[0].since
 	}
 	r.pressure.Weigh(r.awake, r.peers, delays)
+	r.pressure.ExpectHiccups(r.monitor.HiccupAllowance(r.lead.Leader.Node))
 	r.intake.WatchDisks(r.awake)
 }
 

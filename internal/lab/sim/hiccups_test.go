@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A hiccup is one kind of freeze, which each machine has by itself at random times.
@@ -97,6 +99,83 @@ func (h *hiccups) String() string {
 		}
 	}
 	return fmt.Sprintf("%d brief freezes and %d long ones", brief, long)
+}
+
+// showHiccups has each node freeze once, by itself and too briefly to lose anything.
+func (c *trial) showHiccups() {
+	for _, n := range c.nodes {
+		n.Pause()
+		c.Run(120 * ms)
+		n.Wake()
+		c.Run(200 * ms)
+	}
+	c.Run(time.Second)
+	c.mark()
+}
+
+func TestHiccupsThatAllShareCostNoLeaseAndNoLeader(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 3, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.showHiccups()
+		h := c.startHiccups(c.nodes, crowdedHosts)
+		without := c.watchLeases(20 * time.Second)
+		h.stop()
+		if changes := c.leaderChanges(); changes > 0 {
+			c.Failf("too soon: nodes saw %d changes of leader in %v", changes, h)
+		}
+		var sum time.Duration
+		for _, d := range without {
+			sum += d
+		}
+		c.atMost("the time without a lease, of 100 s", sum, time.Second) // Two freezes of a node may run together.
+		c.load.Stop()
+	})
+}
+
+// Promise 5 holds although leases are longer, and voters more patient.
+func TestANodeStopsAmongNoisyMachines(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "responder": (*trial).aResponder} {
+		for _, geography := range geographies() {
+			t.Run(role+"/"+geography, func(t *testing.T) {
+				runTrials(t, Options{Geography: geography, Newest: true, MaxClockOffset: 10 * ms}, func(c *trial) Figures {
+					c.keepStamping()
+					c.showHiccups()
+					stopped := choose(c)
+					stopped.Pause()
+					c.Run(1500 * ms)
+					f := c.finish(c.Others(stopped))
+					c.atMost("resume", f.Resume, time.Second)
+					return f
+				})
+			})
+		}
+	}
+}
+
+// The others' hiccups excuse neither a holder that is always late, nor one that freezes far more than they do.
+func TestASickNodeIsBarredAmongNoisyMachines(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	for name, sicken := range map[string]func(*Node){
+		"late":    func(n *Node) { n.Inbound().Slow(200*ms, wire.LogLane) },
+		"freezes": func(n *Node) { n.Stutter(250*ms, time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeds(t, 2, Options{Geography: "kestrel"}, func(w *World) {
+				c := newTrial(w, int(w.options.Seed))
+				c.showHiccups()
+				sick := c.aResponder()
+				sicken(sick)
+				c.Run(9 * time.Second)
+				c.mark()
+				c.Run(2 * time.Second)
+				c.atMost("write p99", c.finish(c.Others(sick)).WriteP99, c.Floor(c.Nodes())+35*ms)
+			})
+		})
+	}
 }
 
 // TestExperimentHiccups makes the simulator's table in journal/shared-noise.md.

@@ -26,3 +26,9 @@ func SlowsTakeovers(holderRoundTrip, majorityRoundTrip time.Duration) bool {
 func MayOnlySlowTakeovers(roundTrip time.Duration) bool {
 	return roundTrip > farthestRegion && roundTrip <= tripBudget
 }
+
+// TimeToSpare returns how much later than usual a takeover may begin, given the standby's round trips to the farthest
+// voter and to a majority. A quarter of the second is kept for what a heavy log and horizons add.
+func TimeToSpare(farthestRoundTrip, majorityRoundTrip time.Duration) time.Duration {
+	return max(tripBudget-time.Second/4-3*majorityRoundTrip/2-farthestRoundTrip, 0)
+}

@@ -64,13 +64,16 @@ func (m *Monitor) describeLeader(mono time.Duration, name wire.NodeID) leadershi
 	return n
 }
 
-// ExcuseLeader adds to the delays that the path to the leader explains those of the leader's own loop under load.
+// ExcuseLeader adds to the delays that the path to the leader explains those of the leader's own loop under load, and its hiccups.
 func (m *Monitor) ExcuseLeader(v View, path route.Path) route.Path {
 	if v.IsQueuing {
 		path.Queue = max(path.Queue, leaderQueueExcuse)
 	}
 	if v.IsOverloaded {
 		path.Stall = max(path.Stall, overloadExcuse(m.peers.Farthest(), m.freezes.hiccups.Longest(v.Now)))
+	}
+	if leader := m.peers.Get(v.Lead.Leader.Node); leader != nil && m.excusesHiccups(leader) {
+		path.Stall = max(path.Stall, m.HiccupAllowance(leader.Node))
 	}
 	return path
 }

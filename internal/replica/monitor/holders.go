@@ -27,7 +27,8 @@ const (
 type holder struct {
 	lag         time.Duration // how long ago this node got the first slot that the peer lacks
 	lateness    health.Weight // as of the last review
-	probationAt awake.Time    // when it was last put on probation, or zero
+	grace       health.Grace
+	probationAt awake.Time // when it was last put on probation, or zero
 }
 
 // LagOf returns how long before the last review this node got the first slot that a peer lacked.
@@ -57,6 +58,9 @@ func (m *Monitor) WatchHolders(v View, elapsed time.Duration) {
 	for _, p := range m.peers.Others() {
 		h, wasAdmitted := m.holders.Of(p), p.Standing.Admitted()
 		if wasAdmitted && h.lateness > health.Punctual && h.lateness <= excused && h.lag < hopelessLag {
+			continue
+		}
+		if h.grace.Covers(elapsed, h.lateness) && m.excusesHiccups(p) {
 			continue
 		}
 		if p.Is(wire.Leased) && !p.IsSilent() {

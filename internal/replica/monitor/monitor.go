@@ -3,6 +3,7 @@
 //	monitor.go     whether this node hears a majority, and keeps up with the log
 //	self.go        whether it should hand back its lease, because its disk, applier or processor is too slow
 //	freezes.go     whether it should drain, because it keeps freezing and its neighbours do not
+//	noise.go       whether hiccups are usual here, so that one says little
 //	holders.go     which peers are too late to have their leases renewed (R10)
 //	electorate.go  what package leadership may know, and who is fit to lead
 //	placement.go   whether another voter would be a better leader
@@ -66,6 +67,7 @@ type Monitor struct {
 
 	self       self
 	freezes    freezes
+	noise      noise
 	holders    peers.Each[holder]
 	electorate leadership.View // see Electorate
 }
@@ -90,6 +92,7 @@ func (m *Monitor) BeginReview(now awake.Time) (elapsed time.Duration, isDue bool
 
 // WatchContact notes whether this node has the log, and hears a majority.
 func (m *Monitor) WatchContact(v View) {
+	m.watchNoise(v)
 	m.NoteReceived(v.Now, v.Received)
 	if v.Received >= v.KnownChosen {
 		m.caughtUpAt = v.Now

@@ -21,6 +21,7 @@ const (
 	// A better leader must be better by this much, for this long.
 	worthwhileGain = 12 * time.Millisecond
 	steadyGain     = 1500 * time.Millisecond
+	steadyInNoise  = 20 * time.Second
 
 	// A leader that was handed its turn keeps it at least this long, unless it fails.
 	minTurn = 10 * time.Second
@@ -72,10 +73,18 @@ func (m *Monitor) Place(v View, search *Search, turn Turn) *peers.Peer {
 		search.foundAt = 0
 	case search.foundAt == 0:
 		search.foundAt = v.Now
-	case v.Now > search.foundAt.Add(steadyGain) && (v.Lead.Turn == 0 || v.Now > turn.Since.Add(minTurn)):
+	case v.Now > search.foundAt.Add(m.steadyFor()) && (v.Lead.Turn == 0 || v.Now > turn.Since.Add(minTurn)):
 		return better
 	}
 	return nil
+}
+
+// steadyFor returns how long a gain must have lasted. Among noisy machines, a short one may be only another's hiccup.
+func (m *Monitor) steadyFor() time.Duration {
+	if m.IsNoisy() {
+		return steadyInNoise
+	}
+	return steadyGain
 }
 
 // hasBacklog reports whether much of the log is overdue to be chosen. The queues then lengthen the leader's

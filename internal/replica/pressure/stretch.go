@@ -30,6 +30,10 @@ func (s *stretch) fade() { s.delay -= s.delay / (StretchMemory / peers.Beat) }
 
 func (s *stretch) noteDelay(delay time.Duration) { s.delay = max(s.delay, min(delay, maxStretch)) }
 
+// ExpectHiccups lengthens leases for the next few seconds, so that they outlast a freeze of their holder or of a grantor.
+// One that is lengthened only once grants have been late has lapsed by then.
+func (g *Gauge) ExpectHiccups(longer time.Duration) { g.stretch.noteDelay(longer / 2) }
+
 // ExpectWide lengthens leases at once, until a time. A command of thousands of keys may hold up
 // every node's loop before any grant has been late.
 func (g *Gauge) ExpectWide(until awake.Time) { g.stretch.wideUntil = max(g.stretch.wideUntil, until) }

@@ -1,10 +1,11 @@
 package mutants
 
-// The rules by which the log finds its way to each node.
+// The rules by which the log finds its way to each node, and by which noise that all nodes share is forgiven.
 func init() {
 	const (
-		frozenVoter = "sim.TestReadersOfAFrozenVoterFindTheLogInOneRoundTrip"
-		cutVoter    = "sim.TestAVoterThatIsCutFromTheLeaderFindsTheLogInOneRoundTrip"
+		frozenVoter   = "sim.TestReadersOfAFrozenVoterFindTheLogInOneRoundTrip"
+		sharedHiccups = "sim.TestHiccupsThatAllShareCostNoLeaseAndNoLeader"
+		cutVoter      = "sim.TestAVoterThatIsCutFromTheLeaderFindsTheLogInOneRoundTrip"
 	)
 	table = append(table, []mutant{
 		{"feeds/quiet_upstream_is_deserted", frozenVoter, stall, []patch{
@@ -39,6 +40,24 @@ func init() {
 		}},
 		{"feeds/allowance", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
 			{"feeding.allowance.spend", `a.fullAt > v.Now.Add(allowanceSpan)`, `false`},
+		}},
+		{"noise/leader_is_excused", sharedHiccups, timing, []patch{
+			{"monitor.Monitor.ExcuseLeader", `leader != nil &&`, `false &&`},
+		}},
+		{"noise/holder_is_excused", sharedHiccups, timing, []patch{
+			{"monitor.Monitor.WatchHolders", `m.excusesHiccups(p)`, `false`},
+		}},
+		{"noise/leases_are_longer", sharedHiccups, timing, []patch{
+			{"pressure.Gauge.ExpectHiccups", `longer / 2`, `0 * longer`},
+		}},
+		{"noise/only_time_to_spare", "sim.TestANodeStopsAmongNoisyMachines/leader/far", timing, []patch{
+			{"monitor.Monitor.HiccupAllowance", `min(maxHiccupAllowance,`, `max(maxHiccupAllowance,`},
+		}},
+		{"noise/grace_runs_out", "sim.TestASickNodeIsBarredAmongNoisyMachines/late", timing, []patch{
+			{"health.Grace.Covers", `g.used < longestGrace`, `true`},
+		}},
+		{"noise/outlier_is_not_excused", "sim.TestASickNodeIsBarredAmongNoisyMachines/freezes", timing, []patch{
+			{"monitor.Monitor.excusesHiccups", `+health.BadRecord`, `+1000*health.BadRecord`},
 		}},
 	}...)
 }
