@@ -16,7 +16,7 @@ func (r *Replica) feedView() feeding.View {
 	wantsHaste := plan.Timed || plan.Reach > 0 || r.cfg.Tuning.HastyFeeds
 	return feeding.View{
 		Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate(),
-		IsHasty: wantsHaste && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake), ReportGap: max(r.peers.ReportGap(), plan.Gap),
+		IsHasty:     wantsHaste && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake),
 		KnownChosen: r.takeover.knownChosen,
 	}
 }

@@ -155,17 +155,38 @@ func TestHasteChangesNothingInAHealthyCluster(t *testing.T) {
 	})
 }
 
+// makeLogHeavy has the nodes write 4 MiB a second in all.
+func (c *trial) makeLogHeavy() {
+	c.load.Stop()
+	value := strings.Repeat("v", 16<<10)
+	c.load = &Load{world: c.World, requests: map[*Node][]*Request{}}
+	for _, n := range c.nodes {
+		c.load.poisson(n, 256/float64(len(c.nodes)), func() []string { return []string{"SET", n.String(), c.unique() + value} })
+	}
+}
+
+// The short freezes make the reader more patient, and must not leave it to wait for a silence.
+func TestShortFreezesLeaveHasteForALongOne(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 2, Options{Geography: "kestrel", Readers: 2, Tuning: hasty}, func(w *World) {
+		c, voter := newTrial(w, 0), w.Node("usw-1")
+		c.makeLogHeavy()
+		voter.Stutter(30*ms, 250*ms)
+		c.Run(4*time.Second + 200*ms)
+		voter.Steady()
+		voter.Pause()
+		c.atMost("the reader's hunger", c.longestHunger(c.readersBeside(voter), 400*ms), c.RoundTrip(voter, c.leader)+90*ms)
+		voter.Wake()
+		c.load.Stop()
+	})
+}
+
 // Each voter keeps freezing, for too short a time to count as silent. Without an allowance, every region takes the log twice.
 func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
 	takesLong(t)
-	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
+	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 10, Tuning: hasty}, func(w *World) {
 		c := newTrial(w, 0)
-		c.load.Stop()
-		value := strings.Repeat("v", 16<<10)
-		c.load = &Load{world: w, requests: map[*Node][]*Request{}}
-		for _, n := range c.nodes {
-			c.load.poisson(n, 20, func() []string { return []string{"SET", n.String(), c.unique() + value} })
-		}
+		c.makeLogHeavy()
 		for i, v := range c.Voters() {
 			v.Stutter(40*ms, 300*ms+time.Duration(i)*17*ms)
 		}
@@ -176,8 +197,14 @@ func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
 		for _, v := range c.Voters() {
 			sent += counts.over(c.into(v))
 		}
-		if copies := sent / counts.over(Links{c.leader.Link(c.anotherVoter())}); copies > 5 {
+		log := counts.over(Links{c.leader.Link(c.anotherVoter())})
+		if copies := sent / log; copies > 5 {
 			c.Failf("too slow: %.1f copies of the log went between five regions", copies)
+		}
+		for _, n := range c.nodes {
+			if copies := counts.over(n.Inbound()) / log; copies > 1.6 {
+				c.Failf("too slow: %s was sent %.1f copies", n, copies)
+			}
 		}
 		c.load.Stop()
 	})

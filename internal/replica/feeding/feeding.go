@@ -50,8 +50,7 @@ type View struct {
 
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 
-	IsHasty   bool          // writes do not wait for a node that lacks the log (R32)
-	ReportGap time.Duration // the longest between two reports of a voter, while that is so
+	IsHasty bool // writes do not wait for a node that lacks the log (R32)
 }
 
 // A Delivery is a message that the caller must send.

@@ -17,14 +17,16 @@ import (
 //   - An upstream that has nothing to pass on says so. It is not quiet just because it lacks the log itself.
 //   - A voter whose leader falls quiet sends the others its last slots unasked, since those may have reached only some.
 //
-// Most freezes end before a far copy of the log has come, and noisy machines have many. So an allowance
-// bounds the bytes that haste sends between regions. Beyond it, a node waits for a silence as it does without horizons.
+// Most freezes end before a far copy of the log has come, and noisy machines have many. So an allowance bounds the
+// bytes that haste sends between regions. The more of it a node has used, the longer a quiet it waits for. That
+// settles just above the freezes that are usual, and keeps the rest of the allowance for longer ones.
 
 const (
-	// An upstream is quiet once it has not been heard for this long.
+	// An upstream speaks this often, and is quiet once it has not been heard for about twice as long.
+	keepAlive  = 8 * time.Millisecond
 	quietAfter = 15 * time.Millisecond
 
-	// A voter's report may overtake the slots that it tells of by this much. An upstream that lacks them too speaks this often.
+	// A voter's report may overtake the slots that it tells of by this much.
 	overtaking = 5 * time.Millisecond
 
 	// A deserted upstream is passed over for at least the first of these. It is passed over for
@@ -41,7 +43,7 @@ const (
 	// Haste may add this share to the log's bytes, or minAllowance a second. What it has not used is kept for allowanceSpan.
 	allowanceShare = 0.1
 	minAllowance   = 256 << 10
-	allowanceSpan  = 10 * time.Second
+	allowanceSpan  = 20 * time.Second
 )
 
 // haste is a node's state in all that.
@@ -75,14 +77,16 @@ type allowance struct {
 	fullAt awake.Time
 }
 
-// spend reports whether there was any left. One use may overdraw it.
-func (a *allowance) spend(v *View, bytes float64) bool {
-	if a.fullAt > v.Now.Add(allowanceSpan) {
-		return false
-	}
+// patience returns how long a quiet must last to be worth a far copy. It begins to grow when half of
+// the allowance is used. With all of it used, a peer counts as silent first.
+func (a *allowance) patience(now awake.Time) time.Duration {
+	used := max(a.fullAt.Sub(now)-allowanceSpan/2, 0)
+	return quietAfter + time.Duration(float64(peers.Silence)*float64(used)/float64(allowanceSpan/2))
+}
+
+func (a *allowance) spend(v *View, bytes float64) {
 	cost := time.Duration(bytes / max(allowanceShare*v.ByteRate, minAllowance) * float64(time.Second))
-	a.fullAt = max(a.fullAt, v.Now).Add(min(cost, allowanceSpan))
-	return true
+	a.fullAt = min(max(a.fullAt, v.Now).Add(cost), v.Now.Add(2*allowanceSpan))
 }
 
 // isDeserted reports whether this node has left a peer for being quiet, and is not yet ready to come back.
@@ -138,19 +142,17 @@ func (f *Feeder) desert(v *View, stalled *peers.Peer, source func() *peers.Peer)
 	lastAt := h.lastAt
 	*h.desertedAt.Of(stalled), h.lastAt, h.doubtAt = v.Now, v.Now, 0
 	if next := f.pick(v, source); next != nil && !f.isDeserted(next) {
-		// It begins with what was ordered while the request was on its way.
-		copied := v.ByteRate * (f.peers.RoundTripTo(next) + minDesertion).Seconds()
-		if f.peers.IsNeighbour(next) || h.allowance.spend(v, copied) {
+		if f.peers.IsNeighbour(next) {
+			return next
+		}
+		if v.Now >= stalled.HeardAt().Add(h.allowance.patience(v.Now)) {
+			// The copy begins with what was ordered while the request was on its way.
+			h.allowance.spend(v, v.ByteRate*(f.peers.RoundTripTo(next)+minDesertion).Seconds())
 			return next
 		}
 	}
 	*h.desertedAt.Of(stalled), h.lastAt = 0, lastAt
 	return stalled
-}
-
-// isStarved reports whether this node must show its subscribers that it is running, although it has nothing for them.
-func (f *Feeder) isStarved(v *View) bool {
-	return v.IsHasty && slices.ContainsFunc(f.peers.Others(), func(p *peers.Peer) bool { return f.isVoterAhead(v, p) })
 }
 
 // passOnTail sends the tail to the voters that may lack it, once each time that the leader falls quiet.
@@ -160,7 +162,7 @@ func (f *Feeder) passOnTail(v *View) {
 	if !v.IsHasty || !f.self.IsVoter() || leader == nil || leader == f.self || leader.IsSilent() || h.tailSentAt > leader.HeardAt() {
 		return
 	}
-	if due := leader.HeardAt().Add(max(quietAfter, v.ReportGap+overtaking)); v.Now < due {
+	if due := leader.HeardAt().Add(h.allowance.patience(v.Now)); v.Now < due {
 		f.wakeAt(due)
 		return
 	}
@@ -171,9 +173,7 @@ func (f *Feeder) passOnTail(v *View) {
 		}
 		for after := max(h.tail.after, p.Report().Received, f.log.Base()); after < f.log.Received(); {
 			entries := f.entriesAfter(after)
-			if !h.allowance.spend(v, float64(sizeOf(entries))) {
-				return
-			}
+			h.allowance.spend(v, float64(sizeOf(entries)))
 			f.deliveries = append(f.deliveries, Delivery{p, &wire.Append{Lead: v.Lead, After: after, Entries: entries, Chosen: f.log.Chosen()}})
 			after += wire.Slot(len(entries))
 		}

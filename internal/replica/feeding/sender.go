@@ -58,13 +58,12 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (f *Feeder) Feed(v *View, mayGive bool) []Delivery {
 	clear(f.deliveries)
 	f.deliveries, f.lastBatch = f.deliveries[:0], nil
-	isStarved := f.isStarved(v)
 	for _, p := range f.peers.Others() {
 		if p.Report().Feed == f.self.Node {
 			f.subscribers.Of(p).namedAt = v.Now
 		}
 		if f.shouldFeed(v, p) {
-			f.feedPeer(v, p, mayGive, isStarved)
+			f.feedPeer(v, p, mayGive)
 		} else {
 			f.Drop(p)
 		}
@@ -115,7 +114,11 @@ func (f *Feeder) shouldFeed(v *View, p *peers.Peer) bool {
 	if s := f.subscribers.Of(p); !s.active || v.Now >= s.namedAt.Add(f.peers.Farthest()) {
 		return false
 	}
-	return f.peers.IsNeighbour(p) || f.turnedAfarInTakeover(v, p) || (v.IsHasty && f.turnedFarther(p, overtaking))
+	if f.peers.IsNeighbour(p) {
+		upstream := f.peers.UpstreamOf(p)
+		return upstream == nil || !f.peers.IsNeighbour(upstream)
+	}
+	return f.turnedAfarInTakeover(v, p) || (v.IsHasty && f.turnedFarther(p, overtaking))
 }
 
 // turnedAfarInTakeover reports whether a reader now names a feed that is clearly farther from it than this node,
@@ -130,7 +133,7 @@ func (f *Feeder) turnedFarther(p *peers.Peer, margin time.Duration) bool {
 	return upstream != nil && !p.IsVoter() && f.peers.RoundTrip(p, upstream) > f.peers.RoundTrip(p, f.self)+margin
 }
 
-func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive, isStarved bool) {
+func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 	has := p.Report().Chosen
 	if p.Report().Lead.Ballot == v.Lead.Ballot {
 		has = p.Report().Received
@@ -156,9 +159,13 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive, isStarved bool) {
 		sent := shipment{through: s.sent + wire.Slot(len(a.Entries)), bytes: sizeOf(a.Entries)}
 		s.sent, s.inFlight, s.bytes = sent.through, append(s.inFlight, sent), s.bytes+sent.bytes
 	}
-	if isStarved && s.sent >= f.log.Received() {
-		heartbeat = heartbeat || v.Now >= s.spokeAt.Add(overtaking)
-		f.wakeAt(v.Now.Add(overtaking))
+	if v.IsHasty && s.sent >= f.log.Received() {
+		if due := s.spokeAt.Add(keepAlive); v.Now < due {
+			f.wakeAt(due)
+		} else {
+			heartbeat = true
+			f.wakeAt(v.Now.Add(keepAlive))
+		}
 	}
 	if heartbeat { // so that a lost last batch shows as a gap
 		f.deliveries = append(f.deliveries, Delivery{p, f.nextAppend(v, s)})

@@ -15,7 +15,7 @@ func init() {
 			{"feeding.Feeder.shouldFeed", `v.IsHasty &&`, `false &&`},
 		}},
 		{"feeds/starved_upstream_speaks", "sim.TestAReaderThatLacksTheLogKeepsItsChildren", stall, []patch{
-			{"feeding.Feeder.isStarved", `v.IsHasty`, `false`},
+			{"feeding.Feeder.feedPeer", `v.IsHasty`, `false`},
 		}},
 		{"feeds/leader_feeds_one_neighbour", "sim.TestNoNodeSendsMoreThanFiveCopies", stall, []patch{
 			{"feeding.Feeder.rankInTree", `p.Is(wire.Leading)`, `p.Is(wire.Leading) && false`},
@@ -39,7 +39,10 @@ func init() {
 			{"feeding.Feeder.passOnTail", `!v.IsHasty`, `true`},
 		}},
 		{"feeds/allowance", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
-			{"feeding.allowance.spend", `a.fullAt > v.Now.Add(allowanceSpan)`, `false`},
+			{"feeding.allowance.patience", `float64(used)`, `float64(0*used)`},
+		}},
+		{"feeds/no_overlap_between_neighbours", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
+			{"feeding.Feeder.shouldFeed", `upstream == nil ||`, `true ||`},
 		}},
 		{"noise/leader_is_excused", sharedHiccups, timing, []patch{
 			{"monitor.Monitor.ExcuseLeader", `leader != nil &&`, `false &&`},
