@@ -259,6 +259,7 @@ type Survey struct {
 
 	Lost       time.Duration // to its own freezes, in the last few minutes
 	SittingOut bool          // for that reason it should neither respond, lead nor feed
+	Hiccups    time.Duration // the part of Lost that was in freezes short enough to sit through
 
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
 

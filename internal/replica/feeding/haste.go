@@ -48,9 +48,9 @@ const (
 
 // haste is a node's state in all that.
 type haste struct {
-	upstreamAt awake.Time // when it turned to its upstream
-	doubtAt    awake.Time // since when it has known of slots that it lacks, and not heard its upstream; or zero
-	lastAt     awake.Time // of its last desertion
+	upstreamAt awake.Time  // when it turned to its upstream
+	doubtAt    awake.Time  // since when it has known of slots that it lacks, and not heard its upstream; or zero
+	last       wire.NodeID // that it deserted
 	desertedAt peers.Each[awake.Time]
 
 	tail       tail
@@ -91,6 +91,12 @@ func (a *allowance) spend(v *View, bytes float64) {
 
 // isDeserted reports whether this node has left a peer for being quiet, and is not yet ready to come back.
 func (f *Feeder) isDeserted(p *peers.Peer) bool { return *f.haste.desertedAt.Of(p) != 0 }
+
+// hasJustDeserted reports whether hasteSpell lasts. That ends early if the peer comes back.
+func (f *Feeder) hasJustDeserted(now awake.Time) bool {
+	p := f.peers.Get(f.haste.last)
+	return p != nil && f.isDeserted(p) && now < f.haste.desertedAt.Of(p).Add(hasteSpell)
+}
 
 // reviewDeserted forgives the peers that are back.
 func (f *Feeder) reviewDeserted(v *View) {
@@ -139,8 +145,8 @@ func (f *Feeder) isVoterAhead(v *View, p *peers.Peer) bool {
 // desert returns the peer that takes a stalled upstream's place, or that upstream if none may.
 func (f *Feeder) desert(v *View, stalled *peers.Peer, source func() *peers.Peer) *peers.Peer {
 	h := &f.haste
-	lastAt := h.lastAt
-	*h.desertedAt.Of(stalled), h.lastAt, h.doubtAt = v.Now, v.Now, 0
+	last := h.last
+	*h.desertedAt.Of(stalled), h.last, h.doubtAt = v.Now, stalled.Node, 0
 	if next := f.pick(v, source); next != nil && !f.isDeserted(next) {
 		if f.peers.IsNeighbour(next) {
 			return next
@@ -151,7 +157,7 @@ func (f *Feeder) desert(v *View, stalled *peers.Peer, source func() *peers.Peer)
 			return next
 		}
 	}
-	*h.desertedAt.Of(stalled), h.lastAt = 0, lastAt
+	*h.desertedAt.Of(stalled), h.last = 0, last
 	return stalled
 }
 

@@ -196,7 +196,7 @@ func (f *Feeder) compareFeeds(v *View, leader, a, b *peers.Peer) int {
 	if f.peers.IsNeighbour(a) {
 		return cmp.Compare(f.rankInTree(a), f.rankInTree(b))
 	}
-	if v.Now < f.haste.lastAt.Add(hasteSpell) {
+	if f.hasJustDeserted(v.Now) {
 		leader = nil
 	}
 	return cmp.Compare(f.delayThrough(leader, a)/coarse, f.delayThrough(leader, b)/coarse)

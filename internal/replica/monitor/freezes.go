@@ -37,6 +37,7 @@ type freezes struct {
 	lastMessageAwake awake.Time
 
 	record  health.Record  // of this node
+	brief   health.Record  // the same, of its freezes up to longestExcused
 	hiccups health.Hiccups // of the voters
 
 	excuses peers.Each[time.Duration] // how much of this node's record each peer's own freezes explain
@@ -68,6 +69,9 @@ func (m *Monitor) NoteMessage(now awake.Time, mono time.Duration, h peers.Hearin
 	}
 	if lost := gap - harmlessFreeze - m.usualGap(); lost > 0 {
 		f.record.Froze(mono, lost)
+		if gap <= longestExcused {
+			f.brief.Froze(mono, lost)
+		}
 	}
 }
 
@@ -105,6 +109,9 @@ func (m *Monitor) countHeard(meets func(*peers.Peer) bool) (n int) {
 
 // LostToFreezes returns about how much time this node has lost in the last few minutes.
 func (m *Monitor) LostToFreezes(mono time.Duration) time.Duration { return m.freezes.record.Lost(mono) }
+
+// LostToHiccups returns how much of that was in short freezes.
+func (m *Monitor) LostToHiccups(mono time.Duration) time.Duration { return m.freezes.brief.Lost(mono) }
 
 // NoteSurvey is shown a peer's survey before the table takes it. The peer's new freezes excuse this node's earlier ones, but no later.
 func (m *Monitor) NoteSurvey(mono time.Duration, from *peers.Peer, s *wire.Survey) {

@@ -17,6 +17,9 @@ const (
 	// A node has hiccups if its record has this much. One freeze of 70 ms adds that.
 	leastHiccups = 25 * time.Millisecond
 
+	// A longer freeze is an outage or a drill. More patience would not have outlasted it, and would only slow the next takeover.
+	longestExcused = 300*time.Millisecond + peers.Beat
+
 	// They are shared once one in so many of the other nodes has them.
 	sharedAmong = 4
 
@@ -34,15 +37,16 @@ type noise struct {
 // watchNoise reads the surveys.
 func (m *Monitor) watchNoise(v View) {
 	n := noise{isHeavy: v.IsQueuing}
-	count := func(lost time.Duration) {
-		if n.heard, n.lost = n.heard+1, n.lost+lost; lost >= leastHiccups {
+	count := func(s *wire.Survey) {
+		n.heard++
+		if n.lost += s.Lost; s.Hiccups >= leastHiccups {
 			n.afflicted++
 		}
 	}
-	count(m.peers.Self().Survey().Lost)
+	count(m.peers.Self().Survey())
 	for _, p := range m.peers.Others() {
 		if p.IsMember() && p.Circle() != peers.Remote { // A silent one may be having a hiccup.
-			count(p.Survey().Lost)
+			count(p.Survey())
 		}
 	}
 	m.noise = n
@@ -61,7 +65,7 @@ func (m *Monitor) IsNoisy() bool { return m.noise.isShared(m.noise.afflicted, m.
 func (m *Monitor) excusesHiccups(p *peers.Peer) bool {
 	n, lost := &m.noise, p.Survey().Lost
 	others := n.afflicted
-	if lost >= leastHiccups {
+	if p.Survey().Hiccups >= leastHiccups {
 		others--
 	}
 	return n.isShared(others, n.heard-1) && lost <= outlierFactor*(n.lost-lost)/time.Duration(max(n.heard-1, 1))+health.BadRecord

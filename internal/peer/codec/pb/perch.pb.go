@@ -2505,6 +2505,7 @@ type Survey struct {
 	OverrunSlot   uint64                 `protobuf:"varint,30,opt,name=overrun_slot,json=overrunSlot,proto3" json:"overrun_slot,omitempty"`
 	OverrunBy     int64                  `protobuf:"zigzag64,31,opt,name=overrun_by,json=overrunBy,proto3" json:"overrun_by,omitempty"`
 	Lateness      int64                  `protobuf:"varint,130,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	Hiccups       int64                  `protobuf:"varint,170,opt,name=hiccups,proto3" json:"hiccups,omitempty"`
 	Horizon       int64                  `protobuf:"varint,131,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2613,6 +2614,13 @@ func (x *Survey) GetOverrunBy() int64 {
 func (x *Survey) GetLateness() int64 {
 	if x != nil {
 		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Survey) GetHiccups() int64 {
+	if x != nil {
+		return x.Hiccups
 	}
 	return 0
 }
@@ -4561,7 +4569,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06writes\x18\x01 \x03(\v2\x10.perch.AnnouncedR\x06writes\"F\n" +
 	"\tAnnounced\x12%\n" +
 	"\x06notice\x18\x01 \x01(\v2\r.perch.NoticeR\x06notice\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xe2\x02\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xfd\x02\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -4577,6 +4585,7 @@ const file_perch_proto_rawDesc = "" +
 	"\n" +
 	"overrun_by\x18\x1f \x01(\x12R\toverrunBy\x12\x1b\n" +
 	"\blateness\x18\x82\x01 \x01(\x03R\blateness\x12\x19\n" +
+	"\ahiccups\x18\xaa\x01 \x01(\x03R\ahiccups\x12\x19\n" +
 	"\ahorizon\x18\x83\x01 \x01(\x03R\ahorizonJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +

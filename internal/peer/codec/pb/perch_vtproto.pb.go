@@ -2523,6 +2523,13 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hiccups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hiccups))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Horizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
 		i--
@@ -5306,6 +5313,9 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.Horizon != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Horizon))
+	}
+	if m.Hiccups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Hiccups))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12052,6 +12062,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Horizon |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hiccups", wireType)
+			}
+			m.Hiccups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Hiccups |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
