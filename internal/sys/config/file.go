@@ -80,9 +80,6 @@ func Parse(text []byte) (*Cluster, error) {
 	}
 	for i, n := range f.Nodes {
 		part, err := share.Parse(n.Share)
-		if err == nil && !part.IsWhole() {
-			err = errors.New("this build cannot run a node with a share")
-		}
 		if err != nil {
 			return nil, fmt.Errorf("[[node]] number %d (%q): %w", i+1, n.Name, err)
 		}
