@@ -38,9 +38,9 @@ func (c *Client) Foresee(cmd Command) Foresight {
 	if f.IsCached = c.cache.Has(words); f.IsCached {
 		return f
 	}
-	// Reads that are not fetched must all go to one node, to stay in order. It would have most of their keys only on its disk.
+	// Reads that are not fetched must all go to one node, to stay in order. It would have most of their keys only on its disk, or not at all.
 	cn, need := c.pickFor(cmd.place(c.seed()), false, nil), cache.ForLater
-	if cn != nil && cn.overflows.Load() && c.hasSeveralNodes() {
+	if cn != nil && (cn.overflows.Load() || c.seed() != 0) && c.hasSeveralNodes() {
 		need = cache.ForOrder
 	}
 	f.IsFetchable = c.noteMiss(cn, words, need)
