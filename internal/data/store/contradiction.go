@@ -26,7 +26,7 @@ const (
 
 	// Saves must not fall behind for the sake of a second defence. What exceeds these goes unchecked, and is counted.
 	maxWaitingInputs = 16 << 10
-	maxCheckTime     = 10 * time.Millisecond
+	maxCheckTime     = 50 * time.Millisecond
 	checkReaders     = 16
 
 	maxContradictedSize = 16 << 20

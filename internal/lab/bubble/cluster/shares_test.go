@@ -279,3 +279,63 @@ func TestAForcedRecoveryCountsNoShareAndTakesThemAlong(t *testing.T) {
 		}
 	})
 }
+
+// No request may fail until the power is cut, and no answer may be wrong.
+func TestCountersOutliveFrozenAndEmptiedKeepersASplitAndAPowerCut(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, withShares("all", "all", "all")), t.Context()
+		c.moveLeader(c.Nodes[1])
+		const counters = 400
+		data, next := c.fill(counters), 0
+		c.check(c.Operator.EnableShares(ctx))
+		for i, part := range []string{"1/2", "2/2", "none"} {
+			c.rebuild(c.Nodes[3+i], part)
+			c.AwaitHealth()
+		}
+		// Each turn takes counters that no node has been asked for, and reads back those of all earlier turns.
+		count := func(at *Node) {
+			t.Helper()
+			app := c.RedisOn(c.Network.Local, &redis.Options{Addr: at.Client, MaxRetries: -1})
+			for range counters / 20 {
+				key := fmt.Sprint("key:", next)
+				if next++; next%2 == 0 {
+					c.check(app.Incr(ctx, key).Err())
+					data[key] = fmt.Sprint(next)
+				}
+			}
+			for i := range next {
+				key := fmt.Sprint("key:", i)
+				if got, err := app.Get(ctx, key).Result(); got != data[key] || err != nil {
+					t.Fatalf("%s has %s = %q and %v, not %s", at.Name, key, got, err, data[key])
+				}
+			}
+		}
+		voter, first, second, none := c.Nodes[0], c.Nodes[3], c.Nodes[4], c.Nodes[5]
+		for _, frozen := range []*Node{first, voter} {
+			frozen.Host.Freeze()
+			count(none)
+			count(second)
+			frozen.Host.Thaw()
+			c.AwaitHealth()
+			count(frozen)
+		}
+		second.Crash()
+		second.Wipe()
+		count(none)
+		second.Start()
+		c.rebuild(first, "2/4")
+		count(none)
+		c.AwaitHealth()
+		count(first)
+		for _, n := range c.Nodes {
+			n.CutPower()
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		c.AwaitHealth()
+		for _, n := range c.Nodes {
+			count(n)
+		}
+	})
+}
