@@ -184,6 +184,8 @@ After [the design](../docs/design.md), in this order:
 | [Moving in from Redis](moving-in.md) | Copy by `SCAN` and ordinary commands. |
 | [Rolling upgrades](rolling-upgrades.md) | New features stay off until the log turns them on. |
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
+| [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
+| [Voters with shares](shares-for-voters.md) | The plan. None of it is built. |
 | [Packages](packages.md) | One Go program makes them all. |
 
 ## Testing and the code

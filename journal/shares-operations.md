@@ -1,0 +1,74 @@
+# Readers with shares: members, copies, audits and scans
+
+Once the log carries what a write reads, and a node can fetch a key that it lacks, a reader can store only a share of the keys. Everything else took a node's folder to be all of the data:
+snapshots, backups, audits, scans, promotions and recoveries. Each was a way for a part to pass for the whole, which would lose data without a word.
+This page is how they were closed. Voters are whole: [the plan for voters with shares](shares-for-voters.md) is apart.
+
+## Who says what a node stores
+
+| option | |
+|---|---|
+| The cluster file | It can be edited under a full folder, and files differ while they are being copied. |
+| A change of members, with a command to set a share | The log would name a share before the node had it, or after it had been emptied. It needs one more command, and a rule for each order of the two. |
+| **The folder, stated by each join** | Chosen. The file matters only to an empty folder. A join comes after the snapshot, so the log never names a share that the present incarnation lacks. |
+
+The record of the share is a key in the state's database, and not a line in `IDENTITY`. That file was the first idea, but `perch backup folder` goes on without it if it is damaged, and an image has none.
+`IDENTITY` still gets the format 1006, so that an older build refuses the folder. a24aee12 does, in `serve` and in `backup folder`.
+
+If the file and a full folder disagree, the folder wins and `perch status` warns. To refuse the start was the first draft. But the file goes to every node before the reader is emptied, so a crash in between would have kept a healthy node down.
+
+**One flag covers three dangers.** A node with a share never reports `WholeDisk`. Restarts from disks, forced recoveries and promotions all ask for it already.
+The log's own rule is apart from that: a promotion and a join with a share can cross, so whichever comes second has no effect.
+
+**A node with a share cannot be a founder.** It would start from an empty state before the switch, and run commands that read its own store. So `perch init` and `perch restore` found the whole nodes, switch shares on, and add the rest.
+Every partial state is then born of a snapshot, with its seed known, and no code handles a share that meets the switch.
+
+## Copies
+
+An equal share is copied by files, as before. Any other takes a walk of all the source's keys, since bins are scattered over every file.
+
+- The walk reads a Pebble snapshot of the live state, and not an image. An image's links keep whole files, and a walk could not drop them as it goes. A snapshot keeps only the values that are overwritten meanwhile.
+- To keep the chunks in key order, walkers would have had to buffer a file each. So up to 16 ranges are *lanes*, whose chunks take turns in any order. The receiver writes files for each, and after a break says where each goes on.
+- A node gives up on a source that sends under 32 MB in 30 s, as a walk for a small share may. So each chunk counts the bytes that it has left out.
+- The share `none` needs three prefixes and the records, and walks nothing else.
+
+## Audits
+
+The design had keepers compare a share among themselves. With one keeper in a region and two in all, a difference has no majority. But the voters have every key, so they can judge.
+An audit adds up a hash of each key in 65,536 sums, which takes 512 KiB. Any share's hash is then one subtraction, and a grant carries the one for its holder. Disputes, outvoting and the confirmation of copies are unchanged.
+
+A rebuilt reader may get the hash of its old share until it has joined. So the share is mixed into the name of the audit's log, and results for different shares are never compared.
+
+## A wrong input
+
+One node's altered value goes into the log as an input, every node stores the result, and R21 sees agreement.
+
+| option | |
+|---|---|
+| Every keeper reads its disk for every input | That is the 30 reads that inputs were meant to save. |
+| A running sum of new less old values, checked at an audit | It needs no read. But a plain `SET` does not know its old value. |
+| Read in the background, from a Pebble snapshot for each slot | The applier would take Pebble's lock, and a snapshot is always open, which stops the sweep of a full disk. |
+| **All compare with memory, and two keepers with their disks, just before the save** | Chosen. Until that save the disk surely has the old value. Two, since one may be the input's source. So a cold conditional write reads up to three disks, and not one. |
+
+A save waits 50 ms at most for those reads. With 10 ms, and eight nodes on four crowded cores, up to 8% of a node's inputs went unchecked: `perch_inputs_unchecked_total` counts them.
+
+**It notices, and does not prevent.** The trap's rule was to raise a dispute. But after the write all nodes hold the same data, so there is no side to choose, and to refuse clients would mend nothing.
+The node keeps both values in a file, raises an alert, and asks for an audit, which outvotes a node with more altered keys. To prevent it, a second keeper would have to confirm each input before it is ordered.
+
+## Scans
+
+| option | |
+|---|---|
+| Pass the command to a voter's client port | It needs the user's password, and the cursor would die with that voter. |
+| Stream the voter's keys to the asker | `KEYS ban:*9` would send every ban, and a slow asker would hold one of the voter's turns. |
+| **Send the voter one step** | Chosen. The asker checks rights, passes the barrier, ends overdue keys and keeps the cursor. Any whole peer can take the next step. |
+
+Each step opens a connection to the peer port. That is little beside the barrier, which takes as long as a write. Perch has no `RANDOMKEY`.
+
+## Routing
+
+Clients already chose a region's node by rendezvous hashing. Among the keepers of a key that gives a voter beside three thirds half of all reads. To prefer the smallest share gives it none.
+So each keeper is weighted by the inverse of its share, and all four get a quarter.
+
+Clients need the seed of the bins, so `INFO` shows it. The seed therefore stops only outsiders who choose names, such as players, from filling one share. It does not stop a user of the database.
+An edge's pipeline of writes keeps to one node, for its order.
