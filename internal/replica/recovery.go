@@ -110,7 +110,7 @@ func (h recoveryHost) Archived(from wire.Slot, bytes int) []wire.Entry {
 func (h recoveryHost) flushFrozen() {
 	if h.hasRoomForLog() {
 		if source, waited := h.seal.Fetch(h.awake); waited > route.Patience {
-			h.goRound(&h.peers.GetOrAdd(source).Route) // R11
+			h.links.Blame(new(h.linkView()), &h.peers.GetOrAdd(source).Route) // R11
 		}
 	}
 	// A majority may run without a lease, while it waits to compare its data with this node's (R21).

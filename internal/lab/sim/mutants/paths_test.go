@@ -16,7 +16,7 @@ func init() {
 			{"replica.Replica.noteOrdered", `!r.shipper.WentAhead(r.awake, w.Command)`, `true`},
 		}},
 		{"R11/a_busy_link_may_pause", "sim.TestAVoterThatCatchesUpKeepsALinkThatPauses", timing, []patch{
-			{"replica.Replica.stuckHop", `r.links.router.WasBusy(r.awake)`, `load.IsBusy()`},
+			{"linking.Links.stuckHop", `router.WasBusy(v.Now)`, `load.IsBusy()`},
 		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
 			{"feeding.Feeder.compareFeeds", `f.self.Report().Hears(a.Node)`, `f.self.Report().Hears(b.Node)`},
@@ -90,7 +90,7 @@ func init() {
 			{"route.cutDelay", `load.SinceCut < cutDrain`, `false`},
 		}},
 		{"stalls/a_cut_blames_no_link", "sim.TestACutIsNotHeldAgainstALink", timing, []patch{
-			{"replica.Replica.stuckHop", `, r.monitor.DeafAt()`, ``},
+			{"linking.Links.stuckHop", `, l.cfg.Monitor.DeafAt()`, ``},
 		}},
 		{"stalls/general_loss_bars_no_holder", "sim.TestLossesOnAllLinksUnseatNoLeaderOverTCP", timing, []patch{
 			{"monitor.Monitor.lags", `m.router.RepairDelay(&p.Route)`, `time.Duration(0)`},

@@ -26,7 +26,7 @@ func init() {
 			{"leadership.Adviser.lacksMajority", `a.servingAt.Add(lasting+`, `a.servingAt.Add(time.Hour+`},
 		}},
 		{"stalls/stuck_probes_blame_a_link", "sim.TestAHealthyVoterGetsPastASickLeader/in_a_new_ballot", stall, []patch{
-			{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`},
+			{"linking.Links.stuckHop", `!adviser.Suspects()`, `true`},
 		}},
 		{"stalls/late_link_stays_silent", "sim.TestALinkThatIsSecondsLateIsNotGoneBackTo", stall, []patch{
 			{"route.Node.Hear", `n.showsDirectWay(m, now.Add(-silence))`, `true`},
@@ -81,7 +81,7 @@ func init() {
 			{"leadership.Adviser.lacksMajority", `lasting /= 2`, `lasting /= 1`},
 		}},
 		{"stalls/outrun_link_is_given_up", "sim.TestAVoterGoesRoundALinkThatTheLogOutruns", timing, []patch{
-			{"replica.Replica.stuckHop", `!r.links.router.IsOutrun(r.awake, r.lead)`, `true`},
+			{"linking.Links.stuckHop", `!router.IsOutrun(v.Now, v.Lead)`, `true`},
 		}},
 		{"stalls/burst_costs_no_link", "sim.TestAVoterBehindABurstKeepsItsLink", timing, []patch{
 			{"route.Router.IsOutrun", `c.losing`, `true`},

@@ -220,7 +220,7 @@ var table = []mutant{
 	}},
 	// A third node's word for what is released is a second way round, so both must go.
 	{"R11/other_detours", "sim.TestR11BothEndsLeaveADetourThatLeadsNowhere", noProgress, []patch{
-		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.Route, r.awake.Sub(p.HeardAt()), sent)`, ``},
+		{"replica.Replica.reportToAll", `r.links.Router().TestOtherDetour(&p.Route, r.awake.Sub(p.HeardAt()), sent)`, ``},
 	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { way = route.Detour{} }; m := `},
@@ -236,19 +236,19 @@ var table = []mutant{
 		{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},
 		{"route.Node.isDoubtfulWayTo", `to.isKnownBad()`, `false`},                  // a second guard
 		{"route.Node.isDoubtfulWayTo", `n.comesOnlyRound || !n.hears(to)`, `false`}, // and another
-		{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`},               // and a third
+		{"linking.Links.stuckHop", `!adviser.Suspects()`, `true`},                   // and a third
 	}},
 	{"R11/restart_goes_round", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/no_tail", noProgress, []patch{
-		{"replica.Replica.stuckHop", `!r.awaitsRestart()`, `true`},
+		{"linking.Links.stuckHop", `!v.AwaitsRestart`, `true`},
 	}},
 	{"R11/restart_needs_no_current_majority", "sim.TestR11ARestartNeedsNoCurrentMajorityToGoRound", noProgress, []patch{
-		{"replica.Replica.mayBlameLinks", `r.awaitsRestart()`, `false`},
+		{"linking.Links.mayBlame", `v.AwaitsRestart`, `false`},
 	}},
 	{"R11/restart_tests_the_link", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/second_tail", timing, []patch{
 		{"route.Router.Blame", `!suspect.probe.isOverdue(now)`, `false`},
 	}},
 	{"R11/ended_leader_blames_no_link", "sim.TestR11WaitForARecoveryKeepsANarrowLink", timing, []patch{
-		{"replica.Replica.stuckHop", `leader.Peer != r.lead.Leader`, `false`},
+		{"linking.Links.stuckHop", `leader.Peer != v.Lead.Leader`, `false`},
 	}},
 	{"R11/voter_on_a_detour_is_served", "sim.TestR11BareMajorityWithADetourSettles", noProgress, []patch{
 		{"leadership.Adviser.isServed", `v.hearsRelay(n)`, `false`},
