@@ -48,3 +48,6 @@ Times are in ms, for the typical request or slot and for the slowest 1%. Request
 - The one busy part is the leader's way out. It orders 10,000 slots a second, of 2.5 writes each at 25,000, and sends each to nine nodes. So a log of about 4 MB a second costs it 76.
 
 A run of a24aee12 in the same sitting is void. Its keys were loaded by its own `perch bench`, whose values the newer generator takes for wrong ones.
+
+## With horizons, a window and one copy for each region
+**The question.** Each of these was measured on one machine, with emulated noise. Do they hold together on real hosts, and do datagrams with a window carry the log there as well as TCP? The same cluster answers it.
