@@ -133,6 +133,25 @@ func TestHiccupsThatAllShareCostNoLeaseAndNoLeader(t *testing.T) {
 	})
 }
 
+// Two freezes in a row earn a probation of seconds.
+func TestTheFirstToFreezeIsPardonedOnceOthersDo(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		first := c.Node("sae-1")
+		first.Stutter(280*ms, 900*ms)
+		c.Run(1300 * ms)
+		first.Steady()
+		for _, n := range []*Node{c.Node("euw-1"), c.Node("apn-1")} {
+			n.Pause()
+			c.Run(120 * ms)
+			n.Wake()
+		}
+		c.Run(800 * ms)
+		c.atMost("its time without a lease", c.watchLeases(500 * ms)[first], 0)
+		c.load.Stop()
+	})
+}
+
 // Promise 5 holds although leases are longer, and voters more patient.
 func TestANodeStopsAmongNoisyMachines(t *testing.T) {
 	takesLong(t)

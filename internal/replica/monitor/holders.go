@@ -28,6 +28,7 @@ type holder struct {
 	lag         time.Duration // how long ago this node got the first slot that the peer lacks
 	lateness    health.Weight // as of the last review
 	grace       health.Grace
+	isExcused   bool       // its hiccups were, at the last review
 	probationAt awake.Time // when it was last put on probation, or zero
 }
 
@@ -60,7 +61,11 @@ func (m *Monitor) WatchHolders(v View, elapsed time.Duration) {
 		if wasAdmitted && h.lateness > health.Punctual && h.lateness <= excused && h.lag < hopelessLag {
 			continue
 		}
-		if h.grace.Covers(elapsed, h.lateness) && m.excusesHiccups(p) {
+		wasExcused := h.isExcused
+		if h.isExcused = m.excusesHiccups(p); h.isExcused && !wasExcused {
+			p.Standing.Pardon() // The first to freeze was judged as if it were alone.
+		}
+		if h.grace.Covers(elapsed, h.lateness) && h.isExcused {
 			continue
 		}
 		if p.Is(wire.Leased) && !p.IsSilent() {

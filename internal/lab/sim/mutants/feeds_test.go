@@ -50,6 +50,9 @@ func init() {
 		{"noise/holder_is_excused", sharedHiccups, timing, []patch{
 			{"monitor.Monitor.WatchHolders", `m.excusesHiccups(p)`, `false`},
 		}},
+		{"noise/first_to_freeze_is_pardoned", "sim.TestTheFirstToFreezeIsPardonedOnceOthersDo", timing, []patch{
+			{"monitor.Monitor.WatchHolders", `!wasExcused`, `!wasExcused && false`},
+		}},
 		{"noise/leases_are_longer", sharedHiccups, timing, []patch{
 			{"pressure.Gauge.ExpectHiccups", `longer / 2`, `0 * longer`},
 		}},
