@@ -109,6 +109,23 @@ func TestReadersOfAFrozenVoterFindTheLogInOneRoundTrip(t *testing.T) {
 	})
 }
 
+// Over TCP a quiet link starts slowly, so the nearest voter keeps its link to the first reader ready.
+func TestTheLinkFromTheNearestVoterIsReadyForTheLog(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
+		c, voter, nearest, reader := newTrial(w, 0), w.Node("apn-1"), w.Node("usw-1"), w.Node("apn-2")
+		nearest.Link(reader).FirstWindow = 14 << 10
+		c.makeLogHeavy()
+		c.Run(time.Second)
+		voter.Pause()
+		c.After(400*ms, voter.Wake)
+		c.Run(50 * ms)
+		wanted := nearest.Status().Received
+		c.Await("the reader has what the nearest voter had", 100*ms, func() bool { return reader.Status().Received >= wanted })
+		c.load.Stop()
+	})
+}
+
 // The voter asks one other, and keeps to that. Its readers hear that it is running, and stay with it until it suspects the leader.
 func TestAVoterThatIsCutFromTheLeaderFindsTheLogInOneRoundTrip(t *testing.T) {
 	feedTrial(t, hasty, func(c *trial) {

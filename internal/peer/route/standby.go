@@ -1,6 +1,10 @@
 package route
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // A stream of fewer bytes a second than this fits in a quiet connection's window.
 const minStandbyRate = 2 * firstWindow
@@ -22,7 +26,7 @@ type Roles struct {
 
 // Standbys names the links that the next failure would need: between any two voters, since
 // the first backup may fail with the leader; from each reader to the first backup; and to the
-// readers of a lost voter.
+// readers of a lost voter, which turn to the nearest voter first and to the leader later.
 func (r *Router) Standbys(roles Roles) (standbys []Standby) {
 	if roles.LogRate < minStandbyRate {
 		return nil
@@ -37,7 +41,7 @@ func (r *Router) Standbys(roles Roles) (standbys []Standby) {
 		case n == backup:
 			rate = roles.WriteRate
 		case r.Self == backup && n.Region == leader.Region && r.isFirstReader(n),
-			r.Self == leader && r.isFirstReader(n):
+			r.isFirstReader(n) && (r.Self == leader || r.isNearestVoterTo(n)):
 			rate = roles.LogRate
 		}
 		if rate >= minStandbyRate {
@@ -68,4 +72,12 @@ func (r *Router) isFirstReader(n *Node) bool {
 		}
 	}
 	return false
+}
+
+// isNearestVoterTo reports whether this node is the voter that is nearest to n, of those outside its region.
+func (r *Router) isNearestVoterTo(n *Node) bool {
+	isNearer := func(other *Node) bool {
+		return other.Voter && !other.Silent && !other.isNeighbourOf(n) && r.RoundTrip(other.Name, n.Name) < r.RoundTrip(r.Self.Name, n.Name)
+	}
+	return r.Self.Voter && !slices.ContainsFunc(r.Peers, isNearer)
 }

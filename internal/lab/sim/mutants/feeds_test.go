@@ -32,6 +32,9 @@ func init() {
 		{"feeds/leader_leaves_it_to_the_tutor", "sim.TestANodeCatchesUpFromAnotherThanTheLeader", stall, []patch{
 			{"feeding.Feeder.shouldFeed", `!f.isFarBehind(v, p)`, `true`},
 		}},
+		{"feeds/nearest_voter_stands_by", "sim.TestTheLinkFromTheNearestVoterIsReadyForTheLog", stall, []patch{
+			{"route.Router.isNearestVoterTo", `r.Self.Voter`, `false`},
+		}},
 		{"feeds/stand_in_is_kept", cutVoter, stall, []patch{
 			{"feeding.Feeder.standIn", `p != nil &&`, `false &&`},
 		}},
