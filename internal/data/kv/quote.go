@@ -67,13 +67,11 @@ func meteredUser(command []byte) admission.User {
 }
 
 func (p *parser) parseMetered(command []byte) staged {
-	envelope, rest := cutEnvelope(command[meterSize:])
-	if len(rest) == 0 || isMeter(rest[0]) || isReap(rest[0]) || rest[0] == formInputs {
+	if isMeter(command[meterSize]) || isReap(command[meterSize]) {
 		return unreadable{err: errUnreadable}
 	}
-	parsed := p.parse(rest)
-	if o := opOf(parsed); o != nil {
-		o.envelope = envelope
+	parsed := p.parse(command[meterSize:])
+	if o := opOf(parsed); o != nil && !o.isReap {
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
 		o.keepsResult = command[0] >= formMetered

@@ -45,12 +45,18 @@ func (s single) AppendLoads(loads []machine.Load) []machine.Load {
 
 // apply carries the command out as the current one of the running batch.
 func (s single) apply(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
-	if m := s.machine; m.window.IsOn() {
+	if s.machine.window.IsOn() {
 		if o := readerOf(s.staged); o != nil {
-			m.takeInputs(o)
-			defer m.dropInputs(o)
+			s.machine.takeInputs(o)
+			changes = s.carryOut(result, wantReply, changes)
+			s.machine.dropInputs(o)
+			return changes
 		}
 	}
+	return s.carryOut(result, wantReply, changes)
+}
+
+func (s single) carryOut(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
 	m, o := s.machine, opOf(s.staged)
 	if o != nil {
 		if d := o.deferralBeforeRun(); d != nil {
