@@ -339,3 +339,23 @@ func TestCountersOutliveFrozenAndEmptiedKeepersASplitAndAPowerCut(t *testing.T) 
 		}
 	})
 }
+
+// Two voters are put back to old disks, and the third is gone. Only a node with a share then has the last write.
+func TestAForcedRecoveryKeepsWhatOnlyASharesLogHas(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := Start(t, withShares("1/2"))
+		old := []*disk{c.Nodes[0].disk.afterCrash(100), c.Nodes[1].disk.afterCrash(100)}
+		data := c.fill(10)
+		time.Sleep(time.Second)
+		for _, n := range c.Nodes {
+			n.Crash()
+		}
+		c.Nodes[0].disk, c.Nodes[1].disk = old[0], old[1]
+		for _, i := range []int{0, 1, 3} {
+			c.Nodes[i].Start()
+		}
+		time.Sleep(5 * time.Second)
+		c.check(c.Operator.Recover(t.Context(), func(_, _ []string) error { return nil }))
+		c.expectKeys("a voter", c.Redis(c.Nodes[1].Client).Keys(t.Context(), "*").Val(), data)
+	})
+}
