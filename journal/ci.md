@@ -180,3 +180,10 @@ We expected 11 to 11.5 minutes. At 635237ab it passed in **12 min 26 s**, from a
 One seed of each scenario still cost 930 s, so about 200 more of the simulator's tests, each of a second or more, are left out. So are the seeds that once failed, the tests that start clusters but for three, and about 45 others.
 That took the command to 6 min 23 s on two cores, with no network and a full build cache, and 580 s of CPU. `api/server` and `api/edge` slept through half of it.
 With those two [on simulated time](bubble.md), and eight more tests left out, it took 4 min 53 s and 514 s of CPU, at fd40dfda.
+
+At 6770d335 it passed in 4 min 43 s and 513 s of CPU, on two cores of a busy machine.
+
+### Twice as much work as cores
+
+At a0f0505d, the packages that use sockets, processes or timers ran in full, and `blackbox` too, on two cores with a spinning process on each. `node` took 547 s and `compat` 768, and both passed.
+Three tests failed. One counted the fields of a type, and one waited in real time for an eviction, which it now forces. The third [found a fault](bugs/low-limit-on-open-files.md). Each package ran once.

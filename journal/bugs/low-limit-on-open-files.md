@@ -22,3 +22,6 @@ That is 90 descriptors for each such peer. With a limit of 1,024 and twelve memb
 
 Attempts that overlap an earlier one of their lane now share a sixteenth of the limit. The same nodes then had 130 files open, and took 200 writes of 200. The test is `transport.TestPeersThatAreCutOffTakeFewDescriptors`.
 Once that share is used up, a lane may notice a healed link up to 2 s later. With a limit of 65,536 that takes 47 peers that are cut off, with 4,096 three, and with 1,024 one. Each peer still needs six descriptors.
+
+**A compaction that falls behind.** With the cores oversubscribed, `store.TestTheLogsCompactionsFitInALowLimitOnOpenFiles` once saw 264 of the log's files open, where it allows 204. The threshold only starts a compaction, and the pile went on growing while that waited.
+With the compaction held, the next one opened 728. Under a low limit the log's writes now wait once the pile is 2.5 times as high as when a compaction starts. The test is `TestTheLogsCompactionsFitEvenIfTheyFallBehind`.

@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -43,12 +44,17 @@ func (d descriptor) Close() error {
 	return d.File.Close()
 }
 
-func TestTheLogsCompactionsFitInALowLimitOnOpenFiles(t *testing.T) {
-	const limit = 1024
+const lowFileLimit = 1024
+
+func lowerFileLimit(t *testing.T) {
 	var usual syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: usual.Max}))
-	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) }()
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: lowFileLimit, Max: usual.Max}))
+	t.Cleanup(func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) })
+}
+
+func TestTheLogsCompactionsFitInALowLimitOnOpenFiles(t *testing.T) {
+	lowerFileLimit(t)
 	disk := &descriptorCount{FS: vfs.NewMem()}
 	d := start(t, testOptions(disk))
 	for range 300 {
@@ -56,7 +62,44 @@ func TestTheLogsCompactionsFitInALowLimitOnOpenFiles(t *testing.T) {
 		must(t, d.log.db.Flush())
 	}
 	eventually(t, "a compaction", func() bool { return d.log.db.Metrics().Compact.DefaultCount > 0 })
-	if most := disk.add(0); most > limit/5 {
+	if most := disk.add(0); most > lowFileLimit/5 {
+		t.Errorf("the log had %d files open", most)
+	}
+}
+
+// A lateCompactions is a file system on which no compaction gets its output until resumed is closed.
+type lateCompactions struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (l lateCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-l.resumed
+	}
+	return l.FS.Create(name, category)
+}
+
+func TestTheLogsCompactionsFitEvenIfTheyFallBehind(t *testing.T) {
+	lowerFileLimit(t)
+	late := lateCompactions{vfs.NewMem(), make(chan struct{})}
+	disk := &descriptorCount{FS: late}
+	d := start(t, testOptions(disk))
+	var isWritten atomic.Bool
+	go func() {
+		defer isWritten.Store(true)
+		for range 300 {
+			d.fill(1, 10)
+			must(t, d.log.db.Flush())
+		}
+	}()
+	pile := func() int { return int(d.log.db.Metrics().Levels[0].Sublevels) }
+	eventually(t, "the writes have ended or must wait", func() bool {
+		return isWritten.Load() || pile() >= d.logOptions(true).L0StopWritesThreshold
+	})
+	close(late.resumed)
+	eventually(t, "the compactions have caught up", func() bool { return isWritten.Load() && pile() < 32 })
+	if most := disk.add(0); most > lowFileLimit/5 {
 		t.Errorf("the log had %d files open", most)
 	}
 }

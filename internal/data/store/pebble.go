@@ -131,6 +131,9 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	// and the chain pile up, and compacting those would drag the entries along.
 	// That compaction has them all open twice, so the log's share of descriptors bounds the pile.
 	o.L0CompactionThreshold = min(o.MaxOpenFiles/2, 256)
+	if !s.options.isCopy { // If that compaction falls far behind, a stalled write is better than a file that cannot be opened.
+		o.L0StopWritesThreshold = min(o.L0StopWritesThreshold, o.MaxOpenFiles*5/8)
+	}
 	o.DisableAutomaticCompactions = s.options.isCopy
 	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		if bytes.Compare(start, entriesEnd) < 0 {

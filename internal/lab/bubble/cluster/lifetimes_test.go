@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // slowThenHealed returns a reader whose links have just healed. All its readings of the voters' clocks are still slow.
@@ -75,6 +76,7 @@ var looks = []func(key string) [][]any{
 }
 
 func TestKeysEndOnTimeWhileLinksSlowDownAndHeal(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(*lifetimeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
