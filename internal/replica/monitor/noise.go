@@ -49,7 +49,10 @@ func (m *Monitor) watchNoise(v View) {
 			count(p.Survey())
 		}
 	}
-	m.noise = n
+	wasNoisy := m.IsNoisy()
+	if m.noise = n; m.IsNoisy() != wasNoisy {
+		m.log.Info("whether hiccups are usual among the nodes changed", "usual", !wasNoisy, "nodes", n.afflicted, "of", n.heard)
+	}
 }
 
 // isShared reports whether so many afflicted nodes, of so many, show that hiccups are usual. One may have a bad
