@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -161,7 +162,7 @@ func (n *nemesis) start() {
 	}
 	n.moments, n.aimed = some(w, moments), pick(w, 0, 0.5, 0.9)
 	n.gap, n.copies = w.scale(100*time.Millisecond, 1500*time.Millisecond), map[*Node]*Disk{}
-	w.clockRecord = newClockRecord(w)
+	w.clockRecord = cmp.Or(w.clockRecord, newClockRecord(w))
 	n.repeats = pick(w, 0, 0, 0.5, 0.8)
 	w.Logf("faults: %s, one every %v", describeAll(n.faults, func(f fault) string { return f.name }), n.gap)
 	w.Intercept(n.watch)

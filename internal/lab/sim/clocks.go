@@ -38,6 +38,7 @@ func (n *nemesis) stepClock(node *Node) {
 // The clock gets there in one step, or in many that each look like drift.
 func (n *nemesis) strayClock(node *Node) {
 	w, bound := n.World, node.MaxClockOffset
+	w.lookout.noteStray(node)
 	beyond := pick(w, w.between(0, bound), w.between(0, 100*time.Millisecond), w.scale(time.Millisecond, time.Second))
 	target := pick[time.Duration](w, -1, 1) * (bound/2 + beyond)
 	if w.chance(0.25) {

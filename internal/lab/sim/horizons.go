@@ -47,6 +47,13 @@ func (n *nemesis) shiftPlans() {
 	if n.options.Tuning.Horizons == nil {
 		return
 	}
+	n.clockRecord = newClockRecord(n.World)
+	n.lookout = &lookout{World: n.World, strayed: map[*Node]bool{}}
+	// A node that is cut off soon has a mark on each of the usual keys, which holds its reads anyway.
+	n.traffic.every(60*time.Millisecond, func() { pick(n.World, n.nodes...).send("SET", "fresh:"+n.unique(), n.unique()) })
+	if n.options.DaemonError == 0 && n.chance(0.25) {
+		n.hideStrayClock(n.victim())
+	}
 	gap := n.scale(200*time.Millisecond, 5*time.Second)
 	var shift func()
 	shift = func() {

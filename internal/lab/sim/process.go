@@ -307,6 +307,7 @@ func (p *process) flush() {
 	if out.Save != nil {
 		p.store.save(out.Save)
 	}
+	w.lookout.afterFlush(p, out.Messages)
 	p.sendAfterWork(&out)
 	for _, way := range out.Standby {
 		n.Link(w.Node(way.To)).keepOpen(way.Rate)

@@ -34,6 +34,7 @@ type clockRecord struct {
 	spans []*credit
 
 	hasTimedGrants bool
+	stampedSlots   map[wire.Slot]bool
 
 	parser   *kv.Machine
 	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
@@ -151,7 +152,7 @@ const (
 
 func newClockRecord(w *World) *clockRecord {
 	return &clockRecord{
-		World: w, seen: map[*Node]*clockSeen{}, open: map[*Node]*credit{},
+		World: w, seen: map[*Node]*clockSeen{}, open: map[*Node]*credit{}, stampedSlots: map[wire.Slot]bool{},
 		parser: kv.NewMachine(kvtest.NewState()), stamped: map[uint64]time.Duration{}, disputes: map[[2]*Node][]dispute{},
 	}
 }
@@ -163,6 +164,7 @@ func (c *clockRecord) noteStamps(entries []wire.Entry) {
 		if e.StopTime == 0 {
 			continue
 		}
+		c.stampedSlots[e.Slot] = true
 		for _, hash := range c.parser.Parse(e.Command).Footprint().Hashes {
 			c.stamped[hash] = cmp.Or(c.stamped[hash], c.now)
 		}

@@ -137,6 +137,7 @@ type World struct {
 	words        int                   // counts calls of unique
 	ledger       ledger
 	clockRecord  *clockRecord     // nil unless the run may break the promise about clocks unnoticed
+	lookout      *lookout         // may be nil
 	probes       map[string]int   // how often the run has reached each rare situation
 	retired      replica.Counters // the sum over processes that have ended
 
