@@ -13,12 +13,12 @@ func planHorizons(r *Replica) horizon.Plan {
 	h := r.horizons
 	if fixed := r.cfg.Tuning.Horizons; fixed != nil {
 		plan := *fixed
-		if !h.Clock.IsTrusted() {
+		if !h.Clock.IsSteady() {
 			plan.Timed, plan.NotPlain = false, false
 		}
 		return plan
 	}
-	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsTrusted(), IsLeased: r.permit.held}
+	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsSteady(), IsLeased: r.permit.held}
 	v.Lead, v.HasLead = h.Lead()
 	v.LogIsLate = !h.IsAhead(r.lead.Leader)
 	timed, plain := r.terms.Choose(v)

@@ -96,6 +96,27 @@ func TestR32SmallStepsHoldNoRead(t *testing.T) {
 	}
 }
 
+// The Clocks that horizons go by take 8 s to follow. Timed grants would have stamps take effect by those.
+func TestR32ClocksThatAreSetBackSpendNoStamps(t *testing.T) {
+	playSeeds(t, 2, Options{Geography: "kestrel", MaxClockOffset: 5 * ms, Newest: true}, func(w *World) {
+		agreeClocks(w)
+		leader, others := heat(w, "k")
+		for _, n := range w.nodes {
+			n.SetWallError(-30 * ms)
+		}
+		churn(w, "k", 3500*ms)
+		var reads []*Request
+		for range 50 {
+			leader.send("SET", "k", w.unique())
+			reads = append(reads, others[0].send("GET", "k"))
+			w.Run(10 * ms)
+		}
+		for _, r := range reads {
+			w.atMost("a read", time.Duration(r.Wait().Return-r.Call), 10*ms)
+		}
+	})
+}
+
 // hideClockError puts some nodes' clocks ahead, and makes their links lopsided to match. No measurement then shows the error.
 func hideClockError(ahead time.Duration, nodes ...*Node) {
 	w := nodes[0].world

@@ -13,6 +13,9 @@ const (
 	// A Clock that is ahead of the trusted time loses one part in slowdown, until that has caught up.
 	slowdown = 256
 
+	// A Clock that is no further ahead than this costs reads nothing that shows.
+	maxAhead = 2 * time.Millisecond
+
 	// coast is how long a holder goes on counting horizons after its wall clock has stepped, or its daemon has failed.
 	// That leaves time for plain grants to arrive. A node whose clock has stepped too distrusts it for a second,
 	// and so releases nothing by the new time until this is over, even if the two count at different rates.
@@ -83,8 +86,11 @@ func (c *Clock) Tick(r Reading) {
 // HasStarted reports whether this process has ever trusted its clock.
 func (c *Clock) HasStarted() bool { return c.trusted.Trusted != 0 }
 
-// IsTrusted reports whether it does now. If not, its timed grants are soon of no use.
-func (c *Clock) IsTrusted() bool { return c.isTrusted }
+// IsSteady reports whether it does now, and the Clock keeps to that time. If not, timed grants are soon of no use,
+// or would have reads wait early for every stamp. After all clocks are set back by a second, that lasts for four minutes.
+func (c *Clock) IsSteady() bool {
+	return c.isTrusted && c.Now() <= max(c.trusted.Trusted, c.trusted.Ceiling.Latest+c.now.Mono-c.trusted.Ceiling.At)+maxAhead
+}
 
 func (c *Clock) isCoasting() bool {
 	return !c.isTrusted && c.wasInterrupted && c.now.Mono < c.trusted.Now.Mono+coast

@@ -42,7 +42,7 @@ func (n *Node) Compare(answer *wire.Grant) {
 
 // SecondClock returns a time that a second node's clock has not passed, for this node's reports, or zero.
 func (n *Node) SecondClock() time.Duration {
-	if n.second.at == 0 || n.Clock.now.Mono > n.second.at+maxSecondAge || !n.Clock.IsTrusted() {
+	if n.second.at == 0 || n.Clock.now.Mono > n.second.at+maxSecondAge || !n.Clock.IsSteady() {
 		return 0
 	}
 	return n.second.by(n.Clock.now.Mono)

@@ -43,7 +43,7 @@ func init() {
 			{"replica.Replica.onRenew", `hasHorizons(r)`, `true`},
 		}},
 		{"R32/a_voter_goes_on_after_a_step", r32 + "SmallStepsHoldNoRead/of_three_voters", timing, []patch{
-			{"horizon.Node.Advance", `n.Clock.HasStarted()`, `n.Clock.IsTrusted()`},
+			{"horizon.Node.Advance", `n.Clock.HasStarted()`, `n.Clock.isTrusted`},
 		}},
 
 		// The holder.
@@ -85,6 +85,9 @@ func init() {
 		}},
 		{"R32/a_holder_coasts_after_a_step", r32 + "SmallStepsHoldNoRead/its_own", timing, []patch{
 			{"horizon.Clock.IsUsable", `c.isCoasting()`, `false`},
+		}},
+		{"R32/a_clock_that_is_ahead_goes_plain", r32 + "ClocksThatAreSetBackSpendNoStamps", timing, []patch{
+			{"horizon.Clock.IsSteady", `+maxAhead`, `+time.Hour`},
 		}},
 		{"R32/a_ticket_is_as_of_arrival", r32 + "AReadWaitsForTheHorizonsToPassItsArrival", timing, []patch{
 			{"gate.Gate.retake", `g.Ticket(t.arrival,`, `g.Ticket(g.clock(),`},
