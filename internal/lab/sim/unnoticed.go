@@ -24,7 +24,7 @@ import (
 // clocks and the messages, and asks a replica only who the voters are. A read is then excused
 // by as much as the promise is broken, unless none of its keys has had a stamped write, or the
 // exchanges had shown that one of the two nodes must give way. Under timed grants (R32), a read of other
-// keys has that excuse too, but only for writes that had not been acknowledged.
+// keys has that excuse too, unless it has missed a write that was acknowledged.
 //
 // Only random runs keep such a record. A scenario is excused nothing.
 type clockRecord struct {
@@ -375,10 +375,8 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 	}
 	c.probes["read excused for a clock that cannot be noticed"]++
 	backdated := func(part history.Op) history.Op {
-		if c.readsStamped(part) {
+		if c.readsStamped(part) || c.hasTimedGrants && !c.missesAcknowledged(part) {
 			part.Call -= int64(excess)
-		} else if c.hasTimedGrants {
-			part = c.excuseUnstamped(r, part, excess)
 		}
 		return part
 	}
