@@ -17,8 +17,8 @@ import (
 
 func TestSeedsWithHorizons(t *testing.T) {
 	t.Parallel()
-	const usual = 150
-	count := cmp.Or(*seedsFlag, effort(20, usual, 300))
+	const usual = 60
+	count := cmp.Or(*seedsFlag, effort(10, usual, orAll(usual, 1000)))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return HorizonChaos(seed, trace, *messagesFlag) })
 	lapsed := len(where(results, func(r Result) bool { return r.Counters.Lapsed > 0 }))
 	doubted := len(where(results, func(r Result) bool { return r.Counters.Doubts.Reads > 0 }))
