@@ -10,7 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-// A new leader sets no stop times for stamping.TakeoverSpell, and needs up to this long to begin.
+// A new leader's stop times may be early for stamping.TakeoverSpell, and it needs up to this long to begin.
 const longestPhaseOne = 500 * time.Millisecond
 
 // takeBackLoans follows the marking of a slot's keys (R25).

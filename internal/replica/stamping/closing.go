@@ -70,7 +70,7 @@ func (t *Turn) ClosePassed(v View) (_ Closing, wake time.Duration) {
 
 // closingStop is stopTime for a closing that may be ordered now. It returns zero if that would get no stop time.
 func (t *Turn) closingStop(v View) (stop, due time.Duration) {
-	if !t.clocks.Wall.Relies() || v.JustTookOver || t.clocks.Dating().InDoubt(v.Clock) {
+	if !t.clocks.Wall.Relies() || t.clocks.Dating().InDoubt(v.Clock) {
 		return 0, 0
 	}
 	t.refreshAdvice(v.Now)

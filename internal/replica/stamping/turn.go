@@ -15,8 +15,8 @@ import (
 	"github.com/perchdb/perch/internal/sys/awake"
 )
 
-// TakeoverSpell is how long a leader that took over sets no stop times, unless there are horizons. The writes that it orders
-// first have waited long already, and promise 5 leaves them no time to spare.
+// TakeoverSpell is how long a leader that took over plans stop times for the voters alone. Readers are changing
+// their upstreams, and promise 5 leaves no time for the roundabout ways that their reports then show.
 const TakeoverSpell = 500 * time.Millisecond
 
 // A Turn is a leader's part, for as long as it leads. It gives package schedule the distances that the nodes
@@ -82,7 +82,7 @@ func (t *Turn) Stamp(v View, e *wire.Entry, f *machine.Footprint, noticeMayCount
 	if f.Writes {
 		t.noteWrite(audience, now)
 	}
-	if !f.Writes || !isRead || !t.clocks.Wall.Relies() || v.JustTookOver {
+	if !f.Writes || !isRead || !t.clocks.Wall.Relies() {
 		return
 	}
 	if stop, due := t.stopTime(v, audience, now); stop > now {
@@ -199,7 +199,12 @@ func (t *Turn) makePlan(v View, key planKey) schedule.Plan {
 		conditions.Budget = schedule.NoLimit // No leader may be left that can keep both reads and writes quick.
 	}
 	nodes := t.peers.HeardMembers()
-	awaited := slices.DeleteFunc(slices.Clone(key.awaited.Responders), func(node wire.NodeID) bool { return t.isAbsent(t.peers.Get(node)) })
+	if v.JustTookOver {
+		nodes = slices.DeleteFunc(nodes, func(node wire.NodeID) bool { return !t.peers.Get(node).IsVoter() })
+	}
+	awaited := slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool {
+		return !key.awaited.Includes(node) || t.isAbsent(t.peers.Get(node))
+	})
 	sites := t.sites(v, t.peers.Self(), nodes, awaited)
 	for i, node := range nodes {
 		p := t.peers.Get(node)
