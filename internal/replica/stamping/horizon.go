@@ -85,7 +85,6 @@ func (t *Turn) keepOffer(now awake.Time, horizon time.Duration) time.Duration {
 }
 
 // horizonInForce returns how long after now the horizons fall for a slot that is ordered now, or zero if there are none.
-// The latest voter is left out if a majority and one more remain.
 func (t *Turn) horizonInForce(v View) time.Duration {
 	if !t.IsOffered() {
 		return 0
@@ -96,11 +95,7 @@ func (t *Turn) horizonInForce(v View) time.Duration {
 			stated = append(stated, t.arrival(v, p.Node)+p.Report().Horizon.Reach)
 		}
 	}
-	slices.Sort(stated)
-	var horizon time.Duration
-	if len(stated) > 0 {
-		horizon = stated[min(t.peers.View().Majority(), len(stated)-1)]
-	}
+	_, horizon := schedule.Votes(stated, len(t.peers.View().Voters), 0)
 	if t.hasOffered { // Otherwise the offer is the last leader's, and counts from another place.
 		horizon = max(horizon, t.offer.horizon)
 	}
@@ -109,5 +104,6 @@ func (t *Turn) horizonInForce(v View) time.Duration {
 
 // needsReceipt reports whether a responder has plain grants, or may be about to.
 func (s *Stamper) needsReceipt(p *peers.Peer) bool {
-	return !s.peers.Self().Report().OwesOnlyTimed(p.Peer)
+	owesOnlyTimed := func(voter *peers.Peer) bool { return voter.Report().OwesOnlyTimed(p.Peer) }
+	return slices.Contains(s.peers.Self().Report().Owes, p.Peer) || s.peers.CountVoters(owesOnlyTimed) == 0
 }

@@ -109,11 +109,14 @@ func (s *Stamper) isReturning(p *peers.Peer) bool {
 	return p.Is(wire.Current) && isMeasured && isFit
 }
 
-// A census changes whenever a link is cut or mended, a responder comes or goes, or its grants change in kind.
-type census struct{ missed, absent, plain int }
+// A census changes whenever a link is cut or mended, a responder comes or goes, its grants change in kind, or the horizon moves.
+type census struct {
+	missed, absent, plain int
+	horizon               time.Duration
+}
 
 func (s *Stamper) takeCensus() census {
-	c := census{missed: len(s.peers.Self().Report().Silent), plain: len(s.peers.Self().Report().Owes)}
+	c := census{missed: len(s.peers.Self().Report().Silent), plain: len(s.peers.Self().Report().Owes), horizon: s.Offered()}
 	for _, p := range s.peers.Others() {
 		c.missed += len(p.Report().Silent)
 		if s.isAbsent(p) {
