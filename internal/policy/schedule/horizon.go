@@ -19,6 +19,9 @@ const (
 	usualMargin = 30 * time.Millisecond
 	maxMargin   = 50 * time.Millisecond // where more than the usual costs the slowest write nothing
 
+	// Horizons begin only with this much more than minMargin, so that they do not come and go.
+	startHeadroom = 4 * time.Millisecond
+
 	// Horizons must add no more than one part in this many to the slowest write's floor. So nodes that are near each other go without.
 	maxCostShare = 3
 
@@ -41,7 +44,7 @@ func Votes(votes []time.Duration, voters int, late time.Duration) (chosen, spare
 }
 
 // ChooseHorizon returns how long after a write is ordered the horizons should fall, for sites that respond for every key.
-// If they are not worth their cost, it returns the least that would serve.
+// c.Horizon is the present one. If they are not worth their cost, it returns the least that would serve.
 func ChooseHorizon(sites []Site, c Conditions) (horizon time.Duration, isWorthwhile bool) {
 	floor, _ := Plan{}.worst(sites)
 	var base time.Duration
@@ -51,9 +54,13 @@ func ChooseHorizon(sites []Site, c Conditions) (horizon time.Duration, isWorthwh
 		}
 	}
 	// Lateness is left out, so that horizons do not come and go with the load.
-	c.Lateness, c.CommonLateness, c.Handicap, c.Contended = firstLateness, 0, 0, false
+	c.Lateness, c.CommonLateness, c.Contended = maxOverhead, 0, false
 	latest := min(affordable(sites, c, floor), latestRelease(sites, floor+floor/maxCostShare)) - c.Bound
 	free := latestRelease(sites, floor) - c.Bound
 	horizon = min(max(free, base+usualMargin), base+maxMargin, latest)
-	return max(horizon, base+minMargin), horizon >= base+minMargin && c.Bound > 0 && c.Bound <= MaxHorizonBound
+	needed := base + minMargin
+	if c.Horizon == 0 {
+		needed += startHeadroom
+	}
+	return max(horizon, base+minMargin), horizon >= needed && c.Bound > 0 && c.Bound <= MaxHorizonBound
 }

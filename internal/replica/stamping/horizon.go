@@ -16,8 +16,8 @@ import (
 // So they grow before the reaches do, and shrink after.
 
 // offerMemory is how long horizons stay on offer after they last seemed worth their cost.
-// It outlasts a takeover, and the measurements that a fault spoils.
-const offerMemory = 5 * time.Second
+// It outlasts a takeover, and the leader's move back to its best place.
+const offerMemory = 30 * time.Second
 
 // An offer is what a node last heard from a leader.
 type offer struct {
@@ -65,7 +65,9 @@ func (t *Turn) Offer(v View) time.Duration {
 	if len(responders) == 0 || len(t.peers.View().Voters) < 3 {
 		return t.keepOffer(v.Now, t.offer.horizon)
 	}
-	horizon, isWorthwhile := schedule.ChooseHorizon(t.sites(v, t.peers.Self(), responders, responders), t.conditions(v.Now))
+	conditions := t.conditions(v.Now)
+	conditions.Horizon, conditions.Handicap = t.offer.horizon, t.Handicap+t.clocks.MaxReplyDelay()
+	horizon, isWorthwhile := schedule.ChooseHorizon(t.sites(v, t.peers.Self(), responders, responders), conditions)
 	lacksVoter := t.peers.CountVoters(peers.Any) < len(t.peers.View().Voters)
 	if isWorthwhile || (lacksVoter && t.IsOffered()) { // They are of most use then.
 		t.offeredUntil = v.Now.Add(offerMemory)
