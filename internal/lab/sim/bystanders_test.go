@@ -22,6 +22,7 @@ var (
 	boundFlag   = flag.Duration("bound", ms, "their clock bound")
 	daemonsFlag = flag.Bool("daemons", false, "that bound is the error of time daemons")
 	level0Flag  = flag.Bool("level0", false, "they run at feature level 0, which has no horizons")
+	lastsFlag   = flag.Duration("lasts", time.Minute, "how long their noise lasts")
 	spellsFlag  = flag.Bool("spells", false, "they list each spell of slow reads")
 )
 
@@ -344,9 +345,9 @@ func TestExperimentNoisyBystanders(t *testing.T) {
 		for _, perRegion := range []int{1, 3, 6} {
 			for _, noise := range []string{"calm", "ordinary", "crowded"} {
 				t.Run(fmt.Sprintf("%s/%d/%s", keys, perRegion, noise), func(t *testing.T) {
-					k := crowd{keys: 20_000, writes: 400, reads: 200, isEven: keys == "even"}
+					k := crowd{keys: 20_000, writes: 400, reads: 200 / float64(perRegion), isEven: keys == "even"}
 					playUnaudited(t, experimentOptions(perRegion), 4, func(c *trial) {
-						fmt.Printf("%-4s %d %-8s trial %d: %v\n", keys, perRegion, noise, c.number, c.undergo(k, time.Minute, noises[noise]...))
+						fmt.Printf("%-4s %d %-8s trial %d: %v\n", keys, perRegion, noise, c.number, c.undergo(k, *lastsFlag, noises[noise]...))
 					})
 				})
 			}

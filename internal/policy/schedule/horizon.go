@@ -17,7 +17,10 @@ const (
 
 	minMargin   = 20 * time.Millisecond // with less, jitter would hold reads while a voter is missing
 	usualMargin = 30 * time.Millisecond
-	maxMargin   = 50 * time.Millisecond // where more than the usual costs the slowest write nothing
+	maxMargin   = 50 * time.Millisecond
+
+	// The margin exceeds the usual one only as far as the slowest write stays within this of its floor.
+	smallCost = 4 * time.Millisecond
 
 	// Horizons begin only with this much more than minMargin, so that they do not come and go.
 	startHeadroom = 4 * time.Millisecond
@@ -56,8 +59,8 @@ func ChooseHorizon(sites []Site, c Conditions) (horizon time.Duration, isWorthwh
 	// Lateness is left out, so that horizons do not come and go with the load.
 	c.Lateness, c.CommonLateness, c.Contended = maxOverhead, 0, false
 	latest := min(affordable(sites, c, floor), latestRelease(sites, floor+floor/maxCostShare)) - c.Bound
-	free := latestRelease(sites, floor) - c.Bound
-	horizon = min(max(free, base+usualMargin), base+maxMargin, latest)
+	cheap := latestRelease(sites, floor+smallCost) - c.Bound
+	horizon = min(max(cheap, base+usualMargin), base+maxMargin, latest)
 	needed := base + minMargin
 	if c.Horizon == 0 {
 		needed += startHeadroom

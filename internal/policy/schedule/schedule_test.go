@@ -68,17 +68,17 @@ func TestChooseHorizon(t *testing.T) {
 		horizon      time.Duration
 		isWorthwhile bool
 	}{
-		"a margin that is free":   {Conditions{Bound: ms}, nil, 189 * ms, true},
-		"whatever the load":       {Conditions{Bound: ms, Lateness: time.Second, CommonLateness: time.Second}, nil, 189 * ms, true},
+		"a margin that is cheap":  {Conditions{Bound: ms}, nil, 193 * ms, true},
+		"whatever the load":       {Conditions{Bound: ms, Lateness: time.Second, CommonLateness: time.Second}, nil, 193 * ms, true},
 		"the widest margin":       {Conditions{Bound: ms}, func(s []Site) { s[0].Spared = 100 * ms }, 182 * ms, true},
 		"the usual margin":        {Conditions{Bound: ms}, func(s []Site) { s[0].Spared = 190 * ms }, 220 * ms, true},
 		"a log on a detour":       {Conditions{Bound: ms}, func(s []Site) { s[0].Received = 180 * ms }, 210 * ms, true},
-		"a clock that is ahead":   {Conditions{Bound: 10 * ms}, func(s []Site) { s[0].Ahead = 10 * ms }, 190 * ms, true},
+		"a clock that is ahead":   {Conditions{Bound: 10 * ms}, func(s []Site) { s[0].Ahead = 10 * ms }, 194 * ms, true},
 		"a tight budget":          {Conditions{Bound: ms, Budget: 278 * ms}, func(s []Site) { s[0].Spared = 165 * ms }, 190 * ms, true},
 		"too tight to begin":      {Conditions{Bound: ms, Budget: 278 * ms}, func(s []Site) { s[0].Spared = 168 * ms }, 190 * ms, false},
 		"but not to go on":        {Conditions{Bound: ms, Budget: 278 * ms, Horizon: 190 * ms}, func(s []Site) { s[0].Spared = 168 * ms }, 190 * ms, true},
 		"a budget too small":      {Conditions{Bound: ms, Budget: 275 * ms}, func(s []Site) { s[0].Spared = 190 * ms }, 210 * ms, false},
-		"no bound":                {Conditions{}, nil, 190 * ms, false},
+		"no bound":                {Conditions{}, nil, 194 * ms, false},
 		"a wide bound":            {Conditions{Bound: 50 * ms}, nil, 170 * ms, false},
 		"nodes that are too near": {Conditions{Bound: ms, Budget: time.Second}, near, 30 * ms, false},
 	} {
