@@ -20,7 +20,10 @@ func planHorizons(r *Replica) horizon.Plan {
 	}
 	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsSteady(), IsLeased: r.permit.held}
 	v.Lead, v.HasLead = h.Lead()
-	v.LogIsLate = !h.IsAhead(r.lead.Leader)
+	v.Meetings = r.stamper.Meetings.Count
+	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
+		v.LogIsLate = leader.Report().Horizon.Reach > 0 && !h.IsAhead(r.lead.Leader)
+	}
 	timed, plain := r.terms.Choose(v)
 	reach := r.stamper.Reach()
 	return horizon.Plan{Reach: reach, StatedReach: reach, Gap: schedule.HorizonGap, Timed: timed, NotPlain: !plain}

@@ -188,6 +188,26 @@ func TestR32AHolderWhoseLogIsLateStaysTimed(t *testing.T) {
 	playTrials(t, 2, goodClocks, func(c *trial) { c.readsNoticeNothing("in other regions", c.damageOf(late, smallCrowd).far) })
 }
 
+// Its link stalls for a little too long, twice a second.
+func TestR32AHolderWhoseLogIsOftenLateStaysTimedUnderHotKeys(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 2, goodClocks, func(c *trial) {
+		smallCrowd.start(c)
+		c.Run(5 * time.Second)
+		n := c.Node("apn-1")
+		links, plain := From(c.Others(n), []*Node{n}), countPlainRequests(n)
+		for range 12 {
+			links.Cut(Hold)
+			c.Run(180 * ms)
+			links.Mend()
+			c.Run(300 * ms)
+		}
+		if c.load.Stop(); *plain > 0 || n.Status().Counters.Doubts.Reads == 0 {
+			c.Failf("too slow: %s asked for plain grants %d times, and its reads waited %v", n, *plain, n.Status().Counters.Doubts)
+		}
+	})
+}
+
 // watchColdReads returns for how long a node's reads of a key that nobody writes were slow.
 func (c *trial) watchColdReads(n *Node, length time.Duration) time.Duration {
 	c.start = c.Now()

@@ -17,6 +17,8 @@ const meetingMemory = 30 * time.Second
 // A meeting counts for its whole range. Finding the keys that are hot would not do: most reads
 // that wait are of keys that nobody writes twice, and each delays all reads queued behind it.
 type Meetings struct {
+	Count uint64 // of those at this node
+
 	view   *roster.View
 	until  []awake.Time // for each of the view's ranges
 	untold []bool
@@ -25,6 +27,7 @@ type Meetings struct {
 // Note records a meeting at this node.
 func (m *Meetings) Note(view *roster.View, keys [][]byte) {
 	m.follow(view)
+	m.Count += uint64(len(keys))
 	for _, key := range keys {
 		m.untold[view.RangeOf(key)] = true
 	}

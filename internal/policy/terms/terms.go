@@ -4,8 +4,8 @@
 // voters' horizons are behind. With plain grants it holds none for that, and every write waits for it.
 // So a holder does without plain grants, unless its own history shows that they would serve reads better.
 //
-// Two kinds of delay count for nothing in that history, since plain grants would only spread them to every
-// region: the holder's own freezes, and a log that reaches it far too late.
+// Some delays count for nothing in that history, since plain grants would only spread them to every region. Those are
+// the holder's own freezes, a log that reaches it far too late, and any late log while reads often meet writes.
 package terms
 
 import (
@@ -31,8 +31,12 @@ const (
 	// A holder whose log is this far behind the horizons is absent.
 	absence = 150 * time.Millisecond
 
-	// Voters soon stop renewing one that stays so (R10). If they have not after this long, the trouble is not its own.
-	maxAbsence = 2 * time.Second
+	// A smaller lag that lasts this long is better served by later stop times, which plain grants bring about.
+	steadyLag = 2 * time.Second
+
+	// With so many meetings a second, writes that wait for a late holder hold more reads elsewhere than horizons would there.
+	manyMeetings = 5
+	meetingSpan  = 2 * time.Second
 )
 
 // A View is what a holder knows at one instant.
@@ -50,6 +54,9 @@ type View struct {
 
 	// LogIsLate says that the leader's own horizon is behind too.
 	LogIsLate bool
+
+	// Meetings counts the writes that a read here has come by while they were in flight.
+	Meetings uint64
 }
 
 // A condition is how the horizons stand at a holder.
@@ -64,9 +71,13 @@ const (
 
 // A Chooser is one process's history. The zero Chooser is that of a new one.
 type Chooser struct {
-	at          awake.Time
-	condition   condition // from then on
-	absentSince awake.Time
+	at        awake.Time
+	condition condition // from then on
+	lateSince awake.Time
+
+	isContended bool   // in the last meetingSpan
+	meetings    uint64 // at the end of that
+	meetingsAt  awake.Time
 
 	excess time.Duration // the time for which horizons have been behind, less what is tolerated
 
@@ -82,6 +93,10 @@ type Chooser struct {
 func (c *Chooser) Choose(v View) (timed, plain bool) {
 	c.spell = max(c.spell, firstSpell)
 	c.account(v.Now)
+	if span := v.Now.Sub(c.meetingsAt); span >= meetingSpan {
+		c.isContended = float64(v.Meetings-c.meetings) >= manyMeetings*span.Seconds()
+		c.meetings, c.meetingsAt = v.Meetings, v.Now
+	}
 	c.condition = c.judge(v)
 	switch {
 	case !v.CanBeTimed:
@@ -127,12 +142,17 @@ func (c *Chooser) judge(v View) condition {
 	case !v.CanBeTimed:
 		return unknown
 	case v.HasLead && v.Lead > 0:
-		c.absentSince = v.Now
+		c.lateSince = v.Now
 		return ahead
 	case !v.IsLeased:
-		c.absentSince = v.Now
+		c.lateSince = v.Now
 		return absent
-	case v.HasLead && v.LogIsLate && v.Lead < -absence && v.Now < c.absentSince.Add(maxAbsence):
+	case !v.HasLead || !v.LogIsLate:
+		return behind
+	case v.Lead < -absence: // If it stays so, it loses its lease (R10).
+		c.lateSince = v.Now
+		return absent
+	case c.isContended && v.Now < c.lateSince.Add(steadyLag):
 		return absent
 	}
 	return behind

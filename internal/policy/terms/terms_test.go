@@ -19,8 +19,9 @@ var (
 
 type holder struct {
 	Chooser
-	t   *testing.T
-	now awake.Time
+	t          *testing.T
+	now        awake.Time
+	meetsEvery time.Duration
 }
 
 // see returns for how much of a time the holder asks for plain grants.
@@ -28,6 +29,9 @@ func (h *holder) see(v View, length time.Duration) (plainFor time.Duration) {
 	for range length / ms {
 		h.now = h.now.Add(ms)
 		v.Now = h.now
+		if h.meetsEvery != 0 {
+			v.Meetings = uint64(h.now.Sub(0) / h.meetsEvery)
+		}
 		timed, plain := h.Choose(v)
 		if timed != v.CanBeTimed || (!timed && !plain) {
 			h.t.Fatalf("with %+v, it asks for timed grants: %v, and for plain ones: %v", v, timed, plain)
@@ -60,7 +64,17 @@ func TestItsOwnAbsencesCountForNothing(t *testing.T) {
 		h.expect("catching up", farBehind, time.Second, 0)
 		h.expect("back", healthy, 100*ms, 0)
 	}
-	h.expect("behind for good, and yet renewed", farBehind, 3*time.Second, 3*time.Second-maxAbsence-maxExcess)
+}
+
+func TestALateLogBringsNoPlainGrantsWhileReadsMeetWrites(t *testing.T) {
+	h := timedHolder(t)
+	h.meetsEvery = 100 * ms
+	h.see(healthy, 2*meetingSpan)
+	for range 100 {
+		h.expect("late", hiccuping, 500*ms, 0)
+		h.expect("on time", healthy, 100*ms, 0)
+	}
+	h.expect("a little late for good", hiccuping, 3*time.Second, 3*time.Second-steadyLag-maxExcess)
 }
 
 func TestPlainGrantsEndOnlyAfterAWholeSpell(t *testing.T) {
