@@ -187,6 +187,7 @@ func (f *Feeder) compareFeeds(v *View, leader, a, b *peers.Peer) int {
 	if order := cmp.Or(
 		prefer(!f.isDeserted(a), !f.isDeserted(b)),
 		prefer(a.Is(wire.Current), b.Is(wire.Current)),
+		prefer(a.Is(wire.HasJoined), b.Is(wire.HasJoined)), // One that has just started may be current by way of this node.
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
 		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
