@@ -35,7 +35,7 @@ type lottery struct {
 // lottery is seeded by the command's place in the log and its work so far, which are the same on every node.
 func (c *call) lottery(s collection, repeats bool) lottery {
 	l := lottery{call: c, from: s, repeats: repeats}
-	if c.isLogged() {
+	if c.isLogged() || c.paging.isRehearsal { // A rehearsal needs no luck, and so its estimate can be repeated.
 		l.dice.Seed(uint64(c.op.number), uint64(c.op.time)<<26^uint64(c.spent()))
 	} else {
 		l.dice.Seed(rand.Uint64(), rand.Uint64())

@@ -41,6 +41,7 @@ func newApplier(p *process) *applier {
 		Wake:  a.wake,
 		Reply: func(done machine.Done, reply []byte) { done(reply, nil) },
 		EndStep: func(hasNews bool) {
+			p.requests.fetcher.Advance()
 			if hasNews {
 				p.flushSoon()
 			}
@@ -132,7 +133,7 @@ func (p *process) charge(d time.Duration) {
 
 // Put lets an applier that is short of a processor lose it between two keys of one command.
 func (s *store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
-	s.State.Put(slot, key, hash, value)
+	s.put(slot, key, hash, value)
 	const oneIn = 64
 	if a := s.process.applier; s.process.node.ApplierDelay > 0 && a.random.IntN(oneIn) == 0 {
 		s.process.charge(a.delay())

@@ -30,6 +30,7 @@ type Request struct {
 	parents               []*Node             // that filled the entries of a hit in a cache
 	beforeLook, afterLook func(keys [][]byte) // may be nil
 
+	fetches   int  // of its keys, from keepers
 	withdrawn bool // If it still lies unread on its connection (see sendCopy), it is never read.
 }
 
@@ -227,7 +228,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 		if r.beforeLook != nil {
 			r.beforeLook(keys)
 		}
-		p.arrival = arrival
+		p.arrival, p.nearby.hasMissed = arrival, false
 		reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes)
 		needsLog = p.reader.Cramped()
 		if r.afterLook != nil {
@@ -240,6 +241,16 @@ func (p *process) read(r *Request, command *kv.Command) {
 		p.readElsewhere(forward.Read{Command: p.encode(r.Args, 0), Keys: keys, Done: p.once(r, r.answer)}, verdict)
 	}
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
+	again := func(isLoaded bool) {
+		if isLoaded {
+			p.read(r, command)
+		} else {
+			r.answer(nil, machine.ErrNoLease)
+		}
+	}
+	if verdict == gate.Answered && p.fetchesFor(r, keys, again) {
+		return
+	}
 	if verdict == gate.Answered && needsLog {
 		verdict = gate.Refused
 	}
@@ -278,6 +289,10 @@ func (p *process) peek(words ...string) string {
 	if err != nil {
 		return err.Error()
 	}
-	reader := new(kv.Machine).NewReader(p.store, p.clock) // At level 0, it shows overdue keys too.
+	var state machine.State = p.store
+	if !p.store.disk.share.IsWhole() {
+		state = p.store.State
+	}
+	reader := new(kv.Machine).NewReader(state, p.clock) // At level 0, it shows overdue keys too.
 	return string(reader.Read(nil, resp.V2, command, args, hashesOf(command.Keys.Of(args))))
 }

@@ -237,7 +237,7 @@ func (c *Connection) parse(r *Request) *queued {
 
 func (q *queued) look(arrival wire.Time) ([]byte, gate.Sight) {
 	p := q.connection.process
-	p.arrival = arrival
+	p.arrival, p.nearby.hasMissed = arrival, false
 	reply := p.reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
 	q.needsLog = p.reader.Cramped()
 	return reply, p.reader.Sight()
@@ -256,12 +256,21 @@ func (q *queued) Answer() bool {
 	})
 	q.HasLapsed = q.verdict == gate.Lapsed
 	p.reads.Note(&p.dice, q.Keys, q.verdict == gate.Refused)
+	q.Unready = q.verdict == gate.Answered && p.fetchesFor(q.request, q.Keys, q.fetched)
 	if q.verdict != gate.Answered || q.needsLog {
 		return false
 	}
 	q.request.Path = Local
 	q.Reply()
 	return true
+}
+
+// fetched leaves a read whose keepers are silent to its next look.
+func (q *queued) fetched(bool) {
+	q.connection.schedule(func() {
+		q.Unready = false
+		q.connection.queue.Advance()
+	})
 }
 
 func (q *queued) Start() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -31,6 +32,9 @@ type Disk struct {
 	displaced []machine.Displaced
 	secret    wire.Secret
 	findings  wire.Findings
+
+	share share.Share // see shares.go
+	seed  share.Seed
 
 	copiedAt time.Duration // if it came from CopyDisk
 }
@@ -126,6 +130,9 @@ type store struct {
 	fetched  int64 // bytes of all slow ones
 
 	audit audit // the latest
+
+	foreign *foreignTable
+	recent  table.Recent
 }
 
 type audit struct {
@@ -140,7 +147,9 @@ const (
 )
 
 func newStore(p *process) *store {
-	return &store{State: p.node.disk.state(), process: p, disk: p.node.disk}
+	s := &store{State: p.node.disk.state(), process: p, disk: p.node.disk}
+	s.beginTable(s.disk.checkpointSlot())
+	return s
 }
 
 func (s *store) save(save *machine.Save) {
@@ -176,6 +185,7 @@ func (s *store) finish(through uint64) {
 			s.startAudit()
 		}
 	}
+	s.unpinLater()
 	s.process.replica.Saved(through)
 }
 
@@ -269,7 +279,7 @@ func (s *store) fetchSnapshot(from *Node) {
 	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
 		return
 	}
-	if from.Status().MayMissRemovals {
+	if from.Status().MayMissRemovals || !from.disk.share.Contains(s.disk.share) {
 		s.source = from
 		s.failures++
 		return
@@ -329,7 +339,11 @@ func (s *store) restoreIfStaged() {
 		s.disk.steps = snapshot.steps
 		s.disk.trim()
 		s.Install(s.disk.state())
+		s.beginTable(s.disk.checkpointSlot())
 		p.world.probes["snapshot installed"]++
+		if p.node.DuringInstall != nil {
+			p.node.DuringInstall()
+		}
 		return nil
 	})
 	if p.stopsIfTooOld(err) {

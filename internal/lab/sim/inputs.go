@@ -58,13 +58,14 @@ func (w *World) spreadAtRandom() {
 		w.After(time.Duration(random.Int64N(int64(200*time.Millisecond))), step)
 	}
 	step()
+	w.narrowAtRandom()
 }
 
 // Keeps implements machine.Partial.
 func (s *store) Keeps(key []byte, _ uint64) bool {
 	p := s.process
 	if p.machine == nil || p.node.Borrows == share.None {
-		return true
+		return !s.isForeign(key)
 	}
 	spreading := p.machine.Spreading()
 	return !spreading.IsOn() || !share.IsSpread(key) || !p.node.Borrows.Has(spreading.Seed.Bin(key))
@@ -83,7 +84,7 @@ func (s *store) CompareInput(slot wire.Slot, key []byte, hash uint64, record []b
 func (l *loaders) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	p, borrowed := l.process, new(borrowing)
 	for i, key := range load.Keys {
-		if p.node.KeeperDelay > 0 && p.evicted[string(key)] && !p.store.Keeps(key, load.Hashes[i]) {
+		if p.node.KeeperDelay > 0 && p.node.Borrows != share.None && p.evicted[string(key)] && !p.store.Keeps(key, load.Hashes[i]) {
 			borrowed.keys++
 		}
 	}

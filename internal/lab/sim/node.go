@@ -48,6 +48,9 @@ type Node struct {
 	// Borrows has the bins whose keys the node must get from a keeper, once spreading is on: see inputs.go.
 	Borrows share.Share
 
+	// DuringInstall, if set, is called when a snapshot has just replaced the data. Other goroutines run then, in a real node.
+	DuringInstall func()
+
 	// Backups, if set, stands for the node's scheduled backups from its next start.
 	Backups replica.Backups
 

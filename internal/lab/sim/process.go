@@ -13,6 +13,8 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -44,6 +46,7 @@ type process struct {
 	store       *store
 	loaders     *loaders
 	requests    requests
+	nearby      nearby
 
 	leftoverCalledAt time.Duration // like calledAt, of the node that is left over from a lost cluster
 	reader           *kv.Reader
@@ -126,6 +129,9 @@ func newProcess(n *Node) *process {
 	p.lender = lending.New(p.gate, p.incarnation)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
 	p.reader = p.machine.NewReader(p.store, func() wire.Time { return p.replica.Dating().Date(p.arrival) })
+	if p.nearby.store = p.store; !n.disk.share.IsWhole() {
+		p.reader.KeepTo(&p.nearby)
+	}
 	p.onTimer = p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
@@ -135,9 +141,11 @@ func newProcess(n *Node) *process {
 	p.applier = newApplier(p)
 	p.loaders = newLoaders(p)
 	p.assembleLink()
+	p.assembleShares()
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		Build:          n.Build,
+		Share:          n.disk.share,
 		LevelCommand:   p.machine.LevelCommand,
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
@@ -341,6 +349,10 @@ func (p *process) halt(reason error) {
 		p.world.probes["started over after a failed recovery"]++
 		p.node.Crash()
 		p.node.Start()
+		return
+	}
+	if errors.Is(reason, roster.ErrVotersAreWhole) { // Its promotion was on its way when it was narrowed.
+		p.node.Narrow(share.Whole)
 		return
 	}
 	if errors.Is(reason, replica.ErrDiverged) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/facts"
 	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/link"
@@ -16,6 +17,7 @@ type requests struct {
 	host      link.Host
 	caller    *link.Caller
 	forwarder forward.Forwarder
+	fetcher   *facts.Fetcher
 	dialled   map[*Node]*requestLane
 }
 
@@ -105,10 +107,11 @@ func (p *process) connect(to *process) *requestLane {
 	l.session = link.NewSession(to.requests.host, p.node.Name, l.in.wake)
 	l.out = pipe{lane: l, from: p, to: to, take: l.line.Take, receive: l.session.Receive}
 	l.in = pipe{lane: l, from: to, to: p, take: l.session.Take, receive: l.line.Receive}
+	aside := func(_ machine.User, work func()) { to.afterAside(time.Millisecond, work) }
+	to.serveFacts(l.session, aside)
 	forward.Respond(l.session, &forward.Data{
 		Gate: to.gate, Clock: to.clock, Parse: to.machine.ParseForwarded, Memory: to.store.GetFromMemory, Disk: to.store.getFromDisk,
-		HasKeys: to.store.InMemory, Load: to.loadForRead,
-		Aside: func(_ machine.User, work func()) { to.afterAside(time.Millisecond, work) },
+		HasKeys: to.store.InMemory, Load: to.loadForRead, Aside: aside,
 	})
 	return l
 }

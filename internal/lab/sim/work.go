@@ -38,6 +38,9 @@ type Hardware struct {
 	// KeeperDelay is how much longer a key takes that the node Borrows.
 	KeeperDelay time.Duration
 
+	// Trail is how long a node with a share keeps a change pinned once that is saved.
+	Trail time.Duration
+
 	// DiskRate, unless zero, is how many bytes the disk saves in a second. MaxBacklog is how
 	// many may wait for it, as in package node.
 	DiskRate   int
@@ -47,7 +50,7 @@ type Hardware struct {
 	DiskHangs bool
 }
 
-var usualHardware = Hardware{WorkTime: 500 * time.Microsecond, ReadTime: time.Millisecond, MaxBacklog: 128 << 20}
+var usualHardware = Hardware{WorkTime: 500 * time.Microsecond, ReadTime: time.Millisecond, MaxBacklog: 128 << 20, Trail: usualTrail}
 
 // loopTime is a process's account of the time that its loop spends.
 type loopTime struct {
@@ -203,6 +206,7 @@ func (n *Node) Evict() {
 		return
 	}
 	p := n.process
+	p.store.foreign.evict(func(string) bool { return true })
 	p.evicted = map[string]bool{}
 	p.store.Scan(machine.Data, nil, nil, func(key, _ []byte) bool {
 		p.evicted[string(key)] = true
@@ -212,6 +216,9 @@ func (n *Node) Evict() {
 
 // Get charges for a key that is on disk. The loop pays if a client's goroutine reads it.
 func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	if s.isForeign(key) {
+		s.process.world.Failf("violation: %s calls Get for %q, which is outside its share", s.process.node, key)
+	}
 	if p := s.process; p.applier != nil && p.applier.isOnFiber && p.applier.isInCommand && !s.Keeps(key, hash) {
 		p.world.Failf("violation: the applier of %s waits for a keeper of %q", p.node, key)
 	}
@@ -225,7 +232,7 @@ func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
 
 // GetFromMemory implements machine.Memory.
 func (s *store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
-	if s.process.evicted[string(key)] {
+	if s.process.evicted[string(key)] && !s.isForeign(key) {
 		return dst, false, false
 	}
 	return s.getFromDisk(dst, key, hash, limit)
@@ -233,13 +240,22 @@ func (s *store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []
 
 // getFromDisk is for goroutines whose time does not count.
 func (s *store) getFromDisk(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	if s.isForeign(key) {
+		return s.foreign.get(dst, key, limit)
+	}
 	value, found = s.State.Get(dst, key, hash, limit)
 	return value, found, true
 }
 
 // InMemory is what kv asks before it reads keys on the loop.
 func (s *store) InMemory(keys [][]byte, _ []uint64) bool {
-	return !slices.ContainsFunc(keys, func(key []byte) bool { return s.process.evicted[string(key)] })
+	return !slices.ContainsFunc(keys, func(key []byte) bool {
+		if s.isForeign(key) {
+			_, has := s.foreign.entries[string(key)]
+			return !has
+		}
+		return s.process.evicted[string(key)]
+	})
 }
 
 // backlog returns the bytes that wait for the disk.

@@ -75,7 +75,7 @@ func (j *Judge) awaitsBackups(v *View) bool {
 // isLostToARestart is stricter than isOutOfReach. A restart takes a reader's slots only if that knows them to be chosen.
 func (j *Judge) isLostToARestart(v *View, known wire.Slot) bool {
 	holds := func(p *peers.Peer) bool {
-		return p.Report().Chosen >= known || p.IsVoter() && p.Report().Highest >= known
+		return p.Report().Chosen >= known && v.canLearnFrom(p) || p.IsVoter() && p.Report().Highest >= known
 	}
 	return known > v.Highest && j.Peers.Nearest(holds) == nil
 }
@@ -84,7 +84,7 @@ func (j *Judge) isOutOfReach(v *View, known wire.Slot) bool {
 	if known <= v.Highest {
 		return false
 	}
-	return j.Peers.Nearest(func(p *peers.Peer) bool { return p.Report().Highest >= known }) == nil
+	return j.Peers.Nearest(func(p *peers.Peer) bool { return p.Report().Highest >= known && v.canLearnFrom(p) }) == nil
 }
 
 // Newcomers returns the nodes that the cluster file calls voters and this node's log does not,
@@ -188,7 +188,8 @@ func (j *Judge) NewcomersToAsk(v *View) []wire.NodeID {
 	}
 	unheard := j.unheardNewcomers(v)
 	return slices.DeleteFunc(j.Newcomers(v), func(node wire.NodeID) bool {
-		return slices.Contains(unheard, node) || j.Peers.Get(node).Cluster() == 0
+		p := j.Peers.Get(node)
+		return slices.Contains(unheard, node) || p.Cluster() == 0 || !v.canLearnFrom(p)
 	})
 }
 

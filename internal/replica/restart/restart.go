@@ -47,6 +47,14 @@ type View struct {
 	Highest     wire.Slot // in this node's log
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 	Heartbeat   Heartbeat
+
+	LacksSnapshot bool // a peer that is ahead has trimmed the slots that this node needs
+}
+
+// canLearnFrom is false of a reader with a share that has only a snapshot to offer, since no voter can take that (R35).
+// Such a peer counts like one that has stopped: what it has called chosen must be in some voter's log.
+func (v *View) canLearnFrom(p *peers.Peer) bool {
+	return p.Report().Share.IsWhole() || !v.LacksSnapshot
 }
 
 // Quorum returns the quorum with which the voters that are heard can go on
@@ -133,5 +141,6 @@ func (j *Judge) mayRestart(v *View) bool {
 	if founding.Missing(j.Peers, v.Ballot) != "" {
 		return false
 	}
-	return v.Now >= max(v.QuorumAt, awake.Start).Add(Grace) && !j.Peers.HasChosenBeyond(v.Log.Through)
+	isAhead := func(p *peers.Peer) bool { return p.Report().Chosen > v.Log.Through && v.canLearnFrom(p) }
+	return v.Now >= max(v.QuorumAt, awake.Start).Add(Grace) && j.Peers.Nearest(isAhead) == nil
 }

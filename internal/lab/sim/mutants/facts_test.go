@@ -7,6 +7,7 @@ func init() {
 		evicted = "facts.TestAFactFromBeforeAnEvictedChangeIsVoid"
 		miss    = "store.TestAMissOutsideTheShareIsNoAbsence"
 		last    = "store.TestLastChangeIsNeverTooEarly"
+		install = "sim.TestR35NoFactIsOfAnUnfinishedInstall"
 		base    = "store.TestANewTableTakesNoFactFromBeforeIt"
 	)
 	table = append(table, []mutant{
@@ -29,6 +30,20 @@ func init() {
 			{"facts.fetch.fill", ` && f.host.Views.Load().Agrees(fact.low, applied)`, ``},
 		}},
 		{"R35/lanes", "facts.TestASilentShareTakesNoRoomFromAnother", unitTest, []patch{{"facts.Fetcher.Fetch", `bin >> (16 - laneBits)`, `0`}}},
+
+		{"R35/a_late_fact", "sim.TestR35ALateFactIsVoid", wrongAnswer, []patch{{"facts.fetch.fill", `fact.high >= shelf.Floor()`, `true`}}},
+		{"R35/an_early_fact", "sim.TestR35AFactFromTheFutureWaits", wrongAnswer, []patch{
+			{"facts.fetch.End", `!t.fetcher.await(t)`, `true`},
+			{"facts.fetch.fill", ` && fact.low.Slot <= applied`, ``},
+		}},
+		{"R35/no_fact_during_an_install", install, wrongAnswer, []patch{{"replica.withdrawView", `r.cfg.Views.Store(&link.View{})`, ``}}},
+		{"R35/low_counts_a_snapshot", install, wrongAnswer, []patch{{"replica.withdrawView", `r.cfg.Gate.Start(snapshot)`, ``}}},
+		{"R35/a_restart_waits_for_no_share", "sim.TestR35VotersRestartThoughAReaderWithAShareIsAhead", noProgress, []patch{
+			{"restart.Judge.mayRestart", ` && v.canLearnFrom(p)`, ``},
+		}},
+		{"R35/nor_counts_on_its_log", "sim.TestR35VotersDoNotRestartWithoutSlotsThatOnlyAReaderWithAShareHas", fork, []patch{
+			{"restart.Judge.isOutOfReach", ` && v.canLearnFrom(p)`, ``},
+		}},
 
 		{"R35/a_full_table_proves_no_absence", miss, unitTest, []patch{{"store.view.get", ` && !v.isForeign(key)`, ``}}},
 		{"R35/nor_do_the_filters", miss, unitTest, []patch{{"store.Store.excludes", `v.isForeign(key)`, `false`}}},
