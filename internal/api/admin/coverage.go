@@ -144,7 +144,7 @@ func (c coverage) shortage() string {
 		}
 	}
 	if names != nil {
-		remedies = append(remedies, "get "+strings.Join(names, ", ")+" running")
+		remedies = append(remedies, "have "+strings.Join(names, ", ")+" running and caught up")
 	}
 	if lacking := c.lacking(sharesOf(c.members)); lacking != nil {
 		remedies = append(remedies, fmt.Sprintf("add a reader there for each of the shares %q", lacking))

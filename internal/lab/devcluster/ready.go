@@ -19,6 +19,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 
 // WaitSound returns when every node has checked its whole disk since it started,
 // and is ready. No damage that was there at its start is then left unrepaired.
+// It fails if a node has contradicted an input, since no fault here alters a value unseen.
 func (c *Cluster) WaitSound(ctx context.Context) error {
 	for _, n := range c.config.Nodes {
 		for !scrubbed.Match(fetch(ctx, "http://"+n.Admin+"/metrics")) {
@@ -26,11 +27,17 @@ func (c *Cluster) WaitSound(ctx context.Context) error {
 				return fmt.Errorf("waiting for %s to check its disk: %w", n.Name, ctx.Err())
 			}
 		}
+		if contradicted.Match(fetch(ctx, "http://"+n.Admin+"/metrics")) {
+			return fmt.Errorf("writes have gone by other old values than %s had: see its log", n.Name)
+		}
 	}
 	return c.WaitReady(ctx)
 }
 
-var scrubbed = regexp.MustCompile(`(?m)^perch_disk_scrubs_total [1-9]`)
+var (
+	scrubbed     = regexp.MustCompile(`(?m)^perch_disk_scrubs_total [1-9]`)
+	contradicted = regexp.MustCompile(`(?m)^perch_inputs_contradicted 1`)
+)
 
 // awaitOK waits for each node's admin port to answer 200 at path, unless
 // hopeless gives a reason to stop.

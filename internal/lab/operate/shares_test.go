@@ -92,7 +92,7 @@ func TestARunningClusterTurnsSharesOnAndSplitsOne(t *testing.T) {
 	c.listReader("2/4")
 	c.must("member", "add", "n5")
 	c.stop(first)
-	c.awaitStatus("get n3 running")
+	c.awaitStatus("have n3 running")
 	c.startWithShare(first, "1/4")
 	c.awaitStatus(`n3 stores the share "1/2", and this file gives it "1/4"`)
 	c.stop(first)
