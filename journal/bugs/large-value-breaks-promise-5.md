@@ -39,15 +39,22 @@ was spent by the time that whole values met that cold lane. A write whose parcel
 ## The fifth fix: all of a burst
 Values that come within 50 ms of one that found the log quiet [go ahead too](../narrow-links-after-a-fault.md#other-stalls-mended-at-the-same-time). `TestLeaderPausesBehindSeveralMiddlingValuesOverTCP` now passes.
 
+## The sixth fix: the rest take turns
+Values beyond 4 MiB from one node in 8 s have no parcel, and all went whole at once. That broke the promise over datagrams too: behind 12 MB on links of 125 Mbit/s, the node's writes resumed after 1.1 to 1.9 s.
+
+Such a value now waits until the node has no more in flight than the log brings in a write's time (`Gauge.HoldsLarge`). Links stand by for a few times that rate, so a takeover can send it all again at once, and a stream still speeds up by itself.
+Where a voter is reached by TCP, it also waits for the parcels before it. `TestLeaderPausesAmidABurstOfLargeValues` and `TestLeaderPausesBehindFiveLargeValuesOverTCP` failed before.
+
+| tried | result |
+|---|---|
+| Never send one whole, and wait for the parcels' budget | Not built. A node could write only 0.5 MB of large values a second. To free a parcel once its write is chosen would lose the next message that names the same value. |
+| A budget of 8 MiB | Five or eight values took 0.53 s, and nine 2.1 s. It only moves the limit, and doubles what every voter must keep. |
+| Wait for up to 2 s, behind the parcels | On `far`, up to half of a burst of 15 MB timed out. A value now waits only while the rest can still be written in time (`TestABurstOfLargeValuesIsAllWritten`). |
+
 ## What is still open
-Values beyond 4 MiB from one node in 8 s go whole, and so do later ones of under 512 KiB while a burst waits. A megabyte takes a cold connection seven round trips, which is 1,050 ms on a link of 150. Where UDP is blocked, that node can still take over 1 s:
+That last rule lets a burst of over about 10 MB go faster than a takeover could repeat it. `TestLeaderPausesAmidTheLargestBurst` has 16 MB, and is expected to fail. The other choice is to refuse writes that now succeed.
 
-- on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
-- if the kernel has no BBR, or does not allow it;
-- until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is [measured](takeover-without-udp-stalls-on-busy-links.md) once it is quiet, and opened again if the link is wide.
-
-`TestLeaderPausesBehindFiveLargeValuesOverTCP` has five of 1 MB and small windows, and is expected to fail. It takes 2.1 s.
-We tried 8 MiB in place of 4. Five or eight such values then took 0.53 s, and nine 2.1 s. So that only moves the limit, and doubles what every voter must keep. It was not kept.
+Where UDP is blocked, a megabyte takes a cold connection seven round trips. A node can then still take over 1 s on links of 50 Mbit/s or less, if the kernel has no BBR, or in a lane's first 3 to 7 s.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/peer/datagram"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -403,17 +404,71 @@ func TestLeaderPausesBehindSeveralMiddlingValuesOverTCP(t *testing.T) {
 
 // A node sends only 4 MiB ahead.
 func TestLeaderPausesBehindFiveLargeValuesOverTCP(t *testing.T) {
-	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, slices.Repeat([]int{1_000_000}, 5)...) })
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, slices.Repeat([]int{1_000_000}, 5)...) })
+}
+
+// Ten megabytes are over twice what a node sends ahead.
+func TestLeaderPausesAmidABurstOfLargeValues(t *testing.T) {
+	takesLong(t)
+	for _, after := range []time.Duration{300 * ms, 600 * ms, 900 * ms, 1200 * ms} {
+		t.Run(after.String(), func(t *testing.T) { pauseLeaderAmidABurst(t, 10, after) })
+	}
+}
+
+// Values that would otherwise time out go at once.
+func TestLeaderPausesAmidTheLargestBurst(t *testing.T) {
+	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) { pauseLeaderAmidABurst(t, 16, 1200*ms) })
+}
+
+// The links carry what a quiet one is first paced at.
+func pauseLeaderAmidABurst(t *testing.T, megabytes int, after time.Duration) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		w.narrow(datagram.FirstRate * 3 / 4)
+		c.Run(time.Second)
+		var sizes []int
+		for i := range megabytes {
+			sizes = append(sizes, 1_000_000+i)
+		}
+		pauseLeaderAfterValues(c, after, sizes...)
 	})
 }
 
+// The values beyond those that go ahead take turns, but none waits for so long that it fails.
+func TestABurstOfLargeValuesIsAllWritten(t *testing.T) {
+	takesLong(t)
+	for _, geography := range []string{"kestrel", "far"} {
+		t.Run(geography, func(t *testing.T) {
+			scenario(t, Options{Geography: geography}, func(w *World) {
+				c := newTrial(w, 0)
+				c.lighten(100 * ms)
+				w.narrow(datagram.FirstRate * 3 / 4)
+				var writes []*Request
+				for i := range 10 {
+					writes = append(writes, c.Others(c.leader)[0].send("SET", "large", strings.Repeat("v", 1_000_000+i)))
+				}
+				c.Run(4 * time.Second)
+				for i, write := range writes {
+					if !write.OK() {
+						w.Failf("value %d was not written", i)
+					}
+				}
+				c.load.Stop()
+			})
+		})
+	}
+}
+
 func pauseLeaderBehindAValue(w *World, sizes ...int) {
-	c := newColdTrial(w)
+	pauseLeaderAfterValues(newColdTrial(w), 50*ms, sizes...)
+}
+
+func pauseLeaderAfterValues(c *trial, after time.Duration, sizes ...int) {
 	for _, size := range sizes {
 		c.Node("apn-1").send("SET", "large", strings.Repeat("v", size))
 	}
-	c.Run(50 * ms)
+	c.Run(after)
 	c.mark()
 	c.leader.Pause()
 	c.mustResume(c.leader)

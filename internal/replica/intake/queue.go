@@ -56,6 +56,7 @@ const (
 	ownNode awaited = iota
 	farLoads
 	farParcel
+	roomOnLinks
 	keeper       // see inputs.go
 	watchersTurn // see package contention
 
@@ -249,7 +250,7 @@ func (q *Queue) add(t *ticket) {
 	if t.isUnloaded {
 		q.unloaded = append(q.unloaded, t)
 	}
-	q.hadParcel = q.hadParcel || t.Shipment.Digest != nil
+	q.hadParcel = q.hadParcel || t.Shipment.Digest != nil || t.goesWhole
 	q.connections[t.Connection]++
 	q.reviewAt = min(q.reviewAt, q.giveUpAt(t))
 }

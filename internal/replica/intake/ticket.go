@@ -49,6 +49,9 @@ type ticket struct {
 	excess      int // as last estimated
 	keys        int
 	wasDeferred bool
+
+	// A large command without a parcel waits until the links could send it again at once, as they must after a takeover.
+	goesWhole bool
 }
 
 // A Step is what the replica must do before it next calls the Intake. It has a Load, a Parcel, a command to start, or none.
@@ -103,7 +106,7 @@ func (c Claim) Release() {
 
 // Take starts a command at once, refuses it, or puts it in its user's queue.
 func (in *Intake) Take(v *View, c *Command) (step Step) {
-	t, user := ticket{Command: *c}, c.Quote.User()
+	t, user := ticket{Command: *c, goesWhole: c.Shipment.IsWhole}, c.Quote.User()
 	estimate := t.estimate(v, machine.Glance)
 	if estimate.Refusal != nil {
 		t.Done(nil, estimate.Refusal)
@@ -121,7 +124,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 			t.loads = in.BeginLoads(v, user, t.Quote)
 		}
 	}
-	isReady := estimate.Known && in.isLoaded(v, &t) && !in.awaitsExpiry(&t, true) && !t.yields(v)
+	isReady := estimate.Known && !t.goesWhole && in.isLoaded(v, &t) && !in.awaitsExpiry(&t, true) && !t.yields(v)
 	q := cmp.Or(in.queueWith(t.Connection), in.queueOf(user, t.awaits()))
 	if isReady && in.mayPass(v, &t, q, admission.Excess(estimate.Work, t.Size)) && in.hasInputsAtOnce(&t) {
 		return in.start(v, &t, estimate)
@@ -129,7 +132,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	if q == nil {
 		q = in.addQueue(user, t.awaits())
 	}
-	if t.inputs.hasLooked {
+	if t.inputs.hasLooked || t.goesWhole {
 		in.wakeIn(0)
 	}
 	t.Quote.Shelve()
@@ -150,7 +153,8 @@ func (in *Intake) isLoaded(v *View, t *ticket) bool {
 	if t.isUnloaded || !in.HasLoaded(v.Mono, &t.loads) || in.awaitsInputs(v, t) {
 		return false
 	}
-	return t.IsRead || v.Mono >= t.Deadline-WriteTimeout+shipping.Patience || !in.cfg.Shipper.IsOnItsWay(v.Now, t.Shipment)
+	mustWait := in.cfg.Shipper.IsOnItsWay(v.Now, t.Shipment) || t.goesWhole && in.cfg.Gauge.HoldsLarge(*in.cfg.Flight, in.all, t.Size, t.Deadline-v.Mono)
+	return t.IsRead || v.Mono >= t.Deadline-WriteTimeout+shipping.Patience || !mustWait
 }
 
 // yields reports whether the command must let a watched transaction go first: see package contention.
@@ -165,8 +169,10 @@ func (t *ticket) awaits() awaited {
 	switch {
 	case t.Quote.Yields() > 0:
 		return watchersTurn
-	case t.Shipment.Digest != nil:
+	case t.Shipment.Digest != nil, t.goesWhole && t.Shipment.IsByTCP: // A cold connection would be slower than the parcels before it.
 		return farParcel
+	case t.goesWhole:
+		return roomOnLinks
 	case t.loads.Request != nil:
 		return farLoads
 	}

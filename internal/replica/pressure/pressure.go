@@ -59,7 +59,8 @@ type Gauge struct {
 	rates
 	stretch stretch
 
-	released volume // this node's own writes, over the time that one should take
+	due      time.Duration // the time that one of this node's writes should take
+	released volume        // this node's own writes, over that time
 	baseline admission.Baseline
 
 	// peak is the most that released has lately been, in windows. A slow disk releases writes
@@ -107,6 +108,7 @@ type Delays struct {
 // Weigh runs once a beat.
 func (g *Gauge) Weigh(now awake.Time, table *peers.Table, delays Delays) {
 	due := min(max(delays.Explained, g.baseline.Time()), delays.Explained+maxUnexplained) + allowedQueue
+	g.due = due
 	elapsed := now.Sub(g.weighedAt)
 	g.weighedAt = now
 	g.fade(elapsed)
@@ -171,4 +173,13 @@ func (g *Gauge) Admits(now awake.Time, flight Flight, stuck *wire.Write) bool {
 	}
 	g.windowUntil = now.Add(Memory)
 	return false
+}
+
+// HoldsLarge reports whether a large command should wait, because a takeover could not send it again at once with all else
+// in flight. Links stand by for a few times the log's rate. So the bound grows with that, and leaves room to raise it.
+// A command waits no longer than leaves time to send all that is waiting, and then to write it.
+func (g *Gauge) HoldsLarge(flight, waiting Flight, size int, left time.Duration) bool {
+	const room, timePerByte = 1.1, 100 * time.Nanosecond // half of the rate at which a quiet link starts
+	bound := max(int(room*g.due.Seconds()*g.received.bytes), size)
+	return flight.Bytes+size > bound && left > 2*g.due+time.Duration(waiting.Bytes)*timePerByte
 }

@@ -36,6 +36,9 @@ type way struct {
 type Shipment struct {
 	Digest *wire.Digest
 	SentAt awake.Time
+
+	// IsWhole says that the command is large, and that there was no room for its parcel. IsByTCP says that some far voter is reached so.
+	IsWhole, IsByTCP bool
 }
 
 // New returns a Shipper without parcels.
@@ -58,7 +61,7 @@ func (s *Shipper) Pack(now awake.Time, command []byte, isQuiet bool) (*wire.Parc
 	}
 	m, digest := s.Store.Make(now, command)
 	if m == nil {
-		return nil, Shipment{}
+		return nil, Shipment{IsWhole: isLarge, IsByTCP: slices.ContainsFunc(s.peers.Others(), isFarByTCP)}
 	}
 	for _, p := range s.peers.Others() {
 		if !TakesParcels(p) {

@@ -12,6 +12,9 @@ func init() {
 		{"stalls/parcels_are_smaller_over_TCP", "sim.TestLeaderPausesBehindAMiddlingValueOverTCP/400000", timing, []patch{
 			{"shipping.Shipper.Pack", `!p.Route.HasDatagrams()`, `false`},
 		}},
+		{"stalls/whole_values_take_turns", "sim.TestLeaderPausesAmidABurstOfLargeValues/600ms", timing, []patch{
+			{"pressure.Gauge.HoldsLarge", `flight.Bytes+size > bound`, `bound < 0`},
+		}},
 		{"stalls/a_parcel_is_no_surge", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", timing, []patch{
 			{"replica.Replica.noteOrdered", `!r.shipper.WentAhead(r.awake, w.Command)`, `true`},
 		}},
