@@ -365,6 +365,7 @@ func (l *loop) publish() {
 	l.status.Store(&status)
 	l.published, l.pace.distance = l.now().Mono, toMajority(&status)
 	if !slices.Equal(status.Members, l.members) {
+		l.pace.isReader = slices.ContainsFunc(status.Members, func(m wire.Member) bool { return m.Node == status.Node && !m.Voter })
 		l.members = slices.Clone(status.Members)
 		l.peers.SetMembers(l.members)
 	}

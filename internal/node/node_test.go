@@ -26,7 +26,7 @@ func TestPacer(t *testing.T) {
 		{10 * ms, 0, ms, 0},
 		{64 * ms, busyRate / 1000, 2 * ms, 4 * ms},
 		{300 * ms, 0, 2 * ms, 4 * ms},
-		{300 * ms, busyRate / 200, ms, 0},
+		{300 * ms, busyRate / 200, ms, 4 * ms},
 	} {
 		p, now := pacer{distance: c.distance}, time.Hour
 		run := func() (took time.Duration) {

@@ -14,6 +14,9 @@ const (
 
 	roundBurst = 8
 
+	// A reader syncs once in so many of those intervals.
+	readerSyncs = 10
+
 	// A busy loop does not wait at all if a majority is this near. Its clients' own queues make the batches.
 	nearby = 10 * time.Millisecond
 
@@ -37,6 +40,7 @@ const (
 type pacer struct {
 	next     time.Duration // the earliest start of the next round
 	distance time.Duration // the round trip to a majority of voters
+	isReader bool
 
 	excess   float64 // bytes taken in beyond busyRate
 	excessAt time.Duration
@@ -62,13 +66,19 @@ func (p *pacer) slack() time.Duration {
 	return min(p.distance/roundsPerTrip, longestInterval)
 }
 
-// syncSpacing lets two rounds share a sync. Receipts do not wait for one, and a write
-// needs only the quicker votes. But a write with a notice waits for nothing else (R30).
+// syncSpacing lets several rounds share a sync. Receipts do not wait for one, and a write needs only the quicker
+// votes. But a write with a notice waits for nothing else (R30). No write waits for a reader's syncs.
 func (p *pacer) syncSpacing(announcing bool) time.Duration {
-	if slack := p.slack(); slack >= shortestInterval && !announcing {
-		return 2 * slack
+	slack := min(p.distance/roundsPerTrip, longestInterval)
+	switch {
+	case slack < shortestInterval:
+		return 0
+	case p.isReader:
+		return readerSyncs * slack
+	case announcing:
+		return 0
 	}
-	return 0
+	return 2 * slack
 }
 
 // count is told the size of each command, and of each message that carries any.

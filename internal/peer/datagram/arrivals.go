@@ -136,7 +136,7 @@ func (a *arrivals) judgeGap(before, after arrival, now, roundTrip time.Duration)
 	if run == 1 {
 		a.chance += 1.0 / chancePackets
 	}
-	if before.isRush || after.isRush || before.hasWaited || a.isChance(run) {
+	if before.isRush || after.isRush || before.hasWaited || after.hasWaited || a.isChance(run) {
 		return
 	}
 	if a.bundlesEndedBefore(after) {

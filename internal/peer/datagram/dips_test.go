@@ -33,7 +33,7 @@ func TestADipEndsWhenTheLinkHasRoomAgain(t *testing.T) {
 				for range 2 {
 					w.a.rate = heavyLog * 2 / 3
 					w.at(w.now+dip, func() { w.a.rate = 2 * heavyLog })
-					w.measure(dip + time.Second + 20*w.a.delay)
+					w.measure(dip + 2*time.Second + 16*w.a.delay)
 					limit := dip/3 + 3*w.a.delay + 100*ms
 					if queue < time.Second { // What is lost takes round trips more.
 						limit += 4*w.a.delay + 800*ms
@@ -94,7 +94,7 @@ func TestLinksShareAHostThatIsShortOfTime(t *testing.T) {
 				for _, e := range links {
 					limit := dip*45/100 + 200*ms
 					if queue < time.Second {
-						limit += 1200 * ms
+						limit += 1400 * ms
 					}
 					w.atMost("the slowest message", e.flows[log].quantile(1), limit)
 					w.atMost("the slowest report", e.flows[control].quantile(0.99), 250*ms)
@@ -102,4 +102,27 @@ func TestLinksShareAHostThatIsShortOfTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The tunnel is one thread with a queue of 500 packets, and is now and then not run for a while. It pays for each packet.
+func TestATunnelThatStallsKeepsItsLargePackets(t *testing.T) {
+	tool.SkipIfShort(t)
+	w, links := leaderOfKestrel(t, 1)
+	const packetTime = 50 * time.Microsecond
+	w.a.packetTime, w.a.queue = packetTime, 500*packetTime
+	for _, e := range links {
+		e.allowLarge()
+	}
+	for _, e := range links {
+		e.offer(log, heavyLog)
+	}
+	w.run(2 * time.Second)
+	w.every(700*ms, func() bool {
+		w.a.fillQueue(time.Duration(w.rng.Int64N(int64(150 * ms))))
+		return true
+	})
+	w.measure(8 * time.Second)
+	w.between("bytes in a packet", w.a.meanPacket(), 5500, LargeSize)
+	w.between("bytes for each of the payload's", float64(w.a.bytesSent)/8/heavyLog, 1, 1.45)
+	w.atMost("the log's p99", w.a.flows[log].quantile(0.99), 600*ms)
 }

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A lane's chunks are bundled once it sends so many bytes a second, and until it sends under half
 	// of that. A block of 5 ms then has six packets, and never under three. With fewer, its parity
-	// would take more bytes than its data. But on a clean link a block has one shard of parity.
+	// would take more bytes than its data. But on a clean link a block has one shard of parity, and behind a backlog it is longer.
 	bundlingRate      = 10e6
 	cleanBundlingRate = 3e6
 
@@ -30,6 +30,9 @@ const (
 
 	// Only a packet of LargeSize shows that all bundles pass. So one is padded to that if there has been none for this long.
 	witnessGap = 15 * time.Millisecond
+
+	// A queue that overflows takes small packets too. So bundles vanish only if they do for this long while small packets meet no queue.
+	vanishTime = 10 * time.Millisecond
 
 	// A receiver reports a large packet for this long.
 	largeNews = time.Second
@@ -56,7 +59,8 @@ type sizer struct {
 	// Bundles have left from the first of these times to the second.
 	since, sent time.Duration
 
-	fullAt time.Duration // the last packet of LargeSize left
+	fullAt  time.Duration // the last packet of LargeSize left
+	smallAt time.Duration // the first packet left that is known to have arrived since that of arrived
 
 	smallLoss float64 // the link's loss when it last carried no bundles
 
@@ -84,16 +88,20 @@ func (z *sizer) noteBundle(now time.Duration) {
 }
 
 // observe takes a report, and the link's steady loss. It is also told when the oldest chunk that must be sent
-// again first left, or Never. It reports whether bundles have just been found to vanish.
-func (z *sizer) observe(r *report, loss float64, lostAt, now time.Duration) (isBlackHole bool) {
+// again first left, or Never, and when the last packet of LargeSize did that the report covers, and what queue its packet met.
+// It reports whether bundles have just been found to vanish.
+func (z *sizer) observe(r *report, loss float64, lostAt, coveredAt, queue, now time.Duration) (isBlackHole bool) {
 	z.arrived = max(z.arrived, r.large)
+	if z.smallAt <= z.arrived || queue > firstSwell {
+		z.smallAt = r.sent
+	}
 	isInUse := z.passes && z.sent > z.retreatedAt && r.sent < z.sent+largeNews
 	if !isInUse {
 		z.smallLoss = loss
 		z.passes = z.isAllowed && z.arrived > z.retreatedAt && now < z.arrived+largeMemory
 		return false
 	}
-	isBlackHole = max(z.arrived, z.since) <= lostAt && lostAt <= z.sent
+	isBlackHole = max(z.arrived, z.since) <= lostAt && lostAt <= z.sent && coveredAt >= z.smallAt+vanishTime
 	isLossy := loss > max(largeLoss, largeLossGain*z.smallLoss)
 	if !isBlackHole && !isLossy {
 		return false
@@ -116,13 +124,13 @@ type gauge struct {
 	isBusy bool
 }
 
-// review forgets what is old. It is told the loss for which blocks get parity.
-func (g *gauge) review(loss float64, now time.Duration) {
+// review forgets what is old. It is told whether a block's parity would be light even in large packets.
+func (g *gauge) review(isCheap bool, now time.Duration) {
 	g.bytes *= max(1-(now-g.at).Seconds()/rateMemory.Seconds(), 0)
 	g.at = now
 	rate := g.bytes / rateMemory.Seconds()
 	least := bundlingRate
-	if loss < minLoss/4 {
+	if isCheap {
 		least = cleanBundlingRate
 	}
 	g.isBusy = rate >= least || (g.isBusy && rate >= least/2)

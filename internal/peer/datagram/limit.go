@@ -23,6 +23,9 @@ const (
 
 	// A link that is full within this time of having carried all that was asked of it is in a dip.
 	dipMemory = 5 * time.Second
+
+	// So is one that has lately carried so many bytes a second, which is the log of 50,000 writes. That may never be at ease.
+	heavyRate = 8e6
 )
 
 // A temper is how a limit answers congestion.
@@ -67,6 +70,8 @@ type limit struct {
 	need   float64       // bytes a second that were sent while nothing waited
 	easeAt time.Duration // that was last so
 
+	peak recentMax[float64] // bytes a second that the link has lately delivered
+
 	isPoliced bool // it last backed off for loss, and no queue came with that
 
 	window  window
@@ -110,7 +115,7 @@ func timeFor(bytes, rate float64) time.Duration {
 // isInDip reports whether the link had room for all a moment ago, and has not been asked for far more since.
 // Such a shortage mostly ends within a second or two, and writes are waiting, so the sender does not yield as TCP would.
 func (l *limit) isInDip(m *measurement) bool {
-	return l.isFirm && m.delivered < presentGain*l.need && m.now < l.easeAt+dipMemory
+	return l.isFirm && (l.peak.value() >= heavyRate || m.delivered < presentGain*l.need && m.now < l.easeAt+dipMemory)
 }
 
 // adjust follows one measurement. The limit returns to a resting rate when the link is not full.
@@ -122,6 +127,7 @@ func (l *limit) adjust(m *measurement, resting float64) {
 		l.need += (m.delivered - l.need) * m.elapsed.Seconds()
 		l.easeAt = m.now
 	}
+	l.peak.add(m.tripRate, m.now, dipMemory)
 	switch {
 	case l.window.isOn():
 		l.window.follow(l, m)
@@ -258,7 +264,7 @@ func (l *limit) grow(m *measurement) {
 		l.rate *= 1 + l.creep*m.elapsed.Seconds()
 		return
 	}
-	if l.isInDip(m) && l.capacity > 0 && l.rate < needGain*l.need {
+	if l.isInDip(m) && l.capacity > 0 && l.rate < max(needGain*l.need, peakGain*l.peak.value()) {
 		const first, step, most = 0.05, 0.2, 0.7 // shares in a round trip: at first, more in each, and at most
 		trip := max(m.roundTrip, fillTime).Seconds()
 		l.rate *= 1 + min(first+step*max(l.heldFor.Seconds()/trip-0.5, 0), most)*m.elapsed.Seconds()/trip

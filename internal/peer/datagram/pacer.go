@@ -35,7 +35,7 @@ const (
 	// Prompt repairs can double a light log's bytes. A sender that takes this share of a link has no room for them.
 	tightShare = 0.4
 
-	// For this long after a queue has overflowed, the loss says nothing of how much parity the link needs.
+	// For this long after a queue has overflowed or a run of packets was lost, the loss says nothing of how much parity the link needs.
 	overflowMemory = time.Second
 )
 
@@ -52,6 +52,8 @@ type pacer struct {
 
 	loss       float64
 	steadyLoss float64 // leaves out what a full link drops
+
+	calmLost, calmPackets float64 // in about usualMemory, but not before overflowUntil
 
 	excusedUntil  time.Duration // losses that are reported with earlier packets do not count
 	overflowUntil time.Duration
@@ -143,11 +145,11 @@ func (p *pacer) spend(bytes int) {
 	p.spare.spend(bytes)
 }
 
-// noteFlush is told the number of the next packet, the bytes that are known to have arrived, and whether lanes still wait.
-func (p *pacer) noteFlush(next, arrived uint64, isBacklog bool, now time.Duration) {
-	p.flight.mark(next, arrived, now)
+// noteFlush is told whether lanes still wait.
+func (p *pacer) noteFlush(m mark, isBacklog bool) {
+	p.flight.mark(m)
 	if !isBacklog {
-		p.easeAt = now
+		p.easeAt = m.at
 	}
 }
 
@@ -205,10 +207,9 @@ func (p *pacer) allowsLateRepair(isRush bool, now time.Duration) bool {
 // ask for three or four. And parity for what a full queue drops would only take the room of the data.
 func (p *pacer) blockLoss(now time.Duration) float64 {
 	const margin, unseen = 10, 2 // times the losses that it has had, and so many more
-	r := &p.firm.rivals
-	least := min(max((margin*r.usualLost+unseen)/(r.usualPackets+1), cleanLoss), minLoss)
+	least := min(max((margin*p.calmLost+unseen)/(p.calmPackets+1), cleanLoss), minLoss)
 	if now < p.overflowUntil {
-		return max(least, r.usualLost/(r.usualPackets+1), p.firm.ambient.loss)
+		return max(least, p.calmLost/(p.calmPackets+1), p.firm.ambient.loss)
 	}
 	return max(least, p.loss)
 }
@@ -235,8 +236,12 @@ func (p *pacer) observe(last, r *report, roundTrip, now time.Duration) {
 	m.pressedFor = max(m.sent-p.easeAt, 0)
 	p.firm.adjust(&m, p.restingRate())
 	p.spare.adjust(&m, p.usage+spareStep)
-	if p.firm.capacity > 0 && (m.isOverflow || m.isLosing() && p.firm.isInDip(&m)) {
+	if m.hasRun || p.firm.capacity > 0 && (m.isOverflow || m.isLosing() && p.firm.isInDip(&m)) {
 		p.overflowUntil = now + overflowMemory
+	}
+	if now >= p.overflowUntil {
+		kept := 1 - m.elapsed.Seconds()/usualMemory.Seconds()
+		p.calmLost, p.calmPackets = kept*p.calmLost+m.lost, kept*p.calmPackets+m.packets
 	}
 }
 

@@ -90,7 +90,7 @@ func (r *repairer) send(pieces []piece, priority Priority, isBacklog bool, out *
 
 func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedBy time.Duration) {
 	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
-	repeats := r.parityFor(1, max(r.loss, minLoss))
+	repeats := r.parityFor(1, max(r.loss, r.blockLoss))
 	if priority != Urgent { // A report that is lost holds up no other.
 		repeats = max(repeats, repeatsFor(r.loss))
 	}

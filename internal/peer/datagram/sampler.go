@@ -33,7 +33,8 @@ type sampler struct {
 
 	sample     sample
 	lastDelay  time.Duration
-	wasMissing bool // the last sample lacked packets, and met a queue
+	missed     float64 // packets, in the last sample
+	wasMissing bool    // the last sample lacked packets, and met a queue
 }
 
 // A sample is the reports of one sampleTime.
@@ -71,6 +72,9 @@ type measurement struct {
 	// isOverflow says that packets are missing behind a queue, here and in the sample before. An outage spoils only one.
 	isOverflow bool
 
+	// hasRun says that its losses are mostly of a run behind a queue, as when a host has stalled. No parity would repair that.
+	hasRun bool
+
 	delivered float64 // bytes a second
 	median    float64 // the same, by the last few samples alone
 	sustained float64 // the same, in each of two samples
@@ -90,6 +94,9 @@ func (m *measurement) isFlooded() bool {
 
 // isLosing reports whether packets are being lost, with or without a queue.
 func (m *measurement) isLosing() bool { return m.lost > 0 && m.recentLoss > overflowLoss }
+
+// queueOf returns how much longer than the quickest a report's packet took.
+func (s *sampler) queueOf(r *report) time.Duration { return r.arrived - r.sent + s.floor.value() }
 
 // add takes a report and the rate from flight.cover. It reports whether the sample is complete.
 func (s *sampler) add(r *report, tripRate float64, now time.Duration) (isComplete bool) {
@@ -145,8 +152,11 @@ func (s *sampler) end(r *report, roundTrip time.Duration, ambientLoss float64, k
 	s.recentLost = s.recentLost*3/4 + m.lost
 	s.recentPackets = s.recentPackets*3/4 + m.lost + m.packets
 	m.recentLoss = s.recentLost / s.recentPackets
-	m.missing = 1 - m.packets/max(float64(r.number-c.start.number), m.packets)
+	missed := max(float64(r.number-c.start.number)-m.packets, 0)
+	m.missing = missed / (missed + m.packets)
 	isMissing := m.missing > overflowLoss+ambientLoss && m.meanQueue > firstSwell
+	m.hasRun = (isMissing || s.wasMissing) && max(missed, s.missed) > 2*maxLossRun+m.lost
+	s.missed = missed
 	m.isOverflow = isMissing && s.wasMissing
 	s.wasMissing = isMissing
 

@@ -164,7 +164,7 @@ func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
 		}
 	}
 	out.close()
-	s.pacer.noteFlush(s.sealer.number, s.lastReport.bytes, s.isBacklog, now)
+	s.pacer.noteFlush(mark{next: s.sealer.number, arrived: s.lastReport.bytes, at: now, fullAt: s.sizer.fullAt}, s.isBacklog)
 }
 
 // blankOldStates shrinks the repeats of the states that this flush replaces.
@@ -247,7 +247,7 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 // that the open packet has.
 func (s *sender) takePieces(lane int, now time.Duration, room int) []piece {
 	stream := &s.streams[lane]
-	stream.gauge.review(s.repairs.blockLoss, now)
+	stream.gauge.review(s.repairs.blockLoss < minLoss/4 || s.isBacklog, now)
 	pieces := s.pieces[:0]
 	if !s.bundles(stream) {
 		size := min(room-chunkOverhead, maxChunk)
@@ -330,11 +330,14 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 	s.pacer.observe(&s.lastReport, r, roundTrip, now)
 	s.sounder.observe(r, &s.pacer, now)
 	s.quality.observe(r, s.health.works && s.isBacklog && s.pacer.firm.capacity > 0 && s.pacer.firm.isPoliced, now)
-	if s.sizer.observe(r, s.pacer.steadyLoss, s.lostAt(), now) {
+	if s.sizer.observe(r, s.pacer.steadyLoss, s.lostAt(), s.pacer.flight.fullAt, s.pacer.queueOf(r), now) {
 		s.leaveBlackHole(now)
 	}
 	s.repairs.loss = s.pacer.loss
 	s.repairs.blockLoss = s.pacer.blockLoss(now)
+	if s.repairs.late.isOn() { // The link is far from clean.
+		s.repairs.blockLoss = max(s.pacer.loss, minLoss)
+	}
 	s.repairs.isTight = s.pacer.isTight(now)
 	s.repairs.steadyLoss = s.pacer.steadyLoss
 	s.lastReport = *r

@@ -44,9 +44,10 @@ const (
 // The window is what the link delivers in a round trip, plus some bytes for the queue, as in FAST TCP. Flows share
 // a queue in proportion to those bytes. So a leader's links, which all need the same, get the same however long each is.
 type window struct {
-	bytes float64 // zero while there is none
-	nerve float64 // the share of the target that it aims for, and of the step by which it widens
-	best  float64 // capacity
+	bytes  float64            // zero while there is none
+	nerve  float64            // the share of the target that it aims for, and of the step by which it widens
+	best   float64            // capacity
+	recent recentMax[float64] // the same, in the last second or two
 
 	isGuess   bool          // it has widened, and the link has not been full since
 	widenedAt time.Duration // or started. Packets from before then say nothing of its present size.
@@ -111,8 +112,6 @@ func (w *window) follow(l *limit, m *measurement) {
 		l.answerQueue(m)
 	case isDraining:
 		w.goOnDraining(m)
-	case w.isGuess && m.pressedFor == 0 && m.now > w.widenedAt+l.creepTime:
-		l.forget()
 	default:
 		w.watchQueue(m)
 		w.resize(l, m)
@@ -183,6 +182,9 @@ func (w *window) resize(l *limit, m *measurement) {
 	switch fitting := w.fitting(l, m.tripRate, m); {
 	case w.emptyFor >= 2:
 		w.widen(l, m)
+	case w.isGuess && m.pressedFor == 0 && m.now > w.widenedAt+time.Second && l.capacity < outgrownGain*l.peak.value():
+		l.capacity = min(l.capacity, l.peak.value()) // The backlog ended before it had tried a small step. The next would overflow.
+		w.bytes, w.isGuess = w.fitting(l, l.capacity, m), false
 	case fitting > w.bytes && m.pressedFor > 0 && !m.isOverflow:
 		w.bytes += (fitting - w.bytes) / 2
 		l.capacity = max(l.capacity, m.tripRate)
@@ -191,6 +193,7 @@ func (w *window) resize(l *limit, m *measurement) {
 		l.capacity = max((l.capacity+m.tripRate)/2, minRate)
 		l.backedOffAt = m.now
 		w.best = max(w.best, l.capacity)
+		w.recent.add(l.capacity, m.now, time.Second)
 		w.isGuess = false
 	}
 }
@@ -203,6 +206,8 @@ func (w *window) widen(l *limit, m *measurement) {
 		step *= min(fillTime.Seconds()/m.emptyTrip.Seconds(), 1)
 	}
 	l.capacity = max(min(l.capacity, m.tripRate)+step, l.capacity)
+	w.recent.add(0, m.now, time.Second)
+	l.capacity = max(l.capacity, min(w.recent.value(), 2*m.tripRate))
 	if w.nerve > 2*leastNerve {
 		l.capacity = max(l.capacity, l.hope(m))
 	}

@@ -156,6 +156,17 @@ func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
 	}
 }
 
+// Half of the probes arrive, which would be enough for a path that had been blocked.
+func TestLossyUDPIsNotTriedAgainWhileItLosesProbes(t *testing.T) {
+	onRigs(t, "half is lost", func(t *testing.T, r *rig) {
+		r.out = losing(0.5, 1)
+		r.run(3 * time.Second)
+		if _, onTCP := r.run(20 * time.Second); onTCP < 20*time.Second {
+			t.Errorf("it went by TCP for only %v", onTCP)
+		}
+	})
+}
+
 func TestUDPIsKeptUnlessTCPIsBetter(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
 		"both lose a fifth":          func(r *rig) { r.out, r.back, r.tcp = losing(0.2, 1), losing(0.2, 2), losing(0.2, 3) },

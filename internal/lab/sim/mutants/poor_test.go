@@ -13,7 +13,7 @@ func init() {
 		{"poor/a_policer_counts", left, unitTest, []patch{
 			{"datagram.quality.isPoor", `heardAt > q.unhinderedAt+policedAfter`, `false`},
 		}},
-		{"poor/a_few_probes_bring_no_return", left, unitTest, []patch{
+		{"poor/a_few_probes_bring_no_return", "transport.TestLossyUDPIsNotTriedAgainWhileItLosesProbes", unitTest, []patch{
 			{"transport.path.leavePoorUDP", `p.state.Abandon(now)`, ``},
 		}},
 		{"poor/tcp_must_lose_nothing", kept, unitTest, []patch{
