@@ -198,12 +198,12 @@ func (s *store) startAudit() {
 	s.audit = audit{s.disk.checkpointSlot(), hasher.Sum64(), s.process.world.now + auditTime}
 }
 
-// audited is a replica.Config's Audited.
+// audited is a replica.Config's Audited. A disk here has every key whatever its share, so shares' hashes differ only by their names.
 func (s *store) audited(part share.Share) (wire.Slot, uint64) {
-	if s.process.world.now < s.audit.doneAt || !part.IsWhole() {
+	if s.process.world.now < s.audit.doneAt {
 		return 0, 0
 	}
-	return s.audit.slot, s.audit.hash
+	return s.audit.slot, s.audit.hash + uint64(part.Part)<<16 + uint64(part.Of)
 }
 
 // write puts a save on the disk, and holds the replica to its side of the contract.
