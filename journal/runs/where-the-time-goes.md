@@ -51,3 +51,25 @@ A run of a24aee12 in the same sitting is void. Its keys were loaded by its own `
 
 ## With horizons, a window and one copy for each region
 **The question.** Each of these was measured on one machine, with emulated noise. Do they hold together on real hosts, and do datagrams with a window carry the log there as well as TCP? The same cluster answers it.
+
+These hosts were more crowded: voters lost 1.6 to 2.8 of their eight cores, against 0.4 to 0.9 before. One reader lost half of its four in every run. The build is 6770d335.
+
+| writes offered a second | limit | 25,000 | 100,000 | 275,000 | 100,000, by way of edges |
+|---|---|---|---|---|---|
+| carried | all | all | 97% | **52%** | **all, and no request failed** |
+| a read, in the median region | 2 | 5.2; 37 | 9.0; 504 | 1,239; ∞ | 5.4; 36 |
+| in the worst | 2 | 2.3; 1,041 | 4.9; ∞ | 1,689; ∞ | 13; 1,137 |
+| `PING` there | 2 | 2.3; 81 | 4.3; 132 | 4.3; 120 | 9.9; 198 |
+| a write, in the worst | 267 | 277; 821 | 355; ∞ | ∞ | 323; 937 |
+| received by half; 90%; the last (typical) | 40; 75; 75 | 51; 80; 88 | 67; 98; **2,523** | 155; 1,035; 8,345 | 54; 85; **5,921** |
+| released by half; 90%; the last (typical) | 185; 205; 205 | 239; 244; 260 | 266; 280; 2,671 | 1,010; 1,246; 8,397 | 251; 264; 6,090 |
+| the leader sends, MB and packets a second | | 35; 27,000 | 111; 27,000 | 220; 56,000, and drops 2,900 | 101; 28,000 |
+| each other voter sends, MB a second | | 28 | 85 | 108 | 87 |
+
+The edges' run had a quarter of the reads, and in its worst region the generator's machine lost 3.4 cores.
+
+- **The long tail no longer holds the rest.** At 100,000 the starved reader ran seconds behind, and the others released on time. Its own direct clients failed. Edges left it.
+- **A region hangs on its voter.** Two starved voters passed the log on late, all twelve nodes of their regions fell back to plain grants, and then writes waited for them.
+- **275,000 do not fit through one machine's network,** which ends at 180 to 220 MB a second here. The log took about 190 bytes a write, and the leader and each voter sent five copies: 260 MB a second.
+
+**TCP gained nothing.** Without horizons, at d767510c, datagrams carried 97% of 100,000 and 144,000 of 275,000. A heavy log over TCP, with buffers of 32 MB, carried 97% and 137,000. Read p99 was over a second in both.
