@@ -14,10 +14,10 @@ const (
 	bytesPerRead = 256
 )
 
-// An allowance lets a node that seems overloaded pass some reads on to its peers, and not shed them.
+// An allowance lets a node that seems overloaded put some reads through the log, and not shed them.
 //
 // A node that wakes from a freeze looks overloaded: it has no lease, its connections queue for a
-// processor, and its commands have waited long. But that backlog is bounded, and its peers can answer it.
+// processor, and its commands have waited long. But that backlog is bounded, and the log can answer it.
 // A real overload goes on, soon spends the allowance, and is then shed.
 //
 // The zero allowance is full. Any goroutine may use it.

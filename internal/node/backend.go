@@ -34,32 +34,23 @@ func (n *node) submitAll(all []server.Submission) {
 }
 
 // Read implements server.Backend.
-func (n *node) Read(command []byte, done machine.Done) {
-	if !n.sheds(command, done) {
-		n.readThroughLog(command, 0, done)
-	}
-}
+func (n *node) Read(command []byte, done machine.Done) { n.readThroughLog(command, 0, done) }
 
-func (l *loop) readThroughLog(command []byte, waited time.Duration, done machine.Done) {
+func (n *node) readThroughLog(command []byte, waited time.Duration, done machine.Done) {
+	if n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono) {
+		done(nil, errOverloaded)
+		return
+	}
 	// Charging each read a kilobyte bounds their number as well as their bytes.
 	const overhead = 1 << 10
-	if !l.readInbox.Offer(kv.UserOf(command), read{command, done, l.now().Mono, waited}, overhead+len(command)) {
+	if !n.readInbox.Offer(kv.UserOf(command), read{command, done, n.now().Mono, waited}, overhead+len(command)) {
 		done(nil, errOverloaded)
 	}
 }
 
-// sheds may refuse a read that would be passed on.
-func (n *node) sheds(command []byte, done machine.Done) bool {
-	isShed := n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono)
-	if isShed {
-		done(nil, errOverloaded)
-	}
-	return isShed
-}
-
-// seemsOverloaded reports whether the node should be sparing with the reads that it passes on.
+// seemsOverloaded reports whether the node should be sparing with the reads that it puts through the log.
 //
-// A read costs many times more by way of another node. To send that way all that an
+// Each of those costs every node's loop some work. To send that way all that an
 // overloaded node has would keep it from getting its lease back, and take theirs too.
 // One that sits out wants no lease, and is back at once if a neighbour loses its own.
 func (n *node) seemsOverloaded() bool {

@@ -53,16 +53,6 @@ func (n *node) loadForPeer(load machine.Load, done func(isLoaded bool)) bool {
 	return n.loaders.StartRead(load, n.now().Mono, link.Timeout/2, done)
 }
 
-// Forward implements server.Forwarder.
-func (n *node) Forward(r forward.Read) {
-	if !n.sheds(r.Command, r.Done) {
-		n.forwarder.Forward(r)
-	}
-}
-
-// HasResponder implements server.Forwarder.
-func (n *node) HasResponder(keys [][]byte) bool { return n.forwarder.HasResponder(keys) }
-
 // A mastersBackend forwards the sentinel's reads as it would a client's.
 type mastersBackend struct {
 	*node
@@ -70,7 +60,7 @@ type mastersBackend struct {
 }
 
 func (b mastersBackend) Read(command []byte, done machine.Done) {
-	b.Forward(forward.Read{Command: command, Keys: b.machine.ParseForwarded(command).Footprint().Keys, Done: done})
+	b.forwarder.Forward(forward.Read{Command: command, Keys: b.machine.ParseForwarded(command).Footprint().Keys, Done: done})
 }
 
 // asides are the peers' requests that are large, or wait for the disk.

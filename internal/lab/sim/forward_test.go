@@ -167,7 +167,7 @@ func TestR36ReadsAreLocalAgainOnceTheLeaseIsBack(t *testing.T) {
 func TestWithoutTheLinkAPipelineGoesThroughTheLogTogether(t *testing.T) {
 	scenario(t, even(3, 3, lenient), func(w *World) {
 		_, asker, _ := castWithoutLease(w)
-		asker.process.build.Newest++ // so that it connects to nobody
+		asker.AsksNobody = true
 		mustAllTakeUnder(w, 300*ms, asker.Pipeline(slices.Repeat([]string{"GET k"}, 48)...))
 	})
 }

@@ -48,6 +48,9 @@ type Node struct {
 	// Borrows has the bins whose keys the node must get from a keeper, once spreading is on: see inputs.go.
 	Borrows share.Share
 
+	// AsksNobody keeps the node from using the link, so that the reads which it cannot answer go through the log.
+	AsksNobody bool
+
 	// DuringInstall, if set, is called when a snapshot has just replaced the data. Other goroutines run then, in a real node.
 	DuringInstall func()
 

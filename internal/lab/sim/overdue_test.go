@@ -84,15 +84,20 @@ func TestNoReadSeesAKeyAfterItsTime(t *testing.T) {
 }
 
 func TestANodeThatLagsShowsNoKeyAfterItsTime(t *testing.T) {
-	scenario(t, newest(even(3, 0, replica.Tuning{ChoreInterval: time.Hour})), func(w *World) {
-		leader, others := w.castWithExactClocks()
-		w.pinAndWait("k", leader, others[0])
-		due := w.Now() + 2*ms
-		leader.Send("SET k v PX 2")
-		w.Run(8 * ms) // The write has not reached any other node.
-		others[1].Send("GET k").Then(mustEndAt(due))
-		w.Run(time.Second)
-	})
+	for name, asksNobody := range map[string]bool{"forwarded": false, "logged": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, newest(even(3, 0, replica.Tuning{ChoreInterval: time.Hour})), func(w *World) {
+				leader, others := w.castWithExactClocks()
+				w.pinAndWait("k", leader, others[0])
+				others[1].AsksNobody = asksNobody
+				due := w.Now() + 2*ms
+				leader.Send("SET k v PX 2")
+				w.Run(8 * ms) // The write has not reached any other node.
+				others[1].Send("GET k").Then(mustEndAt(due))
+				w.Run(time.Second)
+			})
+		})
+	}
 }
 
 // The audit finds a key that one read has missed and a later one has seen.

@@ -95,7 +95,7 @@ func (p *process) dial() {
 		if old != nil && !old.isBroken && old.out.to == n.process || n == p.node || !n.Up() {
 			continue
 		}
-		if p.build == n.process.build && p.node.Link(n).cut == 0 && n.Link(p.node).cut == 0 {
+		if p.build == n.process.build && !p.node.AsksNobody && p.node.Link(n).cut == 0 && n.Link(p.node).cut == 0 {
 			p.requests.dialled[n] = p.connect(n.process)
 		}
 	}

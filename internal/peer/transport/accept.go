@@ -72,7 +72,8 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	ctx, hangUp := context.WithCancel(stay.Context())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, h, err := t.welcome(ctx, raw)
+	beneath := &movable{raw}
+	conn, h, err := t.welcome(ctx, beneath)
 	if conn == nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 		p.takesRequests.Ring()
 	}
 	if h.Lane == requestLane {
-		return p.answer(ctx, raw, conn)
+		return p.answer(ctx, beneath, conn)
 	}
 	if h.Lane == scanLane {
 		p.serveScan(ctx, conn)

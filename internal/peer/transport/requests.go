@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -67,11 +68,20 @@ func (p *peer) call() error {
 	return writeFrames(ctx, conn, line, bell, nil)
 }
 
-// answer serves a connection that a peer's call has opened.
-func (p *peer) answer(ctx context.Context, raw, conn net.Conn) error {
+// A movable lies beneath an accepted connection's TLS, so that its socket can be exchanged after the handshake.
+type movable struct{ net.Conn }
+
+// answer serves a connection that a peer's call has opened. The loop reads the other lanes itself, between naps, and a request must not wait for that.
+func (p *peer) answer(ctx context.Context, beneath *movable, conn net.Conn) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	raw, err := poll.Detach(beneath.Conn)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	limitSilence(raw)
+	beneath.Conn = poll.Quiet(raw)
 	bell, arrivals := queue.NewBell(), make(chan []byte)
 	session := p.t.opts.Answer(p.name, bell.Ring)
 	p.t.running.Go(func() {

@@ -115,6 +115,7 @@ type Line struct {
 	wantsPing   bool
 	sent, acked uint64        // numbers of frames
 	silence     time.Duration // for which it has owed a frame, in ticks
+	usualDelay  time.Duration // beyond the round trip: see hear
 }
 
 type attempt struct {
@@ -275,6 +276,7 @@ func (c *Caller) tick(interval time.Duration) {
 
 // tick sees to it that a peer with open calls always owes a frame. A read may be held there for long, so only that shows a freeze.
 func (l *Line) tick(interval time.Duration) {
+	l.usualDelay -= l.usualDelay * min(interval, delayMemory) / delayMemory
 	switch {
 	case l.acked < l.sent || len(l.unsent) > 0 || l.wantsPing:
 		l.silence += interval
@@ -293,7 +295,7 @@ func (c *Caller) review(call *Call, now time.Duration) {
 		c.fail(call, Failed)
 	case !p.isReachable():
 		c.moveOn(call, now)
-	case p.delayOf(call) > p.RoundTrip:
+	case p.waitOf(call) > p.RoundTrip:
 		if to := c.betterPeer(call, now); to != nil {
 			c.move(call, to)
 		}
@@ -379,7 +381,8 @@ func (l *Line) Receive(frame []byte) error {
 	c.loadView()
 	in := Cursor{Rest: frame}
 	h := in.header()
-	l.acked, l.silence = h.number, 0
+	l.acked = h.number
+	l.hear()
 	isOfOwnLog := c.view.Agrees(h.Stamp, applied) && l.peer.Peer != nil
 	for len(in.Rest) > 0 {
 		r := in.reply()

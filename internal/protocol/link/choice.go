@@ -12,15 +12,28 @@ func tolerance(delay time.Duration) time.Duration { return delay + delay/4 + asN
 
 func (p *peer) isReachable() bool { return p.Peer != nil && p.line != nil }
 
-// delay guesses how soon a reachable peer would answer. One that has been silent for some time may take as long again.
-func (p *peer) delay() time.Duration { return max(p.RoundTrip, p.line.silence) }
+// delayMemory is about how long a peer's delays are held against it.
+const delayMemory = 500 * time.Millisecond
 
-// delayOf is delay for the peer that has the call.
-func (p *peer) delayOf(call *Call) time.Duration {
-	if call.Hedge == 0 {
-		return p.delay()
+// hear ends a silence, and expects the like again. If it is this node that is short of a processor, all peers seem late
+// in turn, and to move the calls would only add to its work. One freeze raises the expectation by little.
+func (l *Line) hear() {
+	if p := l.peer; p.Peer != nil {
+		l.usualDelay = max(l.usualDelay, min(l.silence-p.RoundTrip-tick, 2*l.usualDelay+tick))
 	}
-	return max(p.delay(), call.waited-call.Hedge)
+	l.silence = 0
+}
+
+// delay guesses how soon a reachable peer would answer. One that has been silent for some time may take as long again.
+func (p *peer) delay() time.Duration { return max(p.RoundTrip+p.line.usualDelay, p.line.silence) }
+
+// waitOf is delay for the peer that has the call, by what is overdue alone.
+func (p *peer) waitOf(call *Call) time.Duration {
+	wait := max(p.RoundTrip, p.line.silence)
+	if call.Hedge != 0 {
+		wait = max(wait, call.waited-call.Hedge)
+	}
+	return wait
 }
 
 func (c *Caller) mayAsk(p *peer, call *Call, now time.Duration) bool {
@@ -75,7 +88,7 @@ func (p *peer) isPreferredTo(other *peer, call *Call) bool {
 // betterPeer returns one that would clearly answer before the call's own, or nil. A tick more keeps calls from going to and fro.
 func (c *Caller) betterPeer(call *Call, now time.Duration) *peer {
 	to, least := c.choose(call, now)
-	if to == nil || call.peer.delayOf(call) <= tolerance(least)+tick {
+	if to == nil || call.peer.waitOf(call) <= tolerance(least)+tick {
 		return nil
 	}
 	return to

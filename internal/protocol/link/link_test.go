@@ -218,6 +218,29 @@ func TestAPauseOfTheCallerMakesNoPeerLate(t *testing.T) {
 	}
 }
 
+func TestACallerThatHearsAllPeersLateSoonStopsMovingItsCalls(t *testing.T) {
+	r := newRig(t, at("a", ms), at("b", ms), at("c", ms))
+	round := func() {
+		r.start("x", Call{})
+		r.pass(20 * ms)
+		for _, p := range r.peers {
+			for i := range p.exchange() {
+				p.reply(i, Answered, "v")
+			}
+		}
+	}
+	for range 15 {
+		round()
+	}
+	learning := r.caller.Counts().Moved
+	for range 100 {
+		round()
+	}
+	if moved := r.caller.Counts().Moved - learning; moved > 0 {
+		t.Errorf("100 calls moved %d times", moved)
+	}
+}
+
 func TestACallEndsAtItsTimeout(t *testing.T) {
 	r := newRig(t, at("a", ms))
 	r.start("x", Call{})

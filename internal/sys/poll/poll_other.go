@@ -108,3 +108,6 @@ func (s *countingConn) ShutDown() {
 
 // Quiet returns conn.
 func Quiet(conn net.Conn) net.Conn { return conn }
+
+// Detach returns conn.
+func Detach(conn net.Conn) (net.Conn, error) { return conn, nil }

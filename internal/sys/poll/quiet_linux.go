@@ -72,3 +72,20 @@ func await(whenReady func(func(uintptr) bool) error, call func(uintptr, []byte) 
 	}
 	return n, err
 }
+
+// Detach takes an accepted connection from its listener's workers, which may be relieved by a caller that naps. It closes
+// conn, and returns one that Go's own poller serves. No read or write may be under way.
+func Detach(conn net.Conn) (net.Conn, error) {
+	s, isPolled := conn.(*socket)
+	if !isPolled {
+		return conn, nil
+	}
+	defer s.Close()
+	fd, err := s.call(func(fd uintptr, _ []byte) (int, error) { return unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }, nil)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "socket")
+	defer file.Close()
+	return net.FileConn(file)
+}

@@ -9,7 +9,7 @@ func init() {
 		{"R21/logs_are_compared", "sim.TestR21NodeReturnsAfterAMajorityWasRolledBack", wrongAnswer, []patch{
 			{"fork.Log.Differ", `return `, `return false && `},
 		}},
-		{"R21/forked_peers_are_ignored", "sim.TestR21ForkedNodeThatHearsNoMajorityAnswersNothing", wrongAnswer, []patch{
+		{"R21/forked_peers_are_ignored", "sim.TestR21ReadersOfAnOldDiskStopNoVoter/proofs", wrongAnswer, []patch{
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
 		}},
 		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", wrongAnswer, []patch{
