@@ -39,6 +39,7 @@ After [the design](../docs/design.md), in this order:
 | [Log order](log-order.md) | Commands run strictly in order, and slow ones wait outside the log. |
 | [Batches](batches.md) | One slot holds up to 512 writes. |
 | [Marks and tickets](marks-and-tickets.md) | One rule decides when any read may be answered. |
+| [Forwarded reads](forwarded-reads.md) | They go in batches, off the loop, and one responder keeps a connection's order. |
 | [Order on a connection](connection-order.md) | Pipelined reads wait together, by code that the simulator runs too. |
 | [Lease length](lease-length.md) | A grant lasts 180 ms more than the round trip to a majority. |
 | [The planner](planner.md) | Samples of traffic choose each range's responders. |
@@ -184,6 +185,7 @@ After [the design](../docs/design.md), in this order:
 | [Moving in from Redis](moving-in.md) | Copy by `SCAN` and ordinary commands. |
 | [Rolling upgrades](rolling-upgrades.md) | New features stay off until the log turns them on. |
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
+| [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
 | [Voters with shares](shares-for-voters.md) | The plan. None of it is built. |
 | [Packages](packages.md) | One Go program makes them all. |

@@ -174,3 +174,15 @@ func TestR35VotersDoNotRestartWithoutSlotsThatOnlyAReaderWithAShareHas(t *testin
 		swapDisks()
 	})
 }
+
+func TestR35NoNodeInADisputeGivesAFact(t *testing.T) {
+	inEachTie(t, func(w *World, tie tie) {
+		mustVoteButRefuse(w.Nodes()...)
+		for _, n := range w.Nodes() {
+			if n.process.requests.views.Load().MayTell {
+				w.Failf("wrong answer: %s would give facts", n)
+			}
+		}
+		sideWith(tie.right)
+	})
+}
