@@ -54,6 +54,7 @@ After [the design](../docs/design.md), in this order:
 | [Hot keys](hot-keys.md) | Scheduling a write beats holding or forwarding its reads. |
 | [Stop times](stop-times.md) | Every write to a range that is read gets one, not only hot keys. |
 | [Planning stop times](stop-times-from-releases.md) | They follow how late releases really are. |
+| [The policy of horizons](horizon-policy.md) | The leader chooses one time for all voters, and a holder stays timed unless its own history objects. |
 | [Trusting a clock](clock-trust.md) | Each stop time carries its bound, and nodes measure their clocks against it. |
 | [Proofs against a clock](clock-proofs.md) | A clock that was proved wrong stays distrusted until it is proved right. |
 | [Clock witnesses](clock-witnesses.md) | A third voter tells a lopsided link from a wrong clock. |

@@ -39,7 +39,7 @@ Skewed clocks cost more still. Where over 1% of reads wait, writes bear two fift
 writes slower on a cluster whose clocks were in fact right.
 
 Two exceptions came from fault tests, which kept their limits:
-- With stop times, a takeover on `far` with 15 nodes resumed writes after 1,017 to 1,058 ms. Stop times that cost the slowest writer nothing still gave 1,001, since they delay the others. So a leader that takes over sets none for 500 ms.
+- With stop times, a takeover on `far` with 15 nodes resumed writes after 1,017 to 1,058 ms. Stop times that cost the slowest writer nothing still gave 1,001, since they delay the others. So a leader that took over set none for 500 ms. [Now it plans for the voters alone](horizon-policy.md#a-new-leader).
 - With the best leader paused, reads of hot keys waited 64 to 89 ms under the next one, against a limit of 55. While a voter is missing, contended ranges now turn the dial fully towards reads.
 
 Every timing scenario now has a clock bound, but most of their loads never read what they write, and so get no stop times. `go test ./internal/lab/sim -stamped` forces them on in all trials. Seven cases then miss a limit

@@ -280,6 +280,7 @@ If trimming overtakes a long reply, its remaining elements are errors. There is 
 | `perch_node`, `perch_region` | This node. |
 | `perch_leader`, `perch_backup` | The node that orders writes, and the first to take over. Empty if there is none. The leader is also empty at a node that has heard no majority of working voters for half a second. |
 | `perch_ballot` | The round of the present ballot. |
+| `perch_lease_timed`, `perch_horizon_…` | See [horizons](../../docs/operations.md#horizons). `perch_horizon_reads_waited` counts the reads that have waited for them. |
 | `perch_lease`, `perch_lease_lapses` | `held` or `none`, and how often the lease has lapsed. |
 | `perch_warming` | 1 while the node reads its data into memory after a start. It answers meanwhile, from its disk, and the Go client prefers its neighbours. |
 | `perch_backlogged` | The nodes whose disks are not keeping up, or that run but are far behind in the log. [An import](imports.md#speed) waits for them. |
