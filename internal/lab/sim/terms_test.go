@@ -262,3 +262,28 @@ func TestR32AHolderFallsBackOnce(t *testing.T) {
 		others[1].Start()
 	})
 }
+
+// Each pause of the reader makes some of its releases late, whatever their stop times.
+func TestR32AHoldersPausesDoNotPutOffStopTimes(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 2, goodClocks.withReaders(5), func(c *trial) {
+		smallCrowd.start(c)
+		n := c.Node("sae-2")
+		n.Stutter(35*ms, 170*ms)
+		c.Run(6 * time.Second)
+		n.Steady()
+		c.load.Stop()
+		c.atMost("write p99 beside the leader", c.load.Measure(c.Now()-3*time.Second, c.Now()-time.Second, c.leader).WriteP99, 215*ms)
+	})
+}
+
+// Its own trouble makes all its round trips seem long.
+func TestR32AStarvedReaderDoesNotMoveTheHorizons(t *testing.T) {
+	playTrials(t, 2, goodClocks.withReaders(5), func(c *trial) {
+		n, usual := c.Node("euw-2"), c.leader.Status().Horizons.Offered
+		n.Links().Slow(15 * ms)
+		c.Run(3 * time.Second)
+		c.load.Stop()
+		c.atMost("the horizon", c.leader.Status().Horizons.Offered, usual+3*ms)
+	})
+}

@@ -61,7 +61,7 @@ func (s *Stamper) Reach() time.Duration {
 
 // Offer returns the leader's horizon, for its survey. It is for a cluster whose level has horizons.
 func (t *Turn) Offer(v View) time.Duration {
-	responders := slices.DeleteFunc(t.peers.HeardMembers(), func(node wire.NodeID) bool { return t.isAbsent(t.peers.Get(node)) })
+	responders := t.representatives()
 	if len(responders) == 0 || len(t.peers.View().Voters) < 3 {
 		return t.keepOffer(v.Now, t.offer.horizon)
 	}
@@ -77,6 +77,16 @@ func (t *Turn) Offer(v View) time.Duration {
 	}
 	t.hasOffered = true
 	return t.keepOffer(v.Now, min(horizon, release.LongestStop))
+}
+
+// representatives returns the present members, without the readers that have such a voter in their region.
+// Those are hardly farther than it is, and one that is starved of processors measures all its trips as long.
+func (t *Turn) representatives() []wire.NodeID {
+	return slices.DeleteFunc(t.peers.HeardMembers(), func(node wire.NodeID) bool {
+		p := t.peers.Get(node)
+		standsIn := func(voter *peers.Peer) bool { return voter.Member().Region == p.Member().Region && !t.isAbsent(voter) }
+		return t.isAbsent(p) || (!p.IsVoter() && t.peers.CountVoters(standsIn) > 0)
+	})
 }
 
 func (t *Turn) keepOffer(now awake.Time, horizon time.Duration) time.Duration {

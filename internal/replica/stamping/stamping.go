@@ -43,6 +43,7 @@ type Stamper struct {
 	writeBudget time.Duration
 	timings     timings
 	offer       offer
+	roundDue    time.Duration
 }
 
 // New is given the write latency that the operator asks for, or zero.
@@ -52,10 +53,21 @@ func New(table *peers.Table, known *clocks.Clocks, writeBudget time.Duration) *S
 
 // NoteCleared is told that a stamped write, whose keys this node serves, now waits for no more reports.
 func (s *Stamper) NoteCleared(now wire.Time, slot wire.Slot, needs *release.Needs) {
-	if s.clocks.Wall.Relies() {
-		s.Overruns.Note(slot, s.clocks.StampTime(now)-needs.StopTime-max(needs.ClockBound, s.clocks.Doubt()))
+	if !s.clocks.Wall.Relies() {
+		return
 	}
+	overrun := s.clocks.StampTime(now) - needs.StopTime - max(needs.ClockBound, s.clocks.Doubt())
+	if s.IsOffered() { // Nobody waits for this node, and its own pause would hold up a later stop time just as well.
+		overrun -= max(now.Mono-s.roundDue-usualOversleep, 0)
+	}
+	s.Overruns.Note(slot, overrun)
 }
+
+// usualOversleep is how late a round may begin on a machine that is not short of processors.
+const usualOversleep = 3 * time.Millisecond
+
+// ExpectRound is told when the replica's next round is due at the latest, on the monotonic clock.
+func (s *Stamper) ExpectRound(due time.Duration) { s.roundDue = due }
 
 // hasMet reports whether a read has lately come by a write to the i-th range.
 func (s *Stamper) hasMet(now awake.Time, i int) bool {
