@@ -53,8 +53,10 @@ func TestStarvedNodesKeepTheirLeases(t *testing.T) {
 		scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
 			c := newTrial(w, 0)
 			c.lighten(100 * ms)
-			serving := 0
-			c.After(9*time.Second, func() { serving = len(where(c.Nodes(), (*Node).Serving)) })
+			serving := len(c.Nodes()) // at the worst of several moments
+			for at := 5 * time.Second; at <= 9*time.Second; at += 100 * ms {
+				c.After(at, func() { serving = min(serving, len(where(c.Nodes(), (*Node).Serving))) })
+			}
 			c.starve(500*ms, 10*time.Second)
 			c.load.Stop()
 			if serving <= len(c.Nodes())/2 {
