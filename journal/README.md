@@ -58,6 +58,7 @@ After [the design](../docs/design.md), in this order:
 | [Trusting a clock](clock-trust.md) | Each stop time carries its bound, and nodes measure their clocks against it. |
 | [Proofs against a clock](clock-proofs.md) | A clock that was proved wrong stays distrusted until it is proved right. |
 | [Clock witnesses](clock-witnesses.md) | A third voter tells a lopsided link from a wrong clock. |
+| [Horizons and clocks](horizons-and-clocks.md) | A write goes on without a stopped holder, and only its reply waits for proof that the holder has stopped. |
 | [The time daemon](time-daemon.md) | chronyd's own error can replace the operator's guess. |
 
 ## Leaders and sick nodes
