@@ -37,16 +37,59 @@ A second reading of the prototype found ten traps. Some were mended by another r
 
 The window's size follows the least memory for tokens, which ticks state already. So a small reader that joins shrinks it, and nobody sets it.
 
+## What it costs
+
+Five whole nodes of 384 MiB on `kestrel`, with 3 million keys, on 32 cores of an AMD EPYC. Each run is `perch bench --workload cold --once`, in which 40% of writes are conditional.
+Spreading was off and on in turn, three times. In the third pair the host took 100 s of CPU from each run, and the one with spreading on was void for latency.
+
+| | off | on |
+|---|---|---|
+| 5,000 writes and 100 reads a second, for 7 s: keys that missed memory, at all nodes | 47,598; 47,389; 47,717 | 10,241; 10,233; 10,236 |
+| its write p99, ms | 282; 282; 282 | 281; 282; 285 |
+| 25,000 writes and 50,000 reads a second, for 21 s: write p99, ms | 286; 285; 289 | 287; 287; 295 |
+| read p99, and `PING`'s | 1.9, 1.9; 1.8, 1.7; 2.4, 2.5 | 2.5, 2.5; 2.6, 2.4; 4.8, 4.7 |
+| seconds of CPU, all nodes | 230; 226; 237 | 247; 248; 250 |
+| MB written | 2,464; 2,379; 2,396 | 2,770; 2,868; 2,979 |
+
+No write failed, and none lacked an input. So a cold key is read from one disk where it was from five.
+**That leaves out the check of inputs,** for which up to two keepers read their own copies later, and which no metric counts. It took 3% of a node's CPU in a profile, where the loaders took 1% and the window 1.5%.
+We had expected CPU to fall with the reads. The files were in the page cache, so those had cost little.
+
+`BenchmarkInputs`, on the same machine, in the two quiet pairs. Values have 64 bytes.
+
+| | ns at the origin's loop | ns at every state machine | bytes logged | bytes saved |
+|---|---|---|---|---|
+| `SET` | 110 to 115 | 690 to 740 | 105 | 185 |
+| with spreading | 650 | 1,180 to 1,210 | 115 | 275 |
+| `SET IFEQ` | 340 | 830 to 850 | 176 | 256 |
+| with spreading | 890 to 1,090 | 1,240 to 1,410 | 252 | 346 |
+
+The prototype's window had seemed free, within a noise of 300 ns. It costs 450 ns, which lowers the applier's limit. A plain `SET` now has to be parsed on its origin's loop too.
+
+**A cluster that never spreads** was run on the commits just before and after inputs, at 60,000 writes a second without distance. Its nodes took 65.5 and 66.8 s of CPU before, and 68.5 and 66.6 after.
+`BenchmarkBatchReceipt` went from 202 to 206 ns to 220 to 233, and `BenchmarkOnce` from 970 to 1,020 to 1,030 to 1,100. We did not trace that; an op is 40 bytes larger.
+
+Single runs on a busy machine:
+
+- The switch, under 3,000 writes a second of `sessions`, failed none. Those in flight were deferred once, and p99 over 12 s was 832 ms.
+- From `apn`, a transaction that read 1, 3, 8 and 20 cold megabytes took 0.6, 0.7, 1.5 and 2.6 s. One of 31 got `TRYAGAIN`, and ran when it was sent again.
+
 ## What the tests found
 
 - **The differential test** found nothing in a million commands, with batches, the switch, closings, lost watches and pops that are put back. Its mutants show that it can see: 11 of them fail within 0.3 s.
 - **The simulator** found two faults in deferral, both older than inputs. With a window of 200 bytes most commands are deferred, which nothing had done before.
   - 16 of 400 seeds gave no answer in 3.5 s. A queue judged only its first command's age, and commands come back from the log in another order than that of their deadlines.
   - 1 of 800 had a pipeline's first write refused, and its second `UNKNOWN`, because the log stalled between them. The origin knows that the log will defer the second, and now says so.
-- **Two mutants survived at first.** To read the mark after the keys is wrong only if the window turns over during one look, which random logs never did. It has a scenario.
+- **With `-spread`,** 45 other sweeps of the simulator passed on 40 seeds each. One seed of a 46th failed by a fault of the simulator's: it noted a closing only after its applier had slept.
+- **With spreading forced on** at level 4, the tests of `node`, `compat`, `operate` and `vault` passed. They have restarts, redo, snapshots, backups, restores to a time, and stock clients.
+- **Two mutants survived at first.** To read the mark after the keys is wrong only if the window turns over during one look, which random logs never did. An owner that is taken for absent was stopped by a second guard. Each has a scenario now.
 
 ## Not done
 
 - **A lost share** (stage 3) would leave its due keys at the head of the index of deadlines. Chores pass over them, but each round reads them again, and the brake on writes with lifetimes would close. While voters are whole, the leader has every key.
+- **An origin that is far behind** still sends its writes, with inputs that are void. Only its costly ones wait, as they did before.
+- **The seed is no secret from clients,** since they need it to find a keeper.
+- **Gathered sets are sized by bytes, as before.** The window takes part of each, which is some of the rise in bytes written.
+- **One small member shrinks the window for all.** With 256 MiB its halves have about 14 MB. If the cluster writes more than that in a write's time, writes are deferred and sent again. `perch_inputs_lacked_total` counts them.
 - **A whole input is the whole record.** An `HSET` on a cold hash of 4 KiB logs 4 KiB.
 - **The window is saved besides the data,** so each small write is saved once more.

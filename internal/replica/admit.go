@@ -168,7 +168,7 @@ func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
 			r.intake.Break(&v, q)
 		}
 		if done := p.claimInTime(d.Command); r.intake.MayRerun(&v, q, d.Deferral, done) {
-			c := intake.Command{Quote: quote, Size: wire.CommandSize(quote.Size()), Done: done, Connection: d.Connection}
+			c := intake.Command{Quote: quote, Size: wire.CommandSize(quote.Size()), Done: done, Connection: d.Connection, LackedInputs: d.LacksInputs}
 			c.Deadline, c.Late = p.callers[d.Command].deadline, p.callers[d.Command].late
 			c.Shipment.Digest = r.sendAhead(quote.Bytes()).Digest // It has no time left to wait for that.
 			r.intake.PutBack(q, &c)

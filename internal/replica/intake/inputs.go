@@ -20,7 +20,10 @@ import (
 // laneAfter is longer than a keeper in the same region usually takes.
 const laneAfter = 5 * time.Millisecond
 
-var errNoInputs = fmt.Errorf("%w: the command's keys could not be read in time, from this node's disk or from a keeper of their share", machine.ErrTryAgain)
+var (
+	errNoInputs   = fmt.Errorf("%w: the command's keys could not be read in time, from this node's disk or from a keeper of their share", machine.ErrTryAgain)
+	errLateInputs = fmt.Errorf("%w: the old values of its keys did not all reach the log in time; large ones that did need not go again", machine.ErrTryAgain)
+)
 
 // An inputWait is what a ticket's last look for its inputs has left.
 type inputWait struct {

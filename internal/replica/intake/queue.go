@@ -159,6 +159,8 @@ func (in *Intake) expire(v *View, q *Queue) {
 		cause = errExpiryIsLate
 	} else if q.tickets[0].inputs.isLacking {
 		cause = errNoInputs
+	} else if q.tickets[0].LackedInputs {
+		cause = errLateInputs
 	}
 	// Going a beat early saves a walk along the queue in every flush.
 	in.refuse(v, q, cause, func(t *ticket) bool { return v.Mono+peers.Beat >= q.giveUpAt(t) })

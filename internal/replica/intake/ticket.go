@@ -31,6 +31,8 @@ type Command struct {
 	Deadline time.Duration // on the monotonic clock
 	Shipment shipping.Shipment
 
+	LackedInputs bool // the log has deferred it for that
+
 	// Take sets these.
 	Connection uint64        // zero if it keeps no order
 	Arrived    time.Duration // on the monotonic clock

@@ -13,7 +13,7 @@ func init() {
 			{"kv.call.move", `source.isLarge()`, `false`},
 		}},
 		{"R31/a_blind_write_leaks_nothing", "kv.TestEveryEndOfALargeCollectionFreesItsPages", unitTest, []patch{
-			{"kv.orphanSearch.appendPatrolled", `kind != typeNone ||`, ``},
+			{"kv.orphanSearch.appendPatrolled", `kind != typeNone ||`, `kind != typeNone && false ||`},
 		}},
 		{"R31/a_step_sees_earlier_steps_pages", "sim.TestCollectionSeeds", wrongAnswer, []patch{
 			{"kv.paging.written", `len(p.writes) == 0`, `true`},

@@ -32,7 +32,7 @@ func init() {
 		{"only_a_nodes_first_EXEC_inherits", onlyOne + "/node", patch{"server.conn.retryContested", `c.watcher.heirship = judged`, ``}},
 		{"an_older_connection_is_no_heir", judged, patch{"kv.op.judgeHeir", `first.source.Date > h.Date`, `false`}},
 		{"an_unknown_date_spares_nobody", judged, patch{"kv.op.judgeHeir", `h.Date != 0 && `, ``}},
-		{"a_flush_is_a_change", judged, patch{"kv.op.hasChanged", `max(k.changed, m.watchTable.flushed)`, `k.changed`}},
+		{"a_flush_is_a_change", judged, patch{"kv.op.hasChanged", `m.watchTable.flushed`, `0*m.watchTable.flushed`}},
 		{"expiry_is_a_change", judged, patch{"kv.op.hasChanged", ` || o.passedWatchedDeadline(w, i) != 0`, ` || i < 0`}},
 		{"the_label_is_saved", judged, patch{"kv.loadWatchTable", `sources[slot]`, `sources[0]`}},
 		{"QUIT_ends_a_watch", ended + "/node", patch{"server.conn.loseWatches", `!c.hasQuit`, `true`}},
