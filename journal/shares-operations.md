@@ -65,6 +65,22 @@ The node keeps both values in a file, raises an alert, and asks for an audit, wh
 
 Each step opens a connection to the peer port. That is little beside the barrier, which takes as long as a write. Perch has no `RANDOMKEY`.
 
+## Faults
+
+All ran on four cores of a crowded machine, so they show answers and not times.
+
+| run | result |
+|---|---|
+| `perch verify --shares`, three times, on 9 to 12 nodes in three regions: 126 faults of the kinds that it has, `split-share` among them | Every promise held, on 630,000 recorded reads and 152,000 writes. |
+| A cluster of a24aee12 with 1.1 GB of data was upgraded, switched shares on and gave five readers shares, all under `perch verify` | It passed. |
+| Four of those readers had disks of 900 MB. Under `perch verify` and `cold`, keepers were frozen, killed, emptied and killed during their copy; a region was killed; a share was split; all nodes were killed. | No answer was wrong. Requests failed while the region, or all nodes, were down. |
+| Two keepers frozen for 5 s each, under the Go client | None of 29,800 requests failed. The slowest read took 32 ms. |
+| Then a backup, a restore with other shares, and `SCAN` with `MGET` at a reader of each cluster and at a voter | All had the same 2,010,896 keys and values. |
+
+A kill loses no unsynced write. Power is cut only on simulated time, in `bubble/cluster/shares_test.go`.
+
+The first of those runs had 63,720 "wrong" answers, all for `match:` keys. They had been loaded by the `perch bench` of a24aee12, which numbers that family differently, and a value depends on the number. Loaded by the build that checks them, none was wrong.
+
 ## Routing
 
 Clients already chose a region's node by rendezvous hashing. Among the keepers of a key that gives a voter beside three thirds half of all reads. To prefer the smallest share gives it none.

@@ -13,15 +13,16 @@ perch=${1:?usage: shares.sh PERCH SHARES}
 shares=${2:?usage: shares.sh PERCH SHARES}
 keys=$((${KEYS:-2000000} * shares)) writes=${WRITES:-4000000}
 dir=$(mktemp -d)
-trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm -rf "$dir"' EXIT
+trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; rm -rf "$dir"' EXIT
 source "$(dirname "$0")/common.sh"
 file=$dir/cluster.toml
 printf 'cluster="shares"\nlog_max_size="16MiB"\n' >"$file"
 pids=()
 
 start() { # number settings
-	local port=$((26600 + 3 * $1))
+	local port=$((26600 + 100 * shares + 3 * $1))
 	printf '[[node]]\nname="n%d"\nregion="r"\nclient="127.0.0.1:%d"\npeer="127.0.0.1:%d"\nadmin="127.0.0.1:%d"\n%b' "$1" $port $((port + 1)) $((port + 2)) "$2" >>"$file"
+	: >"$dir/$1.log"
 	"$perch" serve --config "$file" --node "n$1" --data "$dir/$1" --memory "${MEMORY:-1GiB}" >"$dir/$1.log" 2>&1 &
 	pids+=($!)
 	await $! "$dir/$1.log" msg=started
