@@ -10,7 +10,10 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-var hasty = replica.Tuning{HastyFeeds: true}
+var (
+	hasty = replica.Tuning{HastyFeeds: true}
+	heavy = replica.Tuning{HastyFeeds: true, HeavyLog: 1}
+)
 
 // feedTrial plays a script on kestrel, with three nodes in each region, while all of them write.
 func feedTrial(t *testing.T, tuning replica.Tuning, script func(*trial)) {
@@ -115,7 +118,7 @@ func TestTheLinkFromTheNearestVoterIsReadyForTheLog(t *testing.T) {
 	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
 		c, voter, nearest, reader := newTrial(w, 0), w.Node("apn-1"), w.Node("usw-1"), w.Node("apn-2")
 		nearest.Link(reader).FirstWindow = 14 << 10
-		c.makeLogHeavy()
+		c.writeMuch()
 		c.Run(time.Second)
 		voter.Pause()
 		c.After(400*ms, voter.Wake)
@@ -172,14 +175,105 @@ func TestHasteChangesNothingInAHealthyCluster(t *testing.T) {
 	})
 }
 
-// makeLogHeavy has the nodes write 4 MiB a second in all.
-func (c *trial) makeLogHeavy() {
+// writeMuch has the nodes write 5 MiB a second in all.
+func (c *trial) writeMuch() {
 	c.load.Stop()
-	value := strings.Repeat("v", 16<<10)
+	value := strings.Repeat("v", 20<<10)
 	c.load = &Load{world: c.World, requests: map[*Node][]*Request{}}
 	for _, n := range c.nodes {
 		c.load.poisson(n, 256/float64(len(c.nodes)), func() []string { return []string{"SET", n.String(), c.unique() + value} })
 	}
+}
+
+// longestLag runs for a while, and returns the longest that a slot took from the leader to one of some nodes, beyond the direct way.
+func (c *trial) longestLag(nodes []*Node, over time.Duration) (longest time.Duration) {
+	orderedAt := map[wire.Slot]time.Duration{}
+	last := c.leader.Status().Received
+	for end := c.Now() + over; c.Now() < end; c.Run(4 * ms) {
+		for through := c.leader.Status().Received; last < through; last++ {
+			orderedAt[last+1] = c.Now()
+		}
+		for _, n := range nodes {
+			if at, ok := orderedAt[n.Status().Received+1]; ok {
+				longest = max(longest, c.Now()-at-c.OneWay(c.leader, n))
+			}
+		}
+	}
+	return longest
+}
+
+// The voter runs for a third of the time, or its link is late. Its region gets the log in time all the same, and
+// still as one copy. Once the voter is well, it takes its place again without a gap.
+func TestARegionGetsRoundASlowVoter(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	for name, sicken := range map[string]func(c *trial, voter *Node) (mend func()){
+		"starved": func(_ *trial, voter *Node) func() { voter.Stutter(70*ms, 100*ms); return voter.Steady },
+		"late": func(c *trial, voter *Node) func() {
+			link := Links{c.leader.Link(voter)}
+			link.Slow(60*ms, wire.LogLane)
+			return link.Mend
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeds(t, 1, Options{Geography: "kestrel", Readers: 8, Newest: true, MaxClockOffset: ms}, func(w *World) {
+				c, voter := newTrial(w, 0), w.Node("euw-1")
+				c.writeMuch() // Under a light log, a late voter suspects the leader, and so is not current.
+				c.Run(2 * time.Second)
+				mend := sicken(c, voter)
+				c.Run(3 * time.Second)
+				counts := c.countLog()
+				c.atMost("the readers' lag", c.longestLag(c.readersBeside(voter), 2*time.Second), 15*ms)
+				if copies := counts.over(c.into(voter)) / counts.over(Links{c.leader.Link(c.Node("usw-1"))}); copies > 1.1 {
+					c.Failf("too slow: the region took %.1f copies", copies)
+				}
+				mend()
+				c.atMost("their lag as it comes back", c.longestLag(c.readersBeside(voter), 8*time.Second), 15*ms)
+				clear(counts)
+				if c.Run(200 * ms); counts[c.leader.Link(voter)] == 0 {
+					c.Failf("too slow: %s has not come back", voter)
+				}
+				c.load.Stop()
+			})
+		})
+	}
+}
+
+// The first reader blames its voter for its own lateness, and goes afar. The voter must not follow it.
+func TestASlowReaderDoesNotBecomeItsRegionsWayIn(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 8, Newest: true, MaxClockOffset: ms}, func(w *World) {
+		c := newTrial(w, 0)
+		c.writeMuch() // Voters then put its lateness down to queues, and it keeps its lease.
+		c.Run(2 * time.Second)
+		w.Node("euw-2").Inbound().Slow(45*ms, wire.LogLane)
+		c.atMost("the others' lag", c.longestLag([]*Node{w.Node("euw-1"), w.Node("euw-3")}, 4*time.Second), 15*ms)
+		c.load.Stop()
+	})
+}
+
+// Six nodes of one region take a heavy log. One that sends the log on late loses its children, and nobody goes afar for that.
+func TestAHeavyLogTakesANarrowTreeRoundASlowReader(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 80 * ms, Readers: 15, Tuning: heavy}, func(w *World) {
+		c := newTrial(w, 0)
+		voter := c.anotherVoter()
+		c.Run(time.Second)
+		counts := c.countLog()
+		c.Run(500 * ms)
+		for _, n := range c.regionOf(voter) {
+			if copies := counts.over(n.Outbound()) / counts.over(Links{c.leader.Link(voter)}); copies > 2.2 {
+				c.Failf("too slow: %s sent %.1f copies of the log", n, copies)
+			}
+		}
+		c.readersBeside(voter)[0].Outbound().Slow(55*ms, wire.LogLane)
+		c.Run(2 * time.Second)
+		c.atMost("the readers' lag", c.longestLag(c.readersBeside(voter), 500*ms), 15*ms)
+		if counts.over(From(c.Others(c.regionOf(voter)...), c.readersBeside(voter))) > 0 {
+			c.Failf("too slow: a reader took the log from afar")
+		}
+		c.load.Stop()
+	})
 }
 
 // The short freezes make the reader more patient, and must not leave it to wait for a silence.
@@ -187,7 +281,7 @@ func TestShortFreezesLeaveHasteForALongOne(t *testing.T) {
 	takesLong(t)
 	playSeeds(t, 2, Options{Geography: "kestrel", Readers: 2, Tuning: hasty}, func(w *World) {
 		c, voter := newTrial(w, 0), w.Node("usw-1")
-		c.makeLogHeavy()
+		c.writeMuch()
 		voter.Stutter(30*ms, 250*ms)
 		c.Run(4*time.Second + 200*ms)
 		voter.Steady()
@@ -203,7 +297,7 @@ func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
 	takesLong(t)
 	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 10, Tuning: hasty}, func(w *World) {
 		c := newTrial(w, 0)
-		c.makeLogHeavy()
+		c.writeMuch()
 		for i, v := range c.Voters() {
 			v.Stutter(40*ms, 300*ms+time.Duration(i)*17*ms)
 		}
@@ -214,7 +308,7 @@ func TestHasteDoesNotFloodNoisyMachines(t *testing.T) {
 		for _, v := range c.Voters() {
 			sent += counts.over(c.into(v))
 		}
-		log := counts.over(Links{c.leader.Link(c.anotherVoter())})
+		log := counts.over(Links{c.leader.Link(c.readersBeside(c.leader)[0])})
 		if copies := sent / log; copies > 5 {
 			c.Failf("too slow: %.1f copies of the log went between five regions", copies)
 		}
@@ -321,7 +415,11 @@ func TestANodeCatchesUpFromAnotherThanTheLeader(t *testing.T) {
 					}
 					return false, 0
 				})
+				counts := c.countLog()
 				absent.Start()
+				if c.Run(500 * ms); counts.over(absent.Inbound()) > 80<<20 {
+					c.Failf("too soon: it was sent %.0f MiB in half a second", counts.over(absent.Inbound())/(1<<20))
+				}
 				c.Await("it serves again", 5*time.Second, absent.Serving)
 				if resent > 34<<20 {
 					c.Failf("too slow: the leader sent it %d MiB of what it had missed", resent>>20)

@@ -5,6 +5,7 @@
 //	upstream.go  from whom it takes the log
 //	tree.go      which reader of a region feeds which
 //	haste.go     how it finds the log again in time for its horizons
+//	shunning.go  how a region gets round a node that is slow
 //	tutor.go     from whom it takes the log while it is far behind
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
@@ -12,6 +13,7 @@
 package feeding
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -36,6 +38,7 @@ type Config struct {
 	Share   share.Share     // that this node stores
 
 	BatchBytes int // about the most that one message carries
+	HeavyRate  int // bytes a second; zero stands for the default
 	Logger     *slog.Logger
 }
 
@@ -47,6 +50,8 @@ type View struct {
 	IsLeader  bool    // this node is ordering writes
 	IsSettled bool    // the ballot's takeover is well past
 	ByteRate  float64 // of the log, a second
+
+	IsBacklogged bool // this node is slow to take the log that has come
 
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 
@@ -67,12 +72,16 @@ type Feeder struct {
 	log   *paxos.Log
 	cfg   Config
 
-	upstream wire.NodeID // as this node's reports name it
-	gaps     peers.Each[gap]
-	catchUp  catchUp
-	tutoring tutoring
-	haste    haste
-	dueAt    awake.Time // see TakeDue
+	upstream  wire.NodeID // as this node's reports name it
+	gaps      peers.Each[gap]
+	catchUp   catchUp
+	tutoring  tutoring
+	isHeavy   bool // the log is: see weighLog
+	lateness  lateness
+	records   peers.Each[record]
+	headWatch headWatch
+	haste     haste
+	dueAt     awake.Time // see TakeDue
 
 	subscribers peers.Each[subscriber]
 	lastBatch   []wire.Entry // in this call of Feed; most peers need the same
@@ -81,6 +90,7 @@ type Feeder struct {
 
 // New returns a Feeder that feeds nobody, and has no upstream.
 func New(cfg Config) *Feeder {
+	cfg.HeavyRate = cmp.Or(cfg.HeavyRate, defaultHeavyRate)
 	return &Feeder{peers: cfg.Peers, self: cfg.Peers.Self(), phase: cfg.Phase, log: cfg.Log, cfg: cfg}
 }
 

@@ -42,11 +42,11 @@ func TestASilentVoterFeedsNoReader(t *testing.T) {
 
 func TestAReaderPrefersAFeedThatItHearsDirectly(t *testing.T) {
 	f, leader, other := besideVoters()
-	if f.compareFeeds(&View{Now: awake.Start}, leader, leader, other) >= 0 {
+	if f.compareFeeds(&View{Now: awake.Start}, 0, leader, leader, other) >= 0 {
 		t.Fatal("the leader is not the better feed to begin with")
 	}
 	f.self.Evidence.Restate(wire.Report{Silent: []wire.NodeID{leader.Node}})
-	if f.compareFeeds(&View{Now: awake.Start}, leader, leader, other) <= 0 {
+	if f.compareFeeds(&View{Now: awake.Start}, 0, leader, leader, other) <= 0 {
 		t.Error("a feed behind a detour is as good")
 	}
 }

@@ -154,6 +154,9 @@ func (f *Feeder) desert(v *View, stalled *peers.Peer, source func() *peers.Peer)
 		if v.Now >= stalled.HeardAt().Add(h.allowance.patience(v.Now)) {
 			// The copy begins with what was ordered while the request was on its way.
 			h.allowance.spend(v, v.ByteRate*(f.peers.RoundTripTo(next)+minDesertion).Seconds())
+			if f.peers.IsNeighbour(stalled) { // The far copy hides its lateness, and it would be deserted again and again.
+				f.blame(v.Now, stalled, maxLateness)
+			}
 			return next
 		}
 	}

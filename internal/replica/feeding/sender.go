@@ -16,6 +16,11 @@ const (
 	// Reading old entries from disk holds up the loop, so a flush sends a peer
 	// only so many batches.
 	batchesPerFlush = 4
+
+	// A peer that is far behind is sent this many times the log's rate, or so many bytes a second. At
+	// full speed it would fill this node's network, and make the log late here and at every node below.
+	catchUpGain    = 2
+	minCatchUpRate = 64 << 20
 )
 
 // subscriber is a peer that may take the log from this node.
@@ -26,11 +31,12 @@ type subscriber struct {
 
 // subscription is the log on its way to one peer.
 type subscription struct {
-	active  bool
-	epoch   uint64    // counts restarts, so that one gap causes one rewind
-	sent    wire.Slot // the last slot sent
-	beats   awake.Timer
-	spokeAt awake.Time
+	active     bool
+	epoch      uint64    // counts restarts, so that one gap causes one rewind
+	sent       wire.Slot // the last slot sent
+	beats      awake.Timer
+	spokeAt    awake.Time
+	pacedUntil awake.Time // while the peer is far behind
 
 	inFlight []shipment
 	bytes    int
@@ -108,7 +114,7 @@ func (f *Feeder) shouldFeed(v *View, p *peers.Peer) bool {
 	case p.Report().Feed == f.self.Node:
 		return true
 	case v.IsLeader && p.IsVoter():
-		return !f.isFarBehind(v, p)
+		return !f.isFarBehind(v, p) && !f.takesFromReader(p)
 	}
 	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
 	if s := f.subscribers.Of(p); !s.active || v.Now >= s.namedAt.Add(f.peers.Farthest()) {
@@ -149,6 +155,10 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 		if s.sent < f.log.Base() && (p.IsSilent() || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
 		}
+		if v.Now < s.pacedUntil {
+			f.wakeAt(s.pacedUntil)
+			break
+		}
 		a := f.nextAppend(v, s)
 		a.Entries = f.entriesAfter(s.sent)
 		a.Trimmed = len(a.Entries) == 0
@@ -157,6 +167,10 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 			return
 		}
 		sent := shipment{through: s.sent + wire.Slot(len(a.Entries)), bytes: sizeOf(a.Entries)}
+		if f.shortfall(v, s.sent, f.log.Chosen()) > 1 {
+			takes := float64(sent.bytes) / max(catchUpGain*v.ByteRate, minCatchUpRate)
+			s.pacedUntil = max(s.pacedUntil, v.Now.Add(-peers.Beat/5)).Add(time.Duration(takes * float64(time.Second)))
+		}
 		s.sent, s.inFlight, s.bytes = sent.through, append(s.inFlight, sent), s.bytes+sent.bytes
 	}
 	if v.IsHasty && s.sent >= f.log.Received() {

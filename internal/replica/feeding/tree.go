@@ -1,6 +1,8 @@
 package feeding
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 )
@@ -8,20 +10,43 @@ import (
 // A region's readers form a tree, so that no node sends more than a few copies of the log. Each works out
 // its own parent from its place among them, by name. A parent always has an earlier place, so there is no cycle.
 //
-//	voter ─┬─ 0
-//	       ├─ 1 ── 5 to 9
-//	       ├─ 2 ── 10 to 14
-//	       ├─ 3 ── 15 to 19
-//	       └─ 4 ── 20 to 24
+//	voter ─┬─ 0 ── 2, 3        leader ── 0 ─┬─ 1 ── 3, 4
+//	       └─ 1 ── 4, 5                     └─ 2 ── 5, 6
 //
-// A reader whose parent is unfit takes the next one along. Reader 0 has no children of its own. It stands in for the
-// voter while that leads, or is missing, so the leader sends its own region one copy as it does the others.
+// The second shape is for a region whose voter leads, is missing or is too slow. A reader whose parent is unfit takes the next one along.
 
-// fanOut is how many children a node has while all are well.
-const fanOut = 5
+const (
+	// Each hop is one more machine that may have a hiccup, so a light log takes a flat tree.
+	lightFanOut = 5
+	heavyFanOut = 2
+
+	// A log is heavy from this many bytes a second, until it falls to half of that.
+	defaultHeavyRate = 8 << 20
+)
+
+// weighLog decides whether the log is heavy. Neighbours that disagree for a moment still form no cycle.
+func (f *Feeder) weighLog(v *View) {
+	heavy := float64(f.cfg.HeavyRate)
+	f.isHeavy = v.ByteRate >= heavy || (f.isHeavy && v.ByteRate >= heavy/2)
+}
+
+// parentPlace returns the place of this reader's parent. It is negative if that is no reader.
+func (f *Feeder) parentPlace(v *View) int {
+	fanOut, place := lightFanOut, f.self.Place()
+	if f.isHeavy {
+		fanOut = heavyFanOut
+	}
+	isRoot := func(p *peers.Peer) bool {
+		return p.IsVoter() && f.peers.IsNeighbour(p) && !p.IsSilent() && !p.Is(wire.Leading) && !f.isShunned(v.Now, p) && !f.takesFromReader(p)
+	}
+	if place == 0 || slices.ContainsFunc(f.peers.Others(), isRoot) {
+		return place/fanOut - 1
+	}
+	return (place - 1) / fanOut
+}
 
 // rankInTree is lowest for the neighbour that this reader should take the log from. Readers must sort before it.
-func (f *Feeder) rankInTree(p *peers.Peer) int {
+func (f *Feeder) rankInTree(parent int, p *peers.Peer) int {
 	// These are in order of preference.
 	const (
 		ownVoter = iota * peers.Max
@@ -31,18 +56,16 @@ func (f *Feeder) rankInTree(p *peers.Peer) int {
 		leader
 		unfit
 	)
-	parent := f.self.Place() / fanOut
 	switch {
 	case p.Is(wire.Leading):
 		return leader
-	case p.IsVoter() && parent == 0:
+	case p.IsVoter() && parent < 0:
 		return ownVoter
 	case p.IsVoter():
 		return anyVoter
 	case !p.Is(wire.Leased) || !p.Standing.Admitted(): // Its children would be as late as it is.
 		return unfit + p.Place()
-	}
-	if p.Place() < parent {
+	case p.Place() < parent:
 		return beforeParent + parent - p.Place()
 	}
 	return parentOrLater + p.Place()

@@ -39,7 +39,9 @@ func (f *Feeder) OnGap(now awake.Time, from *peers.Peer, a *wire.Append) *wire.R
 // ChooseUpstream decides what Upstream returns. source returns where the log is expected to begin, or nil.
 func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) {
 	f.haste.tail.note(v.Now, f.log.Received())
+	f.weighLog(v)
 	f.reviewDeserted(v)
+	f.watchLateness(v)
 	next := f.pick(v, source)
 	if stalled := f.stalledUpstream(v); stalled != nil && stalled == next {
 		next = f.desert(v, stalled, source)
@@ -65,9 +67,9 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 	if f.self.IsVoter() {
 		return f.pickAsVoter(v)
 	}
-	leader, mayLookAfar := source(), !f.regionFetchesTwice()
+	leader, parent, mayLookAfar := source(), f.parentPlace(v), !f.regionFetchesTwice()
 	for _, p := range f.peers.Others() {
-		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(v, leader, p, best) < 0) {
+		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(v, parent, leader, p, best) < 0) {
 			best = p
 		}
 	}
@@ -80,7 +82,7 @@ func (f *Feeder) pickAsVoter(v *View) *peers.Peer {
 		return cmp.Or(f.standIn(v), leader)
 	}
 	if leader != nil && leader != f.self && !leader.IsSilent() && leader.Is(wire.Leading) {
-		return leader
+		return cmp.Or(f.head(v, leader), leader)
 	}
 	// With nobody ordering writes, a voter may still have some to catch up on.
 	return f.steadyAhead(v.Lead.Ballot)
@@ -182,20 +184,21 @@ func (f *Feeder) regionFetchesTwice() bool {
 }
 
 // compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that does not
-// keep freezing, then one that is heard directly, then the best of this region, then the quickest way from the leader.
-func (f *Feeder) compareFeeds(v *View, leader, a, b *peers.Peer) int {
+// keep freezing, then one that is heard directly, then one that is not shunned, then the best of this region, then the quickest way from the leader.
+func (f *Feeder) compareFeeds(v *View, parent int, leader, a, b *peers.Peer) int {
 	if order := cmp.Or(
 		prefer(!f.isDeserted(a), !f.isDeserted(b)),
 		prefer(a.Is(wire.Current), b.Is(wire.Current)),
 		prefer(a.Is(wire.HasJoined), b.Is(wire.HasJoined)), // One that has just started may be current by way of this node.
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
+		prefer(!f.isShunned(v.Now, a), !f.isShunned(v.Now, b)),
 		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
 	); order != 0 {
 		return order
 	}
 	if f.peers.IsNeighbour(a) {
-		return cmp.Compare(f.rankInTree(a), f.rankInTree(b))
+		return cmp.Compare(f.rankInTree(parent, a), f.rankInTree(parent, b))
 	}
 	if f.hasJustDeserted(v.Now) {
 		leader = nil

@@ -38,7 +38,6 @@ type self struct {
 	isDraining bool
 
 	strain   health.Strain
-	famine   health.Famine
 	sharedAt awake.Time // when the other voters last seemed strained too
 	lag      health.Lag
 
@@ -143,9 +142,6 @@ func (m *Monitor) watchStrain(v View, cpuTime func() time.Duration) {
 	}
 	if 2*m.peers.CountVoters(func(p *peers.Peer) bool { return p != own && p.Is(wire.Strained) }) >= others {
 		s.sharedAt = v.Now
-	}
-	if s.famine.Ends(v.Now, m.peers.HasMajority(peers.Saying(wire.Strained))) {
-		m.PardonHolders()
 	}
 }
 

@@ -36,8 +36,5 @@ func init() {
 		{"excuses/voter_on_detours_foresees", "sim.TestTheVoterWithAllItsLinksTakesOver", timing, []patch{
 			{"leadership.Adviser.Foreseen", `!a.isLost`, `true`},
 		}},
-		{"excuses/famine_ends_probations", "sim.TestAllNodesServeSoonAfterTheyWereAllStarved/60ms", timing, []patch{
-			{"monitor.Monitor.watchStrain", `m.PardonHolders()`, ``},
-		}},
 	}...)
 }

@@ -19,6 +19,7 @@ func init() {
 		}},
 		{"feeds/leader_feeds_one_neighbour", "sim.TestNoNodeSendsMoreThanFiveCopies", stall, []patch{
 			{"feeding.Feeder.rankInTree", `p.Is(wire.Leading)`, `p.Is(wire.Leading) && false`},
+			{"feeding.Feeder.parentPlace", `!p.Is(wire.Leading)`, `true`}, // a second guard
 		}},
 		{"feeds/unfit_parent", "sim.TestALateReaderCostsItsChildrenNoLeaseForLong", stall, []patch{
 			{"feeding.Feeder.rankInTree", `!p.Is(wire.Leased) || !p.Standing.Admitted()`, `false`},
@@ -34,6 +35,21 @@ func init() {
 		}},
 		{"feeds/nearest_voter_stands_by", "sim.TestTheLinkFromTheNearestVoterIsReadyForTheLog", stall, []patch{
 			{"route.Router.isNearestVoterTo", `r.Self.Voter`, `false`},
+		}},
+		{"feeds/slow_voter_is_shunned", "sim.TestARegionGetsRoundASlowVoter/late", stall, []patch{
+			{"feeding.Feeder.isShunned", `now <`, `false && now <`},
+		}},
+		{"feeds/slow_voter_is_fed_by_its_reader", "sim.TestARegionGetsRoundASlowVoter/late", stall, []patch{
+			{"feeding.Feeder.shouldFeed", `!f.takesFromReader(p)`, `true`},
+		}},
+		{"feeds/heavy_log_takes_a_narrow_tree", "sim.TestAHeavyLogTakesANarrowTreeRoundASlowReader", stall, []patch{
+			{"feeding.Feeder.parentPlace", `f.isHeavy`, `false`},
+		}},
+		{"feeds/catch_up_is_paced", "sim.TestANodeCatchesUpFromAnotherThanTheLeader/use-2", timing, []patch{
+			{"feeding.Feeder.feedPeer", `v.Now < s.pacedUntil`, `false`},
+		}},
+		{"feeds/slow_reader_is_no_head", "sim.TestASlowReaderDoesNotBecomeItsRegionsWayIn", stall, []patch{
+			{"feeding.Feeder.head", `elapsed = -elapsed`, ``},
 		}},
 		{"feeds/stand_in_is_kept", cutVoter, stall, []patch{
 			{"feeding.Feeder.standIn", `p != nil &&`, `false &&`},
