@@ -115,6 +115,10 @@ func (c *variedClient) sendPart(kind relay.Kind, wire string) {
 // expectToGoOn judges the connection only by a cluster that takes writes. Some faults leave one that needs an operator.
 func (c *variedClient) expectToGoOn() {
 	c.edge.forbidding = 0
+	// The Go client keeps away from nodes that are gone for good. Its stand-in would draw them, for all of a write's time.
+	if up := slices.DeleteFunc(slices.Clone(c.edge.nodes), func(n *Node) bool { return !n.Up() }); len(up) > 0 {
+		c.edge.nodes = up
+	}
 	taken := 0
 	for end := c.now + time.Minute; c.now < end; c.Run(time.Second) {
 		if taken == 10 || c.edge.ended {
