@@ -28,6 +28,9 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 // other end puts it back, so a replica always gets the whole report (R5). So too with
 // the readers that a node speaks for, and with the lineage that every message carries.
 type Stream struct {
+	// Compressor is nil if commands must be sent as they are. Either form can be parsed without one.
+	Compressor *Compressor
+
 	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
 	owesTimed      []wire.Peer // likewise
 	lineage        []wire.Run  // of the last message
@@ -45,7 +48,13 @@ func (s *Stream) Equal(other *Stream) bool {
 func (s *Stream) Append(dst []byte, m *wire.Message) []byte {
 	room := takeRoom()
 	defer room.free()
-	return marshal(dst, s.packMessage(m, room))
+	p := s.packMessage(m, room)
+	if s.Compressor != nil {
+		for w := range writesOf(p) {
+			s.Compressor.compress(w)
+		}
+	}
+	return marshal(dst, p)
 }
 
 // ParseMessage decodes a message. It rejects one without a body that this
@@ -56,6 +65,9 @@ func ParseMessage(data []byte) (*wire.Message, error) { return new(Stream).Parse
 func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	var p pb.Message
 	if err := p.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("malformed message: %w", err)
+	}
+	if err := s.Compressor.expand(&p); err != nil {
 		return nil, fmt.Errorf("malformed message: %w", err)
 	}
 	body := s.unpackBody(&p)

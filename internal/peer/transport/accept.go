@@ -137,7 +137,7 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	} else if err != nil {
 		return nil, h, nil
 	}
-	v := verdict{Refusal: t.judge(h), Datagrams: t.takesDatagrams(h)}
+	v := verdict{Refusal: t.judge(h), Datagrams: t.takesDatagrams(h), Compressed: true}
 	if t.opts.Security != nil && proven != h.From {
 		v.Refusal = refusal(fmt.Sprintf("%q has the credentials of %q: give it its own", h.From, proven))
 	}

@@ -58,6 +58,9 @@ type verdict struct {
 
 	// Datagrams says that both nodes can use them, and are of different regions.
 	Datagrams bool `json:"datagrams,omitempty"`
+
+	// Compressed says that this node takes compressed commands. Earlier releases do not.
+	Compressed bool `json:"compressed,omitempty"`
 }
 
 // refusal says why a connection is unwelcome, in words for either end's log.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/peer/datagram"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/udp"
@@ -62,6 +63,8 @@ type destination struct {
 	// isLocal says that the address is on this machine, although the peer is in another region. So it is
 	// a relay or an emulator. Loopback would pass large probes, whatever the network behind it takes.
 	isLocal bool
+
+	compressor *codec.Compressor // nil unless the process there takes compressed commands
 }
 
 func destinationOf(conn net.Conn) destination {

@@ -122,6 +122,13 @@ func TestLoopbackIsSentNoLargeDatagram(t *testing.T) {
 	}
 }
 
+// noise is bulk that cannot be compressed, and so takes packets of full size.
+func noise(epoch uint64, size int) *wire.Message {
+	m := bulk(epoch, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(m.Body.(*wire.Append).Entries[0].Command)
+	return m
+}
+
 // A feed sends a log from a to b, with some always in flight. It fails if any is lost, repeated or out of order.
 type feed struct {
 	t              *testing.T
@@ -135,7 +142,7 @@ func (f *feed) runUntil(what string, holds func(Traffic) bool) {
 	left := 2 * inFlight
 	await(f.t, what, func() bool {
 		for ; f.sent < f.received+inFlight; f.sent++ {
-			f.a.Send(bulk(f.sent, 5000))
+			f.a.Send(noise(f.sent, 5000))
 		}
 		select {
 		case m := <-f.b.inbox[wire.LogLane]:
@@ -304,7 +311,7 @@ func TestEachReportArrivesWithItsOwnList(t *testing.T) {
 			}
 		}
 	}
-	if fields := reflect.TypeFor[codec.Stream]().NumField(); fields != 5 {
+	if fields := reflect.TypeFor[codec.Stream]().NumField(); fields != 6 {
 		t.Errorf("codec.Stream has %d fields now: see that Equal compares each, and correct this count", fields)
 	}
 }

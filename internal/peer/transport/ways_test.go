@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"os"
 	"syscall"
@@ -74,5 +75,22 @@ func TestOnlyANodesOwnReportsReplaceEachOther(t *testing.T) {
 		if got := outlastsReports(m); got != want {
 			t.Errorf("%+v outlasts a report: %v", m, got)
 		}
+	}
+}
+
+func TestAHeavyLogGoesBothWaysOnlyToAPeerThatRuns(t *testing.T) {
+	for _, runs := range []bool{false, true} {
+		onRigs(t, fmt.Sprint(runs), func(t *testing.T, r *rig) {
+			r.out = losing(1, 0)
+			r.state.Write(int(wire.LogLane), make([]byte, heavyFlight))
+			for end := time.Now().Add(r.roundTrip + 100*time.Millisecond); time.Now().Before(end); r.run(copyInterval) {
+				if runs {
+					r.peer.pulse.note(r.pump.now())
+				}
+			}
+			if got := r.peer.links[wire.LogLane].outbox.way; r.way() != byBoth || (got == byBoth) != runs {
+				t.Errorf("the path's way is %d, and the log's %d", r.way(), got)
+			}
+		})
 	}
 }

@@ -1,12 +1,21 @@
 package mutants
 
-// The guards that choose between poor UDP and TCP.
+// The guards that choose between poor UDP and TCP, and those of compression.
 func init() {
 	const (
 		left = "transport.TestPoorUDPIsLeftForTCPUntilItIsMended"
 		kept = "transport.TestUDPIsKeptUnlessTCPIsBetter"
 	)
 	table = append(table, []mutant{
+		{"compression/only_the_same_memory_is_known", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
+			{"codec.Compressor.compress", `&known.command[0] != &w.Command[0]`, `false`},
+		}},
+		{"compression/a_shorter_command_is_another", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
+			{"codec.Compressor.compress", `len(known.command) != size`, `false`},
+		}},
+		{"compression/the_peer_must_ask", "transport.TestAPeerThatDoesNotAskForCompressionGetsNone", unitTest, []patch{
+			{"transport.link.carry", `v.Compressed`, `true`},
+		}},
 		{"poor/heavy_loss_counts", left, unitTest, []patch{
 			{"datagram.quality.isPoor", `q.heavySpans >= 2`, `false`},
 		}},

@@ -367,6 +367,7 @@ type Write struct {
 	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	Command       []byte                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	Compressed    []byte                 `protobuf:"bytes,15,opt,name=compressed,proto3" json:"compressed,omitempty"` // in place of command, as an S2 block. Only in a Submit or an Append, to a peer that takes it.
 	Roster        *RosterChange          `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	Members       *MemberChange          `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	Join          *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"`
@@ -427,6 +428,13 @@ func (x *Write) GetSeq() uint64 {
 func (x *Write) GetCommand() []byte {
 	if x != nil {
 		return x.Command
+	}
+	return nil
+}
+
+func (x *Write) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
 	}
 	return nil
 }
@@ -4369,11 +4377,14 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xf8\x02\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\x98\x03\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\acommand\x18\x03 \x01(\fR\acommand\x12+\n" +
+	"\acommand\x18\x03 \x01(\fR\acommand\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x0f \x01(\fR\n" +
+	"compressed\x12+\n" +
 	"\x06roster\x18\x04 \x01(\v2\x13.perch.RosterChangeR\x06roster\x12-\n" +
 	"\amembers\x18\x05 \x01(\v2\x13.perch.MemberChangeR\amembers\x12\x1f\n" +
 	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\x12.\n" +

@@ -1,0 +1,95 @@
+package codec
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// batchOf returns commands as a stock client sends them: each has a token, a key, and a random value of 64 bytes.
+func batchOf(rng *rand.ChaCha8, count int) (batch []byte) {
+	for range count {
+		value := make([]byte, 64)
+		_, _ = rng.Read(value)
+		batch = fmt.Appendf(batch, "1799562200003\x04ONCE\x20%016x%016x\x03SET\x14ent:%016d\x40%s", rng.Uint64(), rng.Uint64(), rng.Uint64()%1e7, value)
+	}
+	return batch
+}
+
+func appendOf(writes ...wire.Write) *wire.Message {
+	a := &wire.Append{}
+	for _, w := range writes {
+		a.Entries = append(a.Entries, wire.Entry{Write: w})
+	}
+	return &wire.Message{Body: a}
+}
+
+func TestABatchIsCompressedOnceAndArrivesWhole(t *testing.T) {
+	rng := rand.NewChaCha8([32]byte{})
+	random := make([]byte, 1000)
+	_, _ = rng.Read(random)
+	writes := []wire.Write{
+		{Seq: 1, Command: batchOf(rng, 50)}, {Seq: 2, Command: batchOf(rng, 1)}, {Seq: 3, Command: random},
+		{Seq: 4, Command: bytes.Repeat([]byte("v"), maxCompressed)}, {Seq: 5, Command: batchOf(rng, 300)}, {Seq: 6},
+	}
+	origin, leader := Stream{Compressor: new(Compressor)}, Stream{Compressor: new(Compressor)}
+	submit := &wire.Message{Body: &wire.Submit{Writes: writes}}
+	data := origin.Append(nil, submit)
+	if saved := len(AppendMessage(nil, submit)) - len(data); saved < maxCompressed*9/10+len(writes[0].Command)/6 {
+		t.Errorf("only %d bytes were saved", saved)
+	}
+	got, err := leader.Parse(data)
+	if err != nil || !reflect.DeepEqual(got, submit) {
+		t.Fatalf("the writes came as %+v, %v", got, err)
+	}
+
+	asItCame := leader.Compressor.recent[1].Load()
+	data = leader.Append(nil, appendOf(got.Body.(*wire.Submit).Writes...))
+	if asItCame == nil || leader.Compressor.recent[1].Load() != asItCame {
+		t.Error("the leader compressed the batch again")
+	}
+	if got, err := ParseMessage(data); err != nil || !reflect.DeepEqual(got, appendOf(writes...)) {
+		t.Fatalf("the log came as %+v, %v", got, err)
+	}
+}
+
+// A parcel leaves out a command's end, and other origins' writes have the same place.
+func TestACommandIsNeverSentAsAnother(t *testing.T) {
+	rng := rand.NewChaCha8([32]byte{})
+	first, other := batchOf(rng, 50), batchOf(rng, 50)
+	s := Stream{Compressor: new(Compressor)}
+	for _, command := range [][]byte{first, other, other[:1000]} {
+		want := appendOf(wire.Write{Seq: 1, Command: command})
+		if got, err := ParseMessage(s.Append(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("a command of %d bytes came as another: %v", len(command), err)
+		}
+	}
+}
+
+func TestBadCompressedCommandsAreRefused(t *testing.T) {
+	largest := s2.Encode(nil, make([]byte, maxCompressed))
+	for name, c := range map[string]struct {
+		data  []byte
+		count int
+	}{
+		"cut short": {largest[:len(largest)-1], 1},
+		"too large": {s2.Encode(nil, make([]byte, maxCompressed+1)), 1},
+		"empty":     {s2.Encode(nil, nil), 1},
+		"too many":  {largest, maxExpanded/maxCompressed + 1},
+	} {
+		submit := &pb.Submit{}
+		for range c.count {
+			submit.Writes = append(submit.Writes, &pb.Write{Compressed: c.data})
+		}
+		if _, err := ParseMessage(marshal(nil, &pb.Message{Body: &pb.Message_Submit{Submit: submit}})); err == nil {
+			t.Errorf("%s: it was parsed", name)
+		}
+	}
+}
