@@ -156,13 +156,15 @@ func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
 	}
 }
 
-// Half of the probes arrive, which would be enough for a path that had been blocked.
+// Most probes arrive, which would be enough for a path that had been blocked.
 func TestLossyUDPIsNotTriedAgainWhileItLosesProbes(t *testing.T) {
-	onRigs(t, "half is lost", func(t *testing.T, r *rig) {
-		r.out = losing(0.5, 1)
-		r.run(3 * time.Second)
-		if _, onTCP := r.run(20 * time.Second); onTCP < 20*time.Second {
-			t.Errorf("it went by TCP for only %v", onTCP)
+	onRigs(t, "a third is lost", func(t *testing.T, r *rig) {
+		r.out = losing(0.33, 1)
+		r.run(2 * time.Second)
+		for start := time.Now(); time.Since(start) < 10*time.Second; r.run(rigStep) {
+			if r.way() != byTCP || r.state.Works() {
+				t.Fatalf("UDP was tried again after %v", time.Since(start))
+			}
 		}
 	})
 }
