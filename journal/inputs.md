@@ -79,7 +79,8 @@ Single runs on a busy machine:
 - **The differential test** found nothing in a million commands, with batches, the switch, closings, lost watches and pops that are put back. Its mutants show that it can see: 11 of them fail within 0.3 s.
 - **The simulator** found two faults in deferral, both older than inputs. With a window of 200 bytes most commands are deferred, which nothing had done before.
   - 16 of 400 seeds gave no answer in 3.5 s. A queue judged only its first command's age, and commands come back from the log in another order than that of their deadlines.
-  - 1 of 800 had a pipeline's first write refused, and its second `UNKNOWN`, because the log stalled between them. The origin knows that the log will defer the second, and now says so.
+  - 1 of 800 had a pipeline's first write refused, and its second `UNKNOWN`, because the log stalled between them. The origin knows that the log will defer the second, and from level 4 says so.
+    Our first fix overlooked that the log forgets a suspended connection with the tokens, so a node that was cut off for minutes could have run that write after all. It now spares the newest 32,768.
 - **With `-spread`,** 45 other sweeps of the simulator passed on 40 seeds each. One seed of a 46th failed by a fault of the simulator's: it noted a closing only after its applier had slept.
 - **With spreading forced on** at level 4, the tests of `node`, `compat`, `operate` and `vault` passed. They have restarts, redo, snapshots, backups, restores to a time, and stock clients.
 - **Two mutants survived at first.** To read the mark after the keys is wrong only if the window turns over during one look, which random logs never did. An owner that is taken for absent was stopped by a second guard. Each has a scenario now.

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/intake"
 	"github.com/perchdb/perch/internal/replica/peers"
@@ -164,6 +165,9 @@ func (o *origin) chosen(seq uint64) *proposal {
 }
 
 func (o *origin) suspend(connection uint64, deferred *proposal) {
+	if o.levels.Active < version.Shares { // The log may forget the connection, if this node is cut off for minutes.
+		return
+	}
 	if o.suspended == nil {
 		o.suspended = map[uint64]uint64{}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 // An origin prepares a command by what it has applied so far, and so may guess wrongly. From version.Revised
@@ -84,10 +85,23 @@ func (m *Machine) suspend(changes []machine.Mutation, d *machine.Deferral) []mac
 	return changes
 }
 
+// keptSuspensions is how many of the newest stale ones are spared, from version.Shares on. A node may be cut off for longer than
+// tokens last, and not have ended. It has told its clients that the writes behind a deferred one will not run, and still sends those.
+const keptSuspensions = 1 << 15
+
 // sweepSuspensions forgets the connections whose nodes ended before they could resume them.
 func (m *Machine) sweepSuspensions(changes []machine.Mutation) []machine.Mutation {
+	through := m.horizon
+	if m.Level() >= version.Shares {
+		stale := slices.DeleteFunc(slices.Collect(maps.Values(m.suspended)), func(n number) bool { return n > m.horizon })
+		if len(stale) <= keptSuspensions {
+			return changes
+		}
+		slices.Sort(stale)
+		through = stale[len(stale)-keptSuspensions-1]
+	}
 	for _, connection := range slices.Sorted(maps.Keys(m.suspended)) {
-		if m.suspended[connection] <= m.horizon {
+		if m.suspended[connection] <= through {
 			changes = resumeOp{machine: m, connection: connection}.Settle(changes)
 		}
 	}

@@ -401,3 +401,27 @@ func TestTheWindowFollowsTheSmallestMembersMemory(t *testing.T) {
 		t.Errorf("the window has had up to %d records, want %d", most, want)
 	}
 }
+
+// A node that was cut off for minutes comes back, and sends a write that it has told its client will not run.
+func TestAConnectionStaysSuspendedUntilVeryManyOthersHaveBeenLeftSo(t *testing.T) {
+	n := newSpreadNode(t, 0)
+	send := func(connection int, isGathered bool) *machine.Deferral {
+		command, _ := Encode(words("INCR k"), uint64(connection), wire.Time{Wall: n.now})
+		if command = Owner(0).Meter(command); isGathered {
+			command = n.GatherInputs(command, machine.Thorough).Command
+		}
+		result := n.run(command, false)[0]
+		n.unsaved = nil
+		return result.Deferral
+	}
+	for connection := 1; connection <= keptSuspensions+1024; connection++ {
+		if connection%1024 == 0 && send(1, true) == nil {
+			t.Fatalf("the first connection is forgotten after %d others", connection)
+		}
+		send(connection, false)
+		n.horizon = n.applied
+	}
+	if send(1, true) != nil || send(1024, true) == nil {
+		t.Errorf("%d connections are suspended, and not the newest %d", len(n.suspended), keptSuspensions+1)
+	}
+}
