@@ -73,3 +73,6 @@ The edges' run had a quarter of the reads, and in its worst region the generator
 - **275,000 do not fit through one machine's network,** which ends at 180 to 220 MB a second here. The log took about 190 bytes a write, and the leader and each voter sent five copies: 260 MB a second.
 
 **TCP gained nothing.** Without horizons, at d767510c, datagrams carried 97% of 100,000 and 144,000 of 275,000. A heavy log over TCP, with buffers of 32 MB, carried 97% and 137,000. Read p99 was over a second in both.
+
+## With a compressed log, and two copies from each relay
+**The question.** Do fewer bytes and copies bring 275,000 writes through one machine's network, and does a region now get round a starved voter?
