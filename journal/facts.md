@@ -12,6 +12,7 @@ A model had lost answers without each of its guards, and a prototype had shown t
 | Who waits for a keeper? | A loader, in a lane for each share; or nobody | Nobody. A fetch is a call on the [link](forwarded-reads.md) with a callback, so lanes only bound how many are open. A builder never waits either: a read whose facts do not fit in memory together is forwarded to a node that stores all its keys. |
 | How long does a change stay pinned? | Until the window's start passes it; while any fetch is open; or for a short trail | A trail of 1 s, or a sixteenth of the table. **The design said the window, which is wrong:** that moves only with spread keys, so writes to common ones would fill the table for ever. Pins for open fetches give a keeper that is 2 ms behind no slack. |
 | Which keepers are too far behind? | Those unsure of their lease; or those before the asker's floor | The floor, which each question states. A fact from a keeper that is 300 ms behind is as good as any. |
+| What does a large value cost? | All of it, always; or only its head | Its head, from 64 KiB, unless a write needs the rest. At first `EXISTS` of 200 keys of 1 MB fetched 200 MB, and failed. A read that needs such a value is forwarded, so the asker's table never holds it. |
 | How does an asker wait for Low? | In the gate; or in the fetcher, after each step of the applier | The fetcher. The gate is unchanged. |
 
 ## Not waiting for Low
@@ -31,4 +32,4 @@ They waited for a snapshot which only that reader had, and which no voter can ta
 
 ## For voters with shares
 
-Nothing here needs a whole node, apart from the read that is too large for its facts. With no node that stores all its keys, that goes through the log and is refused.
+Nothing here needs a whole node, apart from a read of large values, or of more than fits in memory, across shares. With no node that stores all its keys, that goes through the log, and may be refused.

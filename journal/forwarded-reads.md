@@ -39,8 +39,21 @@ Five voters. Four are 2 ms apart by the emulator's proxies, and one of those is 
 
 The second row missed its aim of `PING`'s + 5 ms. **The link was not off the loop:** accepted sockets belong to the peer port's workers, which the loop relieves while it naps. Taking the socket out of that poller cut the median from 3.4 to 2.7 ms at 2,000 keys a second, and from 4.6 to 3.5 at 100,000, on four busy cores.
 
+### Lossy links between regions
+
+**The link was at first TCP everywhere,** so one lost packet held all reads for a round trip. A tester found that. Between regions, its frames now ride the read lane's datagrams, which have parity and detours.
+Sending each frame both ways was not built: under loss TCP carries too little to keep up with its copies.
+
+The slowest read of each second, in ms, at a round trip of 140 ms. The last row is one run.
+
+| | 2% lost | 5% | 10% |
+|---|---|---|---|
+| a24aee12 | 170 to 230 | 170 to 210 | 170 to 200 |
+| The link over TCP | 210 to 330 | 390 to 1,190 | 330 to 1,530 |
+| The link over datagrams | 142 to 156, at all three | | |
+
 ## What it costs, and what is left
 
 - Beside an earlier release there is no link, and reads go through the log. `wire.Query` is only refused.
-- The link is TCP, and takes no detours. Between regions, a lost packet now costs a forwarded read a round trip, where datagrams had parity. That was not measured.
+- Within a region the link is TCP, and takes no detours. The simulator models every link so.
 - A forwarded read is still copied and made pending like a held one, which costs the asker several microseconds. That, and not the link, limits its rate.

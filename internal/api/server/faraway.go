@@ -131,6 +131,6 @@ func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, boo
 
 func (s *patientState) awaitKeeper(key []byte, hash uint64) (isLoaded bool) {
 	o, ended := &s.far.server.options, make(chan bool, 1)
-	load := machine.Load{User: s.user, Keys: [][]byte{key}, Hashes: []uint64{hash}}
+	load := machine.Load{User: s.user, Keys: [][]byte{key}, Hashes: []uint64{hash}, Values: true}
 	return o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ended <- isLoaded }) && <-ended
 }

@@ -94,6 +94,9 @@ func (n *nearby) besides(own keyList) keyList {
 func (c *conn) noteMisses(r *request) bool {
 	missed := c.nearby.missed.hashes
 	r.cold = len(missed) > 0 && int(r.fetches) < r.allowedFetches(missed[0])
+	if r.cold && r.fetches > 0 { // A keeper sends only the head of a large value.
+		r.cold = c.server.options.Keeps(c.nearby.missed.keys[0], missed[0])
+	}
 	return r.cold
 }
 

@@ -26,7 +26,7 @@ func (o *Options) readElsewhere(p *pending, now wire.Time, done machine.Done) {
 		return
 	}
 	r := forward.Read{Command: command, Keys: p.keys, Done: done}
-	if p.verdict == gate.Answered { // Its keys may not fit in memory together. Only a keeper can read them one by one.
+	if o.Gate.Allows(now, p.keys) { // It may have large values outside this node's share, which only a keeper can read.
 		r.Bins = binsOf(o.Machine.Spreading(), p.keys)
 	}
 	o.Forwarder.Forward(r)

@@ -31,6 +31,18 @@ type largeHeader struct {
 	filled bool
 }
 
+// KeepHead implements facts.Heads.
+func (m *Machine) KeepHead(key, head []byte, isCurrent func() bool) {
+	h := &m.largeHeaders
+	entry := h.reserve(key)
+	isKept := isCurrent() && len(head) >= maxRecordHeader
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if isKept {
+		*entry = largeHeader{header: [maxRecordHeader]byte(head), filled: true}
+	}
+}
+
 // note must follow every change to the state.
 func (h *largeHeaders) note(ch *change) {
 	if len(ch.record) >= largeRecord {

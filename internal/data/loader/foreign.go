@@ -5,7 +5,7 @@ import "github.com/perchdb/perch/internal/machine"
 // Keepers is a facts.Fetcher. Keys that it fetches take no loader and wait in no line, so a silent keeper delays no other key.
 type Keepers interface {
 	Keeps(key []byte, hash uint64) bool
-	Fetch(user machine.User, key []byte, hash uint64, done func(isLoaded bool))
+	Fetch(user machine.User, key []byte, hash uint64, wantsAll bool, done func(isLoaded bool))
 }
 
 // expectForeign comes before any of the job's keys can be finished.
@@ -35,6 +35,6 @@ func (q *Queue) fetch(id lineID, j *job, load machine.Load, foreign []int) {
 		j.finishOne()
 	}
 	for _, i := range foreign {
-		q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], done)
+		q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], load.Values, done)
 	}
 }

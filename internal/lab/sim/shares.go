@@ -144,14 +144,14 @@ type keepers struct {
 	process *process
 }
 
-func (k keepers) Fetch(user machine.User, key []byte, hash uint64, done func(isLoaded bool)) {
+func (k keepers) Fetch(user machine.User, key []byte, hash uint64, wantsAll bool, done func(isLoaded bool)) {
 	k.process.dial()
-	k.Fetcher.Fetch(user, key, hash, done)
+	k.Fetcher.Fetch(user, key, hash, wantsAll, done)
 }
 
 func (p *process) assembleShares() {
 	r := &p.requests
-	r.fetcher = facts.NewFetcher(r.host, r.caller, borrower{p.store})
+	r.fetcher = facts.NewFetcher(r.host, r.caller, borrower{p.store}, p.machine)
 	if !p.store.disk.share.IsWhole() {
 		p.loaders.Keepers = keepers{r.fetcher, p}
 	}

@@ -75,7 +75,7 @@ func TestR35AFactFromTheFutureWaits(t *testing.T) {
 		leader.set(key, "new")
 		w.Run(20 * ms)
 		asker.process.dial()
-		asker.process.requests.fetcher.Fetch(0, []byte(key), hashesOf(toBytes([]string{key}))[0], func(bool) {})
+		asker.process.requests.fetcher.Fetch(0, []byte(key), hashesOf(toBytes([]string{key}))[0], true, func(bool) {})
 		w.Run(50 * ms)
 		if asker.process.requests.fetcher.Counts().Waited == 0 {
 			w.Failf("no progress: the fact has not waited")

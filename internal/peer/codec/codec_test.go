@@ -16,7 +16,7 @@ import (
 func bodies() []wire.Body {
 	return []wire.Body{
 		&wire.Report{}, &wire.Survey{}, &wire.Renew{}, &wire.Grant{}, &wire.Promise{}, &wire.Append{},
-		&wire.Rewind{}, &wire.Submit{}, &wire.Echo{}, &wire.Sounding{}, &wire.Query{}, &wire.Answer{}, &wire.Traffic{},
+		&wire.Rewind{}, &wire.Submit{}, &wire.Echo{}, &wire.Sounding{}, &wire.Segment{}, &wire.Query{}, &wire.Answer{}, &wire.Traffic{},
 		&wire.Listing{}, &wire.Proof{}, &wire.Stop{}, &wire.Fetch{}, &wire.Page{}, &wire.Parcel{}, &wire.ParcelHeld{},
 		&wire.Notices{},
 	}

@@ -56,6 +56,8 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Proof{Proof: packProof(b)}
 	case *wire.Stop:
 		p.Body = &pb.Message_Stop{Stop: packStop(b)}
+	case *wire.Segment:
+		p.Body = &pb.Message_Segment{Segment: &pb.Segment{Tunnel: b.Tunnel, Number: b.Number, IsReply: b.IsReply, IsEnd: b.IsEnd, Data: b.Data}}
 	case *wire.Query:
 		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
 	case *wire.Answer:
@@ -112,6 +114,9 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackProof(b.Proof)
 	case *pb.Message_Stop:
 		return unpackStop(b.Stop)
+	case *pb.Message_Segment:
+		s := b.Segment
+		return &wire.Segment{Tunnel: s.Tunnel, Number: s.Number, IsReply: s.IsReply, IsEnd: s.IsEnd, Data: orNil(s.Data)}
 	case *pb.Message_Query:
 		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
 	case *pb.Message_Answer:

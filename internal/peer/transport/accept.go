@@ -94,6 +94,7 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
 	if h.Requests {
+		p.isFar.Store(t.takesDatagrams(h))
 		p.takesRequests.Ring()
 	}
 	if h.Lane == requestLane {

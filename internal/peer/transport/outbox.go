@@ -60,6 +60,13 @@ func (o *outbox) add(m *wire.Message) (_ way, ok bool) {
 	return o.way, true
 }
 
+// waiting returns the weight that counts toward the limit.
+func (o *outbox) waiting() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.weight - o.weightBefore(o.udp)
+}
+
 func (o *outbox) end() uint64 { return o.first + uint64(len(o.letters)) }
 
 func (o *outbox) weightBefore(number uint64) int {

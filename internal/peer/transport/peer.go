@@ -42,7 +42,9 @@ type peer struct {
 	copier  copier
 	pulse   pulse
 
-	takesRequests queue.Bell // rung by each hello that says so
+	takesRequests queue.Bell  // rung by each hello that says so
+	isFar         atomic.Bool // by that hello, it is in another region and can use datagrams
+	tunnels       tunnels
 
 	proofs   proofs
 	trusted  context.Context // ends when one of the proofs no longer holds

@@ -23,6 +23,7 @@ type inflow struct {
 	laneKey
 	ctx    context.Context // ends with the connection or session
 	opts   *Options
+	peer   *peer
 	frames frames
 	stream codec.Stream
 	merger *merger
@@ -39,7 +40,7 @@ func (p *peer) newInflow(ctx context.Context, s *series, lane wire.Lane, r io.Re
 	if lane == wire.LogLane {
 		r = counted{r, &p.logReceived}
 	}
-	return &inflow{laneKey: laneKey{node: p.name, lane: lane}, ctx: ctx, opts: &p.t.opts, frames: frames{r: r}, merger: &s.mergers[lane], stream: codec.Stream{Compressor: &p.t.compressor}}
+	return &inflow{laneKey: laneKey{node: p.name, lane: lane}, ctx: ctx, opts: &p.t.opts, peer: p, frames: frames{r: r}, merger: &s.mergers[lane], stream: codec.Stream{Compressor: &p.t.compressor}}
 }
 
 type counted struct {
@@ -181,7 +182,7 @@ func (in *inflow) pass(m *wire.Message) {
 	switch in.merger.claim(number) {
 	case isStale:
 	case isNext:
-		if m == nil || (in.opts.Offer != nil && in.opts.Offer(m)) {
+		if m == nil || in.takeSegment(m) || (in.opts.Offer != nil && in.opts.Offer(m)) {
 			in.merger.done()
 		} else {
 			in.left = func() error { return in.deliver(m, isNext) }
@@ -191,9 +192,18 @@ func (in *inflow) pass(m *wire.Message) {
 	}
 }
 
+// takeSegment keeps the link's messages from the loop.
+func (in *inflow) takeSegment(m *wire.Message) (isTaken bool) {
+	s, isSegment := m.Body.(*wire.Segment)
+	if isSegment {
+		in.peer.takeSegment(s)
+	}
+	return isSegment
+}
+
 func (in *inflow) deliver(m *wire.Message, t turn) error {
 	if t == isNext {
-		if m != nil {
+		if m != nil && !in.takeSegment(m) {
 			in.opts.Deliver(m)
 		}
 		in.merger.done()

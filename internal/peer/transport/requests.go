@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
-// requestLane marks a connection of package link. The dialler sends requests on it, and gets the replies. Neither passes the loop.
+// requestLane marks a connection of package link, within a region. The dialler sends requests on it, and gets the replies. Neither passes the loop.
 const requestLane wire.Lane = 253
 
 // An exchange is either end of such a connection.
@@ -34,7 +35,11 @@ func (p *peer) keepCalling() {
 		if p.welcomed.Load() == 0 { // The lanes find out when the peer is back, and say why it is not.
 			continue
 		}
-		if _, refused := errors.AsType[refusal](p.call()); refused {
+		call := p.call
+		if p.isFar.Load() {
+			call = p.callByTunnel
+		}
+		if _, refused := errors.AsType[refusal](call()); refused {
 			wait = refusedRedial
 		}
 	}
@@ -58,6 +63,13 @@ func (p *peer) call() error {
 		return err
 	}
 	_ = raw.SetDeadline(time.Time{})
+	return p.callOn(ctx, conn)
+}
+
+// callOn leaves a read of conn under way, which the end of ctx must end. So does answerOn.
+func (p *peer) callOn(ctx context.Context, conn io.ReadWriter) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	bell := queue.NewBell()
 	line := p.t.opts.Caller.Connect(p.name, bell.Ring)
 	defer line.Close()
@@ -73,8 +85,6 @@ type movable struct{ net.Conn }
 
 // answer serves a connection that a peer's call has opened. The loop reads the other lanes itself, between naps, and a request must not wait for that.
 func (p *peer) answer(ctx context.Context, beneath *movable, conn net.Conn) error {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
 	raw, err := poll.Detach(beneath.Conn)
 	if err != nil {
 		return err
@@ -82,6 +92,12 @@ func (p *peer) answer(ctx context.Context, beneath *movable, conn net.Conn) erro
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	limitSilence(raw)
 	beneath.Conn = poll.Quiet(raw)
+	return p.answerOn(ctx, conn)
+}
+
+func (p *peer) answerOn(ctx context.Context, conn io.ReadWriter) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	bell, arrivals := queue.NewBell(), make(chan []byte)
 	session := p.t.opts.Answer(p.name, bell.Ring)
 	p.t.running.Go(func() {
@@ -109,7 +125,7 @@ func limitSilence(conn net.Conn) {
 }
 
 // readFrames hands on copies.
-func readFrames(conn net.Conn, receive func([]byte) error) error {
+func readFrames(conn io.Reader, receive func([]byte) error) error {
 	in := frames{r: conn}
 	for {
 		frame, err := in.next(headerSize + maxPayload)
@@ -123,7 +139,7 @@ func readFrames(conn net.Conn, receive func([]byte) error) error {
 }
 
 // writeFrames also gives e the frames that arrive on a channel, so that one goroutine makes all calls of e.
-func writeFrames(ctx context.Context, conn net.Conn, e exchange, bell queue.Bell, arrivals <-chan []byte) error {
+func writeFrames(ctx context.Context, conn io.Writer, e exchange, bell queue.Bell, arrivals <-chan []byte) error {
 	var buffer []byte
 	for {
 		select {

@@ -74,3 +74,34 @@ func TestTheLinkComesBackAfterARestart(t *testing.T) {
 	a.awaitLink(t)
 	a.mustEcho(t, 1)
 }
+
+func TestRequestsToAnotherRegionGoAsDatagramsAndOutlastAGap(t *testing.T) {
+	b := startFar(t, "b", book{}, withEcho)
+	a := startFar(t, "a", book{"b": b.address()}, withEcho)
+	awaitUDP(t, a, b)
+	a.awaitLink(t)
+	a.wall.lossPercent.Store(1)
+	b.wall.lossPercent.Store(1)
+	for _, size := range []int{1, 3 << 20, 1} {
+		a.mustEcho(t, size)
+	}
+
+	ab, ba := &a.peer("b").tunnels, &b.peer("a").tunnels
+	calling := func() *tunnel {
+		ab.mu.Lock()
+		defer ab.mu.Unlock()
+		return ab.calling
+	}
+	for _, lossy := range []*tunnels{ab, ba} {
+		before := calling()
+		if before == nil {
+			t.Fatal("the requests have gone over TCP")
+		}
+		lossy.mu.Lock()
+		map[*tunnels]*tunnel{ab: lossy.calling, ba: lossy.answering}[lossy].sent++ // The lane loses a segment.
+		lossy.mu.Unlock()
+		await(t, "a new tunnel", func() bool { return calling() != before })
+		a.awaitLink(t)
+		a.mustEcho(t, 1)
+	}
+}

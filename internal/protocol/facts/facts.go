@@ -23,49 +23,54 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
+// A few large values would push all else out of a table, and EXISTS or DEL needs only their types and deadlines. So unless a
+// write needs all of one, only its head comes. A read of it is forwarded to a keeper, which takes no longer than to fetch it.
+const (
+	largeValue = 64 << 10
+	headSize   = 32
+)
+
 // A question asks for one key.
 //
-//	user | floor | applied | size | key
+//	user | floor | applied | wants all | size | key
 type question struct {
-	user    machine.User // whose turn at the disk it takes
-	floor   wire.Slot    // a fact with an earlier High is of no use
-	applied wire.Slot    // one with a later Low has to wait
-	key     []byte
+	user     machine.User // whose turn at the disk it takes
+	floor    wire.Slot    // a fact with an earlier High is of no use
+	applied  wire.Slot    // one with a later Low has to wait
+	wantsAll bool         // even of a large value
+	key      []byte
 }
 
 func (q question) encode() []byte {
 	const numbers = 24
-	return link.AppendBytes(link.AppendNumbers(make([]byte, 0, numbers+len(q.key)), uint64(q.user), uint64(q.floor), uint64(q.applied)), q.key)
+	return link.AppendBytes(link.AppendNumbers(make([]byte, 0, numbers+len(q.key)), uint64(q.user), uint64(q.floor), uint64(q.applied), link.Bit(q.wantsAll)), q.key)
 }
 
 func parseQuestion(body []byte) (q question, ok bool) {
 	in := link.Cursor{Rest: body}
-	q = question{machine.User(in.Number()), wire.Slot(in.Number()), wire.Slot(in.Number()), in.Bytes()}
+	q = question{machine.User(in.Number()), wire.Slot(in.Number()), wire.Slot(in.Number()), in.Number() != 0, in.Bytes()}
 	return q, !in.IsGarbled
 }
 
 // A fact is a keeper's answer.
 //
-//	high | low | is present | size | value
+//	high | low | is head | is present | size | value
 type fact struct {
-	high  wire.Slot
-	low   link.Stamp // names the keeper's log, since its slots mean nothing in another
-	value []byte     // nil if the key is absent
+	high   wire.Slot
+	low    link.Stamp // names the keeper's log, since its slots mean nothing in another
+	value  []byte     // nil if the key is absent
+	isHead bool       // the value is large, and this is only its start
 }
 
 func (f fact) encode() []byte {
 	const numbers = 64
-	var isPresent uint64
-	if f.value != nil {
-		isPresent = 1
-	}
 	body := link.AppendNumbers(make([]byte, 0, numbers+len(f.value)), uint64(f.high))
-	return link.AppendBytes(link.AppendNumbers(f.low.Append(body), isPresent), f.value)
+	return link.AppendBytes(link.AppendNumbers(f.low.Append(body), link.Bit(f.isHead), link.Bit(f.value != nil)), f.value)
 }
 
 func parseFact(body []byte) (f fact, ok bool) {
 	in := link.Cursor{Rest: body}
-	f.high, f.low = wire.Slot(in.Number()), in.Stamp()
+	f.high, f.low, f.isHead = wire.Slot(in.Number()), in.Stamp(), in.Number() != 0
 	if isPresent, value := in.Number() != 0, in.Bytes(); isPresent {
 		f.value = value
 	}

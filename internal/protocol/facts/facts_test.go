@@ -2,6 +2,7 @@ package facts
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ type rig struct {
 	applied, floor wire.Slot
 	table          map[string]string
 	ended          map[string]bool
+	head           []byte
+	beforeHead     func()
 }
 
 type rigKeeper struct {
@@ -59,7 +62,7 @@ func newRig(t *testing.T, members ...wire.Member) *rig {
 		r.addKeeper(caller.Connect(m.Node, func() {}), m.Share)
 	}
 	r.views.Store(view)
-	r.fetcher = NewFetcher(host, caller, r)
+	r.fetcher = NewFetcher(host, caller, r, r)
 	return r
 }
 
@@ -81,10 +84,10 @@ func callOnce(do *func()) {
 	}
 }
 
-func (k *rigKeeper) get(dst, _ []byte, _ uint64, _ int) (value []byte, found, known bool) {
+func (k *rigKeeper) get(dst, _ []byte, _ uint64, limit int) (value []byte, found, known bool) {
 	k.looks++
 	callOnce(&k.beforeGet)
-	value, found = append(dst, k.value...), k.value != ""
+	value, found = append(dst, k.value[:min(len(k.value), limit)]...), k.value != ""
 	callOnce(&k.afterGet)
 	return value, found, true
 }
@@ -143,8 +146,15 @@ func (r *rig) Seed() share.Seed          { return seed }
 func (r *rig) Shelf() machine.Shelf      { return r }
 func (r *rig) Floor() wire.Slot          { return r.floor }
 
-func (*rig) GetFromMemory([]byte, []byte, uint64, int) (_ []byte, found, known bool) {
-	return nil, false, false
+func (r *rig) GetFromMemory(_, key []byte, _ uint64, _ int) (_ []byte, found, known bool) {
+	_, known = r.table[string(key)]
+	return nil, known, known
+}
+
+func (r *rig) KeepHead(_, head []byte, isCurrent func() bool) {
+	if callOnce(&r.beforeHead); isCurrent() {
+		r.head = head
+	}
 }
 
 // Fill fails the test unless the value is that of the asker's own prefix of the log.
@@ -160,7 +170,7 @@ func (r *rig) Fill(key []byte, _ uint64, value []byte) bool {
 func (r *rig) changeAndEvict() { r.applied, r.floor = 11, 11 }
 
 func (r *rig) fetch(key string) {
-	r.fetcher.Fetch(0, []byte(key), 0, func(isLoaded bool) { r.ended[key] = isLoaded })
+	r.fetcher.Fetch(0, []byte(key), 0, false, func(isLoaded bool) { r.ended[key] = isLoaded })
 }
 
 func (r *rig) mustLoad(key, want string, within time.Duration) {
@@ -184,9 +194,26 @@ func TestAValueOrAnAbsenceComesOnceForAllWhoWantIt(t *testing.T) {
 		r, others := newRig(t), 0
 		r.keepers[0].value = value
 		r.fetch("k")
-		r.fetcher.Fetch(1, []byte("k"), 0, func(bool) { others++ })
+		r.fetcher.Fetch(1, []byte("k"), 0, false, func(bool) { others++ })
 		if r.mustLoad("k", value, time.Millisecond); others != 1 || r.keepers[0].looks != 1 {
 			t.Errorf("the keeper looked %d times, and the second fetch ended %d times", r.keepers[0].looks, others)
+		}
+	}
+}
+
+func TestOnlyTheHeadOfALargeValueComesAndItYieldsToAChange(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"none":    func(*rig) {},
+		"pinned":  func(r *rig) { r.table["k"] = "new" },
+		"evicted": (*rig).changeAndEvict,
+	} {
+		r := newRig(t)
+		r.keepers[0].value = strings.Repeat("v", largeValue)
+		r.beforeHead = func() { change(r) }
+		r.fetch("k")
+		r.pass(time.Millisecond)
+		if isKept := len(r.head) == headSize; isKept != (name == "none") || !r.ended["k"] {
+			t.Errorf("with the change %q, the head is %q", name, r.head)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type Fetcher struct {
 	host   link.Host
 	caller *link.Caller
 	table  machine.Borrower
+	heads  Heads
 
 	hasWaiting atomic.Bool
 	counts     struct{ fetched, waited, voided, failed atomic.Uint64 }
@@ -46,6 +47,12 @@ type Fetcher struct {
 	waiting      []*fetch     // for their Low
 	waitingBytes int
 	isTimed      bool
+}
+
+// Heads is where a node keeps the heads of large values, each until its key changes.
+type Heads interface {
+	// KeepHead does so only if isCurrent, which it calls once any further change would drop the head.
+	KeepHead(key, head []byte, isCurrent func() bool)
 }
 
 // Counts are since the start.
@@ -62,12 +69,13 @@ type lane struct {
 }
 
 type fetch struct {
-	fetcher *Fetcher
-	lane    lane
-	key     []byte
-	hash    uint64
-	bin     share.Bin
-	done    []func(isLoaded bool) // guarded by the fetcher's lock
+	fetcher  *Fetcher
+	lane     lane
+	key      []byte
+	hash     uint64
+	bin      share.Bin
+	wantsAll bool
+	done     []func(isLoaded bool) // guarded by the fetcher's lock
 
 	deadline time.Duration
 	pause    time.Duration
@@ -76,8 +84,8 @@ type fetch struct {
 }
 
 // NewFetcher returns one whose Advance the host must call after each step of the applier.
-func NewFetcher(host link.Host, caller *link.Caller, table machine.Borrower) *Fetcher {
-	return &Fetcher{host: host, caller: caller, table: table, open: map[string]*fetch{}, lanes: map[lane]int{}}
+func NewFetcher(host link.Host, caller *link.Caller, table machine.Borrower, heads Heads) *Fetcher {
+	return &Fetcher{host: host, caller: caller, table: table, heads: heads, open: map[string]*fetch{}, lanes: map[lane]int{}}
 }
 
 // Counts returns them.
@@ -90,10 +98,10 @@ func (f *Fetcher) Counts() Counts {
 func (f *Fetcher) Keeps(key []byte, hash uint64) bool { return f.table.Keeps(key, hash) }
 
 // Fetch calls done once the table has had the key, or no keeper has given it in time. That must not block, or start a call of the link.
-// The key's bytes must not change.
-func (f *Fetcher) Fetch(user machine.User, key []byte, hash uint64, done func(isLoaded bool)) {
+// The key's bytes must not change. Of a large value it may bring only the head, even if wantsAll, when it joins an earlier fetch.
+func (f *Fetcher) Fetch(user machine.User, key []byte, hash uint64, wantsAll bool, done func(isLoaded bool)) {
 	bin := f.table.Seed().Bin(key)
-	t := &fetch{fetcher: f, lane: lane{user, bin >> (16 - laneBits)}, key: key, hash: hash, bin: bin, pause: firstPause}
+	t := &fetch{fetcher: f, lane: lane{user, bin >> (16 - laneBits)}, key: key, hash: hash, bin: bin, wantsAll: wantsAll, pause: firstPause}
 	t.deadline = f.host.Clock().Mono + Timeout
 	switch isNew, hasRoom := f.add(t, done); {
 	case !hasRoom:
@@ -122,7 +130,7 @@ func (f *Fetcher) add(t *fetch, done func(bool)) (isNew, hasRoom bool) {
 
 func (t *fetch) ask() {
 	f := t.fetcher
-	q := question{user: t.lane.user, floor: f.table.Shelf().Floor(), applied: f.host.Applied(), key: t.key}
+	q := question{user: t.lane.user, floor: f.table.Shelf().Floor(), applied: f.host.Applied(), wantsAll: t.wantsAll, key: t.key}
 	f.caller.Start(&link.Call{Task: t, Kind: link.Fact, Body: q.encode(), Hedge: hedge, SparesVoters: true, Deadline: t.deadline})
 }
 
@@ -207,7 +215,7 @@ func (t *fetch) fill() {
 	applied := f.host.Applied()
 	if t.hasFact && fact.low.Slot <= applied && f.host.Views.Load().Agrees(fact.low, applied) {
 		for shelf := f.table.Shelf(); fact.high >= shelf.Floor(); shelf = f.table.Shelf() {
-			if shelf.Fill(t.key, t.hash, fact.value) {
+			if t.shelve(shelf, fact) {
 				f.counts.fetched.Add(1)
 				t.end(true)
 				return
@@ -216,6 +224,19 @@ func (t *fetch) fill() {
 	}
 	f.counts.voided.Add(1)
 	t.askAgain()
+}
+
+// shelve reports whether there is no more to be done.
+func (t *fetch) shelve(shelf machine.Shelf, fact fact) bool {
+	if !fact.isHead {
+		return shelf.Fill(t.key, t.hash, fact.value)
+	}
+	f := t.fetcher
+	f.heads.KeepHead(t.key, fact.value, func() bool {
+		_, _, hasEntry := f.table.GetFromMemory(nil, t.key, t.hash, 0)
+		return !hasEntry && fact.high >= f.table.Shelf().Floor() // The floor comes second, or the entry could go in between.
+	})
+	return true
 }
 
 // askAgain gives up at once if no keeper is even heard, so that the reads of a lost share do not pile up.

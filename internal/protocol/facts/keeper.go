@@ -103,8 +103,12 @@ func (k *keeper) tellFromDisk(id uint64, q question, hash uint64) {
 
 // look must take its steps in this order. The view comes last, so it shows any install or dispute that the value may be from.
 func (k *keeper) look(get machine.Getter, scratch *[]byte, q question, hash uint64) (_ link.Status, body []byte, isKnown bool) {
+	limit := largeValue
+	if q.wantsAll {
+		limit = math.MaxInt
+	}
 	_, high := k.Gate.Progress()
-	value, found, isKnown := get((*scratch)[:0], q.key, hash, math.MaxInt)
+	value, found, isKnown := get((*scratch)[:0], q.key, hash, limit)
 	started, applied := k.Gate.Progress()
 	low := max(started, applied)
 	if k.LastChange(hash) <= q.applied && q.applied <= high {
@@ -119,7 +123,9 @@ func (k *keeper) look(get machine.Getter, scratch *[]byte, q question, hash uint
 		return link.Unfit, nil, true
 	}
 	f := fact{high: high, low: view.Stamp(low)}
-	if found {
+	if f.isHead = len(value) == limit; f.isHead {
+		f.value = value[:headSize]
+	} else if found {
 		f.value = value
 	}
 	return link.Answered, f.encode(), true

@@ -18,7 +18,7 @@ const (
 
 	// A read may miss again, on records that it finds by way of its keys. After quickLoads it reads the disk itself, aside.
 	quickLoads = 2
-	maxLoads   = 6
+	maxLoads   = 3
 
 	// A session declines further reads while it has so many bytes of them open. Each counts as readOverhead more.
 	maxOpenBytes = 64 << 20

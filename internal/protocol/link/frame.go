@@ -88,11 +88,7 @@ func (c *Cursor) header() header {
 }
 
 func appendRequest(dst []byte, r Request) []byte {
-	var isAhead uint64
-	if r.IsAhead {
-		isAhead = 1
-	}
-	return AppendBytes(AppendNumbers(dst, r.ID, r.Stream, uint64(r.Kind), isAhead), r.Body)
+	return AppendBytes(AppendNumbers(dst, r.ID, r.Stream, uint64(r.Kind), Bit(r.IsAhead)), r.Body)
 }
 
 func (c *Cursor) request() Request {
@@ -117,6 +113,14 @@ func AppendNumbers(dst []byte, numbers ...uint64) []byte {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	return dst
+}
+
+// Bit is a number for AppendNumbers.
+func Bit(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 // AppendBytes appends what Cursor.Bytes reads.

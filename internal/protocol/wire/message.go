@@ -102,6 +102,8 @@ func (m *Message) Weight() int {
 		weight += len(b.Ballast)
 	case *Parcel:
 		weight += len(b.Body)
+	case *Segment:
+		weight += len(b.Data)
 	case *Query:
 		weight += len(b.Command)
 	case *Answer:
@@ -429,7 +431,15 @@ type Sounding struct {
 	Returned bool
 }
 
-// Query forwards a read to a responder.
+// Segment carries some bytes of package link to another region. The transport takes it, and no replica sees it.
+type Segment struct {
+	Tunnel, Number uint64
+	IsReply        bool // it is from the answering end
+	IsEnd          bool // that end has no such tunnel
+	Data           []byte
+}
+
+// Query is how an earlier release forwards a read. This one refuses it.
 type Query struct {
 	ID      uint64
 	Command []byte
@@ -503,6 +513,9 @@ func (*Sounding) Lane() Lane { return LogLane }
 
 // Lane implements Body.
 func (*Query) Lane() Lane { return ReadLane }
+
+// Lane implements Body.
+func (*Segment) Lane() Lane { return ReadLane }
 
 // Lane implements Body.
 func (*Answer) Lane() Lane { return ReadLane }

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"bufio"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +28,21 @@ func (c *Cluster) forget(nodes ...*Node) {
 
 func (c *Cluster) appAt(n *Node) *redis.Client {
 	return c.RedisOn(c.Network.NewHost(n.Region), &redis.Options{Addr: n.Client, MaxRetries: -1})
+}
+
+// receivedBy returns the bytes that a node's present process has had from its peers.
+func (c *Cluster) receivedBy(n *Node) (sum float64) {
+	web := &http.Client{Transport: &http.Transport{DialContext: c.Network.Local.DialContext, DisableKeepAlives: true}}
+	answer, err := web.Get("http://" + n.Admin + "/metrics")
+	c.check(err)
+	defer answer.Body.Close()
+	for lines := bufio.NewScanner(answer.Body); lines.Scan(); {
+		if name, value, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(name, "perch_peer_received_bytes_total") {
+			bytes, _ := strconv.ParseFloat(value, 64)
+			sum += bytes
+		}
+	}
+	return sum
 }
 
 func TestEveryKindOfCommandReachesKeysOutsideTheShare(t *testing.T) {
@@ -105,9 +122,10 @@ func TestAFrozenKeeperFailsNoRequest(t *testing.T) {
 	})
 }
 
-// The values do not fit in the node's memory together.
-func TestAReadTooLargeForItsFactsGoesToAKeeper(t *testing.T) {
+// The values would not fit in the node's memory together.
+func TestLargeValuesStayAtTheirKeepers(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
+		const count = 40
 		options := withShares("none")
 		edit := options.Node
 		options.Node = func(o *node.Options) {
@@ -117,17 +135,26 @@ func TestAReadTooLargeForItsFactsGoesToAKeeper(t *testing.T) {
 		}
 		c, ctx := Start(t, options), t.Context()
 		app, value := c.appAt(c.Nodes[3]), strings.Repeat("v", 1<<20)
-		var keys []any
-		for i := range 40 {
+		var keys []string
+		for i := range count {
 			keys = append(keys, fmt.Sprint("large:", i))
-			c.check(app.Set(ctx, fmt.Sprint("large:", i), value, 0).Err())
+			c.check(app.Set(ctx, keys[i], value, 0).Err())
 		}
 		c.forget(c.Nodes[3])
-		if count, err := app.Do(ctx, append([]any{"EXISTS"}, keys...)...).Int(); count != len(keys) {
-			t.Errorf("%d keys exist: %v", count, err)
+		if exist, err := app.Exists(ctx, keys...).Result(); exist != count {
+			t.Errorf("%d keys exist: %v", exist, err)
 		}
-		if !strings.Contains(app.Info(ctx, "perch").Val(), "perch_reads_forwarded:40\r") {
-			t.Error("the read was not forwarded")
+		if values, err := app.MGet(ctx, keys[:3]...).Result(); !slices.Equal(values, []any{value, value, value}) {
+			t.Errorf("MGET got %d values: %v", len(values), err)
+		}
+		if size, err := app.SetRange(ctx, keys[0], 0, "w").Result(); size != 1<<20 {
+			t.Errorf("SETRANGE got %d: %v", size, err)
+		}
+		if deleted, err := app.Del(ctx, keys...).Result(); deleted != count {
+			t.Errorf("%d keys were deleted: %v", deleted, err)
+		}
+		if received := c.receivedBy(c.Nodes[3]); received > count<<20/2 {
+			t.Errorf("the node has received %.0f bytes", received)
 		}
 	})
 }

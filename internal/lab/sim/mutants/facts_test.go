@@ -8,6 +8,7 @@ func init() {
 		miss    = "store.TestAMissOutsideTheShareIsNoAbsence"
 		last    = "store.TestLastChangeIsNeverTooEarly"
 		install = "sim.TestR35NoFactIsOfAnUnfinishedInstall"
+		head    = "facts.TestOnlyTheHeadOfALargeValueComesAndItYieldsToAChange"
 		base    = "store.TestANewTableTakesNoFactFromBeforeIt"
 	)
 	table = append(table, []mutant{
@@ -29,6 +30,9 @@ func init() {
 		{"R35/a_fact_names_its_log", "facts.TestAFactOfAnotherLogIsVoid", unitTest, []patch{
 			{"facts.fetch.fill", ` && f.host.Views.Load().Agrees(fact.low, applied)`, ``},
 		}},
+		{"R35/a_head_yields_to_an_entry", head, unitTest, []patch{{"facts.fetch.shelve", `!hasEntry`, `(!hasEntry || true)`}}},
+		{"R35/and_to_the_floor", head, unitTest, []patch{{"facts.fetch.shelve", `fact.high >= f.table.Shelf().Floor()`, `true`}}},
+		{"R35/large_values_stay", "cluster.TestLargeValuesStayAtTheirKeepers", unitTest, []patch{{"facts.keeper.look", `q.wantsAll`, `true`}}},
 		{"R35/lanes", "facts.TestASilentShareTakesNoRoomFromAnother", unitTest, []patch{{"facts.Fetcher.Fetch", `bin >> (16 - laneBits)`, `0`}}},
 
 		{"R35/a_late_fact", "sim.TestR35ALateFactIsVoid", wrongAnswer, []patch{{"facts.fetch.fill", `fact.high >= shelf.Floor()`, `true`}}},

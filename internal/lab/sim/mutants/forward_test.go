@@ -27,6 +27,9 @@ func init() {
 		{"R36/one_connection", "link.TestAStreamKeepsToOneConnection", unitTest, []patch{
 			{"link.Caller.Connect", `c.disconnect(p)`, ``},
 		}},
+		{"R36/a_gap_ends_a_tunnel", "transport.TestRequestsToAnotherRegionGoAsDatagramsAndOutlastAGap", unitTest, []patch{
+			{"transport.peer.tunnelOf", ` && s.Number == t.received`, ``},
+		}},
 		{"R36/cluster", otherLog, unitTest, []patch{{"link.View.Agrees", `s.Cluster != v.Cluster`, `false`}}},
 		{"R36/era", otherLog, unitTest, []patch{{"link.View.Agrees", `s.Era != v.Era`, `false`}}},
 		{"R36/digest", otherLog, unitTest, []patch{{"link.View.Agrees", `own == s.Digest`, `true`}}},

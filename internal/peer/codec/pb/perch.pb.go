@@ -1549,6 +1549,7 @@ type Message struct {
 	//	*Message_Page
 	//	*Message_Parcel
 	//	*Message_ParcelHeld
+	//	*Message_Segment
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1880,6 +1881,15 @@ func (x *Message) GetParcelHeld() *ParcelHeld {
 	return nil
 }
 
+func (x *Message) GetSegment() *Segment {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Segment); ok {
+			return x.Segment
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1972,6 +1982,10 @@ type Message_ParcelHeld struct {
 	ParcelHeld *ParcelHeld `protobuf:"bytes,93,opt,name=parcel_held,json=parcelHeld,proto3,oneof"`
 }
 
+type Message_Segment struct {
+	Segment *Segment `protobuf:"bytes,160,opt,name=segment,proto3,oneof"`
+}
+
 func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Survey) isMessage_Body() {}
@@ -2015,6 +2029,8 @@ func (*Message_Page) isMessage_Body() {}
 func (*Message_Parcel) isMessage_Body() {}
 
 func (*Message_ParcelHeld) isMessage_Body() {}
+
+func (*Message_Segment) isMessage_Body() {}
 
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -4108,6 +4124,82 @@ func (x *Sounding) GetReturned() bool {
 	return false
 }
 
+type Segment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tunnel        uint64                 `protobuf:"fixed64,1,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	IsReply       bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	IsEnd         bool                   `protobuf:"varint,4,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
+	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_perch_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Segment) GetTunnel() uint64 {
+	if x != nil {
+		return x.Tunnel
+	}
+	return 0
+}
+
+func (x *Segment) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Segment) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *Segment) GetIsEnd() bool {
+	if x != nil {
+		return x.IsEnd
+	}
+	return false
+}
+
+func (x *Segment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4118,7 +4210,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4222,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4235,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{44}
+	return file_perch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Query) GetId() uint64 {
@@ -4172,7 +4264,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4276,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4289,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{45}
+	return file_perch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -4240,7 +4332,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4344,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4357,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{46}
+	return file_perch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -4306,7 +4398,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[47]
+	mi := &file_perch_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4410,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[47]
+	mi := &file_perch_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4423,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{47}
+	return file_perch_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -4491,7 +4583,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xad\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xda\n" +
 	"\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
@@ -4534,7 +4626,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x04page\x183 \x01(\v2\v.perch.PageH\x00R\x04page\x12'\n" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
-	"parcelHeldB\x06\n" +
+	"parcelHeld\x12+\n" +
+	"\asegment\x18\xa0\x01 \x01(\v2\x0e.perch.SegmentH\x00R\asegmentB\x06\n" +
 	"\x04body\"\xf3\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
@@ -4732,7 +4825,13 @@ const file_perch_proto_rawDesc = "" +
 	"\bSounding\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
-	"\breturned\x18\x03 \x01(\bR\breturned\"1\n" +
+	"\breturned\x18\x03 \x01(\bR\breturned\"\x7f\n" +
+	"\aSegment\x12\x16\n" +
+	"\x06tunnel\x18\x01 \x01(\x06R\x06tunnel\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
+	"\bis_reply\x18\x03 \x01(\bR\aisReply\x12\x15\n" +
+	"\x06is_end\x18\x04 \x01(\bR\x05isEnd\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"1\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\"^\n" +
@@ -4762,7 +4861,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -4808,10 +4907,11 @@ var file_perch_proto_goTypes = []any{
 	(*Parcel)(nil),       // 41: perch.Parcel
 	(*ParcelHeld)(nil),   // 42: perch.ParcelHeld
 	(*Sounding)(nil),     // 43: perch.Sounding
-	(*Query)(nil),        // 44: perch.Query
-	(*Answer)(nil),       // 45: perch.Answer
-	(*Traffic)(nil),      // 46: perch.Traffic
-	(*Sample)(nil),       // 47: perch.Sample
+	(*Segment)(nil),      // 44: perch.Segment
+	(*Query)(nil),        // 45: perch.Query
+	(*Answer)(nil),       // 46: perch.Answer
+	(*Traffic)(nil),      // 47: perch.Traffic
+	(*Sample)(nil),       // 48: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -4849,9 +4949,9 @@ var file_perch_proto_depIdxs = []int32{
 	32, // 32: perch.Message.rewind:type_name -> perch.Rewind
 	33, // 33: perch.Message.submit:type_name -> perch.Submit
 	35, // 34: perch.Message.echo:type_name -> perch.Echo
-	44, // 35: perch.Message.query:type_name -> perch.Query
-	45, // 36: perch.Message.answer:type_name -> perch.Answer
-	46, // 37: perch.Message.traffic:type_name -> perch.Traffic
+	45, // 35: perch.Message.query:type_name -> perch.Query
+	46, // 36: perch.Message.answer:type_name -> perch.Answer
+	47, // 37: perch.Message.traffic:type_name -> perch.Traffic
 	19, // 38: perch.Message.brief_report:type_name -> perch.Report
 	43, // 39: perch.Message.sounding:type_name -> perch.Sounding
 	22, // 40: perch.Message.notices:type_name -> perch.Notices
@@ -4862,38 +4962,39 @@ var file_perch_proto_depIdxs = []int32{
 	31, // 45: perch.Message.page:type_name -> perch.Page
 	41, // 46: perch.Message.parcel:type_name -> perch.Parcel
 	42, // 47: perch.Message.parcel_held:type_name -> perch.ParcelHeld
-	2,  // 48: perch.Report.lead:type_name -> perch.Lead
-	0,  // 49: perch.Report.owes:type_name -> perch.Peer
-	0,  // 50: perch.Report.gathered:type_name -> perch.Peer
-	21, // 51: perch.Report.noticed:type_name -> perch.NoticeRun
-	0,  // 52: perch.Report.owes_timed:type_name -> perch.Peer
-	20, // 53: perch.Report.horizon:type_name -> perch.Horizon
-	1,  // 54: perch.Horizon.ballot:type_name -> perch.Ballot
-	23, // 55: perch.Notices.writes:type_name -> perch.Announced
-	6,  // 56: perch.Announced.notice:type_name -> perch.Notice
-	25, // 57: perch.Survey.links:type_name -> perch.Link
-	25, // 58: perch.Grant.sightings:type_name -> perch.Link
-	1,  // 59: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 60: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 61: perch.Append.lead:type_name -> perch.Lead
-	4,  // 62: perch.Append.entries:type_name -> perch.Entry
-	4,  // 63: perch.Page.entries:type_name -> perch.Entry
-	1,  // 64: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 65: perch.Submit.writes:type_name -> perch.Write
-	34, // 66: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 67: perch.Echo.lead:type_name -> perch.Lead
-	34, // 68: perch.Echo.probe:type_name -> perch.Probe
-	37, // 69: perch.Listing.distances:type_name -> perch.Distance
-	11, // 70: perch.Proof.signatures:type_name -> perch.Signature
-	11, // 71: perch.Stop.signature:type_name -> perch.Signature
-	47, // 72: perch.Traffic.local:type_name -> perch.Sample
-	47, // 73: perch.Traffic.forwarded:type_name -> perch.Sample
-	47, // 74: perch.Traffic.writes:type_name -> perch.Sample
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	44, // 48: perch.Message.segment:type_name -> perch.Segment
+	2,  // 49: perch.Report.lead:type_name -> perch.Lead
+	0,  // 50: perch.Report.owes:type_name -> perch.Peer
+	0,  // 51: perch.Report.gathered:type_name -> perch.Peer
+	21, // 52: perch.Report.noticed:type_name -> perch.NoticeRun
+	0,  // 53: perch.Report.owes_timed:type_name -> perch.Peer
+	20, // 54: perch.Report.horizon:type_name -> perch.Horizon
+	1,  // 55: perch.Horizon.ballot:type_name -> perch.Ballot
+	23, // 56: perch.Notices.writes:type_name -> perch.Announced
+	6,  // 57: perch.Announced.notice:type_name -> perch.Notice
+	25, // 58: perch.Survey.links:type_name -> perch.Link
+	25, // 59: perch.Grant.sightings:type_name -> perch.Link
+	1,  // 60: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 61: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 62: perch.Append.lead:type_name -> perch.Lead
+	4,  // 63: perch.Append.entries:type_name -> perch.Entry
+	4,  // 64: perch.Page.entries:type_name -> perch.Entry
+	1,  // 65: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 66: perch.Submit.writes:type_name -> perch.Write
+	34, // 67: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 68: perch.Echo.lead:type_name -> perch.Lead
+	34, // 69: perch.Echo.probe:type_name -> perch.Probe
+	37, // 70: perch.Listing.distances:type_name -> perch.Distance
+	11, // 71: perch.Proof.signatures:type_name -> perch.Signature
+	11, // 72: perch.Stop.signature:type_name -> perch.Signature
+	48, // 73: perch.Traffic.local:type_name -> perch.Sample
+	48, // 74: perch.Traffic.forwarded:type_name -> perch.Sample
+	48, // 75: perch.Traffic.writes:type_name -> perch.Sample
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -4924,6 +5025,7 @@ func file_perch_proto_init() {
 		(*Message_Page)(nil),
 		(*Message_Parcel)(nil),
 		(*Message_ParcelHeld)(nil),
+		(*Message_Segment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4931,7 +5033,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
