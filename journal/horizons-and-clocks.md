@@ -72,6 +72,6 @@ So the guard costs 45 to 50 ms with neighbours, and 135 without. That is its flo
 Each guard has a mutant. Those that need several faults of clocks at once are held by unit tests, among them a property test of the Clock's promise.
 
 Random reads find few of these guards: a node that is cut off soon has a mark on every key of the run. So `TestSeedsWithHorizons` also checks each release directly (`lookout.go`), writes fresh keys, and hides clock errors behind lopsided links.
-Even so, a build without the proof failed only 2 of about 700 seeds. The scenarios are the evidence for that guard.
+Even so, a build without the proof failed only 2 of about 600 seeds. The scenarios are the evidence for that guard.
 
 The first Spin model had three voters, and was past 88 million states when we stopped it. Only the voter in both majorities matters, and with that one alone it has under two million.
