@@ -58,6 +58,9 @@ Simulated on `kestrel`, with hot keys and a bound of 1 ms. Each figure is the wo
 
 So the guard costs 45 to 50 ms with neighbours, and 135 without. That is its floor within a fifth: shift a lone holder's whole timeline by its one-way trip, and no node can tell.
 
+**What stands in the way of less** is that tenth, which grows to 75 ms late in a long freeze. The holder could bear it instead, by serving only while its last comparison with a neighbour is under 150 ms old. That would cap the wait at 15 ms, but a stopped neighbour could then hold its reads.
+Or it could count horizons on `CLOCK_MONOTONIC_RAW`, which no daemon slews, at the price of a third clock on every read. Neither was built.
+
 **What it does not guard** is two reads of a write that is not yet acknowledged. They could disagree under a wrong clock before, if the write had a stop time. They now can without one. Only delaying the release would end that.
 
 ## Smaller decisions
