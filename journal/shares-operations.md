@@ -73,7 +73,7 @@ All ran on four cores of a crowded machine, so they show answers and not times.
 |---|---|
 | `perch verify --shares`, three times, on 9 to 12 nodes in three regions: 126 faults of the kinds that it has, `split-share` among them | Every promise held, on 630,000 recorded reads and 152,000 writes. |
 | A cluster of a24aee12 with 1.1 GB of data was upgraded, switched shares on and gave five readers shares, all under `perch verify` | It passed. |
-| Four of those readers had disks of 900 MB. Under `perch verify` and `cold`, keepers were frozen, killed, emptied and killed during their copy; a region was killed; a share was split; all nodes were killed. | No answer was wrong. Requests failed while the region, or all nodes, were down. |
+| Four of those readers had disks of 900 MB. Under `perch verify` and `cold`, keepers were frozen, killed, emptied and killed during their copy; a region was killed; a share was split; all nodes were killed. | No answer was wrong. About 1% of the requests of `cold` failed, most by time-outs; writes stalled for 7 s when all nodes were killed. |
 | Two keepers frozen for 5 s each, under the Go client | None of 29,800 requests failed. The slowest read took 32 ms. |
 | Then a backup, a restore with other shares, and `SCAN` with `MGET` at a reader of each cluster and at a voter | All had the same 2,010,896 keys and values. |
 
