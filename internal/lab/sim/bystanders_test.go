@@ -340,10 +340,10 @@ func TestExperimentNoisyBystanders(t *testing.T) {
 	if !*experimentsFlag {
 		t.Skip("pass -experiments")
 	}
-	noises := map[string][]hiccup{"calm": nil, "ordinary": {briefFreezes, longFreezes}, "crowded": {crowdedHosts}}
+	noises := map[string][]hiccup{"calm": nil, "ordinary": {briefFreezes, longFreezes}, "crowded": {crowdedHosts}, "brief": {briefFreezes}}
 	for _, keys := range []string{"even", "hot"} {
 		for _, perRegion := range []int{1, 3, 6} {
-			for _, noise := range []string{"calm", "ordinary", "crowded"} {
+			for _, noise := range []string{"calm", "brief", "ordinary", "crowded"} {
 				t.Run(fmt.Sprintf("%s/%d/%s", keys, perRegion, noise), func(t *testing.T) {
 					k := crowd{keys: 20_000, writes: 400, reads: 200 / float64(perRegion), isEven: keys == "even"}
 					playUnaudited(t, experimentOptions(perRegion), 4, func(c *trial) {
