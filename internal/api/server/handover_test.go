@@ -237,6 +237,7 @@ func TestANodeInDoubtGivesUpASlowReadBehindAWrite(t *testing.T) {
 	onSimulatedTime(t, 2*time.Second, func(t *testing.T, n *node, c *pipedClient) {
 		mustSend(t, c, packet("INCR a; DBSIZE"))
 		time.Sleep(master.AnswerWithin)
+		synctest.Wait()
 		n.GiveUpWrites(master.AnswerWithin)
 		synctest.Wait()
 		if len(c.replies) < 2 {

@@ -87,6 +87,7 @@ func TestANodeInDoubtGivesUpASlowReadBehindAWriteThatHasWaited(t *testing.T) {
 		defer n.HoldWrites(allPaused).Release()
 		mustSend(t, c, packet("INCR a; DBSIZE"))
 		time.Sleep(master.AnswerWithin)
+		synctest.Wait() // The connection has a timer at this instant, and one that is busy is left for the next call.
 		n.GiveUpWrites(master.AnswerWithin)
 		synctest.Wait()
 		if len(c.replies) < 2 || !n.has("a") {

@@ -43,5 +43,8 @@ func TestAReadOfNoKeysNeedsAPermit(t *testing.T) {
 		if got := g.Try(now, nil, NoLook); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
+		if got := g.Allows(now, nil); got != (c.want == Answered) {
+			t.Errorf("%+v: allowed: %t", c, got)
+		}
 	}
 }
