@@ -10,10 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-var (
-	hasty = replica.Tuning{HastyFeeds: true}
-	heavy = replica.Tuning{HastyFeeds: true, HeavyLog: 1}
-)
+var hasty = replica.Tuning{HastyFeeds: true}
 
 // feedTrial plays a script on kestrel, with three nodes in each region, while all of them write.
 func feedTrial(t *testing.T, tuning replica.Tuning, script func(*trial)) {
@@ -185,92 +182,46 @@ func (c *trial) writeMuch() {
 	}
 }
 
-// longestLag runs for a while, and returns the longest that a slot took from the leader to one of some nodes, beyond the direct way.
-func (c *trial) longestLag(nodes []*Node, over time.Duration) (longest time.Duration) {
-	orderedAt := map[wire.Slot]time.Duration{}
-	last := c.leader.Status().Received
-	for end := c.Now() + over; c.Now() < end; c.Run(4 * ms) {
-		for through := c.leader.Status().Received; last < through; last++ {
-			orderedAt[last+1] = c.Now()
-		}
-		for _, n := range nodes {
-			if at, ok := orderedAt[n.Status().Received+1]; ok {
-				longest = max(longest, c.Now()-at-c.OneWay(c.leader, n))
-			}
-		}
-	}
-	return longest
-}
-
-// The voter runs for a third of the time, or its link is late. Its region gets the log in time all the same, and
-// still as one copy. Once the voter is well, it takes its place again without a gap.
-func TestARegionGetsRoundASlowVoter(t *testing.T) {
+func TestAHeavyLogTakesANarrowTree(t *testing.T) {
 	takesLong(t)
-	t.Parallel()
-	for name, sicken := range map[string]func(c *trial, voter *Node) (mend func()){
-		"starved": func(_ *trial, voter *Node) func() { voter.Stutter(70*ms, 100*ms); return voter.Steady },
-		"late": func(c *trial, voter *Node) func() {
-			link := Links{c.leader.Link(voter)}
-			link.Slow(60*ms, wire.LogLane)
-			return link.Mend
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			playSeeds(t, 1, Options{Geography: "kestrel", Readers: 8, Newest: true, MaxClockOffset: ms}, func(w *World) {
-				c, voter := newTrial(w, 0), w.Node("euw-1")
-				c.writeMuch() // Under a light log, a late voter suspects the leader, and so is not current.
-				c.Run(2 * time.Second)
-				mend := sicken(c, voter)
-				c.Run(3 * time.Second)
-				counts := c.countLog()
-				c.atMost("the readers' lag", c.longestLag(c.readersBeside(voter), 2*time.Second), 15*ms)
-				if copies := counts.over(c.into(voter)) / counts.over(Links{c.leader.Link(c.Node("usw-1"))}); copies > 1.1 {
-					c.Failf("too slow: the region took %.1f copies", copies)
-				}
-				mend()
-				c.atMost("their lag as it comes back", c.longestLag(c.readersBeside(voter), 8*time.Second), 15*ms)
-				clear(counts)
-				if c.Run(200 * ms); counts[c.leader.Link(voter)] == 0 {
-					c.Failf("too slow: %s has not come back", voter)
-				}
-				c.load.Stop()
-			})
-		})
-	}
-}
-
-// The first reader blames its voter for its own lateness, and goes afar. The voter must not follow it.
-func TestASlowReaderDoesNotBecomeItsRegionsWayIn(t *testing.T) {
-	takesLong(t)
-	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 8, Newest: true, MaxClockOffset: ms}, func(w *World) {
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 80 * ms, Readers: 15, Tuning: replica.Tuning{HeavyLog: 1}}, func(w *World) {
 		c := newTrial(w, 0)
-		c.writeMuch() // Voters then put its lateness down to queues, and it keeps its lease.
-		c.Run(2 * time.Second)
-		w.Node("euw-2").Inbound().Slow(45*ms, wire.LogLane)
-		c.atMost("the others' lag", c.longestLag([]*Node{w.Node("euw-1"), w.Node("euw-3")}, 4*time.Second), 15*ms)
-		c.load.Stop()
-	})
-}
-
-// Six nodes of one region take a heavy log. One that sends the log on late loses its children, and nobody goes afar for that.
-func TestAHeavyLogTakesANarrowTreeRoundASlowReader(t *testing.T) {
-	takesLong(t)
-	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 80 * ms, Readers: 15, Tuning: heavy}, func(w *World) {
-		c := newTrial(w, 0)
-		voter := c.anotherVoter()
-		c.Run(time.Second)
-		counts := c.countLog()
+		voter, counts := c.anotherVoter(), c.countLog()
 		c.Run(500 * ms)
 		for _, n := range c.regionOf(voter) {
 			if copies := counts.over(n.Outbound()) / counts.over(Links{c.leader.Link(voter)}); copies > 2.2 {
 				c.Failf("too slow: %s sent %.1f copies of the log", n, copies)
 			}
 		}
-		c.readersBeside(voter)[0].Outbound().Slow(55*ms, wire.LogLane)
+		c.load.Stop()
+	})
+}
+
+// The leader's network carries 1.3 times its five copies, and for a second only a fifth of that. The log is then
+// late everywhere. Nodes that turned to the leader for it would keep it so.
+func TestALateLogBringsNoStampedeOnTheLeader(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 15, Newest: true, MaxClockOffset: ms}, func(w *World) {
+		c := newTrial(w, 0)
+		c.writeMuch()
 		c.Run(2 * time.Second)
-		c.atMost("the readers' lag", c.longestLag(c.readersBeside(voter), 500*ms), 15*ms)
-		if counts.over(From(c.Others(c.regionOf(voter)...), c.readersBeside(voter))) > 0 {
-			c.Failf("too slow: a reader took the log from afar")
+		const usual = 1.3 * 5 * (5 << 20)
+		rate, freeAt := usual, time.Duration(0)
+		c.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if from != c.leader || m.Body.Lane() != wire.LogLane {
+				return false, 0
+			}
+			freeAt = max(freeAt, c.Now()) + time.Duration(float64(m.Weight())/rate*float64(time.Second))
+			return false, freeAt - c.Now()
+		})
+		counts := c.countLog()
+		rate /= 5
+		c.After(time.Second, func() { rate = usual })
+		c.Run(4 * time.Second)
+		for _, v := range c.Voters() {
+			if fed := where(c.readersBeside(v), func(n *Node) bool { return counts.over(From(c.Others(c.regionOf(v)...), []*Node{n})) > 0 }); len(fed) > 1 {
+				c.Failf("too slow: %s all took the log from afar", fed)
+			}
 		}
 		c.load.Stop()
 	})

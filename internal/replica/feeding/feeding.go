@@ -5,7 +5,6 @@
 //	upstream.go  from whom it takes the log
 //	tree.go      which reader of a region feeds which
 //	haste.go     how it finds the log again in time for its horizons
-//	shunning.go  how a region gets round a node that is slow
 //	tutor.go     from whom it takes the log while it is far behind
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
@@ -51,8 +50,6 @@ type View struct {
 	IsSettled bool    // the ballot's takeover is well past
 	ByteRate  float64 // of the log, a second
 
-	IsBacklogged bool // this node is slow to take the log that has come
-
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 
 	IsHasty bool // writes do not wait for a node that lacks the log (R32)
@@ -72,16 +69,14 @@ type Feeder struct {
 	log   *paxos.Log
 	cfg   Config
 
-	upstream  wire.NodeID // as this node's reports name it
-	gaps      peers.Each[gap]
-	catchUp   catchUp
-	tutoring  tutoring
-	isHeavy   bool // the log is: see weighLog
-	lateness  lateness
-	records   peers.Each[record]
-	headWatch headWatch
-	haste     haste
-	dueAt     awake.Time // see TakeDue
+	upstream wire.NodeID // as this node's reports name it
+	gaps     peers.Each[gap]
+	catchUp  catchUp
+	tutoring tutoring
+	isHeavy  bool       // the log is: see weighLog
+	costlyAt awake.Time // when it last was: see mayLookAfar
+	haste    haste
+	dueAt    awake.Time // see TakeDue
 
 	subscribers peers.Each[subscriber]
 	lastBatch   []wire.Entry // in this call of Feed; most peers need the same

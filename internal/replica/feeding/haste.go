@@ -44,6 +44,9 @@ const (
 	allowanceShare = 0.1
 	minAllowance   = 256 << 10
 	allowanceSpan  = 20 * time.Second
+
+	// Any desertion uses this much of it, since each costs reports to all nodes, and a gap of its own.
+	leastCost = 3 * time.Second
 )
 
 // haste is a node's state in all that.
@@ -77,16 +80,16 @@ type allowance struct {
 	fullAt awake.Time
 }
 
-// patience returns how long a quiet must last to be worth a far copy. It begins to grow when half of
+// patience returns how long a quiet must last to be worth haste. It begins to grow when half of
 // the allowance is used. With all of it used, a peer counts as silent first.
 func (a *allowance) patience(now awake.Time) time.Duration {
 	used := max(a.fullAt.Sub(now)-allowanceSpan/2, 0)
 	return quietAfter + time.Duration(float64(peers.Silence)*float64(used)/float64(allowanceSpan/2))
 }
 
-func (a *allowance) spend(v *View, bytes float64) {
+func (a *allowance) spend(v *View, bytes float64, least time.Duration) {
 	cost := time.Duration(bytes / max(allowanceShare*v.ByteRate, minAllowance) * float64(time.Second))
-	a.fullAt = min(max(a.fullAt, v.Now).Add(cost), v.Now.Add(2*allowanceSpan))
+	a.fullAt = min(max(a.fullAt, v.Now).Add(max(cost, least)), v.Now.Add(2*allowanceSpan))
 }
 
 // isDeserted reports whether this node has left a peer for being quiet, and is not yet ready to come back.
@@ -131,7 +134,7 @@ func (f *Feeder) stalledUpstream(v *View) *peers.Peer {
 	case h.doubtAt == 0 || h.doubtAt < heardAt:
 		h.doubtAt = v.Now
 	}
-	if due := max(heardAt.Add(quietAfter), h.doubtAt.Add(overtaking)); v.Now < due {
+	if due := max(heardAt.Add(h.allowance.patience(v.Now)), h.doubtAt.Add(overtaking)); v.Now < due {
 		f.wakeAt(due)
 		return nil
 	}
@@ -148,17 +151,12 @@ func (f *Feeder) desert(v *View, stalled *peers.Peer, source func() *peers.Peer)
 	last := h.last
 	*h.desertedAt.Of(stalled), h.last, h.doubtAt = v.Now, stalled.Node, 0
 	if next := f.pick(v, source); next != nil && !f.isDeserted(next) {
-		if f.peers.IsNeighbour(next) {
-			return next
+		var copied float64
+		if !f.peers.IsNeighbour(next) { // The copy begins with what was ordered while the request was on its way.
+			copied = v.ByteRate * (f.peers.RoundTripTo(next) + minDesertion).Seconds()
 		}
-		if v.Now >= stalled.HeardAt().Add(h.allowance.patience(v.Now)) {
-			// The copy begins with what was ordered while the request was on its way.
-			h.allowance.spend(v, v.ByteRate*(f.peers.RoundTripTo(next)+minDesertion).Seconds())
-			if f.peers.IsNeighbour(stalled) { // The far copy hides its lateness, and it would be deserted again and again.
-				f.blame(v.Now, stalled, maxLateness)
-			}
-			return next
-		}
+		h.allowance.spend(v, copied, leastCost)
+		return next
 	}
 	*h.desertedAt.Of(stalled), h.last = 0, last
 	return stalled
@@ -182,7 +180,7 @@ func (f *Feeder) passOnTail(v *View) {
 		}
 		for after := max(h.tail.after, p.Report().Received, f.log.Base()); after < f.log.Received(); {
 			entries := f.entriesAfter(after)
-			h.allowance.spend(v, float64(sizeOf(entries)))
+			h.allowance.spend(v, float64(sizeOf(entries)), 0)
 			f.deliveries = append(f.deliveries, Delivery{p, &wire.Append{Lead: v.Lead, After: after, Entries: entries, Chosen: f.log.Chosen()}})
 			after += wire.Slot(len(entries))
 		}

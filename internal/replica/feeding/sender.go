@@ -114,7 +114,7 @@ func (f *Feeder) shouldFeed(v *View, p *peers.Peer) bool {
 	case p.Report().Feed == f.self.Node:
 		return true
 	case v.IsLeader && p.IsVoter():
-		return !f.isFarBehind(v, p) && !f.takesFromReader(p)
+		return !f.isFarBehind(v, p)
 	}
 	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
 	if s := f.subscribers.Of(p); !s.active || v.Now >= s.namedAt.Add(f.peers.Farthest()) {

@@ -13,7 +13,7 @@ import (
 //	voter ─┬─ 0 ── 2, 3        leader ── 0 ─┬─ 1 ── 3, 4
 //	       └─ 1 ── 4, 5                     └─ 2 ── 5, 6
 //
-// The second shape is for a region whose voter leads, is missing or is too slow. A reader whose parent is unfit takes the next one along.
+// The second shape is for a region whose voter leads or is missing. A reader whose parent is unfit takes the next one along.
 
 const (
 	// Each hop is one more machine that may have a hiccup, so a light log takes a flat tree.
@@ -31,13 +31,13 @@ func (f *Feeder) weighLog(v *View) {
 }
 
 // parentPlace returns the place of this reader's parent. It is negative if that is no reader.
-func (f *Feeder) parentPlace(v *View) int {
+func (f *Feeder) parentPlace() int {
 	fanOut, place := lightFanOut, f.self.Place()
 	if f.isHeavy {
 		fanOut = heavyFanOut
 	}
 	isRoot := func(p *peers.Peer) bool {
-		return p.IsVoter() && f.peers.IsNeighbour(p) && !p.IsSilent() && !p.Is(wire.Leading) && !f.isShunned(v.Now, p) && !f.takesFromReader(p)
+		return p.IsVoter() && f.peers.IsNeighbour(p) && !p.IsSilent() && !p.Is(wire.Leading)
 	}
 	if place == 0 || slices.ContainsFunc(f.peers.Others(), isRoot) {
 		return place/fanOut - 1

@@ -46,7 +46,8 @@ func (f *Feeder) tutor(v *View) *peers.Peer {
 	mayTutor := func(p *peers.Peer) bool {
 		isWell := !p.IsSilent() && p.Is(wire.Current) && !p.Is(wire.Leaving) && p.Route.IsDirect() && !f.peers.IsTooFar(p)
 		isAhead := f.mayBeFed(p) && p.Report().Chosen > f.log.Received() && p.Report().Feed != f.self.Node
-		return isWell && isAhead
+		// If a whole region is behind, it catches up as one.
+		return isWell && isAhead && (f.self.IsVoter() || f.peers.IsNeighbour(p))
 	}
 	tutor := f.peers.Get(t.tutor)
 	if tutor == nil || !mayTutor(tutor) || tutor.Is(wire.Leading) { // Each turn would queue another copy of the log.

@@ -17,6 +17,12 @@ const farthestNeighbour = 50 * time.Millisecond
 // Delays are compared no more finely than this, so that jitter does not switch feeds.
 const coarse = 10 * time.Millisecond
 
+const (
+	// A copy of the log is costly from this many bytes a second. That is remembered, since a late log also comes slowly.
+	costlyRate   = 1 << 20
+	costlyMemory = 5 * time.Second
+)
+
 // gap is the last one in what a peer has sent this node.
 type gap struct {
 	epoch uint64
@@ -41,7 +47,6 @@ func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) {
 	f.haste.tail.note(v.Now, f.log.Received())
 	f.weighLog(v)
 	f.reviewDeserted(v)
-	f.watchLateness(v)
 	next := f.pick(v, source)
 	if stalled := f.stalledUpstream(v); stalled != nil && stalled == next {
 		next = f.desert(v, stalled, source)
@@ -67,7 +72,7 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 	if f.self.IsVoter() {
 		return f.pickAsVoter(v)
 	}
-	leader, parent, mayLookAfar := source(), f.parentPlace(v), !f.regionFetchesTwice()
+	leader, parent, mayLookAfar := source(), f.parentPlace(), f.mayLookAfar(v)
 	for _, p := range f.peers.Others() {
 		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(v, parent, leader, p, best) < 0) {
 			best = p
@@ -82,7 +87,7 @@ func (f *Feeder) pickAsVoter(v *View) *peers.Peer {
 		return cmp.Or(f.standIn(v), leader)
 	}
 	if leader != nil && leader != f.self && !leader.IsSilent() && leader.Is(wire.Leading) {
-		return cmp.Or(f.head(v, leader), leader)
+		return leader
 	}
 	// With nobody ordering writes, a voter may still have some to catch up on.
 	return f.steadyAhead(v.Lead.Ballot)
@@ -165,6 +170,34 @@ func (f *Feeder) NeighboursToMeasure(lacksLease bool) (neighbours []*peers.Peer)
 	return neighbours
 }
 
+// mayLookAfar reports whether this reader may take the log from another region.
+//
+// When the leader's network is full, the log is late everywhere, and each further copy makes it later. Nodes then see
+// different things, so a costly log does not go by who seems late. Only the region's first reader goes afar, and it
+// passes by a voter that is running only if all the other voters keep up.
+func (f *Feeder) mayLookAfar(v *View) bool {
+	if v.ByteRate >= costlyRate {
+		f.costlyAt = v.Now
+	}
+	if v.Now > f.costlyAt.Add(costlyMemory) {
+		return !f.regionFetchesTwice()
+	}
+	var hasVoter, othersLag bool
+	for _, p := range f.peers.Others() {
+		switch {
+		case !f.mayFeedReader(p):
+		case !f.peers.IsNeighbour(p):
+			othersLag = othersLag || !p.Is(wire.Current)
+		case !p.Is(wire.HasJoined) || p.Survey().SittingOut: // It is late by its own fault.
+		case !p.IsVoter():
+			return false
+		case !f.isDeserted(p):
+			hasVoter = true
+		}
+	}
+	return !hasVoter || !othersLag
+}
+
 // regionFetchesTwice reports whether this reader could have the log from a voter of its
 // region, and from a reader that passes that voter by. If the log is late at both, the way
 // to the region is full, and a third copy would only add to that.
@@ -184,7 +217,7 @@ func (f *Feeder) regionFetchesTwice() bool {
 }
 
 // compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that does not
-// keep freezing, then one that is heard directly, then one that is not shunned, then the best of this region, then the quickest way from the leader.
+// keep freezing, then one that is heard directly, then the best of this region, then the quickest way from the leader.
 func (f *Feeder) compareFeeds(v *View, parent int, leader, a, b *peers.Peer) int {
 	if order := cmp.Or(
 		prefer(!f.isDeserted(a), !f.isDeserted(b)),
@@ -192,7 +225,6 @@ func (f *Feeder) compareFeeds(v *View, parent int, leader, a, b *peers.Peer) int
 		prefer(a.Is(wire.HasJoined), b.Is(wire.HasJoined)), // One that has just started may be current by way of this node.
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
-		prefer(!f.isShunned(v.Now, a), !f.isShunned(v.Now, b)),
 		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
 	); order != 0 {
 		return order

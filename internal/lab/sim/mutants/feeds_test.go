@@ -36,20 +36,14 @@ func init() {
 		{"feeds/nearest_voter_stands_by", "sim.TestTheLinkFromTheNearestVoterIsReadyForTheLog", stall, []patch{
 			{"route.Router.isNearestVoterTo", `r.Self.Voter`, `false`},
 		}},
-		{"feeds/slow_voter_is_shunned", "sim.TestARegionGetsRoundASlowVoter/late", stall, []patch{
-			{"feeding.Feeder.isShunned", `now <`, `false && now <`},
-		}},
-		{"feeds/slow_voter_is_fed_by_its_reader", "sim.TestARegionGetsRoundASlowVoter/late", stall, []patch{
-			{"feeding.Feeder.shouldFeed", `!f.takesFromReader(p)`, `true`},
-		}},
-		{"feeds/heavy_log_takes_a_narrow_tree", "sim.TestAHeavyLogTakesANarrowTreeRoundASlowReader", stall, []patch{
+		{"feeds/heavy_log_takes_a_narrow_tree", "sim.TestAHeavyLogTakesANarrowTree", stall, []patch{
 			{"feeding.Feeder.parentPlace", `f.isHeavy`, `false`},
 		}},
 		{"feeds/catch_up_is_paced", "sim.TestANodeCatchesUpFromAnotherThanTheLeader/use-2", timing, []patch{
 			{"feeding.Feeder.feedPeer", `v.Now < s.pacedUntil`, `false`},
 		}},
-		{"feeds/slow_reader_is_no_head", "sim.TestASlowReaderDoesNotBecomeItsRegionsWayIn", stall, []patch{
-			{"feeding.Feeder.head", `elapsed = -elapsed`, ``},
+		{"feeds/one_reader_goes_afar", "sim.TestALateLogBringsNoStampedeOnTheLeader", stall, []patch{
+			{"feeding.Feeder.mayLookAfar", `v.ByteRate >= costlyRate`, `false`},
 		}},
 		{"feeds/stand_in_is_kept", cutVoter, stall, []patch{
 			{"feeding.Feeder.standIn", `p != nil &&`, `false &&`},
