@@ -20,9 +20,10 @@ func planHorizons(r *Replica) horizon.Plan {
 	}
 	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsSteady(), IsLeased: r.permit.held}
 	v.Lead, v.HasLead = h.Lead()
-	v.Meetings = r.stamper.Meetings.Count
+	v.Meetings, v.Waited = r.stamper.Meetings.Count, r.counters.Doubts.Waited
 	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
-		v.LogIsLate = leader.Report().Horizon.Reach > 0 && !h.IsAhead(r.lead.Leader)
+		isQuiet := leader != r.self && r.awake > leader.HeardAt().Add(2*max(schedule.HorizonGap, r.peers.ReportGap()))
+		v.LogIsLate = leader.Report().Horizon.Reach > 0 && (isQuiet || !h.IsAhead(r.lead.Leader))
 	}
 	timed, plain := r.terms.Choose(v)
 	reach := r.stamper.Reach()

@@ -240,7 +240,7 @@ func TestR32AHolderBehindABadLinkGoesPlainUntilItHeals(t *testing.T) {
 			c.Failf("too slow: of %v, only %v are timed", others, where(others, (*Node).isTimed))
 		}
 		isBad = false
-		c.awaitTimed(4*time.Second, n)
+		c.awaitTimed(12*time.Second, n)
 		c.load.Stop()
 	})
 }
@@ -285,5 +285,26 @@ func TestR32AStarvedReaderDoesNotMoveTheHorizons(t *testing.T) {
 		c.Run(3 * time.Second)
 		c.load.Stop()
 		c.atMost("the horizon", c.leader.Status().Horizons.Offered, usual+3*ms)
+	})
+}
+
+// Its clients take replies in any order, and a few of their reads meet writes. So a stall of writes costs them little.
+func TestR32AHolderWithTaggedReadsGoesPlainWhenItsLogIsOftenLate(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 2, goodClocks, func(c *trial) {
+		n := c.Node("sae-1")
+		c.load.poisson(n, 6, func() []string { return []string{"SET", "met", c.unique()} })
+		c.load.poisson(n, 50, func() []string { return []string{"GET", "met"} })
+		c.load.poisson(n, 2000, func() []string { return []string{"GET", "cold"} })
+		c.Run(4 * time.Second)
+		links := From(c.Others(n), []*Node{n})
+		for i := range 9 {
+			links.Cut(Hold)
+			c.After(115*ms, links.Mend)
+			if slow := c.watchColdReads(n, 400*ms); i >= 6 {
+				c.atMost("the time for which reads were slow", slow, 0)
+			}
+		}
+		c.load.Stop()
 	})
 }

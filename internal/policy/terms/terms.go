@@ -5,7 +5,7 @@
 // So a holder does without plain grants, unless its own history shows that they would serve reads better.
 //
 // Some delays count for nothing in that history, since plain grants would only spread them to every region. Those are
-// the holder's own freezes, a log that reaches it far too late, and any late log while reads often meet writes.
+// the holder's own freezes, a log that reaches it far too late, and any late log unless its clients would gain: see clients.go.
 package terms
 
 import (
@@ -19,24 +19,21 @@ const (
 	tolerance = 200
 
 	// maxExcess is how much longer than that they may be behind before the holder asks for plain grants.
-	// It outlasts the repair of a cut link, and the relay of a dead leader's last slots.
-	maxExcess = 400 * time.Millisecond
+	// It outlasts the repair of a cut link, and catching up after a brief freeze.
+	maxExcess = 200 * time.Millisecond
 
 	// A holder keeps its plain grants until the horizons have been ahead for a spell. A new process needs only firstSpell.
 	// Each fallback doubles the last spell, from minSpell, unless the holder had been timed for maxSpell.
 	firstSpell = 250 * time.Millisecond
-	minSpell   = 2 * time.Second
+	minSpell   = 10 * time.Second
 	maxSpell   = 2 * time.Minute
 
 	// A holder whose log is this far behind the horizons is absent.
-	absence = 150 * time.Millisecond
+	absence = time.Second
 
-	// A smaller lag that lasts this long is better served by later stop times, which plain grants bring about.
+	// A lag within smallLag that lasts for steadyLag is better served by later stop times, which plain grants bring about.
+	smallLag  = 70 * time.Millisecond
 	steadyLag = 2 * time.Second
-
-	// With so many meetings a second, writes that wait for a late holder hold more reads elsewhere than horizons would there.
-	manyMeetings = 5
-	meetingSpan  = 2 * time.Second
 )
 
 // A View is what a holder knows at one instant.
@@ -52,11 +49,14 @@ type View struct {
 	Lead    time.Duration
 	HasLead bool
 
-	// LogIsLate says that the leader's own horizon is behind too.
+	// LogIsLate says that the leader is not heard, or that its own horizon is behind too.
 	LogIsLate bool
 
 	// Meetings counts the writes that a read here has come by while they were in flight.
 	Meetings uint64
+
+	// Waited sums how long reads here have waited for horizons.
+	Waited time.Duration
 }
 
 // A condition is how the horizons stand at a holder.
@@ -71,13 +71,12 @@ const (
 
 // A Chooser is one process's history. The zero Chooser is that of a new one.
 type Chooser struct {
-	at        awake.Time
-	condition condition // from then on
-	lateSince awake.Time
+	at           awake.Time
+	condition    condition  // from then on
+	holdsReads   bool       // likewise
+	laggingSince awake.Time // by a small lag
 
-	isContended bool   // in the last meetingSpan
-	meetings    uint64 // at the end of that
-	meetingsAt  awake.Time
+	clients clients
 
 	excess time.Duration // the time for which horizons have been behind, less what is tolerated
 
@@ -92,19 +91,16 @@ type Chooser struct {
 // Choose returns which kinds of grant to ask for. It must be called whenever the view may have changed.
 func (c *Chooser) Choose(v View) (timed, plain bool) {
 	c.spell = max(c.spell, firstSpell)
+	var heldFor time.Duration
+	if c.holdsReads {
+		heldFor = v.Now.Sub(c.at)
+	}
+	c.clients.note(v, heldFor)
 	c.account(v.Now)
-	if span := v.Now.Sub(c.meetingsAt); span >= meetingSpan {
-		c.isContended = float64(v.Meetings-c.meetings) >= manyMeetings*span.Seconds()
-		c.meetings, c.meetingsAt = v.Meetings, v.Now
-	}
 	c.condition = c.judge(v)
-	switch {
-	case !v.CanBeTimed:
-		return false, true
-	case c.condition == absent && v.IsLeased:
-		return true, false
-	}
-	return true, c.needsPlain()
+	plain = !v.CanBeTimed || (c.needsPlain() && (c.condition != absent || !v.IsLeased))
+	c.holdsReads = !plain && v.IsLeased && c.condition != ahead
+	return v.CanBeTimed, plain
 }
 
 func (c *Chooser) needsPlain() bool { return c.served < c.spell }
@@ -138,22 +134,22 @@ func (c *Chooser) fallBack(now awake.Time) {
 }
 
 func (c *Chooser) judge(v View) condition {
+	if !v.IsLeased || v.Lead > 0 || v.Lead < -smallLag {
+		c.laggingSince = v.Now
+	}
 	switch {
 	case !v.CanBeTimed:
 		return unknown
 	case v.HasLead && v.Lead > 0:
-		c.lateSince = v.Now
 		return ahead
 	case !v.IsLeased:
-		c.lateSince = v.Now
 		return absent
 	case !v.HasLead || !v.LogIsLate:
 		return behind
 	case v.Lead < -absence: // If it stays so, it loses its lease (R10).
-		c.lateSince = v.Now
 		return absent
-	case c.isContended && v.Now < c.lateSince.Add(steadyLag):
-		return absent
+	case c.clients.preferPlain() || v.Now >= c.laggingSince.Add(steadyLag):
+		return behind
 	}
-	return behind
+	return absent
 }

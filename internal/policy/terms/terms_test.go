@@ -13,7 +13,7 @@ var (
 	healthy     = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: 60 * ms}
 	shortOfVote = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -time.Second}
 	hiccuping   = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -20 * ms, LogIsLate: true}
-	farBehind   = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -time.Second, LogIsLate: true}
+	farBehind   = View{CanBeTimed: true, IsLeased: true, HasLead: true, Lead: -2 * time.Second, LogIsLate: true}
 	lapsed      = View{CanBeTimed: true, HasLead: true, Lead: -time.Second, LogIsLate: true}
 )
 
@@ -22,6 +22,8 @@ type holder struct {
 	t          *testing.T
 	now        awake.Time
 	meetsEvery time.Duration
+	waiting    int // so many reads wait at once while it holds them
+	waited     time.Duration
 }
 
 // see returns for how much of a time the holder asks for plain grants.
@@ -32,7 +34,11 @@ func (h *holder) see(v View, length time.Duration) (plainFor time.Duration) {
 		if h.meetsEvery != 0 {
 			v.Meetings = uint64(h.now.Sub(0) / h.meetsEvery)
 		}
+		v.Waited = h.waited
 		timed, plain := h.Choose(v)
+		if !plain && v.IsLeased && v.Lead < 0 {
+			h.waited += time.Duration(h.waiting) * ms
+		}
 		if timed != v.CanBeTimed || (!timed && !plain) {
 			h.t.Fatalf("with %+v, it asks for timed grants: %v, and for plain ones: %v", v, timed, plain)
 		}
@@ -51,7 +57,7 @@ func (h *holder) expect(what string, v View, length, plainFor time.Duration) {
 }
 
 func timedHolder(t *testing.T) *holder {
-	h := &holder{t: t}
+	h := &holder{t: t, waiting: 1000}
 	h.expect("without an offer", View{IsLeased: true}, time.Second, time.Second)
 	h.expect("at first", healthy, time.Second, firstSpell)
 	return h
@@ -66,9 +72,20 @@ func TestItsOwnAbsencesCountForNothing(t *testing.T) {
 	}
 }
 
-func TestALateLogBringsNoPlainGrantsWhileReadsMeetWrites(t *testing.T) {
+func TestALateLogBringsPlainGrantsIfAStallWouldHoldFewReads(t *testing.T) {
 	h := timedHolder(t)
-	h.meetsEvery = 100 * ms
+	h.meetsEvery = 20 * ms
+	h.see(healthy, 2*meetingSpan)
+	h.expect("late", hiccuping, time.Second, time.Second-maxExcess)
+	for range 100 {
+		h.expect("on time", healthy, time.Second, time.Second)
+		h.expect("late again", hiccuping, 100*ms, 100*ms)
+	}
+}
+
+func TestALateLogBringsNoPlainGrantsToAFewSharedConnections(t *testing.T) {
+	h := timedHolder(t)
+	h.meetsEvery, h.waiting = 100*ms, 8
 	h.see(healthy, 2*meetingSpan)
 	for range 100 {
 		h.expect("late", hiccuping, 500*ms, 0)
