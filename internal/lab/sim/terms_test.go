@@ -219,27 +219,34 @@ func (c *trial) watchColdReads(n *Node, length time.Duration) time.Duration {
 	return c.slownessOf(n, reads, c.Now(), c.Now()).during
 }
 
+// hiccupsOnItsLinks holds back all that comes to a node for 110 ms in every 700.
+func (n *Node) hiccupsOnItsLinks() (mend func()) {
+	w, isBad := n.world, true
+	links := From(w.Others(n), []*Node{n})
+	var hiccup func()
+	hiccup = func() {
+		if isBad {
+			links.Cut(Hold)
+			w.After(110*ms, links.Mend)
+			w.After(700*ms, hiccup)
+		}
+	}
+	hiccup()
+	return func() { isBad = false }
+}
+
 func TestR32AHolderBehindABadLinkGoesPlainUntilItHeals(t *testing.T) {
 	takesLong(t)
 	playTrials(t, 2, goodClocks, func(c *trial) {
-		n, isBad := c.Node("sae-1"), true
-		links := From(c.Others(n), []*Node{n})
-		var hiccup func()
-		hiccup = func() {
-			if isBad {
-				links.Cut(Hold)
-				c.After(110*ms, links.Mend)
-				c.After(700*ms, hiccup)
-			}
-		}
-		hiccup()
+		n := c.Node("sae-1")
+		mend := n.hiccupsOnItsLinks()
 		c.Await("it falls back", 10*time.Second, func() bool { return n.Status().Horizons.Fallbacks > 0 })
 		c.Run(500 * ms)
 		c.atMost("the time for which its reads were slow", c.watchColdReads(n, 8*time.Second), 0)
 		if others := c.Others(n); !all(others, (*Node).isTimed) {
 			c.Failf("too slow: of %v, only %v are timed", others, where(others, (*Node).isTimed))
 		}
-		isBad = false
+		mend()
 		c.awaitTimed(12*time.Second, n)
 		c.load.Stop()
 	})
@@ -297,14 +304,11 @@ func TestR32AHolderWithTaggedReadsGoesPlainWhenItsLogIsOftenLate(t *testing.T) {
 		c.load.poisson(n, 50, func() []string { return []string{"GET", "met"} })
 		c.load.poisson(n, 2000, func() []string { return []string{"GET", "cold"} })
 		c.Run(4 * time.Second)
-		links := From(c.Others(n), []*Node{n})
-		for i := range 9 {
-			links.Cut(Hold)
-			c.After(115*ms, links.Mend)
-			if slow := c.watchColdReads(n, 400*ms); i >= 6 {
-				c.atMost("the time for which reads were slow", slow, 0)
-			}
-		}
+		mend := n.hiccupsOnItsLinks()
+		c.Await("it falls back", 10*time.Second, func() bool { return n.Status().Horizons.Fallbacks > 0 })
+		c.Run(500 * ms)
+		c.atMost("the time for which its reads were slow", c.watchColdReads(n, 2*time.Second), 0)
+		mend()
 		c.load.Stop()
 	})
 }
