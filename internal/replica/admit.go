@@ -178,15 +178,16 @@ func (r *Replica) takeBackDeferred(p *proposal, applied *apply.Slot) {
 
 func (r *Replica) proposeResume(q *intake.Queue, connection uint64) {
 	w := wire.Write{Command: r.cfg.Machine.Resume(connection)}
+	var p *proposal
 	c := caller{deadline: r.now.Mono + writeTimeout, done: func(_ []byte, err error) {
-		delete(r.origin.suspended, connection)
+		r.origin.resume(connection, p)
 		v := r.intakeView()
 		r.intake.Resume(&v, q, err)
 	}}
 	if held := &r.origin.held; held.isOn {
-		r.origin.holdAlone(w, c, held.book(connection, held.roundBegan(r.cfg.Clock)), 0)
+		p = r.origin.holdAlone(w, c, held.book(connection, held.roundBegan(r.cfg.Clock)), 0)
 	} else {
-		r.origin.proposeAlone(w, c, r.now.Mono)
+		p = r.origin.proposeAlone(w, c, r.now.Mono)
 	}
 	r.wakeIn(0)
 }

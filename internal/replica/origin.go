@@ -53,6 +53,7 @@ type origin struct {
 
 	// suspended has each connection whose commands the log is deferring, with the number of the write that began that.
 	suspended map[uint64]uint64
+	resumedBy uint64 // the last write to resume one that has run, or whose time is up
 
 	lingering []*lingering // in log order
 
@@ -168,10 +169,18 @@ func (o *origin) suspend(connection uint64, deferred *proposal) {
 	if o.levels.Active < version.Shares { // The log may forget the connection, if this node is cut off for minutes.
 		return
 	}
+	if deferred.write.Seq < o.resumedBy { // That is still on its way, and the writes behind it may run.
+		return
+	}
 	if o.suspended == nil {
 		o.suspended = map[uint64]uint64{}
 	}
 	o.suspended[connection] = deferred.write.Seq
+}
+
+func (o *origin) resume(connection uint64, by *proposal) {
+	delete(o.suspended, connection)
+	o.resumedBy = max(o.resumedBy, by.write.Seq)
 }
 
 // failure turns an unknown fate into a refusal if the log is sure to defer the command. The one ahead

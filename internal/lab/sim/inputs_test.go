@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -156,6 +157,38 @@ func TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp(t *testing.T) {
 		})
 		if requests[1].Wait(); requests[0].Outcome != history.Refused || requests[1].Outcome != history.Refused {
 			w.Failf("wrong answer: %v", requests)
+		}
+	})
+}
+
+// As before, but the stall outlasts the command that resumes the connection, and a third write follows that.
+// The second then comes back deferred, which says nothing of the third.
+func TestAWriteBehindALateResumptionIsNotRefused(t *testing.T) {
+	playSeeds(t, 2, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.cast()
+		leader.offerSwitch(0)
+		connection := others[0].Connect()
+		requests := connection.SendInTwo([]string{"INCR a", "INCR second"}, 1, false, 5*ms)
+		w.Run(3 * ms)
+		letsSecondPass := false
+		heal := w.Intercept(func(_, _ *Node, m *wire.Message) (drop bool, _ time.Duration) {
+			submit, isSubmit := m.Body.(*wire.Submit)
+			if !isSubmit || len(submit.Writes) == 0 || m.From.Node != others[0].Name {
+				return false, 0
+			}
+			submit.Writes = submit.Writes[:1]
+			return !letsSecondPass || !bytes.Contains(submit.Writes[0].Command, []byte("second")), 0
+		})
+		requests[1].Wait()
+		w.Run(200 * ms)
+		third := connection.Send("INCR third")[0]
+		w.Run(100 * ms)
+		letsSecondPass = true
+		third.Wait()
+		heal()
+		w.Run(time.Second)
+		if got := leader.Send("GET third").Wait(); got.Reply != "$1\r\n1\r\n" || third.Outcome == history.Refused {
+			w.Failf("wrong answer: %v, and then %v", third, got)
 		}
 	})
 }

@@ -71,6 +71,7 @@ func init() {
 		{"large_results_are_paced", "sim.TestOneUsersLargeResultsVoidNobodysInputs", timing, patch{"intake.Intake.crowdsWindow", `in.windowRoom > 0`, `false`}},
 		{"a_chore_waits_for_its_inputs", "sim.TestKeysExpireThoughTheLeaderBorrowsThem", noProgress, patch{"replica.choreLine.advance", ` && !c.hasLooked {`, ` && false {`}},
 		{"a_write_behind_a_deferral_is_refused", "sim.TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp", wrongAnswer, patch{"replica.origin.failure", `err != nil &&`, `false &&`}},
+		{"a_write_behind_a_resumption_may_run", "sim.TestAWriteBehindALateResumptionIsNotRefused", wrongAnswer, patch{"replica.origin.suspend", `deferred.write.Seq < o.resumedBy`, `false`}},
 		{"a_suspension_outlasts_a_cut", "kv.TestAConnectionStaysSuspendedUntilVeryManyOthersHaveBeenLeftSo", unitTest, patch{"kv.Machine.sweepSuspensions", `m.Level() >= version.Shares`, `m.Level() < version.Shares`}},
 		{"any_ticket_may_be_the_oldest", "intake.TestACommandThatCameBackLateIsRefusedByItsOwnDeadline", unitTest, patch{"intake.Intake.expire", `q.tickets[1:]`, `q.tickets[:1]`}},
 	} {
