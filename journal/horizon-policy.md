@@ -66,6 +66,35 @@ What went wrong on the way:
 
 Lateness that half of the responders share now comes on top of the allowance, since writes suffer it with or without stop times. Only a unit test shows that.
 
+## Which grants a holder asks for
+
+A timed holder holds all its reads while its log is late. A plain one makes every write wait for it. No rule avoids both, so each holder chooses by its own history.
+
+The first plan was a minute on plain grants, and a limit of 0.1% of the time. A fresh cluster would stall for that minute, and one cut link would use up the limit. A holder is now timed within 2 s of its first lease, and its limit is 0.5%, or half of what a p99 shows.
+It leaves plain grants only after the horizons have been ahead for a whole spell, so a fallback cannot repeat while a majority's are missing.
+
+The hard case is a late log. Three rules were tried for it:
+
+| a late log counts | result |
+|---|---|
+| unless it is over 150 behind | On 30 machines at 100,000 writes a second, with in-order clients, two whole regions went plain for lags of 30 to 100. Every region's read p99 was over 460. |
+| only if under five reads a second meet a write | With tagged clients on five emulated noisy hosts, 5 to 9% of reads took 20 longer than `PING`. With plain grants throughout, 0.4% did. Fifty reads a second met a write, but none queued behind them. |
+| **only if far more reads wait in the gate at once than meet a write** | The gate sees one read of an in-order connection, and every tagged one. On those machines a node had about 100 wait in all, and on the noisy hosts 4,000 at once. |
+
+With the third rule and a first spell of 2 s, nodes went back and forth, and 6 to 8% of reads still noticed. So the spell is 10 s. It has run once on the noisy hosts, in an overload, where 1.1% noticed. It has not run on separate machines.
+A run of 20 s cannot reach plain grants' 0.4%, since each node must first suffer one or two events. Most of those reads are a frozen node's own backlog, which then waits for it to catch up. Nodes could learn from each other. That was not tried.
+
+In the simulator, five hosts that are each frozen for a tenth of the time gave these shares of slow reads, under the first rule:
+
+| | hot keys | even keys |
+|---|---|---|
+| no horizons | 3.9 to 12.6% | 0 to 2.6% |
+| horizons | 1.0 to 3.1% | 0.5 to 1.4% |
+
+On `rough` with even keys no read was slow, no node fell back, and write p99 was 287.
+
+**Still open:** a timed node that renews but gets no log holds all its reads until it is barred, for about a second, even beside a neighbour that could answer.
+
 ## What faults cost
 
 | | 1 node a region: slow | write stall | 3 nodes: slow | write stall |

@@ -219,15 +219,15 @@ func (c *trial) watchColdReads(n *Node, length time.Duration) time.Duration {
 	return c.slownessOf(n, reads, c.Now(), c.Now()).during
 }
 
-// hiccupsOnItsLinks holds back all that comes to a node for 110 ms in every 700.
-func (n *Node) hiccupsOnItsLinks() (mend func()) {
+// hiccupsOnItsLinks holds back all that comes to a node for a time, once in 700 ms.
+func (n *Node) hiccupsOnItsLinks(length time.Duration) (mend func()) {
 	w, isBad := n.world, true
 	links := From(w.Others(n), []*Node{n})
 	var hiccup func()
 	hiccup = func() {
 		if isBad {
 			links.Cut(Hold)
-			w.After(110*ms, links.Mend)
+			w.After(length, links.Mend)
 			w.After(700*ms, hiccup)
 		}
 	}
@@ -239,7 +239,7 @@ func TestR32AHolderBehindABadLinkGoesPlainUntilItHeals(t *testing.T) {
 	takesLong(t)
 	playTrials(t, 2, goodClocks, func(c *trial) {
 		n := c.Node("sae-1")
-		mend := n.hiccupsOnItsLinks()
+		mend := n.hiccupsOnItsLinks(110 * ms)
 		c.Await("it falls back", 10*time.Second, func() bool { return n.Status().Horizons.Fallbacks > 0 })
 		c.Run(500 * ms)
 		c.atMost("the time for which its reads were slow", c.watchColdReads(n, 8*time.Second), 0)
@@ -299,12 +299,12 @@ func TestR32AStarvedReaderDoesNotMoveTheHorizons(t *testing.T) {
 func TestR32AHolderWithTaggedReadsGoesPlainWhenItsLogIsOftenLate(t *testing.T) {
 	takesLong(t)
 	playTrials(t, 2, goodClocks, func(c *trial) {
-		n := c.Node("sae-1")
+		n := c.Node("apn-1")
 		c.load.poisson(n, 6, func() []string { return []string{"SET", "met", c.unique()} })
 		c.load.poisson(n, 50, func() []string { return []string{"GET", "met"} })
 		c.load.poisson(n, 2000, func() []string { return []string{"GET", "cold"} })
 		c.Run(4 * time.Second)
-		mend := n.hiccupsOnItsLinks()
+		mend := n.hiccupsOnItsLinks(135 * ms)
 		c.Await("it falls back", 10*time.Second, func() bool { return n.Status().Horizons.Fallbacks > 0 })
 		c.Run(500 * ms)
 		c.atMost("the time for which its reads were slow", c.watchColdReads(n, 2*time.Second), 0)
