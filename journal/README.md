@@ -105,6 +105,8 @@ After [the design](../docs/design.md), in this order:
 | [TCP between regions](tcp.md) | The tail was BBR, and the stall was slow start. |
 | [Datagrams with parity](transport.md) | A lost packet is repaired without a round trip. |
 | [TCP stands by](transport-wiring.md) | It takes over with no message lost when UDP is blocked. |
+| [The log on machines that are short of time](log-transport.md) | A window follows a full link, and TCP was no better. |
+| [Reads under heavy writes](heavy-writes.md) | The applier is the limit, and a stricter window in an overload cost too much. |
 | [Sharing a link](transport-fairness.md) | How the log keeps its share beside BBR. |
 | [Large datagrams](large-datagrams.md) | A busy link uses 8 KiB where probes of that size pass. |
 | [Parcels](parcels.md) | Large values travel ahead of the log, so they hold up no small write. |

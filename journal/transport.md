@@ -1,6 +1,6 @@
 # A transport for links that lose packets
 
-Nodes use this transport between regions. [The wiring](transport-wiring.md) and [sharing a link](transport-fairness.md) are later than this page, and overrule its fallback and its figures beside BBR.
+Nodes use this transport between regions. [The wiring](transport-wiring.md) and [sharing a link](transport-fairness.md) are later than this page, and overrule its fallback and its figures beside BBR. [A window](log-transport.md) has since replaced most of its congestion control.
 Down to [The fallback](#the-fallback), this page is as it was written for 4f822e3. The other commits that it names were [lost](unlanded-work.md), but for b12bfda.
 [The review](#the-review) has what was found and changed when the packages came back.
 
