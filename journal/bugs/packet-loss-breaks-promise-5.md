@@ -36,7 +36,7 @@ Over TCP a lost probe or echo made a healthy leader seem slow. It is now [excuse
 Silence is excused no longer than before. A leader whose log alone is dead is replaced up to three round trips later on such a network.
 
 ## What is still open
-All of this holds only where UDP is blocked. There a lost packet stops its lane for over a round trip. A takeover on `far` has 150 ms to spare, and one loss costs 385.
+All of this holds only where UDP is blocked, and promise 5 [now leaves such links out](../log-transport.md#promise-5-needs-udp-where-packets-are-lost). There a lost packet stops its lane for over a round trip. A takeover on `far` has 150 ms to spare, and one loss costs 385.
 On `kestrel` it has 450, and a loss costs 90 to 335. At 5,000 writes a second a new leader sends each voter a backlog of about 200 packets, so at 1% seven of its links in eight lose one.
 
 - **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
