@@ -411,18 +411,28 @@ func TestLeaderPausesBehindFiveLargeValuesOverTCP(t *testing.T) {
 func TestLeaderPausesAmidABurstOfLargeValues(t *testing.T) {
 	takesLong(t)
 	for _, after := range []time.Duration{300 * ms, 600 * ms, 900 * ms, 1200 * ms} {
-		t.Run(after.String(), func(t *testing.T) { pauseLeaderAmidABurst(t, 10, after) })
+		t.Run(after.String(), func(t *testing.T) { pauseLeaderAmidABurst(t, Options{Geography: "kestrel"}, 10, after) })
+	}
+}
+
+// Near voters need the turns too.
+func TestANearLeaderPausesAmidABurstOfLargeValues(t *testing.T) {
+	takesLong(t)
+	for _, after := range []time.Duration{10 * ms, 50 * ms, 150 * ms, 300 * ms} {
+		t.Run(after.String(), func(t *testing.T) { pauseLeaderAmidABurst(t, Options{Voters: 5, RoundTrip: 28 * ms}, 10, after) })
 	}
 }
 
 // Values that would otherwise time out go at once.
 func TestLeaderPausesAmidTheLargestBurst(t *testing.T) {
-	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) { pauseLeaderAmidABurst(t, 16, 1200*ms) })
+	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		pauseLeaderAmidABurst(t, Options{Geography: "kestrel"}, 16, 1200*ms)
+	})
 }
 
 // The links carry what a quiet one is first paced at.
-func pauseLeaderAmidABurst(t *testing.T, megabytes int, after time.Duration) {
-	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+func pauseLeaderAmidABurst(t *testing.T, options Options, megabytes int, after time.Duration) {
+	scenario(t, options, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
 		w.narrow(datagram.FirstRate * 3 / 4)
@@ -431,7 +441,11 @@ func pauseLeaderAmidABurst(t *testing.T, megabytes int, after time.Duration) {
 		for i := range megabytes {
 			sizes = append(sizes, 1_000_000+i)
 		}
-		pauseLeaderAfterValues(c, after, sizes...)
+		origin := c.Others(c.leader)[0]
+		if options.Geography == "kestrel" {
+			origin = c.Node("apn-1")
+		}
+		pauseLeaderAfterValues(c, origin, after, sizes...)
 	})
 }
 
@@ -461,12 +475,13 @@ func TestABurstOfLargeValuesIsAllWritten(t *testing.T) {
 }
 
 func pauseLeaderBehindAValue(w *World, sizes ...int) {
-	pauseLeaderAfterValues(newColdTrial(w), 50*ms, sizes...)
+	c := newColdTrial(w)
+	pauseLeaderAfterValues(c, c.Node("apn-1"), 50*ms, sizes...)
 }
 
-func pauseLeaderAfterValues(c *trial, after time.Duration, sizes ...int) {
+func pauseLeaderAfterValues(c *trial, origin *Node, after time.Duration, sizes ...int) {
 	for _, size := range sizes {
-		c.Node("apn-1").send("SET", "large", strings.Repeat("v", size))
+		origin.send("SET", "large", strings.Repeat("v", size))
 	}
 	c.Run(after)
 	c.mark()

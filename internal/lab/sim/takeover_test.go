@@ -63,7 +63,7 @@ func TestR12ReadersOfAPausedLeaderFindAnotherFeed(t *testing.T) {
 // A promise carries 16 MiB, so this tail takes two.
 func TestTailLongerThanOnePromise(t *testing.T) {
 	takesLong(t)
-	scenario(t, even(5, 2, lenient), func(w *World) {
+	scenario(t, even(5, 6, lenient), func(w *World) {
 		leader, others := w.cast()
 		leader.Pin("", leader.String()).Must()
 		w.Run(100 * ms)
@@ -76,11 +76,12 @@ func TestTailLongerThanOnePromise(t *testing.T) {
 		feeds := []func(){starve(others[0]), starve(others[1])}
 		chosen, value := leader.Status().Chosen, strings.Repeat("v", kv.MaxValueSize)
 		const writes = 18
+		origins := others[4:] // Each has so few values that they need not take turns.
 		for i := range writes {
-			others[4+i%2].send("SET", w.unique(), value)
+			origins[i%len(origins)].send("SET", w.unique(), value)
 		}
 		w.Await("the leader has saved them", time.Second, func() bool { return leader.Status().Saved == chosen+writes })
-		for _, n := range []*Node{leader, others[4], others[5]} {
+		for _, n := range append([]*Node{leader}, origins...) {
 			n.Crash() // The origins too, or they would send the writes again.
 		}
 		for _, feed := range feeds {
