@@ -50,6 +50,7 @@ type path struct {
 
 	to destination // where the control lane's connection last led
 	chooser
+	heavy heavy
 
 	// These belong to the pump's sending goroutine.
 	datagrams datagram.Batch
