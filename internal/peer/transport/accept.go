@@ -78,9 +78,6 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 		return err
 	}
 	stay.Leave()
-	if socket, ok := raw.(controller); ok {
-		_ = socket.Control(func(fd uintptr) { widen(int(fd)) })
-	}
 	key, c := laneKey{node: h.From, lane: h.Lane}, &caller{order, h.Address, hangUp}
 	if h.Lane == scanLane {
 		key.scan = order

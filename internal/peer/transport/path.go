@@ -50,7 +50,6 @@ type path struct {
 
 	to destination // where the control lane's connection last led
 	chooser
-	heavy heavy
 
 	// These belong to the pump's sending goroutine.
 	datagrams datagram.Batch

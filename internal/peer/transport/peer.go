@@ -99,7 +99,6 @@ func (p *peer) isWriting() bool {
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
 	return tcp.Dialer{Via: p.t.opts.Dial, Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
 		newCongestion(raw).use(byLoss)
-		_ = raw.Control(func(fd uintptr) { widen(int(fd)) })
 		return nil
 	}}.Dial(ctx, p.address)
 }

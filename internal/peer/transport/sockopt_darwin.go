@@ -15,4 +15,3 @@ func setAckTimeout(fd int, d time.Duration) error {
 func setCongestionControl(int, []string) bool { return false }
 func setMaxRate(int, float64)                 {}
 func readSendState(int) sendState             { return sendState{} }
-func widen(int)                               {}

@@ -50,9 +50,3 @@ func readSendState(fd int) sendState {
 		leastRoundTrip: min(time.Duration(info.Min_rtt)*time.Microsecond, roundTrip),
 	}
 }
-
-// widen needs a privilege. Without it, tcp_wmem and tcp_rmem bound the lane.
-func widen(fd int) {
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, laneBuffer)
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, laneBuffer)
-}

@@ -47,7 +47,6 @@ func (p *path) standBy() {
 	carried := float64(written-out.gauged) / elapsed.Seconds()
 	out.gauged = written
 	out.gaugedAt = now
-	p.reviewHeavy(now, elapsed)
 	expected := float64(p.peer.expected.Swap(0))
 	p.state.Expect(expected)
 	if carried > max(expected, minFillerRate) {

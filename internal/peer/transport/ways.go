@@ -182,7 +182,7 @@ func (p *path) chooseWay() {
 			p.noteBlocked()
 		}
 	case byBoth:
-		if p.peer.pulse.hasLasted(now) && !p.heavy.usesTCP {
+		if p.peer.pulse.hasLasted(now) {
 			p.peer.links[wire.LogLane].setWay(byBoth)
 		}
 		p.resolveDoubt(now)
@@ -267,7 +267,7 @@ func (p *path) setWay(w way) {
 	}
 	for _, l := range p.peer.links {
 		if w != byBoth || !p.isHeavy(l) {
-			l.setWay(p.wayOf(l))
+			l.setWay(w)
 		}
 	}
 	if before == byTCP {
