@@ -1,6 +1,6 @@
 # The log on machines that are short of time
 
-**The log stays on datagrams, and a full link is now followed by a window.** A heavy log over TCP was built too (e03ce988), and did no better on separate machines.
+**The log stays on datagrams, and a full link is now followed by a window.** A heavy log over TCP was built too (3ea33007), and did no better on separate machines.
 
 ## The problem
 On 30 cloud machines, a24aee12 carried 81% of 100,000 writes a second, with its processors half idle. With UDP blocked it carried all.
