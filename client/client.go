@@ -193,6 +193,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.putBacks.turns = make(chan struct{}, maxPutBacks)
+	c.putBacks.turnsInDoubt = make(chan struct{}, maxPutBacksInDoubt)
 	c.calls.New = func() any { return &call{client: c} }
 	for range opts.ConnsPerNode {
 		for _, addr := range opts.Addrs {

@@ -14,8 +14,11 @@ import (
 // This file returns the elements of a pop whose caller got ErrUnknown: see package putback.
 
 const (
-	// So many pops are put back at a time. An outage may leave thousands, and each reply may have megabytes.
-	maxPutBacks = 64
+	// So many pops are put back at a time. A slow reader may leave thousands, and each takes a write's time.
+	maxPutBacks = 1024
+
+	// So many of them may be in doubt. Their replies must be fetched, and each may have megabytes.
+	maxPutBacksInDoubt = 64
 
 	putBackRest = 250 * time.Millisecond
 
@@ -24,8 +27,8 @@ const (
 )
 
 type putBacks struct {
-	unfinished atomic.Int64
-	turns      chan struct{}
+	unfinished          atomic.Int64
+	turns, turnsInDoubt chan struct{}
 }
 
 // PutBack is for the edge, which passes on the commands of others. It returns to their key, in the
@@ -41,6 +44,8 @@ func (c *Client) PutBack(prefix [][]byte, pop putback.Pop, reply []byte) {
 		c.putBacks.turns <- struct{}{}
 		defer func() { <-c.putBacks.turns }()
 		if reply == nil {
+			c.putBacks.turnsInDoubt <- struct{}{}
+			defer func() { <-c.putBacks.turnsInDoubt }()
 			reply = c.insist(prefix, [][]byte{[]byte("FORFEIT")})
 		}
 		for _, push := range pop.Pushes(once.AppendToken(nil, prefix), reply) {
@@ -81,6 +86,16 @@ func (c *Client) AwaitPutBacks(deadline time.Time) bool {
 		time.Sleep(time.Millisecond)
 	}
 	return true
+}
+
+// FinishPutBacks waits for the work of PutBack, until none of it has ended for so long.
+func (c *Client) FinishPutBacks(patience time.Duration) {
+	for {
+		before := c.putBacks.unfinished.Load()
+		if c.AwaitPutBacks(time.Now().Add(patience)) || c.putBacks.unfinished.Load() >= before {
+			return
+		}
+	}
 }
 
 // putBackIfInDoubt is for a call that is ending with an error, before its number is released. The caller holds k.mu.

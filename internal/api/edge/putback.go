@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/putback"
@@ -123,11 +123,12 @@ func (c *conn) probe() {
 
 // awaitPutBacks is for an edge that is stopping.
 func (all *upstreams) awaitPutBacks() {
-	deadline := time.Now().Add(relay.Timeout)
 	all.mu.Lock()
 	open := slices.Collect(maps.Keys(all.open))
 	all.mu.Unlock()
+	var finishing sync.WaitGroup
 	for _, u := range open {
-		u.AwaitPutBacks(deadline)
+		finishing.Go(func() { u.FinishPutBacks(relay.Timeout) })
 	}
+	finishing.Wait()
 }

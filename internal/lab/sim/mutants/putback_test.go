@@ -28,6 +28,8 @@ func init() {
 		{"an_edge_looks_for_a_hang-up", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.sendElements", `c.departure.IsSuspected(c.lender)`, `false`}},
 		{"an_edge_follows_the_pops_of_a_closed_connection", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.release", `c.abandonTakings()`, ``}},
 		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonTakings", `c.out.AbandonParcels()`, ``}},
+		{"many_known_replies_go_at_once", "cluster.TestAnEdgeThatStopsPutsBackALongPipelineOfPops", patch{"client.Client.PutBack", `if reply == nil {`, `if reply != nil { c.putBacks.turnsInDoubt <- struct{}{}; defer func() { <-c.putBacks.turnsInDoubt }() }; if reply == nil {`}},
+		{"a_stop_waits_while_pushes_end", "client.TestPutBacksAreAwaitedForAsLongAsTheyKeepEnding", patch{"client.Client.FinishPutBacks", `>= before`, `<= before`}},
 		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `r.end <= from+taken`, `r.end <= from+taken+1`}},
 		{"a_sealed_outbox_delivers_nothing", parcels, patch{"outbox.Outbox.noteWritten", ` || o.socket == io.Discard`, ``}},
 		{"a_shortened_reply_moves_those_behind_it", parcels, patch{"outbox.Outbox.Shorten", `r.end -= saved`, ``}},
