@@ -93,10 +93,6 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	}
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
-	if h.Requests {
-		p.isFar.Store(t.takesDatagrams(h))
-		p.takesRequests.Ring()
-	}
 	if h.Lane == requestLane {
 		return p.answer(ctx, beneath, conn)
 	}
@@ -138,7 +134,7 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	} else if err != nil {
 		return nil, h, nil
 	}
-	v := verdict{Refusal: t.judge(h), Datagrams: t.takesDatagrams(h), Compressed: true}
+	v := verdict{Refusal: t.judge(h), Datagrams: t.takesDatagrams(h), Compressed: true, Requests: t.opts.Answer != nil}
 	if t.opts.Security != nil && proven != h.From {
 		v.Refusal = refusal(fmt.Sprintf("%q has the credentials of %q: give it its own", h.From, proven))
 	}

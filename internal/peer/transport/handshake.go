@@ -45,9 +45,6 @@ type hello struct {
 	Series uint64 `json:"series,omitempty"`
 	First  uint64 `json:"first,omitempty"`
 
-	// Requests says that the dialler has a requestLane. Earlier releases would refuse one.
-	Requests bool `json:"requests,omitempty"`
-
 	// Transfer names the snapshot that is asked for.
 	Transfer uint64 `json:"transfer,omitempty"`
 }
@@ -61,6 +58,9 @@ type verdict struct {
 
 	// Compressed says that this node takes compressed commands. Earlier releases do not.
 	Compressed bool `json:"compressed,omitempty"`
+
+	// Requests says that it takes a requestLane, or a tunnel. Earlier releases do not.
+	Requests bool `json:"requests,omitempty"`
 }
 
 // refusal says why a connection is unwelcome, in words for either end's log.
@@ -72,7 +72,7 @@ func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
 	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
 	h := hello{
 		Version: Version, Cluster: t.opts.Cluster, From: t.opts.Self, To: to, Lane: lane,
-		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted, Levels: version.Build, Requests: t.opts.Answer != nil,
+		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted, Levels: version.Build,
 	}
 	if t.opts.Datagrams != nil {
 		h.Region = t.opts.Region

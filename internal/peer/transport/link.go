@@ -216,6 +216,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 		reached.compressor = &l.peer.t.compressor
 		l.compressor.Store(reached.compressor)
 	}
+	l.peer.noteVerdict(v)
 	l.noteUp()
 	l.peer.hasAnswered.Store(true)
 	l.peer.welcomed.Add(1)

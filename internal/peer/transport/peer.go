@@ -11,7 +11,6 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
-	"github.com/perchdb/perch/internal/sys/queue"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
@@ -42,8 +41,8 @@ type peer struct {
 	copier  copier
 	pulse   pulse
 
-	takesRequests queue.Bell  // rung by each hello that says so
-	isFar         atomic.Bool // by that hello, it is in another region and can use datagrams
+	takesRequests atomic.Bool // by its last verdict
+	isFar         atomic.Bool // by the same, it is in another region and can use datagrams
 	tunnels       tunnels
 
 	proofs   proofs
@@ -79,7 +78,6 @@ func (t *Transport) newPeer(name wire.NodeID, address string) *peer {
 	p.ctx, p.stop = context.WithCancel(t.ctx)
 	p.trusted, p.distrust = context.WithCancel(context.Background())
 	p.path = newPath(p)
-	p.takesRequests = queue.NewBell()
 	for lane := range wire.Lanes {
 		p.links[lane] = newLink(p, lane)
 	}

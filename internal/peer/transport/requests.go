@@ -26,13 +26,9 @@ type exchange interface {
 
 // keepCalling keeps the connection open while it is idle too, since a node loses its lease without warning.
 func (p *peer) keepCalling() {
-	select {
-	case <-p.takesRequests:
-	case <-p.ctx.Done():
-	}
 	for wait := time.Duration(0); clock.Sleep(p.ctx, wait); {
 		wait = steadyRedial
-		if p.welcomed.Load() == 0 { // The lanes find out when the peer is back, and say why it is not.
+		if p.welcomed.Load() == 0 || !p.takesRequests.Load() { // The lanes find out when the peer is back, and say why it is not.
 			continue
 		}
 		call := p.call
@@ -43,6 +39,12 @@ func (p *peer) keepCalling() {
 			wait = refusedRedial
 		}
 	}
+}
+
+// noteVerdict takes a lane's. The peer may have come back as an earlier release, which must be sent no segment.
+func (p *peer) noteVerdict(v verdict) {
+	p.isFar.Store(v.Datagrams)
+	p.takesRequests.Store(v.Requests)
 }
 
 // call returns when its connection has ended.

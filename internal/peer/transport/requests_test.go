@@ -105,3 +105,29 @@ func TestRequestsToAnotherRegionGoAsDatagramsAndOutlastAGap(t *testing.T) {
 		a.mustEcho(t, 1)
 	}
 }
+
+// An earlier release ends its session of datagrams at each segment, so no snapshot would ever reach it.
+func TestATunnelEndsIfItsPeerComesBackWithoutTheLink(t *testing.T) {
+	b := startFar(t, "b", book{}, withEcho)
+	a := startFar(t, "a", book{"b": b.address()}, withEcho)
+	a.awaitLink(t)
+	tunnels := &a.peer("b").tunnels
+	b.stop()
+	l := listen(t, b.address())
+	defer l.Close()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			defer conn.Close()
+			_, _ = readJSON[hello](conn)
+			_ = writeJSON(conn, verdict{})
+		}
+	}()
+	await(t, "the tunnel's end", func() bool {
+		tunnels.mu.Lock()
+		defer tunnels.mu.Unlock()
+		return tunnels.calling.ctx.Err() != nil
+	})
+	if a.peer("b").takesRequests.Load() {
+		t.Error("another tunnel would be opened")
+	}
+}

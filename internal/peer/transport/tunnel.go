@@ -67,7 +67,8 @@ func (p *peer) callByTunnel() error {
 	p.tunnels.calling = t
 	p.tunnels.mu.Unlock()
 	p.t.running.Go(func() {
-		for t.send(nil); clock.Sleep(t.ctx, tunnelCheck); {
+		defer t.hangUp()
+		for t.send(nil); clock.Sleep(t.ctx, tunnelCheck) && p.takesRequests.Load(); {
 			t.send(nil)
 		}
 	})

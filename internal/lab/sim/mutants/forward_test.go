@@ -27,6 +27,9 @@ func init() {
 		{"R36/one_connection", "link.TestAStreamKeepsToOneConnection", unitTest, []patch{
 			{"link.Caller.Connect", `c.disconnect(p)`, ``},
 		}},
+		{"R36/an_earlier_release_ends_a_tunnel", "transport.TestATunnelEndsIfItsPeerComesBackWithoutTheLink", unitTest, []patch{
+			{"transport.peer.noteVerdict", `v.Requests`, `true`},
+		}},
 		{"R36/a_gap_ends_a_tunnel", "transport.TestRequestsToAnotherRegionGoAsDatagramsAndOutlastAGap", unitTest, []patch{
 			{"transport.peer.tunnelOf", ` && s.Number == t.received`, ``},
 		}},
