@@ -76,3 +76,17 @@ The edges' run had a quarter of the reads, and in its worst region the generator
 
 ## With a compressed log, and two copies from each relay
 **The question.** Do fewer bytes and copies bring 275,000 writes through one machine's network, and does a region now get round a starved voter?
+
+No: at 60c5457a it was **worse than before any of this work.** These hosts had older processors, and at 100,000 the readers were 80 to 94% busy.
+
+| writes offered a second | 25,000 | 100,000 | 275,000 | 100,000, by way of edges |
+|---|---|---|---|---|
+| carried | all | **82%** | 37% | **56%** |
+| received by half; 90%; the last (typical) | 49; 84; 91 | 60; **853**; 7,242 | 926; ∞; ∞ | **679**; 1,118; 2,501 |
+| changes of leader | 0 | 1 | 0 | 1 |
+
+The leader's counters of bytes by peer showed why. Readers had been taught to shun a feed under which the log was late. When it was late everywhere they all went to the leader, which fed 17 nodes at once, each with 7 MB a second of a log of 12.
+That made it later still, and whole regions stayed 10 to 50 s behind. No simulated test had a leader whose links shared one narrow way out.
+
+## Without shunning, in turn with db068d78
+**The question.** Hosts differ too much between clusters to compare their runs. On the same ones, is the new build better than the old?
