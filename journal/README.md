@@ -45,6 +45,7 @@ After [the design](../docs/design.md), in this order:
 | [The planner](planner.md) | Samples of traffic choose each range's responders. |
 | [Notices](notices.md) | Keys are announced early, so that regional writes are quick in one order. |
 | [Sub-leases](sub-leases.md) | A cache borrows a piece of its node's lease, and no write waits for its answer. |
+| [Feeds](feeds.md) | The log takes a tree in each region, and a node leaves a quiet upstream at once, within an allowance. |
 | [Gathering reports](gathering.md) | In a large cluster, one node reports for its region. |
 
 ## Clocks and stop times
@@ -68,6 +69,7 @@ After [the design](../docs/design.md), in this order:
 | [Takeover](takeover.md) | Probes and a named standby replace the election timeout. |
 | [Paths and leadership](paths.md) | Links and leaders are judged apart, which ended most stalls. |
 | [Thresholds](thresholds.md) | Each number in those judgments, with its reason. |
+| [Shared noise](shared-noise.md) | Where most nodes have hiccups, one costs no lease and no leader. |
 | [Judging peers](judging-peers.md) | Bar a node that is sick, and never one that is only far. |
 | [One sick node](one-sick-node.md) | Stop times allow for a detour as soon as a link is cut. |
 | [Takeovers in an overload](takeovers-in-an-overload.md) | An overload excuses only so much of a leader's silence. |

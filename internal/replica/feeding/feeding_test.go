@@ -61,3 +61,21 @@ func TestAPeerThatHasForkedIsNotFed(t *testing.T) {
 		t.Error("it is still fed")
 	}
 }
+
+// Only a far upstream leaves a gap that is worth a second copy.
+func TestANeighbourIsFedOnOnlyIfItTurnsAfar(t *testing.T) {
+	table := peers.New(wire.Peer{Node: "self"}, 0)
+	members := []wire.Member{{Node: "child", Region: "a"}, {Node: "far", Region: "b", Voter: true}, {Node: "near", Region: "a"}, {Node: "self", Region: "a"}}
+	table.SetView(0, roster.New(0, members, roster.Default()))
+	f, child := New(Config{Peers: table}), table.Get("child")
+	for _, p := range table.Others() {
+		hear(f, p, awake.Start)
+	}
+	*f.subscribers.Of(child) = subscriber{subscription{active: true}, awake.Start}
+	for i, upstream := range []wire.NodeID{"far", "near"} {
+		child.Evidence.Hear(&wire.Report{Seq: uint64(i + 1), Feed: upstream})
+		if isFed := f.shouldFeed(&View{Now: awake.Start}, child); isFed != (upstream == "far") {
+			t.Errorf("when it turns to the %s node, it is fed: %v", upstream, isFed)
+		}
+	}
+}

@@ -45,6 +45,8 @@ func TestASubscriberGetsNothingFromBeyondASnapshot(t *testing.T) {
 		c.check(app.Publish(t.Context(), "news", "meanwhile").Err())
 		fill()
 		c.Network.Heal()
+		// The other follower's link starts slowly, and the subscriber would be closed for the wait before the snapshot came.
+		c.Network.Cut(laggard.Host, c.Nodes[1].Host)
 		c.AwaitHealth()
 		if !strings.Contains(c.LogText(), "installed a snapshot") {
 			t.Fatal("no node took a snapshot")

@@ -54,7 +54,7 @@ func init() {
 		{"feeds/allowance", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
 			{"feeding.allowance.patience", `float64(used)`, `float64(0*used)`},
 		}},
-		{"feeds/no_overlap_between_neighbours", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
+		{"feeds/no_overlap_between_neighbours", "feeding.TestANeighbourIsFedOnOnlyIfItTurnsAfar", unitTest, []patch{
 			{"feeding.Feeder.shouldFeed", `upstream == nil ||`, `true ||`},
 		}},
 		{"noise/leader_is_excused", sharedHiccups, timing, []patch{
