@@ -69,7 +69,7 @@ After [the design](../docs/design.md), in this order:
 | [Takeover](takeover.md) | Probes and a named standby replace the election timeout. |
 | [Paths and leadership](paths.md) | Links and leaders are judged apart, which ended most stalls. |
 | [Thresholds](thresholds.md) | Each number in those judgments, with its reason. |
-| [Shared noise](shared-noise.md) | Where most nodes have hiccups, one costs no lease and no leader. |
+| [Shared noise](hiccups.md) | Where most nodes have hiccups, one costs no lease and no leader. |
 | [Judging peers](judging-peers.md) | Bar a node that is sick, and never one that is only far. |
 | [One sick node](one-sick-node.md) | Stop times allow for a detour as soon as a link is cut. |
 | [Takeovers in an overload](takeovers-in-an-overload.md) | An overload excuses only so much of a leader's silence. |

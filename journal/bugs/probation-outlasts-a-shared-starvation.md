@@ -17,4 +17,4 @@ Found in the simulator, while looking for the reason that [starved nodes held no
 **What it does not mend.** Leases still lapse while nodes freeze for longer than a grant has to spare. We saw no sign that this feeds itself.
 Five real voters on two cores were offered 200,000 reads a second, beside 60 busy loops. With the reads going on, all held leases again within a few seconds of the loops' end, even without this fix.
 
-That rule has since gone. [The excuse for shared hiccups](../shared-noise.md) passes the same test without it.
+That rule has since gone. [The excuse for shared hiccups](../hiccups.md) passes the same test without it.

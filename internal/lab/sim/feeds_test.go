@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -224,6 +225,24 @@ func TestALateLogBringsNoStampedeOnTheLeader(t *testing.T) {
 			}
 		}
 		c.load.Stop()
+	})
+}
+
+func TestARegionGetsRoundASlowVoter(t *testing.T) {
+	takesLong(t)
+	knownbug.Shows(t, "region-hangs-on-a-slow-voter", "too slow: .* lacks what the leader had", func(t *testing.T) {
+		playSeeds(t, 1, Options{Geography: "kestrel", Readers: 3, Newest: true, MaxClockOffset: ms}, func(w *World) {
+			c, reader := newTrial(w, 0), w.Node("euw-2")
+			c.writeMuch()
+			c.Run(2 * time.Second)
+			Links{c.leader.Link(w.Node("euw-1"))}.Slow(60*ms, wire.LogLane)
+			c.Run(3 * time.Second)
+			ordered := c.leader.Status().Received
+			if c.Run(c.OneWay(c.leader, reader) + 15*ms); reader.Status().Received < ordered {
+				c.Failf("too slow: %s lacks what the leader had a trip ago", reader)
+			}
+			c.load.Stop()
+		})
 	})
 }
 

@@ -197,7 +197,7 @@ func TestASickNodeIsBarredAmongNoisyMachines(t *testing.T) {
 	}
 }
 
-// TestExperimentHiccups makes the simulator's table in journal/shared-noise.md.
+// TestExperimentHiccups makes the simulator's table in journal/hiccups.md.
 func TestExperimentHiccups(t *testing.T) {
 	if !*experimentsFlag {
 		t.Skip("needs -experiments")
