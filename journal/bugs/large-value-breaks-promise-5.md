@@ -45,6 +45,9 @@ Values beyond 4 MiB from one node in 8 s have no parcel, and all went whole at o
 Such a value now waits until the node has no more in flight than the log brings in a write's time (`Gauge.HoldsLarge`). Links stand by for a few times that rate, so a takeover can send it all again at once, and a stream still speeds up by itself.
 Where a voter is reached by TCP, it also waits for the parcels before it. `TestLeaderPausesAmidABurstOfLargeValues` and `TestLeaderPausesBehindFiveLargeValuesOverTCP` failed before.
 
+**The cost** is a slower burst. On real processes at `kestrel` distances, nine values of 1 MB at one node take 1.6 to 2.3 s, where they took 0.8. Of thirty, 3 to 6 fail, where 14 to 23 did.
+Near voters need the turns too: without them, a takeover at 28 ms took up to 1.25 s (`TestANearLeaderPausesAmidABurstOfLargeValues`).
+
 | tried | result |
 |---|---|
 | Never send one whole, and wait for the parcels' budget | Not built. A node could write only 0.5 MB of large values a second. To free a parcel once its write is chosen would lose the next message that names the same value. |
