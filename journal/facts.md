@@ -30,6 +30,20 @@ A keeper is often a little ahead of its asker. In one region of three nodes, wit
 Readers now get shares at random, and each fact is compared with the node's own prefix of the log. No fact was wrong. But **voters could not restart after a power cut** if a reader with a share had seen more chosen than their checkpoints, and lacked that log, as it does after its snapshot.
 They waited for a snapshot which only that reader had, and which no voter can take. Such a reader now counts as one that has stopped.
 
+## Large reads are still poor
+
+Seven nodes of 256 MiB shared four busy cores, and held 200 values of 1 MB. These are single runs of 3 s, at readers with shares. No answer was wrong.
+
+| | a whole node | a reader with a share |
+|---|---|---|
+| `MGET` of 15, one client | | 10, none refused |
+| the same, two clients | | 6 of 12 refused |
+| the same, six clients | 37, none refused | 14 of 23 and 11 of 17 refused |
+| `EXISTS` of all 200, six clients | 10,627, in 4 s | 24 and 17 |
+
+A forwarded reply waits in the memory for slow clients, and is dropped if that is full. A large frame also makes its sender seem late, so other responders repeat the work, and nothing cancels that.
+A read does not use heads, so `EXISTS` is forwarded too. Why a responder is then so slow was not looked into.
+
 ## For voters with shares
 
 Nothing here needs a whole node, apart from a read of large values, or of more than fits in memory, across shares. With no node that stores all its keys, that goes through the log, and may be refused.

@@ -43,6 +43,9 @@ func (m *Machine) KeepHead(key, head []byte, isCurrent func() bool) {
 	}
 }
 
+// HasHead implements facts.Heads.
+func (m *Machine) HasHead(key []byte) bool { return m.largeHeaders.find(key) != nil }
+
 // note must follow every change to the state.
 func (h *largeHeaders) note(ch *change) {
 	if len(ch.record) >= largeRecord {

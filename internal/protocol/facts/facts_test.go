@@ -157,6 +157,8 @@ func (r *rig) KeepHead(_, head []byte, isCurrent func() bool) {
 	}
 }
 
+func (r *rig) HasHead([]byte) bool { return r.head != nil }
+
 // Fill fails the test unless the value is that of the asker's own prefix of the log.
 func (r *rig) Fill(key []byte, _ uint64, value []byte) bool {
 	if want := map[bool]string{false: "old", true: "new"}[r.applied >= 11]; value != nil && string(value) != want {
@@ -214,6 +216,19 @@ func TestOnlyTheHeadOfALargeValueComesAndItYieldsToAChange(t *testing.T) {
 		r.pass(time.Millisecond)
 		if isKept := len(r.head) == headSize; isKept != (name == "none") || !r.ended["k"] {
 			t.Errorf("with the change %q, the head is %q", name, r.head)
+		}
+	}
+}
+
+func TestAHeadIsFetchedOnce(t *testing.T) {
+	r := newRig(t)
+	r.keepers[0].value = strings.Repeat("v", largeValue)
+	for range 2 {
+		clear(r.ended)
+		r.fetch("k")
+		r.pass(time.Millisecond)
+		if fetched := r.fetcher.Counts().Fetched; fetched != 1 || !r.ended["k"] {
+			t.Fatalf("it was fetched %d times, and loaded is %v", fetched, r.ended["k"])
 		}
 	}
 }

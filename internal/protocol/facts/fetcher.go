@@ -53,6 +53,7 @@ type Fetcher struct {
 type Heads interface {
 	// KeepHead does so only if isCurrent, which it calls once any further change would drop the head.
 	KeepHead(key, head []byte, isCurrent func() bool)
+	HasHead(key []byte) bool
 }
 
 // Counts are since the start.
@@ -100,6 +101,10 @@ func (f *Fetcher) Keeps(key []byte, hash uint64) bool { return f.table.Keeps(key
 // Fetch calls done once the table has had the key, or no keeper has given it in time. That must not block, or start a call of the link.
 // The key's bytes must not change. Of a large value it may bring only the head, even if wantsAll, when it joins an earlier fetch.
 func (f *Fetcher) Fetch(user machine.User, key []byte, hash uint64, wantsAll bool, done func(isLoaded bool)) {
+	if !wantsAll && f.heads.HasHead(key) {
+		done(true)
+		return
+	}
 	bin := f.table.Seed().Bin(key)
 	t := &fetch{fetcher: f, lane: lane{user, bin >> (16 - laneBits)}, key: key, hash: hash, bin: bin, wantsAll: wantsAll, pause: firstPause}
 	t.deadline = f.host.Clock().Mono + Timeout
