@@ -81,6 +81,40 @@ A kill loses no unsynced write. Power is cut only on simulated time, in `bubble/
 
 The first of those runs had 63,720 "wrong" answers, all for `match:` keys. They had been loaded by the `perch bench` of a24aee12, which numbers that family differently, and a value depends on the number. Loaded by the build that checks them, none was wrong.
 
+## What they gain
+
+`internal/lab/cases/shares.sh` runs a voter and 1, 2 or 4 readers, with values of 300 bytes and data in proportion. Each figure is one run.
+
+| shares | 1 | 2 | 4 |
+|---|---|---|---|
+| a reader's state in MiB, at 1.5 million keys for each share | 559 | 566 | 559 |
+| the voter's | 560 | 1,035 | 1,972 |
+| seconds for the reader's copy, with ten cores | 1.8, by files | 3.8 | 4.6 |
+| bytes that the voter and a reader write for each write, with 1 GiB of memory | 2,101 and 2,225 | 2,862 and 1,604 | cut off by a time limit |
+| the same with 256 MiB and a third of the keys, on crowded cores | 2,473 and 2,383 | 3,235 and 2,411 | 4,091 and 2,452 |
+
+So four shares hold four times the keys in the same room, apart from the log and the stream. Two walkers read 270 to 430 MiB a second.
+A reader writes 1.3 to 1.8 times less than a whole node, where the aim was 2. What is left is probably the log, the stream and the window, which every node writes in full. We did not trace that.
+No disk was capped, and no rate was held for ten minutes. While voters are whole, their disks bound the cluster's writes anyway.
+
+## What they cost
+
+`perch bench --workload cold --once --readers 2 --keys 4000000 --reads 30000 --writes 5000`, with and without `--shares 2`, in turn, three times. Nine nodes of 256 MiB in three regions shared 32 cores, and the page cache was not bounded.
+Each run measured for 10 s, from 4 s after all nodes had started. No request failed, and no answer was wrong. Figures are the worst region's p99, in ms.
+
+| client | whole: reads over `PING` | `PING` | writes | shares: reads over `PING` | `PING` | writes |
+|---|---|---|---|---|---|---|
+| `tagged`, at keepers | 0 to 0.2 | 3.9 to 4.5 | 197 to 198 | 2.0 to 2.4, void | 16 to 23 | 243 to 260 |
+| an edge with no cache | 0.6 to 1.0 | 4.6 to 5.0 | 198 to 199 | 14 to 50 | 9 to 20 | 222 to 264 |
+| `in-order`, at any node | 0.4 to 0.5 | 2.4 to 2.8 | 196 to 198 | 14 to 33 | 15 to 26 | 247 to 267 |
+
+**The limits of `PING` + 2 ms, + 3 ms and 10 ms more for writes are all missed, and the cause is not known.** `PING` itself is several times slower, so whole processes stall, and not only fetches.
+The machine had 21 cores busy with shares, and 19 without, starts included.
+
+Three nodes on four crowded cores, with 6,000 reads and 5,000 writes a second, did not show it: `PING` took 3.4 ms with shares and 3.6 without, and reads 4.0 and 0.1 more. Both runs were void.
+There a reader took 0.68 of a core with a share, and 0.54 without. Comparing inputs with the disk took 0.03 of that, and flushes and garbage collection 0.02 more each. It collected 34 times against 20.
+Next, profile the nine nodes once they have run for a minute, and with more memory. That would tell the collector from the compactions that follow a load.
+
 ## Routing
 
 Clients already chose a region's node by rendezvous hashing. Among the keepers of a key that gives a voter beside three thirds half of all reads. To prefer the smallest share gives it none.
