@@ -29,9 +29,10 @@ On real processes, a voter froze for 2 s. The machine was shared, and too busy f
 | 10 nodes, 15,000 writes a second: reads that noticed in the freeze's first second, two runs | 0.7%, 0.0% | 1.9%, 1.8% |
 | the same runs, over all three seconds | 0.2%, 2.6% | 0.7%, 0.6% |
 | 15 nodes with their cores full, 25,000 writes, one run | 12.4% | 0.3% |
+| the same after 12 s of warming up, two runs | 0.8% (and 5.6% of writes failed), 0.03% | 0.02%, 0.04% |
 | the same at 50,000 writes, with shunning (below), three runs | 22.1%, 6.8%, 6.8% | 5.4%, 3.5%, 2.3% |
 
-**So where the cores are full, haste seems to do harm, and that is not explained.** Each reader deserted 8 to 10 times in 12 s there, for upstreams that were only waiting for a core. The allowance starts full, so a short run may show mostly that first burst. The next thing to try is more patience while most voters report strain.
+**So where the cores are full, haste seems to do harm, and that is not explained.** Each reader deserted 8 to 10 times in 12 s there, for upstreams that were only waiting for a core. The allowance starts full, which may explain a part of it. The next thing to try is more patience while most voters report strain.
 
 ## The tree
 Readers form a tree by their places in the region. The leader feeds one reader of its own region. A node has five children, or two from 8 MiB a second, since each hop is another machine's hiccups. Receipts still go straight to the region's root. The simulator's test also passed once with 24 nodes a region.
