@@ -80,4 +80,4 @@ Over TCP a lost packet costs a round trip, and [a takeover on long links has les
 ## What is left
 - Where the queue is under about 20 ms, links share a host unevenly, and a dip still costs over a second.
 - For about a second in six, a link that has long been full is draining its queue, and does not notice that it has widened.
-- A node that is not root gets UDP buffers of `net.core.rmem_max`. The packages set that. No heavy load was run with the 208 KiB that many kernels have.
+- A node that is not root gets UDP buffers of `net.core.rmem_max`. The packages set that. **With the 208 KiB that many kernels have, a heavy log is slow.** At 75,000 writes a second on a busy machine, write p99 was 1,085 ms against 387. With freezes of up to 300 ms, 6% of writes failed against none. Those are single runs.
