@@ -69,6 +69,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing closed time](testing-closed-time.md)
 - [Testing closed time at its seams](testing-closed-time-at-its-seams.md)
 - [Testing slow readers and successors](testing-slow-readers-and-successors.md)
+- [Testing shares](testing-shares.md)
 - [The clauses that nobody had tried](the-untried-clauses.md)
 - [The demonstrations of earlier bugs, and a second reading](testing-demonstrations-19.md)
 
