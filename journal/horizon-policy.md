@@ -117,6 +117,36 @@ With 30 nodes that each freeze for 50 to 300 once a minute and for 3 s once in t
 
 A healthy write takes 289 there. Some node is frozen for a tenth of the time, and the wait for its clock adds up to 30. Brief freezes alone gave 318 to 350. Long ones and the leader's add the rest. That wait stands in the way.
 
+## On real processes
+
+```sh
+perch bench --client in-order --connections 1 --max-clock-offset 1ms --reads 25000 --writes 25000 --keys 200000 \
+  --warm-up 3s --calm 2s --trials 1 --workload hot [--readers 2] --fault pause:apn-1:2s
+```
+
+a24aee12 and d838136e ran in turn, three times, on one virtual machine of 32 cores. Three clusters of five nodes ran side by side. No answer was wrong, and no request failed.
+The host was noisy: its cores waited for 230 to 610 s in each turn of 105 s. Every run without a fault was void, as were three with one. The old build had the same column added to its generator. Reads are those of other regions.
+
+| a24aee12 → horizons | read p99 over `PING`'s | write stall |
+|---|---|---|
+| 5 nodes, `hot`, a voter killed | 358-383 → 11-14 | 738-782 → 453-462 |
+| a region cut off | 319-332 → 13-25 | 692-701 → 472-486 |
+| the leader frozen | 187-195 → 22-58 | 667-700 → 690-702 |
+| `steady`, a voter frozen | 303-340 → 6-20 | 717-764 → 451-455 |
+| 15 nodes, `hot`, a voter frozen | 328-333 → 7-25 | 683-700 → 339-393 |
+| `steady`, the leader frozen | 156-172 → 16-34 | 693-697 → 712-734 |
+
+| with no fault; void | read p99 over `PING`'s | write p99 |
+|---|---|---|
+| 5 nodes, `hot` | 26-73 → 17-29 | 361-427 → 329-376 |
+| 15 nodes, `hot` | 4-16 → 5-**122** | 325-393 → 309-**429** |
+| 5 nodes, `steady` on `rough` | 3-4 → 2-11 | 337-366 → 305-351 |
+
+So the target of `PING` + 5 is not shown. On that host, reads were as slow with no fault. The 122 was not traced.
+
+An earlier build, with a margin of 45, ran on a quieter host, with five nodes, `hot` and 100,000 reads a second. In its two quiet turns, a frozen voter gave 384-386 → 4-7, and a frozen leader 199-223 → 4-6.
+With no fault, write p99 was 312 → 303-305, against a target of 290. Reads were 3.2-3.7 → 4.9-6.9 over `PING`'s, which was not traced either. Fifteen nodes were too many for one generator at that rate.
+
 ## Notices
 
 They were to go wherever horizons spare reads better. With one busy key on 18 random geographies:
