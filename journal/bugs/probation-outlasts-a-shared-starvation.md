@@ -9,6 +9,7 @@ Found in the simulator, while looking for the reason that [starved nodes held no
 **Cause.** Short freezes bar only the unlucky holders, and each time double their probation, up to 16 s. A grantor pardons them when it regains its own lease, but here that may never have lapsed.
 
 **Fix.** If most voters were strained for 5 s, and have not been for 1 s, a grantor ends all probations (`health.Famine`). A holder must still have caught up.
+That guard went in 34ba70a7, since the excuse for shared hiccups passes the same test.
 
 **Test.** `sim.TestAllNodesServeSoonAfterTheyWereAllStarved` allows 3 s. Three seeds of four failed before.
 

@@ -139,6 +139,9 @@ func TestPoorUDPIsLeftForTCPUntilItIsMended(t *testing.T) {
 		"policed to a quarter":  {func(r *rig) { r.out = policing(200e3, 200e3) }, mostly},
 		"policed to two thirds": {func(r *rig) { r.out = policing(600e3, 20e3) }, mostly},
 		"policed to the log":    {func(r *rig) { r.out = policing(900e3, 300e3) }, 12 * time.Second},
+
+		// UDP does well for as long as the burst lasts, so only the log's lag counts.
+		"policed to the log after a burst": {func(r *rig) { r.out = policing(900e3, 900e3) }, 0},
 	} {
 		onRigs(t, name, func(t *testing.T, r *rig) {
 			c.spoil(r)
