@@ -11,5 +11,6 @@ It takes a client that [no reprieve](../finishing-connections.md#slow-readers) h
 
 **Fix.** The outbox keeps a receipt for each such reply, and the elements are delivered when the socket has taken its last byte. The others are put back when the connection ends.
 A client cannot use a reply without its last byte, so no element comes twice. What the kernel has taken may have arrived, and is never put back.
+An edge that stops [waits for the pushes](../runs/testing-changed-tests-and-transport.md#found-and-mended).
 
 **Tests.** `server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack`, and `outbox.TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte`, which fails the socket at each byte.

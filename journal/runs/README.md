@@ -72,6 +72,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing shares](testing-shares.md)
 - [The clauses that nobody had tried](the-untried-clauses.md)
 - [The demonstrations of earlier bugs, and a second reading](testing-demonstrations-19.md)
+- [Testing compression, shared syncs and the drain, and reading the changed tests](testing-changed-tests-and-transport.md)
 
 ## Checks from outside
 
