@@ -90,3 +90,6 @@ That made it later still, and whole regions stayed 10 to 50 s behind. No simulat
 
 ## Without shunning, in turn with db068d78
 **The question.** Hosts differ too much between clusters to compare their runs. On the same ones, is the new build better than the old?
+
+## Readers of eight cores, and the full size
+**The question.** Readers of four cores were themselves near their limit, and the target's have 32. With eight, what gives way at 275,000, beside a24aee12? And with 100 million keys and 5 million reads a second?
