@@ -41,3 +41,17 @@ Five nodes were offered several times what they could carry, on a busy machine, 
 | divided by lateness | 830, 845, 900, 998, 1,205 | 430 to 570 |
 
 That is better, but still [misses promise 5](bugs/overload-breaks-promise-5.md). And a noisy machine looks like an overload: in two pairs of runs under noise, 18 and 22% of writes failed, against 0 and 16%.
+
+## A window that reopens makes takeovers in an overload slower
+[An origin's window now reopens](log-transport.md#what-each-change-gains) to one and a half times its best, once its writes are prompt. In an overload that puts more in flight for a takeover to order again.
+Five nodes on eight cores of a shared machine were offered 500,000 writes a second, and the leader paused. The last column is for 100,000 under noise, with two seeds.
+
+| in an overload, the window reopens | writes resumed after, ms | failed under noise, % |
+|---|---|---|
+| never, in a24aee12 | 912, 955, 961, 1,018 | not run here |
+| **as at other times, which was kept** | 847, 1,036, 1,130, 1,291 | 3, 12 |
+| to its best | 846, 919, 1,010, 1,143 | 15, 16 |
+| not at all | 831, 847, 849, 855 | 42, 14 |
+
+The last row keeps promise 5, but may lose all that was gained under noise. It is one condition in `Gauge.Admits`. The real fault is that `Gauge.IsOverloaded` cannot tell spells of noise from a lasting overload.
+The new builds also carried 159,000 to 179,000 writes a second there, where a24aee12 carried 172,000 to 202,000. The third row ran later, on a busier machine, and carried less.
