@@ -30,6 +30,17 @@ A keeper is often a little ahead of its asker. In one region of three nodes, wit
 Readers now get shares at random, and each fact is compared with the node's own prefix of the log. No fact was wrong. But **voters could not restart after a power cut** if a reader with a share had seen more chosen than their checkpoints, and lacked that log, as it does after its snapshot.
 They waited for a snapshot which only that reader had, and which no voter can take. Such a reader now counts as one that has stopped.
 
+## Measured
+
+`cold` at fecc67f8, on 32 quiet cores: one region of a voter and four readers with two shares, 256 MiB each, 2 million keys, 30,000 keys read and 1,000 writes a second. Three runs of 10 s.
+
+| client | p99 over `PING`'s, ms | aim |
+|---|---|---|
+| tagged, which goes to a keeper of its first key | 0.8 to 1.0 | 2 |
+| in order, at any node | 2.2 to 2.4 | 3 |
+
+No fetch failed, and up to 1.2% of facts waited. **A larger cluster missed the aim:** nine such nodes, with 4 million keys and 5,000 writes a second, were 14 to 33 ms over `PING` for in-order clients. Whole nodes were 0.5 over.
+
 ## Large reads are still poor
 
 Seven nodes of 256 MiB shared four busy cores, and held 200 values of 1 MB. These are single runs of 3 s, at readers with shares. No answer was wrong.

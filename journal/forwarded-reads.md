@@ -36,8 +36,9 @@ Five voters. Four are 2 ms apart by the emulator's proxies, and one of those is 
 |---|---|---|---|---|
 | a24aee12, three runs | all | | | 0.8 to 9.6 |
 | 5fcbb0d1, three runs | none | 4.4 to 4.8 | 6.5 to 7.0 | 1.0 |
+| fecc67f8, three runs, patched to use TCP as within a region | none | 4.1 to 4.2 | 6.3 to 7.0 | 1.0 to 1.1 |
 
-The second row missed its aim of `PING`'s + 5 ms. **The link was not off the loop:** accepted sockets belong to the peer port's workers, which the loop relieves while it naps. Taking the socket out of that poller cut the median from 3.4 to 2.7 ms at 2,000 keys a second, and from 4.6 to 3.5 at 100,000, on four busy cores.
+**The aim of `PING`'s + 5 ms is missed,** by 0.3 to 0.9 ms in the last row. In the second, the link was not yet off the loop: accepted sockets belong to the peer port's workers, which the loop relieves while it naps. Taking the socket out of that poller cut the median from 3.4 to 2.7 ms at 2,000 keys a second, and from 4.6 to 3.5 at 100,000, on four busy cores.
 
 ### Lossy links between regions
 
