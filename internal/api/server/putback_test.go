@@ -240,6 +240,7 @@ func TestATransactionThatDoesMoreThanPopIsNotUndone(t *testing.T) {
 				c := dials[way]()
 				attempt := n.beginOutage(c, "MULTI; LPOP jobs; INCR taken; EXEC")
 				check(t, c.Close())
+				time.Sleep(100 * time.Millisecond) // so that the client is known to have left
 				go n.endOutage(attempt)
 				n.eventually("it ran", func() bool { return n.has("taken") })
 				n.expectNoPutBack("[b c]")
