@@ -95,6 +95,9 @@ On `rough` with even keys no read was slow, no node fell back, and write p99 was
 
 **Still open:** a timed node that renews but gets no log holds all its reads until it is barred, for about a second, even beside a neighbour that could answer.
 
+**A poor clock passed for a late log.** One seed in 300 had a holder whose daemon's error was 265 ms, and whose clock was about that far ahead. By it the leader's horizon was behind too, which is the sign of a late log.
+So it stayed timed for good, and held every read for 450 ms. A holder whose own error is too large for horizons now draws no such conclusion, and goes plain.
+
 ## What faults cost
 
 | | 1 node a region: slow | write stall | 3 nodes: slow | write stall |

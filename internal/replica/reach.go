@@ -23,7 +23,8 @@ func planHorizons(r *Replica) horizon.Plan {
 	v.Meetings, v.Waited = r.stamper.Meetings.Count, r.counters.Doubts.Waited
 	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
 		isQuiet := leader != r.self && r.awake > leader.HeardAt().Add(2*max(schedule.HorizonGap, r.peers.ReportGap()))
-		v.LogIsLate = leader.Report().Horizon.Reach > 0 && (isQuiet || !h.IsAhead(r.lead.Leader))
+		canTell := 2*r.clocks.OwnError() <= schedule.MaxHorizonBound // By a poor clock, every horizon may seem behind.
+		v.LogIsLate = canTell && leader.Report().Horizon.Reach > 0 && (isQuiet || !h.IsAhead(r.lead.Leader))
 	}
 	timed, plain := r.terms.Choose(v)
 	reach := r.stamper.Reach()

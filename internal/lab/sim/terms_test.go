@@ -312,3 +312,16 @@ func TestR32AHolderWithTaggedReadsGoesPlainWhenItsLogIsOftenLate(t *testing.T) {
 		c.load.Stop()
 	})
 }
+
+// By such a clock the leader's horizon is behind too, as if the log were late.
+func TestR32AHolderWithAPoorClockGoesPlain(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 1, Options{Geography: "kestrel", DaemonError: goodClock, Newest: true}, func(c *trial) {
+		c.awaitTimed(2*time.Second, c.nodes...)
+		n := c.Node("sae-1")
+		n.setDaemon(300*ms, 300*ms)
+		c.Run(3 * time.Second)
+		c.atMost("the time for which its reads were slow", c.watchColdReads(n, 3*time.Second), 0)
+		c.load.Stop()
+	})
+}

@@ -10,6 +10,9 @@ func init() {
 		{"R32/timed_debts_need_receipts", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
 			{"release.Evidence.vouched", `report.OwesTimed`, `report.Owes`},
 		}},
+		{"R32/a_poor_clock_shows_no_late_log", r32 + "AHolderWithAPoorClockGoesPlain", timing, []patch{
+			{"replica.planHorizons", `2*r.clocks.OwnError()`, `0`},
+		}},
 		{"R32/release_waits_for_the_horizon", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
 			{"release.Evidence.untilLapsed", `untilPassed(h.Until,`, `untilPassed(0,`},
 		}},
