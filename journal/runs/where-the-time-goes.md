@@ -88,8 +88,55 @@ No: at 60c5457a it was **worse than before any of this work.** These hosts had o
 The leader's counters of bytes by peer showed why. Readers had been taught to shun a feed under which the log was late. When it was late everywhere they all went to the leader, which fed 17 nodes at once, each with 7 MB a second of a log of 12.
 That made it later still, and whole regions stayed 10 to 50 s behind. No simulated test had a leader whose links shared one narrow way out.
 
-## Without shunning, in turn with db068d78
+## Without shunning, in turn with a24aee12
 **The question.** Hosts differ too much between clusters to compare their runs. On the same ones, is the new build better than the old?
+
+It was better, and still far from the limits. The new build is 9f39a494. One reader again lost over half of its four cores, and the median one was 74% busy at 100,000.
+
+| | 25,000: a24aee12 | new | 100,000: a24aee12 | new |
+|---|---|---|---|---|
+| writes carried | all | 99.7% | 94% | 97% |
+| reads that failed | 555,000 | 49,000 | 2,319,000 | 11,000 |
+| read p99, in the median region | 52 | 27 | ∞ | 695 |
+| write p99 there | 438 | 337 | ∞ | 890 |
+| released by 90% | 273; 338 | 224; 235 | 436; 764 | 286; 530 |
+
+By way of edges, the new build carried all of 100,000. But one generator's machine was starved, so that its edge failed two thirds of its reads.
+At 275,000 it carried only **56,000**, with generators up to 12 s late, and whole regions behind. a24aee12 has no figures there: our script gave its edge a flag that it lacks.
 
 ## Readers of eight cores, and the full size
 **The question.** Readers of four cores were themselves near their limit, and the target's have 32. With eight, what gives way at 275,000, beside a24aee12? And with 100 million keys and 5 million reads a second?
+
+The new build is e3eac438. Each column is one run, on the same hosts. Requests are those of the worst region, and of the median one in brackets. No answer was wrong.
+
+| writes offered a second | limit | 100,000: a24aee12 | new | 275,000: a24aee12 | new |
+|---|---|---|---|---|---|
+| carried | all | all | all | 65% | 78% |
+| reads that failed | none | 496,000 | **none** | 1,765,000 | 905,000 |
+| a typical read | 2 | 5.5 | 6.0 | 1,142 | 1,128 |
+| read p99 | `PING`'s | ∞ (262) | **189 (57)** | ∞ | ∞ (4,293) |
+| `PING`'s p99 | 2 | 40 (23) | 58 (31) | 424 (78) | 143 (73) |
+| a typical write | 267 | 343 | 297 | 2,128 | 2,066 |
+| write p99 | 267 | 812 (691) | **397 (334)** | ∞ | ∞ |
+| received by half | 40 | 50; 74 | 46; 57 | 223; 632 | **812**; 1,105 |
+| by 90% | 75 | 81; 270 | 83; 97 | 1,486; 2,210 | 1,224; 1,527 |
+| by the last | 75 | 104; 727 | 94; 133 | 2,482; ∞ | 2,136; ∞ |
+| released by half | 185 | 268; 613 | 216; 223 | 841; 1,126 | 976; 1,405 |
+| by 90% | 205 | 273; 649 | 220; 228 | 1,505; 2,219 | 1,287; 1,539 |
+| by the last | 205 | 326; 728 | 227; 307 | 2,482; ∞ | 2,185; ∞ |
+| the leader: cores computing; in the kernel; in its tunnel | | 1.6; 0.8; 0.9 | 1.5; 0.7; 0.8 | 1.9; 1.0; 0.9 | 2.6; 1.0; 0.7 |
+| it sends, MB a second | 45; 125 | 272 | 81 | 403 | 180 |
+| its time spent saving the log; its idle time | | 72%; 39% | 26%; 46% | 50%; 32% | 34%; 30% |
+| the median reader: cores computing; in the kernel; in its tunnel | | 1.0; 0.6; 0.4 | 1.3; 0.6; 0.5 | 1.3; 0.6; 0.4 | 1.6; 0.6; 0.4 |
+| its time spent saving the log; its idle time | | 43%; 62% | 11%; 57% | 24%; 57% | 13%; 49% |
+| reads that waited behind another on their connections | none | 5.8%, 554 | 0.5%, 97 | 44%, 536 | 37%, 359 |
+
+The limit of the leader's bytes is five copies of about 90 bytes a write.
+
+**At 100,000, writes are within 1.5 times their limit.** In four regions, read p99 is within 3.1 ms of `PING`'s. In the fifth one lease lapsed, and reads are 158 ms over. The last nodes were those whose hosts took 1.8 to 3.2 of their cores.
+
+**At 275,000 the leader is late for everyone,** with its machine a third idle and no packet dropped. So the limit of 180 to 220 MB a second, above, was that of those hosts and not the cause here. Two things feed on each other:
+- The one thread that sends datagrams was 81% busy, and spent two thirds of that compressing. A node remembers only 20 ms of compressed batches, so links that are further apart than that each compress the log again.
+- Once a voter is late, its region's first reader asks the leader too. The leader sent seven to nine copies, and for a moment eleven.
+
+Neither is mended. The next steps are to keep a batch's compressed form for as long as the batch, and to bound the copies at the sender.
