@@ -140,3 +140,29 @@ The limit of the leader's bytes is five copies of about 90 bytes a write.
 - Once a voter is late, its region's first reader asks the leader too. The leader sent seven to nine copies, and for a moment eleven.
 
 Neither is mended. The next steps are to keep a batch's compressed form for as long as the batch, and to bound the copies at the sender.
+
+### 100 million keys, and 5 million reads a second
+The same hosts and build, with all keys in memory, and `tagged` clients. That is the proof load's keys and reads, but spread over five regions, and for 40 s. It is a hundredth of the target's keys, and a fifth of its reads.
+Loading took 231 s. The generators were 4 ms or more late, so every row is void as a measure of reads. No answer was wrong.
+
+| writes offered a second | limit | 25,000 | 100,000 | 275,000 |
+|---|---|---|---|---|
+| carried | all | all | all but 1,560 | **79%** |
+| reads that failed | none | none | 1 | 4,817 |
+| a read, in the worst region | 2 | 8.7; 62 | 9.6; 189 | 397; 1,207 |
+| `PING` there | 2 | 8.6; 61 | 9.6; 83 | 322; 1,006 |
+| a write, in the worst | 267 | 310; 451 | 301; **1,470** | 1,996; ∞ |
+| received by half | 40 | 46; 70 | 59; 105 | 95; 394 |
+| by 90% | 75 | 83; 105 | 86; 131 | 817; 1,673 |
+| by the last | 75 | 108; 319 | 98; 163 | 2,473; 3,079 |
+| released by half | 185 | 226; 248 | 232; 251 | 1,128; 2,048 |
+| by 90% | 205 | 230; 254 | 239; 262 | 1,181; 2,107 |
+| by the last | 205 | 251; 457 | 254; 325 | 2,597; 3,152 |
+| the median reader: cores computing; in the kernel; in its tunnel | | 0.9; 0.4; 0.6 | 2.0; 1.0; 0.6 | 2.2; 0.8; 0.5 |
+| its time spent saving the log; its idle time | | 8%; 60% | 12%; 42% | 12%; 43% |
+| reads that waited for a write, and for how long | none | 0.04%, 239 | 0.7%, 529 | 0.8%, 658 |
+| fallbacks to plain grants | | 1 | 13 | 11 |
+| the last to receive a slot | | for half of them, a reader whose host took 3.5 cores | no one node | always one reader, whose host took 1.7 |
+
+At 100,000, writes stalled for 1.4 s in every region, outside the 12 s whose phases were timed. The 13 fallbacks are the likely cause: `tagged` clients make a late holder go plain, and then all writes wait for it. That was not traced.
+At 275,000 the lead had moved to `apn` before the measuring began, so the phases' limits do not apply to that column.
