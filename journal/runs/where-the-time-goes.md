@@ -166,3 +166,6 @@ Loading took 231 s. The generators were 4 ms or more late, so every row is void 
 
 At 100,000, writes stalled for 1.4 s in every region, outside the 12 s whose phases were timed. The 13 fallbacks are the likely cause: `tagged` clients make a late holder go plain, and then all writes wait for it. That was not traced.
 At 275,000 the lead had moved to `apn` before the measuring began, so the phases' limits do not apply to that column.
+
+## A batch keeps its compressed form
+**The question.** With the sending thread relieved, do 30 machines carry 275,000 writes a second, and if not, what gives way next? One machine cannot say: 30 nodes at that rate need about 70 cores.

@@ -1,9 +1,12 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
-	"sync/atomic"
+	"runtime"
+	"sync"
+	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -18,9 +21,6 @@ const (
 	// One goes as it is unless it loses a part in so many.
 	leastSaving = 16
 
-	// A Compressor remembers so many commands. That is 20 ms of the busiest log, and at most 16 MiB.
-	remembered = 256
-
 	// maxExpanded bounds what one message may grow to.
 	maxExpanded = 128 << 20
 )
@@ -29,17 +29,29 @@ const (
 //
 // The commands of a batch repeat their names, their keys' prefixes and their times. A batch crosses a link to each
 // node, so it is compressed once, by its origin. A node that passes it on finds it here as it came.
+//
+// Links may be seconds apart in the log, so that form is kept for as long as the command's memory is in use.
 type Compressor struct {
-	recent [remembered]atomic.Pointer[compressed]
+	// Commands never change, so the same memory is the same command.
+	known sync.Map // from place to the data, which is nil if it is not worth it
 }
 
-type compressed struct {
-	command []byte // Commands never change, so the same memory is the same command.
-	data    []byte // nil if it is not worth it
+// A place is a write's command in memory. It does not keep that alive.
+type place struct {
+	origin, seq uint64
+	start       weak.Pointer[byte]
+	size        int
 }
 
-func (c *Compressor) place(w *pb.Write) *atomic.Pointer[compressed] {
-	return &c.recent[(w.Origin+w.Seq)%remembered]
+func placeOf(w *pb.Write) place {
+	return place{w.Origin, w.Seq, weak.Make(&w.Command[0]), len(w.Command)}
+}
+
+// remember takes data that shares no memory with the command.
+func (c *Compressor) remember(w *pb.Write, data []byte) {
+	at := placeOf(w)
+	c.known.Store(at, data)
+	runtime.AddCleanup(&w.Command[0], func(at place) { c.known.Delete(at) }, at)
 }
 
 func (c *Compressor) compress(w *pb.Write) {
@@ -47,16 +59,17 @@ func (c *Compressor) compress(w *pb.Write) {
 	if size < minCompressed || size > maxCompressed {
 		return
 	}
-	known := c.place(w).Load()
-	if known == nil || len(known.command) != size || &known.command[0] != &w.Command[0] {
-		known = &compressed{command: w.Command}
-		if data := s2.EncodeBetter(nil, w.Command); len(data) <= size-size/leastSaving {
-			known.data = data
+	known, isKnown := c.known.Load(placeOf(w))
+	data, _ := known.([]byte)
+	if !isKnown {
+		if data = s2.EncodeBetter(nil, w.Command); len(data) > size-size/leastSaving {
+			data = nil
 		}
-		c.place(w).Store(known)
+		data = bytes.Clone(data) // The encoder's buffer is larger than the command.
+		c.remember(w, data)
 	}
-	if known.data != nil {
-		w.Command, w.Compressed = nil, known.data
+	if data != nil {
+		w.Command, w.Compressed = nil, data
 	}
 }
 
@@ -75,7 +88,7 @@ func (c *Compressor) expand(m *pb.Message) error {
 			return err
 		}
 		if c != nil {
-			c.place(w).Store(&compressed{w.Command, w.Compressed})
+			c.remember(w, w.Compressed)
 		}
 	}
 	return nil

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -31,7 +33,7 @@ func appendOf(writes ...wire.Write) *wire.Message {
 	return &wire.Message{Body: a}
 }
 
-func TestABatchIsCompressedOnceAndArrivesWhole(t *testing.T) {
+func TestABatchIsCompressedAndArrivesWhole(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
 	random := make([]byte, 1000)
 	_, _ = rng.Read(random)
@@ -50,17 +52,53 @@ func TestABatchIsCompressedOnceAndArrivesWhole(t *testing.T) {
 		t.Fatalf("the writes came as %+v, %v", got, err)
 	}
 
-	asItCame := leader.Compressor.recent[1].Load()
 	data = leader.Append(nil, appendOf(got.Body.(*wire.Submit).Writes...))
-	if asItCame == nil || leader.Compressor.recent[1].Load() != asItCame {
-		t.Error("the leader compressed the batch again")
-	}
 	if got, err := ParseMessage(data); err != nil || !reflect.DeepEqual(got, appendOf(writes...)) {
 		t.Fatalf("the log came as %+v, %v", got, err)
 	}
 }
 
-// A parcel leaves out a command's end, and other origins' writes have the same place.
+// The origin here uses another encoder, so a batch that was compressed again would have other bytes.
+func TestALateLinkGetsABatchAsItCame(t *testing.T) {
+	rng := rand.NewChaCha8([32]byte{})
+	leader := Stream{Compressor: new(Compressor)}
+	var log []wire.Write
+	var came [][]byte
+	for seq := range uint64(5000) {
+		data := s2.EncodeSnappy(nil, batchOf(rng, 10))
+		submit := &pb.Submit{Writes: []*pb.Write{{Seq: seq + 1, Compressed: data}}}
+		got, err := leader.Parse(marshal(nil, &pb.Message{Body: &pb.Message_Submit{Submit: submit}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		log, came = append(log, got.Body.(*wire.Submit).Writes...), append(came, data)
+	}
+	runtime.GC()
+	for i, w := range log {
+		if !bytes.Contains(leader.Append(nil, appendOf(w)), came[i]) {
+			t.Fatalf("batch %d was compressed again", i)
+		}
+	}
+}
+
+func TestACompressorForgetsCommandsThatAreGone(t *testing.T) {
+	s := Stream{Compressor: new(Compressor)}
+	if _, err := s.Parse(s.Append(nil, appendOf(wire.Write{Seq: 1, Command: batchOf(rand.NewChaCha8([32]byte{}), 50)}))); err != nil {
+		t.Fatal(err)
+	}
+	for range 1000 {
+		runtime.GC()
+		isEmpty := true
+		s.Compressor.known.Range(func(_, _ any) bool { isEmpty = false; return false })
+		if isEmpty {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Error("it still holds them")
+}
+
+// A parcel leaves out a command's end.
 func TestACommandIsNeverSentAsAnother(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
 	first, other := batchOf(rng, 50), batchOf(rng, 50)

@@ -8,10 +8,10 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"compression/only_the_same_memory_is_known", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
-			{"codec.Compressor.compress", `&known.command[0] != &w.Command[0]`, `false`},
+			{"codec.placeOf", `weak.Make(&w.Command[0])`, `weak.Pointer[byte]{}`},
 		}},
 		{"compression/a_shorter_command_is_another", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
-			{"codec.Compressor.compress", `len(known.command) != size`, `false`},
+			{"codec.placeOf", `len(w.Command)`, `0`},
 		}},
 		{"compression/the_peer_must_ask", "transport.TestAPeerThatDoesNotAskForCompressionGetsNone", unitTest, []patch{
 			{"transport.link.carry", `v.Compressed`, `true`},
