@@ -2,10 +2,10 @@ package admin
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -76,77 +76,26 @@ func sharesOf(members []Member) (shares []share.Share) {
 	return shares
 }
 
-// copies returns how many of some shares have the least and the most stored bin within another.
-func copies(shares []share.Share, within share.Share) (fewest, most int) {
-	fewest = math.MaxInt
-	for _, edged := range append(slices.Clip(shares), within) { // The count changes only at the edge of a share.
-		first, end := edged.Bounds()
-		for _, bin := range []int{first, end} {
-			if bin < share.Bins && within.Has(share.Bin(bin)) {
-				n := len(slices.DeleteFunc(slices.Clone(shares), func(s share.Share) bool { return !s.Has(share.Bin(bin)) }))
-				fewest, most = min(fewest, n), max(most, n)
-			}
-		}
-	}
-	return fewest, most
-}
-
-// cuts returns the shares of every size that the region uses, the largest first.
-func (c coverage) cuts() (all []share.Share) {
-	var sizes []int
-	for _, m := range c.members {
-		if m.Share.Part > 0 {
-			sizes = append(sizes, int(m.Share.Of))
-		}
-	}
-	if sizes == nil {
-		return []share.Share{share.Whole}
-	}
-	for _, of := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
-		for i := range of {
-			cut, _ := share.New(i+1, of) // A member has a share of that size.
-			all = append(all, cut)
-		}
-	}
-	return all
-}
-
-// lacking returns the shares to add to some, so that each bin has its copies. It prefers those of which every bin is short.
-func (c coverage) lacking(shares []share.Share) (lacking []share.Share) {
-	cuts := c.cuts()
-	for _, cut := range cuts {
-		for _, most := copies(slices.Concat(shares, lacking), cut); most < neededCopies; most++ {
-			lacking = append(lacking, cut)
-		}
-	}
-	for _, cut := range slices.Backward(cuts) {
-		for fewest, _ := copies(slices.Concat(shares, lacking), cut); fewest < neededCopies; fewest++ {
-			lacking = append(lacking, cut)
-		}
-	}
-	return lacking
-}
-
 // shortage says what to start or to add, or is empty if the region has its copies.
 func (c coverage) shortage() string {
 	if !c.usesShares() {
 		return ""
 	}
 	running := c.running()
-	fewest, _ := copies(running, share.Whole)
+	fewest, _ := share.Copies(running, share.Whole)
 	if fewest >= neededCopies {
 		return ""
 	}
 	var remedies, names []string
 	for _, m := range c.down {
-		if n, _ := copies(running, m.Share); n < neededCopies {
+		if n, _ := share.Copies(running, m.Share); n < neededCopies {
 			names = append(names, m.Name)
 		}
 	}
 	if names != nil {
 		remedies = append(remedies, "have "+strings.Join(names, ", ")+" running and caught up")
 	}
-	if lacking := c.lacking(sharesOf(c.members)); lacking != nil {
+	if lacking := share.Lacking(sharesOf(c.members), sharesOf(c.members), neededCopies); lacking != nil {
 		remedies = append(remedies, fmt.Sprintf("add a reader there for each of the shares %q", lacking))
 	}
 	state := "only one running copy of some keys, so a failure would send their reads to another region"
@@ -184,7 +133,21 @@ func (s scrape) shares(v View) {
 	s.gauge("share_ratio", "The part of the spread keys that this node stores.", float64(end-first)/share.Bins)
 	s.gauge("inputs_contradicted", "Whether this node lists writes that went by other old values than it had.", bit(v.Contradicted != ""))
 	if c := v.coverage(); c.usesShares() {
-		fewest, _ := copies(c.running(), share.Whole)
+		fewest, _ := share.Copies(c.running(), share.Whole)
 		s.gauge("share_copies", "The fewest running copies that any key has in this node's region, if that uses shares.", float64(fewest), "region", c.region)
 	}
+}
+
+// viewOf returns members as package roster has them, with no incarnations.
+func viewOf(members []Member) *roster.View {
+	var all []wire.Member
+	for _, m := range members {
+		all = append(all, m.wire())
+	}
+	return roster.New(0, all, roster.Default())
+}
+
+// ReplicaIsUp reports whether a voter and all its keepers are up (R37).
+func (s *Survey) ReplicaIsUp(voter string, isUp func(name string) bool) bool {
+	return !slices.ContainsFunc(viewOf(s.Members).Replica(wire.NodeID(voter)), func(m wire.Member) bool { return !isUp(string(m.Node)) })
 }

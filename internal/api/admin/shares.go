@@ -57,7 +57,7 @@ func (s *Survey) checkShare(n config.Node) error {
 	switch m, _ := s.member(n.Name); {
 	case n.Share.IsWhole():
 		return nil
-	case m.Voter:
+	case m.Voter && roster.CheckVoterShare(n.Share) != nil:
 		return fmt.Errorf("this file gives %s the share %q, but it votes, and %w: take the share out, and keep its folder", n.Name, n.Share, roster.ErrVotersAreWhole)
 	case !s.UsesShares:
 		return fmt.Errorf("this file gives %s a share, but %w", n.Name, errSharesAreOff)
@@ -98,7 +98,7 @@ func (c coverage) rows() (rows [][]string) {
 			}
 		}
 		count := "-"
-		if fewest, _ := copies(c.running(), part); part != share.None {
+		if fewest, _ := share.Copies(c.running(), part); part != share.None {
 			count = fmt.Sprint(fewest)
 		}
 		rows = append(rows, []string{c.region, part.String(), count, strings.Join(names, ", ")})

@@ -147,7 +147,8 @@ type Member struct {
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
 
-	Share share.Share `json:"share,omitzero"`
+	Share     share.Share `json:"share,omitzero"`
+	Completes string      `json:"completes,omitempty"` // the voter whose keeper it is (R37)
 }
 
 // Range gives the responders for the keys from Start up to End, or without end
@@ -261,7 +262,7 @@ func describe(v View) NodeStatus {
 
 func describeMembership(r *replica.Status) (members []Member) {
 	for _, m := range r.Members {
-		members = append(members, Member{string(m.Node), m.Region, m.Address, m.Voter, m.Share})
+		members = append(members, Member{string(m.Node), m.Region, m.Address, m.Voter, m.Share, string(m.Completes)})
 	}
 	return members
 }
@@ -274,7 +275,9 @@ func printable(key string) string {
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-func memberOf(n config.Node) Member { return Member{n.Name, n.Region, n.Peer, n.Voter, n.Share} }
+func memberOf(n config.Node) Member {
+	return Member{Name: n.Name, Region: n.Region, Address: n.Peer, Voter: n.Voter, Share: n.Share}
+}
 
 // maxAddress allows for the longest host name and a port.
 const maxAddress = 300
@@ -287,5 +290,5 @@ func (m Member) check() error {
 }
 
 func (m Member) wire() wire.Member {
-	return wire.Member{Node: wire.NodeID(m.Name), Region: m.Region, Address: m.Address, Voter: m.Voter, Share: m.Share}
+	return wire.Member{Node: wire.NodeID(m.Name), Region: m.Region, Address: m.Address, Voter: m.Voter, Share: m.Share, Completes: wire.NodeID(m.Completes)}
 }

@@ -244,12 +244,6 @@ func TestASourceSaysWhyItSendsNoShare(t *testing.T) {
 		}
 	}
 	expect("perch shares enable")
-
-	source = startWhole(t, 10)
-	source.put("one", []byte("more"))
-	source.queued.Checkpoint.Members = []wire.Member{{Node: "use-1", Voter: true}}
-	source.save()
-	expect("a voter must store every key")
 }
 
 func TestAnAuditOfAllKeysVouchesForEachShare(t *testing.T) {

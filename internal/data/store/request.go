@@ -55,7 +55,7 @@ func readRequest(in io.Reader) (r request, err error) {
 
 // sendShare answers the request of a node with a share: by files if this node has the same, and otherwise by a walk.
 func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
-	if saved := s.view.Load().state.saved.Load(); saved != nil && slices.Contains(roster.VotersOf(saved.Members), wire.NodeID(r.Node)) {
+	if saved := s.view.Load().state.saved.Load(); saved != nil && roster.CheckVoterShare(r.Share) != nil && slices.Contains(roster.VotersOf(saved.Members), wire.NodeID(r.Node)) {
 		return s.decline(out, fmt.Errorf("%s is a voter, and %w: take its share out of the cluster file", r.Node, roster.ErrVotersAreWhole))
 	}
 	o, err := s.takeOffer(r.From, nil, r.Share)

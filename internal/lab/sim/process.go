@@ -13,7 +13,6 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/link"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -331,6 +330,8 @@ func (p *process) flush() {
 	case p.state == ended: // A filter crashed the node.
 	case out.Halt != nil:
 		p.halt(out.Halt)
+	case !n.disk.share.IsWhole() && n.isVoterInItsView(): // Its promotion was on its way when it was narrowed.
+		n.Narrow(share.Whole)
 	case p.leaving && p.replica.Left() && p.requests.caller.Counts().Open == 0:
 		n.logf("has left")
 		w.probes["left gracefully"]++
@@ -349,10 +350,6 @@ func (p *process) halt(reason error) {
 		p.world.probes["started over after a failed recovery"]++
 		p.node.Crash()
 		p.node.Start()
-		return
-	}
-	if errors.Is(reason, roster.ErrVotersAreWhole) { // Its promotion was on its way when it was narrowed.
-		p.node.Narrow(share.Whole)
 		return
 	}
 	if errors.Is(reason, replica.ErrDiverged) {

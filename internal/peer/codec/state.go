@@ -172,14 +172,14 @@ func unpackWrite(p *pb.Write) wire.Write {
 func packMember(m wire.Member) *pb.Member {
 	return &pb.Member{
 		Node: string(m.Node), Region: m.Region, Address: m.Address,
-		Voter: m.Voter, Incarnation: uint64(m.Incarnation), Share: packShare(m.Share),
+		Voter: m.Voter, Incarnation: uint64(m.Incarnation), Share: packShare(m.Share), Completes: string(m.Completes),
 	}
 }
 
 func unpackMember(p *pb.Member) wire.Member {
 	return wire.Member{
 		Node: wire.NodeID(p.Node), Region: p.Region, Address: p.Address,
-		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation), Share: unpackShare(p.Share),
+		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation), Share: unpackShare(p.Share), Completes: wire.NodeID(p.Completes),
 	}
 }
 

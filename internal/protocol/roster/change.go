@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -19,8 +18,8 @@ func (v *View) WithMembership(w *wire.Write) *View {
 	case w.Join != nil:
 		return v.withJoin(w.Join)
 	case w.Members != nil && w.Members.Base == v.Version && len(VotersOf(w.Members.Members)) > 0:
-		// A reader may have joined with a share since its promotion was proposed.
-		if next := v.WithMembers(w.Members.Members); !slices.ContainsFunc(next.Members, isPartialVoter) {
+		// A node may have joined with another share since the change was proposed (R37).
+		if next := v.WithMembers(w.Members.Members); next.HasWholeReplicas() && v.keepsKeepers(next) {
 			return next
 		}
 	}
@@ -37,17 +36,24 @@ func (v *View) withJoin(j *wire.Join) *View {
 	}
 	members := slices.Clone(v.Members)
 	members[i].Incarnation, members[i].Share = j.Peer.Incarnation, j.Share
-	if isPartialVoter(members[i]) {
-		return v
+	if voter := ReplicaOf(members[i]); voter != "" && j.Share != v.Members[i].Share {
+		members = Completed(members, voter, func(m wire.Member) bool { return m.Incarnation != 0 })
 	}
-	return New(v.Version, members, v.Ranges)
+	if next := New(v.Version, members, v.Ranges); next.HasWholeReplicas() {
+		return next
+	}
+	return v
 }
 
-// ErrVotersAreWhole is the reason for refusing whatever would give a voter a share.
-var ErrVotersAreWhole = errors.New("a voter must store every key")
-
-// isPartialVoter is true of no member of any view. Durability rests on every voter storing every key (R35).
-func isPartialVoter(m wire.Member) bool { return m.Voter && !m.Share.IsWhole() }
+// keepsKeepers reports whether each keeper that stays a member stays with its voter, if that still has a share.
+// A join can name a keeper, and a change of members that was proposed before it must not undo that.
+func (v *View) keepsKeepers(next *View) bool {
+	return !slices.ContainsFunc(next.Members, func(m wire.Member) bool {
+		old, _ := v.Member(m.Node)
+		voter, _ := next.Member(old.Completes)
+		return isPartialVoter(voter) && m.Completes != old.Completes
+	})
+}
 
 // WithMembers returns the view with the given members. Those that stay keep their
 // incarnations and shares.

@@ -255,7 +255,7 @@ type Join struct {
 	// RetiresNames says that no later slot adds a removed name again. Joins of earlier releases lack it (R15).
 	RetiresNames bool
 
-	// Share is what the process's folder stores. A voter's join takes effect only if that is whole (R35).
+	// Share is what the process's folder stores. The join takes effect only if its replica then has every bin (R37).
 	Share share.Share
 }
 
@@ -269,8 +269,11 @@ type Member struct {
 	// Incarnation is the run that joined last, or zero.
 	Incarnation Incarnation
 
-	// Share is what that run stores. Before the first join it is what the operator has planned. A voter's is whole (R35).
+	// Share is what that run stores. Before the first join it is what the operator has planned.
 	Share share.Share
+
+	// Completes, if set, is the voter whose replica this reader belongs to, as one of its keepers (R37).
+	Completes NodeID
 }
 
 // MemberChange replaces the membership, if that is still at version Base.

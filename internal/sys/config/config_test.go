@@ -69,7 +69,6 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 		{`127.0.0.1:7402`, `0.0.0.0:7402`, "at which others reach"},
 		{`127.0.0.1:7402`, `:7402`, "at which others reach"},
 		{`8401"`, "8401\"\nvoter = false", "no voter"},
-		{`8401"`, "8401\"\nshare = \"1/2\"", "a voter must store every key"},
 		{`8402"`, "8402\"\nshare = \"3/2\"", `"3/2" is not a share`},
 	} {
 		_, err := Parse([]byte(strings.Replace(sample, tc.old, tc.new, 1)))

@@ -6,21 +6,18 @@ func init() {
 		copies   = "store.TestAShareIsCopiedFromAnyThatContainsIt"
 		folder   = "store.TestAFolderKeepsItsShareOnceItHasData"
 		backup   = "store.TestAShareIsNeverABackup"
-		voters   = "roster.TestNoOrderOfWritesGivesAVoterAShare"
+		voters   = "roster.TestNoOrderOfWritesLeavesAReplicaWithoutABin"
 		inputs   = "store.TestAnInputIsComparedWithWhatItsWriteReplaces"
-		noVoter  = "cluster.TestNoVoterGetsAShare"
 		outvoted = "cluster.TestAKeepersAlteredValueIsNoticedAndTheKeeperOutvoted"
 	)
 	table = append(table, []mutant{
-		{"R35/no_voter_joins_with_a_share", voters, unitTest, []patch{{"roster.View.withJoin", `isPartialVoter(members[i])`, `false`}}},
-		{"R35/no_share_is_promoted", voters, unitTest, []patch{
-			{"roster.View.WithMembership", `!slices.ContainsFunc(next.Members, isPartialVoter)`, `true`},
+		{"R37/a_join_keeps_replicas_whole", voters, unitTest, []patch{{"roster.View.withJoin", `next.HasWholeReplicas()`, `true`}}},
+		{"R37/a_change_keeps_replicas_whole", voters, unitTest, []patch{
+			{"roster.View.WithMembership", `next.HasWholeReplicas()`, `true`},
 		}},
 		{"R35/a_change_of_members_keeps_shares", "roster.TestAMembersShareIsThatOfItsLastJoin", unitTest, []patch{
 			{"roster.View.WithMembers", `if stays`, `if stays && false`},
 		}},
-		{"R35/a_voter_with_a_share_stops", noVoter, unitTest, []patch{{"replica.Replica.checkMembership", `!r.cfg.Share.IsWhole()`, `false`}}},
-		{"R35/a_share_counts_in_no_restart", noVoter, unitTest, []patch{{"replica.Replica.diskFlags", `r.cfg.Share.IsWhole()`, `true`}}},
 		{"R35/a_source_contains_the_share", copies, unitTest, []patch{{"store.Store.checkSupplies", `!d.part.share.Contains(wanted)`, `false`}}},
 		{"R35/a_walk_keeps_the_records", copies, unitTest, []patch{{"store.filteredWalk.read", `machine.Space(key[0]) != machine.Data ||`, ``}}},
 		{"R35/a_walk_is_of_one_moment", "store.TestAWalkGoesOnAfterBreaksAsOfItsStart", unitTest, []patch{

@@ -746,6 +746,7 @@ type Member struct {
 	Voter         bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
 	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Share         uint32                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
+	Completes     string                 `protobuf:"bytes,170,opt,name=completes,proto3" json:"completes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +821,13 @@ func (x *Member) GetShare() uint32 {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *Member) GetCompletes() string {
+	if x != nil {
+		return x.Completes
+	}
+	return ""
 }
 
 type Join struct {
@@ -4507,14 +4515,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x05share\x18\b \x01(\fR\x05share\"K\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12'\n" +
-	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\x9c\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\xbb\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05share\x18\x06 \x01(\rR\x05share\"\x96\x01\n" +
+	"\x05share\x18\x06 \x01(\rR\x05share\x12\x1d\n" +
+	"\tcompletes\x18\xaa\x01 \x01(\tR\tcompletes\"\x96\x01\n" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +

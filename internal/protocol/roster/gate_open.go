@@ -1,0 +1,5 @@
+//go:build votershares
+
+package roster
+
+func init() { votersMayShare = true }

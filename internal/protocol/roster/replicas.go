@@ -1,0 +1,120 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file says which nodes make up each replica (R37).
+//
+// A replica is a voter and its keepers: readers of its region that the log names, and that store the bins which it
+// does not. A voter with every key has none. Any other reader is a spare, on whose disk no write rests.
+//
+// Invariant: in every view, each replica has every bin.
+
+// ReplicaOf returns the voter of a member's replica, or "" for a spare.
+func ReplicaOf(m wire.Member) wire.NodeID {
+	if m.Voter {
+		return m.Node
+	}
+	return m.Completes
+}
+
+// IsSplit reports whether some voter has a share, so that writes rest on keepers' disks.
+func (v *View) IsSplit() bool { return slices.ContainsFunc(v.Members, isPartialVoter) }
+
+// UsesShares reports whether any member has a share.
+func (v *View) UsesShares() bool {
+	return slices.ContainsFunc(v.Members, func(m wire.Member) bool { return !m.Share.IsWhole() })
+}
+
+func isPartialVoter(m wire.Member) bool { return m.Voter && !m.Share.IsWhole() }
+
+// Replica returns a voter and its keepers, sorted by name.
+func (v *View) Replica(voter wire.NodeID) []wire.Member {
+	return where(v.Members, func(m wire.Member) bool { return ReplicaOf(m) == voter })
+}
+
+// Storing returns all members that store a bin, spares too, sorted by name. It leaves out those that have never joined.
+func (v *View) Storing(bin share.Bin) []wire.Member {
+	return where(v.Members, func(m wire.Member) bool { return m.Incarnation != 0 && m.Share.Has(bin) })
+}
+
+// Lacks returns the shares of which a voter's replica has no copy among the nodes that count.
+func (v *View) Lacks(voter wire.NodeID, counts func(wire.Member) bool) []share.Share {
+	nodes := v.Replica(voter)
+	return share.Lacking(SharesOf(where(nodes, counts)), SharesOf(nodes), 1)
+}
+
+// Anyone is the condition that every member meets.
+func Anyone(wire.Member) bool { return true }
+
+// SharesOf returns the share of each member.
+func SharesOf(members []wire.Member) (shares []share.Share) {
+	for _, m := range members {
+		shares = append(shares, m.Share)
+	}
+	return shares
+}
+
+func where(members []wire.Member, meets func(wire.Member) bool) []wire.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool { return !meets(m) })
+}
+
+// HasWholeReplicas reports whether the invariant holds, and each keeper is a reader beside a voter with a share.
+func (v *View) HasWholeReplicas() bool {
+	for _, m := range v.Members {
+		if isPartialVoter(m) && v.Lacks(m.Node, Anyone) != nil {
+			return false
+		}
+		if m.Completes == "" {
+			continue
+		}
+		if voter, _ := v.Member(m.Completes); m.Voter || !isPartialVoter(voter) || voter.Region != m.Region {
+			return false
+		}
+	}
+	return true
+}
+
+// Completed returns the members, with fit spares of a voter's region named as its keepers wherever its replica lacks bins.
+// A bin that no such spare stores is left out. If the voter has every key, or is no voter, its keepers become spares.
+//
+// A join's effect depends on the choice, so that cannot change within a feature level.
+func Completed(members []wire.Member, voter wire.NodeID, isFit func(wire.Member) bool) []wire.Member {
+	members = slices.Clone(members)
+	i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Node == voter && isPartialVoter(m) })
+	if i < 0 {
+		for j := range members {
+			if members[j].Completes == voter {
+				members[j].Completes = ""
+			}
+		}
+		return members
+	}
+	for _, bin := range share.Edges(SharesOf(members)) {
+		if slices.ContainsFunc(members, func(m wire.Member) bool { return ReplicaOf(m) == voter && m.Share.Has(bin) }) {
+			continue
+		}
+		isCandidate := func(m wire.Member) bool {
+			return ReplicaOf(m) == "" && m.Region == members[i].Region && m.Share.Has(bin) && isFit(m)
+		}
+		if best := reachingFarthest(members, isCandidate); best != nil {
+			best.Completes = voter
+		}
+	}
+	return members
+}
+
+// reachingFarthest returns the candidate whose share ends last, so that a replica has few nodes. It is nil if there is none.
+func reachingFarthest(members []wire.Member, isCandidate func(wire.Member) bool) (best *wire.Member) {
+	farthest := 0
+	for i, m := range members {
+		if _, end := m.Share.Bounds(); isCandidate(m) && (end > farthest || end == farthest && m.Node < best.Node) {
+			best, farthest = &members[i], end
+		}
+	}
+	return best
+}
