@@ -139,8 +139,16 @@ func (e *extraction) extract(cmd *cobra.Command, location, dir string) (file scr
 	if file, err = scratch.NewFile(dir); err != nil {
 		return file, fmt.Errorf("%w: %w", errNoScratch, err)
 	}
-	if r.Scratch, err = os.MkdirTemp(dir, "perch-scratch-"); err != nil {
+	if err := inScratch(cmd, r, dir, func(r rebuild.Request) error { return r.WriteBackup(cmd.Context(), file) }); err != nil {
 		return file, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// inScratch gives a request a folder of its own within another, and removes that afterwards.
+func inScratch(cmd *cobra.Command, r rebuild.Request, dir string, work func(rebuild.Request) error) (err error) {
+	if r.Scratch, err = os.MkdirTemp(dir, "perch-scratch-"); err != nil {
+		return err
 	}
 	stop := beforeHastyExit(func() { _ = removeBusy(r.Scratch) }) // What is left cannot be read.
 	defer stop()
@@ -149,10 +157,7 @@ func (e *extraction) extract(cmd *cobra.Command, location, dir string) (file scr
 		cmd.PrintErrln("perch:", errors.Join(err, removeBusy(r.Scratch)))
 		os.Exit(1)
 	}
-	if err := errors.Join(r.WriteBackup(cmd.Context(), file), os.RemoveAll(r.Scratch)); err != nil {
-		return file, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return errors.Join(work(r), os.RemoveAll(r.Scratch))
 }
 
 // extractTo writes a new backup file, which appears only when it is whole.
@@ -165,6 +170,11 @@ func (e *extraction) extractTo(cmd *cobra.Command, location, path string) error 
 		return err
 	}
 	defer func() { _ = file.Close() }() // It has been synced.
+	return publish(file, path)
+}
+
+// publish gives a whole file its name, once it is on the disk.
+func publish(file scratch.File, path string) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}

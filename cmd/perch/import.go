@@ -15,10 +15,19 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/api/movein"
+	"github.com/perchdb/perch/internal/data/export"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
+
+type importFlags struct {
+	place, region, undo string
+	queue               time.Duration
+	lane                uint8
+	check               bulk.Check
+	source              redisFlags
+}
 
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -36,6 +45,11 @@ If it is interrupted, run it again and it goes on where it stopped.
 A run stops all writes of earlier runs, so imports that are meant to run side by
 side each need a --lane of their own.
 
+A file of perch export is known by its first line. Each of its keys replaces the
+cluster's in one step, with its type and TTL. Other keys with its prefix stay,
+unless --mirror deletes them. With --undo and a later export, it takes back only
+what changed between the two, and keeps all that has been written since.
+
 With --from, it copies a running Redis or Valkey, with types and lifetimes, and
 replaces each key in one step. It names whatever it could not copy, and then
 fails. It also fails if Perch has keys that the source lacks, unless --mirror
@@ -44,59 +58,84 @@ missed, so stop them before the last run. Then run it with --compare.`,
 		Example: `  perch import --config cluster.toml bans.tsv
   perch import --config cluster.toml --header bans.csv
   zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place
+  perch import --config cluster.toml before-deploy.jsonl --undo after-deploy.jsonl
   perch import --config cluster.toml --from redis://old-cache:6379`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	place := cmd.Flags().String("place", "", "the `file` that keeps how far the import has got (default: FILE.place; none for standard input)")
-	region := cmd.Flags().String("region", "", "the `region` whose nodes to write to (default: the nearest)")
-	queue := cmd.Flags().Duration("queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
-	lane := cmd.Flags().Uint8("lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
-	var check bulk.Check
-	cmd.Flags().StringVar((*string)(&check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
+	var f importFlags
+	cmd.Flags().StringVar(&f.place, "place", "", "the `file` that keeps how far the import has got (default: FILE.place; none for standard input)")
+	cmd.Flags().StringVar(&f.region, "region", "", "the `region` whose nodes to write to (default: the nearest)")
+	cmd.Flags().DurationVar(&f.queue, "queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
+	cmd.Flags().Uint8Var(&f.lane, "lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
+	cmd.Flags().StringVar(&f.undo, "undo", "", "a later export `file` than FILE; take back only the changes between the two")
+	cmd.Flags().StringVar((*string)(&f.check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
 	// These two settle what a file means; there is no gain to measure. They are off because a wrong guess stores wrong
 	// keys, so such a file is refused. Pass the one that the refusal names. See journal/bugs/import-misreads-files.md.
-	cmd.Flags().BoolVar(&check.Header, "header", false, "skip the first row, which names the columns")
-	cmd.Flags().BoolVar(&check.Literal, "literal", false, "load what looks like a header, a spreadsheet's quotes or raw bytes as data, and let a key's last line win")
-	var source redisFlags
-	source.declare(cmd)
+	cmd.Flags().BoolVar(&f.check.Header, "header", false, "skip the first row, which names the columns")
+	cmd.Flags().BoolVar(&f.check.Literal, "literal", false, "load an edited export, or what looks like a header, a spreadsheet's quotes or raw bytes, and let a key's last line win")
+	f.source.declare(cmd)
+	for _, other := range []string{"from", "mirror", "merge"} {
+		cmd.MarkFlagsMutuallyExclusive("undo", other)
+	}
 	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
-		if *region != "" && !slices.Contains(cluster.Regions(), *region) {
-			return fmt.Errorf("the cluster has no region %q: choose among %v", *region, cluster.Regions())
-		}
-		if source != (redisFlags{}) {
-			return source.run(cmd, cluster, *region, int(*lane), args)
-		}
-		if slices.ContainsFunc(args, movein.IsDumpFile) {
+		switch {
+		case f.region != "" && !slices.Contains(cluster.Regions(), f.region):
+			return fmt.Errorf("the cluster has no region %q: choose among %v", f.region, cluster.Regions())
+		case f.source.from != "" || f.source.compare || f.source.partial:
+			return f.source.run(cmd, cluster, f.region, int(f.lane), args)
+		case slices.ContainsFunc(args, movein.IsDumpFile):
 			return movein.ErrDumpFile
+		case len(args) == 0 || args[0] == "-":
+			return f.importFile(cmd, cluster, os.Stdin)
 		}
-		input := os.Stdin
-		if len(args) == 1 && args[0] != "-" {
-			var err error
-			if input, err = os.Open(args[0]); err != nil {
-				return err
-			}
-			defer func() { _ = input.Close() }() // it was only read
-			*place = cmp.Or(*place, args[0]+".place")
-		}
-		check.Format = cmp.Or(check.Format, bulk.FormatOf(input.Name()))
-		if err := check.Validate(); err != nil {
-			return err
-		}
-		login, err := logIn(cmd, cluster)
+		input, err := os.Open(args[0])
 		if err != nil {
 			return err
 		}
-		c, err := connectPatiently(cmd, cluster, login, *region)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		size, err := checkInput(cmd, input, &check)
-		if err != nil {
-			return fmt.Errorf("nothing was imported: %w", err)
-		}
-		return runImport(cmd, size, &bulk.Import{Link: bulk.Over(c), Input: check.Open(), Layout: check.Layout, Lane: int(*lane), PlaceFile: *place, Queue: *queue})
+		defer func() { _ = input.Close() }() // it was only read
+		f.place = cmp.Or(f.place, args[0]+".place")
+		return f.importFile(cmd, cluster, input)
 	})
+}
+
+func (f *importFlags) importFile(cmd *cobra.Command, cluster *config.Cluster, input *os.File) error {
+	check := &f.check
+	check.Format = cmp.Or(check.Format, bulk.FormatOf(input.Name()))
+	if err := check.Validate(); err != nil {
+		return err
+	}
+	login, err := logIn(cmd, cluster)
+	if err != nil {
+		return err
+	}
+	c, err := connectPatiently(cmd, cluster, login, f.region)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	typed := exportImport{cmd: cmd, cluster: cluster, login: login, flags: f}
+	var size int64
+	var isExport bool
+	spool, err := checkInput(cmd, input, func(isPiped bool, open func() io.Reader) (err error) {
+		err = typed.prepare(open)
+		if isExport = err != export.ErrNotAnExport; isExport { //nolint:errorlint // If it is wrapped, it is about the file of --undo.
+			return err
+		}
+		if f.undo != "" || f.source.mirror || f.source.merge {
+			return fmt.Errorf("--mirror and --merge need --from or an export, and --undo an export, but %w", err)
+		}
+		check.Piped, check.Open = isPiped, open
+		size, err = check.Run()
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	if isExport {
+		typed.file.Open = spool.Open
+		return typed.run(movein.Target{Link: bulk.Over(c), User: login.User, Lane: int(f.lane)}, c.Region())
+	}
+	return runImport(cmd, size, &bulk.Import{Link: bulk.Over(c), Input: spool.Open(), Layout: check.Layout, Lane: int(f.lane), PlaceFile: f.place, Queue: f.queue})
 }
 
 // connectPatiently returns a client that rides out a takeover or a restart. It does
@@ -110,27 +149,24 @@ func connectPatiently(cmd *cobra.Command, cluster *config.Cluster, login access.
 	return client.New(cmd.Context(), options)
 }
 
-// checkInput sets check.Open, and returns the size of the input's text. A signal ends it even while a pipe is silent.
-func checkInput(cmd *cobra.Command, input *os.File, check *bulk.Check) (int64, error) {
+// checkInput lets check read the input behind a progress bar. A signal ends it even while a pipe is silent.
+func checkInput(cmd *cobra.Command, input *os.File, check func(isPiped bool, open func() io.Reader) error) (*bulk.Spool, error) {
 	bar := progress.NewBytes(cmd.ErrOrStderr(), "checking", 0)
 	defer bar.Finish()
-	var size int64
+	var spool *bulk.Spool
 	done := make(chan error, 1)
 	go func() {
-		spool, err := bulk.NewSpool(input)
-		if err == nil {
-			check.Piped = spool.Piped
-			check.Open = func() io.Reader { return bufio.NewReaderSize(bar.Follow(spool.Open()), 1<<20) }
-			size, err = check.Run()
-			check.Open = spool.Open
+		var err error
+		if spool, err = bulk.NewSpool(input); err == nil {
+			err = check(spool.Piped, func() io.Reader { return bufio.NewReaderSize(bar.Follow(spool.Open()), 1<<20) })
 		}
 		done <- err
 	}()
 	select {
 	case err := <-done:
-		return size, err
+		return spool, err
 	case <-cmd.Context().Done():
-		return 0, cmd.Context().Err()
+		return nil, cmd.Context().Err()
 	}
 }
 

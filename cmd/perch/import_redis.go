@@ -40,8 +40,8 @@ func (r *redisFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&r.partial, "partial", false, "with --from, succeed although the source has, or may have, other shards, databases or data that this leaves out")
 	// These two say what the keys are that only Perch has; there is no gain to measure. They are off because one deletes clients'
 	// keys, and the other keeps what the source has deleted. See journal/bugs/second-import-keeps-a-deleted-key.md.
-	cmd.Flags().BoolVar(&r.mirror, "mirror", false, "with --from, delete the keys that only Perch has")
-	cmd.Flags().BoolVar(&r.merge, "merge", false, "with --from, keep the keys that only Perch has, and succeed")
+	cmd.Flags().BoolVar(&r.mirror, "mirror", false, "with --from or an export, delete the keys that only Perch has, within the export's prefix")
+	cmd.Flags().BoolVar(&r.merge, "merge", false, "with --from, keep the keys that only Perch has, and succeed; with an export, do not count them")
 	cmd.MarkFlagsMutuallyExclusive("mirror", "merge")
 	cmd.MarkFlagsMutuallyExclusive("mirror", "compare")
 	for _, forFiles := range []string{"place", "queue", "format", "header", "literal"} {
@@ -50,7 +50,7 @@ func (r *redisFlags) declare(cmd *cobra.Command) {
 }
 
 func (r *redisFlags) run(cmd *cobra.Command, cluster *config.Cluster, region string, lane int, args []string) error {
-	for _, flag := range []string{"compare", "partial", "mirror", "merge"} {
+	for _, flag := range []string{"compare", "partial"} {
 		if r.from == "" && cmd.Flags().Changed(flag) {
 			return fmt.Errorf("--%s needs --from", flag)
 		}

@@ -75,6 +75,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 		newUpgradeCommand(),
 		newImportCommand(),
+		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newVersionCommand(),

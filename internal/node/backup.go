@@ -46,6 +46,11 @@ func (n *node) WriteBackup(ctx context.Context, conn io.ReadWriteCloser, from ba
 	return n.store.WriteBackup(ctx, conn, from, kv.Head)
 }
 
+// VisitKeys implements admin.Node.
+func (n *node) VisitKeys(ctx context.Context, prefix string, v store.Visitor) error {
+	return n.store.VisitSaved(ctx, prefix, v)
+}
+
 // StageBackup implements admin.Node.
 func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, from backup.Place, first wire.Checkpoint) error {
 	if n.Status().Cluster != 0 {

@@ -9,6 +9,7 @@
 //	GET  /debug/pprof/  Go's profiles
 //	GET  /backup        a backup file
 //	PUT  /restore       one to stage, for the order "restore"
+//	GET  /export        the keys with a prefix: see export.go
 //	GET  /masters       each region's master, as JSON
 //	POST /masters/home  the same, after asking the node to hand back the regions of others
 //	POST /masters/leave the same, after asking it to give up all regions
@@ -73,6 +74,9 @@ type Node interface {
 
 	// WriteBackup goes on from a place if it can, and otherwise starts a new backup.
 	WriteBackup(context.Context, io.ReadWriteCloser, backup.Place) error
+
+	// VisitKeys shows the saved keys with a prefix, as of one slot.
+	VisitKeys(ctx context.Context, prefix string, v store.Visitor) error
 
 	// StageBackup puts a backup on the disk of an empty node, under the first
 	// checkpoint of a new cluster. StartFromBackup, within an operation, then makes
@@ -143,6 +147,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /debug/pprof/profile", h.guard(toAdminister, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", h.guard(toAdminister, pprof.Trace))
 	mux.Handle("GET /backup", h.guard(toAdminister, h.backup))
+	mux.Handle("GET /export", h.exporter())
 	mux.Handle("GET /restore", h.guard(toAdminister, h.stagedPlace))
 	mux.Handle("PUT /restore", h.guard(toAdminister, h.stage))
 	mux.Handle("GET /masters", h.guard(toMonitor, h.inTurn(h.masters)))

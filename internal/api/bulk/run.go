@@ -3,8 +3,10 @@ package bulk
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/perchdb/perch/client"
 )
@@ -44,6 +46,18 @@ func (r *Run) Write(ctx context.Context, steps ...[]string) (last int64, err err
 		return 0, err
 	}
 	return replies[len(replies)-1].Int, nil
+}
+
+// NewLoader returns one whose Sets are under the run's fence. Flush it before Finish.
+func (r *Run) NewLoader(queue time.Duration) *Loader {
+	l := newLoader(r.fence.link, queue, batchBytes)
+	l.fence = &r.fence
+	return l
+}
+
+// Eval runs a script, which no fence stops. It may be called concurrently.
+func (r *Run) Eval(ctx context.Context, script string, keys, args []string) (client.Reply, error) {
+	return do(ctx, r.fence.link, "EVAL", slices.Concat([]string{script, strconv.Itoa(len(keys))}, keys, args)...)
 }
 
 // Date returns the time from which the cluster counts lifetimes, in Unix milliseconds, as of some moment during the

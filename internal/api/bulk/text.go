@@ -87,11 +87,14 @@ type records struct {
 	skipped record // a copy of the header
 }
 
+// Text decodes UTF-8 or UTF-16 by its byte order mark. Without one, the bytes pass unchanged.
+func Text(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
+
 func (l Layout) open(input io.Reader) *records {
-	// Without a byte order mark, the bytes pass unchanged.
 	pairs := &pairWatch{input: input}
-	text := transform.NewReader(pairs, unicode.BOMOverride(transform.Nop))
-	r := &records{lines: &lines{text: bufio.NewReaderSize(text, maxRecord), pairs: pairs}, header: l.Header}
+	r := &records{lines: &lines{text: bufio.NewReaderSize(Text(pairs), maxRecord), pairs: pairs}, header: l.Header}
 	switch l.Format {
 	case CSV:
 		r.decoder = newCSVDecoder(r.lines)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/client"
@@ -70,6 +69,13 @@ type Copied struct{ run *bulk.Run }
 // Copy replaces each of the source's keys in the target, each in one step with its lifetime. It goes on
 // past a key that the target will never take, and stops at any other failure. It can be run again.
 func Copy(ctx context.Context, source *Server, target Target, report *Report) (*Copied, error) {
+	return runCopier(ctx, target, report, func(ctx context.Context, c *copier) error {
+		return source.eachPage(ctx, "", func(keys []string) error { return c.copyPage(ctx, source, keys) })
+	})
+}
+
+// runCopier lets read give keys to a copier, and returns once they are written.
+func runCopier(ctx context.Context, target Target, report *Report, read func(context.Context, *copier) error) (*Copied, error) {
 	spares := kv.SpareKeys(target.User, target.Lane)
 	deleteSpares := append([]string{"DEL"}, spares...)
 	run, err := bulk.Begin(ctx, target.Link, target.Lane, deleteSpares) // A run that was killed may have left some.
@@ -81,7 +87,7 @@ func Copy(ctx context.Context, source *Server, target Target, report *Report) (*
 	for _, spare := range spares[1:] {
 		c.spares <- spare
 	}
-	if err = c.copyAll(ctx, source); err == nil {
+	if err = c.copyAll(ctx, read); err == nil {
 		return &Copied{run}, run.Finish(ctx)
 	}
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyTime)
@@ -92,10 +98,10 @@ func Copy(ctx context.Context, source *Server, target Target, report *Report) (*
 	return nil, err
 }
 
-func (c *copier) copyAll(ctx context.Context, source *Server) error {
+func (c *copier) copyAll(ctx context.Context, read func(context.Context, *copier) error) error {
 	ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
-	if err := source.eachPage(ctx, "", func(keys []string) error { return c.copyPage(ctx, source, keys) }); err != nil {
+	if err := read(ctx, c); err != nil {
 		c.fail(err)
 	}
 	c.writers.Wait()
@@ -113,7 +119,7 @@ func (c *copier) copyPage(ctx context.Context, source *Server, keys []string) er
 			return err
 		}
 		for _, it := range items[from:to] {
-			if err := c.copyKey(ctx, it); err != nil {
+			if err := c.copyKey(ctx, it, it.eachConfirmedMember); err != nil {
 				return err
 			}
 		}
@@ -141,19 +147,20 @@ func (c *copier) askDate(ctx context.Context, items []*item) {
 	c.writers.Go(func() { _, _ = date() }) // The writes that need it report its error.
 }
 
+// members visits the words of each member of a key.
+type members func(ctx context.Context, visit func(member []string) error) error
+
 // copyKey adds a key to the batch if it fits in one write, and otherwise builds it in a spare key.
-func (c *copier) copyKey(ctx context.Context, it *item) error {
+func (c *copier) copyKey(ctx context.Context, it *item, each members) error {
 	draft := &draft{copier: c, item: it}
 	var words []string
 	size := 0
-	var hash uint64 // as fingerprints has it for a list
-	err := it.eachMember(ctx, func(member []string) (err error) {
+	err := each(ctx, func(member []string) (err error) {
 		if size >= writeSize || len(words) >= writeWords {
 			err = draft.add(ctx, words)
 			words, size = nil, 0
 		}
 		for _, word := range member {
-			hash = xxh3.HashStringSeed(word, hash)
 			if len(word) > kv.MaxValueSize {
 				it.err = fmt.Errorf("a member has %d bytes, and the limit is %d", len(word), kv.MaxValueSize)
 			}
@@ -162,9 +169,6 @@ func (c *copier) copyKey(ctx context.Context, it *item) error {
 		size += sizeOf(member)
 		return err
 	})
-	if err == nil {
-		err = it.confirmList(ctx, hash)
-	}
 	switch {
 	case err != nil:
 		return err
@@ -243,7 +247,7 @@ func (c *copier) writeBatch(ctx context.Context, batch []whole) error {
 // deadline returns "" for a key that never ends.
 func (it *item) deadline() (string, error) {
 	if it.lifetime == nil {
-		return "", nil
+		return it.endsAt, nil
 	}
 	date, err := it.date()
 	if err != nil {

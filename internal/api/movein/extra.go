@@ -20,6 +20,11 @@ import (
 // searchPatience is for how long a search for extra keys goes round the nodes while none can finish it.
 const searchPatience = time.Minute
 
+// A Source is a Server or a File.
+type Source interface {
+	lacks(ctx context.Context, keys []string) (lacked []string, err error)
+}
+
 // Nodes says where to search for extra keys.
 type Nodes struct {
 	Options  []*redis.Options // the nearest first
@@ -33,7 +38,7 @@ type Extras struct {
 }
 
 // FindExtras returns once the extra keys that it has not counted have expired.
-func FindExtras(ctx context.Context, source *Server, nodes Nodes) (extras Extras, err error) {
+func FindExtras(ctx context.Context, source Source, nodes Nodes) (extras Extras, err error) {
 	const named = 20
 	err = nodes.tryEach(ctx, func(target *Server) error {
 		extras = Extras{}
@@ -47,7 +52,7 @@ func FindExtras(ctx context.Context, source *Server, nodes Nodes) (extras Extras
 }
 
 // DeleteExtras deletes under the copy's own fence, so it cannot undo a later import.
-func (c *Copied) DeleteExtras(ctx context.Context, source *Server, nodes Nodes) (deleted int64, err error) {
+func (c *Copied) DeleteExtras(ctx context.Context, source Source, nodes Nodes) (deleted int64, err error) {
 	err = nodes.tryEach(ctx, func(target *Server) error {
 		return eachExtra(ctx, source, target, nodes.Prefixes, func(keys []string) error {
 			count, err := c.delete(ctx, keys)
@@ -110,7 +115,7 @@ func (n Nodes) tryEach(ctx context.Context, search func(target *Server) error) e
 }
 
 // eachExtra visits the extra keys, a page at a time.
-func eachExtra(ctx context.Context, source, target *Server, prefixes []string, visit func(keys []string) error) error {
+func eachExtra(ctx context.Context, source Source, target *Server, prefixes []string, visit func(keys []string) error) error {
 	for _, prefix := range outermost(prefixes) {
 		err := target.eachPage(ctx, prefix, func(keys []string) error {
 			keys, err := source.lacks(ctx, slices.DeleteFunc(keys, kv.IsSpareKey))
@@ -128,7 +133,7 @@ func eachExtra(ctx context.Context, source, target *Server, prefixes []string, v
 
 // eachLastingExtra waits for the keys that are about to expire, and visits the rest. A copy ends
 // a little after its original, so a source whose keys keep expiring would always seem to lack a few.
-func eachLastingExtra(ctx context.Context, source, target *Server, prefixes []string, visit func(key string)) error {
+func eachLastingExtra(ctx context.Context, source Source, target *Server, prefixes []string, visit func(key string)) error {
 	var allEnded time.Time
 	err := eachExtra(ctx, source, target, prefixes, func(keys []string) error {
 		replies, err := target.askEach(ctx, "PTTL", keys)

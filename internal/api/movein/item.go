@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/perchdb/perch/internal/data/kv"
 )
 
@@ -44,6 +46,7 @@ type item struct {
 
 	lifetime *lifetime              // or nil
 	date     func() (dating, error) // waits for the one that its lifetime counts from, in a copy
+	endsAt   string                 // the deadline of a key from a file, in place of those two
 
 	pager
 }
@@ -148,6 +151,20 @@ func (it *item) recheck(ctx context.Context) error {
 	return nil
 }
 
+func (it *item) eachConfirmedMember(ctx context.Context, visit func(member []string) error) error {
+	var hash uint64 // as fingerprints has it for a list
+	err := it.eachMember(ctx, func(member []string) error {
+		for _, word := range member {
+			hash = xxh3.HashStringSeed(word, hash)
+		}
+		return visit(member)
+	})
+	if err != nil {
+		return err
+	}
+	return it.confirmList(ctx, hash)
+}
+
 // confirmList reads a list of several pages again, and compares it with the hash of the first reading.
 // Its pages go by index. So a pop and a push between two of them lose or repeat an element, and leave the length as it was.
 func (it *item) confirmList(ctx context.Context, hash uint64) error {
@@ -171,16 +188,8 @@ func (it *item) confirmList(ctx context.Context, hash uint64) error {
 }
 
 func checkFits(key, kind string) error {
-	_, isKnown := kinds[kind]
-	switch {
-	case key == kv.StreamKey:
-		return errors.New("that name is reserved for Perch's log")
-	case kv.IsPageKey([]byte(key)), kv.IsSpareKey(key):
-		return errors.New("that name is reserved")
-	case len(key) > kv.MaxKeySize:
-		return fmt.Errorf("its name has %d bytes, and the limit is %d", len(key), kv.MaxKeySize)
-	case !isKnown && kind != absent:
+	if _, isKnown := kinds[kind]; !isKnown && kind != absent {
 		return fmt.Errorf("its type is %s, which Perch lacks", kind)
 	}
-	return nil
+	return kv.CheckImported([]byte(key))
 }

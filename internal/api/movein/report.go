@@ -23,3 +23,11 @@ func (r *Report) note(key string, reason error) {
 		r.Trouble(key, reason)
 	}
 }
+
+// add counts keys that were no trouble.
+func (r *Report) add(keys int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Keys += keys
+	r.Progress(r.Keys)
+}

@@ -1,7 +1,7 @@
-// Package movein copies a running Redis or Valkey into Perch, and compares the two.
+// Package movein copies keys of every type into Perch, from a file of perch export or from a running Redis or Valkey.
 //
-// It reads by ordinary commands, a page at a time, so that it works with any version and any hosted
-// service, and holds up no other client of the source. So the copy is not of one instant.
+// It reads a server by ordinary commands, a page at a time, so that it works with any version and any
+// hosted service, and holds up no other client of the source. So the copy is not of one instant.
 package movein
 
 import (
@@ -117,7 +117,7 @@ func ConnectSource(ctx context.Context, options *redis.Options) (*Server, error)
 		return s, err
 	}
 	s.Close()
-	return nil, fmt.Errorf("%s is a node or an edge of Perch: give the address of the Redis, or use perch backup and perch restore to copy a cluster", options.Addr)
+	return nil, fmt.Errorf("%s is a node or an edge of Perch: give the address of the Redis, or copy keys by perch export, or a cluster by perch backup", options.Addr)
 }
 
 func (s *Server) isPerch() bool { return s.hello["server"] == "perch" }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,3 +89,16 @@ func SparePrefix(user string) string { return fmt.Sprintf("%s%016x:", sparePrefi
 
 // IsSpareKey reports whether a key is named like anyone's spare.
 func IsSpareKey(key string) bool { return strings.HasPrefix(key, sparePrefix) }
+
+// CheckImported says why an import may not write a key, if that is so.
+func CheckImported(key []byte) error {
+	switch {
+	case string(key) == StreamKey:
+		return errors.New("that name is reserved for Perch's log")
+	case IsPageKey(key), bytes.HasPrefix(key, []byte(sparePrefix)):
+		return errors.New("that name is reserved")
+	case len(key) > MaxKeySize:
+		return fmt.Errorf("its name has %d bytes, and the limit is %d", len(key), MaxKeySize)
+	}
+	return nil
+}

@@ -61,6 +61,13 @@ type run struct {
 
 // WriteBackup writes the backup to a file.
 func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
+	return r.rebuild(ctx, func(work *run, taken time.Time) error { return work.export(ctx, file, taken) })
+}
+
+// An ending uses the state at which a run has stopped. It is told the time of the last object used.
+type ending func(work *run, taken time.Time) error
+
+func (r Request) rebuild(ctx context.Context, finish ending) error {
 	c, err := r.chooseCatalog(ctx)
 	if err != nil {
 		return err
@@ -81,7 +88,7 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 		if !r.Limit.Allows(full.Position, full.Time) {
 			continue
 		}
-		if err := r.writeFrom(ctx, file, c, beat, full); !errors.Is(err, errFullIsLate) {
+		if err := r.rebuildFrom(ctx, c, beat, full, finish); !errors.Is(err, errFullIsLate) {
 			return err
 		}
 		r.Note("By their own dates, its last writes are later than the time that was given.")
@@ -94,22 +101,17 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 
 var errFullIsLate = errors.New("the full backup may have writes from after the limit")
 
-func (r Request) writeFrom(ctx context.Context, file io.Writer, c vault.Catalog, beat vault.Heartbeat, full vault.Object) (err error) {
+func (r Request) rebuildFrom(ctx context.Context, c vault.Catalog, beat vault.Heartbeat, full vault.Object, finish ending) (err error) {
 	if release, err := r.Vault.Hold(ctx, full); err == nil {
 		defer release()
 	} else if ctx.Err() == nil {
 		r.Note("A running cluster may prune the oldest backups meanwhile, since this command cannot write there: %v.", err)
 	}
-	disk, err := scratch.NewFS()
+	state, remove, err := r.openScratch()
 	if err != nil {
 		return err
 	}
-	dir := filepath.Join(r.Scratch, "store")
-	state, err := store.Open(dir, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, state.Close(), os.RemoveAll(dir)) }()
+	defer func() { err = errors.Join(err, remove()) }()
 	work := &run{Request: r, store: state, dated: c.LastDated(full.Last)}
 	work.unchecked = slices.DeleteFunc(c.Objects(), func(o vault.Object) bool { return o.Last < full.Last })
 	end, err := work.follow(ctx, c.Chain(full))
@@ -130,7 +132,17 @@ func (r Request) writeFrom(ctx context.Context, file io.Writer, c vault.Catalog,
 	if !end.HasTime() {
 		end = full
 	}
-	return work.export(ctx, file, end.Time)
+	return finish(work, end.Time)
+}
+
+func (r Request) openScratch() (state *store.Store, remove func() error, err error) {
+	disk, err := scratch.NewFS()
+	if err != nil {
+		return nil, nil, err
+	}
+	dir := filepath.Join(r.Scratch, "store")
+	state, err = store.Open(dir, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
+	return state, func() error { return errors.Join(state.Close(), os.RemoveAll(dir)) }, err
 }
 
 // follow goes along a chain until the machine stops, and returns the last object that it ran.

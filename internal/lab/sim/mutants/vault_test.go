@@ -79,7 +79,7 @@ func init() {
 			{"rebuild.run.start", `full.Receipt.SentBy.IsZero()`, `false`},
 		}},
 		{"vault/an_earlier_stray_blocks_nothing", "rebuild.TestAStraySegmentBeforeTheFullBackupBlocksNothing", unitTest, []patch{
-			{"rebuild.Request.writeFrom", `o.Last < full.Last`, `false`},
+			{"rebuild.Request.rebuildFrom", `o.Last < full.Last`, `false`},
 		}},
 	}...)
 }
