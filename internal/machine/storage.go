@@ -63,6 +63,9 @@ type Save struct {
 
 	// Audit asks for a hash of all of Data, as of exactly this Checkpoint: see Config.Audited.
 	Audit bool
+
+	// Cut, unless zero, names a cut for which the state must be held as of exactly this Checkpoint (R38).
+	Cut uint64
 }
 
 // Displaced is a client's write that a forced recovery has pushed out of this node's log. It may

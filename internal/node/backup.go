@@ -27,9 +27,18 @@ func (n *node) AwaitAcknowledged(ctx context.Context) error {
 
 // passBarrier returns a slot that follows every write acknowledged before the call, once that slot is saved.
 func (n *node) passBarrier(ctx context.Context) (wire.Slot, error) {
+	slot, err := n.logBarrier(ctx, kv.Barrier())
+	if err != nil {
+		return 0, err
+	}
+	return slot, n.WaitSaved(ctx, slot)
+}
+
+// logBarrier returns the slot of a command that has no effect, once this node has run it.
+func (n *node) logBarrier(ctx context.Context, command []byte) (wire.Slot, error) {
 	passed := make(chan wire.Slot, 1)
 	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) {
-		r.PassBarrier(kv.Barrier(), func(slot wire.Slot, err error) {
+		r.PassBarrier(command, func(slot wire.Slot, err error) {
 			passed <- slot
 			done(nil, err)
 		})
@@ -37,8 +46,7 @@ func (n *node) passBarrier(ctx context.Context) (wire.Slot, error) {
 	if err != nil {
 		return 0, err
 	}
-	slot := <-passed
-	return slot, n.WaitSaved(ctx, slot)
+	return <-passed, nil
 }
 
 // WriteBackup implements admin.Node.

@@ -133,7 +133,7 @@ func (d *disk) saveLog(batch []*machine.Save) error {
 		if s.Checkpoint == nil {
 			continue
 		}
-		d.state.add(&machine.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations, Audit: s.Audit}, weighState(s))
+		d.state.add(&machine.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations, Audit: s.Audit, Cut: s.Cut}, weighState(s))
 		if !d.hasState { // it may be the one that founds the cluster
 			d.state.pending.Wait()
 			d.hasState = true

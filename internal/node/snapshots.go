@@ -49,9 +49,13 @@ func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshot
 	return &snapshots{store: s, notify: notify, log: log, sending: make(chan struct{}, 1), hangUp: func() {}}
 }
 
-// serveSnapshot sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
-// It begins no transfer while some name may have been removed without its knowledge.
 func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn) {
+	l.whileWelcome(ctx, to, conn, func(ctx context.Context) { l.snapshots.serve(ctx, to, conn) })
+}
+
+// whileWelcome sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
+// It begins no transfer while some name may have been removed without its knowledge.
+func (l *loop) whileWelcome(ctx context.Context, to wire.NodeID, conn net.Conn, transfer func(context.Context)) {
 	isWelcome := func() bool { return l.Status() != nil && !l.shutsOut(to) }
 	if !isWelcome() || l.Status().MayMissRemovals {
 		return
@@ -66,14 +70,7 @@ func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn)
 			}
 		}
 	}()
-	l.snapshots.serve(ctx, to, conn)
-}
-
-// serveScan lists keys for a peer with a share, on the terms of serveSnapshot.
-func (n *node) serveScan(ctx context.Context, to wire.NodeID, conn net.Conn) {
-	if server := n.scanner.Load(); server != nil && !n.shutsOut(to) && !n.Status().MayMissRemovals {
-		server.ServeScan(ctx, to, conn)
-	}
+	transfer(ctx)
 }
 
 func (s *snapshots) serve(ctx context.Context, to wire.NodeID, conn net.Conn) {

@@ -59,6 +59,7 @@ type disk struct {
 	founded     bool               // the first checkpoint of a cluster, or of an era, is yet to be issued
 	founding    bool               // that of a cluster is not yet on disk
 	audit       bool               // one is due at the last slot settled, for an audit
+	cut         uint64             // likewise, for this cut
 	checkpoints awake.Timer
 }
 
@@ -82,11 +83,12 @@ func (r *Replica) save() {
 	if vote != d.vote {
 		d.vote, save.Vote = vote, new(vote)
 	}
-	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.Due(r.awake, checkpointInterval)) {
+	if d.founded || d.audit || d.cut != 0 || (r.settled.slot > d.issued && d.checkpoints.Due(r.awake, checkpointInterval)) {
 		save.Checkpoint, save.Mutations = r.settled.checkpoint(r.cluster, r.lead.Ballot), d.mutations
 		d.issued, d.founded = r.settled.slot, false
 		save.Audit = d.audit
 		d.audit = false
+		save.Cut, d.cut = d.cut, 0
 		d.mutations = machine.NewMutations(len(d.mutations) * 5 / 4) // the next will be about as large
 	}
 	save.Findings = r.unsavedFindings()

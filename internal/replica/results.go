@@ -16,19 +16,20 @@ func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 		for _, v := range r.chosen.view.Voters {
 			p := r.peers.Get(v.Node)
 			isEmpty := p.Cluster() == 0 && p.Incarnation != 0 && p != r.self
-			voters = append(voters, agreement.Voter{Node: p.Node, Heard: !p.IsSilent(), Empty: isEmpty, Flags: p.Report().Flags})
+			voters = append(voters, agreement.Voter{Node: p.Node, Heard: !p.IsSilent(), Empty: isEmpty, Flags: p.Report().Flags, Share: p.Member().Share})
 		}
 		return voters
 	}
 	return agreement.New(agreement.Config{
-		Self:     r.self.Node,
-		Voters:   voters,
-		Digest:   func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
-		Source:   func() wire.NodeID { return r.settled.source },
-		Share:    r.cfg.Share,
-		Audited:  r.cfg.Audited,
-		Interval: cmp.Or(r.cfg.Tuning.AuditInterval, agreement.RoutineInterval),
-		Log:      r.cfg.Log,
+		Self:        r.self.Node,
+		Voters:      voters,
+		Digest:      func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
+		Source:      func() wire.NodeID { return r.settled.source },
+		Share:       r.cfg.Share,
+		Audited:     r.cfg.Audited,
+		RestsOnCopy: r.cfg.RestsOnCopy,
+		Interval:    cmp.Or(r.cfg.Tuning.AuditInterval, agreement.RoutineInterval),
+		Log:         r.cfg.Log,
 	}, disputes)
 }
 
@@ -50,7 +51,7 @@ func (r *Replica) reviewResults() {
 	if r.cfg.Contradictions != nil {
 		r.tally.NoteContradictions(r.cfg.Contradictions(), r.awake)
 	}
-	if r.tally.WantsAudit(r.self.IsVoter(), r.awake) && r.proposeQuietly(wire.Write{}) {
+	if r.tally.WantsAudit(r.self.IsVoter() || r.self.Member().Completes != "", r.awake) && r.proposeQuietly(wire.Write{}) {
 		r.tally.AskedForAudit(r.awake)
 	}
 }

@@ -80,18 +80,15 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 	if err := s.Formed(); err != nil {
 		return config.Node{}, err
 	}
-	if opts.Node != "" && s.node(opts.Node).Share.IsWhole() {
+	if opts.Node != "" && (!opts.Salvage || s.node(opts.Node).Share.IsWhole()) {
 		return c.cluster.Node(opts.Node)
-	}
-	if opts.Node != "" {
-		c.note("%s stores only share %v, so the backup comes from another node.", opts.Node, s.node(opts.Node).Share)
 	}
 	if opts.Salvage {
 		return c.salvageSource(s)
 	}
 	var best NodeStatus
 	for _, voter := range s.voters() {
-		if n := s.node(voter); n.Ready && (best.Name == "" || best.Name == s.Leader) {
+		if n := s.node(voter); n.Ready && (best.Name == "" || best.Name == s.Leader || n.Name != s.Leader && n.Share.IsWhole() && !best.Share.IsWhole()) {
 			best = n
 		}
 	}
@@ -115,7 +112,7 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		}
 	}
 	if !best.Share.IsWhole() {
-		return config.Node{}, errors.New("only nodes with shares have the latest log, and a backup needs one that stores every key: start a voter, or see perch backup folder")
+		return config.Node{}, errors.New("only nodes with shares have the latest log, and without a majority a backup needs one that stores every key: stop the nodes, and see perch backup folder")
 	}
 	for _, n := range s.Nodes {
 		if n.ClusterID == best.ClusterID && !s.isReplaced(n) && !n.side().Agrees(best.side()) {

@@ -35,10 +35,6 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	if has := h.node.View().Replica.Share; !has.IsWhole() {
-		answer(w, http.StatusConflict, fmt.Sprintf("this node stores only share %v: ask a voter for the backup", has))
-		return
-	}
 	if !r.URL.Query().Has("salvage") {
 		ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
 		defer cancel()
@@ -48,8 +44,13 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := h.node.WriteBackup(r.Context(), newTransfer(w, r), from); err != nil {
+	conn := newTransfer(w, r)
+	if err := h.node.WriteBackup(r.Context(), conn, from); err != nil {
 		h.log.Warn("could not send a backup", "to", r.RemoteAddr, "error", err)
+		if !conn.hasWritten { // as when some keeper is out of reach
+			answer(w, statusCodeOf(err), err.Error())
+			return
+		}
 		panic(http.ErrAbortHandler) // so that what was sent cannot pass for all
 	}
 	h.log.Info("sent a backup", "user", h.userOf(r), "to", r.RemoteAddr)

@@ -20,6 +20,8 @@ type transfer struct {
 	out     io.Writer
 	control *http.ResponseController
 
+	hasWritten bool
+
 	mu     sync.Mutex
 	closed bool
 }
@@ -39,6 +41,7 @@ func (t *transfer) Write(b []byte) (int, error) {
 	if err := t.extend(t.control.SetWriteDeadline); err != nil {
 		return 0, err
 	}
+	t.hasWritten = true
 	return t.out.Write(b)
 }
 

@@ -19,6 +19,7 @@ import (
 // Holdings is what a node keeps, and the memory that it has for that.
 type Holdings struct {
 	Keys, Expiring int64 // estimates
+	CommonKeys     int64 // those of the Keys that every node stores
 
 	// These are in bytes.
 	InMemory, OnDisk, Resident, MaxMemory int64

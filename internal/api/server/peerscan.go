@@ -1,217 +1,132 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
-	"fmt"
-	"io"
-	"net"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/cut"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	keyshare "github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/replica"
 )
 
-// This file lists and counts the keys for a node that stores only a share of them (R35).
+// This file lists and counts the keys for a node that stores only a share of them (R35, R38).
 //
-// That node passes the barrier itself. It then asks the nearest peer that stores every key, and that
-// peer waits until it has saved the barrier's slot. So the answer is one that the peer could give its own clients.
+// That node checks rights, passes the barrier and keeps the cursors. The keys come from one whole peer
+// that has saved the barrier's slot or, without one, from the keepers of a cut.
 
+// INFO shows the peers' estimate of the keys for estimateAge, and waits no longer than estimatePatience for the next.
 const (
-	// A peer at work says so this often. One that has been silent for scanSilence, beyond the round trips of a call, is passed over.
-	scanHeartbeat = 100 * time.Millisecond
-	scanSilence   = 500 * time.Millisecond
-
-	// maxScanMessage allows for the largest reply, and as many keys again that are overdue.
-	maxScanMessage = 2*kv.MaxReplySize + 1<<20
-
-	// INFO shows a peer's estimate of the keys for this long, and waits no longer than estimatePatience for the next.
 	estimateAge      = time.Second
 	estimatePatience = 300 * time.Millisecond
 )
 
-var errNoWholePeer = errors.New("this node stores only a share of the keys, and reaches no voter that can list them all")
-
-// A scanRequest with neither Order nor Counts asks for an estimate of the number of keys.
-type scanRequest struct {
-	Order  *kv.ScanOrder
-	Counts bool
-
-	Barrier wire.Slot
-
-	// These name the asker's log.
-	Cluster uint64
-	Era     wire.Era
-	Chosen  wire.Slot
-	Lineage lineage.Lineage
-}
-
-// A scanAnswer is a heartbeat until IsDone.
-type scanAnswer struct {
-	IsDone  bool
-	Refusal string
-	Found   kv.ScanFinding
-	Keys    int64
-}
-
 func (s *Server) isPartial() bool { return !s.options.Backend.Status().Share.IsWhole() }
 
-func (p *pending) scanAtPeer(ctx context.Context, barrier wire.Slot) ([]byte, error) {
-	s := p.conn.server
+func (p *pending) scanAtPeers(ctx context.Context, barrier wire.Slot) ([]byte, error) {
+	cuts, all := p.conn.server.options.Cuts, keyshare.Whole.Selection()
 	if p.scan.Counts() {
-		answer, err := s.askWholePeers(ctx, scanRequest{Counts: true, Barrier: barrier})
-		return resp.AppendInt(nil, answer.Keys), err
+		var keys int64
+		err := cuts.Briefly(ctx, barrier, func(c *cut.Session) (err error) {
+			keys, err = c.Sum(ctx, cut.Count, all)
+			return err
+		})
+		return resp.AppendInt(nil, keys), err
 	}
-	return p.scan.RunElsewhere(p.args, &p.conn.share.cursors, func(order *kv.ScanOrder) (kv.ScanFinding, error) {
-		answer, err := s.askWholePeers(ctx, scanRequest{Order: order, Barrier: barrier})
-		return answer.Found, err
+	return p.scan.RunElsewhere(p.args, &p.conn.share.cursors, func(order *kv.ScanOrder) (found kv.ScanFinding, err error) {
+		err = cuts.Briefly(ctx, barrier, func(c *cut.Session) (err error) {
+			found, err = p.scan.Gather(order, func(order *kv.ScanOrder, keys keyshare.Selection) (parts []kv.ScanFinding, err error) {
+				answers, err := c.Ask(ctx, cut.Request{Kind: cut.List, Keys: keys, Order: order})
+				for _, a := range answers {
+					a.Found.Of = a.Keys
+					parts = append(parts, a.Found)
+				}
+				return parts, err
+			})
+			return err
+		})
+		return found, err
 	})
 }
 
-// askWholePeers tries each in turn, the nearest first.
-func (s *Server) askWholePeers(ctx context.Context, request scanRequest) (scanAnswer, error) {
-	status := s.options.Backend.Status()
-	request.Cluster, request.Era, request.Chosen, request.Lineage = status.Cluster, status.Lead.Ballot.Era, status.Chosen, status.Lineage
-	failure := errNoWholePeer
-	for _, peer := range wholePeers(status) {
-		answer, err := s.askPeer(ctx, peer, request)
-		if err == nil || ctx.Err() != nil {
-			return answer, context.Cause(ctx)
-		}
-		failure = fmt.Errorf("%w; %s: %v", errNoWholePeer, peer.Node, err)
-	}
-	return scanAnswer{}, failure
-}
-
-func wholePeers(status *replica.Status) []replica.PeerStatus {
-	whole := slices.DeleteFunc(slices.Clone(status.Peers), func(p replica.PeerStatus) bool {
-		isWhole := func(m wire.Member) bool { return m.Node == p.Node && m.Share.IsWhole() }
-		return p.Silent || !slices.ContainsFunc(status.Members, isWhole)
-	})
-	slices.SortFunc(whole, func(a, b replica.PeerStatus) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
-	return whole
-}
-
-func (s *Server) askPeer(ctx context.Context, peer replica.PeerStatus, request scanRequest) (scanAnswer, error) {
-	const roundTrips = 4 // TCP, TLS, the greeting and the request
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	patience := scanSilence + roundTrips*peer.RoundTrip
-	silence := time.AfterFunc(patience, hangUp)
-	defer silence.Stop()
-	conn, err := s.options.DialScan(ctx, peer.Node)
-	if err == nil {
-		err = gob.NewEncoder(conn).Encode(request)
-	}
-	answers := gob.NewDecoder(watchedReader{conn, func() { silence.Reset(patience) }})
-	var answer scanAnswer
-	for err == nil && !answer.IsDone {
-		err = answers.Decode(&answer)
-	}
-	if err == nil && answer.Refusal != "" {
-		err = errors.New(answer.Refusal)
-	}
-	return answer, err
-}
-
-type watchedReader struct {
-	io.Reader
-	heard func()
-}
-
-func (r watchedReader) Read(b []byte) (int, error) {
-	defer r.heard()
-	return r.Reader.Read(b)
-}
-
-// ServeScan answers one request of a peer with a share.
-func (s *Server) ServeScan(ctx context.Context, from wire.NodeID, conn net.Conn) {
-	var request scanRequest
-	if gob.NewDecoder(io.LimitReader(conn, maxScanMessage)).Decode(&request) != nil {
-		return
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	done := make(chan scanAnswer, 1)
-	go func() {
-		answer, err := s.scanForPeer(ctx, cancel, "node "+string(from), &request)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-			answer = scanAnswer{Refusal: err.Error()}
-		}
-		answer.IsDone = true
-		done <- answer
-	}()
-	answers, heartbeats := gob.NewEncoder(conn), time.NewTicker(scanHeartbeat)
-	defer heartbeats.Stop()
-	for answer := (scanAnswer{}); !answer.IsDone; {
-		select {
-		case answer = <-done:
-		case <-heartbeats.C:
-		}
-		if err := answers.Encode(answer); err != nil {
-			cancel(err)
-		}
-	}
-}
-
-// scanForPeer takes turns with this node's own users, under a name that none of them can have.
-func (s *Server) scanForPeer(ctx context.Context, cancel context.CancelCauseFunc, asker string, request *scanRequest) (answer scanAnswer, err error) {
-	o := &s.options
-	if err := s.checkMayScanFor(request); err != nil {
-		return answer, err
-	}
-	if request.Order == nil && !request.Counts {
-		return scanAnswer{Keys: o.Holdings().Keys}, nil
-	}
-	saving, stop := context.WithTimeout(ctx, saveTimeout)
-	defer stop()
-	if o.Backend.WaitSaved(saving, request.Barrier) != nil {
-		return answer, errors.New("its disk is too far behind")
-	}
+// AnswerScan is a cut.Node's Scan. A peer takes turns with this node's own users, under a name that none of them can have.
+func (s *Server) AnswerScan(ctx context.Context, asker wire.NodeID, held *store.Held, r *cut.Request) (answer cut.Answer, err error) {
+	o, user := &s.options, "node "+string(asker)
 	var scan *kv.Scan
 	turns := s.scans.long
-	if !request.Counts {
-		if scan, err = request.Order.Parse(); err != nil {
+	switch {
+	case r.Kind == cut.Estimate:
+		return cut.Answer{Number: o.Holdings().keysIn(r.Keys, o.Backend.Status().Share)}, nil
+	case r.Kind == cut.List && r.Order != nil:
+		if scan, err = r.Order.Parse(); err != nil {
 			return answer, err
 		} else if !scan.Unbounded() {
 			turns = s.scans.steps
 		}
+	case r.Kind != cut.Count:
+		return answer, errors.New("the request is malformed")
 	}
-	turn, err := turns.Take(ctx, asker)
+	turn, err := turns.Take(ctx, user)
 	if err != nil {
 		return answer, err
 	}
 	defer turn.End()
-	state := slicedState{State: o.State, server: s, user: asker, onHang: func() { cancel(errDiskHangs) }}
-	if request.Counts {
-		answer.Keys = state.countKeys(ctx)
-	} else {
-		answer.Found = scan.Collect(ctx, state, request.Order)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	state := slicedState{State: o.State, server: s, user: user, onHang: func() { cancel(errDiskHangs) }}
+	switch {
+	case held == nil && scan == nil:
+		answer.Number = state.countKeys(ctx)
+	case held == nil:
+		answer.Found = scan.Collect(ctx, state, r.Order, r.Keys, 0)
+	case scan == nil:
+		answer.Number = state.countBy(ctx, func(visit visitor) int64 {
+			keys, err := held.Count(r.Keys, visit)
+			if err != nil {
+				cancel(err)
+			}
+			return keys
+		})
+	default:
+		state.State = heldState{o.State, held, cancel}
+		answer.Found = scan.Collect(ctx, state, r.Order, r.Keys, held.Seed())
 	}
-	return answer, s.checkMayScanFor(request) // It may have entered another era meanwhile.
+	return answer, context.Cause(ctx)
 }
 
-// checkMayScanFor refuses unless this node has every key, answers its own clients, and follows the asker's log.
-func (s *Server) checkMayScanFor(r *scanRequest) error {
-	switch status := s.options.Backend.Status(); {
-	case s.isPartial():
-		return errors.New("it stores only a share")
-	case !status.Ready && !status.SittingOut:
-		return errors.New(status.Waiting)
-	case status.Cluster != r.Cluster, status.Lead.Ballot.Era != r.Era, r.Lineage.Differs(status.Lineage, min(r.Chosen, status.Chosen)):
-		return errors.New("it has another log")
-	}
-	return nil
+// A heldState has a scan read a cut.
+type heldState struct {
+	machine.State
+	held *store.Held
+	fail func(error)
 }
 
-// A peerEstimate is the number of keys, as a whole peer last estimated it.
+// ScanAround implements machine.Skipper.
+func (h heldState) ScanAround(from []byte, gap machine.Gap, visit visitor) {
+	err := h.held.View(func(state machine.Scanner) error {
+		machine.ScanAround(state, from, gap, visit)
+		return nil
+	})
+	if err != nil {
+		h.fail(err)
+	}
+}
+
+// keysIn returns about how many of the keys in a share are selected.
+func (h Holdings) keysIn(keys keyshare.Selection, of keyshare.Share) int64 {
+	spread := float64(max(h.Keys-h.CommonKeys, 0)) * float64(keys.Bins.Len()) / float64(max(of.Span().Len(), 1))
+	if keys.Common {
+		return int64(spread) + min(h.CommonKeys, h.Keys)
+	}
+	return int64(spread)
+}
+
+// A peerEstimate is the number of keys, as the peers last estimated it.
 type peerEstimate struct {
 	mu      sync.Mutex
 	keys    int64
@@ -228,10 +143,10 @@ func (s *Server) estimateAtPeer() int64 {
 		e.askedAt, e.asking = time.Now(), done
 		go func() {
 			defer close(done)
-			if answer, err := s.askWholePeers(context.Background(), scanRequest{}); err == nil {
+			if keys, err := s.options.Cuts.EstimateKeys(context.Background()); err == nil {
 				e.mu.Lock()
 				defer e.mu.Unlock()
-				e.keys = answer.Keys
+				e.keys = keys
 			}
 		}()
 	}

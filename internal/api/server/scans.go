@@ -82,7 +82,11 @@ func (p *pending) runScan(barrier wire.Slot) (reply []byte, failure error) {
 		time.AfterFunc(scanAfterClose, func() { cancel(errScanAbandoned) })
 	})()
 
-	for _, bound := range []scanTurns{share.scans, s.scans} {
+	bounds, isPartial := []scanTurns{share.scans, s.scans}, s.isPartial()
+	if isPartial {
+		bounds[1] = s.askings
+	}
+	for _, bound := range bounds {
 		turns := bound.steps
 		if p.scan.Unbounded() {
 			turns = bound.long
@@ -93,8 +97,8 @@ func (p *pending) runScan(barrier wire.Slot) (reply []byte, failure error) {
 		}
 		defer turn.End()
 	}
-	if s.isPartial() {
-		return p.scanAtPeer(ctx, barrier)
+	if isPartial {
+		return p.scanAtPeers(ctx, barrier)
 	}
 	state := p.conn.slicedState()
 	state.onHang = func() { cancel(errDiskHangs) }
@@ -138,9 +142,13 @@ func (s slicedState) ScanAround(from []byte, gap machine.Gap, visit visitor) {
 }
 
 func (s slicedState) countKeys(ctx context.Context) int64 {
+	return s.countBy(ctx, s.server.options.CountKeys)
+}
+
+func (s slicedState) countBy(ctx context.Context, count func(visitor) int64) int64 {
 	var keys atomic.Int64
 	isWanted := func(_, _ []byte) bool { return ctx.Err() == nil }
-	s.run(func(sliced visitor) { keys.Store(s.server.options.CountKeys(sliced)) }, isWanted)
+	s.run(func(sliced visitor) { keys.Store(count(sliced)) }, isWanted)
 	return keys.Load()
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/cut"
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
@@ -93,8 +94,8 @@ type Options struct {
 	// CountKeys, if set, counts the State's keys without walking them all. It shows visit those that it does walk, until that returns false.
 	CountKeys func(visit func(key, value []byte) bool) int64
 
-	// DialScan reaches a peer's ServeScan, until ctx ends. Only a node with a share needs it.
-	DialScan func(ctx context.Context, to wire.NodeID) (net.Conn, error)
+	// Cuts reaches the keys on other nodes. Only a node with a share needs it.
+	Cuts *cut.Node
 
 	// DiskIsHung, if set, reports whether a scan of the State may never end.
 	DiskIsHung func() bool
@@ -177,6 +178,7 @@ type Server struct {
 	scans        scanTurns
 	scanSlices   *fair.Turns
 	peerEstimate peerEstimate
+	askings      scanTurns // of scans that wait for peers, which would never end if two nodes each held all the other's turns
 	scouts       scouts
 	inquiries    *fair.Turns // for INFO
 
@@ -248,7 +250,7 @@ func New(o Options) *Server {
 		o.Full = func(admission.User) bool { return false }
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
-	s.scans = newScanTurns(1)
+	s.scans, s.askings = newScanTurns(1), newScanTurns(1)
 	s.slowLog = diagnosis.NewSlowLog()
 	s.closedUsage = diagnosis.Usage{}
 	s.scanSlices = newScanSlices()

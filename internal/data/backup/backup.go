@@ -70,9 +70,10 @@ type Header struct {
 	// Removed are the names that the cluster had removed. A restored cluster shuts them out too.
 	Removed []wire.NodeID `json:"removed,omitempty"`
 
-	// The rest is only for the snapshot of a node with a share (R35). A backup is always whole.
+	// The rest is only for a cluster with shares (R35, R38). A backup's Share is always whole.
 	Share   share.Share `json:"share,omitzero"`
-	Lanes   int         `json:"lanes,omitempty"`   // if not zero, the chunks are keys and values, of so many ranges side by side
+	Lanes   int         `json:"lanes,omitempty"`   // if not zero, the chunks are keys and values, of so many ranges
+	Common  int64       `json:"common,omitempty"`  // with Lanes, the part of Estimate that every node stores
 	Refusal string      `json:"refusal,omitempty"` // why no chunks follow
 }
 
@@ -140,6 +141,9 @@ func NewWriter(out io.Writer, h Header) (*Writer, error) {
 
 // SkipTo says that the reader has the chunks before a place. The caller leaves those out.
 func (w *Writer) SkipTo(p Place) { w.place = p }
+
+// Place is where the last chunk ended.
+func (w *Writer) Place() Place { return w.place }
 
 // Add writes a chunk.
 func (w *Writer) Add(chunk []byte) error {

@@ -41,3 +41,20 @@ func Relabel(out io.Writer, in io.Reader, change func(*Header)) error {
 		}
 	}
 }
+
+// Pipe lets read take what write writes, and returns when both have ended. The first to fail gives the error.
+func Pipe(write func(io.Writer) error, read func(io.Reader) error) error {
+	in, out := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		err := write(struct{ io.Writer }{out}) // Only this function closes it.
+		_ = out.CloseWithError(err)            // It never fails.
+		written <- err
+	}()
+	err := read(in)
+	_ = in.Close()
+	if failure := <-written; failure != nil && (err == nil || !errors.Is(failure, io.ErrClosedPipe)) {
+		return failure
+	}
+	return err
+}

@@ -284,7 +284,7 @@ func (p *parser) parse(command []byte) staged {
 		return memoOp{machine: m, command: command}
 	case form == formFree:
 		return m.parseFreeing(command)
-	case form == formBarrier && size == 1:
+	case form == formBarrier && size == 1, CutIn(command) != 0:
 		return barrier{machine: m}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):
 		return m.parseTick(command)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -101,6 +102,10 @@ type Scan struct {
 	counting bool // DBSIZE
 	cursor   uint64
 
+	// These are set where several nodes each collect a part.
+	selects func(key []byte) bool
+	room    int
+
 	now int64 // by which keys are overdue, or zero
 
 	// The last Run has left these keys out, although no closing has ended them (R33). The log must end them before the reply is given.
@@ -190,12 +195,17 @@ func (s *Scan) list(cursors *Cursors, collect func(from []byte) (keys []byte, co
 	return resp.AppendError(nil, errReplySize.Error())
 }
 
+// limit returns the bytes of keys after which collect stops.
+func (s *Scan) limit() int {
+	if s.stepwise {
+		return scanBytes
+	}
+	return cmp.Or(s.room, MaxReplySize)
+}
+
 // collect returns the matching keys as bulk strings, and where to go on or nil.
 func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (keys []byte, count int, next []byte) {
-	prefix, left, limit := s.pattern.prefix(), s.count, MaxReplySize
-	if s.stepwise {
-		limit = scanBytes
-	}
+	prefix, left, limit := s.pattern.prefix(), s.count, s.limit()
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
@@ -210,6 +220,9 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 			next = bytes.Clone(key)
 			s.isRefused = s.isRefused || hasTooManyToEnd && !s.stepwise
 			return false
+		}
+		if s.selects != nil && !s.selects(key) {
+			return true
 		}
 		budget := legacyLimit // more than any key needs
 		if !s.pattern.matches(key, &budget) || s.typeName != nil && !bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName())) {

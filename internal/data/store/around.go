@@ -14,9 +14,15 @@ func (s *Store) ScanAround(from []byte, gap machine.Gap, visit func(key, value [
 	state := s.acquireView().state
 	defer state.release()
 	s.must(state.gatherer.flush())
+	frozen{s, state.db}.ScanAround(from, gap, visit)
+}
+
+// ScanAround implements machine.Skipper.
+func (f frozen) ScanAround(from []byte, gap machine.Gap, visit func(key, value []byte) bool) {
+	s := f.store
 	lower, upper := bounds(machine.Data, from, nil)
 	gapStart, gapEnd := bounds(machine.Data, gap.From, gap.To)
-	it, err := state.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	s.must(err)
 	more := true
 	if gap.Stamp != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +20,11 @@ type audit struct {
 	slot wire.Slot
 	hash uint64
 	sums *binSums // nil unless keys were spread by then
+
+	// known has the bins whose sums are there: the node's own, and those that keepers have added (R38).
+	known []share.Span
+	// copied has those of them that rest on a snapshot which no audit has confirmed.
+	copied []share.Span
 }
 
 // binSums give the hash of any share, since they add up. So one pass of a voter serves every reader (R35).
@@ -50,16 +56,79 @@ func (b *binSums) of(part share.Share) uint64 {
 	return b.common + b.below[min(end, share.Bins)] - b.below[min(first, share.Bins)]
 }
 
+// overlap returns how many of some bins are in spans that lie apart.
+func overlap(bins share.Span, spans []share.Span) (count int) {
+	for _, span := range spans {
+		count += span.Overlap(bins).Len()
+	}
+	return count
+}
+
 // Audited is a replica.Config's Audited.
 func (s *Store) Audited(part share.Share) (slot wire.Slot, hash uint64) {
-	switch a := s.audited.Load(); {
-	case a == nil || !s.share.Contains(part):
-	case part.IsWhole():
-		return a.slot, a.hash
+	switch a, bins := s.audited.Load(), part.Span(); {
+	case a == nil || overlap(bins, a.known) < bins.Len():
 	case a.sums != nil:
 		return a.slot, a.sums.of(part)
+	case part.IsWhole():
+		return a.slot, a.hash
 	}
 	return 0, 0
+}
+
+// AuditRestsOnCopy is a replica.Config's RestsOnCopy.
+func (s *Store) AuditRestsOnCopy(part share.Share) bool {
+	a := s.audited.Load()
+	return a != nil && overlap(part.Span(), a.copied) > 0
+}
+
+// Sums are what an audit has found in some bins.
+type Sums struct {
+	Slot   wire.Slot // zero if there are none
+	Bins   share.Span
+	Each   []uint64
+	IsCopy bool // their node's state came by a snapshot, and no audit has confirmed it
+}
+
+// AuditedSums returns those of the latest audit, for bins of this node's own share.
+func (s *Store) AuditedSums(bins share.Span) Sums {
+	a := s.audited.Load()
+	if a == nil || a.sums == nil || !s.share.Span().Contains(bins) {
+		return Sums{}
+	}
+	sums := Sums{Slot: a.slot, Bins: bins}
+	for bin := bins.First; bin < bins.End; bin++ {
+		sums.Each = append(sums.Each, a.sums.below[bin+1]-a.sums.below[bin])
+	}
+	return sums
+}
+
+// WantsSums reports whether the latest audit lacks the sums of all these bins.
+func (s *Store) WantsSums(bins share.Span) bool { return s.audited.Load().wants(bins) }
+
+func (a *audit) wants(bins share.Span) bool {
+	return a != nil && a.sums != nil && overlap(bins, a.known) == 0
+}
+
+// AddSums takes a keeper's sums, if they are of the latest audit and are wanted.
+func (s *Store) AddSums(more Sums) {
+	old := s.audited.Load()
+	if !old.wants(more.Bins) || more.Slot != old.slot || len(more.Each) != more.Bins.Len() || !share.Whole.Span().Contains(more.Bins) {
+		return
+	}
+	a := *old
+	a.sums, a.known = new(*old.sums), append(slices.Clip(old.known), more.Bins)
+	if more.IsCopy {
+		a.copied = append(slices.Clip(old.copied), more.Bins)
+	}
+	var added uint64
+	for bin := more.Bins.First; bin < share.Bins; bin++ {
+		if bin < more.Bins.End {
+			added += more.Each[bin-more.Bins.First]
+		}
+		a.sums.below[bin+1] += added
+	}
+	s.audited.CompareAndSwap(old, &a) // or another audit has ended meanwhile
 }
 
 // startAudit hashes the keys and values as they are saved now, in the background, and ends any earlier audit.
@@ -98,7 +167,7 @@ func (s *Store) startAudit() {
 			sums.total()
 		}
 		if err == nil {
-			s.audited.Store(&audit{slot, hasher.Sum64(), sums})
+			s.audited.Store(&audit{slot: slot, hash: hasher.Sum64(), sums: sums, known: []share.Span{s.share.Span()}})
 		}
 		s.must(snapshot.Close())
 	})

@@ -138,6 +138,22 @@ func (s *Store) CountKeys(visit func(key, value []byte) bool) int64 {
 	return keys
 }
 
+// countAsOf is CountKeys for a state that is held. It cannot tell if a later one has been counted.
+func (s *Store) countAsOf(h *Held, visit func(key, value []byte) bool) (keys int64, isKnown bool) {
+	c := &h.state.keyCount
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.slot > h.checkpoint.Slot {
+		return 0, false
+	}
+	c.changes.begin()
+	it, err := h.snapshot.NewIter(nil)
+	s.must(err)
+	keys, err = c.count(it, s.options, visit)
+	s.must(errors.Join(err, it.Close()))
+	return keys, true
+}
+
 func (c *keyCount) count(it *pebble.Iterator, options Options, visit func(key, value []byte) bool) (keys int64, err error) {
 	if !it.SeekGE(checkpointKey) || !bytes.Equal(it.Key(), checkpointKey) { // Nothing has been saved.
 		return 0, it.Error()

@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -252,7 +251,7 @@ func TestDamageFoundByAReadIsFatalAndRemembered(t *testing.T) {
 func TestDamageIsNotPassedOn(t *testing.T) {
 	for database, send := range map[string]func(*driver){
 		logName:      func(d *driver) { d.Entries(1, math.MaxInt) },
-		stateName(0): func(d *driver) { _ = d.send(t.Context(), io.Discard, backup.Place{}, nil, unpaced) },
+		stateName(0): func(d *driver) { _ = d.send(t.Context(), io.Discard, request{}, nil, unpaced) },
 	} {
 		d := start(t, testOptions(vfs.NewMem()))
 		d.fill(1000, 1<<10)

@@ -373,7 +373,7 @@ func TestCopiesOfTheStateHaveGatheredSaves(t *testing.T) {
 			eventually(t, "the audit", func() bool { return d.audited.Load() != nil })
 			results = append(results, *d.audited.Load())
 		}
-		if results[0] != results[1] {
+		if results[0].slot != results[1].slot || results[0].hash != results[1].hash {
 			t.Errorf("the audits differ: %v", results)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // resumeReach is how many chunks a transfer may lose in a break, and still go on.
@@ -57,9 +58,8 @@ type Head func(machine.Scanner) (position uint64, hash string)
 
 // makeImage returns an image with all that has been saved so far.
 func (s *Store) makeImage(state *stateDB, head Head) (*image, error) {
-	id := rand.Uint64() | 1
-	im := &image{fs: s.folder.fs, dir: s.folder.path(fmt.Sprint(imagePrefix, id))}
-	im.header = backup.Header{DiskFormat: formatOf(s.share), Share: s.share, ID: id, Cluster: s.options.Cluster, Node: s.options.Node, Taken: time.Now().UTC()}
+	im := &image{fs: s.folder.fs, header: s.newHeader(s.share)}
+	im.dir = s.folder.path(fmt.Sprint(imagePrefix, im.header.ID))
 	for _, step := range []func() error{
 		state.gatherer.flush,
 		state.db.Flush,
@@ -73,6 +73,10 @@ func (s *Store) makeImage(state *stateDB, head Head) (*image, error) {
 		}
 	}
 	return im, nil
+}
+
+func (s *Store) newHeader(of share.Share) backup.Header {
+	return backup.Header{DiskFormat: formatOf(of), Share: of, ID: rand.Uint64() | 1, Cluster: s.options.Cluster, Node: s.options.Node, Taken: time.Now().UTC()}
 }
 
 // listFiles also removes what else Pebble has put in the folder.
@@ -155,7 +159,8 @@ func (im *image) hasAllFrom(p backup.Place) bool {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	if im.walk != nil {
-		return im.walk.ctx.Err() == nil
+		_, canGoOn := im.walk.lanesFrom(request{From: p})
+		return canGoOn
 	}
 	return p.ID == im.header.ID && len(im.filesFrom(p.Chunks)) <= len(im.files)-im.dropped
 }
@@ -190,7 +195,8 @@ func (im *image) remove() error {
 	defer im.mu.Unlock()
 	im.dropped = len(im.files)
 	if im.walk != nil {
-		return im.walk.end()
+		im.walk.end()
+		return nil
 	}
 	return im.fs.RemoveAll(im.dir)
 }

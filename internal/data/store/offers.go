@@ -22,6 +22,8 @@ const (
 	noSlot = wire.Slot(math.MaxUint64)
 )
 
+var errEmpty = errors.New("this node is empty: ask another")
+
 var errWithdrawn = errors.New("the disk is too full to keep the old files that are yet to be sent")
 
 // An offer is an image that somebody is taking or may come back for.
@@ -57,7 +59,7 @@ func (s *Store) takeOffer(from backup.Place, head Head, wanted share.Share) (*of
 	state := s.acquireView().state
 	defer state.release()
 	if state.saved.Load() == nil {
-		return nil, errors.New("this node is empty: ask another")
+		return nil, errEmpty
 	}
 	if err := s.checkSupplies(state, wanted); err != nil {
 		return nil, err
@@ -73,12 +75,16 @@ func (s *Store) takeOffer(from backup.Place, head Head, wanted share.Share) (*of
 	var err error
 	if wanted == s.share {
 		im, err = s.makeImage(state, head)
+		s.must(err)
 	} else {
-		im, err = s.startWalk(state, wanted)
+		im, err = s.startWalk(wanted, head)
 	}
-	s.must(err)
 	s.offers.mu.Lock()
 	defer s.offers.mu.Unlock()
+	if err != nil {
+		s.offers.all = slices.DeleteFunc(s.offers.all, func(other *offer) bool { return other == o })
+		return nil, err
+	}
 	o.image = im
 	return o, nil
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -17,7 +16,7 @@ const minBackupRate = 16 << 20
 func (s *Store) WritePacedBackup(ctx context.Context, out io.Writer, head Head, within time.Duration) error {
 	rate := max(minBackupRate, int64(float64(s.space.used.Load())/within.Seconds()))
 	return s.transfer(ctx, nil, func(ctx context.Context) error {
-		return s.send(ctx, &pacedWriter{out, pacer{ctx: ctx, rate: rate}}, backup.Place{}, head, rate)
+		return s.send(ctx, &pacedWriter{out, pacer{ctx: ctx, rate: rate}}, request{}, head, rate)
 	})
 }
 

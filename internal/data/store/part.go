@@ -46,13 +46,26 @@ func (p part) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(b, uint64(p.seed))
 }
 
-func parsePart(b []byte) (p part, err error) {
-	if len(b) == partSize {
-		p.share, err = share.New(int(binary.BigEndian.Uint16(b)), int(binary.BigEndian.Uint16(b[2:])))
-		p.seed = share.Seed(binary.BigEndian.Uint64(b[4:]))
+var errBadPart = errors.New("the record of its share is malformed")
+
+// parsePart reads the record, which a whole state does not have.
+func parsePart(b []byte) (part, error) {
+	p, err := decodePart(b)
+	if err == nil && p.share.IsWhole() {
+		return part{}, errBadPart
 	}
-	if err != nil || p.share.IsWhole() || p.seed == 0 {
-		return part{}, errors.New("the record of its share is malformed")
+	return p, err
+}
+
+func decodePart(b []byte) (p part, err error) {
+	if len(b) != partSize {
+		return part{}, errBadPart
+	}
+	if of := binary.BigEndian.Uint16(b[2:]); of != 0 {
+		p.share, err = share.New(int(binary.BigEndian.Uint16(b)), int(of))
+	}
+	if p.seed = share.Seed(binary.BigEndian.Uint64(b[4:])); err != nil || p.seed == 0 {
+		return part{}, errBadPart
 	}
 	return p, nil
 }

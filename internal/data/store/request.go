@@ -53,7 +53,7 @@ func readRequest(in io.Reader) (r request, err error) {
 	return r, json.NewDecoder(io.LimitReader(in, min(r.From.Offset, maxRequestSize))).Decode(&r)
 }
 
-// sendShare answers the request of a node with a share: by files if this node has the same, and otherwise by a walk.
+// sendShare answers a request if either node has a share: by files if both have the same, and otherwise by a walk.
 func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
 	if saved := s.view.Load().state.saved.Load(); saved != nil && roster.CheckVoterShare(r.Share) != nil && slices.Contains(roster.VotersOf(saved.Members), wire.NodeID(r.Node)) {
 		return s.decline(out, fmt.Errorf("%s is a voter, and %w: take its share out of the cluster file", r.Node, roster.ErrVotersAreWhole))
@@ -62,19 +62,15 @@ func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
 	if err != nil {
 		return s.decline(out, err)
 	}
-	defer s.offers.putBack(o)
-	if o.image.walk == nil {
-		return s.sendFiles(ctx, out, o, r.From, unpaced)
-	}
-	return o.image.walk.send(ctx, out, o.image.header, r)
+	return s.sendOffer(ctx, out, o, r, unpaced)
 }
 
 var errNotSpread = errors.New("the cluster does not use shares yet: run perch shares enable")
 
-// checkSupplies returns an error unless the saved state has all of a share, and can tell which keys those are.
+// checkSupplies returns an error unless the store has all of a share or can gather it, and can tell which keys those are.
 func (s *Store) checkSupplies(d *stateDB, wanted share.Share) error {
 	switch {
-	case !d.part.share.Contains(wanted):
+	case !d.part.share.Contains(wanted) && s.openCut == nil:
 		return errPartial(d.part.share)
 	case !wanted.IsWhole() && s.seedIn(d.db) == 0:
 		return errNotSpread

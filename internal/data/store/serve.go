@@ -23,8 +23,8 @@ func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 		if err != nil {
 			return err
 		}
-		if r.Share.IsWhole() {
-			return s.send(ctx, conn, r.From, nil, unpaced)
+		if r.Share.IsWhole() && s.share.IsWhole() {
+			return s.send(ctx, conn, r, nil, unpaced)
 		}
 		return s.sendShare(ctx, conn, r)
 	})
@@ -33,17 +33,30 @@ func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 // WriteBackup writes the saved state to conn as a backup. It goes on from a place if it still has that backup,
 // and otherwise starts a new one. Reads and saves go on meanwhile. If ctx ends first and conn can be closed, it is.
 func (s *Store) WriteBackup(ctx context.Context, conn io.Writer, from backup.Place, head Head) error {
-	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, from, head, unpaced) })
+	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, request{From: from}, head, unpaced) })
 }
 
-// send writes a backup or, without a head, a snapshot, of all keys. It checks the files at so many bytes a second.
-func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head Head, rate int64) error {
-	o, err := s.takeOffer(from, head, share.Whole)
+// WriteShare is WriteBackup for one share, which only a restore can use.
+func (s *Store) WriteShare(ctx context.Context, conn io.Writer, wanted share.Share, head Head) error {
+	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, request{Share: wanted}, head, unpaced) })
+}
+
+// send writes a backup or, without a head, a snapshot. It checks the files at so many bytes a second.
+func (s *Store) send(ctx context.Context, out io.Writer, r request, head Head, rate int64) error {
+	o, err := s.takeOffer(r.From, head, r.Share)
 	if err != nil {
 		return err
 	}
+	return s.sendOffer(ctx, out, o, r, rate)
+}
+
+// sendOffer puts the offer back.
+func (s *Store) sendOffer(ctx context.Context, out io.Writer, o *offer, r request, rate int64) error {
 	defer s.offers.putBack(o)
-	return s.sendFiles(ctx, out, o, from, rate)
+	if o.image.walk == nil {
+		return s.sendFiles(ctx, out, o, r.From, rate)
+	}
+	return o.image.walk.send(ctx, out, o.image.header, r)
 }
 
 func (s *Store) sendFiles(ctx context.Context, out io.Writer, o *offer, from backup.Place, rate int64) error {

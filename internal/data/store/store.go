@@ -134,6 +134,9 @@ type Store struct {
 
 	keptAfter atomic.Pointer[wire.Slot] // see KeepLogAfter
 
+	cuts    cuts
+	openCut func(context.Context, share.Span) (Cut, error) // see GatherWith
+
 	audited  atomic.Pointer[audit]
 	endAudit context.CancelFunc // belongs to SaveState
 
@@ -400,13 +403,18 @@ func (s *Store) SaveLog(saves []*machine.Save) error {
 func (s *Store) SaveState(saves []*machine.Save) error {
 	first := 0
 	for i, save := range saves {
-		if !save.Audit {
+		if !save.Audit && save.Cut == 0 {
 			continue
 		}
 		if err := s.saveState(saves[first : i+1]); err != nil {
 			return err
 		}
-		s.startAudit()
+		if save.Audit {
+			s.startAudit()
+		}
+		if held := s.cuts.remove(save.Cut); held != nil {
+			held.take()
+		}
 		first = i + 1
 	}
 	return s.saveState(saves[first:])

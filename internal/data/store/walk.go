@@ -7,26 +7,29 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/codec"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// maxLanes bounds the ranges of a walk. The records take one.
-const maxLanes = 17
+const (
+	// maxLanes bounds the ranges of a walk. The records take one.
+	maxLanes = 17
 
-// A filteredWalk picks one share out of a state that has more, as of one checkpoint (R35).
+	// The lanes of an ordered walk have the records, the pages, and from this one on the clients' keys.
+	firstClientLane = 2
+)
+
+// A filteredWalk sends the keys of one share as of one checkpoint (R35). It picks them out of this node's state,
+// or gathers them from several nodes (R38).
 //
 // Bins are scattered over all files, so it must read every key. It cuts them into lanes, which a quarter of the
 // processors read side by side. The first chunk is the share's record and then the checkpoint. Each other one is
@@ -34,130 +37,176 @@ const maxLanes = 17
 //	lane:8 | the bytes that were left out | size | the key at which the lane goes on | (size | key | size | value)…
 //
 // After a break the receiver says where each lane goes on, so the lanes may take turns in any order.
+//
+// An ordered walk sends one lane after another, and so can be a backup. A break then needs only its backup.Place.
 type filteredWalk struct {
-	store    *Store
-	state    *stateDB // acquired
-	snapshot *pebble.Snapshot
-	part     part
-	opening  []byte // the first chunk
-	lanes    []pebble.KeyRange
+	cut       Cut
+	share     share.Share
+	lanes     []Range
+	isOrdered bool
 
-	ctx    context.Context // ends with the walk
-	cancel context.CancelFunc
-	inUse  sync.RWMutex // each reader of the snapshot has a share
-	ending sync.Once
+	ctx context.Context // ends with the walk
+	end context.CancelFunc
+
+	mu    sync.Mutex
+	marks []mark // of the last chunks of an ordered walk
 }
 
-// startWalk returns an image with all that has been saved so far. The caller has acquired the state.
-func (s *Store) startWalk(state *stateDB, wanted share.Share) (_ *image, err error) {
-	if err := state.gatherer.flush(); err != nil {
-		return nil, err
-	}
-	w := &filteredWalk{store: s, part: part{wanted, s.seedIn(state.db)}}
-	w.ctx, w.cancel = context.WithCancel(s.ctx)
-	im := &image{walk: w, header: backup.Header{
-		DiskFormat: formatOf(wanted), Share: wanted, ID: rand.Uint64() | 1, Cluster: s.options.Cluster, Node: s.options.Node, Taken: time.Now().UTC(),
-	}}
-	if !state.acquire() { // A snapshot has replaced it. The receiver asks again.
-		w.cancel()
-		return im, nil
-	}
-	w.state, w.snapshot = state, state.db.NewSnapshot()
-	checkpoint, err := readRecord(w.snapshot, checkpointKey, codec.ParseCheckpoint)
-	if err == nil {
-		w.lanes, err = state.lanesFor(wanted)
-	}
-	if err == nil {
-		im.header.Estimate, err = state.estimateShare(wanted)
+// A mark says where an ordered walk goes on from a place.
+type mark struct {
+	place backup.Place
+	lane  int
+	start []byte
+}
+
+// GatherWith tells the store how to get a cut that has some bins, and lasts until ctx ends. It can then make
+// snapshots and backups of keys that it lacks. Call it before any is asked for.
+func (s *Store) GatherWith(open func(ctx context.Context, bins share.Span) (Cut, error)) {
+	s.openCut = open
+}
+
+// startWalk returns an image with all that has been saved so far. With a head, it is a backup.
+func (s *Store) startWalk(wanted share.Share, head Head) (_ *image, err error) {
+	w := &filteredWalk{share: wanted, isOrdered: head != nil || !s.share.Contains(wanted)}
+	w.ctx, w.end = context.WithCancel(s.ctx)
+	defer func() {
+		if err != nil {
+			w.end()
+		}
+	}()
+	if s.share.Contains(wanted) {
+		var held *Held
+		held, err = s.Hold(w.ctx)
+		w.cut = Helds{held}
+	} else {
+		w.cut, err = s.openCut(w.ctx, wanted.Span())
 	}
 	if err != nil {
-		return nil, errors.Join(err, w.end())
+		return nil, err
 	}
-	w.opening = codec.AppendCheckpoint(w.part.append(nil), checkpoint)
-	im.header.Slot, im.header.Level, im.header.Lanes = checkpoint.Slot, checkpoint.Levels.Active, len(w.lanes)
-	return im, nil
+	header, err := w.plan(head)
+	return &image{walk: w, header: header}, err
 }
 
-// commonRanges returns where the keys of Data lie that every node stores.
-func commonRanges() (ranges []pebble.KeyRange) {
-	for _, prefix := range append([]string{share.PagePrefix}, roster.Groups...) {
-		start, end := roster.Interval(prefix)
-		ranges = append(ranges, rangeOf(machine.Data, []byte(start), []byte(end)))
+// plan chooses the lanes, and returns the header.
+func (w *filteredWalk) plan(head Head) (backup.Header, error) {
+	own := w.cut.Own()
+	h := own.store.newHeader(w.share)
+	h.Slot, h.Level = own.checkpoint.Slot, own.checkpoint.Levels.Active
+	err := own.View(func(common machine.Scanner) (err error) {
+		if head != nil {
+			h.Removed = own.checkpoint.Removed
+			h.Position, h.Hash = head(common)
+		}
+		w.lanes, err = w.chooseLanes()
+		own.store.must(err)
+		return nil
+	})
+	if err != nil {
+		return h, err
 	}
-	return ranges
+	h.Lanes = len(w.lanes)
+	if h.Common, err = own.Size(share.None.Selection()); err != nil {
+		return h, err
+	}
+	h.Estimate, err = w.cut.Size(w.ctx, w.share.Selection())
+	return h, err
 }
 
-func rangeOf(space machine.Space, from, to []byte) (r pebble.KeyRange) {
-	r.Start, r.End = bounds(space, from, to)
-	return r
-}
-
-// lanesFor returns ranges that have all the keys of a share between them. Those of Data have about as many files each.
-func (d *stateDB) lanesFor(wanted share.Share) ([]pebble.KeyRange, error) {
-	lanes := []pebble.KeyRange{rangeOf(machine.Records, nil, nil)}
-	if wanted == share.None {
+// chooseLanes returns ranges that have all the keys between them. Those that are read side by side have about as many files each.
+func (w *filteredWalk) chooseLanes() ([]Range, error) {
+	lanes := []Range{rangeOf(machine.Records, nil, nil)}
+	switch {
+	case w.isOrdered:
+		return slices.Concat(lanes, []Range{rangeOf(machine.Data, pagesStart, pagesEnd)}, clientRanges()), nil
+	case w.share == share.None:
 		return append(lanes, commonRanges()...), nil
 	}
-	edges, err := d.dataEdges()
+	edges, err := w.cut.Own().state.dataEdges()
 	ranges := len(edges) - 1
 	count := min(ranges, maxLanes-1)
 	for i := range count {
-		lanes = append(lanes, pebble.KeyRange{Start: edges[i*ranges/count], End: edges[(i+1)*ranges/count]})
+		lanes = append(lanes, Range{edges[i*ranges/count], edges[(i+1)*ranges/count]})
 	}
 	return lanes, err
 }
 
-// estimateShare returns about how much of the disk a share takes.
-func (d *stateDB) estimateShare(wanted share.Share) (size int64, err error) {
-	sizeOf := func(r pebble.KeyRange) int64 {
-		size, failure := d.db.EstimateDiskUsage(r.Start, r.End)
-		err = errors.Join(err, failure)
-		return int64(size)
-	}
-	for _, r := range commonRanges() {
-		size += sizeOf(r)
-	}
-	spread := max(sizeOf(rangeOf(machine.Data, nil, nil))-size, 0)
-	size += sizeOf(rangeOf(machine.Records, nil, nil))
-	first, end := wanted.Bounds()
-	ownFirst, ownEnd := d.part.share.Bounds()
-	return size + spread/int64(max(ownEnd-ownFirst, 1))*int64(end-first), err
+// A laneChunk is any chunk of a walk but the first.
+type laneChunk struct {
+	lane    int
+	leftOut uint64
+	start   []byte
+	pairs   []byte
 }
 
-// end may be called again, and during a transfer, which then fails.
-func (w *filteredWalk) end() (err error) {
-	w.cancel()
-	w.ending.Do(func() {
-		w.inUse.Lock()
-		defer w.inUse.Unlock()
-		if w.state != nil {
-			err = w.snapshot.Close()
-			w.state.release()
+func (c laneChunk) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(c.lane)), c.leftOut)
+	return append(appendField(dst, c.start), c.pairs...)
+}
+
+func parseLaneChunk(chunk []byte, lanes int) (c laneChunk, err error) {
+	if len(chunk) == 0 || int(chunk[0]) >= lanes {
+		return c, errBadChunk
+	}
+	leftOut, n := binary.Uvarint(chunk[1:])
+	start, pairs, ok := cutField(chunk[1+max(n, 0):])
+	if n <= 0 || !ok {
+		return c, errBadChunk
+	}
+	return laneChunk{int(chunk[0]), leftOut, start, pairs}, nil
+}
+
+func (w *filteredWalk) note(m mark) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.marks = append(w.marks[max(len(w.marks)-resumeReach, 0):], m)
+}
+
+// lanesFrom returns what is left of each lane, if the walk can go on where a receiver has stopped.
+func (w *filteredWalk) lanesFrom(r request) (lanes []Range, canGoOn bool) {
+	lanes = slices.Clone(w.lanes)
+	switch {
+	case w.ctx.Err() != nil:
+		return nil, false
+	case r.From.Chunks == 0:
+		return lanes, true
+	case !w.isOrdered:
+		for i, start := range r.Starts[:min(len(r.Starts), len(lanes))] {
+			lanes[i] = lanes[i].overlap(Range{start, lanes[i].To})
 		}
-	})
-	return err
+		return lanes, true
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := slices.IndexFunc(w.marks, func(m mark) bool { return m.place == r.From })
+	if at < 0 {
+		return nil, false
+	}
+	m := w.marks[at]
+	clear(lanes[:m.lane])
+	lanes[m.lane].From = m.start
+	return lanes, true
 }
 
 func (w *filteredWalk) send(ctx context.Context, conn io.Writer, header backup.Header, r request) error {
-	if w.ctx.Err() != nil {
+	if r.From.ID != header.ID {
+		r = request{}
+	}
+	lanes, canGoOn := w.lanesFrom(r)
+	if !canGoOn {
 		return errWithdrawn
 	}
 	out, err := backup.NewWriter(conn, header)
 	if err != nil {
 		return err
 	}
-	lanes := slices.Clone(w.lanes)
-	if r.From.ID == header.ID && r.From.Chunks > 0 {
+	if own := w.cut.Own(); r.From.Chunks > 0 {
 		out.SkipTo(r.From)
-		for i, start := range r.Starts[:min(len(r.Starts), len(lanes))] {
-			if bytes.Compare(start, lanes[i].Start) > 0 {
-				lanes[i].Start = start
-			}
-		}
-	} else if err := out.Add(w.opening); err != nil {
+	} else if err := out.Add(codec.AppendCheckpoint(part{w.share, own.seed}.append(nil), own.checkpoint)); err != nil {
 		return err
+	} else {
+		w.note(mark{out.Place(), 0, lanes[0].From})
 	}
-
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(w.ctx, cancel)()
@@ -165,18 +214,18 @@ func (w *filteredWalk) send(ctx context.Context, conn io.Writer, header backup.H
 	var failure error
 	go func() {
 		defer close(chunks)
-		var readers errgroup.Group
-		readers.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
-		for i, lane := range lanes {
-			readers.Go(func() error { return w.read(ctx, i, lane, chunks) })
+		if failure = w.read(ctx, lanes, chunks); failure != nil && ctx.Err() == nil {
+			w.end() // The next request gets a new walk, from the keepers that are left.
 		}
-		failure = readers.Wait()
 	}()
 	for chunk := range chunks {
-		if err == nil {
-			if err = out.Add(chunk); err != nil {
-				cancel()
-			}
+		if err != nil {
+			continue
+		}
+		if err = out.Add(chunk); err != nil {
+			cancel()
+		} else if c, _ := parseLaneChunk(chunk, len(lanes)); w.isOrdered {
+			w.note(mark{out.Place(), c.lane, bytes.Clone(c.start)})
 		}
 	}
 	if err := cmp.Or(err, failure); err != nil {
@@ -185,32 +234,30 @@ func (w *filteredWalk) send(ctx context.Context, conn io.Writer, header backup.H
 	return out.Finish()
 }
 
-func (w *filteredWalk) read(ctx context.Context, number int, lane pebble.KeyRange, chunks chan<- []byte) error {
-	w.inUse.RLock()
-	defer w.inUse.RUnlock()
-	if w.ctx.Err() != nil {
-		return errWithdrawn
+func (w *filteredWalk) read(ctx context.Context, lanes []Range, chunks chan<- []byte) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+	if w.isOrdered {
+		readers.SetLimit(1)
 	}
-	if bytes.Compare(lane.Start, lane.End) >= 0 {
-		return nil
+	for i, lane := range lanes {
+		if lane.isEmpty() {
+			continue
+		}
+		readers.Go(func() error {
+			return merge(ctx, w.cut, w.share.Selection(), lane, func(b Batch) error {
+				if err := ctx.Err(); err != nil { // An earlier lane may have failed, and no mark must follow its last.
+					return err
+				}
+				if b.Next == nil {
+					b.Next = lane.To
+				}
+				chunks <- laneChunk{i, uint64(b.LeftOut), b.Next, b.Pairs}.append(nil)
+				return nil
+			})
+		})
 	}
-	var kept []byte
-	return w.store.eachChunk(ctx, w.snapshot, lane.Start, lane.End, func(all []byte) error {
-		var last []byte
-		kept = kept[:0]
-		for key, value := range pairsOf(all) {
-			if last = key; machine.Space(key[0]) != machine.Data || w.part.stores(key[1:]) {
-				kept = appendField(appendField(kept, key), value)
-			}
-		}
-		chunk := binary.AppendUvarint([]byte{byte(number)}, uint64(len(all)-len(kept)))
-		select {
-		case chunks <- append(appendField(chunk, successor(last)), kept...):
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
+	return readers.Wait()
 }
 
 // A lane is one range of a walk, as it arrives.
@@ -235,6 +282,9 @@ func (st *Staged) receiveWalk(ctx context.Context, r *backup.Reader) (err error)
 		return unusable(err)
 	}
 	err = st.store.readShowing(ctx, r, func(chunk []byte) (_ int64, err error) {
+		if r.Place().Chunks <= st.place.Chunks { // A restore goes on where the last of its nodes stopped.
+			return st.arrival.bytes, nil
+		}
 		if st.place = r.Place(); st.state == nil {
 			return 0, unusable(st.beginWalk(r.Header, chunk))
 		}
@@ -256,17 +306,26 @@ func (st *Staged) receiveWalk(ctx context.Context, r *backup.Reader) (err error)
 	return unusable(err)
 }
 
-func (st *Staged) beginWalk(h backup.Header, opening []byte) error {
+// parseOpening reads the first chunk of a walk.
+func parseOpening(h backup.Header, opening []byte) (part, *wire.Checkpoint, error) {
 	if len(opening) < partSize || h.Lanes > maxLanes {
-		return errBadChunk
+		return part{}, nil, errBadChunk
 	}
-	part, err := parsePart(opening[:partSize])
+	p, err := decodePart(opening[:partSize])
 	if err != nil {
-		return err
+		return p, nil, err
 	}
 	checkpoint, err := codec.ParseCheckpoint(opening[partSize:])
-	if err != nil || checkpoint.Slot != h.Slot {
-		return errors.Join(errBadChunk, err)
+	if err != nil || checkpoint.Slot != h.Slot || p.share != h.Share {
+		return p, nil, errors.Join(errBadChunk, err)
+	}
+	return p, checkpoint, nil
+}
+
+func (st *Staged) beginWalk(h backup.Header, opening []byte) error {
+	part, checkpoint, err := parseOpening(h, opening)
+	if err != nil {
+		return err
 	}
 	if st.state, err = st.store.openState(st.generation, false); err != nil {
 		return err
@@ -283,19 +342,15 @@ func (st *Staged) beginWalk(h backup.Header, opening []byte) error {
 	return nil
 }
 
-func (st *Staged) addToLane(chunk []byte) (err error) {
-	if len(chunk) == 0 || int(chunk[0]) >= len(st.lanes) {
-		return errBadChunk
+func (st *Staged) addToLane(chunk []byte) error {
+	c, err := parseLaneChunk(chunk, len(st.lanes))
+	if err != nil {
+		return err
 	}
-	l := &st.lanes[chunk[0]]
-	leftOut, n := binary.Uvarint(chunk[1:])
-	start, pairs, ok := cutField(chunk[1+max(n, 0):])
-	if n <= 0 || !ok {
-		return errBadChunk
-	}
-	l.start = bytes.Clone(start)
-	st.arrival.bytes += int64(len(pairs))
-	st.store.staging.spared.Add(int64(leftOut)) // A source that picks out a small share is not a slow one.
-	l.last, err = putPairs(l.files, pairs, l.last, partKey)
+	l := &st.lanes[c.lane]
+	l.start = bytes.Clone(c.start)
+	st.arrival.bytes += int64(len(c.pairs))
+	st.store.staging.spared.Add(int64(c.leftOut)) // A source that picks out a small share is not a slow one.
+	l.last, err = putPairs(l.files, c.pairs, l.last, partKey)
 	return err
 }

@@ -278,7 +278,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies, Defends: g.Defends, SawMove: g.SawMove,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
 		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source), Sightings: each(g.Sightings, packLink),
-		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result,
+		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result, AuditIsCopied: g.AuditIsCopied,
 	}
 }
 
@@ -290,7 +290,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies, Defends: p.Defends, SawMove: p.SawMove,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
 		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source), Sightings: each(p.Sightings, unpackLink),
-		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult},
+		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult}, AuditIsCopied: p.AuditIsCopied,
 	}
 }
 

@@ -17,9 +17,10 @@ import (
 // that slot, and its host hashes all keys and values as of then. Grants carry the result.
 //
 // Any node would also serve such a value for as long as no write met it. So the voters ask for a routine
-// audit as well. A reader asks for none unless it is in a dispute, but takes part in all.
+// audit as well. A spare reader asks for none unless it is in a dispute, but takes part in all.
 //
-// A voter tells a reader with a share the hash of just that share and the common keys (R35).
+// A voter tells a reader with a share the hash of just that share and the common keys (R35). A voter that has a
+// share itself takes the other bins' sums from the keepers of its replica, and so speaks for that (R38).
 
 // RoutineInterval is the usual Config.Interval.
 const RoutineInterval = 24 * time.Hour
@@ -66,11 +67,11 @@ func IsAudit(w *wire.Write) bool {
 }
 
 // WantsAudit reports whether this node should ask for an audit now.
-func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
+func (t *Tally) WantsAudit(isInReplica bool, now awake.Time) bool {
 	if t.audits.routineAt == 0 {
 		t.audits.routineAt = now.Add(t.cfg.Interval / shareAfterStart)
 	}
-	if (isVoter || t.audits.isSuspicious) && t.isRoutineDue(now) {
+	if (isInReplica || t.audits.isSuspicious) && t.isRoutineDue(now) {
 		return true
 	}
 	if now < t.audits.repeatAt {
@@ -79,7 +80,7 @@ func (t *Tally) WantsAudit(isVoter bool, now awake.Time) bool {
 	if slices.ContainsFunc(t.disputes, t.lacksAudit) {
 		return true
 	}
-	return isVoter && t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
+	return isInReplica && t.isCopy() && t.confirms(t.agrees, t.agrees) // No audit could confirm it before the outcomes agree.
 }
 
 // NoteContradictions is told how many inputs have differed from this node's copies (R34). A new one brings
@@ -145,6 +146,15 @@ func (t *Tally) AuditedFor(part share.Share) wire.Outcome {
 	return wire.Outcome{Slot: slot, Log: digest, Result: mix(hash, t.audits.result)}
 }
 
+// IsCopiedFor reports whether AuditedFor must count as no source. Once any voter has a share, a snapshot
+// may be of several replicas' keepers, and the name of the node that sent it says too little.
+func (t *Tally) IsCopiedFor(part share.Share) bool {
+	if t.cfg.RestsOnCopy != nil && t.cfg.RestsOnCopy(part) {
+		return true
+	}
+	return t.isCopy() && slices.ContainsFunc(t.voters, func(v Voter) bool { return !v.Share.IsWhole() })
+}
+
 // compareAudits judges the result that a voter has just stated. Later outcomes play no part. Otherwise a voter
 // that forked while the hashes were being worked out would keep the copy unconfirmed, and so never be outvoted.
 func (t *Tally) compareAudits(from wire.NodeID) Finding {
@@ -155,11 +165,16 @@ func (t *Tally) compareAudits(from wire.NodeID) Finding {
 	}
 	if theirs != own {
 		t.open(wire.Dispute{Voter: from, Slot: own.Slot, ByAudit: true}, "the data has forked: a peer stores other keys or values after the same log")
-		if t.isOutvotedBy(func(v *verdict) bool { return v.audit == theirs }) {
+		if t.isOutvotedBy(func(v *verdict) bool { return v.audit == theirs && !v.auditIsCopied }) {
 			return Outvoted
 		}
 	}
-	if t.isCopy() && t.confirms(func(voter Voter) bool { return t.verdict(voter.Node).audit == own }) {
+	if v := t.verdict(from); theirs == own && v.agrees && v.isOutvoted { // The keeper that was wrong has been rebuilt.
+		v.isOutvoted, v.hasDiffered = false, false
+	}
+	agrees := func(voter Voter) bool { return t.verdict(voter.Node).audit == own }
+	vouches := func(voter Voter) bool { return agrees(voter) && !t.verdict(voter.Node).auditIsCopied }
+	if t.isCopy() && t.confirms(vouches, agrees) {
 		t.cfg.Log.Info("an audit has confirmed the data that this node took by a snapshot", "slot", own.Slot)
 		return Confirmed
 	}
@@ -171,6 +186,6 @@ func (t *Tally) isCopy() bool { return t.cfg.Source() != t.cfg.Self }
 // confirms reports whether the voters that side with a copy are a majority that got there by separate ways.
 // All voters will do too, since nobody is then outvoted. Otherwise a cluster whose voters were
 // replaced in quick turn would never again have such a majority.
-func (t *Tally) confirms(sides func(Voter) bool) bool {
-	return t.hasMajority(sides) || t.count(sides) == len(t.voters)
+func (t *Tally) confirms(vouches, sides func(Voter) bool) bool {
+	return t.hasMajority(vouches) || t.count(sides) == len(t.voters)
 }

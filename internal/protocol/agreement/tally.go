@@ -37,6 +37,7 @@ type Voter struct {
 	Heard bool       // of late
 	Empty bool       // its present process has no data
 	Flags wire.Flags // of its last report
+	Share share.Share
 }
 
 // Config is what a Tally asks its node for.
@@ -57,6 +58,9 @@ type Config struct {
 
 	// Audited returns the latest hash of the keys and values that go with a share, and the slot as of which it was taken.
 	Audited func(share.Share) (wire.Slot, uint64)
+
+	// RestsOnCopy, if set, reports whether that hash has the sums of a keeper that is a copy itself.
+	RestsOnCopy func(share.Share) bool
 
 	// Interval is the time from any audit to the next routine one.
 	Interval time.Duration
@@ -92,7 +96,8 @@ type verdict struct {
 	source  wire.NodeID  // of the state that it came of
 	agrees  bool
 
-	audit wire.Outcome // from the same grant, so that source is its source too
+	audit         wire.Outcome // from the same grant, so that source is its source too
+	auditIsCopied bool         // if so, it has no source that could be named
 
 	hasDiffered bool // in any outcome or audit
 	isOutvoted  bool // a majority of sources has sided with this node since then
@@ -193,7 +198,7 @@ func (t *Tally) Compare(from wire.NodeID, g *wire.Grant, now awake.Time) Finding
 	v.outcome = g.Outcome
 	v.source = cmp.Or(g.Source, from)
 	v.agrees = g.Outcome == own
-	v.audit = g.Audit
+	v.audit, v.auditIsCopied = g.Audit, g.AuditIsCopied
 
 	finding := t.compareAudits(from)
 	if !v.agrees && t.doubt(from, now) {

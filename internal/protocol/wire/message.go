@@ -343,6 +343,9 @@ type Grant struct {
 	// Audit is the grantor's latest hash of all its keys and values, or zero (R21).
 	Audit Outcome
 
+	// AuditIsCopied says that Audit rests on data whose source no name could give, so it counts as no source (R38).
+	AuditIsCopied bool
+
 	// ReaderGap, unless zero, is how far the holder's wall clock is ahead of some other
 	// reader's. That is more than max_clock_offset allows (R9).
 	ReaderGap time.Duration

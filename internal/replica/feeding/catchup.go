@@ -114,8 +114,15 @@ func (f *Feeder) WatchSource(now awake.Time, t Transfers) (hangUp bool) {
 // It names none if there is none. mayJoin says which peers an empty node may copy.
 func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	c := &f.catchUp
+	supplies := canSupply
+	isAtHand := func(p *peers.Peer) bool {
+		return canSupply(p, f.cfg.Share) && p.Is(wire.Current) && !p.Is(wire.Disputed)
+	}
+	if f.peers.Nearest(isAtHand) == nil && f.peers.Nearest(func(p *peers.Peer) bool { return canGather(p, f.cfg.Share) }) != nil {
+		supplies = canGather
+	}
 	offers := func(p *peers.Peer) bool {
-		if slices.Contains(c.refusers, p.Node) || !canSupply(p, f.cfg.Share) {
+		if slices.Contains(c.refusers, p.Node) || !supplies(p, f.cfg.Share) {
 			return false
 		}
 		mayCopy := f.peers.IsInCluster(p)
@@ -147,6 +154,11 @@ func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 // canSupply reports whether a peer stores all of a share, and can pick that out (R35).
 func canSupply(p *peers.Peer, wanted share.Share) bool {
 	return p.Report().Share.Contains(wanted) && (wanted.IsWhole() || p.Log.Level >= version.Shares)
+}
+
+// canGather reports whether a peer can get any share from other keepers. That takes an entry in the log (R38).
+func canGather(p *peers.Peer, _ share.Share) bool {
+	return !p.Report().Share.IsWhole() && p.Is(wire.Leased)
 }
 
 // bestSource returns the least missed peer that is fit, or one as near with an equal share. That sends its files, and need not walk them.

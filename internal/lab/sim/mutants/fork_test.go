@@ -58,7 +58,7 @@ func init() {
 			{"replica.New", `c.Source == ""`, `false`},
 		}},
 		{"R21/majority_confirms_a_copy", "sim.TestR21ConfirmedCopyCounts", wrongAnswer, []patch{
-			{"agreement.Tally.confirms", `t.hasMajority(sides)`, `false`},
+			{"agreement.Tally.confirms", `t.hasMajority(vouches)`, `false`},
 		}},
 		{"R21/all_voters_confirm_a_copy", "sim.TestR21CopiesCountOnceAllVotersAgree", wrongAnswer, []patch{
 			{"agreement.Tally.confirms", `t.count(sides) == len(t.voters)`, `false`},

@@ -19,9 +19,9 @@ func init() {
 			{"roster.View.WithMembers", `if stays`, `if stays && false`},
 		}},
 		{"R35/a_source_contains_the_share", copies, unitTest, []patch{{"store.Store.checkSupplies", `!d.part.share.Contains(wanted)`, `false`}}},
-		{"R35/a_walk_keeps_the_records", copies, unitTest, []patch{{"store.filteredWalk.read", `machine.Space(key[0]) != machine.Data ||`, ``}}},
+		{"R35/a_walk_keeps_the_records", copies, unitTest, []patch{{"store.selects", `return keys.Common`, `return false`}}},
 		{"R35/a_walk_is_of_one_moment", "store.TestAWalkGoesOnAfterBreaksAsOfItsStart", unitTest, []patch{
-			{"store.filteredWalk.read", `w.snapshot`, `w.state.db.NewSnapshot()`},
+			{"store.Held.Read", `h.snapshot`, `h.state.db`},
 		}},
 		{"R35/a_share_saves_every_flush", "store.TestAShareSavesOnlyItsOwnKeys", unitTest, []patch{{"store.part.filter", `!m.Ranged && !p.stores(m.Key)`, `(m.Ranged || !p.stores(m.Key))`}}},
 		{"R35/a_share_counts_no_keys", "store.TestAShareSavesOnlyItsOwnKeys", unitTest, []patch{{"store.Store.CountInMemory", `s.share.IsWhole()`, `true`}}},
@@ -34,7 +34,7 @@ func init() {
 			{"server.pending.runScan", `s.isPartial()`, `false`},
 		}},
 		{"R35/a_peer_scans_after_the_barrier", "cluster.TestANodeWithAShareListsAndCountsEveryKey", unitTest, []patch{
-			{"server.Server.scanForPeer", `request.Barrier)`, `0)`},
+			{"cut.part.reach", `r.Slot != 0`, `false`},
 		}},
 		{"R35/audits_name_their_share", "agreement.TestAShareIsComparedOnlyWithTheSameShare", unitTest, []patch{
 			{"agreement.Tally.AuditedFor", `!part.IsWhole()`, `false`},

@@ -2852,6 +2852,7 @@ type Grant struct {
 	AuditSlot     uint64                 `protobuf:"varint,28,opt,name=audit_slot,json=auditSlot,proto3" json:"audit_slot,omitempty"`
 	AuditLog      uint64                 `protobuf:"fixed64,29,opt,name=audit_log,json=auditLog,proto3" json:"audit_log,omitempty"`
 	AuditResult   uint64                 `protobuf:"fixed64,30,opt,name=audit_result,json=auditResult,proto3" json:"audit_result,omitempty"`
+	AuditIsCopied bool                   `protobuf:"varint,180,opt,name=audit_is_copied,json=auditIsCopied,proto3" json:"audit_is_copied,omitempty"`
 	Defends       bool                   `protobuf:"varint,10,opt,name=defends,proto3" json:"defends,omitempty"`
 	Sightings     []*Link                `protobuf:"bytes,31,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	SawMove       bool                   `protobuf:"varint,32,opt,name=saw_move,json=sawMove,proto3" json:"saw_move,omitempty"`
@@ -3015,6 +3016,13 @@ func (x *Grant) GetAuditResult() uint64 {
 		return x.AuditResult
 	}
 	return 0
+}
+
+func (x *Grant) GetAuditIsCopied() bool {
+	if x != nil {
+		return x.AuditIsCopied
+	}
+	return false
 }
 
 func (x *Grant) GetDefends() bool {
@@ -4717,7 +4725,7 @@ const file_perch_proto_rawDesc = "" +
 	"clockBound\x12\x18\n" +
 	"\acompare\x18\x0e \x01(\x04R\acompare\x12\x15\n" +
 	"\x05timed\x18\x8c\x01 \x01(\bR\x05timed\x12\x1c\n" +
-	"\tnot_plain\x18\x8d\x01 \x01(\bR\bnotPlain\"\xb3\x05\n" +
+	"\tnot_plain\x18\x8d\x01 \x01(\bR\bnotPlain\"\xdc\x05\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -4741,7 +4749,8 @@ const file_perch_proto_rawDesc = "" +
 	"\n" +
 	"audit_slot\x18\x1c \x01(\x04R\tauditSlot\x12\x1b\n" +
 	"\taudit_log\x18\x1d \x01(\x06R\bauditLog\x12!\n" +
-	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\x12\x18\n" +
+	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\x12'\n" +
+	"\x0faudit_is_copied\x18\xb4\x01 \x01(\bR\rauditIsCopied\x12\x18\n" +
 	"\adefends\x18\n" +
 	" \x01(\bR\adefends\x12)\n" +
 	"\tsightings\x18\x1f \x03(\v2\v.perch.LinkR\tsightings\x12\x19\n" +

@@ -2832,6 +2832,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditIsCopied {
+		i--
+		if m.AuditIsCopied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TimedFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedFloor))
 		i--
@@ -5584,6 +5596,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.TimedFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimedFloor))
+	}
+	if m.AuditIsCopied {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13162,6 +13177,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditIsCopied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuditIsCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
