@@ -86,6 +86,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} runs, but holds no lease or has not caught up."}
 
+      - alert: PerchStillDrained
+        expr: perch_drained == 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has been drained for a day."}
+
       - alert: PerchLinkDown
         expr: perch_peer_silent == 1 or perch_peer_detoured == 1
         for: 10m

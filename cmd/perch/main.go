@@ -65,6 +65,8 @@ func newRootCommand() *cobra.Command {
 		newEdgeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
 		newMemberCommand(),
 		newRosterCommand(),
 		newSharesCommand(),

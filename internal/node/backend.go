@@ -96,6 +96,7 @@ func (n *node) View() admin.View {
 		UsesShares:       n.machine.Spreading().IsOn(),
 		Declined:         n.store.Declined(),
 		NoRoom:           n.store.Refusal(),
+		Stopping:         n.isStopping.Load(),
 		MasterOf:         n.sentinel.Regions(),
 	}
 }

@@ -91,6 +91,8 @@ func (l *ledger) apply(e *wire.Entry) bool {
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
+	} else if inSequence && w.Drain != nil {
+		l.view = l.view.WithDrain(w.Drain)
 	} else if inSequence && w.Signature != nil {
 		l.signatures = l.signatures.With(w.Signature)
 	}

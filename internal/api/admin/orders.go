@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
@@ -33,6 +34,8 @@ const (
 	verbRemove  verb = "remove"
 	verbUpgrade verb = "upgrade"
 	verbSpread  verb = "spread"
+	verbDrain   verb = "drain"
+	verbUndrain verb = "undrain"
 )
 
 // These answers say what became of an order that did not succeed. Any other
@@ -49,13 +52,14 @@ type order struct {
 	// Base, with ID, is the version of the membership that a change of it was meant for.
 	Base uint64 `json:"base,omitempty"`
 
-	// Seen is when the command last saw the node that it tells to recover or to upgrade.
+	// Seen is when the command last saw the node that it tells to recover, upgrade or drain.
 	Seen     replica.Moment `json:"seen,omitzero"`
 	Recovery recovery.Order `json:"recovery,omitzero"`
 
 	Cluster    string        `json:"cluster"`
 	ID         uint64        `json:"id,omitempty,string"`
 	Member     Member        `json:"member,omitzero"`
+	Target     string        `json:"target,omitempty"` // a node or a region
 	Prefix     []byte        `json:"prefix,omitempty"`
 	Responders []string      `json:"responders,omitempty"`
 	Budget     time.Duration `json:"budget,omitempty"`
@@ -85,6 +89,9 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return func(r *replica.Replica, done machine.Done) { replica.RaiseLevel(r, o.Seen, o.Level, done) }, nil
 	case verbSpread:
 		return n.SpreadKeys(), nil
+	case verbDrain, verbUndrain:
+		drain := wire.Drain{Target: o.Target, Ends: v == verbUndrain}
+		return func(r *replica.Replica, done machine.Done) { replica.Drain(r, o.Seen, drain, done) }, nil
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:
@@ -99,6 +106,25 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return o.ifCurrent(func(r *replica.Replica, done machine.Done) { r.RemoveMember(node, done) }), nil
 	}
 	return nil, fmt.Errorf("this node knows no order %q: upgrade it", v)
+}
+
+// subject returns what the node's log should say of an order, so that it can be traced and undone.
+func (o order) subject(v verb) (attributes []any) {
+	add := func(name string, value any, isSet bool) {
+		if isSet {
+			attributes = append(attributes, name, value)
+		}
+	}
+	add("target", cmp.Or(o.Target, o.Member.Name), o.Target != "" || o.Member.Name != "")
+	add("region", o.Member.Region, o.Member.Region != "")
+	add("address", o.Member.Address, o.Member.Address != "")
+	add("prefix", printable(string(o.Prefix)), v == verbPin || v == verbUnpin || v == verbStrict)
+	add("responders", strings.Join(o.Responders, ","), len(o.Responders) > 0)
+	add("budget", o.Budget.String(), o.Budget != 0)
+	add("all", true, o.All)
+	add("feature_level", o.Level, o.Level != 0)
+	add("backup", o.Backup, o.Backup != "")
+	return attributes
 }
 
 // afterListening puts off an order to found a cluster while the node has only just started.

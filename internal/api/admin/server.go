@@ -2,7 +2,7 @@
 // of all the cluster's servers that carries out the commands.
 //
 //	GET  /healthz       200 while the process serves
-//	GET  /readyz        200 while it holds a lease and has caught up, else why not
+//	GET  /readyz        200 while it holds a lease and has caught up, else why not; with ?drained=ok, a drained node needs no lease
 //	GET  /              the status page, which is fed by each node's /pulse
 //	GET  /status        a NodeStatus as JSON
 //	GET  /metrics       for Prometheus
@@ -95,6 +95,7 @@ type Operation func(r *replica.Replica, done machine.Done)
 type View struct {
 	Cluster, Region string
 	Replica         *replica.Status
+	Stopping        bool      // it has been told to, and may still be seeing its clients off
 	Leased          bool      // by the clock, just now
 	Expires         time.Time // its certificate, if it has one
 	Traffic         map[wire.NodeID]transport.Traffic
@@ -171,8 +172,13 @@ type handlers struct {
 	reporting *fair.Turns // see inTurn
 }
 
-func (h handlers) ready(w http.ResponseWriter, _ *http.Request) {
-	if why := h.node.View().waiting(); why != "" {
+func (h handlers) ready(w http.ResponseWriter, r *http.Request) {
+	view := h.node.View()
+	why := view.waiting()
+	if why == "" && view.Replica.Drained && r.URL.Query().Get("drained") != "ok" {
+		why = "it is drained"
+	}
+	if why != "" {
 		answer(w, http.StatusServiceUnavailable, "not ready: "+why)
 		return
 	}
@@ -207,10 +213,14 @@ func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
 	defer cancel()
-	switch err := h.node.Operate(ctx, operation); err {
-	case nil:
-		h.log.Info("carried out an operator's order", "order", v, "user", h.userOf(r), "from", r.RemoteAddr)
+	log := h.log.With("order", v).With(o.subject(v)...).With("user", h.userOf(r), "from", r.RemoteAddr)
+	switch err := h.node.Operate(ctx, operation); {
+	case err == nil:
+		log.Info("carried out an operator's order")
 		answer(w, http.StatusOK, "done")
+	case errors.Is(err, machine.ErrUnknown):
+		log.Warn("an operator's order may or may not take effect")
+		answer(w, statusUnknown, err.Error())
 	default:
 		answer(w, statusCodeOf(err), err.Error())
 	}

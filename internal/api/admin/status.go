@@ -90,6 +90,9 @@ type NodeStatus struct {
 	BadClock bool   `json:"bad_clock"`
 	Clock    Clock  `json:"clock"`
 
+	// Drained says that it knows of its drain (R40). It is then Ready without a lease.
+	Drained bool `json:"drained,omitempty"`
+
 	// Retired has the names that were removed, and can never return.
 	Retired []wire.NodeID `json:"retired,omitempty"`
 
@@ -149,6 +152,8 @@ type Member struct {
 
 	Share     share.Share `json:"share,omitzero"`
 	Completes string      `json:"completes,omitempty"` // the voter whose keeper it is (R37)
+
+	Drained bool `json:"drained,omitempty"`
 }
 
 // Range gives the responders for the keys from Start up to End, or without end
@@ -191,6 +196,8 @@ type Peer struct {
 // waiting says why the node is not ready, or is empty if it is.
 func (v View) waiting() string {
 	switch {
+	case v.Stopping && v.Replica.Ready:
+		return "it is shutting down"
 	case !v.Replica.Ready && v.Receiving != nil:
 		return fmt.Sprintf("it is receiving its data, and has %s", v.Receiving)
 	case !v.Replica.Ready && v.Declined != "":
@@ -199,7 +206,7 @@ func (v View) waiting() string {
 		return v.Replica.Waiting + "; its disk has no room for the data: " + v.NoRoom
 	case !v.Replica.Ready:
 		return v.Replica.Waiting
-	case !v.Leased && !v.Replica.TooFar:
+	case !v.Leased && !v.Replica.TooFar && !v.Replica.Drained:
 		return "it holds no lease"
 	}
 	return ""
@@ -216,6 +223,7 @@ func describe(v View) NodeStatus {
 	}
 	s.Timed, s.HorizonWaitMS = v.Leased && r.Horizons.IsTimed, milliseconds(r.Counters.Doubts.Waited)
 	s.Moment = r.Moment
+	s.Drained = r.Drained
 	s.Retired = r.Retired
 	s.Files = v.Files
 	s.ScheduledBackups = v.ScheduledBackups
@@ -262,7 +270,7 @@ func describe(v View) NodeStatus {
 
 func describeMembership(r *replica.Status) (members []Member) {
 	for _, m := range r.Members {
-		members = append(members, Member{string(m.Node), m.Region, m.Address, m.Voter, m.Share, string(m.Completes)})
+		members = append(members, Member{string(m.Node), m.Region, m.Address, m.Voter, m.Share, string(m.Completes), m.Drained})
 	}
 	return members
 }

@@ -252,6 +252,9 @@ func (s *Survey) row(n NodeStatus) []string {
 	} else if m, isMember := s.member(n.Name); isMember && m.Region != n.Region {
 		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
+	if m, _ := s.member(n.Name); m.Drained {
+		notes = slices.Insert(notes, 0, "DRAINED")
+	}
 	notes = append(notes, s.addressNotes(n)...)
 	notes = append(notes, n.linkNotes()...)
 	if n.Caution != "" {

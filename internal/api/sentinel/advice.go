@@ -188,7 +188,7 @@ func (s *Sentinel) RequestLeave() {
 	s.leaveRequestEnds = time.Now().Add(leaveRequestTime)
 }
 
-func (s *Sentinel) isAskedToLeave() bool { return s.lookedAt.Before(s.leaveRequestEnds) }
+func (s *Sentinel) isAskedToLeave() bool { return s.isDrained || s.lookedAt.Before(s.leaveRequestEnds) }
 
 func (s *Sentinel) isLeaving() bool { return s.stopping || s.isAskedToLeave() }
 

@@ -94,6 +94,7 @@ type Sentinel struct {
 	censuses         map[string]census // by region
 	homeRequestEnds  time.Time
 	leaveRequestEnds time.Time
+	isDrained        bool // as of the last look (R40)
 }
 
 // fitness is whether this node should have clients, smoothed so that a brief lapse moves none.
@@ -178,6 +179,7 @@ func (s *Sentinel) look(now time.Time) {
 	if !status.Started {
 		return
 	}
+	s.isDrained = status.Drained
 	s.fitness.observe(status.Ready, now, elapsed)
 	s.listened += elapsed
 	if status.Outsider { // It hears no member, and would list itself for every region.

@@ -70,7 +70,7 @@ func sameValue(a, b *wire.Entry) bool {
 	return a.Author == b.Author && a.StopTime == b.StopTime && a.ClockBound == b.ClockBound && a.TrueTime == b.TrueTime && a.Origin == b.Origin && a.Seq == b.Seq && bytes.Equal(a.Command, b.Command) &&
 		reflect.DeepEqual(a.Roster, b.Roster) && reflect.DeepEqual(a.Members, b.Members) && reflect.DeepEqual(a.Join, b.Join) &&
 		reflect.DeepEqual(a.Signature, b.Signature) && a.Level == b.Level && a.Offer == b.Offer && a.Raise == b.Raise &&
-		a.Sweep == b.Sweep && reflect.DeepEqual(a.Notice, b.Notice)
+		a.Sweep == b.Sweep && reflect.DeepEqual(a.Drain, b.Drain) && reflect.DeepEqual(a.Notice, b.Notice)
 }
 
 func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {

@@ -147,6 +147,8 @@ func describeWrite(w wire.Write) string {
 		return fmt.Sprintf("%s roster %+v", id, *w.Roster)
 	case w.Members != nil:
 		return fmt.Sprintf("%s members %s on %d", id, describeAll(w.Members.Members, describeMember), w.Members.Base)
+	case w.Drain != nil:
+		return fmt.Sprintf("%s drain %+v", id, *w.Drain)
 	case w.Sweep:
 		return id + " sweep"
 	case w.Notice != nil:

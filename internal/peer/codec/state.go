@@ -132,6 +132,9 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 	if c := w.Members; c != nil {
 		p.Members = &pb.MemberChange{Base: c.Base, Members: each(c.Members, packMember)}
 	}
+	if d := w.Drain; d != nil {
+		p.Drain = &pb.Drain{Target: d.Target, Ends: d.Ends}
+	}
 	if j := w.Join; j != nil {
 		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames, Share: packShare(j.Share)}
 	}
@@ -160,6 +163,9 @@ func unpackWrite(p *pb.Write) wire.Write {
 	if c := p.GetMembers(); c != nil {
 		w.Members = &wire.MemberChange{Base: c.Base, Members: each(c.Members, unpackMember)}
 	}
+	if d := p.GetDrain(); d != nil {
+		w.Drain = &wire.Drain{Target: d.Target, Ends: d.Ends}
+	}
 	if j := p.GetJoin(); j != nil {
 		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames, Share: unpackShare(j.Share)}
 	}
@@ -171,14 +177,14 @@ func unpackWrite(p *pb.Write) wire.Write {
 
 func packMember(m wire.Member) *pb.Member {
 	return &pb.Member{
-		Node: string(m.Node), Region: m.Region, Address: m.Address,
+		Node: string(m.Node), Region: m.Region, Address: m.Address, Drained: m.Drained,
 		Voter: m.Voter, Incarnation: uint64(m.Incarnation), Share: packShare(m.Share), Completes: string(m.Completes),
 	}
 }
 
 func unpackMember(p *pb.Member) wire.Member {
 	return wire.Member{
-		Node: wire.NodeID(p.Node), Region: p.Region, Address: p.Address,
+		Node: wire.NodeID(p.Node), Region: p.Region, Address: p.Address, Drained: p.Drained,
 		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation), Share: unpackShare(p.Share), Completes: wire.NodeID(p.Completes),
 	}
 }

@@ -60,7 +60,7 @@ func (a *audits) hurry() {
 // IsAudit reports whether a write asks the voters for an audit.
 func IsAudit(w *wire.Write) bool {
 	hasBody := w.Command != nil || w.Roster != nil || w.Members != nil || w.Signature != nil
-	if w.Offer != 0 || w.Raise != 0 || w.Sweep {
+	if w.Offer != 0 || w.Raise != 0 || w.Sweep || w.Drain != nil {
 		return false
 	}
 	return w.Origin != 0 && !hasBody

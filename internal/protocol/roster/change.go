@@ -56,12 +56,12 @@ func (v *View) keepsKeepers(next *View) bool {
 }
 
 // WithMembers returns the view with the given members. Those that stay keep their
-// incarnations and shares.
+// incarnations, shares and drains.
 func (v *View) WithMembers(members []wire.Member) *View {
 	members = slices.Clone(members)
 	for i, m := range members {
 		old, stays := v.Member(m.Node)
-		members[i].Incarnation = old.Incarnation
+		members[i].Incarnation, members[i].Drained = old.Incarnation, old.Drained
 		if stays {
 			members[i].Share = old.Share
 		}

@@ -71,6 +71,9 @@ const Shares = unreleased
 // Horizons lets voters give timed grants, whose debts an earlier build would overlook (R32).
 const Horizons = unreleased
 
+// Drains lets the log say which members are out of service (R40).
+const Drains = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

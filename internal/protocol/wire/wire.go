@@ -216,6 +216,7 @@ type Write struct {
 	Command   []byte // for the state machine: one command, or a batch (R26)
 	Roster    *RosterChange
 	Members   *MemberChange
+	Drain     *Drain
 	Join      *Join
 	Signature *Signature
 	Sweep     bool // voids the notices from before its slot (R30)
@@ -266,6 +267,9 @@ type Member struct {
 	Address string // where peers reach it, unless their cluster file says otherwise
 	Voter   bool
 
+	// Drained says that it gets no lease and should not lead. It votes all the same (R40).
+	Drained bool
+
 	// Incarnation is the run that joined last, or zero.
 	Incarnation Incarnation
 
@@ -275,6 +279,15 @@ type Member struct {
 	// Completes, if set, is the voter whose replica this reader belongs to, as one of its keepers (R37).
 	Completes NodeID
 }
+
+// Drain takes a node, or the members of a region, out of service, or puts them back (R40).
+type Drain struct {
+	Target string
+	Ends   bool
+}
+
+// Covers reports whether a member is the target, or is in it.
+func (d *Drain) Covers(m Member) bool { return d.Target == string(m.Node) || d.Target == m.Region }
 
 // MemberChange replaces the membership, if that is still at version Base.
 // Members that stay keep their incarnations and shares (R15).

@@ -105,7 +105,7 @@ func (m *Monitor) IsFitToLead(v View, p *peers.Peer) bool {
 	switch {
 	case !m.Electorate(v).HearsMajority(p.Node), !p.IsVoter(), p.IsSilent():
 		return false
-	case !p.Is(wire.HasJoined), p.Is(wire.Leaving), p.Survey().SittingOut:
+	case !p.Is(wire.HasJoined), p.Is(wire.Leaving), p.Survey().SittingOut, p.Member().Drained:
 		return false
 	case p != m.peers.Self() && !p.Standing.Admitted():
 		return false

@@ -50,10 +50,20 @@ type self struct {
 }
 
 // Trouble says why this node should hand back its lease and its turn as leader. It is empty if the node is well.
-func (m *Monitor) Trouble() string { return m.self.trouble }
+func (m *Monitor) Trouble() string {
+	if m.self.trouble == "" && m.isDrained() {
+		return "it is drained"
+	}
+	return m.self.trouble
+}
+
+// Illness is Trouble, but for an operator's drain (R40).
+func (m *Monitor) Illness() string { return m.self.trouble }
+
+func (m *Monitor) isDrained() bool { return m.peers.Self().Member().Drained }
 
 // IsDraining reports whether the trouble is one that lasts, so that the other nodes should not rely on this one: see wire.Survey.SittingOut.
-func (m *Monitor) IsDraining() bool { return m.self.isDraining }
+func (m *Monitor) IsDraining() bool { return m.self.isDraining || m.isDrained() }
 
 // IsStrained reports whether this node has lately been waking late.
 func (m *Monitor) IsStrained() bool { return m.self.strain.Strained() }

@@ -25,7 +25,7 @@ func init() {
 			{"replica.Replica.isTooFarForALease", `r.current()`, `true`},
 		}},
 		{"excuses/far_node_needs_leased_voters", "sim.TestAFarVoterIsNotReadyWhileMostOthersHaveNoLease", timing, []patch{
-			{"replica.Replica.isTooFarForALease", `r.peers.HasMajority(peers.Saying(wire.Leased))`, `true`},
+			{"replica.Replica.isTooFarForALease", `othersAreWell && `, `(othersAreWell || true) && `},
 		}},
 		{"excuses/late_node_is_not_ready", "sim.TestAVoterThatIsLaterThanDistanceExplainsIsNotReady", timing, []patch{
 			{"leadership.MayOnlySlowTakeovers", `roundTrip <= tripBudget`, `true`},

@@ -377,6 +377,7 @@ type Write struct {
 	Raise         uint32                 `protobuf:"varint,111,opt,name=raise,proto3" json:"raise,omitempty"`
 	Notice        *Notice                `protobuf:"bytes,14,opt,name=notice,proto3" json:"notice,omitempty"`
 	Sweep         bool                   `protobuf:"varint,130,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Drain         *Drain                 `protobuf:"bytes,140,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +503,65 @@ func (x *Write) GetSweep() bool {
 	return false
 }
 
+func (x *Write) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+type Drain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Ends          bool                   `protobuf:"varint,2,opt,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drain) Reset() {
+	*x = Drain{}
+	mi := &file_perch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drain) ProtoMessage() {}
+
+func (x *Drain) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
+func (*Drain) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Drain) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Drain) GetEnds() bool {
+	if x != nil {
+		return x.Ends
+	}
+	return false
+}
+
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -516,7 +576,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_perch_proto_msgTypes[6]
+	mi := &file_perch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +588,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[6]
+	mi := &file_perch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +601,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{6}
+	return file_perch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -602,7 +662,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_perch_proto_msgTypes[7]
+	mi := &file_perch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +674,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[7]
+	mi := &file_perch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +687,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{7}
+	return file_perch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterChange) GetStart() []byte {
@@ -696,7 +756,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_perch_proto_msgTypes[8]
+	mi := &file_perch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +768,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[8]
+	mi := &file_perch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +781,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{8}
+	return file_perch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberChange) GetBase() uint64 {
@@ -747,13 +807,14 @@ type Member struct {
 	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Share         uint32                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`
 	Completes     string                 `protobuf:"bytes,170,opt,name=completes,proto3" json:"completes,omitempty"`
+	Drained       bool                   `protobuf:"varint,15,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_perch_proto_msgTypes[9]
+	mi := &file_perch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +826,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[9]
+	mi := &file_perch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +839,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{9}
+	return file_perch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetNode() string {
@@ -830,6 +891,13 @@ func (x *Member) GetCompletes() string {
 	return ""
 }
 
+func (x *Member) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -843,7 +911,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +923,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +936,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{10}
+	return file_perch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Join) GetPeer() *Peer {
@@ -921,7 +989,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1001,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1014,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{11}
+	return file_perch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Signature) GetNode() string {
@@ -1012,7 +1080,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1092,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1105,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Vote) GetPromised() *Ballot {
@@ -1111,7 +1179,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1191,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1204,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetCluster() uint64 {
@@ -1296,7 +1364,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1376,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1389,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Offer) GetOrigin() uint64 {
@@ -1349,7 +1417,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1429,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1442,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1410,7 +1478,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1490,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1503,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1476,7 +1544,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1556,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1569,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1565,7 +1633,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1645,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1658,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -2075,7 +2143,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2155,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2168,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -2305,7 +2373,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2385,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2398,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Horizon) GetUntil() int64 {
@@ -2379,7 +2447,7 @@ type NoticeRun struct {
 
 func (x *NoticeRun) Reset() {
 	*x = NoticeRun{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2459,7 @@ func (x *NoticeRun) String() string {
 func (*NoticeRun) ProtoMessage() {}
 
 func (x *NoticeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2472,7 @@ func (x *NoticeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoticeRun.ProtoReflect.Descriptor instead.
 func (*NoticeRun) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NoticeRun) GetOrigin() uint64 {
@@ -2437,7 +2505,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2517,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2530,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Notices) GetWrites() []*Announced {
@@ -2482,7 +2550,7 @@ type Announced struct {
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2562,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2575,7 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Announced) GetNotice() *Notice {
@@ -2545,7 +2613,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2625,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2638,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2675,7 +2743,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2755,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2768,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Link) GetTo() string {
@@ -2741,7 +2809,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2821,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2834,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2864,7 +2932,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2944,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2957,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -3075,7 +3143,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3155,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3168,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -3166,7 +3234,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3246,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3259,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -3249,7 +3317,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3329,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3342,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fetch) GetAttempt() uint64 {
@@ -3324,7 +3392,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3404,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3417,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Page) GetAttempt() uint64 {
@@ -3391,7 +3459,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3471,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3484,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -3451,7 +3519,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3531,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3544,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -3510,7 +3578,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3590,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3603,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -3565,7 +3633,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3645,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3658,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -3647,7 +3715,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3727,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3740,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -3762,7 +3830,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3842,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3855,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3815,7 +3883,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3895,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3908,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Proof) GetSignatures() []*Signature {
@@ -3877,7 +3945,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3957,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3970,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{39}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Stop) GetSlot() uint64 {
@@ -3950,7 +4018,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4030,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4043,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{40}
+	return file_perch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Omission) GetIndex() uint32 {
@@ -4001,7 +4069,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4081,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4094,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{41}
+	return file_perch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Parcel) GetBody() []byte {
@@ -4045,7 +4113,7 @@ type ParcelHeld struct {
 
 func (x *ParcelHeld) Reset() {
 	*x = ParcelHeld{}
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4125,7 @@ func (x *ParcelHeld) String() string {
 func (*ParcelHeld) ProtoMessage() {}
 
 func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4138,7 @@ func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHeld.ProtoReflect.Descriptor instead.
 func (*ParcelHeld) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{42}
+	return file_perch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ParcelHeld) GetDigest() []byte {
@@ -4091,7 +4159,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[43]
+	mi := &file_perch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4171,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[43]
+	mi := &file_perch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4184,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{43}
+	return file_perch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -4153,7 +4221,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4233,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[44]
+	mi := &file_perch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4246,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{44}
+	return file_perch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Segment) GetTunnel() uint64 {
@@ -4226,7 +4294,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4306,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[45]
+	mi := &file_perch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4319,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{45}
+	return file_perch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Query) GetId() uint64 {
@@ -4280,7 +4348,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4360,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[46]
+	mi := &file_perch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4373,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{46}
+	return file_perch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -4348,7 +4416,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[47]
+	mi := &file_perch_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4428,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[47]
+	mi := &file_perch_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4441,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{47}
+	return file_perch_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -4414,7 +4482,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[48]
+	mi := &file_perch_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4494,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[48]
+	mi := &file_perch_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4507,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{48}
+	return file_perch_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -4485,7 +4553,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\x98\x03\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xbd\x03\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -4501,7 +4569,11 @@ const file_perch_proto_rawDesc = "" +
 	"\x05offer\x18n \x01(\rR\x05offer\x12\x14\n" +
 	"\x05raise\x18o \x01(\rR\x05raise\x12%\n" +
 	"\x06notice\x18\x0e \x01(\v2\r.perch.NoticeR\x06notice\x12\x15\n" +
-	"\x05sweep\x18\x82\x01 \x01(\bR\x05sweep\"\xa9\x01\n" +
+	"\x05sweep\x18\x82\x01 \x01(\bR\x05sweep\x12#\n" +
+	"\x05drain\x18\x8c\x01 \x01(\v2\f.perch.DrainR\x05drain\"3\n" +
+	"\x05Drain\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
+	"\x04ends\x18\x02 \x01(\bR\x04ends\"\xa9\x01\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x14\n" +
@@ -4523,7 +4595,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x05share\x18\b \x01(\fR\x05share\"K\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12'\n" +
-	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\xbb\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\xd5\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -4531,7 +4603,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05share\x18\x06 \x01(\rR\x05share\x12\x1d\n" +
-	"\tcompletes\x18\xaa\x01 \x01(\tR\tcompletes\"\x96\x01\n" +
+	"\tcompletes\x18\xaa\x01 \x01(\tR\tcompletes\x12\x18\n" +
+	"\adrained\x18\x0f \x01(\bR\adrained\"\x96\x01\n" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
@@ -4879,7 +4952,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -4887,49 +4960,50 @@ var file_perch_proto_goTypes = []any{
 	(*Entries)(nil),      // 3: perch.Entries
 	(*Entry)(nil),        // 4: perch.Entry
 	(*Write)(nil),        // 5: perch.Write
-	(*Notice)(nil),       // 6: perch.Notice
-	(*RosterChange)(nil), // 7: perch.RosterChange
-	(*MemberChange)(nil), // 8: perch.MemberChange
-	(*Member)(nil),       // 9: perch.Member
-	(*Join)(nil),         // 10: perch.Join
-	(*Signature)(nil),    // 11: perch.Signature
-	(*Vote)(nil),         // 12: perch.Vote
-	(*Checkpoint)(nil),   // 13: perch.Checkpoint
-	(*Offer)(nil),        // 14: perch.Offer
-	(*Run)(nil),          // 15: perch.Run
-	(*Range)(nil),        // 16: perch.Range
-	(*Session)(nil),      // 17: perch.Session
-	(*Message)(nil),      // 18: perch.Message
-	(*Report)(nil),       // 19: perch.Report
-	(*Horizon)(nil),      // 20: perch.Horizon
-	(*NoticeRun)(nil),    // 21: perch.NoticeRun
-	(*Notices)(nil),      // 22: perch.Notices
-	(*Announced)(nil),    // 23: perch.Announced
-	(*Survey)(nil),       // 24: perch.Survey
-	(*Link)(nil),         // 25: perch.Link
-	(*Renew)(nil),        // 26: perch.Renew
-	(*Grant)(nil),        // 27: perch.Grant
-	(*Promise)(nil),      // 28: perch.Promise
-	(*Append)(nil),       // 29: perch.Append
-	(*Fetch)(nil),        // 30: perch.Fetch
-	(*Page)(nil),         // 31: perch.Page
-	(*Rewind)(nil),       // 32: perch.Rewind
-	(*Submit)(nil),       // 33: perch.Submit
-	(*Probe)(nil),        // 34: perch.Probe
-	(*Echo)(nil),         // 35: perch.Echo
-	(*Listing)(nil),      // 36: perch.Listing
-	(*Distance)(nil),     // 37: perch.Distance
-	(*Proof)(nil),        // 38: perch.Proof
-	(*Stop)(nil),         // 39: perch.Stop
-	(*Omission)(nil),     // 40: perch.Omission
-	(*Parcel)(nil),       // 41: perch.Parcel
-	(*ParcelHeld)(nil),   // 42: perch.ParcelHeld
-	(*Sounding)(nil),     // 43: perch.Sounding
-	(*Segment)(nil),      // 44: perch.Segment
-	(*Query)(nil),        // 45: perch.Query
-	(*Answer)(nil),       // 46: perch.Answer
-	(*Traffic)(nil),      // 47: perch.Traffic
-	(*Sample)(nil),       // 48: perch.Sample
+	(*Drain)(nil),        // 6: perch.Drain
+	(*Notice)(nil),       // 7: perch.Notice
+	(*RosterChange)(nil), // 8: perch.RosterChange
+	(*MemberChange)(nil), // 9: perch.MemberChange
+	(*Member)(nil),       // 10: perch.Member
+	(*Join)(nil),         // 11: perch.Join
+	(*Signature)(nil),    // 12: perch.Signature
+	(*Vote)(nil),         // 13: perch.Vote
+	(*Checkpoint)(nil),   // 14: perch.Checkpoint
+	(*Offer)(nil),        // 15: perch.Offer
+	(*Run)(nil),          // 16: perch.Run
+	(*Range)(nil),        // 17: perch.Range
+	(*Session)(nil),      // 18: perch.Session
+	(*Message)(nil),      // 19: perch.Message
+	(*Report)(nil),       // 20: perch.Report
+	(*Horizon)(nil),      // 21: perch.Horizon
+	(*NoticeRun)(nil),    // 22: perch.NoticeRun
+	(*Notices)(nil),      // 23: perch.Notices
+	(*Announced)(nil),    // 24: perch.Announced
+	(*Survey)(nil),       // 25: perch.Survey
+	(*Link)(nil),         // 26: perch.Link
+	(*Renew)(nil),        // 27: perch.Renew
+	(*Grant)(nil),        // 28: perch.Grant
+	(*Promise)(nil),      // 29: perch.Promise
+	(*Append)(nil),       // 30: perch.Append
+	(*Fetch)(nil),        // 31: perch.Fetch
+	(*Page)(nil),         // 32: perch.Page
+	(*Rewind)(nil),       // 33: perch.Rewind
+	(*Submit)(nil),       // 34: perch.Submit
+	(*Probe)(nil),        // 35: perch.Probe
+	(*Echo)(nil),         // 36: perch.Echo
+	(*Listing)(nil),      // 37: perch.Listing
+	(*Distance)(nil),     // 38: perch.Distance
+	(*Proof)(nil),        // 39: perch.Proof
+	(*Stop)(nil),         // 40: perch.Stop
+	(*Omission)(nil),     // 41: perch.Omission
+	(*Parcel)(nil),       // 42: perch.Parcel
+	(*ParcelHeld)(nil),   // 43: perch.ParcelHeld
+	(*Sounding)(nil),     // 44: perch.Sounding
+	(*Segment)(nil),      // 45: perch.Segment
+	(*Query)(nil),        // 46: perch.Query
+	(*Answer)(nil),       // 47: perch.Answer
+	(*Traffic)(nil),      // 48: perch.Traffic
+	(*Sample)(nil),       // 49: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -4937,82 +5011,83 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	7,  // 5: perch.Write.roster:type_name -> perch.RosterChange
-	8,  // 6: perch.Write.members:type_name -> perch.MemberChange
-	10, // 7: perch.Write.join:type_name -> perch.Join
-	11, // 8: perch.Write.signature:type_name -> perch.Signature
-	6,  // 9: perch.Write.notice:type_name -> perch.Notice
-	9,  // 10: perch.MemberChange.members:type_name -> perch.Member
-	0,  // 11: perch.Join.peer:type_name -> perch.Peer
-	1,  // 12: perch.Vote.promised:type_name -> perch.Ballot
-	9,  // 13: perch.Checkpoint.members:type_name -> perch.Member
-	16, // 14: perch.Checkpoint.roster:type_name -> perch.Range
-	17, // 15: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 16: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	15, // 17: perch.Checkpoint.lineage:type_name -> perch.Run
-	9,  // 18: perch.Checkpoint.former_addresses:type_name -> perch.Member
-	11, // 19: perch.Checkpoint.signatures:type_name -> perch.Signature
-	15, // 20: perch.Checkpoint.milestones:type_name -> perch.Run
-	14, // 21: perch.Checkpoint.offers:type_name -> perch.Offer
-	0,  // 22: perch.Message.from:type_name -> perch.Peer
-	40, // 23: perch.Message.omitted:type_name -> perch.Omission
-	15, // 24: perch.Message.lineage:type_name -> perch.Run
-	15, // 25: perch.Message.milestones:type_name -> perch.Run
-	19, // 26: perch.Message.report:type_name -> perch.Report
-	24, // 27: perch.Message.survey:type_name -> perch.Survey
-	26, // 28: perch.Message.renew:type_name -> perch.Renew
-	27, // 29: perch.Message.grant:type_name -> perch.Grant
-	28, // 30: perch.Message.promise:type_name -> perch.Promise
-	29, // 31: perch.Message.append:type_name -> perch.Append
-	32, // 32: perch.Message.rewind:type_name -> perch.Rewind
-	33, // 33: perch.Message.submit:type_name -> perch.Submit
-	35, // 34: perch.Message.echo:type_name -> perch.Echo
-	45, // 35: perch.Message.query:type_name -> perch.Query
-	46, // 36: perch.Message.answer:type_name -> perch.Answer
-	47, // 37: perch.Message.traffic:type_name -> perch.Traffic
-	19, // 38: perch.Message.brief_report:type_name -> perch.Report
-	43, // 39: perch.Message.sounding:type_name -> perch.Sounding
-	22, // 40: perch.Message.notices:type_name -> perch.Notices
-	38, // 41: perch.Message.proof:type_name -> perch.Proof
-	39, // 42: perch.Message.stop:type_name -> perch.Stop
-	36, // 43: perch.Message.listing:type_name -> perch.Listing
-	30, // 44: perch.Message.fetch:type_name -> perch.Fetch
-	31, // 45: perch.Message.page:type_name -> perch.Page
-	41, // 46: perch.Message.parcel:type_name -> perch.Parcel
-	42, // 47: perch.Message.parcel_held:type_name -> perch.ParcelHeld
-	44, // 48: perch.Message.segment:type_name -> perch.Segment
-	2,  // 49: perch.Report.lead:type_name -> perch.Lead
-	0,  // 50: perch.Report.owes:type_name -> perch.Peer
-	0,  // 51: perch.Report.gathered:type_name -> perch.Peer
-	21, // 52: perch.Report.noticed:type_name -> perch.NoticeRun
-	0,  // 53: perch.Report.owes_timed:type_name -> perch.Peer
-	20, // 54: perch.Report.horizon:type_name -> perch.Horizon
-	1,  // 55: perch.Horizon.ballot:type_name -> perch.Ballot
-	23, // 56: perch.Notices.writes:type_name -> perch.Announced
-	6,  // 57: perch.Announced.notice:type_name -> perch.Notice
-	25, // 58: perch.Survey.links:type_name -> perch.Link
-	25, // 59: perch.Grant.sightings:type_name -> perch.Link
-	1,  // 60: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 61: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 62: perch.Append.lead:type_name -> perch.Lead
-	4,  // 63: perch.Append.entries:type_name -> perch.Entry
-	4,  // 64: perch.Page.entries:type_name -> perch.Entry
-	1,  // 65: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 66: perch.Submit.writes:type_name -> perch.Write
-	34, // 67: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 68: perch.Echo.lead:type_name -> perch.Lead
-	34, // 69: perch.Echo.probe:type_name -> perch.Probe
-	37, // 70: perch.Listing.distances:type_name -> perch.Distance
-	11, // 71: perch.Proof.signatures:type_name -> perch.Signature
-	11, // 72: perch.Stop.signature:type_name -> perch.Signature
-	48, // 73: perch.Traffic.local:type_name -> perch.Sample
-	48, // 74: perch.Traffic.forwarded:type_name -> perch.Sample
-	48, // 75: perch.Traffic.writes:type_name -> perch.Sample
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	8,  // 5: perch.Write.roster:type_name -> perch.RosterChange
+	9,  // 6: perch.Write.members:type_name -> perch.MemberChange
+	11, // 7: perch.Write.join:type_name -> perch.Join
+	12, // 8: perch.Write.signature:type_name -> perch.Signature
+	7,  // 9: perch.Write.notice:type_name -> perch.Notice
+	6,  // 10: perch.Write.drain:type_name -> perch.Drain
+	10, // 11: perch.MemberChange.members:type_name -> perch.Member
+	0,  // 12: perch.Join.peer:type_name -> perch.Peer
+	1,  // 13: perch.Vote.promised:type_name -> perch.Ballot
+	10, // 14: perch.Checkpoint.members:type_name -> perch.Member
+	17, // 15: perch.Checkpoint.roster:type_name -> perch.Range
+	18, // 16: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 17: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	16, // 18: perch.Checkpoint.lineage:type_name -> perch.Run
+	10, // 19: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	12, // 20: perch.Checkpoint.signatures:type_name -> perch.Signature
+	16, // 21: perch.Checkpoint.milestones:type_name -> perch.Run
+	15, // 22: perch.Checkpoint.offers:type_name -> perch.Offer
+	0,  // 23: perch.Message.from:type_name -> perch.Peer
+	41, // 24: perch.Message.omitted:type_name -> perch.Omission
+	16, // 25: perch.Message.lineage:type_name -> perch.Run
+	16, // 26: perch.Message.milestones:type_name -> perch.Run
+	20, // 27: perch.Message.report:type_name -> perch.Report
+	25, // 28: perch.Message.survey:type_name -> perch.Survey
+	27, // 29: perch.Message.renew:type_name -> perch.Renew
+	28, // 30: perch.Message.grant:type_name -> perch.Grant
+	29, // 31: perch.Message.promise:type_name -> perch.Promise
+	30, // 32: perch.Message.append:type_name -> perch.Append
+	33, // 33: perch.Message.rewind:type_name -> perch.Rewind
+	34, // 34: perch.Message.submit:type_name -> perch.Submit
+	36, // 35: perch.Message.echo:type_name -> perch.Echo
+	46, // 36: perch.Message.query:type_name -> perch.Query
+	47, // 37: perch.Message.answer:type_name -> perch.Answer
+	48, // 38: perch.Message.traffic:type_name -> perch.Traffic
+	20, // 39: perch.Message.brief_report:type_name -> perch.Report
+	44, // 40: perch.Message.sounding:type_name -> perch.Sounding
+	23, // 41: perch.Message.notices:type_name -> perch.Notices
+	39, // 42: perch.Message.proof:type_name -> perch.Proof
+	40, // 43: perch.Message.stop:type_name -> perch.Stop
+	37, // 44: perch.Message.listing:type_name -> perch.Listing
+	31, // 45: perch.Message.fetch:type_name -> perch.Fetch
+	32, // 46: perch.Message.page:type_name -> perch.Page
+	42, // 47: perch.Message.parcel:type_name -> perch.Parcel
+	43, // 48: perch.Message.parcel_held:type_name -> perch.ParcelHeld
+	45, // 49: perch.Message.segment:type_name -> perch.Segment
+	2,  // 50: perch.Report.lead:type_name -> perch.Lead
+	0,  // 51: perch.Report.owes:type_name -> perch.Peer
+	0,  // 52: perch.Report.gathered:type_name -> perch.Peer
+	22, // 53: perch.Report.noticed:type_name -> perch.NoticeRun
+	0,  // 54: perch.Report.owes_timed:type_name -> perch.Peer
+	21, // 55: perch.Report.horizon:type_name -> perch.Horizon
+	1,  // 56: perch.Horizon.ballot:type_name -> perch.Ballot
+	24, // 57: perch.Notices.writes:type_name -> perch.Announced
+	7,  // 58: perch.Announced.notice:type_name -> perch.Notice
+	26, // 59: perch.Survey.links:type_name -> perch.Link
+	26, // 60: perch.Grant.sightings:type_name -> perch.Link
+	1,  // 61: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 62: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 63: perch.Append.lead:type_name -> perch.Lead
+	4,  // 64: perch.Append.entries:type_name -> perch.Entry
+	4,  // 65: perch.Page.entries:type_name -> perch.Entry
+	1,  // 66: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 67: perch.Submit.writes:type_name -> perch.Write
+	35, // 68: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 69: perch.Echo.lead:type_name -> perch.Lead
+	35, // 70: perch.Echo.probe:type_name -> perch.Probe
+	38, // 71: perch.Listing.distances:type_name -> perch.Distance
+	12, // 72: perch.Proof.signatures:type_name -> perch.Signature
+	12, // 73: perch.Stop.signature:type_name -> perch.Signature
+	49, // 74: perch.Traffic.local:type_name -> perch.Sample
+	49, // 75: perch.Traffic.forwarded:type_name -> perch.Sample
+	49, // 76: perch.Traffic.writes:type_name -> perch.Sample
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -5020,7 +5095,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[18].OneofWrappers = []any{
+	file_perch_proto_msgTypes[19].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -5051,7 +5126,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

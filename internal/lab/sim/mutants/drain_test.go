@@ -1,0 +1,21 @@
+package mutants
+
+// These guards keep a cluster serving while its operator drains and restarts nodes.
+func init() {
+	const (
+		minority = "cluster.TestOnlyAMinorityOfTheVotersCanBeDrained"
+		inTheWay = "cluster.TestCanStopSaysWhatStandsInTheWay"
+	)
+	table = append(table, []mutant{
+		{"R40/a_majority_is_never_drained", minority, unitTest, []patch{{"roster.View.WithDrain", `!d.Ends && IsMostlyDrained(members)`, `false`}}},
+		{"R40/old_levels_get_no_drain", minority, unitTest, []patch{{"replica.Drain", `r.chosen.levels.Active < version.Drains`, `false`}}},
+		{"can-stop/a_restarted_voter_counts_once_ready", inTheWay, unitTest, []patch{{"admin.Survey.whyUnreliable", `n.trouble() != ""`, `n.Error != ""`}}},
+		{"can-stop/the_target_is_no_relay", inTheWay, unitTest, []patch{{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Via)`, ``}}},
+		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
+			{"admin.Survey.checkMajorityWithout", `s.ReplicaIsUp(voter, isReliable)`, `isReliable(voter)`},
+		}},
+		{"can-stop/a_stopping_voter_does_not_count", "cluster.TestStoppingWhateverCanStopKeepsTheMajority", unitTest, []patch{
+			{"admin.View.waiting", `v.Stopping && v.Replica.Ready`, `false`},
+		}},
+	}...)
+}
