@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -46,6 +47,7 @@ func newFollower(b *testing.B) *follower {
 	f.machine.ReuseSaved(func() wire.Slot { return f.saved })
 	f.applier = apply.New(apply.Config{Host: apply.Alone, Machine: f.machine, Gate: f.gate, Hints: s})
 	f.applier.StartFrom(new(wire.Checkpoint))
+	f.take([][]byte{f.machine.LevelCommand(version.Build.Newest)})
 	f.take(f.machine.Chores(wire.Time{Mono: time.Hour})) // the first tick
 	return f
 }
@@ -86,15 +88,22 @@ func (f *follower) takeFlight(b *testing.B, next func() string) {
 	f.take(slots)
 }
 
-// BenchmarkFollower reports what a write costs on receipt and in the applier, among a million keys or members.
+// BenchmarkFollower reports what a write costs on receipt and in the applier, among three million keys or members.
 func BenchmarkFollower(b *testing.B) {
-	const keys = 1_000_000
+	const keys = 3_000_000
 	sequence := 0
 	for name, write := range map[string]func(key int) string{
 		"set": func(key int) string { return fmt.Sprintf("SET ent:%016d %064d", key, key) },
 		"session": func(key int) string {
 			sequence++
 			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d", sequence, max(sequence-16_000, 0), key, 32+rand.N(65), key)
+		},
+		"token": func(key int) string { // as in the workload steady
+			write := fmt.Sprintf("ONCE %016x TICK 1 SET ent:%016d %0*d", rand.Uint64(), key, 32+rand.N(65), key)
+			if rand.N(10) == 0 {
+				write += " IFNE absent"
+			}
+			return write
 		},
 		"leaderboard": func(key int) string { return fmt.Sprintf("ZINCRBY board %d player:%d", rand.N(10_000), key) },
 	} {
