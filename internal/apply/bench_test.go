@@ -77,7 +77,7 @@ func (f *follower) takeFlight(b *testing.B, next func() string) {
 	var builder batch.Builder
 	for range slotsInFlight {
 		for range commandsPerSlot {
-			command, err := kv.Encode(bytes.Fields([]byte(next())), 0, wire.Time{Wall: time.Hour})
+			command, err := kv.Encode(bytes.Fields([]byte(next())), 0, wire.Time{Wall: 500_000 * time.Hour})
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -26,6 +28,7 @@ type outbox struct {
 	isGathering bool
 	billed      int // of the connection's pendingBytes, to its share
 	room        *[256]byte
+	age         time.Duration // see ageOfRun
 }
 
 // scratch returns room in which to encode a small command, until the next call.
@@ -34,6 +37,18 @@ func (o *outbox) scratch() []byte {
 		o.room = new([256]byte)
 	}
 	return o.room[:0]
+}
+
+// ageOfRun is age, with one look at the clock for the writes that go together.
+func (c *conn) ageOfRun() time.Duration {
+	o := &c.outbox
+	if !o.isGathering {
+		return c.age()
+	}
+	if o.age == 0 {
+		o.age = c.age()
+	}
+	return o.age
 }
 
 // mayGatherMore keeps what is not yet counted within the allowance that every connection has anyway.
@@ -60,6 +75,7 @@ func (c *conn) addToOutbox(s Submission) {
 // handOver empties the outbox, and brings the count of memory up to date. It must come before any wait.
 func (c *conn) handOver() {
 	o := &c.outbox
+	o.age = 0
 	if o.billed != c.pendingBytes {
 		c.share.buffered.add(c.pendingBytes - o.billed)
 		o.billed = c.pendingBytes

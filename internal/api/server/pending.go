@@ -145,7 +145,7 @@ func (c *conn) postpone(r *request) {
 	if p.changesSubscriptions() {
 		c.blockedBy = p
 	}
-	p.taken = c.age()
+	p.taken = c.ageOfRun()
 	if c.order.Idle() {
 		c.progressAt = p.taken
 	}

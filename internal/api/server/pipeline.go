@@ -91,7 +91,7 @@ func (p *pending) role() drain.Role {
 
 // drainView returns all but what only a look needs.
 func (c *conn) drainView() drain.View {
-	v := drain.View{Now: c.age(), IsBarred: c.barred.Load(), Permit: c.server.options.Permit(c.now().Mono)}
+	v := drain.View{Now: c.ageOfRun(), IsBarred: c.barred.Load(), Permit: c.server.options.Permit(c.now().Mono)}
 	if h := c.server.hold.Load(); h != nil {
 		v.Move = drain.Move{ID: h.id, Fate: h.fateOf(c.client()), IsSealed: h.sealed.Load(), IsClosing: h.closing.Load()}
 	}

@@ -3,7 +3,10 @@ package dedup
 import (
 	"hash/maphash"
 	"iter"
-	"sync/atomic"
+	"math/bits"
+	"slices"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // indexSeed is this process's secret, so a client cannot choose tokens or numbers that crowd together.
@@ -47,12 +50,9 @@ func (x *index) after(i int) int {
 
 // warm starts to fetch the cells that a search usually reads.
 func (x *index) warm(hash uint64) {
-	const cellsPerLine = 8
-	if len(x.cells) > 0 {
-		home := x.home(hash)
-		atomic.LoadUint64(&x.cells[home]) // a plain load would be optimized away
-		atomic.LoadUint64(&x.cells[min(home+cellsPerLine, len(x.cells)-1)])
-	}
+	const usualRun = 12
+	home := x.home(hash)
+	cpucache.FetchToWrite(x.cells[home:min(home+usualRun, len(x.cells))])
 }
 
 // candidates yields the positions from head on whose entries may have a hash.
@@ -81,35 +81,26 @@ func (x *index) isFull(p position) bool {
 
 // add needs an index that is not full.
 func (x *index) add(hash uint64, p, head position) {
-	x.put(hash&^offsetMask|uint64(p-x.base+1), uint64(head-x.base))
-}
-
-// put takes the first cell whose offset is at most stale, as that of an empty one is.
-func (x *index) put(cell, stale uint64) {
-	i := x.home(cell)
+	i, stale := x.home(hash), uint64(head-x.base) // An empty cell counts as stale.
 	for x.cells[i]&offsetMask > stale {
 		i = x.after(i)
 	}
 	if x.cells[i] == 0 {
 		x.used++
 	}
-	x.cells[i] = cell
+	x.cells[i] = hash&^offsetMask | uint64(p-x.base+1)
 }
 
 // rebuild drops the stale cells, and leaves room for some more entries. While the number
 // of entries is level, it allocates nothing.
 func (x *index) rebuild(head position, more int, scratch *[]uint64) {
 	stale := uint64(head - x.base)
-	live := (*scratch)[:0]
+	live, n := slices.Grow((*scratch)[:0], x.used+1)[:x.used+1], 0
 	for _, cell := range x.cells {
-		if cell&offsetMask > stale {
-			live = append(live, cell-stale)
-		}
+		live[n] = cell - stale
+		n += int((stale - cell&offsetMask) >> 63) // A branch would be mispredicted for every third cell.
 	}
-	const maxScratch = 1 << 18
-	if cap(live) <= maxScratch {
-		*scratch = live
-	}
+	live = live[:n]
 	size := ((len(live)+more)*perIndexEntry + 7) / 8
 	if len(x.cells) > size+size/16 || len(x.cells) < size-size/8 {
 		x.cells = make([]uint64, size)
@@ -117,8 +108,30 @@ func (x *index) rebuild(head position, more int, scratch *[]uint64) {
 		clear(x.cells)
 	}
 	x.base = head
-	x.used = 0
-	for _, cell := range live {
-		x.put(cell, 0)
+	x.used = n
+	words := (len(x.cells) + 63) / 64
+	live = append(live, make([]uint64, words)...)
+	x.fill(live[:n], live[n:])
+	const maxScratch = 1 << 18
+	if cap(live) <= maxScratch {
+		*scratch = live
+	}
+}
+
+// fill is add for many cells, into an empty index. It finds each one's place in a bit for each cell, with no loop to mispredict.
+func (x *index) fill(cells, isTaken []uint64) {
+	for _, cell := range cells {
+		i := x.home(cell)
+		for {
+			free := ^isTaken[i/64] >> (i % 64)
+			i += min(bits.TrailingZeros64(free), 64-i%64)
+			if i >= len(x.cells) {
+				i = 0
+			} else if free != 0 {
+				break
+			}
+		}
+		isTaken[i/64] |= 1 << (i % 64)
+		x.cells[i] = cell
 	}
 }

@@ -25,6 +25,14 @@ func (q *queue) push(b []byte) {
 	}
 }
 
+// room returns what is left of the last block.
+func (q *queue) room() []byte {
+	if len(q.blocks) == 0 || q.tail%blockSize == 0 {
+		return nil
+	}
+	return q.blocks[len(q.blocks)-1][q.tail%blockSize:]
+}
+
 // from returns the rest of the block that has a position.
 func (q *queue) from(p position) []byte {
 	return q.blocks[p/blockSize-q.head/blockSize][p%blockSize:]

@@ -124,17 +124,15 @@ func (s *Store) Find(w *Write) (reply []byte, status Status) {
 	return nil, Unknown
 }
 
-// WarmTogether is how many tokens Warm looks at.
-const WarmTogether = 32
-
-// Warm fetches the memory that Find will need for the first few of some tokens.
-func (s *Store) Warm(tokens []Fingerprint) {
-	hashes := make([]uint64, 0, WarmTogether)
-	for i := range min(len(tokens), WarmTogether) {
-		hashes = append(hashes, indexHash(&tokens[i]))
+// Warm comes before Find for each of some tokens in turn. It starts to fetch the memory for a later one.
+func (s *Store) Warm(tokens []Fingerprint, next int) {
+	const ahead = 2
+	from := next + ahead
+	if next == 0 {
+		from = 0
 	}
-	for _, hash := range hashes {
-		s.tokens.warm(hash)
+	for i := from; i <= next+ahead && i < len(tokens); i++ {
+		s.tokens.warm(indexHash(&tokens[i]))
 	}
 }
 
@@ -142,16 +140,23 @@ func (s *Store) Warm(tokens []Fingerprint) {
 func (s *Store) HasRoom(w *Write) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	need := w.cost(w.ShortReply)
-	if w.Session == nil {
-		return s.quotas.short.allows(w.Owner, need)
-	}
-	if s.quotas.short.allows(w.Owner, need+sessionCost) {
-		return true
+	if isAmple := s.hasAmpleRoom(w); isAmple || w.Session == nil {
+		return isAmple
 	}
 	// Only a write that runs raises a floor. So a full share must take the write that would empty it.
-	need = s.sessions.netCost(w, need)
+	need := s.sessions.netCost(w, w.cost(w.ShortReply))
 	return need <= 0 || s.quotas.short.allows(w.Owner, need)
+}
+
+// Admits is HasRoom for the applier. Nobody else changes the quotas, so it seldom needs the lock.
+func (s *Store) Admits(w *Write) bool { return s.hasAmpleRoom(w) || s.HasRoom(w) }
+
+func (s *Store) hasAmpleRoom(w *Write) bool {
+	need := w.cost(w.ShortReply)
+	if w.Session != nil {
+		need += sessionCost
+	}
+	return s.quotas.short.allows(w.Owner, need)
 }
 
 // Prepay charges a write as earlier releases did: each copy paid for a short reply, even a repeat.

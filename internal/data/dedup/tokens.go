@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -33,7 +34,14 @@ func FingerprintOf(owner Owner, token []byte) Fingerprint {
 	return Fingerprint(sum[:])
 }
 
-func indexHash(token *Fingerprint) uint64 { return maphash.Bytes(indexSeed, token[:]) }
+// indexKey is this process's secret, as indexSeed is.
+var indexKey = [2]uint64{maphash.Comparable(indexSeed, 0), maphash.Comparable(indexSeed, 1)}
+
+// indexHash needs little mixing. A client can pick among fingerprints, but cannot shape them.
+func indexHash(token *Fingerprint) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(token[:])^indexKey[0], binary.LittleEndian.Uint64(token[8:])^indexKey[1])
+	return high ^ low
+}
 
 func tokenCost(replySize int) int64 { return int64(perIndexEntry + fingerprintSize + 1 + replySize) }
 
@@ -104,6 +112,9 @@ func (t *tokens) find(token *Fingerprint) (reply []byte, found bool) {
 			return t.queue.read(start, int(end-start)), true
 		}
 	}
+	if len(t.overflow.indexes) == 0 {
+		return nil, false
+	}
 	return t.findOnDisk(token, hash)
 }
 
@@ -114,16 +125,23 @@ func (t *tokens) add(token *Fingerprint, reply []byte, slot wire.Slot, tick once
 
 // push is add without the index.
 func (t *tokens) push(token *Fingerprint, reply []byte, slot wire.Slot, tick once.Tick) {
-	var header [fingerprintSize + binary.MaxVarintLen32]byte
-	t.queue.push(binary.AppendUvarint(append(header[:0], token[:]...), uint64(len(reply))))
-	t.queue.push(reply)
+	if room := t.queue.room(); len(reply) < 0x80 && len(room) > fingerprintSize+len(reply) { // as for most
+		*(*Fingerprint)(room) = *token
+		room[fingerprintSize] = byte(len(reply))
+		t.queue.tail += position(fingerprintSize + 1 + copy(room[fingerprintSize+1:], reply))
+	} else {
+		var header [fingerprintSize + binary.MaxVarintLen32]byte
+		t.queue.push(binary.AppendUvarint(append(header[:0], token[:]...), uint64(len(reply))))
+		t.queue.push(reply)
+	}
 	t.added++
 
 	// Before there were ticks, the horizon could move to any slot.
-	if last := len(t.marks) - 1; last >= 0 && t.marks[last].tick == tick && tick != 0 {
-		t.marks = t.marks[:last]
+	if last := len(t.marks) - 1; last < 0 || t.marks[last].tick != tick || tick == 0 {
+		t.marks = append(t.marks, mark{tick: tick})
 	}
-	t.marks = append(t.marks, mark{tick, slot, t.queue.tail, t.added})
+	m := &t.marks[len(t.marks)-1]
+	m.slot, m.end, m.added = slot, t.queue.tail, t.added
 }
 
 func (t *tokens) index(hash uint64, p position) {

@@ -74,7 +74,7 @@ func hostileRecords() map[string][]byte {
 	}
 	records := map[string][]byte{}
 	for key, v := range values {
-		records[key] = v.record(new(spare))
+		records[key] = new(spare).recordOf(v.kind, v.deadline, v.payload)
 	}
 	n := newNode(nil)
 	n.send("ZADD small-zset" + numbered(" 1 #", 0, 300))

@@ -212,21 +212,30 @@ func (c *call) store(i int, old, v value) {
 }
 
 func (c *call) storeQuietly(i int, old, v value) {
-	if !c.afford(storeWork(c.keys[i], maxRecordHeader+len(v.payload), old.deadline, v.deadline)) {
+	key := c.keys[i]
+	if !c.afford(storeWork(key, maxRecordHeader+len(v.payload), old.deadline, v.deadline)) {
 		return
 	}
-	ch := change{key: c.keys[i], hash: c.hashes[i], record: v.record(&c.op.machine.spare), oldDeadline: old.deadline}
-	c.noteRetyped(i, v)
-	c.handled += len(ch.record)
+	record := c.op.machine.spare.recordOf(v.kind, v.deadline, v.payload)
+	c.noteRetyped(i, v.kind)
+	c.handled += len(record)
 	c.stores++
 	if c.staged == nil {
-		c.op.changes = append(c.op.changes, ch)
+		ch := extend(&c.op.changes)
+		ch.key, ch.record, ch.hash, ch.oldDeadline = key, record, c.hashes[i], old.deadline
 		return
 	}
-	if first, ok := c.staged[string(ch.key)]; ok {
-		ch.oldDeadline = first.oldDeadline
+	if first, ok := c.staged[string(key)]; ok {
+		old.deadline = first.oldDeadline
 	}
-	c.staged[string(ch.key)] = ch
+	c.staged[string(key)] = change{key: key, hash: c.hashes[i], record: record, oldDeadline: old.deadline}
+}
+
+// extend appends a zero element, for the caller to fill in. A literal would be built apart, and its copy would stall on the stores that built it.
+func extend[T any](s *[]T) *T {
+	var zero T
+	*s = append(*s, zero)
+	return &(*s)[len(*s)-1]
 }
 
 // overwrite is store for a command that has no use for the old value. The old deadline
@@ -247,8 +256,10 @@ func (c *call) overwrite(i int, v value) {
 // staged a deadline, which a node would find, and pay to end, only if its own filter happened
 // to have the key.
 func (c *call) mayBeIndexed(i int) bool {
-	if staged, ok := c.staged[string(c.keys[i])]; ok {
-		return staged.oldDeadline != 0
+	if c.staged != nil {
+		if staged, ok := c.staged[string(c.keys[i])]; ok {
+			return staged.oldDeadline != 0
+		}
 	}
 	m := c.op.machine
 	mayHave := m.deadlines.keys.mayHave(c.hashes[i])

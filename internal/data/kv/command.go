@@ -208,6 +208,9 @@ func (c *Command) Check(args [][]byte) error {
 	if c.Name == "XADD" {
 		return cmp.Or(checkXadd(args), checkSizes(args))
 	}
+	if c.Keys == oneKey && isClientKey(args[1]) && !isStreamKey(args[1]) {
+		return checkSizes(args) // as for most writes
+	}
 	if c.IsExecFenced() {
 		return checkFencedSteps(args)
 	}

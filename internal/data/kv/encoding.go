@@ -187,26 +187,51 @@ type body struct {
 
 // parse reuses the room in args.
 func (b *body) parse(encoded []byte) (ok bool) {
-	time, n := binary.Uvarint(encoded)
-	if n <= 0 || time > math.MaxInt64 {
+	time, at := cutTime(encoded)
+	if at <= 0 || time > math.MaxInt64 {
 		return false
 	}
-	b.time, b.args = int64(time), b.args[:0]
-	b.token, encoded, ok = cutField(encoded[n:])
-	for ok && len(encoded) > 0 {
-		var arg []byte
-		arg, encoded, ok = cutField(encoded)
-		if len(b.args) == cap(b.args) {
-			b.args = slices.Grow(b.args, 1+countFields(encoded))
-		}
-		b.args = append(b.args, arg)
+	b.time = int64(time)
+	b.token, encoded, ok = cutField(encoded[at:])
+	b.args, ok = appendFields(b.args[:0], encoded), ok && len(b.token) <= MaxTokenSize
+	return ok && len(b.args) > 0
+}
+
+// cutTime is binary.Uvarint, without a loop for the six bytes that a time takes from 1971 to 2109.
+func cutTime(b []byte) (time uint64, size int) {
+	if len(b) < 8 || binary.LittleEndian.Uint64(b)&0x8080_8080_8080 != 0x0080_8080_8080 {
+		return binary.Uvarint(b)
 	}
-	return ok && len(b.args) > 0 && len(b.token) <= MaxTokenSize
+	x := binary.LittleEndian.Uint64(b)
+	x = x&0x007f_007f_007f | x&0x7f00_7f00_7f00>>1
+	return x&0x3fff | x>>16&0x3fff<<14 | x>>32<<28, 6
+}
+
+// appendFields returns no fields at all if one is cut short.
+func appendFields(fields [][]byte, b []byte) [][]byte {
+	for at := 0; at < len(b); {
+		size, start := int(b[at]), at+1
+		if size >= 0x80 {
+			long, n := binary.Uvarint(b[at:])
+			if n <= 0 || long > uint64(len(b)) {
+				return fields[:0]
+			}
+			size, start = int(long), at+n
+		}
+		if at = start + size; at > len(b) {
+			return fields[:0]
+		}
+		if len(fields) == cap(fields) {
+			fields = slices.Grow(fields, 1+countFields(b[at:]))
+		}
+		fields = append(fields, b[start:at:at])
+	}
+	return fields
 }
 
 // cutTimeAndToken splits an encoded body before the command's name.
 func cutTimeAndToken(encoded []byte) (timeAndToken, rest []byte) {
-	_, timeSize := binary.Uvarint(encoded)
+	_, timeSize := cutTime(encoded)
 	_, rest, _ = cutField(encoded[timeSize:])
 	return encoded[:len(encoded)-len(rest)], rest
 }

@@ -108,8 +108,10 @@ func (c *Command) timeUse(args [][]byte, now estimates) (use timeUse) {
 	case "PEXPIREAT":
 		return expiryOption{form: atMillis, amount: args[2]}.timeUse(now)
 	case "SET":
-		options, _ := parseSetOptions(args[3:])
-		return options.expiry.timeUse(now)
+		if len(args) > 3 {
+			options, _ := parseSetOptions(args[3:])
+			return options.expiry.timeUse(now)
+		}
 	case "GETEX":
 		option, _ := parseGetExOption(args[2:])
 		return option.timeUse(now)

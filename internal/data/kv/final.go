@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -50,7 +51,8 @@ func (o *op) originRefusal() error {
 	if !o.retry.final {
 		return nil
 	}
-	if w := o.onceWrite(); !o.machine.retries.HasRoom(&w) {
+	var w dedup.Write
+	if o.describeOnce(&w); !o.machine.retries.HasRoom(&w) {
 		return errTokensFull
 	}
 	return nil

@@ -262,7 +262,8 @@ func (o *op) isRepeat() bool {
 	if !o.once() {
 		return false
 	}
-	w := o.onceWrite()
+	var w dedup.Write
+	o.describeOnce(&w)
 	if o.hasToken() {
 		w.Token = o.fingerprint()
 	}

@@ -244,6 +244,7 @@ func (m *Machine) parse(command []byte) staged { return m.loopParser.parse(comma
 type parser struct {
 	machine *Machine
 	spare   *op
+	last    *Command // that it has looked up
 }
 
 // recycle lets the next parse reuse a command's op. Nothing may refer to it any more.
@@ -255,8 +256,10 @@ func (p *parser) parse(command []byte) staged {
 		return unreadable{err: errUnreadable}
 	}
 	switch form, size := command[0], len(command); {
-	case form == formClient, form == formTied, form == formWatching, form == formOwned, isReap(form),
-		isOnceForm(form), form == formFinal, form == formScripting, form == formNotifying, form == formNamed:
+	case isMetered(command):
+		return p.parseMetered(command)
+	case form == formClient, form == formTied, isOnceForm(form), form == formWatching, form == formOwned, isReap(form),
+		form == formFinal, form == formScripting, form == formNotifying, form == formNamed:
 		o, err := p.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
@@ -270,8 +273,6 @@ func (p *parser) parse(command []byte) staged {
 		return p.parseNamedPop(command)
 	case form == formLose && size == numberSize:
 		return &loseOp{machine: m, id: numberOf(command)}
-	case isMetered(command):
-		return p.parseMetered(command)
 	case form == formInputs:
 		return p.parseWithInputs(command)
 	case form == formSpread && size == switchSize:

@@ -52,10 +52,10 @@ func (o *op) replyRoom() int {
 	return shortReply
 }
 
-// onceWrite describes the op to package dedup, but for a token's fingerprint.
-func (o *op) onceWrite() dedup.Write {
+// describeOnce fills in an empty Write, but for a token's fingerprint.
+func (o *op) describeOnce(w *dedup.Write) {
 	r := &o.retry
-	w := dedup.Write{Owner: dedup.Owner(r.owner), ShortReply: o.replyRoom(), OnlyReads: o.command.Kind == Read}
+	w.Owner, w.ShortReply, w.OnlyReads = dedup.Owner(r.owner), o.replyRoom(), o.command.Kind == Read
 	switch r.form {
 	case formOnceStated, formOnceAssumed:
 	case formOnceSession:
@@ -64,7 +64,6 @@ func (o *op) onceWrite() dedup.Write {
 	default:
 		w.OldOverhead = oldOverhead(r.owner, o.token)
 	}
-	return w
 }
 
 // admitOnce returns the reply in place of running if the write is unknown, or nil.
@@ -80,7 +79,7 @@ func (o *op) admitOnce(w *dedup.Write) (refusal []byte) {
 	switch now := m.ticks.now; {
 	case !m.Once.Admits(tick, now):
 		return replyTooOld(tick, now)
-	case !r.final && !m.retries.HasRoom(w):
+	case !r.final && !m.retries.Admits(w):
 		return replyTokensFull
 	case w.OldOverhead != 0:
 		m.retries.Prepay(o.number, w)
@@ -96,7 +95,8 @@ func replyTooOld(tick, now once.Tick) []byte {
 
 func (o *op) callOnce() []byte {
 	retries := o.machine.retries
-	w := o.onceWrite()
+	var w dedup.Write
+	o.describeOnce(&w)
 	if o.hasToken() {
 		w.Token = o.fingerprint()
 	}
@@ -142,7 +142,9 @@ func (o *op) findRoomForReply(reply []byte) bool {
 	if !o.once() || !o.machine.isMended() {
 		return true
 	}
-	w, retries := o.onceWrite(), o.machine.retries
+	var w dedup.Write
+	o.describeOnce(&w)
+	retries := o.machine.retries
 	if retries.CanKeep(&w, len(reply)) {
 		return true
 	}

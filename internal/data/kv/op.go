@@ -141,7 +141,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 		o.keepsResult = form != formReapMute
 		o.command, err = &reapCommand, reapCommand.Check(o.args)
 	} else {
-		o.command, err = Resolve(o.args)
+		o.command, err = p.resolve(o.args)
 	}
 	if err != nil || o.command.run == nil {
 		return nil, cmp.Or(err, errUnreadable)
@@ -149,6 +149,16 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 	o.findFootprint(conn)
 	o.findScripts(forScripts)
 	return o, nil
+}
+
+// resolve is Resolve, and spares a run of one command the search.
+func (p *parser) resolve(args [][]byte) (*Command, error) {
+	if p.last == nil || p.last.Name != string(args[0]) {
+		if p.last = Lookup(args[0]); p.last == nil {
+			return Resolve(args)
+		}
+	}
+	return p.last, p.last.Check(args)
 }
 
 // reset clears the op in place. A literal would be built apart and then copied.
@@ -167,16 +177,19 @@ func (o *op) reset(m *Machine, size int) {
 	o.allowance = unmetered
 	o.lax = true
 	o.args = o.room.args[:0]
-	o.hashes = o.room.hashes[:0]
 	o.changes = o.room.changes[:0]
 }
 
 func (o *op) findFootprint(conn uint64) {
 	o.connection = conn
 	o.keys = o.command.Keys.Of(o.args)
-	o.hashes = slices.Grow(o.hashes, len(o.keys))
-	for _, key := range o.keys {
-		o.hashes = append(o.hashes, gate.Hash(key))
+	if len(o.keys) == 1 {
+		o.hashes = o.room.hashes[:]
+	} else {
+		o.hashes = make([]uint64, len(o.keys))
+	}
+	for i, key := range o.keys {
+		o.hashes[i] = gate.Hash(key)
 	}
 }
 
@@ -272,7 +285,8 @@ func (o *op) call() []byte {
 	granted := o.allowance
 	o.adjustAllowance()
 	waived := o.waivedWork()
-	c.account = account{work: o.entryWork() - waived, allowance: o.allowance}
+	c.account = account{}
+	c.work, c.allowance = o.entryWork()-waived, o.allowance
 	reply := c.run(o.desk.reply[:0], o.command)
 	o.work = c.work + waived
 	o.chargeBudget(granted)
@@ -372,12 +386,9 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	return changes
 }
 
-// appendData builds its mutation in place, as reset does an op.
 func appendData(changes []machine.Mutation, key, value []byte) []machine.Mutation {
-	changes = append(changes, machine.Mutation{Space: machine.Data})
-	added := &changes[len(changes)-1]
-	added.Key = key
-	added.Value = value
+	added := extend(&changes)
+	added.Space, added.Key, added.Value = machine.Data, key, value
 	return changes
 }
 

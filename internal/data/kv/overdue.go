@@ -213,6 +213,9 @@ func (o *op) endOverdueKeys(changes []machine.Mutation, keys [][]byte, hashes []
 	} else if !o.mayEndKeys() || o.isReap {
 		return changes, 0
 	}
+	if len(keys) == 1 && !m.deadlines.keys.mayHave(hashes[0]) { // as for most writes
+		return changes, 0
+	}
 	var operands [][]byte
 	var listed map[string]bool
 	for i, key := range keys {

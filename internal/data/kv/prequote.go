@@ -38,7 +38,7 @@ func (o *op) costsTheSameInAnyState() bool {
 	if o.retry.final { // Its origin judges it by the quota.
 		return false
 	}
-	return tariffOf(o.command, o.args).perByte == 0
+	return o.blind() || tariffOf(o.command, o.args).perByte == 0
 }
 
 // hasEarlyEstimate is false while some writes must wait, since that estimate has counted no lifetimes, and found no turn.

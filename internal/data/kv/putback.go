@@ -91,8 +91,8 @@ func (c *call) noteCleared(i int) {
 }
 
 // noteRetyped is for each value that is stored. One of a type that has no pops has replaced the key.
-func (c *call) noteRetyped(i int, v value) {
-	if kind := v.kind &^ flagLarge; kind == typeString || kind == typeHash {
+func (c *call) noteRetyped(i int, kind byte) {
+	if kind &^= flagLarge; kind == typeString || kind == typeHash {
 		c.noteCleared(i)
 	}
 }

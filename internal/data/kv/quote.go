@@ -83,9 +83,16 @@ func (p *parser) parseMetered(command []byte) staged {
 
 // opOf returns the op that a command is or wraps, or nil.
 func opOf(parsed staged) *op {
-	if o, ok := parsed.(*op); ok { // This is quicker.
+	if o, ok := parsed.(*op); ok {
 		return o
 	}
+	return wrappedOp(parsed)
+}
+
+// wrappedOp stands apart so that opOf is inlined.
+//
+//go:noinline
+func wrappedOp(parsed staged) *op {
 	if o, ok := parsed.(interface{ self() *op }); ok {
 		return o.self()
 	}
@@ -445,8 +452,8 @@ func tariffOf(command *Command, args [][]byte) tariff {
 	t := tariff{perArgByte: workPerStringByte, perByte: workPerStringByte, grows: byNothing, value: 2}
 	switch command.Name {
 	case "SET":
-		if options, _ := parseSetOptions(args[3:]); !options.needPayload() {
-			t = tariff{perArgByte: workPerStoredByte, value: 2}
+		if !setNeedsPayload(args[3:]) {
+			return tariff{perArgByte: workPerStoredByte, grows: byValue, value: 2}
 		}
 		t.grows = byValue
 	case "MSET", "MSETNX", "SETNX":

@@ -81,14 +81,13 @@ func deadlineIn(record []byte) int64 {
 	return parseRecord(record).deadline
 }
 
-// record returns nil for an absent key.
-func (v value) record(spare *spare) []byte {
+// recordOf takes the parts of a value, for the same reason. It returns nil for an absent key.
+func (s *spare) recordOf(kind byte, deadline int64, payload []byte) []byte {
 	switch {
-	case !v.exists():
+	case kind == typeNone:
 		return nil
-	case v.deadline == 0:
-		return append(append(spare.take(1+len(v.payload)), v.kind), v.payload...)
+	case deadline == 0:
+		return append(append(s.take(1+len(payload)), kind), payload...)
 	}
-	header := appendNumber(spare.take(maxRecordHeader+len(v.payload)), v.kind|flagDeadline, uint64(v.deadline))
-	return append(header, v.payload...)
+	return append(appendNumber(s.take(maxRecordHeader+len(payload)), kind|flagDeadline, uint64(deadline)), payload...)
 }

@@ -85,6 +85,14 @@ func parseSetOptions(args [][]byte) (o setOptions, err error) {
 
 func (o setOptions) needPayload() bool { return o.get || o.condition >= ifEqual }
 
+func setNeedsPayload(options [][]byte) bool {
+	if len(options) == 0 {
+		return false
+	}
+	o, _ := parseSetOptions(options)
+	return o.needPayload()
+}
+
 func (o setOptions) allow(old value) bool {
 	switch o.condition {
 	case ifAbsent:

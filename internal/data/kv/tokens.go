@@ -65,7 +65,7 @@ func (o *op) fingerprint() dedup.Fingerprint {
 }
 
 // batchTokens has the fingerprints of a batch's tokens, from its receipt until they run. Each
-// misses the processor's cache in the index. Taken for many at once, those misses overlap.
+// misses the processor's cache in the index. Asked for ahead, that memory comes while earlier commands run.
 type batchTokens struct {
 	all  []dedup.Fingerprint
 	next int
@@ -84,9 +84,7 @@ func (b *batchTokens) attach(parsed staged) {
 	if o == nil || !o.hasToken() {
 		return
 	}
-	if b.next%dedup.WarmTogether == 0 {
-		o.machine.retries.Warm(b.all[b.next:])
-	}
+	o.machine.retries.Warm(b.all, b.next)
 	o.retry.fingerprint = &b.all[b.next]
 	b.next++
 }

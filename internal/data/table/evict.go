@@ -25,7 +25,10 @@ type hand struct{ class, i int }
 
 // reclaim evicts on behalf of a write of the given size.
 func (t *Table) reclaim(written int) {
-	if !t.notesUse.Load() && t.excess() > -t.limit/2 {
+	if !t.notesUse.Load() {
+		if t.excess() <= -t.limit/2 {
+			return
+		}
 		t.notesUse.Store(true)
 	}
 	t.wakeEvictor()

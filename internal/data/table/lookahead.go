@@ -110,7 +110,7 @@ func (s *shard) peekSlab(size int) *slab {
 	if first == nil || size == 0 || size > maxRecord {
 		return nil
 	}
-	return &unsafe.Slice(first, len(classSizes))[classOf(size)]
+	return (*slab)(unsafe.Add(unsafe.Pointer(first), uintptr(classOf(size))*unsafe.Sizeof(*first)))
 }
 
 // peek returns nil for an address that is zero, or makes no sense.

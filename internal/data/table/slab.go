@@ -27,7 +27,7 @@ func makeClasses() (sizes []int, index []uint8) {
 	return sizes, index
 }
 
-func classOf(size int) int { return int(classIndex[(size+granule-1)/granule]) }
+func classOf(size int) int { return int(classIndex[uint(size+granule-1)/granule]) }
 
 // A slab is an array of the records of one class, laid over pages. Its last record
 // moves into the place of one that is removed. So every page but the last is full,

@@ -45,7 +45,7 @@ func Open(encoded []byte) (_ Cursor, ok bool) {
 	}
 	rest := encoded[headerSize:]
 	for range count {
-		size, n := binary.Uvarint(rest)
+		size, n := sizeAt(rest)
 		if n <= 0 || size > uint64(len(rest)-n) {
 			return Cursor{}, false
 		}
@@ -62,11 +62,20 @@ func (c *Cursor) More() bool { return len(c.rest) > 0 }
 
 // Next takes a command, which points into the batch.
 func (c *Cursor) Next() []byte {
-	size, n := binary.Uvarint(c.rest)
+	size, n := sizeAt(c.rest)
 	end := n + int(size)
 	command := c.rest[n:end:end]
 	c.rest = c.rest[end:]
 	return command
+}
+
+// sizeAt is binary.Uvarint, and quicker for the usual sizes.
+func sizeAt(b []byte) (size uint64, n int) {
+	if len(b) < 2 || b[0]&b[1] >= 0x80 {
+		return binary.Uvarint(b)
+	}
+	isLong := b[0] >> 7 // Sizes fall on both sides of 128, so a branch would be mispredicted.
+	return uint64(b[0]&0x7f) | uint64(b[1]*isLong)<<7, 1 + int(isLong)
 }
 
 // Commands visits the commands in a slot's bytes, in order. Anything but a whole batch is one command.
