@@ -45,7 +45,7 @@ func init() {
 		{"a_stored_result_clears", cleared, patch{"kv.call.storeResult", `c.noteCleared(0)`, ``}},
 		{"a_past_deadline_clears", cleared, patch{"kv.call.storeUntil", `c.noteCleared(0)`, ``}},
 		{"a_past_deadline_clears_an_emptied_key", cleared, patch{"kv.expire", `c.noteCleared(0)`, ``}},
-		{"another_type_clears", cleared, patch{"kv.call.storeQuietly", `c.noteRetyped(i, v)`, ``}},
+		{"another_type_clears", cleared, patch{"kv.call.storeQuietly", `c.noteRetyped(i, v.kind)`, ``}},
 		{"an_empty_trim_clears", cleared, patch{"kv.ltrim", `c.noteTrimmedAway()`, ``}},
 		{"a_whole_range_clears", cleared, patch{"kv.zremRange", `c.noteRemovedAll(by)`, ``}},
 		{"FLUSHALL_clears", cleared, patch{"kv.Machine.flushPops", `m.pops = putback.History{}`, ``}},

@@ -54,7 +54,7 @@ func init() {
 			{"dedup.tokens.find", `kept == *token`, `kept != (Fingerprint{})`},
 		}},
 		{"tokens/old_entries_keep_their_charges", "kv.TestALogOfFormat5KeepsItsResults", unitTest, []patch{
-			{"kv.op.onceWrite", `oldOverhead(r.owner, o.token)`, `0`},
+			{"kv.op.describeOnce", `oldOverhead(r.owner, o.token)`, `0`},
 		}},
 	}...)
 }
