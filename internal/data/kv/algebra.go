@@ -312,7 +312,8 @@ func (c *call) replace(i int, old value, s collection, deadline int64) error {
 	s.key = i
 	s.old = old
 	s.deadline = deadline
-	return c.save(s)
+	c.noteWhole(i, s)
+	return c.saveNoted(s)
 }
 
 // storeResult gives the first key a new collection, and replies with its size.

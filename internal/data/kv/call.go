@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/effects"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -53,6 +54,10 @@ type call struct {
 
 	scratch []byte
 	starts  []uint32 // for an index of a collection
+
+	takesNotes bool
+	notes      effects.Notes
+	savedNotes []byte // scratch
 
 	paging paging
 	scriptRoom
@@ -225,6 +230,7 @@ func (c *call) storeQuietly(i int, old, v value) {
 		ch.key, ch.record, ch.hash, ch.oldDeadline = key, record, c.hashes[i], old.deadline
 		return
 	}
+	c.noteStored(i, old, v)
 	if first, ok := c.staged[string(key)]; ok {
 		old.deadline = first.oldDeadline
 	}

@@ -34,7 +34,11 @@ type item struct{ name, value []byte }
 
 // collection loads the i-th key. A small hash or set is valid until the next load.
 func (c *call) collection(i int, kind byte) (collection, error) {
-	old := c.load(i)
+	return c.open(i, c.load(i), kind)
+}
+
+// open takes the i-th key's value.
+func (c *call) open(i int, old value, kind byte) (collection, error) {
 	s := collection{key: i, kind: kind, old: old, deadline: old.deadline}
 	if c.op != nil && !old.exists() {
 		s.deadline = c.op.restoredDeadline
@@ -267,7 +271,7 @@ func (c *call) put(s *collection, words [][]byte) (added int) {
 			it.value, words = words[0], words[1:]
 		}
 		c.work += len(it.name) + len(it.value)
-		f.Names.Put(f.keyOfName(it.name), it.value)
+		c.notePut(s, it.name, it.value, f.Names.Put(f.keyOfName(it.name), it.value))
 	}
 	return f.Names.Len() - before
 }
@@ -285,7 +289,9 @@ func (c *call) take(s *collection, names [][]byte) (removed int) {
 	}
 	before := f.Names.Len()
 	for i := 0; i < len(names) && !f.Broken(); i++ {
-		f.Names.Delete(f.keyOfName(names[i]))
+		if f.Names.Delete(f.keyOfName(names[i])) {
+			c.noteRemoved(s, names[i])
+		}
 	}
 	return before - f.Names.Len()
 }

@@ -51,6 +51,7 @@ func copyKey(c *call) error {
 	}
 	c.noteCleared(1)
 	if !source.isLarge() {
+		c.noteCopied(source)
 		c.store(1, target, source)
 	} else if err := c.replace(1, target, duplicate, source.deadline); err != nil {
 		return err

@@ -138,6 +138,8 @@ type differential struct {
 
 	pushes []putback.Push
 
+	afterEach func() // if set, it follows each command
+
 	commands, deferred, putBack int
 }
 
@@ -182,6 +184,9 @@ func (d *differential) both(thin, whole []byte) (got, want machine.Result) {
 	d.first.unsaved = run(d.first.Machine, thin, &got, d.first.unsaved)
 	d.changes = run(d.Machine, whole, &want, d.changes)
 	d.open.Add(thin)
+	if d.afterEach != nil {
+		d.afterEach()
+	}
 	if d.pending = append(d.pending, got.Reply); opOf(d.parse(thin)) == nil || !opOf(d.parse(thin)).runsEverywhere() {
 		d.pending[len(d.pending)-1] = nil
 	}

@@ -43,6 +43,7 @@ func push(at end, when condition) func(*call) error {
 		}
 		for _, element := range c.args[2:] {
 			c.work += len(element)
+			c.notePush(l, at, element)
 			l.push(at, element)
 		}
 		return c.saveCounted(l, c.count(l), at.pick(eventLpush, eventRpush))
@@ -121,6 +122,7 @@ func (c *call) moveElement(from, to end, timeout [][]byte) error {
 	taken := from.span(1, c.count(source))
 	element, _ := source.trees.Order.At(taken.from)
 	element = bytes.Clone(element)
+	c.noteMovedElement(source, target, from, to, element)
 	source.trees.Order.Cut(taken.from, taken.to)
 	target.push(to, element)
 	if err := c.saveRaising(target, to.pick(eventLpush, eventRpush)); err != nil {
@@ -173,6 +175,9 @@ func lset(c *call, l collection) error {
 	if !inRange {
 		return errIndex
 	}
+	if c.takesNotes {
+		c.notes.Replace(c.keys[0], c.count(l), rank, c.args[3])
+	}
 	l.trees.Order.Replace(rank, c.args[3])
 	c.out = resp.AppendStatus(c.out, "OK")
 	return c.saveRaising(l, eventLset)
@@ -186,6 +191,7 @@ func ltrim(c *call, l collection, kept span) error {
 	if !l.old.exists() {
 		return nil
 	}
+	c.noteKept(l, c.count(l), kept)
 	// To drop a leaf costs a quarter of what it does to copy one.
 	if n := c.count(l); n-kept.len() > max(4*kept.len(), minRebuilt) {
 		c.keepOnly(&l, kept)
@@ -235,6 +241,9 @@ func lrem(c *call) error {
 	if count >= 0 {
 		slices.Reverse(ranks)
 	}
+	if c.takesNotes && len(ranks) > 0 {
+		c.notes.Take(c.keys[0], c.count(l), count < 0, c.args[3], ranks)
+	}
 	for _, rank := range ranks {
 		l.trees.Order.Cut(rank, rank+1)
 	}
@@ -256,6 +265,9 @@ func linsert(c *call) error {
 	ranks := c.ranksOf(l, c.args[3], front, math.MaxInt64, 1)
 	if len(ranks) == 0 {
 		return c.replyCount(-1)
+	}
+	if c.takesNotes {
+		c.notes.Insert(c.keys[0], c.count(l), ranks[0], after, c.args[3], c.args[4])
 	}
 	if after {
 		ranks[0]++

@@ -161,6 +161,7 @@ func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
 		state:     state,
 		tokenRoom: room,
 	}
+	m.scripts.listingWork = maxListingWork
 	m.desk = m.newDesk()
 	m.queryDesks.New = func() any { return new(m.newDesk()) }
 	m.loopParser.machine = m

@@ -282,6 +282,7 @@ func (o *op) call() []byte {
 	}
 	c := &o.desk.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
+	c.beginNotes(o)
 	granted := o.allowance
 	o.adjustAllowance()
 	waived := o.waivedWork()
@@ -380,7 +381,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.userName != nil {
 		changes = o.saveUserName(changes)
 	}
-	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything, o.user}, m.squeeze.least(&m.Retention))
+	changes = m.addToStream(changes, &write{o.entry, o.result, o.savedNotes(), o.changes, o.command.Keys == everything, o.user})
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
 	return changes

@@ -22,6 +22,7 @@ func (c *call) pop(s collection, taken span, at end, form itemForm) error {
 		c.removeRanks(&s, taken)
 		return c.saveRaising(s, at.pick(eventZpopMin, eventZpopMax))
 	}
+	c.notePopped(s, c.count(s), at, taken.len())
 	s.trees.Order.Cut(taken.from, taken.to)
 	return c.saveRaising(s, at.pick(eventLpop, eventRpop))
 }

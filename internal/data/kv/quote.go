@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/contention"
@@ -329,6 +330,9 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 		e.quote.variable = true
 		for i := range keys {
 			stored += e.size(keys, hashes, i)
+			if i == 0 && command.isRename() && e.mayBeLarge(hashes[0]) {
+				e.needRehearsal(command, e.growthOf(hashes[0]))
+			}
 		}
 		e.Work += t.perByte * (stored + t.reach)
 	}
@@ -359,6 +363,13 @@ const errorSize = 160
 // size bounds the size that the i-th key's record will have.
 func (e *estimator) size(keys [][]byte, hashes []uint64, i int) int {
 	return min(sizeMargin+e.read(keys, hashes, i)+e.growthOf(hashes[i]), maxRecordSize)
+}
+
+// mayBeLarge is for the key that has just been read, if a RENAME would list its items: see noteMoved.
+func (e *estimator) mayBeLarge(hash uint64) bool {
+	m := e.quote.machine
+	v := parseRecord(m.peeked)
+	return m.scripts.keepsEffects() && v.kind != typeString && (v.isLarge() || len(v.payload)+e.growthOf(hash) > tree.SmallSize)
 }
 
 // growthOf returns what writes in flight and earlier steps may add to a key.

@@ -59,7 +59,7 @@ func (o *op) rehearse(disk *rationedDisk, allowance int) (work int, finished boo
 // isRehearsed leaves out the steps that lead to no page. Some of them need more than a blank machine.
 func (c *Command) isRehearsed() bool {
 	_, hasReach := reaches[c.Name]
-	return hasReach || c.IsTransaction() || c.Name == "RENAME" || c.Name == "RENAMENX"
+	return hasReach || c.IsTransaction() || c.isRename()
 }
 
 // unlistedPages stands for the pages of a command that walks a whole collection.
@@ -90,6 +90,8 @@ func (o *op) guessPages() (pages int) {
 	for command, args := range o.steps() {
 		r, hasReach := reaches[command.Name]
 		switch {
+		case command.isRename():
+			pages += unlistedPages
 		case !hasReach:
 		case r.grows == byOtherKey:
 			pages += unlistedPages

@@ -35,6 +35,7 @@ type scripts struct {
 	compiled    script.Cache
 	localRuns   atomic.Uint64
 	level       atomic.Uint32 // see Machine.Level; it says which commands a script may call
+	listingWork int           // maxListingWork, which tests lower
 }
 
 // A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
@@ -106,11 +107,19 @@ func (s *sieve) appendPart(dst []byte, w *entryWriter, e *savedEntry) []byte {
 	}
 	w.read(e)
 	if string(w.args[0]) == reapCommand.Name {
-		w.addWords(fieldCommand, append(w.args[:1], keys...))
+		w.addWords(fieldCommand, append(w.args[:1:1], keys...))
 	} else if s.mayShow(w.args) {
 		w.addWords(fieldCommand, w.args)
-		w.addEffects()
+		if !e.hasEffects { // Those of an SPOP are all that there are.
+			w.addEffects()
+		}
 		w.addResult(e)
+	}
+	if e.hasEffects {
+		w.text = e.appendEffects(w.text[:0], s.prefix, w.args)
+		w.add(fieldEffects, w.text)
+		w.text = strconv.AppendInt(w.text[:0], e.closed, 10)
+		w.addPair("closed", w.text)
 	}
 	w.addTime()
 	w.addUser(e)

@@ -59,10 +59,17 @@ func (c *call) removeRanks(z *collection, ranks span) {
 	f := z.trees
 	if n := f.Order.Len(); ranks.len() > max(n/4, minRebuilt) { // Each member that goes changes a page of Names.
 		c.keepOnly(z, span{0, ranks.from}, span{ranks.to, n})
+		c.noteWhole(z.key, *z)
 		return
 	}
+	remove := func(it item) bool {
+		c.noteRemoved(z, it.name)
+		return f.Names.Len() == 0 || f.Names.Delete(f.keyOfName(it.name))
+	}
 	if f.Names.Len() > 0 {
-		z.walk(ranks, front, func(it item) bool { return f.Names.Delete(f.keyOfName(it.name)) })
+		z.walk(ranks, front, remove)
+	} else {
+		c.withoutCharge(func() { z.walk(ranks, front, remove) })
 	}
 	f.Order.Cut(ranks.from, ranks.to)
 }
@@ -153,6 +160,7 @@ func (c *call) rescore(z *collection, name []byte, found bool, old, score float6
 	if found {
 		z.trees.Order.Delete(z.trees.keyOfScored(old, name))
 	}
+	c.noteScore(z, name, score, !found)
 	c.addScored(z, name, score)
 	return true
 }
@@ -201,6 +209,7 @@ func zrem(c *call, z collection) error {
 		if score, found := c.score(z, name); found {
 			f.Order.Delete(f.keyOfScored(score, name))
 			f.Names.Delete(f.keyOfName(name))
+			c.noteRemoved(&z, name)
 		}
 		if f.Broken() {
 			break

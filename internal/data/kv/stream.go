@@ -33,6 +33,10 @@ type stream struct {
 	// open is the record of the slot that is being applied, which has count entries so far.
 	open  []byte
 	count uint32
+	era   era
+
+	// latest is the latest time of any entry from version.Effects on. The times need not rise, but this does, and so can be searched for.
+	latest int64
 
 	// slot is the last entry's, or zero if that was saved before Reload.
 	slot wire.Slot
@@ -43,6 +47,12 @@ type stream struct {
 
 	// ages do the same for trimming by age, and are in order too.
 	ages []age
+}
+
+// An era is what all entries of a record have in common.
+type era struct {
+	hasEffects bool
+	closed     int64
 }
 
 type mark struct{ position, offset uint64 }
@@ -66,6 +76,9 @@ func loadStream(state machine.Scanner) stream {
 	s.last = s.first + count - 1
 	scanEntries(state, s.last, func(e *savedEntry) bool {
 		s.size, s.hash.sum = e.end, e.hash.sum
+		if e.hasEffects {
+			s.latest = e.latest
+		}
 		return false
 	})
 	first := mark{position: s.first}
@@ -114,13 +127,37 @@ func loadOldest(state machine.Scanner) uint64 {
 	return position
 }
 
-// add gives a write the next position.
+// addToStream gives a write the next position. It appends the record of the slot's earlier entries if this one needs another.
+func (m *Machine) addToStream(changes []machine.Mutation, w *write) []machine.Mutation {
+	s := &m.stream
+	if present := (era{m.scripts.keepsEffects(), m.ClosedTime()}); present != s.era {
+		changes = m.sealStream(changes)
+		s.era = present
+	}
+	if now := m.scripts.clock.newest.Load(); s.count == 0 && s.latest-now > maxClockLag { // The clocks have been set back.
+		s.latest = now
+	}
+	s.add(m.batch.slot, w, m.squeeze.least(&m.Retention))
+	return changes
+}
+
+func (s *stream) beginRecord() {
+	s.open = appendNumber(s.open[:0], streamFormat, s.size)
+	s.open = binary.BigEndian.AppendUint32(s.open, 0)
+	s.open = append(s.open, s.hash.sum[:]...)
+	if s.era.hasEffects {
+		s.open[0] = effectsFormat
+		s.open = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.open, uint64(s.latest)), uint64(s.era.closed))
+	}
+	s.size += uint64(len(s.open))
+}
+
 func (s *stream) add(slot wire.Slot, w *write, limit uint64) {
 	if s.count == 0 {
-		s.open = appendNumber(s.open[:0], streamFormat, s.size)
-		s.open = binary.BigEndian.AppendUint32(s.open, 0)
-		s.open = append(s.open, s.hash.sum[:]...)
-		s.size += streamHeaderSize
+		s.beginRecord()
+	}
+	if s.era.hasEffects {
+		s.latest = max(s.latest, timeOf(w.body))
 	}
 	s.addMark(mark{s.last + 1, s.size}, limit)
 	before := len(s.open)

@@ -13,22 +13,27 @@ import (
 // One record holds the entries that one slot has added to the stream. It is saved under the position
 // of its last, so a seek finds the record with a given position.
 //
-//	+--------------+-----------+----------+-------------------+----------------+
-//	| streamFormat | offset:64 | count:32 | preceding hash:128 | entry, entry… |
-//	+--------------+-----------+----------+-------------------+----------------+
+//	+--------+-----------+----------+--------------------+-----------+-----------+---------------+
+//	| format | offset:64 | count:32 | preceding hash:128 | latest:64 | closed:64 | entry, entry… |
+//	+--------+-----------+----------+--------------------+-----------+-----------+---------------+
 //
 // offset is the size of all records before it. An entry's hash is the XXH3 of the one before and
-// of its body, and readers work it out again. The body, result and keys follow their lengths:
+// of its body, and readers work it out again. latest is the latest time of any entry before, and
+// closed is the closed time (R33) at all of its own. Those two are there only in effectsFormat.
 //
-//	+-------+------+--------------------+------------------------------+---------------------+
-//	| flags | body | result, if flagged | the changed keys, if flagged | user:32, if flagged |
-//	+-------+------+--------------------+------------------------------+---------------------+
+// Each part after the body is there only if it is flagged. All but the user follow their lengths:
+//
+//	+-------+------+--------+------------------+---------+------------------------+
+//	| flags | body | result | the changed keys | user:32 | notes, for its effects |
+//	+-------+------+--------+------------------+---------+------------------------+
 const (
-	streamFormat = 1
+	streamFormat  = 1
+	effectsFormat = 2 // from version.Effects on
 
 	hashSize         = 16
 	streamCountAt    = 1 + 8
 	streamHeaderSize = streamCountAt + 4 + hashSize
+	streamTimesSize  = 8 + 8
 )
 
 // The flags of an entry. One with neither of the first two has no result: see op.keepsResult.
@@ -40,6 +45,7 @@ const (
 	changedEveryKey
 	changedKeysFollow
 	userFollows
+	notesFollow
 )
 
 // maxResult bounds an entry's result. A few bytes of command may have megabytes of reply.
@@ -49,6 +55,7 @@ const maxResult = 1 << 10
 type write struct {
 	body    []byte
 	result  []byte // its reply, or nil
+	notes   []byte // nil unless its effects need any
 	changes []change
 	flushes bool
 	user    machine.User
@@ -78,6 +85,10 @@ func (w *write) appendTo(record []byte) []byte {
 		flags |= userFollows
 		record = binary.BigEndian.AppendUint32(record, uint32(w.user))
 	}
+	if w.notes != nil {
+		flags |= notesFollow
+		record = appendField(record, w.notes)
+	}
 	record[at] = flags
 	return record
 }
@@ -91,6 +102,12 @@ func shortResult(reply []byte) []byte {
 		return append(bytes.Clone(reply[:maxResult-2]), "\r\n"...)
 	}
 	return nil
+}
+
+// timeOf returns the time in an entry's body.
+func timeOf(body []byte) int64 {
+	time, _ := binary.Uvarint(body)
+	return int64(time)
 }
 
 func firstOperand(body []byte) []byte {
@@ -139,6 +156,11 @@ type savedEntry struct {
 	user  machine.User // zero if it has none
 	isOld bool         // an earlier release saved it, without any of those
 
+	hasEffects bool // its record is of effectsFormat
+	notes      []byte
+	closed     int64
+	latest     int64 // of its time and those before. Without hasEffects, that goes back only to the start of its record.
+
 	offset, end uint64 // the size of the stream before it, and through it
 }
 
@@ -147,16 +169,21 @@ func scanEntries(state machine.Scanner, from uint64, visit func(*savedEntry) boo
 	var e savedEntry
 	scanRecords(state, recordEntry, from, func(last uint64, record []byte) bool {
 		old, isOld := migrate.ParseStreamEntry(record)
-		e.isOld = isOld
+		e.isOld, e.hasEffects, e.latest = isOld, record[0] == effectsFormat, 0
 		if isOld {
 			e.position, e.offset, e.hash.sum, e.body = last, old.Offset, old.Hash, old.Body
-			e.end = e.offset + uint64(len(record))
+			e.end, e.latest = e.offset+uint64(len(record)), timeOf(e.body)
 			return visit(&e)
 		}
-		e.end = numberOf(record) + streamHeaderSize
+		entries := record[streamHeaderSize:]
+		if e.hasEffects {
+			e.latest, e.closed = int64(binary.BigEndian.Uint64(entries)), int64(binary.BigEndian.Uint64(entries[8:]))
+			entries = entries[streamTimesSize:]
+		}
+		e.end = numberOf(record) + uint64(len(record)-len(entries))
 		e.position = last - uint64(binary.BigEndian.Uint32(record[streamCountAt:]))
 		e.hash.sum = [hashSize]byte(record[streamHeaderSize-hashSize:])
-		for rest := record[streamHeaderSize:]; len(rest) > 0; {
+		for rest := entries; len(rest) > 0; {
 			if rest = e.cutNext(rest); e.position >= from && !visit(&e) {
 				return false
 			}
@@ -167,10 +194,11 @@ func scanEntries(state machine.Scanner, from uint64, visit func(*savedEntry) boo
 
 // cutNext moves on to the entry at the start of some bytes, and returns those after it.
 func (e *savedEntry) cutNext(b []byte) (rest []byte) {
-	e.flags, e.result, e.keys = b[0], nil, nil
+	e.flags, e.result, e.keys, e.notes = b[0], nil, nil, nil
 	e.body, rest, _ = cutField(b[1:])
 	e.position++
 	e.hash.add(e.body)
+	e.latest = max(e.latest, timeOf(e.body))
 	if e.flags&resultIsOK != 0 {
 		e.result = sharedOK
 	}
@@ -184,6 +212,9 @@ func (e *savedEntry) cutNext(b []byte) (rest []byte) {
 	if e.flags&userFollows != 0 {
 		e.user = machine.User(binary.BigEndian.Uint32(rest))
 		rest = rest[4:]
+	}
+	if e.flags&notesFollow != 0 {
+		e.notes, rest, _ = cutField(rest)
 	}
 	e.offset = e.end
 	e.end += uint64(len(b) - len(rest))

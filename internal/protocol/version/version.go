@@ -74,6 +74,9 @@ const Horizons = unreleased
 // Drains lets the log say which members are out of service (R40).
 const Drains = unreleased
 
+// Effects saves what each entry of the stream did to its keys, and keeps consumers' positions (R39).
+const Effects = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 
