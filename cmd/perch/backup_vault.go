@@ -136,10 +136,14 @@ func (e *extraction) extract(cmd *cobra.Command, location, dir string) (file scr
 	if err != nil {
 		return file, err
 	}
+	return writeInScratch(cmd, r, dir, func(r rebuild.Request, out io.Writer) error { return r.WriteBackup(cmd.Context(), out) })
+}
+
+func writeInScratch(cmd *cobra.Command, r rebuild.Request, dir string, write func(rebuild.Request, io.Writer) error) (file scratch.File, err error) {
 	if file, err = scratch.NewFile(dir); err != nil {
 		return file, fmt.Errorf("%w: %w", errNoScratch, err)
 	}
-	if err := inScratch(cmd, r, dir, func(r rebuild.Request) error { return r.WriteBackup(cmd.Context(), file) }); err != nil {
+	if err := inScratch(cmd, r, dir, func(r rebuild.Request) error { return write(r, file) }); err != nil {
 		return file, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -16,9 +16,6 @@ func (r *Replica) mayFound() error {
 	if !r.phase.IsEmpty() {
 		return errors.New("this node already belongs to a cluster")
 	}
-	if !r.cfg.Share.IsWhole() {
-		return errors.New("a node with a share founds no cluster, and is added afterwards: give the command the cluster file that the node has")
-	}
 	return r.entrant.CheckUncalled(r.awake)
 }
 

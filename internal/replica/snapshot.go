@@ -18,6 +18,8 @@ func (r *Replica) Found(cluster uint64, members []wire.Member) error {
 		return errors.New("a cluster needs an id and a voter")
 	case cluster == r.cluster:
 		return nil
+	case !r.cfg.Share.IsWhole():
+		return errors.New("a node with a share founds no cluster, and is added afterwards: give the command the cluster file that the node has")
 	}
 	if err := r.mayFound(); err != nil {
 		return err

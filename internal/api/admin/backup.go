@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -80,7 +81,7 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 	if err := s.Formed(); err != nil {
 		return config.Node{}, err
 	}
-	if opts.Node != "" && (!opts.Salvage || s.node(opts.Node).Share.IsWhole()) {
+	if opts.Node != "" {
 		return c.cluster.Node(opts.Node)
 	}
 	if opts.Salvage {
@@ -103,16 +104,19 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 // went on without: their logs may be longer, and still lack every write since.
 func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 	best := *s.foremost
+	var shares []share.Share
 	for _, n := range s.Nodes {
-		if n.ClusterID != best.ClusterID || s.isReplaced(n) || !n.Share.IsWhole() {
+		if n.ClusterID != best.ClusterID || s.isReplaced(n) {
 			continue
 		}
-		if n.Saved > best.Saved || s.isReplaced(best) || !best.Share.IsWhole() {
+		shares = append(shares, n.Share)
+		isFurther := n.Saved > best.Saved && n.Share.IsWhole() == best.Share.IsWhole()
+		if isFurther || s.isReplaced(best) || n.Share.IsWhole() && !best.Share.IsWhole() {
 			best = n
 		}
 	}
-	if !best.Share.IsWhole() {
-		return config.Node{}, errors.New("only nodes with shares have the latest log, and without a majority a backup needs one that stores every key: stop the nodes, and see perch backup folder")
+	if _, lacking := (share.Selection{Bins: share.Whole.Span()}).Divide(shares); lacking != nil {
+		return config.Node{}, errors.New("the shares of the nodes with the latest log do not add up, so a backup needs one that stores every key, or more keepers: start those, or see perch backup folder")
 	}
 	for _, n := range s.Nodes {
 		if n.ClusterID == best.ClusterID && !s.isReplaced(n) && !n.side().Agrees(best.side()) {

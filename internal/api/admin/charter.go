@@ -33,6 +33,9 @@ func (c charter) id(seed uint64) uint64 {
 	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
 	for _, m := range slices.SortedFunc(slices.Values(c.Members), byName) {
 		text = fmt.Appendf(text, " %q %q %q %t", m.Name, m.Region, m.Address, m.Voter)
+		if c.isSplit() {
+			text = fmt.Appendf(text, " %v %q", m.Share, m.Completes)
+		}
 	}
 	sum := sha256.Sum256(text)
 	return random<<32 | uint64(binary.BigEndian.Uint32(sum[:]))
@@ -41,11 +44,16 @@ func (c charter) id(seed uint64) uint64 {
 // isNamedBy reports whether a cluster with the given id starts from this charter.
 func (c charter) isNamedBy(id uint64) bool { return c.id(id) == id }
 
-// needsBackup reports whether a founder must start with the backup. Readers start without
+// needsBackup reports whether a founder must start with the backup. Beside whole voters, readers start without
 // it, and take a snapshot from a nearby node once the cluster runs.
 func (c charter) needsBackup(name string) bool {
-	isVoter := func(m Member) bool { return m.Name == name && m.Voter }
-	return c.Backup != "" && slices.ContainsFunc(c.Members, isVoter)
+	needs := func(m Member) bool { return m.Name == name && (m.Voter || c.isSplit()) }
+	return c.Backup != "" && slices.ContainsFunc(c.Members, needs)
+}
+
+// isSplit reports whether some voter has a share.
+func (c charter) isSplit() bool {
+	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Voter && !m.Share.IsWhole() })
 }
 
 // backupName tells one backup from all others.

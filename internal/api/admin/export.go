@@ -88,8 +88,6 @@ func (h handlers) export(w http.ResponseWriter, r *http.Request) {
 
 func (h handlers) awaitFitToExport(ctx context.Context, isPicky bool) error {
 	switch view := h.node.View(); {
-	case !view.Replica.Share.IsWhole():
-		return fmt.Errorf("it stores only share %v", view.Replica.Share)
 	case isPicky && view.Replica.Leader == view.Replica.Node:
 		return errors.New("it is the leader")
 	case !view.Replica.Ready:

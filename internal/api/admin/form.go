@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/logid"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -35,9 +37,12 @@ func (c *Client) Init(ctx context.Context) error {
 func (c *Client) founding(ctx context.Context, backup string) (found order, survey *Survey, err error) {
 	found.Backup = backup
 	for _, n := range c.cluster.Nodes {
-		if n.Share.IsWhole() { // See AddShares.
-			found.Members = append(found.Members, memberOf(n))
-		}
+		found.Members = append(found.Members, memberOf(n))
+	}
+	if found.isSplit() && backup != "" {
+		found.Members = withKeepers(found.Members)
+	} else { // See AddShares.
+		found.Members = slices.DeleteFunc(found.Members, func(m Member) bool { return !m.Share.IsWhole() })
 	}
 	err = c.pursue(ctx, listenPatience, func(s *Survey) (err error) {
 		survey = s
@@ -56,6 +61,21 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 		c.note("Warning: %s.", warning)
 	}
 	return found, survey, err
+}
+
+// withKeepers names each voter's keepers among the founders (R37).
+func withKeepers(founders []Member) []Member {
+	var members []wire.Member
+	for _, m := range founders {
+		members = append(members, m.wire())
+	}
+	for _, voter := range roster.VotersOf(members) {
+		members = roster.Completed(members, voter, roster.Anyone)
+	}
+	for i, m := range members {
+		founders[i].Completes = string(m.Completes)
+	}
+	return founders
 }
 
 // foundingID returns the id of an unfinished attempt with the same charter, or zero if

@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -31,7 +33,7 @@ type Link interface {
 	// CheckBackup returns an error unless the file is a whole backup.
 	CheckBackup(ctx context.Context, path string) (*backup.Reader, error)
 
-	// Stage sends a backup to some nodes, with an order for [ParseStaging].
+	// Stage sends some nodes with one share their part of a backup, with an order for [ParseStaging].
 	Stage(ctx context.Context, path string, nodes []config.Node, order []byte) error
 
 	// Together runs task(0) to task(count-1) concurrently, and waits for all.
@@ -82,6 +84,14 @@ func (l httpLink) CheckBackup(ctx context.Context, path string) (*backup.Reader,
 }
 
 func (l httpLink) Stage(ctx context.Context, path string, nodes []config.Node, order []byte) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	if h, _, err := backup.Peek(io.NewSectionReader(file, 0, math.MaxInt64)); err == nil && h.Lanes > 0 && len(nodes) > 0 {
+		return l.client.stageShare(ctx, file, nodes, order)
+	}
 	return readShowing(ctx, path, l.client.notes, "restoring", func(file io.ReadSeeker) error {
 		return l.client.stageAll(ctx, file, nodes, order)
 	})

@@ -169,10 +169,16 @@ func (o order) founders() ([]wire.Member, error) {
 		if err := m.check(); err != nil {
 			return nil, err
 		}
-		if !m.Share.IsWhole() {
+		if !m.Share.IsWhole() && !o.needsBackup(m.Name) {
 			return nil, fmt.Errorf("%s has a share, so it cannot be a founder", m.Name)
 		}
+		if err := roster.CheckVoterShare(m.Share); m.Voter && err != nil {
+			return nil, err
+		}
 		members = append(members, m.wire())
+	}
+	if !roster.New(0, members, roster.Default()).HasWholeReplicas() {
+		return nil, errors.New("each voter with a share needs readers in its region that store the other shares")
 	}
 	return members, nil
 }

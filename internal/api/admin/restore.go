@@ -9,21 +9,46 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/progress"
 )
 
-// Restore forms a new cluster out of all the nodes in the file, as Init does, but
-// with the data of a backup. Every voter has all of it on disk before any starts.
-// It finishes an earlier Restore with the same nodes and backup that was interrupted.
+// A Source returns the path of a backup that has a share, until it is next called. That is either
+// all keys, gathered unless the share is whole, or exactly that share. All must be of one state.
+type Source func(wanted share.Share) (path string, err error)
+
+// Restore is RestoreFrom with one file.
 func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, error) {
-	r, err := c.link.CheckBackup(ctx, path)
+	return c.RestoreFrom(ctx, func(share.Share) (string, error) { return path, nil })
+}
+
+// RestoreFrom forms a new cluster out of all the nodes in the file, as Init does, but
+// with the data of a backup. Every replica has all of it on disk before any node starts.
+// It finishes an earlier run with the same nodes and backup that was interrupted.
+func (c *Client) RestoreFrom(ctx context.Context, source Source) (*backup.Reader, error) {
+	check := func(wanted share.Share) (string, *backup.Reader, error) {
+		path, err := source(wanted)
+		if err != nil {
+			return "", nil, err
+		}
+		r, err := c.link.CheckBackup(ctx, path)
+		if err == nil && !supplies(r.Header, wanted) {
+			err = fmt.Errorf("share %v cannot be taken from that backup", wanted)
+		}
+		return path, r, err
+	}
+	path, r, err := check(c.voters()[0].Share)
 	if err != nil {
 		return nil, err
 	}
@@ -36,11 +61,111 @@ func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, erro
 	if err != nil {
 		return nil, err
 	}
-	empty := slices.DeleteFunc(c.voters(), func(n config.Node) bool { return survey.node(n.Name).ClusterID != 0 })
-	if err := c.stageWhenFree(ctx, path, empty, founding); err != nil {
-		return nil, fmt.Errorf("%w\nthis run restored nothing", err)
+	empty := slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool {
+		return !found.needsBackup(n.Name) || survey.node(n.Name).ClusterID != 0
+	})
+	if !found.isSplit() {
+		if err := c.stageWhenFree(ctx, path, empty, founding); err != nil {
+			return nil, fmt.Errorf("%w\nthis run restored nothing", err)
+		}
+		empty = nil
+	}
+	for len(empty) > 0 {
+		var groups [][]config.Node
+		groups, empty = takeSupplied(empty, r.Header)
+		errs := make([]error, len(groups))
+		c.link.Together(len(groups), func(i int) { errs[i] = c.restoreShare(ctx, path, groups[i], found, founding) })
+		if err = errors.Join(errs...); err == nil && len(empty) > 0 {
+			path, r, err = check(empty[0].Share)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return r, c.form(ctx, found)
+}
+
+func supplies(h backup.Header, wanted share.Share) bool {
+	return h.Share == wanted || h.Share.IsWhole() && h.Lanes > 0
+}
+
+// takeSupplied groups by their shares those nodes that a backup can supply.
+func takeSupplied(nodes []config.Node, h backup.Header) (groups [][]config.Node, rest []config.Node) {
+	for _, n := range nodes {
+		switch i := slices.IndexFunc(groups, func(g []config.Node) bool { return g[0].Share == n.Share }); {
+		case !supplies(h, n.Share):
+			rest = append(rest, n)
+		case i < 0:
+			groups = append(groups, []config.Node{n})
+		default:
+			groups[i] = append(groups[i], n)
+		}
+	}
+	return groups, rest
+}
+
+// restoreShare stages a backup at nodes with one share, and founds them at once, since a staged backup waits only
+// for minutes. The cluster does not start before all its founders are founded.
+func (c *Client) restoreShare(ctx context.Context, path string, nodes []config.Node, found order, founding []byte) error {
+	err := c.stageWhenFree(ctx, path, nodes, founding)
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		err = c.pursue(ctx, patience, func(*Survey) error { return c.found(ctx, nodes[i].Name, found) })
+	}
+	if err != nil {
+		return fmt.Errorf("share %v: %w\nrun the same command again to finish", nodes[0].Share, err)
+	}
+	return nil
+}
+
+// stageShare sends some nodes their share of a gathered backup. Several shares go side by side, and one has a progress bar.
+func (c *Client) stageShare(ctx context.Context, file *os.File, nodes []config.Node, founding []byte) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	notes := io.Discard
+	if nodes[0].Share == c.voters()[0].Share {
+		notes = c.notes
+	}
+	bar := progress.NewBytes(notes, "restoring", info.Size())
+	defer bar.Finish()
+	part := &regenerated{write: func(out io.Writer) error {
+		bar.Set(0)
+		in := bar.Follow(io.NewSectionReader(file, 0, info.Size()))
+		if nodes[0].Share.IsWhole() {
+			_, err := io.Copy(out, in)
+			return err
+		}
+		return store.Narrow(out, in, nodes[0].Share)
+	}}
+	defer part.stop()
+	if _, err := part.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return c.stageAll(ctx, part, nodes, founding)
+}
+
+// A regenerated is a stream that is the same each time it is written. So it can go back without being stored.
+type regenerated struct {
+	*io.PipeReader
+	write   func(io.Writer) error
+	writing sync.WaitGroup
+}
+
+// Seek takes only io.SeekStart.
+func (r *regenerated) Seek(offset int64, _ int) (int64, error) {
+	r.stop()
+	in, out := io.Pipe()
+	r.PipeReader = in
+	r.writing.Go(func() { _ = out.CloseWithError(r.write(out)) }) // It never fails.
+	return io.CopyN(io.Discard, in, offset)
+}
+
+func (r *regenerated) stop() {
+	if r.PipeReader != nil {
+		_ = r.Close() // It never fails.
+		r.writing.Wait()
+	}
 }
 
 // breakPause follows a transfer that broke or was refused. The other nodes notice its end meanwhile.

@@ -36,7 +36,8 @@ func (c *Client) EnableShares(ctx context.Context) error {
 // keys that are spread (R35). So this switches shares on, and adds those nodes. It does nothing if the file has none.
 func (c *Client) AddShares(ctx context.Context) error {
 	keepers := slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool { return n.Share.IsWhole() })
-	if len(keepers) == 0 {
+	isFounded := slices.ContainsFunc(keepers, func(n config.Node) bool { return n.Voter }) // See charter.isSplit.
+	if len(keepers) == 0 || isFounded {
 		return nil
 	}
 	_, err := c.Upgrade(ctx)

@@ -5,7 +5,11 @@
 //  3. It sends requests, each for some bins. Any keeper that holds the cut and has those bins can answer.
 //  4. It hangs up, and the keepers let go.
 //
-// A cut follows every write that was acknowledged before it was opened. No keeper remembers anything between two
+// A node that has no lease cannot count on the log, and a majority may be waiting for the very snapshot that it is
+// asked for. But then nothing is being released. So it makes a *still* cut: it holds its saved state, and each keeper
+// that has saved exactly as much does the same. That serves snapshots, and promises nothing about later writes.
+//
+// Any other cut follows every write that was acknowledged before it was opened. No keeper remembers anything between two
 // requests, so another can take over at any time. Scans, backups, exports and snapshots all read cuts.
 //
 //	cut.go      the messages
@@ -57,7 +61,9 @@ type Node struct {
 
 // A greeting opens a connection. The keeper answers with its share.
 type greeting struct {
-	Cut uint64 // If it is zero, the keeper reads its latest saved state.
+	// If both are zero, the keeper reads its latest saved state.
+	Cut   uint64
+	Still wire.Slot
 
 	IsForAudit bool
 

@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 const (
@@ -36,11 +37,11 @@ func (n *Node) Serve(ctx context.Context, asker wire.NodeID, conn net.Conn) {
 	if requests.Decode(&g) != nil {
 		return
 	}
-	if err := n.checkFit(&g); err != nil {
+	p, err := n.newPart(ctx, asker, g)
+	if err != nil {
 		_ = answers.Encode(Answer{IsDone: true, Refusal: err.Error()}) // The asker goes elsewhere either way.
 		return
 	}
-	p := n.newPart(ctx, asker, g)
 	for answer := (Answer{IsDone: true, Share: n.Store.Share()}); answers.Encode(answer) == nil; {
 		var r Request
 		if in.N = maxRequestSize; requests.Decode(&r) != nil {
@@ -67,16 +68,22 @@ func (n *Node) Serve(ctx context.Context, asker wire.NodeID, conn net.Conn) {
 	}
 }
 
-// checkFit refuses unless this node answers its own clients, and follows the asker's log.
+// checkFit refuses unless this node follows the asker's log, and answers its own clients if the greeting needs that.
 func (n *Node) checkFit(g *greeting) error {
 	switch status := n.Status(); {
-	case !status.Ready && !status.SittingOut && !g.IsForAudit: // Audits are what ends a dispute.
-		return errors.New(status.Waiting)
-	case status.Cluster != g.Cluster, status.Lead.Ballot.Era != g.Era, g.Lineage.Differs(status.Lineage, min(g.Chosen, status.Chosen)):
+	case status.Cluster != g.Cluster, g.Lineage.Differs(status.Lineage, min(g.Chosen, status.Chosen)):
 		return errOtherLog
+	case g.Still != 0: // A recovery may have taken only one of the two into its era.
+		return nil
+	case status.Lead.Ballot.Era != g.Era:
+		return errOtherLog
+	case !isServing(status) && !g.IsForAudit: // Audits are what ends a dispute.
+		return errors.New(status.Waiting)
 	}
 	return nil
 }
+
+func isServing(status *replica.Status) bool { return status.Ready || status.SittingOut }
 
 // A part is what one node has of a session.
 type part struct {
@@ -86,12 +93,18 @@ type part struct {
 	held     *store.Held // nil without a cut
 }
 
-func (n *Node) newPart(ctx context.Context, asker wire.NodeID, g greeting) *part {
-	p := &part{Node: n, asker: asker, greeting: g}
-	if g.Cut != 0 {
+func (n *Node) newPart(ctx context.Context, asker wire.NodeID, g greeting) (p *part, err error) {
+	p = &part{Node: n, asker: asker, greeting: g}
+	switch err = n.checkFit(&g); {
+	case err != nil:
+	case g.Cut != 0:
 		p.held = n.Store.ExpectCut(ctx, g.Cut)
+	case g.Still != 0:
+		if p.held, err = n.Store.Hold(ctx); err == nil && p.held.Checkpoint().Slot != g.Still {
+			err = fmt.Errorf("the log has no majority, and it has saved slot %d, not %d", p.held.Checkpoint().Slot, g.Still)
+		}
 	}
-	return p
+	return p, err
 }
 
 func (p *part) answer(ctx context.Context, r *Request) (a Answer, err error) {
@@ -124,11 +137,12 @@ func (p *part) reach(ctx context.Context, r *Request) error {
 	case p.held != nil && r.Kind == ping:
 		return p.held.Check()
 	case p.held != nil:
-		checkpoint, err := p.held.Await(ctx)
-		if err == nil && (checkpoint.Slot != r.Slot || checkpoint.Changes != r.Changes) {
+		if err := p.held.Await(ctx); err != nil {
+			return err
+		}
+		if at := p.held.Checkpoint(); at.Slot != r.Slot || at.Changes != r.Changes {
 			return errOtherLog
 		}
-		return err
 	case r.Slot != 0 && p.WaitSaved(ctx, r.Slot) != nil:
 		return errBehind
 	}

@@ -153,11 +153,9 @@ func delayOf(p replica.PeerStatus) time.Duration { return p.RoundTrip + max(p.La
 func (n *Node) open(s *Session, status *replica.Status, peers []replica.PeerStatus, usesOwn bool) error {
 	g := greeting{Cluster: status.Cluster, Era: status.Lead.Ballot.Era, Chosen: status.Chosen, Lineage: status.Lineage, IsForAudit: s.isForAudit}
 	if usesOwn {
-		if !s.isRough {
-			g.Cut = rand.Uint64() | 1
+		if err := n.takePart(s, status, &g); err != nil {
+			return err
 		}
-		s.own = n.newPart(s.ctx, status.Node, g)
-		s.keepers = []*keeper{{node: status.Node, share: status.Share}}
 	}
 	var greetings sync.WaitGroup
 	for _, p := range peers {
@@ -169,18 +167,35 @@ func (n *Node) open(s *Session, status *replica.Status, peers []replica.PeerStat
 	if _, err := s.divide(share.Selection{Bins: s.bins, Common: true}, false); err != nil {
 		return err
 	}
-	if g.Cut == 0 {
-		s.slot = s.barrier
-		return nil
+	if g.Cut != 0 {
+		if err := n.Log(s.ctx, kv.CutCommand(g.Cut)); err != nil {
+			return err
+		}
+		saving, cancel := context.WithTimeoutCause(s.ctx, s.patience, errors.New("this node's disk is too far behind"))
+		defer cancel()
+		if err := s.own.held.Await(saving); err != nil {
+			return err
+		}
 	}
-	if err := n.Log(s.ctx, kv.CutCommand(g.Cut)); err != nil {
-		return err
+	if s.slot = s.barrier; usesOwn && s.own.held != nil {
+		s.slot, s.changes = s.own.held.Checkpoint().Slot, s.own.held.Checkpoint().Changes
 	}
-	saving, cancel := context.WithTimeoutCause(s.ctx, s.patience, errors.New("this node's disk is too far behind"))
-	defer cancel()
-	checkpoint, err := s.own.held.Await(saving)
-	if err == nil {
-		s.slot, s.changes = checkpoint.Slot, checkpoint.Changes
+	return nil
+}
+
+// takePart makes this node the session's first keeper, and says in the greeting what kind of cut it is.
+func (n *Node) takePart(s *Session, status *replica.Status, g *greeting) (err error) {
+	s.own, s.keepers = &part{Node: n, asker: status.Node}, []*keeper{{node: status.Node, share: status.Share}}
+	switch {
+	case s.isRough:
+	case s.barrier != 0 || isServing(status):
+		g.Cut = rand.Uint64() | 1
+		s.own.held = n.Store.ExpectCut(s.ctx, g.Cut)
+	default:
+		if s.own.held, err = n.Store.Hold(s.ctx); err == nil {
+			g.Still = s.own.held.Checkpoint().Slot
+		}
 	}
+	s.own.greeting = *g
 	return err
 }

@@ -145,17 +145,20 @@ func (h *Held) Check() error {
 	return nil
 }
 
-// Await returns the checkpoint, once the state is held. The methods below must follow it, or Hold.
-func (h *Held) Await(ctx context.Context) (*wire.Checkpoint, error) {
+// Await returns once the state is held. The methods below must follow it, or Hold.
+func (h *Held) Await(ctx context.Context) error {
 	select {
 	case <-h.taken:
-		return h.checkpoint, nil
+		return nil
 	case <-h.ctx.Done():
-		return nil, errReleased
+		return errReleased
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
 }
+
+// Checkpoint is what the state is as of.
+func (h *Held) Checkpoint() *wire.Checkpoint { return h.checkpoint }
 
 // Seed is zero unless keys are spread.
 func (h *Held) Seed() share.Seed { return h.seed }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -20,7 +21,11 @@ type LogCopy struct {
 	Boot   machine.Boot // with the last checkpoint that can still be read
 	Damage error        // what is wrong with the state
 
-	store *Store // with only its log open
+	Share share.Share // of the state, if Damage is ErrPartial
+
+	store       *Store // with only its log open
+	source      string
+	generations []uint64
 }
 
 // OpenLogCopy reads all of a folder's state, on the terms of OpenCopy. It returns nil if that is sound, or if the log
@@ -33,7 +38,7 @@ func OpenLogCopy(ctx context.Context, source, scratch string, options Options) (
 	options.isCopy = true
 	s := &Store{options: options.withDefaults(), folder: folder{vfs.Default, scratch}, flushed: queue.NewBell(), unlockSource: unlock}
 	owner := ownerOf(source)
-	c := &LogCopy{Node: owner.Node, store: s}
+	c := &LogCopy{Node: owner.Node, store: s, source: source, generations: generations}
 	isOfUse := !isTooNew(owner.Format) && s.folder.copyFrom(source, false, generations) == nil && c.load(ctx) == nil && c.Damage != nil
 	if !isOfUse || ctx.Err() != nil {
 		return nil, errors.Join(ctx.Err(), c.Close())
@@ -77,10 +82,9 @@ func (c *LogCopy) examineState(ctx context.Context, generation uint64) (logBatch
 	if c.Boot.Checkpoint, err = readRecord(db, checkpointKey, codec.ParseCheckpoint); err != nil {
 		return logBatches, err
 	}
-	if part, err := readPart(db); err != nil {
+	part, err := readPart(db)
+	if err != nil {
 		return logBatches, err
-	} else if !part.share.IsWhole() {
-		return logBatches, errPartial(part.share)
 	}
 	levels, err := db.SSTables()
 	for _, table := range slices.Concat(levels...) {
@@ -88,7 +92,16 @@ func (c *LogCopy) examineState(ctx context.Context, generation uint64) (logBatch
 			return logBatches, err
 		}
 	}
+	if c.Share = part.share; err == nil && !part.share.IsWhole() {
+		return logBatches, errPartial(part.share)
+	}
 	return logBatches, err
+}
+
+// OpenShare opens the state, as OpenCopy would if that were whole. Damage must be ErrPartial. Close the store first.
+func (c *LogCopy) OpenShare(scratch string, options Options) (*Store, error) {
+	options.Share = c.Share
+	return openCopy(c.source, scratch, false, c.generations, options)
 }
 
 // checkLog refuses a log that has lost its end, since entries that were replaced may be back in it.

@@ -25,6 +25,24 @@ type Cut interface {
 	Size(ctx context.Context, keys share.Selection) (int64, error)
 }
 
+// GatherWith tells the store how to get a cut that has some bins, and lasts until ctx ends. It can then make
+// snapshots, backups and exports of keys that it lacks. Call it before any is asked for.
+func (s *Store) GatherWith(open func(ctx context.Context, bins share.Span) (Cut, error)) {
+	s.openCut = open
+}
+
+// cutOf returns a share as of the last save or later, until ctx ends.
+func (s *Store) cutOf(ctx context.Context, wanted share.Share) (Cut, error) {
+	switch {
+	case s.share.Contains(wanted):
+		held, err := s.Hold(ctx)
+		return Helds{held}, err
+	case s.openCut == nil:
+		return nil, errPartial(s.share)
+	}
+	return s.openCut(ctx, wanted.Span())
+}
+
 // Helds is a Cut whose parts are all in this process. They must be of one slot.
 type Helds []*Held
 
@@ -48,6 +66,9 @@ func (all Helds) Size(_ context.Context, keys share.Selection) (total int64, err
 func divided[T any](all Helds, keys share.Selection, ask func(*Held, share.Selection) (T, error)) (answers []T, err error) {
 	var shares []share.Share
 	for _, h := range all {
+		if at, first := h.checkpoint, all[0].checkpoint; at.Slot != first.Slot || at.Changes != first.Changes {
+			return nil, errors.New("the states are not the result of one log")
+		}
 		shares = append(shares, h.state.part.share)
 	}
 	pieces, lacking := keys.Divide(shares)
@@ -142,31 +163,12 @@ func merge(ctx context.Context, cut Cut, keys share.Selection, r Range, send fun
 	return send(out)
 }
 
-// VisitCut shows begin the records and the pages of a cut, and then shows visit the clients' keys in [from, to), in order.
-func VisitCut(ctx context.Context, cut Cut, from, to []byte, begin func(machine.Scanner) error, visit func(key, record []byte) error) error {
-	return cut.Own().View(func(common machine.Scanner) error {
-		if err := begin(common); err != nil {
-			return err
-		}
-		for _, r := range clientRanges() {
-			if r = r.overlap(rangeOf(machine.Data, from, to)); r.isEmpty() {
-				continue
-			}
-			if err := merge(ctx, cut, share.Whole.Selection(), r, func(b Batch) error { return visitPairs(b.Pairs, visit) }); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func visitPairs(pairs []byte, visit func(key, record []byte) error) error {
-	for key, value := range pairsOf(pairs) {
-		if err := visit(key[1:], value); err != nil {
-			return err
-		}
+// rangeWith returns where the database has the clients' keys with a prefix.
+func rangeWith(prefix string) Range {
+	if _, end := roster.Interval(prefix); end != "" {
+		return rangeOf(machine.Data, []byte(prefix), []byte(end))
 	}
-	return nil
+	return rangeOf(machine.Data, []byte(prefix), nil)
 }
 
 func rangeOf(space machine.Space, from, to []byte) (r Range) {
@@ -201,8 +203,7 @@ func clientRanges() []Range {
 // commonRanges returns where the keys of Data lie that every node stores.
 func commonRanges() (ranges []Range) {
 	for _, prefix := range append([]string{share.PagePrefix}, roster.Groups...) {
-		start, end := roster.Interval(prefix)
-		ranges = append(ranges, rangeOf(machine.Data, []byte(start), []byte(end)))
+		ranges = append(ranges, rangeWith(prefix))
 	}
 	return ranges
 }

@@ -98,6 +98,15 @@ func TestABackupThatLacksAnythingNeverEnds(t *testing.T) {
 	}
 }
 
+type visitFunc func(key, record []byte)
+
+func (visitFunc) Begin(machine.Scanner) error { return nil }
+
+func (f visitFunc) Visit(key, record []byte) error {
+	f(key, record)
+	return nil
+}
+
 func TestEitherKindOfBackupIsVisitedInOrder(t *testing.T) {
 	whole := startWhole(t, 1500)
 	whole.put("\xff\xff after the pages", []byte("last"))
@@ -109,18 +118,16 @@ func TestEitherKindOfBackupIsVisitedInOrder(t *testing.T) {
 		must(t, source.WriteBackup(t.Context(), &file, backup.Place{}, noHead))
 		var keys []string
 		visit := func(in io.Reader) error {
-			return VisitBackup(t.Context(), in, testDir, testOptions(vfs.NewMem()), func(_ backup.Header, s *Store) error {
-				onDisk := (&driver{Store: s}).contents(machine.Data)
-				if onDisk[commonKeys[2]] != "common" || source != whole && len(onDisk) > 1 {
-					t.Errorf("the disk has %d keys, and the page %q", len(onDisk), onDisk[commonKeys[2]])
-				}
-				return nil
-			}, func(key, record []byte) error {
+			d := start(t, testOptions(vfs.NewMem()))
+			err := d.VisitBackup(t.Context(), in, "", visitFunc(func(key, record []byte) {
 				if keys = append(keys, string(key)); want[string(key)] != string(record) {
 					t.Errorf("%q has another value", key)
 				}
-				return nil
-			})
+			}))
+			if onDisk := d.contents(machine.Data); err == nil && (onDisk[commonKeys[2]] != "common" || source != whole && len(onDisk) > 1) {
+				t.Errorf("the disk has %d keys, and the page %q", len(onDisk), onDisk[commonKeys[2]])
+			}
+			return err
 		}
 		must(t, visit(bytes.NewReader(file.Bytes())))
 		if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
@@ -165,8 +172,8 @@ func TestACutIsHeldAsOfExactlyItsSave(t *testing.T) {
 	at.Cut, d.queued = 7, machine.Save{}
 	d.put("bull:after", []byte("1"))
 	must(t, d.SaveState([]*machine.Save{&at, &d.queued}))
-	if checkpoint, err := held.Await(t.Context()); err != nil || checkpoint.Slot != at.Checkpoint.Slot {
-		t.Fatalf("it holds %v: %v", checkpoint, err)
+	if err := held.Await(t.Context()); err != nil || held.Checkpoint().Slot != at.Checkpoint.Slot {
+		t.Fatalf("it holds %v: %v", held.Checkpoint(), err)
 	}
 	for range 2 {
 		low, high := count(held, share.Selection{Bins: shareOf(t, "1/4").Span()}), count(held, shareOf(t, "2/4").Selection())

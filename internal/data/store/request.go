@@ -67,12 +67,9 @@ func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
 
 var errNotSpread = errors.New("the cluster does not use shares yet: run perch shares enable")
 
-// checkSupplies returns an error unless the store has all of a share or can gather it, and can tell which keys those are.
+// checkSupplies returns an error unless the saved state can tell which keys a share has.
 func (s *Store) checkSupplies(d *stateDB, wanted share.Share) error {
-	switch {
-	case !d.part.share.Contains(wanted) && s.openCut == nil:
-		return errPartial(d.part.share)
-	case !wanted.IsWhole() && s.seedIn(d.db) == 0:
+	if !wanted.IsWhole() && s.seedIn(d.db) == 0 {
 		return errNotSpread
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/perchdb/perch/internal/data/backup"
-	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 // ServeSnapshot answers one FetchSnapshot at the other end of conn. Reads and
@@ -36,9 +35,9 @@ func (s *Store) WriteBackup(ctx context.Context, conn io.Writer, from backup.Pla
 	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, request{From: from}, head, unpaced) })
 }
 
-// WriteShare is WriteBackup for one share, which only a restore can use.
-func (s *Store) WriteShare(ctx context.Context, conn io.Writer, wanted share.Share, head Head) error {
-	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, request{Share: wanted}, head, unpaced) })
+// WriteShare is WriteBackup for just the store's own share, which only a restore can use.
+func (s *Store) WriteShare(ctx context.Context, conn io.Writer, head Head) error {
+	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, request{Share: s.share}, head, unpaced) })
 }
 
 // send writes a backup or, without a head, a snapshot. It checks the files at so many bytes a second.
@@ -139,6 +138,19 @@ func (s *Store) judgeRead(ctx context.Context, err error) error {
 // transfer runs one side of a transfer, and closes conn, if it can be closed, to
 // interrupt it when ctx ends or the store closes.
 func (s *Store) transfer(ctx context.Context, conn any, run func(context.Context) error) error {
+	return s.whileOpen(ctx, func(ctx context.Context) error {
+		if closer, ok := conn.(io.Closer); ok {
+			defer context.AfterFunc(ctx, func() { _ = closer.Close() })()
+		}
+		if err := run(ctx); err != nil {
+			return fmt.Errorf("transfer a snapshot: %w", cmp.Or(ctx.Err(), err))
+		}
+		return nil
+	})
+}
+
+// whileOpen gives run a context that also ends when the store closes, which waits for it.
+func (s *Store) whileOpen(ctx context.Context, run func(context.Context) error) error {
 	if !s.open.TryRLock() {
 		return errClosed
 	}
@@ -146,11 +158,5 @@ func (s *Store) transfer(ctx context.Context, conn any, run func(context.Context
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	if closer, ok := conn.(io.Closer); ok {
-		defer context.AfterFunc(ctx, func() { _ = closer.Close() })()
-	}
-	if err := run(ctx); err != nil {
-		return fmt.Errorf("transfer a snapshot: %w", cmp.Or(ctx.Err(), err))
-	}
-	return nil
+	return run(ctx)
 }

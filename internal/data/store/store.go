@@ -252,7 +252,7 @@ func (s *Store) load() (*stateDB, error) {
 	if err != nil {
 		return state, s.folder.diagnose(err)
 	}
-	if s.options.isCopy && !s.share.IsWhole() {
+	if s.options.isCopy && s.share != s.options.Share {
 		return state, errPartial(s.share)
 	}
 	// The identity is written last, so only a first start can lack it.

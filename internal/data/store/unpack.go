@@ -1,8 +1,8 @@
 package store
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -21,11 +21,20 @@ func Narrow(out io.Writer, in io.Reader, wanted share.Share) error {
 	if err != nil {
 		return err
 	}
-	return narrow(out, r, wanted, nil)
+	return narrowing{share: wanted}.copy(out, r)
 }
 
-// narrow stops early, with the rest of the input unread, if it has somewhere to put the first chunk of the clients' keys.
-func narrow(out io.Writer, r *backup.Reader, wanted share.Share, firstOfClients *[]byte) error {
+// A narrowing says what to leave out of a gathered backup.
+type narrowing struct {
+	share  share.Share
+	prefix string // of the spread keys to keep
+
+	// If firstOfClients is set, the copy ends at the first chunk of the clients' keys, and puts that there.
+	firstOfClients *[]byte
+}
+
+func (n narrowing) copy(out io.Writer, r *backup.Reader) error {
+	wanted := n.share
 	h := r.Header
 	if h.Lanes == 0 || !h.Share.Contains(wanted) {
 		return fmt.Errorf("share %v cannot be picked out of that backup", wanted)
@@ -39,6 +48,9 @@ func narrow(out io.Writer, r *backup.Reader, wanted share.Share, firstOfClients 
 		return err
 	}
 	h.Estimate = h.Common + scaled(max(h.Estimate-h.Common, 0), wanted.Span(), h.Share)
+	if n.prefix != "" || n.firstOfClients != nil {
+		h.Estimate = h.Common
+	}
 	h.Share, h.DiskFormat, p.share = wanted, formatOf(wanted), wanted
 	w, err := backup.NewWriter(out, h)
 	if err == nil {
@@ -54,15 +66,15 @@ func narrow(out io.Writer, r *backup.Reader, wanted share.Share, firstOfClients 
 		if c, err = parseLaneChunk(chunk, h.Lanes); err != nil {
 			break
 		}
-		if firstOfClients != nil && c.lane >= firstClientLane {
-			*firstOfClients, err = chunk, io.EOF
+		if n.firstOfClients != nil && c.lane >= firstClientLane {
+			*n.firstOfClients, err = chunk, io.EOF
 			break
 		}
 		kept = kept[:0]
 		for key, value := range pairsOf(c.pairs) {
 			if len(key) == 0 {
 				return errBadChunk
-			} else if selects(wanted.Selection(), p.seed, key) {
+			} else if selects(wanted.Selection(), p.seed, key) && (machine.Space(key[0]) != machine.Data || IsNeededFor(n.prefix, key[1:])) {
 				kept = appendField(appendField(kept, key), value)
 			}
 		}
@@ -76,87 +88,49 @@ func narrow(out io.Writer, r *backup.Reader, wanted share.Share, firstOfClients 
 	return w.Finish()
 }
 
+// IsNeededFor reports whether a key of the data is needed to run the log for the keys with a prefix, once keys are spread.
+func IsNeededFor(prefix string, key []byte) bool {
+	return bytes.HasPrefix(key, []byte(prefix)) || !share.IsSpread(key)
+}
+
 // Load makes a backup the state of an empty store, as if it were a snapshot. So it keeps its checkpoint.
-// A store with a share takes just that out of a backup of keys and values.
-func (s *Store) Load(ctx context.Context, in io.Reader) (*wire.Checkpoint, error) {
-	if s.share.IsWhole() {
-		return s.install(ctx, in)
+// Of a gathered backup it takes only the store's share, and what IsNeededFor a prefix.
+func (s *Store) Load(ctx context.Context, in io.Reader, prefix string) (*wire.Checkpoint, error) {
+	h, in, err := backup.Peek(in)
+	if err != nil {
+		return nil, err
 	}
-	return s.installFrom(ctx, func(out io.Writer) error { return Narrow(out, in, s.share) })
+	if !h.HasFiles() {
+		return s.install(ctx, in, new(wire.Checkpoint))
+	}
+	if h.Lanes == 0 || s.share.IsWhole() && prefix == "" {
+		return s.install(ctx, in, nil)
+	}
+	r, err := backup.NewReader(in)
+	if err != nil {
+		return nil, err
+	}
+	return s.installFrom(ctx, func(out io.Writer) error { return narrowing{share: s.share, prefix: prefix}.copy(out, r) })
 }
 
 func (s *Store) installFrom(ctx context.Context, write func(io.Writer) error) (checkpoint *wire.Checkpoint, err error) {
 	err = backup.Pipe(write, func(in io.Reader) (err error) {
-		checkpoint, err = s.install(ctx, in)
+		checkpoint, err = s.install(ctx, in, nil)
 		return err
 	})
 	return checkpoint, err
 }
 
-func (s *Store) install(ctx context.Context, in io.Reader) (*wire.Checkpoint, error) {
+func (s *Store) install(ctx context.Context, in io.Reader, first *wire.Checkpoint) (*wire.Checkpoint, error) {
 	var staged *Staged
 	err := s.transfer(ctx, nil, func(ctx context.Context) (err error) {
 		s.staging.mu.Lock()
 		defer s.staging.mu.Unlock()
-		staged, err = s.stage(ctx, in, backup.Place{}, nil)
+		staged, err = s.stage(ctx, in, backup.Place{}, first)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return staged.Checkpoint, staged.Install()
-}
-
-// VisitBackup shows begin a store that has a backup's records and pages, and then shows visit the clients' keys, in order.
-// It works in an empty folder, which the caller removes. Nothing may be relied on unless it returns nil.
-func VisitBackup(ctx context.Context, in io.Reader, dir string, options Options,
-	begin func(backup.Header, *Store) error, visit func(key, record []byte) error,
-) (err error) {
-	h, in, err := backup.Peek(in)
-	if err != nil {
-		return err
-	}
-	if !h.Share.IsWhole() {
-		return errPartial(h.Share)
-	}
-	if h.Lanes > 0 {
-		options.Share = share.None
-	}
-	s, err := Open(dir, options)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.Close()) }()
-	if h.Lanes == 0 {
-		if _, err := s.Load(ctx, in); err != nil {
-			return err
-		}
-		ctx, release := context.WithCancel(ctx)
-		defer release()
-		held, err := s.Hold(ctx)
-		if err != nil {
-			return err
-		}
-		return VisitCut(ctx, Helds{held}, nil, nil, func(machine.Scanner) error { return begin(h, s) }, visit)
-	}
-	r, err := backup.NewReader(in)
-	if err != nil {
-		return err
-	}
-	var chunk []byte
-	if _, err := s.installFrom(ctx, func(out io.Writer) error { return narrow(out, r, share.None, &chunk) }); err != nil {
-		return err
-	}
-	for err = begin(h, s); err == nil && chunk != nil; {
-		var c laneChunk
-		if c, err = parseLaneChunk(chunk, h.Lanes); err == nil {
-			err = errors.Join(visitPairs(c.pairs, visit), ctx.Err())
-		}
-		if err == nil {
-			if chunk, err = r.Next(); err == io.EOF {
-				return nil
-			}
-		}
-	}
-	return err
 }

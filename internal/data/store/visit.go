@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 
+	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 )
 
@@ -18,62 +20,78 @@ type Visitor interface {
 	Visit(key, record []byte) error
 }
 
-// VisitSaved shows the keys with a prefix, as of the last save. It reads no others. Reads and saves go on meanwhile.
+// VisitSaved shows the keys with a prefix, as of the last save or later. It reads no others, and gathers those that
+// the store lacks. Reads and saves go on meanwhile.
 func (s *Store) VisitSaved(ctx context.Context, prefix string, v Visitor) error {
-	if !s.open.TryRLock() {
-		return errClosed
-	}
-	defer s.open.RUnlock()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-
-	state := s.acquireView().state
-	defer state.release()
-	if state.saved.Load() == nil {
-		return errors.New("this node is empty: ask another")
-	}
-	if err := s.checkSupplies(state, share.Whole); err != nil {
-		return err
-	}
-	s.must(state.gatherer.flush())
-	snapshot := state.db.NewSnapshot()
-	defer func() { s.must(snapshot.Close()) }()
-	if err := v.Begin(frozen{s, snapshot}); err != nil {
-		return err
-	}
-
-	room := s.Room()
-	visitChunk := func(chunk []byte) error {
-		if room != machine.Exhausted && s.Room() == machine.Exhausted { // as in offers.giveWay
-			return errWithdrawn
+	return s.whileOpen(ctx, func(ctx context.Context) error {
+		cut, err := s.cutOf(ctx, share.Whole)
+		if err != nil {
+			return err
 		}
-		for key, record := range pairsOf(chunk) {
-			if err := v.Visit(key[1:], record); err != nil {
+		return cut.Own().View(func(common machine.Scanner) error {
+			if err := v.Begin(common); err != nil {
 				return err
 			}
+			for _, r := range clientRanges() {
+				if r = r.overlap(rangeWith(prefix)); r.isEmpty() {
+					continue
+				}
+				if err := merge(ctx, cut, share.Whole.Selection(), r, func(b Batch) error { return visitPairs(b.Pairs, prefix, v) }); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func visitPairs(pairs []byte, prefix string, v Visitor) error {
+	for key, record := range pairsOf(pairs) {
+		if len(key) == 0 {
+			return errBadChunk
 		}
-		return nil
-	}
-	start, end := dataBounds(prefix)
-	pagesStart, pagesEnd := dataBounds(share.PagePrefix)
-	for _, r := range [][2]string{{start, min(end, pagesStart)}, {max(start, pagesEnd), end}} {
-		if r[0] >= r[1] {
+		if !bytes.HasPrefix(key[1:], []byte(prefix)) {
 			continue
 		}
-		if err := s.eachChunk(ctx, snapshot, []byte(r[0]), []byte(r[1]), visitChunk); err != nil {
+		if err := v.Visit(key[1:], record); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dataBounds returns where the database has the keys with a prefix.
-func dataBounds(prefix string) (start, end string) {
-	var to []byte
-	if _, end := roster.Interval(prefix); end != "" {
-		to = []byte(end)
+// VisitBackup is VisitSaved for a backup. The store must be empty and whole. It loads all of a backup of files,
+// but only the records and the pages of a gathered one. Nothing may be relied on unless it returns nil.
+func (s *Store) VisitBackup(ctx context.Context, in io.Reader, prefix string, v Visitor) error {
+	h, in, err := backup.Peek(in)
+	if err != nil {
+		return err
 	}
-	lower, upper := bounds(machine.Data, []byte(prefix), to)
-	return string(lower), string(upper)
+	if h.Lanes == 0 {
+		if _, err := s.Load(ctx, in, ""); err != nil {
+			return err
+		}
+		return s.VisitSaved(ctx, prefix, v)
+	}
+	r, err := backup.NewReader(in)
+	if err != nil {
+		return err
+	}
+	var chunk []byte
+	head := narrowing{share: share.Whole, firstOfClients: &chunk}
+	if _, err := s.installFrom(ctx, func(out io.Writer) error { return head.copy(out, r) }); err != nil {
+		return err
+	}
+	for err = v.Begin(s); err == nil && chunk != nil; {
+		var c laneChunk
+		if c, err = parseLaneChunk(chunk, h.Lanes); err == nil {
+			err = errors.Join(visitPairs(c.pairs, prefix, v), ctx.Err())
+		}
+		if err == nil {
+			if chunk, err = r.Next(); err == io.EOF {
+				return nil
+			}
+		}
+	}
+	return err
 }

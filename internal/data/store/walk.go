@@ -59,33 +59,30 @@ type mark struct {
 	start []byte
 }
 
-// GatherWith tells the store how to get a cut that has some bins, and lasts until ctx ends. It can then make
-// snapshots and backups of keys that it lacks. Call it before any is asked for.
-func (s *Store) GatherWith(open func(ctx context.Context, bins share.Span) (Cut, error)) {
-	s.openCut = open
-}
-
 // startWalk returns an image with all that has been saved so far. With a head, it is a backup.
-func (s *Store) startWalk(wanted share.Share, head Head) (_ *image, err error) {
+func (s *Store) startWalk(wanted share.Share, head Head) (im *image, err error) {
 	w := &filteredWalk{share: wanted, isOrdered: head != nil || !s.share.Contains(wanted)}
 	w.ctx, w.end = context.WithCancel(s.ctx)
-	defer func() {
-		if err != nil {
-			w.end()
-		}
-	}()
-	if s.share.Contains(wanted) {
-		var held *Held
-		held, err = s.Hold(w.ctx)
-		w.cut = Helds{held}
-	} else {
-		w.cut, err = s.openCut(w.ctx, wanted.Span())
+	im = &image{walk: w}
+	if w.cut, err = s.cutOf(w.ctx, wanted); err == nil {
+		im.header, err = w.plan(head)
 	}
 	if err != nil {
-		return nil, err
+		w.end()
 	}
+	return im, err
+}
+
+// WriteCut writes a backup of keys and values. It fails unless the cut has every bin.
+func WriteCut(ctx context.Context, out io.Writer, cut Cut, head Head) error {
+	w := &filteredWalk{cut: cut, isOrdered: true}
+	w.ctx, w.end = context.WithCancel(ctx)
+	defer w.end()
 	header, err := w.plan(head)
-	return &image{walk: w, header: header}, err
+	if err != nil {
+		return err
+	}
+	return w.send(ctx, out, header, request{})
 }
 
 // plan chooses the lanes, and returns the header.

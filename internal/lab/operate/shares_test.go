@@ -109,15 +109,17 @@ func TestARunningClusterTurnsSharesOnAndSplitsOne(t *testing.T) {
 		p.Kill()
 	}
 	backup := filepath.Join(c.dir, "backup")
-	out, _ = runAlone("backup", "folder", c.path(3, ""), c.path(4, ""), c.path(5, ""), backup)
+	out, _ = runAlone("backup", "folder", c.path(3, ""), c.path(4, ""), backup)
 	mustContain(t, out, "name the folder of a voter too")
-	if out, err := runAlone("backup", "folder", c.path(3, ""), c.path(0, ""), c.path(1, ""), backup); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	for i, folders := range [][]int{{3, 0, 1}, {3, 4, 5}} { // with a whole node, and of shares that add up
+		backup := fmt.Sprint(backup, i)
+		if out, err := runAlone("backup", "folder", c.path(folders[0], ""), c.path(folders[1], ""), c.path(folders[2], ""), backup); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		restored := startNodes(t, 1)
+		restored.listReader("2/3")
+		restored.must("restore", backup)
+		restored.awaitReady()
+		restored.countEverywhere(counters, 4)
 	}
-
-	restored := startNodes(t, 1)
-	restored.listReader("2/3")
-	restored.must("restore", backup)
-	restored.awaitReady()
-	restored.countEverywhere(counters, 4)
 }

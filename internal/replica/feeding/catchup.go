@@ -115,12 +115,6 @@ func (f *Feeder) WatchSource(now awake.Time, t Transfers) (hangUp bool) {
 func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	c := &f.catchUp
 	supplies := canSupply
-	isAtHand := func(p *peers.Peer) bool {
-		return canSupply(p, f.cfg.Share) && p.Is(wire.Current) && !p.Is(wire.Disputed)
-	}
-	if f.peers.Nearest(isAtHand) == nil && f.peers.Nearest(func(p *peers.Peer) bool { return canGather(p, f.cfg.Share) }) != nil {
-		supplies = canGather
-	}
 	offers := func(p *peers.Peer) bool {
 		if slices.Contains(c.refusers, p.Node) || !supplies(p, f.cfg.Share) {
 			return false
@@ -134,6 +128,11 @@ func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 	}
 	if f.peers.Nearest(offers) == nil {
 		c.refusers = nil
+	}
+	// A peer with the whole share is best, unless it needs a snapshot itself. Any other must gather the share (R38).
+	runs := f.peers.Nearest(peers.Saying(wire.Leased)) != nil
+	if f.peers.Nearest(func(p *peers.Peer) bool { return offers(p) && (p.Is(wire.Current) || !runs) }) == nil {
+		supplies = canSupplyOrGather
 	}
 	fit := func(p *peers.Peer) bool {
 		return offers(p) && !slices.ContainsFunc(f.peers.Others(), func(q *peers.Peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
@@ -156,9 +155,8 @@ func canSupply(p *peers.Peer, wanted share.Share) bool {
 	return p.Report().Share.Contains(wanted) && (wanted.IsWhole() || p.Log.Level >= version.Shares)
 }
 
-// canGather reports whether a peer can get any share from other keepers. That takes an entry in the log (R38).
-func canGather(p *peers.Peer, _ share.Share) bool {
-	return !p.Report().Share.IsWhole() && p.Is(wire.Leased)
+func canSupplyOrGather(p *peers.Peer, wanted share.Share) bool {
+	return canSupply(p, wanted) || !p.Report().Share.IsWhole()
 }
 
 // bestSource returns the least missed peer that is fit, or one as near with an equal share. That sends its files, and need not walk them.

@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"filippo.io/age"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -40,6 +40,12 @@ type Request struct {
 	Limit    kv.Limit
 	Scratch  string // an empty folder, which the caller removes
 
+	// Share is all that WriteBackup writes, if it starts from a gathered backup. It then needs room only for that (R38).
+	Share share.Share
+
+	prefix string   // likewise, of an export
+	listed *listing // see Pinned
+
 	// Note tells the operator how the work goes.
 	Note func(format string, args ...any)
 
@@ -51,6 +57,7 @@ type Request struct {
 type run struct {
 	Request
 	store     *store.Store
+	remove    func() error // the store
 	machine   *kv.Limited
 	source    backup.Header // of the full backup
 	reached   *wire.Checkpoint
@@ -67,23 +74,43 @@ func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
 // An ending uses the state at which a run has stopped. It is told the time of the last object used.
 type ending func(work *run, taken time.Time) error
 
-func (r Request) rebuild(ctx context.Context, finish ending) error {
+// A listing is what a request has found in the vault.
+type listing struct {
+	catalog vault.Catalog
+	beat    vault.Heartbeat
+}
+
+// Pinned returns a request that goes by the vault as it is now. So each share is rebuilt as of the same slot.
+func (r Request) Pinned(ctx context.Context) (Request, error) {
+	if r.listed != nil {
+		return r, nil
+	}
 	c, err := r.chooseCatalog(ctx)
 	if err != nil {
-		return err
+		return r, err
 	}
 	// The heartbeat shows whether the last segments are lost, but only to a listing that is made after it.
 	beat, err := r.Vault.ReadHeartbeat(ctx, c.Timeline.Cluster)
 	if err != nil {
-		return err
+		return r, err
 	}
 	if c, err = r.chooseCatalog(ctx); err != nil {
-		return err
+		return r, err
 	}
 	if r.Vault.Verifier == nil {
 		r.Note("With --unsigned, nothing checks who wrote these backups.")
 	}
 	r.readmitSuspects(ctx, &c)
+	r.listed = &listing{c, beat}
+	return r, nil
+}
+
+func (r Request) rebuild(ctx context.Context, finish ending) error {
+	r, err := r.Pinned(ctx)
+	if err != nil {
+		return err
+	}
+	c, beat := r.listed.catalog, r.listed.beat
 	for _, full := range slices.Backward(c.Fulls) {
 		if !r.Limit.Allows(full.Position, full.Time) {
 			continue
@@ -107,12 +134,8 @@ func (r Request) rebuildFrom(ctx context.Context, c vault.Catalog, beat vault.He
 	} else if ctx.Err() == nil {
 		r.Note("A running cluster may prune the oldest backups meanwhile, since this command cannot write there: %v.", err)
 	}
-	state, remove, err := r.openScratch()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, remove()) }()
-	work := &run{Request: r, store: state, dated: c.LastDated(full.Last)}
+	work := &run{Request: r, dated: c.LastDated(full.Last), remove: func() error { return nil }}
+	defer func() { err = errors.Join(err, work.remove()) }()
 	work.unchecked = slices.DeleteFunc(c.Objects(), func(o vault.Object) bool { return o.Last < full.Last })
 	end, err := work.follow(ctx, c.Chain(full))
 	if err != nil {
@@ -135,13 +158,13 @@ func (r Request) rebuildFrom(ctx context.Context, c vault.Catalog, beat vault.He
 	return finish(work, end.Time)
 }
 
-func (r Request) openScratch() (state *store.Store, remove func() error, err error) {
+func (r Request) openScratch(part share.Share) (state *store.Store, remove func() error, err error) {
 	disk, err := scratch.NewFS()
 	if err != nil {
 		return nil, nil, err
 	}
 	dir := filepath.Join(r.Scratch, "store")
-	state, err = store.Open(dir, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk})
+	state, err = store.Open(dir, store.Options{Cluster: "scratch", Node: "scratch", Memory: scratchMemory, Fatal: r.Fatal, FS: disk, Share: part, Spreading: kv.SavedSpreading})
 	return state, func() error { return errors.Join(state.Close(), os.RemoveAll(dir)) }, err
 }
 
@@ -228,25 +251,41 @@ func (r *run) skimEntries(entries []wire.Entry) {
 
 // load takes a backup as if it were a snapshot. That keeps its checkpoint, which says which entries are repeats.
 func (r *run) load(ctx context.Context, content io.Reader) (err error) {
-	if r.source, content, err = backup.Peek(content); err != nil {
+	if r.source, content, err = peekKnown(content); err != nil {
 		return err
 	}
-	staged, err := r.store.FetchSnapshot(ctx, struct {
-		io.Reader
-		io.Writer
-	}{content, io.Discard})
+	if r.source.Lanes == 0 { // Its writes may read any key.
+		r.Share, r.prefix = share.Whole, ""
+	}
+	state, remove, err := r.openScratch(r.Share)
 	if err != nil {
 		return err
 	}
-	r.reached = staged.Checkpoint
-	if err := version.Build.CheckSaved("the backup", r.reached, nil); err != nil {
+	r.store, r.remove = state, remove
+	if r.reached, err = r.store.Load(ctx, content, r.prefix); err != nil {
 		return err
 	}
-	if err := staged.Install(); err != nil {
+	if err := version.Build.CheckSaved("the backup", r.reached, nil); err != nil {
 		return err
 	}
 	r.machine = kv.NewLimited(kv.NewMachine(r.store), r.Limit)
 	return nil
+}
+
+// peekKnown is backup.Peek for a backup of a feature level that this build has.
+func peekKnown(content io.Reader) (backup.Header, io.Reader, error) {
+	h, content, err := backup.Peek(content)
+	return h, content, cmp.Or(err, version.Build.Check("the backup", h.Level))
+}
+
+func (r *run) save(ctx context.Context, s *machine.Save) error {
+	r.reached = s.Checkpoint
+	if r.prefix != "" {
+		s.Mutations = slices.DeleteFunc(s.Mutations, func(m machine.Mutation) bool {
+			return m.Space == machine.Data && !m.Ranged && !store.IsNeededFor(r.prefix, m.Key)
+		})
+	}
+	return errors.Join(r.store.SaveState([]*machine.Save{s}), ctx.Err())
 }
 
 func (r *run) replay(ctx context.Context, segment vault.Object) error {
@@ -258,10 +297,7 @@ func (r *run) replay(ctx context.Context, segment vault.Object) error {
 	if err := errors.Join(r.checkFork(entries), version.Build.CheckSaved("the kept log", r.reached, entries)); err != nil {
 		return err
 	}
-	save := func(s *machine.Save) error {
-		r.reached = s.Checkpoint
-		return errors.Join(r.store.SaveState([]*machine.Save{s}), ctx.Err())
-	}
+	save := func(s *machine.Save) error { return r.save(ctx, s) }
 	for len(entries) > 0 && !r.machine.HasStopped() {
 		n := len(entries)
 		if i := slices.IndexFunc(entries[1:], changesHeader); i >= 0 {
@@ -282,15 +318,15 @@ func changesHeader(e wire.Entry) bool { return e.Members != nil || e.Raise != 0 
 // export writes the scratch store's backup under the source's names, and the time of the last object used.
 // An interrupted restore knows its backup by those, so they must be the same in a second run.
 func (r *run) export(ctx context.Context, file io.Writer, taken time.Time) error {
-	content, pipe := io.Pipe()
-	var group errgroup.Group
-	group.Go(func() error {
-		return pipe.CloseWithError(r.store.WriteBackup(ctx, struct{ io.Writer }{pipe}, backup.Place{}, kv.Head))
+	return r.relabel(file, taken, func(out io.Writer) error { return r.store.WriteShare(ctx, out, kv.Head) })
+}
+
+func (r *run) relabel(file io.Writer, taken time.Time, write func(io.Writer) error) error {
+	return backup.Pipe(write, func(content io.Reader) error {
+		return backup.Relabel(file, content, func(h *backup.Header) {
+			h.Cluster = r.source.Cluster
+			h.Node = r.source.Node
+			h.Taken = taken
+		})
 	})
-	err := backup.Relabel(file, content, func(h *backup.Header) {
-		h.Cluster = r.source.Cluster
-		h.Node = r.source.Node
-		h.Taken = taken
-	})
-	return errors.Join(err, content.Close(), group.Wait())
 }

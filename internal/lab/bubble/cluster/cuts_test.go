@@ -258,6 +258,27 @@ func TestABackupOfSharesOutlivesAKeeperAndFailsWithoutAny(t *testing.T) {
 	})
 }
 
+func TestSharesAreGatheredWithoutAMajority(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, path := startSplit(t), filepath.Join(t.TempDir(), "backup")
+		behind := c.Nodes[3].disk.afterCrash(100)
+		data := c.fill(200)
+		time.Sleep(time.Second)
+		for _, n := range c.Nodes {
+			n.CutPower()
+		}
+		c.Nodes[3].disk = behind
+		for _, i := range []int{0, 1, 3, 4} { // A restart needs the third voter too.
+			c.Nodes[i].Start()
+		}
+		time.Sleep(5 * time.Second)
+		_, err := c.Operator.Backup(t.Context(), path, admin.BackupOptions{Salvage: true})
+		c.check(err)
+		next := restored(t, withShares(), path)
+		next.expectData(next.Nodes[0], data)
+	})
+}
+
 // alterOne changes a value on the disk of a node, which no write will read.
 func (c *Cluster) alterOne(n *Node) {
 	n.Stop()

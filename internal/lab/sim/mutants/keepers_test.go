@@ -18,7 +18,7 @@ func init() {
 		{"R35/a_change_of_members_keeps_shares", "roster.TestAMembersShareIsThatOfItsLastJoin", unitTest, []patch{
 			{"roster.View.WithMembers", `if stays`, `if stays && false`},
 		}},
-		{"R35/a_source_contains_the_share", copies, unitTest, []patch{{"store.Store.checkSupplies", `!d.part.share.Contains(wanted)`, `false`}}},
+		{"R35/a_source_contains_the_share", copies, unitTest, []patch{{"store.Store.takeOffer", `wanted == s.share`, `!s.share.IsWhole()`}, {"store.Store.checkOffered", `h.Share != s.share`, `false`}, {"store.Staged.finish", `has != st.store.share`, `false`}}},
 		{"R35/a_walk_keeps_the_records", copies, unitTest, []patch{{"store.selects", `return keys.Common`, `return false`}}},
 		{"R35/a_walk_is_of_one_moment", "store.TestAWalkGoesOnAfterBreaksAsOfItsStart", unitTest, []patch{
 			{"store.Held.Read", `h.snapshot`, `h.state.db`},
@@ -29,7 +29,7 @@ func init() {
 		{"R35/a_share_needs_its_record", folder, unitTest, []patch{{"store.Store.chooseShare", `format > partialFormats`, `false`}}},
 		{"R35/older_builds_refuse_a_share", folder, unitTest, []patch{{"store.formatOf", `partialFormats + Format`, `Format`}}},
 		{"R35/a_share_is_not_restored", backup, unitTest, []patch{{"store.Staged.finish", `has != st.store.share`, `false`}}},
-		{"R35/a_share_is_not_salvaged", backup, unitTest, []patch{{"store.Store.load", `s.options.isCopy && !s.share.IsWhole()`, `false`}}},
+		{"R35/a_share_is_not_salvaged", backup, unitTest, []patch{{"store.Store.load", `s.options.isCopy && s.share != s.options.Share`, `false`}}},
 		{"R35/a_share_scans_at_a_peer", "cluster.TestANodeWithAShareListsAndCountsEveryKey", unitTest, []patch{
 			{"server.pending.runScan", `s.isPartial()`, `false`},
 		}},

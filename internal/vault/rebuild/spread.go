@@ -1,0 +1,63 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// Spread turns one node's backup into one of keys and values, out of which shares can be picked (R38).
+// It uses no vault, keys or limit. If shares were off, it switches them on, in the same way each time.
+func (r Request) Spread(ctx context.Context, out io.Writer, file io.Reader) (err error) {
+	work := &run{Request: r, remove: func() error { return nil }}
+	defer func() { err = errors.Join(err, work.remove()) }()
+	r.Note("Unpacking the backup, to divide it into shares.")
+	if err := work.load(ctx, file); err != nil {
+		return err
+	}
+	if err := work.switchSharesOn(ctx); err != nil {
+		return err
+	}
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	held, err := work.store.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	return work.relabel(out, work.source.Taken, func(out io.Writer) error { return store.WriteCut(ctx, out, store.Helds{held}, kv.Head) })
+}
+
+// switchSharesOn does what perch upgrade and perch shares enable would.
+func (r *run) switchSharesOn(ctx context.Context) error {
+	m := r.machine.Machine
+	if m.Spreading().IsOn() {
+		return nil
+	}
+	runOne := func(command []byte) error {
+		from := *r.reached
+		from.Levels.Active = max(from.Levels.Active, version.Shares)
+		entry := wire.Entry{Slot: from.Slot + 1, Write: wire.Write{Command: command, Level: from.Levels.Active}} // As a closing, it needs no origin.
+		return replica.Replay(machine.Boot{Checkpoint: &from, Entries: []wire.Entry{entry}}, m, func(s *machine.Save) error { return r.save(ctx, s) })
+	}
+	if raise := m.LevelCommand(version.Shares); raise != nil {
+		if err := runOne(raise); err != nil {
+			return err
+		}
+	}
+	seed := xxh3.HashStringSeed(r.source.Hash, uint64(r.source.Taken.UnixNano()))
+	spread, err := m.SpreadCommand(share.Seed(seed|1), 0)
+	if err != nil {
+		return err
+	}
+	return runOne(spread)
+}
