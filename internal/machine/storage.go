@@ -54,6 +54,10 @@ type Save struct {
 	// twice. They never remove later slots (R7).
 	Entries []wire.Entry
 
+	// Needed, unless zero, is the first slot that must not be trimmed until the next save, however full the disk is (R37).
+	// Before its first save, a disk with a share trims nothing.
+	Needed wire.Slot
+
 	// Displaced must be kept for the operator, and synced before Entries destroy it.
 	Displaced []Displaced
 

@@ -200,8 +200,8 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	} else if out.Halt != nil {
 		return 0, out.Halt
 	}
-	if staged := l.snapshots.take(); staged != nil {
-		return 0, l.restore(staged)
+	if staged := l.snapshots.staged.Load(); staged != nil && !replica.PutsOff(l.replica, staged.Checkpoint) {
+		return 0, l.restore(l.snapshots.take())
 	}
 	if out.HangUp {
 		l.snapshots.hangUp()

@@ -80,6 +80,7 @@ func (r *Replica) save() {
 	save.Displaced = r.displacedWrites()
 	vote := wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt}
 	r.seal.Record(&vote)
+	r.custody.Record(&vote, r.awake, r.log.Chosen(), r.phase.JoinSlot())
 	if vote != d.vote {
 		d.vote, save.Vote = vote, new(vote)
 	}
@@ -95,7 +96,7 @@ func (r *Replica) save() {
 	if save.Vote == nil && save.Findings == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.processes.IsUrgent() {
 		return
 	}
-	save.History = r.life.processes.TakeUnsaved()
+	save.History, save.Needed = r.life.processes.TakeUnsaved(), r.custody.Needed()
 	d.lastID++
 	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, vote: vote, issuedAt: r.awake}
 	for i := range save.Entries {
@@ -124,6 +125,7 @@ func (r *Replica) Saved(id uint64) {
 		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.vote.Released
 		d.wholeSaved = done.vote.Whole
 		r.seal.Saved(done.vote)
+		r.custody.Saved(done.vote)
 		d.pending, d.bytes = d.pending[1:], d.bytes-done.bytes
 	}
 	r.log.Forget(d.saved, r.cfg.Tuning.KeepEntries, r.cfg.Tuning.KeepBytes)

@@ -49,7 +49,7 @@ func (r *Replica) isForked(from *peers.Peer, m *wire.Message) bool {
 	}
 	against := func(p *peers.Peer) bool { return hasForked(p) && p.Fork.RunsWith(from.Fork, own) }
 	if r.peers.CountVoters(against) >= own.View.Majority() {
-		r.stopForFork("they have chosen other writes")
+		r.stopForFork("they have chosen other writes", true)
 	} else {
 		r.stopServing(from.Fork.Supersedes(own, r.awake))
 	}
@@ -65,8 +65,8 @@ func (r *Replica) answerDetour(from *peers.Peer, m *wire.Message) {
 	}
 }
 
-func (r *Replica) stopForFork(why string) {
-	r.out.Halt = fmt.Errorf("%w: %s", ErrForked, why)
+func (r *Replica) stopForFork(why string, isOtherLog bool) {
+	r.out.Halt = reasonToSetAside(r, fmt.Errorf("%w: %s", ErrForked, why), isOtherLog)
 	r.applier.Halt()
 	handBack(r)
 	r.updatePermit()

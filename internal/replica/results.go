@@ -37,7 +37,7 @@ func (r *Replica) compareOutcomes(from *peers.Peer, g *wire.Grant) {
 	switch r.tally.Compare(from.Node, g, r.awake) {
 	case agreement.Outvoted:
 		if r.self.IsMember() { // One that was removed is about to stop, with its data in place.
-			r.stopForFork("they have another result from the same log")
+			r.stopForFork("they have another result from the same log", false)
 		}
 	case agreement.Confirmed:
 		r.settled.source = r.self.Node

@@ -132,7 +132,7 @@ func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
 		source, _ := r.cfg.Fetched()
 		return r.seal.MayInstall(c, source)
 	}
-	return r.inEraOf(c.Ballot)
+	return r.inEraOf(c.Ballot) && !needsItsLog(r, c)
 }
 
 // startFrom sets up everything that follows from a checkpoint and the log beyond

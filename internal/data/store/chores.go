@@ -56,5 +56,5 @@ func (s *Store) trimLog(durable wire.Slot) error {
 		durable = min(durable, s.offers.oldest())
 		durable = min(durable, s.lastUnkept())
 	}
-	return s.log.trim(durable, retention)
+	return s.log.trim(min(durable, s.lastUnneeded()), retention)
 }

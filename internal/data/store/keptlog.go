@@ -27,6 +27,18 @@ func (s *Store) lastUnkept() wire.Slot {
 	return noSlot
 }
 
+// lastUnneeded returns the last slot that other nodes' keys do not rest on (R37). No want of room overrides that.
+func (s *Store) lastUnneeded() wire.Slot {
+	switch needed := s.needed.Load(); {
+	case needed == nil && !s.share.IsWhole():
+		return 0
+	case needed == nil || *needed == 0:
+		return noSlot
+	default:
+		return *needed - 1
+	}
+}
+
 // ReadLog is Entries for a goroutine that may outlive the store.
 func (s *Store) ReadLog(ctx context.Context, from wire.Slot, limit int) (entries []wire.Entry, err error) {
 	err = s.transfer(ctx, nil, func(context.Context) (err error) {

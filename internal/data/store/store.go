@@ -133,6 +133,7 @@ type Store struct {
 	overfull  chan struct{} // unbuffered: see yieldToCataloguer
 
 	keptAfter atomic.Pointer[wire.Slot] // see KeepLogAfter
+	needed    atomic.Pointer[wire.Slot] // of the latest save
 
 	cuts    cuts
 	openCut func(context.Context, share.Span) (Cut, error) // see GatherWith
@@ -388,6 +389,7 @@ func (s *Store) SaveLog(saves []*machine.Save) error {
 		if save.History != nil {
 			s.SaveHistory(*save.History)
 		}
+		s.needed.Store(new(save.Needed))
 	}
 	if err := s.folder.saveFindings(saves); err != nil {
 		return err

@@ -157,6 +157,10 @@ func carries(wanted func(wire.Entry) bool) moment {
 func (n *nemesis) start() {
 	w := n.World
 	n.faults = shuffled(w, faults)[:pick(w, 1, 2, 3, 4, 6, 9, len(faults))]
+	if w.options.SplitsVoters {
+		n.faults = append(n.faults, shuffled(w, replicaFaults)[:pick(w, 1, 2, 3, len(replicaFaults))]...)
+		n.keepTrimming()
+	}
 	if w.options.Once != once.Standard {
 		n.faults = append(n.faults, fault{"outlast the tokens", (*nemesis).outlastTokens})
 	}

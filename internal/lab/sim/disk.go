@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // Disk is what outlives a process. The zero Disk is empty.
@@ -24,6 +26,7 @@ type Disk struct {
 	history machine.History
 	noted   bool         // that a save has had a history
 	trimmed wire.Slot    // the slot before the first entry
+	needed  wire.Slot    // of the last save
 	entries []wire.Entry // without gaps
 
 	steps []*machine.Save // those with a checkpoint, in order
@@ -89,9 +92,16 @@ func (d *Disk) Entries(from wire.Slot, limit int) []wire.Entry {
 	return slices.Clone(entries[:count])
 }
 
-// trim syncs the checkpoint and drops the log behind it.
+// trim syncs the checkpoint and drops the log behind it, unless that is needed (R37).
 func (d *Disk) trim() {
-	through := d.checkpointSlot()
+	if d.needed == 0 {
+		d.trimThrough(d.checkpointSlot())
+	} else {
+		d.trimThrough(max(d.trimmed, min(d.checkpointSlot(), d.needed-1)))
+	}
+}
+
+func (d *Disk) trimThrough(through wire.Slot) {
 	d.entries = d.entries[min(through, d.last())-d.trimmed:]
 	d.trimmed, d.firm = through, len(d.steps)
 }
@@ -222,6 +232,7 @@ func (s *store) write(save *machine.Save) {
 		n.checkStop(save.Findings)
 		d.findings = *save.Findings
 	}
+	d.needed = save.Needed
 	d.displaced = append(slices.Clip(d.displaced), save.Displaced...)
 	for _, e := range save.Entries {
 		if e.Slot <= d.checkpointSlot() {
@@ -279,7 +290,7 @@ func (s *store) fetchSnapshot(from *Node) {
 	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
 		return
 	}
-	if from.Status().MayMissRemovals || !from.disk.share.Contains(s.disk.share) {
+	if from.Status().MayMissRemovals || !from.supplies(s.disk.share) {
 		s.source = from
 		s.failures++
 		return
@@ -325,6 +336,10 @@ func (s *store) restoreIfStaged() {
 	if snapshot == nil || p.applier.fiber != nil { // A real loop would wait for that step.
 		return
 	}
+	if replica.PutsOff(p.replica, snapshot.checkpoint()) {
+		p.world.probes["a snapshot waited to be safe"]++
+		return
+	}
 	s.staged, s.fetching = nil, nil
 	if save := p.replica.PrepareRestore(snapshot.checkpoint()); save != nil {
 		s.save(save)
@@ -337,8 +352,12 @@ func (s *store) restoreIfStaged() {
 			p.world.Failf("%s went back from checkpoint %d to snapshot %d", p.node, s.disk.checkpointSlot(), snapshot.checkpointSlot())
 		}
 		s.disk.steps = snapshot.steps
-		s.disk.trim()
-		s.Install(s.disk.state())
+		s.disk.trimThrough(s.disk.checkpointSlot())
+		state := s.disk.state()
+		if !s.disk.share.IsWhole() {
+			s.disk.seed = kv.SavedSpreading(state).Seed
+		}
+		s.Install(state)
 		s.beginTable(s.disk.checkpointSlot())
 		p.world.probes["snapshot installed"]++
 		if p.node.DuringInstall != nil {

@@ -126,7 +126,7 @@ func (n *nemesis) hasDamage() bool {
 // outvotes reports whether some bad disks are a minority of the voters, however the changes that
 // have been asked for turn out, and even if another node is removed.
 func (n *nemesis) outvotes(bad []*Node, removed *Node) bool {
-	changing := n.changing()
+	bad, changing := n.badVoters(bad), n.changing()
 	lead := 0 // of the good voters over the bad ones
 	for _, node := range n.nodes {
 		isVoter := slices.Contains(n.Voters(), node)

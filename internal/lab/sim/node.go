@@ -48,6 +48,9 @@ type Node struct {
 	// Borrows has the bins whose keys the node must get from a keeper, once spreading is on: see inputs.go.
 	Borrows share.Share
 
+	// Share is what the cluster file gives the node. An empty disk takes it at a start.
+	Share share.Share
+
 	// AsksNobody keeps the node from using the link, so that the reads which it cannot answer go through the log.
 	AsksNobody bool
 
@@ -141,7 +144,7 @@ func (n *Node) tuning() replica.Tuning {
 }
 
 func (n *Node) member() wire.Member {
-	return wire.Member{Node: n.Name, Region: n.Region, Address: string(n.Name) + ":7401"}
+	return wire.Member{Node: n.Name, Region: n.Region, Address: string(n.Name) + ":7401", Share: n.Share}
 }
 
 // Up reports whether the node has a process, paused or not.
@@ -164,6 +167,9 @@ func (n *Node) Serving() bool { return n.Leased() && n.Status().Ready }
 // Start starts a new incarnation on what the disk holds.
 func (n *Node) Start() {
 	if !n.Up() && n.readsItsDisk() {
+		if n.disk.checkpoint() == nil {
+			n.disk.share = n.Share
+		}
 		n.ordered = map[wire.Slot]bool{}
 		n.process = newProcess(n)
 		n.process.flushSoon()
@@ -269,11 +275,15 @@ func (n *Node) SwapDisk(d *Disk) {
 		n.world.noteRollback(n, d)
 	}
 	n.disk = d.clone()
+	n.world.unmended = append(n.world.unmended, n)
 }
 
 // Heal ends every fault, and starts every node that has not been removed.
 func (w *World) Heal() {
 	w.Logf("heal everything")
+	if w.options.SplitsVoters && !w.wasHealed {
+		w.tendReplicas()
+	}
 	w.wasHealed = true
 	w.filters = nil
 	Links(where(w.Links(), func(l *Link) bool { return l.Faults != Faults{} })).Mend()

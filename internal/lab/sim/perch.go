@@ -193,7 +193,7 @@ func FileOf(voters, readers []*Node) *config.Cluster {
 	file := &config.Cluster{Name: clusterName}
 	for i, n := range slices.Concat(voters, readers) {
 		file.Nodes = append(file.Nodes, config.Node{
-			Name: n.String(), Region: n.Region, Peer: n.member().Address, Admin: n.String() + ":8401", Voter: i < len(voters),
+			Name: n.String(), Region: n.Region, Peer: n.member().Address, Admin: n.String() + ":8401", Voter: i < len(voters), Share: n.Share,
 		})
 	}
 	return file

@@ -40,8 +40,12 @@ func Play(options Options, script func(*World)) (result Result) {
 	w.Logf("seed %d: %d voters, %d readers, max clock offset %v, tuning %+v",
 		options.Seed, w.options.Voters, options.Readers, options.MaxClockOffset, options.Tuning)
 	w.form()
+	if options.SplitsVoters {
+		w.splitVoters()
+		w.Logf("shares: %s", describeShares(w.ledger.newest.Members))
+	}
 	clear(w.probes) // Every cluster is formed by a restart from disks.
-	if options.Spreads {
+	if options.Spreads && !options.SplitsVoters {
 		w.spreadAtRandom()
 	}
 	script(w)

@@ -330,7 +330,7 @@ func (p *process) flush() {
 	case p.state == ended: // A filter crashed the node.
 	case out.Halt != nil:
 		p.halt(out.Halt)
-	case !n.disk.share.IsWhole() && n.isVoterInItsView(): // Its promotion was on its way when it was narrowed.
+	case !n.disk.share.IsWhole() && n.Share.IsWhole() && !w.options.SplitsVoters && n.isVoterInItsView(): // Its promotion was on its way when it was narrowed.
 		n.Narrow(share.Whole)
 	case p.leaving && p.replica.Left() && p.requests.caller.Counts().Open == 0:
 		n.logf("has left")
@@ -350,6 +350,12 @@ func (p *process) halt(reason error) {
 		p.world.probes["started over after a failed recovery"]++
 		p.node.Crash()
 		p.node.Start()
+		return
+	}
+	if errors.Is(reason, replica.ErrLastCopy) {
+		p.world.probes["stopped with a last copy"]++
+		p.node.logf("halt: %v", reason)
+		p.end()
 		return
 	}
 	if errors.Is(reason, replica.ErrDiverged) {

@@ -108,6 +108,9 @@ func (w *World) playOutages(faults []fault, outages ...func(*nemesis)) *nemesis 
 	w.Logf("faults: %s, one every %v", describeAll(faults, func(f fault) string { return f.name }), n.gap)
 	n.later(w.between(0, time.Second), n.next)
 	n.later(0, n.operate)
+	if w.options.SplitsVoters {
+		n.keepTrimming()
+	}
 	n.later(w.between(0, time.Second), func() { n.repeatOutages(outages) })
 	n.strikeRecoveries(pick(w, 0.3, 0.9))
 	w.Run(w.between(15*time.Second, 30*time.Second))

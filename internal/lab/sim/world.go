@@ -82,6 +82,9 @@ type Options struct {
 	// Spreads switches spreading on at some point, with a small window and cold keys: see spreadAtRandom. It needs Newest.
 	Spreads bool
 
+	// SplitsVoters gives voters shares and keepers before the script begins, and has faults for those: see replicas.go. It needs Newest.
+	SplitsVoters bool
+
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool
 
@@ -121,6 +124,8 @@ type World struct {
 	roundTrips [][]time.Duration // by index in regions
 	jitter     time.Duration
 	rough      Roughness
+
+	unmended []*Node // their disks were swapped, and they have not joined since
 
 	nodes   []*Node // every machine there has been, members or not
 	byName  map[wire.NodeID]*Node

@@ -170,7 +170,7 @@ func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		MembersVersion: r.MembersVersion, Share: packShare(r.Share),
+		MembersVersion: r.MembersVersion, Share: packShare(r.Share), Kept: uint64(r.Kept), KeepsLog: r.KeepsLog,
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released), Withheld: uint64(r.Withheld),
@@ -192,7 +192,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		MembersVersion: p.MembersVersion, Share: unpackShare(p.Share),
+		MembersVersion: p.MembersVersion, Share: unpackShare(p.Share), Kept: wire.Slot(p.Kept), KeepsLog: p.KeepsLog,
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released), Withheld: wire.Slot(p.Withheld),

@@ -86,6 +86,9 @@ func (r *Rival) Hear(report *wire.Report) bool {
 	return true
 }
 
+// Report returns the rival's latest.
+func (r *Rival) Report() *wire.Report { return &r.report }
+
 // RunsWith reports whether a rival runs the same log as another. It must have joined, since a node that it
 // outvotes will come back empty, and a restart from disks would then lack that node (R14).
 func (r *Rival) RunsWith(other *Rival, own Log) bool {

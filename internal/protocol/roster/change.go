@@ -34,15 +34,22 @@ func (v *View) withJoin(j *wire.Join) *View {
 	if j.Before != 0 && v.Version >= j.Before {
 		return v
 	}
-	members := slices.Clone(v.Members)
-	members[i].Incarnation, members[i].Share = j.Peer.Incarnation, j.Share
-	if voter := ReplicaOf(members[i]); voter != "" && j.Share != v.Members[i].Share {
-		members = Completed(members, voter, func(m wire.Member) bool { return m.Incarnation != 0 })
-	}
-	if next := New(v.Version, members, v.Ranges); next.HasWholeReplicas() {
+	if next := New(v.Version, v.MembersAfter(j), v.Ranges); next.HasWholeReplicas() {
 		return next
 	}
 	return v
+}
+
+// MembersAfter returns what a member's join would make of the members. If that leaves its replica without some bins,
+// spares that have ever joined are named as keepers of those (R37).
+func (v *View) MembersAfter(j *wire.Join) []wire.Member {
+	i, _ := v.index(j.Peer.Node)
+	members := slices.Clone(v.Members)
+	members[i].Incarnation, members[i].Share = j.Peer.Incarnation, j.Share
+	if voter := ReplicaOf(members[i]); voter != "" && j.Share != v.Members[i].Share {
+		return Completed(members, voter, func(m wire.Member) bool { return m.Incarnation != 0 })
+	}
+	return members
 }
 
 // keepsKeepers reports whether each keeper that stays a member stays with its voter, if that still has a share.

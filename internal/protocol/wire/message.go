@@ -188,6 +188,11 @@ type Report struct {
 
 	// Share is what the sender stores. An empty node chooses the source of its snapshot by it, since it knows no members (R35).
 	Share share.Share
+
+	// Kept is a chosen slot through which its disk has that share, whatever other nodes trim. It is zero
+	// unless some member has a share. KeepsLog says that it trims only the slots that are safe (R37).
+	Kept     Slot
+	KeepsLog bool
 }
 
 // OwesOnlyTimed reports whether a holder has timed grants from this voter, and no plain ones (R32).

@@ -183,7 +183,7 @@ func (f *Feeder) OnTrimmed(now awake.Time, from *peers.Peer, slot wire.Slot) {
 		return // That was said before the snapshot came.
 	}
 	c, sequel := &f.catchUp, f.sequel(now)
-	if sequel == nil && f.noteTrimmedAtTutor(from) {
+	if sequel == nil && (f.noteTrimmedAtTutor(from) || f.searchOn(from, slot)) {
 		return
 	}
 	if sequel == from { // it sent the log more slowly than that grew

@@ -6,6 +6,7 @@
 //	tree.go      which reader of a region feeds which
 //	haste.go     how it finds the log again in time for its horizons
 //	tutor.go     from whom it takes the log while it is far behind
+//	search.go    which voter still has the log that its upstream has trimmed
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
 // Any node may send any other the log of its ballot, so no right answer rests on these choices.
@@ -73,6 +74,7 @@ type Feeder struct {
 	gaps     peers.Each[gap]
 	catchUp  catchUp
 	tutoring tutoring
+	search   search
 	isHeavy  bool       // the log is: see weighLog
 	costlyAt awake.Time // when it last was: see mayLookAfar
 	haste    haste

@@ -66,6 +66,9 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 		return p
 	}
 	f.catchUp.sequel = ""
+	if p := f.holder(); p != nil {
+		return p
+	}
 	if p := f.tutor(v); p != nil {
 		return p
 	}

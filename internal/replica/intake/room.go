@@ -13,6 +13,9 @@ import (
 // Every node keeps all the data, so disks of one size fill together. Each voter says in its reports
 // when its disk is nearly full, and origins refuse writes before those reach the log. What is in the
 // log runs everywhere, however full a disk is, so replicas cannot come to differ.
+//
+// A voter with a share is as full as the fullest node of its replica (R37). To refuse only
+// the writes to that node's share would not save it, since each write adds to its stream.
 
 const (
 	// pacedWork is the work that an origin starts in a second while room is short. That is
@@ -66,13 +69,13 @@ func RoomFlags(own machine.Room) wire.Flags {
 // Once the disks are filling together, the fullest decides, so that deletions take no voter out.
 func (in *Intake) WatchRoom() {
 	table := in.cfg.Peers
-	scarce := table.CountVoters(peers.Saying(wire.DiskScarce))
+	scarce := table.CountVoters(table.ReplicaSaying(wire.DiskScarce))
 	switch {
 	case scarce == 0 || table.CountVoters(peers.Any)-scarce >= table.View().Majority():
 		in.room.level = machine.Ample
-	case table.CountVoters(peers.Saying(wire.DiskExhausted)) > 0:
+	case table.CountVoters(table.ReplicaSaying(wire.DiskExhausted)) > 0:
 		in.room.level = machine.Exhausted
-	case table.CountVoters(peers.Saying(wire.DiskLow)) > 0:
+	case table.CountVoters(table.ReplicaSaying(wire.DiskLow)) > 0:
 		in.room.level = machine.Low
 	default:
 		in.room.level = machine.Scarce
@@ -92,7 +95,7 @@ func (in *Intake) DisksAreFull() bool {
 		return false
 	}
 	table := in.cfg.Peers
-	return len(table.View().Voters)-table.CountVoters(peers.Saying(wire.DiskScarce)) < table.View().Majority()
+	return len(table.View().Voters)-table.CountVoters(table.ReplicaSaying(wire.DiskScarce)) < table.View().Majority()
 }
 
 // pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second

@@ -33,10 +33,11 @@ const (
 //
 // Invariant: byName has self and the others and nothing else, and every member of view is among them.
 type Table struct {
-	self   *Peer
-	others []*Peer // sorted by name; replaced and never changed, since a caller may be walking it
-	byName map[wire.NodeID]*Peer
-	voters []*Peer // those of view, in its order
+	self    *Peer
+	others  []*Peer // sorted by name; replaced and never changed, since a caller may be walking it
+	byName  map[wire.NodeID]*Peer
+	voters  []*Peer // those of view, in its order
+	keepers []*Peer // of those voters
 
 	// Each peer has its own index below indexes: see Each.
 	indexes     int
@@ -100,8 +101,12 @@ func (t *Table) SetView(cluster uint64, view *roster.View) {
 		p.member, _ = view.Member(p.Node)
 	}
 	t.self.member, _ = view.Member(t.self.Node)
+	t.keepers = nil
 	for _, m := range view.Members {
 		p := t.byName[m.Node]
+		if m.Completes != "" {
+			t.keepers = append(t.keepers, p)
+		}
 		p.place = 0
 		for _, other := range view.Members {
 			if !other.Voter && other.Region == m.Region && other.Node < m.Node {
@@ -134,6 +139,13 @@ func (t *Table) ForgetStrangers(now awake.Time) (forgotten []wire.NodeID) {
 // Saying returns the condition that a node's report has all of some flags.
 func Saying(flags wire.Flags) func(*Peer) bool {
 	return func(p *Peer) bool { return p.Is(flags) }
+}
+
+// ReplicaSaying is Saying for a voter, or for any of its keepers that is heard (R37).
+func (t *Table) ReplicaSaying(flags wire.Flags) func(*Peer) bool {
+	return func(voter *Peer) bool {
+		return voter.Is(flags) || slices.ContainsFunc(t.keepers, func(p *Peer) bool { return p.member.Completes == voter.Node && !p.silent && p.Is(flags) })
+	}
 }
 
 // Any is the condition that every node meets.

@@ -2130,6 +2130,8 @@ type Report struct {
 	Loading           []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
 	MembersVersion    uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	Share             uint32                 `protobuf:"varint,71,opt,name=share,proto3" json:"share,omitempty"`
+	Kept              uint64                 `protobuf:"varint,170,opt,name=kept,proto3" json:"kept,omitempty"`
+	KeepsLog          bool                   `protobuf:"varint,171,opt,name=keeps_log,json=keepsLog,proto3" json:"keeps_log,omitempty"`
 	Noticed           []*NoticeRun           `protobuf:"bytes,130,rep,name=noticed,proto3" json:"noticed,omitempty"`
 	OwesTimed         []*Peer                `protobuf:"bytes,140,rep,name=owes_timed,json=owesTimed,proto3" json:"owes_timed,omitempty"`
 	OwesTimedAsBefore bool                   `protobuf:"varint,141,opt,name=owes_timed_as_before,json=owesTimedAsBefore,proto3" json:"owes_timed_as_before,omitempty"` // on this connection
@@ -2309,6 +2311,20 @@ func (x *Report) GetShare() uint32 {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *Report) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *Report) GetKeepsLog() bool {
+	if x != nil {
+		return x.KeepsLog
+	}
+	return false
 }
 
 func (x *Report) GetNoticed() []*NoticeRun {
@@ -4718,7 +4734,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeld\x12+\n" +
 	"\asegment\x18\xa0\x01 \x01(\v2\x0e.perch.SegmentH\x00R\asegmentB\x06\n" +
-	"\x04body\"\xf3\x06\n" +
+	"\x04body\"\xa6\a\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4740,7 +4756,9 @@ const file_perch_proto_rawDesc = "" +
 	"\tload_time\x18\x14 \x01(\x03R\bloadTime\x12\x18\n" +
 	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12\x14\n" +
-	"\x05share\x18G \x01(\rR\x05share\x12+\n" +
+	"\x05share\x18G \x01(\rR\x05share\x12\x13\n" +
+	"\x04kept\x18\xaa\x01 \x01(\x04R\x04kept\x12\x1c\n" +
+	"\tkeeps_log\x18\xab\x01 \x01(\bR\bkeepsLog\x12+\n" +
 	"\anoticed\x18\x82\x01 \x03(\v2\x10.perch.NoticeRunR\anoticed\x12+\n" +
 	"\n" +
 	"owes_timed\x18\x8c\x01 \x03(\v2\v.perch.PeerR\towesTimed\x120\n" +

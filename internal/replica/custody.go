@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/custody"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/peers"
+)
+
+// This file joins package custody to the replica (R37).
+
+// ErrLastCopy halts a node that would otherwise set its data aside. It must leave that in place.
+var ErrLastCopy = errors.New("no running node stores some of its keys")
+
+// PutsOff reports whether the host should keep a snapshot that has arrived, and ask again after the next Flush.
+func PutsOff(r *Replica, c *wire.Checkpoint) bool {
+	return r.expects(c) && c.Slot > r.log.Chosen() && needsItsLog(r, c) && r.custody.IsWorthWaiting(r.awake, c)
+}
+
+// needsItsLog reports whether a snapshot would drop slots on which other nodes' keys may still rest.
+// A forced recovery has its own plan, and a disk that is not whole counts as bad until its join is safe.
+func needsItsLog(r *Replica, c *wire.Checkpoint) bool {
+	return r.disk.whole && !r.phase.IsFrozen() && !r.custody.MayInstall(c)
+}
+
+// wordsOfRunning leaves out the nodes that are silent or catching up.
+func wordsOfRunning(table *peers.Table) custody.Words {
+	return func(m wire.Member) wire.Slot {
+		if p := table.Get(m.Node); p == nil || p.IsSilent() || !p.Is(wire.HasJoined) {
+			return 0
+		}
+		return custody.Reports(table.ReportOf).OfJoined(m)
+	}
+}
+
+// isFitToKeep returns the condition that a member may be named as a keeper.
+func isFitToKeep(table *peers.Table) func(wire.Member) bool {
+	return func(m wire.Member) bool { return wordsOfRunning(table)(m) > 0 }
+}
+
+// checkComplete returns an error that says what to add, unless a voter's replica among some members has every bin.
+func checkComplete(members []wire.Member, voter wire.NodeID) error {
+	view := roster.New(0, members, roster.Default())
+	m, _ := view.Member(voter)
+	if lacking := view.Lacks(voter, roster.Anyone); m.Voter && lacking != nil {
+		return fmt.Errorf("the replica of %s would lack some keys: first have a spare reader running in %s for each of the shares %q (perch member add)", voter, m.Region, lacking)
+	}
+	return nil
+}
+
+// whyNotInCustody says what keeps a process of a replica from joining, if R37 does.
+func whyNotInCustody(r *Replica) string {
+	if slot := r.phase.JoinSlot(); slot != 0 {
+		if r.custody.Kept() < slot || r.custody.MayJoin(slot, r.disk.whole) {
+			return ""
+		}
+		return fmt.Sprintf("it has a new folder, and waits until a majority of replicas have every key, for which it needs more of %v",
+			custody.Awaited(r.chosen.view, slot, custody.Reports(r.peers.ReportOf).OfJoined))
+	}
+	if err := checkOwnShare(r); err != nil {
+		return fmt.Sprintf("it cannot join with the share %q, since %v", r.cfg.Share, err)
+	}
+	return ""
+}
+
+// checkOwnShare returns an error if the log would void this process's join, for the share of its folder.
+func checkOwnShare(r *Replica) error {
+	if !r.custody.ChangesShare() {
+		return nil
+	}
+	return checkComplete(r.chosen.view.MembersAfter(&wire.Join{Peer: r.self.Peer, Share: r.cfg.Share}), roster.ReplicaOf(r.self.Member()))
+}
+
+// reasonToSetAside returns ErrLastCopy in place of a reason to start empty, unless the nodes that go on could fill this one again.
+// Those are the ones with another log or, if only the results differ, with this one.
+func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
+	var others []share.Share
+	for _, p := range r.peers.Others() {
+		report := p.ReportOfAnyEra()
+		if hasForked(p) {
+			report = p.Fork.Report()
+		}
+		if !p.IsSilent() && hasParted(p) == isOtherLog && report.Flags&(wire.HasJoined|wire.Disputed) == wire.HasJoined {
+			others = append(others, report.Share)
+		}
+	}
+	fewest, _ := share.Copies(others, r.cfg.Share)
+	if fewest > 0 || !r.chosen.view.IsSplit() {
+		return reason
+	}
+	return fmt.Errorf("%s, but %w, so it keeps its data: start another node that stores the share %q, and then this one; if there is none, see perch backup folder",
+		reason.Error(), ErrLastCopy, r.cfg.Share)
+}
+
+// withoutKeeper returns the next step toward the members without a keeper. If its replica needs
+// spares in its place, that step only names them, since they must first vouch for what is trimmed.
+func withoutKeeper(table *peers.Table, keeper wire.Member) (members []wire.Member, isRemoved bool, err error) {
+	rest := slices.DeleteFunc(slices.Clone(table.View().Members), func(m wire.Member) bool { return m.Node == keeper.Node })
+	members = roster.Completed(rest, keeper.Completes, isFitToKeep(table))
+	if isRemoved = slices.Equal(members, rest); !isRemoved {
+		return append(members, keeper), false, checkComplete(members, keeper.Completes)
+	}
+	return members, true, checkComplete(members, keeper.Completes)
+}
