@@ -64,7 +64,7 @@ func (r *Replica) hearsJoinedMajority() bool {
 type recoveryHost struct{ *Replica }
 
 func (h recoveryHost) Chosen() recovery.Chosen {
-	return recovery.Chosen{Log: h.chosenLog(), View: h.chosen.view, Saved: h.disk.saved}
+	return recovery.Chosen{Log: h.chosenLog(), View: h.chosen.view, Saved: h.disk.saved, Share: h.cfg.Share}
 }
 
 func (h recoveryHost) Freeze() {
@@ -124,7 +124,7 @@ func (h recoveryHost) snapshotSource() wire.NodeID {
 	present, _ := h.cfg.Fetched()
 	return h.seal.SnapshotSource(present, func(node wire.NodeID) bool {
 		p := h.peers.Get(node)
-		if p == nil || p.IsSilent() || !p.Route.IsDirect() {
+		if p == nil || p.IsSilent() || !p.Route.IsDirect() || !p.ReportOfAnyEra().Share.Contains(h.cfg.Share) {
 			return false
 		}
 		if p.Apart != nil {

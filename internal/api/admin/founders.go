@@ -26,7 +26,7 @@ func (s *Survey) draftPlan() (*recovery.Plan, error) {
 	for i, group := range groups {
 		plan, err := s.planGroup(group)
 		if err == nil {
-			return plan, s.checkLeftOut(plan)
+			return plan, cmp.Or(s.checkLeftOut(plan), s.checkShares(plan))
 		}
 		if i == 0 {
 			failure = err
@@ -92,10 +92,20 @@ func (s *Survey) planGroup(group []NodeStatus) (*recovery.Plan, error) {
 	if len(tails) == 0 {
 		return nil, fmt.Errorf("%s hears a majority of the voters running", group[0].Name)
 	}
+	return s.planFrom(tails)
+}
+
+// planFrom leaves out a voter that could not catch up while there is no majority, if the rest will do.
+func (s *Survey) planFrom(tails []*recovery.Tail) (*recovery.Plan, error) {
 	for {
 		plan, err := recovery.PlanOneSide(tails)
 		if err != nil {
 			return nil, err
+		}
+		if plan.Stranded != nil {
+			if without, err := s.planFrom(slices.DeleteFunc(slices.Clone(tails), func(t *recovery.Tail) bool { return t == plan.Stranded })); err == nil {
+				return without, nil
+			}
 		}
 		count := len(tails)
 		tails = slices.DeleteFunc(tails, func(t *recovery.Tail) bool { return !s.isWanted(t.Of.Node, plan) })
@@ -113,7 +123,7 @@ func (s *Survey) isWanted(node wire.NodeID, plan *recovery.Plan) bool {
 	isOutOfTouch := func(f recovery.Founder) bool {
 		return slices.Contains(plan.Voters, f.Node) && !areInTouch(s.node(string(f.Node)), s.node(string(node)))
 	}
-	return (node == plan.Keeper || node == plan.Source) && !slices.ContainsFunc(plan.Founders, isOutOfTouch)
+	return plan.Needs(node) && !slices.ContainsFunc(plan.Founders, isOutOfTouch)
 }
 
 // checkLeftOut returns an error if a node that takes no part shows that a founder's disk is old.
@@ -132,11 +142,25 @@ func (s *Survey) checkLeftOut(plan *recovery.Plan) error {
 		isLater := tail.Log.Era > latest && recovery.WentOnFrom(tail.Log, kept)
 		if isLater || (isLonger && tail.Log.Era == latest) {
 			remedy := "mend the network"
-			if !n.Share.IsWhole() { // It is never a founder (R35).
+			if roster.CheckVoterShare(n.Share) != nil { // It is never a founder.
 				remedy = "since it has only a share, stop all nodes and restore what perch backup folder makes of their folders"
 			}
 			return pending("%s has writes that the others lack, and they cannot take them from it: %s or, to go on without those writes, stop it", n.Name, remedy)
 		}
+	}
+	return nil
+}
+
+// checkShares returns an error unless the running nodes have every key that the plan's log needs (R37).
+func (s *Survey) checkShares(plan *recovery.Plan) error {
+	var tails []*recovery.Tail
+	for _, n := range s.Nodes {
+		if tail := s.node(n.Name).Recovery.Tail; tail != nil {
+			tails = append(tails, tail)
+		}
+	}
+	if err := plan.CheckShares(tails, s.node(string(plan.Keeper)).Recovery.Tail); err != nil {
+		return notYet{err}
 	}
 	return nil
 }

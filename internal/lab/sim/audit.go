@@ -73,8 +73,8 @@ func (w *World) correctFiles() (corrected bool) {
 	return corrected
 }
 
-// recoverIfShortOfDisks plays the operator in the two cases where R14 needs one: too few disks are
-// whole for a restart, or a recovery has sealed some and not finished.
+// recoverIfShortOfDisks plays the operator in the cases where R14 needs one: too few disks are
+// whole for a restart, a recovery has sealed some and not finished, or no one node can fill a voter (R37).
 func (w *World) recoverIfShortOfDisks() (recovered bool) {
 	voters := w.latestVoters()
 	whole := where(voters, func(n *Node) bool { return n.disk.vote.Whole })
@@ -85,7 +85,8 @@ func (w *World) recoverIfShortOfDisks() (recovered bool) {
 	majority := len(voters)/2 + 1
 	isShort := len(whole) == majority && len(whole) < len(voters)
 	isSealed := slices.ContainsFunc(whole, func(n *Node) bool { return n.disk.vote.Sealed })
-	if len(joined) < majority && (isShort || isSealed) {
+	isStranded := slices.ContainsFunc(whole, func(n *Node) bool { return strings.Contains(n.Status().Waiting, "lags behind all the logs") })
+	if len(joined) < majority && (isShort || isSealed || isStranded) {
 		w.probes["recovered by the operator"]++
 		pick(w, whole...).recoverFor(recoverWithin).Must() // Nobody would repeat a command that was interrupted.
 		return true

@@ -170,6 +170,9 @@ func (n *Node) Start() {
 		if n.disk.checkpoint() == nil {
 			n.disk.share = n.Share
 		}
+		if !n.disk.share.IsWhole() {
+			n.Borrows = share.None
+		}
 		n.ordered = map[wire.Slot]bool{}
 		n.process = newProcess(n)
 		n.process.flushSoon()

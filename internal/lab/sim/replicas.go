@@ -36,7 +36,7 @@ func (w *World) splitVoters() {
 		if i > 0 && w.chance(0.15) {
 			continue
 		}
-		shares := shuffled(w, partsOf(cut))
+		shares := shuffled(w, equalShares(cut))
 		if cut == 1 {
 			shares = []share.Share{share.None, share.Whole}
 		}
@@ -44,7 +44,7 @@ func (w *World) splitVoters() {
 	}
 }
 
-func partsOf(cut int) (shares []share.Share) {
+func equalShares(cut int) (shares []share.Share) {
 	for i := range cut {
 		part, _ := share.New(i+1, cut)
 		shares = append(shares, part)
@@ -138,7 +138,10 @@ func (w *World) checkCustody() {
 
 // forgetMended drops the nodes that pass for good again, as an operator would see it.
 func (w *World) forgetMended() {
-	w.unmended = slices.DeleteFunc(w.unmended, func(n *Node) bool { return n.Status().Flags.Has(wire.HasJoined) })
+	w.unmended = slices.DeleteFunc(w.unmended, func(n *Node) bool {
+		m, _ := w.newestView().Member(n.Name)
+		return n.Status().Flags.Has(wire.HasJoined) && m.Incarnation == n.process.incarnation
+	})
 }
 
 // rebuilds returns the last slot that some disks have of a bin. Only voters' logs count, since the others may trim at will.
@@ -201,7 +204,7 @@ func (n *nemesis) starveKeepers(*Node) {
 // changeShare rebuilds a node with another share. That may leave its replica short, until the operator adds what it says.
 func (n *nemesis) changeShare(node *Node) {
 	w := n.World
-	part := pick(w, slices.Concat(partsOf(1), partsOf(2), partsOf(3), partsOf(4), []share.Share{share.None})...)
+	part := pick(w, slices.Concat(equalShares(1), equalShares(2), equalShares(3), equalShares(4), []share.Share{share.None})...)
 	old := node.Share
 	node.Share = part
 	if n.emptyDisk(node); node.Up() || node.disk.checkpoint() != nil {
@@ -231,7 +234,7 @@ func (n *nemesis) addReplica(*Node) {
 		return
 	}
 	region := pick(w, w.regions...)
-	voter, keeper := w.newKeeper(region, partsOf(2)[0]), w.newKeeper(region, partsOf(2)[1])
+	voter, keeper := w.newKeeper(region, equalShares(2)[0]), w.newKeeper(region, equalShares(2)[1])
 	n.persist(func() bool { return !slices.Contains(w.Voters(), voter) }, func() {
 		for _, node := range []*Node{voter, keeper} {
 			if !slices.Contains(w.Members(), node) {

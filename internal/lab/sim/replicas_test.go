@@ -10,7 +10,7 @@ import (
 func splitting(options Options) Options {
 	options = newest(options)
 	options.SplitsVoters = true
-	options.Voters = []int{3, 3, 3, 1, 3, 5, 3, 4}[options.Seed%8]
+	options.Voters = []int{3, 3, 3, 3, 3, 5, 3, 4}[options.Seed%8]
 	options.Readers = min(options.Readers, 1)
 	return options
 }

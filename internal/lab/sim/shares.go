@@ -38,7 +38,6 @@ func (n *Node) Narrow(to share.Share) {
 	if spreading := kv.SavedSpreading(n.disk.state()); spreading.IsOn() {
 		n.logf("has the share %v", to)
 		n.disk.share, n.disk.seed = to, spreading.Seed
-		n.Borrows = share.None
 	}
 	n.Start()
 }
@@ -69,7 +68,10 @@ func (n *Node) isVoterInItsView() bool {
 	return m.Voter
 }
 
-func (s *store) isForeign(key []byte) bool { return !s.disk.share.Stores(s.disk.seed, key) }
+// isForeign is false on an empty disk, as in package store.
+func (s *store) isForeign(key []byte) bool {
+	return s.disk.seed != 0 && !s.disk.share.Stores(s.disk.seed, key)
+}
 
 func (s *store) beginTable(base wire.Slot) {
 	s.foreign = &foreignTable{entries: map[string]foreignEntry{}, base: base}

@@ -33,6 +33,13 @@ type Plan struct {
 	Last   wire.Slot
 	Source wire.NodeID
 
+	// These are for shares. Archive, if set, supplies the slots through Base in place of the Keeper. Trimmed is the last slot
+	// that the supplier lacks. The voters that are further behind can have snapshots from the Lenders, except a Stranded one.
+	Archive  wire.NodeID   `json:",omitempty"`
+	Trimmed  wire.Slot     `json:"-"`
+	Lenders  []wire.NodeID `json:"-"`
+	Stranded *Tail         `json:"-"`
+
 	Joins []wire.Join
 
 	Voters   []wire.NodeID // of any slot from Base on, sorted
@@ -98,7 +105,8 @@ func NewPlan(tails []*Tail) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.addJoins(view)
+	p.addJoins(view, tails)
+	p.chooseSuppliers(tails, keeper)
 	return p, nil
 }
 
@@ -238,13 +246,18 @@ func (p *Plan) admit(view *roster.View) error {
 }
 
 // addJoins makes the founders' processes the members that the log names (R13).
-func (p *Plan) addJoins(view *roster.View) {
-	for _, f := range p.Founders {
-		m, isMember := view.Member(f.Node)
-		if isMember && m.Incarnation != f.Incarnation {
-			p.Joins = append(p.Joins, wire.Join{Peer: f.Peer, Replaces: m.Incarnation, Before: view.Version + 1, RetiresNames: true})
+func (p *Plan) addJoins(view *roster.View, tails []*Tail) {
+	for _, t := range tails {
+		m, isMember := view.Member(t.Of.Node)
+		if isMember && m.Incarnation != t.Of.Incarnation {
+			p.Joins = append(p.Joins, wire.Join{Peer: t.Of, Replaces: m.Incarnation, Before: view.Version + 1, RetiresNames: true, Share: t.Share})
 		}
 	}
+}
+
+// Needs reports whether a founder supplies others with slots or a snapshot.
+func (p *Plan) Needs(node wire.NodeID) bool {
+	return node == p.Keeper || node == p.Source || node == p.Archive || slices.Contains(p.Lenders, node)
 }
 
 func (p *Plan) founder(node wire.NodeID) *Founder {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -210,7 +211,7 @@ func (s *Seal) seal(o Order) error {
 	s.sealed = true
 	s.chosen = s.log.Chosen()
 	chosen := s.host.Chosen()
-	s.part = &part{founders: o.Founders, tail: describe(s.self, s.log, chosen, s.lastVote(o.Founders, chosen))}
+	s.part = &part{founders: o.Founders, tail: s.describe(chosen, s.lastVote(o.Founders, chosen))}
 	s.host.Freeze()
 	return nil
 }
@@ -313,12 +314,21 @@ func (s *Seal) Status(withTail bool) Status {
 	return status
 }
 
+// describe also finds where the log begins, if the plan may need that.
+func (s *Seal) describe(chosen Chosen, last wire.Slot) *Tail {
+	t := describe(s.self, s.log, chosen, last)
+	if chosen.View.UsesShares() {
+		t.Trimmed = wire.Slot(sort.Search(int(s.log.Base()), func(slot int) bool { return len(s.host.Archived(wire.Slot(slot)+1, 1)) > 0 }))
+	}
+	return t
+}
+
 // presentTail goes through the log only when that has changed.
 func (s *Seal) presentTail() *Tail {
 	chosen := s.host.Chosen()
 	state := [...]wire.Slot{s.log.Chosen(), s.log.Received(), chosen.Saved}
 	if s.described == nil || s.described.Ballot != s.log.Ballot() || state != s.logState {
-		s.described = describe(s.self, s.log, chosen, s.log.Highest())
+		s.described = s.describe(chosen, s.log.Highest())
 		s.logState = state
 	}
 	return s.described

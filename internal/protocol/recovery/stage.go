@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -31,7 +32,7 @@ func (s *Seal) beginStage(plan *Plan) error {
 	if plan == nil || !s.fits(plan) {
 		return errors.New("the plan was not made for this node's log")
 	}
-	s.part.stage = &stage{plan: plan, Founder: *plan.founder(s.self.Node), log: s.log, supplier: plan.Keeper}
+	s.part.stage = &stage{plan: plan, Founder: *plan.founder(s.self.Node), log: s.log, supplier: cmp.Or(plan.Archive, plan.Keeper)}
 	return nil
 }
 
@@ -135,7 +136,7 @@ func (s *Seal) MustKeepData() bool {
 // Installing takes a snapshot for which MayInstall holds. The rest of the log follows it.
 func (s *Seal) Installing(c *wire.Checkpoint, from wire.NodeID) {
 	st := s.part.stage
-	st.supplier = st.plan.Keeper
+	st.supplier = cmp.Or(st.plan.Archive, st.plan.Keeper)
 	if st.plan.founder(from).Lacks == Nothing {
 		st.supplier = from // It has kept the log after its snapshot, which the keeper may have trimmed.
 	}

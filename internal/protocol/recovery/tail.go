@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -20,6 +21,10 @@ type Tail struct {
 	Ballot wire.Ballot    // at least as high as any that chose a slot of Log
 	Log    wire.ChosenLog // what the node knows to be chosen
 	Saved  wire.Slot      // a snapshot from the node would reach this far
+
+	// These are set only if some member has a share. Trimmed is the last slot that its log no longer has.
+	Share   share.Share `json:",omitzero"`
+	Trimmed wire.Slot   `json:",omitempty"`
 
 	// The membership as of the last chosen slot.
 	Version uint64
@@ -58,12 +63,13 @@ type Chosen struct {
 	Log   wire.ChosenLog
 	View  *roster.View
 	Saved wire.Slot
+	Share share.Share
 }
 
 // describe returns the tail of a log, as far as a slot.
 func describe(self wire.Peer, log *paxos.Log, chosen Chosen, last wire.Slot) *Tail {
 	t := &Tail{
-		Of: self, Ballot: log.Ballot(), Log: chosen.Log, Saved: chosen.Saved,
+		Of: self, Ballot: log.Ballot(), Log: chosen.Log, Saved: chosen.Saved, Share: chosen.Share,
 		Version: chosen.View.Version, Members: chosen.View.Members,
 	}
 	for slot := log.Chosen() + 1; slot <= last; slot++ {

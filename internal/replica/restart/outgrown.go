@@ -200,6 +200,9 @@ func (j *Judge) whyOutgrown(v *View) string {
 			"if those were removed or never added, correct the file by taking them out, and restart this node; if they are voters, start them, or see `perch recover`",
 			strings.Join(awaited, ", "))
 	}
+	if j.lacksChosenSlots(v) && v.LacksSnapshot && j.Peers.View().IsSplit() {
+		return fmt.Sprintf("it lags behind all the logs, and waits for a snapshot of its share %q: start the nodes that store that or, to go on without this one, see `perch recover`", v.Share)
+	}
 	if j.lacksChosenSlots(v) {
 		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/removal"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/signature"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/founding"
@@ -48,13 +49,14 @@ type View struct {
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 	Heartbeat   Heartbeat
 
-	LacksSnapshot bool // a peer that is ahead has trimmed the slots that this node needs
+	LacksSnapshot bool        // a peer that is ahead has trimmed the slots that this node needs
+	Share         share.Share // that this node stores
 }
 
-// canLearnFrom is false of a reader with a share that has only a snapshot to offer, since no voter can take that (R35).
+// canLearnFrom is false of a peer that has only a snapshot to offer, and lacks some of this node's keys (R35).
 // Such a peer counts like one that has stopped: what it has called chosen must be in some voter's log.
 func (v *View) canLearnFrom(p *peers.Peer) bool {
-	return p.Report().Share.IsWhole() || !v.LacksSnapshot
+	return p.Report().Share.Contains(v.Share) || !v.LacksSnapshot
 }
 
 // Quorum returns the quorum with which the voters that are heard can go on
