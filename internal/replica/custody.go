@@ -90,7 +90,7 @@ func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
 		}
 	}
 	fewest, _ := share.Copies(others, r.cfg.Share)
-	if fewest > 0 || !r.chosen.view.IsSplit() {
+	if fewest > 0 || !r.peers.View().IsSplit() {
 		return reason
 	}
 	return fmt.Errorf("%s, but %w, so it keeps its data: start another node that stores the share %q, and then this one; if there is none, see perch backup folder",

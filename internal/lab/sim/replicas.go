@@ -97,9 +97,13 @@ func (w *World) Replica(voter *Node) []*Node {
 
 // supplies reports whether a node can give a snapshot of a share: from its own disk, or from running keepers (R38).
 func (n *Node) supplies(wanted share.Share) bool {
+	if n.disk.share.Contains(wanted) {
+		return true
+	}
 	var shares []share.Share
 	for _, other := range n.world.nodes {
-		if other == n || n.Leased() && other.Leased() && other.disk.checkpoint() != nil {
+		standsStill := other.Up() && other.disk.checkpointSlot() == n.disk.checkpointSlot()
+		if other.disk.checkpoint() != nil && (standsStill || n.Leased() && other.Leased()) {
 			shares = append(shares, other.disk.share)
 		}
 	}

@@ -346,7 +346,7 @@ var table = []mutant{
 		{"replica.Replica.promise", `r.restart.MayBeOutgrown(r.restartView())`, `false`},
 	}},
 	{"R14/recovery_hears_every_disk", "sim.TestR14RecoveryWaitsForEveryDiskThatIsHeard", fork, []patch{
-		{"admin.Survey.planGroup", `PlanOneSide(tails)`, `PlanOneSide(tails[:min(len(tails), 3)])`},
+		{"admin.Survey.planFrom", `PlanOneSide(tails)`, `PlanOneSide(tails[:min(len(tails), 3)])`},
 	}},
 	{"R14/empty_disk", "sim.TestR14EmptyAndOldDiskOfThreeWait", fork, []patch{
 		{"replica.New", `boot.Vote.Whole`, `true`},
