@@ -26,6 +26,8 @@ type dated struct {
 	place kv.DatePlace
 	at    wire.Time // by this node's clocks
 
+	skewPlace int // how far from its end a write states its skew; zero for other commands
+
 	// These are zero if the clocks were in doubt. True time was no earlier than vouched.
 	wall, vouched time.Duration
 
@@ -57,7 +59,12 @@ func (o *Options) redate(p *pending, command []byte, now wire.Time) []byte {
 		return command
 	}
 	p.date.sent = date
-	return p.date.place.Redate(command, date)
+	redated := p.date.place.Redate(command, date)
+	if p.date.skewPlace == 0 {
+		return redated
+	}
+	at := len(command) - p.date.skewPlace // The clock may have gone wrong during the wait.
+	return append(redated[:at], o.Machine.WithSkew(redated[at:], wire.Time{Wall: date}, &dating, now)...)
 }
 
 // timeUntilLifetime returns how long a write's reply must wait. Normally the write has taken longer than its date was late.

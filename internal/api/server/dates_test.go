@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -269,4 +270,21 @@ func TestATimeThatHasNoDateIsNotFromAfterTheCommandsBehindIt(t *testing.T) {
 		n.carryOut(call)
 	}
 	c.expect(":1", "[1 0]", "v", ":2")
+}
+
+func TestAWriteThatIsDatedAgainStatesWhatTheClockHasGained(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.raiseTo(version.StatedSkew)
+	c.send("WATCH w; SET lock 1").sync()
+	watch := n.nextCall()
+	n.wall.Add(int64(20 * time.Second)) // The voters' time has not moved.
+	n.carryOut(watch)
+	write := n.nextCall()
+	restore := kv.NewLimited(n.machine, kv.Limit{Time: time.Unix(11, 0)})
+	restore.Enter(kv.Span{})
+	if restore.Skim(write.command); restore.HasStopped() {
+		t.Error("a restore takes the write for one that was sent 10 s later")
+	}
+	n.carryOut(write)
+	c.expect("+OK", "+OK")
 }

@@ -259,6 +259,8 @@ func (c *conn) encode(p *pending, r *request) {
 		p.encoded = c.server.options.Machine.DateWatch(p.encoded, doubt)
 	}
 	if p.is(kv.Write) {
+		p.encoded = c.server.options.Machine.WithSkew(p.encoded, date, &dating, now)
+		p.date.skewPlace = len(p.encoded)
 		p.encoded = c.forListeners(p.encoded, r)
 		p.encoded = c.server.options.Machine.WithUserName(p.encoded, p.owner, c.user)
 	}

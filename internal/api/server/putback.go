@@ -142,6 +142,7 @@ func (s *Server) putBack(push putback.Push, owner kv.Owner, user *access.User) {
 			return
 		}
 		command = kv.ForScripts(owner.Claim(command), nil, o.Machine.Doubt(date, dating, now))
+		command = o.Machine.WithSkew(command, date, &dating, now)
 		isOver := make(chan bool, 1)
 		o.Backend.Submit(owner.Meter(o.Machine.WithUserName(command, owner, user)), nil, func(reply []byte, err error) {
 			isOver <- err == nil && !kv.LeavesTokenUnused(reply)

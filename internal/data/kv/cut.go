@@ -10,7 +10,8 @@ import (
 //
 // A write's date does not settle that. It comes from the clock of the write's own node, or is missing if that node
 // was in doubt. And a write may be slow to reach the leader, so dates need not rise, and one write's date says nothing
-// of an earlier write. So a Cut also goes by what is known of each Span, and where it cannot tell, it says so.
+// of an earlier write. So a Cut also goes by the skew that each write states, and by what is known of each Span.
+// Where it cannot tell, it says so.
 type Cut struct {
 	// Overtaken counts the writes after the cut, through the last one that is dated before its time.
 	Overtaken uint64
@@ -33,6 +34,8 @@ type Span struct {
 
 	Skew        calendar.Skew
 	IsSkewKnown bool // If not, there may be more.
+
+	isSkewStated bool // by each write, so that those two do not count
 }
 
 // Enter comes before the writes of a span.
@@ -40,7 +43,9 @@ func (c *Cut) Enter(span Span) {
 	if !c.WantsMore() {
 		return
 	}
-	if !span.IsSkewKnown {
+	if span.isSkewStated {
+		span.Skew = calendar.Skew{}
+	} else if !span.IsSkewKnown {
 		span.Skew = span.Skew.Union(calendar.Unmeasured())
 	}
 	c.span = span
@@ -65,7 +70,7 @@ func (c *Cut) judge(o *op, position uint64) {
 	case c.isMade:
 	case c.isSpanEarly(), isDated && late <= -c.earliness(o):
 		return
-	case isDated && late > c.span.Skew.Ahead:
+	case isDated && late > max(c.span.Skew.Ahead, o.skew.duration().Ahead):
 		c.isMade = true
 	default:
 		c.doubt(position)
@@ -82,6 +87,7 @@ func (c *Cut) judge(o *op, position uint64) {
 // dates one early if it states a deadline that is about to pass: see Command.Date.
 func (c *Cut) earliness(o *op) time.Duration {
 	skew := c.span.Skew
+	skew.Behind = max(skew.Behind, o.skew.duration().Behind)
 	if o.command.timeUse(o.args, estimates{o.time, o.time + 2*skew.Ahead.Milliseconds()})&nearDeadline != 0 {
 		return max(skew.Behind, skew.Ahead)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -151,5 +152,58 @@ func TestADoubtThatReachesTheTrimmedWritesCoversThem(t *testing.T) {
 		if from, to := l.Choices(l.Position()); from != sure || to != 3 {
 			t.Errorf("dated %v: got positions %d to %d", date, from, to)
 		}
+	}
+}
+
+// statedCut runs writes of which the second is off by so much, and says so. The limit is at 100 ms.
+func statedCut(t *testing.T, isRaisedAtStart bool, date, off time.Duration) (from, to uint64) {
+	n := newNode(t)
+	raise := func() { n.scripts.level.Store(uint32(version.StatedSkew)) }
+	if isRaisedAtStart {
+		raise()
+	}
+	l := NewLimited(n.Machine, Limit{Time: time.UnixMilli(100)})
+	raise()
+	l.Enter(Span{}) // Nobody has measured the skew.
+	for i, date := range []time.Duration{20, date, 400} {
+		now := wire.Time{Mono: time.Millisecond, Wall: date * time.Millisecond}
+		dating := calendar.Dating{TimeOfDay: calendar.TimeOfDay{Calendar: calendar.Calendar(now.Wall - now.Mono)}}
+		if i == 1 {
+			dating.Calendar -= calendar.Calendar(off * time.Millisecond)
+		}
+		command, err := Encode(words("INCR n"), 0, now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.applyLimited(l, Owner(0).Meter(n.WithSkew(command, now, &dating, now)))
+	}
+	return l.Choices(l.Position())
+}
+
+func TestOnlyAWriteThatStatesASkewPutsATimeLimitInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		isRaisedAtStart bool
+		date, off       time.Duration
+		from, to        uint64
+	}{
+		"right, and before":     {true, 99, 0, 2, 2},
+		"right, and after":      {true, 101, 0, 1, 1},
+		"perhaps before":        {true, 130, 40, 1, 2},
+		"perhaps after":         {true, 70, -40, 1, 2},
+		"late, but after":       {true, 150, 40, 1, 1},
+		"early, but before":     {true, 50, -40, 2, 2},
+		"just after an upgrade": {false, 130, 0, 0, 3},
+	} {
+		if from, to := statedCut(t, c.isRaisedAtStart, c.date, c.off); from != c.from || to != c.to {
+			t.Errorf("%s: got positions %d to %d, want %d to %d", name, from, to, c.from, c.to)
+		}
+	}
+}
+
+func TestNoWriteStatesASkewThatAnOlderBuildCouldNotRead(t *testing.T) {
+	n, now := newNode(t), wire.Time{Mono: time.Millisecond, Wall: time.Second}
+	n.scripts.level.Store(uint32(version.Timed))
+	if command := n.WithSkew(encode(t, "INCR n"), now, &calendar.Dating{}, now); command[0] == formSkewed {
+		t.Error("it states one")
 	}
 }

@@ -121,6 +121,7 @@ func isAboutTime(word []byte) bool {
 type scripting struct {
 	doubt int64        // by how many milliseconds true time may be before the command's: see Doubt
 	user  *access.User // nil may do anything
+	skew  statedSkew
 }
 
 // ForScripts adds to an encoded read or write. user is nil where there are none, and unless the command
@@ -166,7 +167,7 @@ func reachesAGroup(prefix string) bool {
 
 // cut undoes ForScripts. The command is not empty, and what is left of it is empty only if it is unreadable.
 func (s *scripting) cut(command []byte) (rest []byte) {
-	if command[0] != formScripting {
+	if command = s.cutSkew(command); len(command) == 0 || command[0] != formScripting {
 		return command
 	}
 	doubt, n := binary.Uvarint(command[1:])

@@ -36,13 +36,22 @@ type Limited struct {
 
 	limit Limit
 	Cut
+
+	statedSkew bool // The cluster had that level when the last span began.
 }
 
 // NewLimited takes over a machine that is not beyond the limit.
 func NewLimited(m *Machine, limit Limit) *Limited {
-	l := &Limited{Machine: m, limit: limit, Cut: Cut{time: limit.Time}}
+	l := &Limited{Machine: m, limit: limit, Cut: Cut{time: limit.Time}, statedSkew: m.statesSkew()}
 	m.hasStopped = l.HasStopped
 	return l
+}
+
+// Enter comes before the writes of a span. One that was on its way while the level was raised states
+// no skew, and may be in the next span. So what writes state is enough only from the span after that.
+func (l *Limited) Enter(span Span) {
+	span.isSkewStated, l.statedSkew = l.statedSkew, l.statesSkew()
+	l.Cut.Enter(span)
 }
 
 // HasStopped reports whether the limit has been reached.

@@ -260,7 +260,7 @@ func (p *parser) parse(command []byte) staged {
 	case isMetered(command):
 		return p.parseMetered(command)
 	case form == formClient, form == formTied, isOnceForm(form), form == formWatching, form == formOwned, isReap(form),
-		form == formFinal, form == formScripting, form == formNotifying, form == formNamed:
+		form == formFinal, form == formScripting, form == formSkewed, form == formNotifying, form == formNamed:
 		o, err := p.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}

@@ -43,7 +43,8 @@ type op struct {
 
 	size       int // of its encoding
 	connection uint64
-	doubt      int64  // see scripting
+	doubt      int64 // see scripting
+	skew       statedSkew
 	guess      int64  // see guessedTime
 	userName   []byte // see formNamed
 
@@ -123,6 +124,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 		return nil, errUnreadable
 	}
 	o.takeDoubt(forScripts.doubt)
+	o.skew = forScripts.skew
 	owner, encoded := cutOwner(encoded)
 	o.retry.owner = owner
 	o.retry.final, encoded = cutFinal(encoded)

@@ -10,6 +10,27 @@ import (
 type Dating struct {
 	TimeOfDay               // what commands take their time from
 	SureUntil time.Duration // on the monotonic clock; zero if it was in doubt when set
+
+	// Play is how far the voters' time may be ahead of the Calendar, or behind it, while some of them are not read.
+	Play Skew
+
+	// Blur is half the round trip to a majority of the voters. No error within that can be told from the distance.
+	Blur time.Duration
+}
+
+// SkewOfDate returns how far a date that this node gives now may be from the voters' time. The time must not be in doubt.
+//
+// It is zero unless the node's clock is seen to be off, or its readings are so old that it dates late on purpose.
+// So the stop of another node adds nothing.
+func (d *Dating) SkewOfDate(date, now wire.Time) (skew Skew) {
+	ahead, blur := date.Wall-now.Mono-time.Duration(d.Calendar), d.Blur+time.Millisecond
+	if most := ahead + d.Play.Behind; most > blur {
+		skew.Ahead = most + blur
+	}
+	if least := ahead - d.Play.Ahead; least < -blur {
+		skew.Behind = blur - least
+	}
+	return skew
 }
 
 // InDoubt reports whether the calendar is only a guess. No key is then given a deadline, and only a LowerBound ends any.

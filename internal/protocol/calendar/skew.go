@@ -1,6 +1,7 @@
 package calendar
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -50,6 +51,25 @@ func (t TimeOfDay) SkewWithin(play Skew, now wire.Time, offset, roundTrip time.D
 func (l *Link) IsRead(now wire.Time) bool {
 	_, ok := l.reading(now, 0, 0)
 	return ok
+}
+
+// Blur returns that of a Dating, from the links to the voters.
+func Blur(now wire.Time, links []*Link, isVoter bool) time.Duration {
+	trips, voters := make([]time.Duration, 0, 8), len(links)
+	if isVoter {
+		trips = append(trips, 0)
+		voters++
+	}
+	for _, l := range links {
+		if roundTrip, _, _ := l.Best(); l.IsRead(now) {
+			trips = append(trips, roundTrip)
+		}
+	}
+	if len(trips) <= voters/2 {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[voters/2] / 2
 }
 
 // readingGap is by how much the ages of the quickest readings at the two ends of a link can differ.

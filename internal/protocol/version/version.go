@@ -65,6 +65,9 @@ const LostWatches = unreleased
 // MarkedTime tells the time that a transaction keeps under its token from the reply to one of its own steps.
 const MarkedTime = unreleased
 
+// StatedSkew has each write say how far its date may be off, so that a restore to a time needs nobody else's measurements.
+const StatedSkew = unreleased
+
 // Shares lets a logged command switch spreading on, after which writes carry their inputs (R34).
 const Shares = unreleased
 

@@ -10,6 +10,7 @@ import (
 )
 
 // Skew returns how far the date that any node gives a write may be from the cluster's time, which must not be in doubt.
+// A restore uses it only for a log from before version.StatedSkew. It must allow for each silent node, which may only be paused.
 func (c *Clocks) Skew(now wire.Time, awakeNow awake.Time) calendar.Skew {
 	play := c.play(now)
 	skew := c.dating.SkewWithin(play, now, 0, 0)
@@ -28,7 +29,10 @@ func (c *Clocks) Skew(now wire.Time, awakeNow awake.Time) calendar.Skew {
 // play returns how far the voters' time may be from what this node takes it to be. That is their median only
 // if all are read, and are odd in number. Otherwise any voter's clock that is near it may be the right one.
 func (c *Clocks) play(now wire.Time) calendar.Skew {
-	play, voters, areAllRead := c.dating.SkewOf(now, 0, 0), 1, true // Only voters keep backups.
+	play, voters, areAllRead := c.dating.SkewOf(now, 0, 0), 1, true
+	if self := c.peers.Self(); self.IsMember() && !self.IsVoter() {
+		voters = 0
+	}
 	for _, p := range c.peers.Others() {
 		if !p.IsVoter() {
 			continue

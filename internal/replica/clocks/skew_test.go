@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -80,13 +79,50 @@ func TestTheSkewCoversTheDatesOfAKeeperThatWakes(t *testing.T) {
 	}
 }
 
-// The voter never returns, so it dates nothing.
-func TestAStoppedVoterAddsNoSkew(t *testing.T) {
-	knownbug.Shows(t, "stopped-voter-refuses-restores-to-a-time", "all dates are right", func(t *testing.T) {
-		if skew := skewAfterSilence(9*time.Second, true); skew.Ahead != 0 {
-			t.Errorf("all dates are right, but the skew is %+v", skew)
+// datingAmong returns what a node knows, a while after it last read each of the voters. Zero stands for just now.
+func datingAmong(own time.Duration, ages, offsets []time.Duration) (*calendar.Dating, wire.Time) {
+	var members []wire.Member
+	for i := range ages {
+		members = append(members, wire.Member{Node: wire.NodeID('a' + rune(i)), Voter: true})
+	}
+	known := among(append(members, wire.Member{Node: "self", Voter: true})...)
+	now := trueTimeAfter(0)
+	now.Wall += own
+	for i, p := range known.peers.Others() {
+		if then := trueTimeAfter(-ages[i]); ages[i] < time.Minute {
+			hearAtTheStart(known, p)
+			p.Link.Observe(wire.Time{Mono: then.Mono, Wall: then.Wall + own}, 0, then.Wall+offsets[i])
 		}
-	})
+	}
+	known.dating.TimeOfDay, _ = calendar.NewCalendar(now, known.linksToVoters(), true, 0)
+	known.weighDating(now)
+	return &known.dating, now
+}
+
+func TestAWriteStatesHowFarItsDateMayBeOffAndNoMore(t *testing.T) {
+	const milli, down = time.Millisecond, time.Hour
+	for name, c := range map[string]struct {
+		own           time.Duration
+		ages, offsets []time.Duration
+		isOff         bool
+	}{
+		"a voter has just stopped":    {0, []time.Duration{0, 9 * time.Second}, []time.Duration{0, 0}, false},
+		"a voter is down":             {0, []time.Duration{0, down}, []time.Duration{0, 0}, false},
+		"another clock is fast":       {0, []time.Duration{0, 0}, []time.Duration{200 * milli, 0}, false},
+		"it wakes":                    {0, []time.Duration{6 * time.Second, 6 * time.Second}, []time.Duration{0, 0}, true},
+		"it is fast":                  {80 * milli, []time.Duration{time.Second, time.Second}, []time.Duration{0, 0}, true},
+		"it is slow":                  {-80 * milli, []time.Duration{time.Second, time.Second}, []time.Duration{0, 0}, true},
+		"it is fast, and one is down": {200 * milli, []time.Duration{0, down}, []time.Duration{0, 0}, true},
+		"it is slow, and one is down": {-200 * milli, []time.Duration{0, down}, []time.Duration{0, 0}, true},
+	} {
+		dating, now := datingAmong(c.own, c.ages, c.offsets)
+		for _, date := range []wire.Time{dating.NotTooEarly(now), dating.NotTooLate(now)} {
+			off, skew := date.Wall-trueTimeAfter(0).Wall, dating.SkewOfDate(date, now)
+			if off > skew.Ahead+milli || -off > skew.Behind+milli || !c.isOff && skew != (calendar.Skew{}) {
+				t.Errorf("%s: a date that is off by %v states %+v", name, off, skew)
+			}
+		}
+	}
 }
 
 // Of two clocks that differ, either may be the one that agrees with those of the voters that are down.

@@ -16,12 +16,7 @@ func (c *Clocks) Dating() calendar.Dating { return c.dating }
 
 // SetTimeOfDay takes that from the voters' clocks, once a beat.
 func (c *Clocks) SetTimeOfDay(now wire.Time) {
-	var links []*calendar.Link
-	for _, p := range c.peers.Others() {
-		if p.IsVoter() {
-			links = append(links, &p.Link)
-		}
-	}
+	links := c.linksToVoters()
 	isVoter := c.peers.Self().IsVoter()
 	read, sure := calendar.NewCalendar(now, links, isVoter, 0)
 	if sure || !c.knowsTheVoters() {
@@ -35,11 +30,27 @@ func (c *Clocks) SetTimeOfDay(now wire.Time) {
 		c.dating = calendar.Dating{TimeOfDay: cmp.Or(read, c.dating.TimeOfDay)}
 	case c.knowsTheVoters() && c.confirmer.Confirms(read.Calendar, now, links, isVoter):
 		c.dating = calendar.Dating{TimeOfDay: read, SureUntil: now.Mono + sureFor}
+		c.weighDating(now)
 	case c.dating.InDoubt(now):
 		c.dating.TimeOfDay = read // as a guess
 	default:
 		// What this node was last sure of holds for the rest of sureFor.
 	}
+}
+
+func (c *Clocks) linksToVoters() (links []*calendar.Link) {
+	for _, p := range c.peers.Others() {
+		if p.IsVoter() {
+			links = append(links, &p.Link)
+		}
+	}
+	return links
+}
+
+// weighDating adds what a write needs to state its skew.
+func (c *Clocks) weighDating(now wire.Time) {
+	c.dating.Play = c.play(now)
+	c.dating.Blur = calendar.Blur(now, c.linksToVoters(), c.peers.Self().IsVoter())
 }
 
 // knowsTheVoters reports whether no voter knows of a later membership than this node does. A majority

@@ -16,6 +16,7 @@ const (
 	partialPrefix = ".perch-partial-"
 
 	// A partial file that has not grown for abandonedAfter was left by a crash.
+	// The folder's own clock must say so too, or one that is behind would lose its uploads.
 	abandonedAfter = time.Hour
 )
 
@@ -94,9 +95,15 @@ func (f folder) Delete(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
+	var newest time.Time
+	for _, e := range all {
+		if e.Modified.After(newest) {
+			newest = e.Modified
+		}
+	}
 	var abandoned []string
 	for _, e := range all {
-		if strings.HasPrefix(e.Name, partialPrefix) && time.Since(e.Modified) > abandonedAfter {
+		if strings.HasPrefix(e.Name, partialPrefix) && min(time.Since(e.Modified), newest.Sub(e.Modified)) > abandonedAfter {
 			abandoned = append(abandoned, e.Name)
 		}
 	}

@@ -67,7 +67,7 @@ func init() {
 			{"keeper.Keeper.mayRelieve", `i >= 0`, `i >= 0 && false`},
 		}},
 		{"vault/a_fast_clock_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
-			{"kv.Cut.judge", `late > c.span.Skew.Ahead`, `late > 0`},
+			{"kv.Cut.judge", `max(c.span.Skew.Ahead, `, `max(0, `},
 		}},
 		{"vault/a_slow_clock_is_doubted", "kv.TestASkewedClockNeverMovesAWriteAcrossATimeLimitUnnoticed", unitTest, []patch{
 			{"kv.Cut.judge", `late <= -c.earliness(o)`, `late <= 0`},
