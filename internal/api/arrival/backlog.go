@@ -32,12 +32,14 @@ type stretch struct {
 // Note follows a wait. The last input that has been read is dated as given.
 func (b *Backlog) Note(taken uint64, unread int, dated, now time.Time) {
 	if unread == 0 {
-		b.Clear()
+		*b = Backlog{lookedAt: now}
 		return
 	}
 	if len(b.stretches) == 0 {
 		b.start = taken
-		b.lookedAt = dated
+		if dated.After(b.lookedAt) {
+			b.lookedAt = dated
+		}
 	}
 	end := taken + uint64(unread)
 	if last := len(b.stretches) - 1; last < 0 || end > b.stretches[last].end {

@@ -42,7 +42,8 @@ type Hub struct {
 	listenersOf   map[string]int // by user name, with no zero
 	trackers      int
 	interestBytes map[*access.User]int
-	interestLimit int
+	allInterests  int // bytes
+	interestLimit int // on those
 	namingLimit   int // for the pushes of one invalidateAll
 
 	index  sync.RWMutex
@@ -52,7 +53,7 @@ type Hub struct {
 	subscriptions atomic.Int64
 }
 
-// NewHub returns a hub that keeps about so much memory at most. The log calls wake, which must not
+// NewHub returns a hub that keeps about so much memory at most, and half as much again for subscriptions. The log calls wake, which must not
 // block, when Dispatch has work. The log must not be running commands meanwhile.
 func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 	h := &Hub{
@@ -62,7 +63,7 @@ func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 		listeners:     map[*Listener]struct{}{},
 		listenersOf:   map[string]int{},
 		interestBytes: map[*access.User]int{},
-		interestLimit: memory / 8,
+		interestLimit: memory * 3 / 2,
 		namingLimit:   memory / 4,
 		overlaps:      overlaps{byUser: map[*access.User]int{}, unsure: map[*access.User]int{}, excess: audience{}},
 	}

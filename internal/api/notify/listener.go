@@ -16,7 +16,7 @@ const interestOverhead = 256
 const paused = math.MaxUint64
 
 var (
-	errTooManyInterests = errors.New("OOM this user's subscriptions and prefixes take all the memory that this node has for them")
+	errTooManyInterests = errors.New("OOM this user's subscriptions and prefixes take all the memory that this node has for them: raise its --memory")
 	errForgotten        = errors.New("NOLEASE this node no longer has the messages after that position")
 )
 
@@ -77,7 +77,7 @@ func (l *Listener) Add(kind Kind, names [][]byte) error {
 	}
 	h := l.hub
 	defer h.lock()()
-	if h.interestBytes[l.user]+bytes > h.interestLimit {
+	if own := h.interestBytes[l.user]; 2*(own+bytes) > h.interestLimit-(h.allInterests-own) { // A user gets half of what the others leave.
 		return errTooManyInterests
 	}
 	for _, name := range names {
@@ -180,7 +180,9 @@ func (l *Listener) remove(kind Kind, name string) {
 }
 
 func (l *Listener) count(kind Kind, name string, change int) {
-	l.hub.interestBytes[l.user] += change * (interestOverhead + len(name))
+	bytes := change * (interestOverhead + len(name))
+	l.hub.interestBytes[l.user] += bytes
+	l.hub.allInterests += bytes
 	if kind.IsSubscription() {
 		l.hub.subscriptions.Add(int64(change))
 	}

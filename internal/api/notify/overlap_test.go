@@ -43,7 +43,7 @@ func (h *Hub) burst(channel string, count int) {
 func TestOverlappingPatternsDoNotHoldUpOthers(t *testing.T) {
 	const channel, messages = "__keyspace@0__:x", 200
 	stranger := &access.User{Name: "stranger", Read: []string{"own:"}}
-	for format, user := range map[string]*access.User{"__key*[x%d]": nil, "__keys*[x%d]": stranger, "?z%d": nil} {
+	for format, user := range map[string]*access.User{"__key*[x%d]": nil, "__keys*[x%d]": stranger, "?[z%d]": nil} {
 		h := newRoomyHub()
 		heavy := listenTo(t, h, user, Pattern, format, 30000)
 		light := listenTo(t, h, nil, Pattern, "__key*[x%d]", freeOverlaps)

@@ -10,6 +10,7 @@
 //	hub.go       handing out notices in log order, and gaps
 //	listener.go  one connection's place in the hub
 //	topics.go    the index of channels, patterns and prefixes
+//	sieve.go     ruling out most of many patterns that begin alike
 //	overlap.go   the bound on the work that one user's patterns cause
 //	tracked.go   the keys that clients have read
 //	history.go   recent messages, for an edge that has lost its node

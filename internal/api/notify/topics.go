@@ -12,6 +12,9 @@ import (
 // million. So the sessions do what is left, each on its own time, and a hostile pattern slows only its owner.
 const matchBudget = 64 << 10
 
+// countBudget is the same for the reply to PUBLISH, on its publisher's time. Patterns beyond it are not counted.
+const countBudget = 16 * matchBudget
+
 // patternOverhead is what it costs to try a pattern, however soon that fails.
 const patternOverhead = 16
 
@@ -100,7 +103,7 @@ func literalStart(pattern string) string {
 }
 
 // match visits the audiences of a message, with the start of the push that each gets. It tries the patterns of the users that it wants.
-func (t *topics) match(message notice.Message, wants func(*access.User, notice.Message) bool, visit func(audience, Push)) {
+func (t *topics) match(message notice.Message, budget int, wants func(*access.User, notice.Message) bool, visit func(audience, Push)) {
 	if message.Sharded {
 		visit(t.shards[string(message.Channel)], Push{Kind: Shard})
 		return
@@ -108,13 +111,12 @@ func (t *topics) match(message notice.Message, wants func(*access.User, notice.M
 	visit(t.channels[string(message.Channel)], Push{Kind: Channel})
 	for user, patterns := range t.patterns {
 		if wants(user, message) {
-			matchPatterns(patterns, message.Channel, visit)
+			matchPatterns(patterns, message.Channel, budget, visit)
 		}
 	}
 }
 
-func matchPatterns(patterns *prefixIndex, channel []byte, visit func(audience, Push)) {
-	budget := matchBudget
+func matchPatterns(patterns *prefixIndex, channel []byte, budget int, visit func(audience, Push)) {
 	patterns.visit(channel, func(pattern string, listeners audience) {
 		budget -= patternOverhead
 		matches := kv.MatchesWithin([]byte(pattern), channel, &budget)
@@ -125,7 +127,7 @@ func matchPatterns(patterns *prefixIndex, channel []byte, visit func(audience, P
 }
 
 func (t *topics) route(message notice.Message, visit func(*Listener, Push)) {
-	t.match(message, mayHear, func(listeners audience, push Push) {
+	t.match(message, matchBudget, mayHear, func(listeners audience, push Push) {
 		for l := range listeners {
 			visit(l, push)
 		}
@@ -134,7 +136,7 @@ func (t *topics) route(message notice.Message, visit func(*Listener, Push)) {
 
 func (t *topics) count(message notice.Message) (count int) {
 	anyone := func(*access.User, notice.Message) bool { return true }
-	t.match(message, anyone, func(listeners audience, push Push) {
+	t.match(message, countBudget, anyone, func(listeners audience, push Push) {
 		if !push.unsure {
 			count += len(listeners)
 		}
@@ -145,14 +147,16 @@ func (t *topics) count(message notice.Message) (count int) {
 // A prefixIndex files names under prefixes. A search costs one lookup for each length that some prefix has.
 type prefixIndex struct {
 	byPrefix map[string]audiences
-	lengths  []int       // sorted
-	ofLength map[int]int // how many prefixes have each
+	lengths  []int             // sorted
+	ofLength map[int]int       // how many prefixes have each
+	sieves   map[string]*sieve // for the prefixes that have had a crowd of patterns
 }
 
 func (x *prefixIndex) add(prefix, name string, l *Listener) {
 	if x.byPrefix == nil {
 		x.byPrefix = map[string]audiences{}
 		x.ofLength = map[int]int{}
+		x.sieves = map[string]*sieve{}
 	}
 	if x.byPrefix[prefix] == nil {
 		x.ofLength[len(prefix)]++
@@ -161,6 +165,14 @@ func (x *prefixIndex) add(prefix, name string, l *Listener) {
 		x.lengths = slices.Insert(x.lengths, at, len(prefix))
 	}
 	x.byPrefix[prefix] = x.byPrefix[prefix].with(name, l)
+	if s := x.sieves[prefix]; s != nil {
+		s.add(name)
+	} else if len(x.byPrefix[prefix]) > crowd {
+		x.sieves[prefix] = &sieve{places: map[string]int{}}
+		for pattern := range x.byPrefix[prefix] {
+			x.sieves[prefix].add(pattern)
+		}
+	}
 }
 
 func (x *prefixIndex) remove(prefix, name string, l *Listener) {
@@ -168,21 +180,30 @@ func (x *prefixIndex) remove(prefix, name string, l *Listener) {
 		return
 	}
 	x.byPrefix[prefix].remove(name, l)
+	if s := x.sieves[prefix]; s != nil && x.byPrefix[prefix][name] == nil {
+		s.remove(name)
+	}
 	if len(x.byPrefix[prefix]) > 0 {
 		return
 	}
+	delete(x.sieves, prefix)
 	delete(x.byPrefix, prefix)
 	x.ofLength[len(prefix)]--
 	x.lengths = slices.DeleteFunc(x.lengths, func(length int) bool { return x.ofLength[length] == 0 })
 }
 
-// visit goes through the names that are filed under any start of a text.
+// visit goes through the names that are filed under any start of a text, but for patterns that a sieve rules out.
 func (x *prefixIndex) visit(text []byte, visit func(name string, listeners audience)) {
 	for _, length := range x.lengths {
 		if length > len(text) {
 			return
 		}
-		for name, listeners := range x.byPrefix[string(text[:length])] {
+		names := x.byPrefix[string(text[:length])]
+		if s := x.sieves[string(text[:length])]; s != nil {
+			s.sift(text, func(pattern string) { visit(pattern, names[pattern]) })
+			continue
+		}
+		for name, listeners := range names {
 			visit(name, listeners)
 		}
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"slices"
 )
@@ -102,6 +103,22 @@ func Matches(pattern, name []byte) bool {
 func PatternPrefix(pattern []byte) ([]byte, error) {
 	g, err := parseGlob(pattern)
 	return g.prefix(), err
+}
+
+// PatternLiterals yields runs of bytes that every match of a pattern has.
+func PatternLiterals(pattern []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for g := glob(pattern); len(g) > 0; {
+			length := bytes.IndexAny(g, `*?[\`)
+			if length < 0 {
+				length = len(g)
+			}
+			if !yield(g[:length]) || length == len(g) {
+				return
+			}
+			g, _ = g[length:].cut(0)
+		}
+	}
 }
 
 // MatchesWithin is Matches for names of any length. Its result means nothing if it leaves the budget negative.
