@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/contacts"
 	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -40,6 +41,9 @@ type Bond struct {
 	hasWord  bool             // FollowRestore was called, and the choice has yet to hear of it
 	chosen   chan struct{}    // closed at the first choice; nil unless somebody waits
 	refusals map[string]error // by address
+
+	members   contacts.List
+	membersOf uint64 // the count of changes for the log that they belong to
 }
 
 // FollowRestore says that an operator has replaced the cluster by a restored one of the same name, or has accepted
@@ -97,7 +101,7 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 		return b.changes.Load(), err
 	}
 	before, _ := b.choice.Current()
-	err := b.choice.Judge(cn.addr, *claim, logid.Wanted{Name: opts.Cluster, Addresses: opts.Addrs}, time.Now())
+	err := b.choice.Judge(cn.addr, *claim, logid.Wanted{Name: opts.Cluster, Addresses: opts.Addrs, Members: b.members.Addresses()}, time.Now())
 	current, changes := b.choice.Current()
 	if current.Cluster != before.Cluster {
 		b.clusterSince.Store(changes)
@@ -109,6 +113,32 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 	}
 	b.noteVerdict(cn.addr, err)
 	return changes, err
+}
+
+// hearMembers takes the list of a node that has just been judged fit for use. Only a lease shows that it is recent.
+func (cn *conn) hearMembers(claim *logid.Claim, changes uint64, text string) {
+	if claim == nil || !claim.IsLeased || text == "" || cn.client.opts.DisableDiscovery {
+		return
+	}
+	told := contacts.Parse(text)
+	if cn.client.opts.trust() == nil {
+		told = told.AsSeenFrom(cn.addr)
+	}
+	b := cn.client.opts.Bond
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if changes > b.membersOf { // A restore or a recovery counts its versions anew.
+		b.members, b.membersOf = contacts.List{}, changes
+	}
+	if changes == b.membersOf {
+		b.members = b.members.Update(told)
+	}
+}
+
+func (b *Bond) knownMembers() contacts.List {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.members
 }
 
 func (b *Bond) noteVerdict(addr string, err error) {
@@ -184,8 +214,10 @@ func (cn *conn) awaitAdmission(ctx context.Context, g greeting, refused func(err
 		if err != nil {
 			return nil, err
 		}
-		if _, err = cn.judge(node.claim); err == nil {
+		changes, err := cn.judge(node.claim)
+		if err == nil {
 			cn.claim.Store(node.claim)
+			cn.hearMembers(node.claim, changes, node.members)
 			return node, nil
 		}
 		switch err {
@@ -206,10 +238,12 @@ func (cn *conn) awaitAdmission(ctx context.Context, g greeting, refused func(err
 // reconsider takes a later claim of a node that is in use. A recovery changes a node's log without breaking its connections.
 func (cn *conn) reconsider(info map[string]string, askedAt time.Time) error {
 	claim := claimIn(info, askedAt)
-	if _, err := cn.judge(claim); err != nil && err != logid.ErrLagging {
+	changes, err := cn.judge(claim)
+	if err != nil && err != logid.ErrLagging {
 		cn.cutLines()
 		return err
 	}
+	cn.hearMembers(claim, changes, membersIn(info))
 	if before := cn.claim.Swap(claim); claim != nil && before != nil && before.ID != claim.ID {
 		cn.noteTick(info["perch_tick"])
 	}

@@ -70,7 +70,7 @@ func TestANodeThatFallsBehindIsLeftWithItsLines(t *testing.T) {
 		old.Log.Store(&prod)
 		home.Nodes = append(home.Nodes, old.Nodes...)
 		c := connect(t, home, Options{TickInterval: time.Millisecond})
-		line := c.NewLine(old.Nodes[0].Client, "", func(bool) {})
+		line := c.NewLine(old.Nodes[0].Client, nil, func(bool) {})
 		socket, err := line.Dial(t.Context())
 		if err != nil {
 			t.Fatal(err)

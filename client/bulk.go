@@ -18,27 +18,51 @@ const (
 	maxWaitsPerConn = 1024
 )
 
+// A cargo is what a connection at another's side is for.
+type cargo uint8
+
+const (
+	ordinary cargo = iota
+	bulkWrites
+	waitingReads
+	largeReads // see large.go
+)
+
+// cargoOf is for an attempt at cn's node. The caller holds cn.mu.
+func (cn *conn) cargoOf(k *call) cargo {
+	switch size := k.cmd.Size(); {
+	case k.waits:
+		return waitingReads
+	case !k.mutates:
+		return largeReads
+	case k.isLarge.Load(), size > resp.MaxShared, cn.pending.writeBytes+size > maxSharedWriteBytes:
+		return bulkWrites
+	}
+	return ordinary
+}
+
 // carrierOf returns the connection that is to take an attempt for cn's node.
 func (cn *conn) carrierOf(k *call) *conn {
-	if !k.mutates && !k.waits {
+	if !k.mutates && !k.waits && !k.isLarge.Load() || cn.twin != nil {
 		return cn
 	}
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	if !cn.up.Load() || k.mutates && cn.pending.writeBytes+k.cmd.Size() <= maxSharedWriteBytes {
+	cargo := cn.cargoOf(k)
+	if !cn.up.Load() || cargo == ordinary {
 		return cn
 	}
 	for _, side := range cn.sideConns() {
-		if side.suits(k) {
+		if side.takes(cargo) {
 			return side
 		}
 	}
-	side := newConn(cn.client, cn.addr)
+	side := newConn(cn.client, cn.addr, cn.link)
 	side.twin = cn
 	side.isFirstDial = true
-	side.isForWaits = k.waits
+	side.cargo = cargo
 	cn.sides.Store(new(append(slices.Clone(cn.sideConns()), side)))
-	cn.client.tasks.Go(func() { side.run(make(chan error, 1)) }) // cn is up, so Close is still waiting for its task.
+	side.start(nil) // cn is up, so Close is still waiting for its task.
 	return side
 }
 
@@ -56,14 +80,11 @@ func (cn *conn) isDialling() bool {
 	return cn.isFirstDial
 }
 
-// suits is for a connection at another's side.
-func (cn *conn) suits(k *call) bool {
-	if !cn.isForWaits {
-		return !k.waits
-	}
+// takes is for a connection at another's side.
+func (cn *conn) takes(c cargo) bool {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	return k.waits && cn.pending.count < maxWaitsPerConn
+	return c == cn.cargo && (c != waitingReads || cn.pending.count < maxWaitsPerConn)
 }
 
 // waits reports whether a node may keep the command until something is written.
@@ -87,6 +108,9 @@ func (c *Command) waits() bool {
 func (cn *conn) enqueueAtNode(k *call) error {
 	carrier := cn.carrierOf(k)
 	err := carrier.enqueue(k)
+	if carrier.cargo == largeReads {
+		cn.share(err != ErrUnavailable)
+	}
 	switch {
 	case carrier == cn:
 	case err == ErrUnavailable:

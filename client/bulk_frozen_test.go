@@ -13,8 +13,8 @@ func TestANodeIsProbedWhileAWriteWaitsForANewConnectionToIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		cluster := fakeserver.Start(t, "a")
 		c := connect(t, cluster, Options{DisableHedging: true, DisableCache: true}) // The test probes in its place.
-		cn := c.conns[0]
-		side := newConn(c, cn.addr)
+		cn := c.conns()[0]
+		side := newConn(c, cn.addr, cn.link)
 		side.isFirstDial = true
 		side.queue(ping, c.newCall(t.Context(), ping, make(stepWaiter, 1)))
 		cn.sides.Store(&[]*conn{side})

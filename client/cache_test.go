@@ -136,7 +136,7 @@ func TestAnIdleClientStopsRenewing(t *testing.T) {
 		awaitHit(t, c, "GET", "k")
 		repeatUntil(t, "the renewals ended", func() bool {
 			time.Sleep(10 * time.Millisecond)
-			return !c.conns[0].parent.isAsking.Load()
+			return !c.conns()[0].parent.isAsking.Load()
 		})
 		awaitHit(t, c, "GET", "k")
 	})

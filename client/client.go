@@ -17,7 +17,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +35,8 @@ import (
 
 // Options configure a Client. Only Addrs is required.
 type Options struct {
-	// Addrs are the client addresses of nodes, in any regions.
+	// Addrs are the client addresses of some nodes, in any regions. The client learns the cluster's members from them,
+	// and follows those as they come and go.
 	Addrs []string
 	// Region is the region whose nodes to use. If it is empty, it is the
 	// region of the node that answers soonest.
@@ -101,6 +104,10 @@ type Options struct {
 	// because commands then fail while the region's nodes are down. Set it if you prefer a failure to a far answer. No
 	// journal entry covers the option.
 	DisableFallback bool
+	// DisableDiscovery uses only Addrs, and saves the connections to other members. It is off because the client
+	// then fails once those nodes have been replaced. Set it to measure certain nodes, or to reach them only by way of
+	// proxies (journal/seeds.md).
+	DisableDiscovery bool
 	// DisableOnce sends writes without ONCE. A write is then never hedged, and is retried only when it certainly had
 	// no effect, which is why this is off. It saves each node about 0.4 µs and 40 bytes of log for each write
 	// (journal/sessions.md). Set it if you can handle a write whose outcome is unknown, or to measure the server alone.
@@ -140,8 +147,10 @@ const (
 // goes to that node for as long as it is connected. If it is not, or has restarted,
 // the step fails with "ERR invalid cursor", and the scan must start again from 0.
 type Client struct {
-	opts  Options
-	conns []*conn
+	opts     Options
+	allConns atomic.Pointer[[]*conn] // see conns
+	salt     uint64                  // as in contacts.Client
+	large    largeReplies
 
 	cache  *cache.Cache // nil under DisableCache
 	closed atomic.Bool
@@ -189,17 +198,13 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)
 	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 20*time.Millisecond)
 
-	c := &Client{opts: opts, region: opts.Region, sender: once.NewSender(once.RandomName)}
+	c := &Client{opts: opts, region: opts.Region, salt: rand.Uint64(), sender: once.NewSender(once.RandomName)}
 	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.putBacks.turns = make(chan struct{}, maxPutBacks)
 	c.putBacks.turnsInDoubt = make(chan struct{}, maxPutBacksInDoubt)
 	c.calls.New = func() any { return &call{client: c} }
-	for range opts.ConnsPerNode {
-		for _, addr := range opts.Addrs {
-			c.conns = append(c.conns, newConn(c, addr))
-		}
-	}
+	c.routes.Store(new(routes))
 	c.addCache()
 	if err := c.connect(ctx); err != nil {
 		c.Close()
@@ -209,7 +214,6 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	return c, nil
 }
 
-// addCache gives each node's connections one parent.
 func (c *Client) addCache() {
 	if c.opts.DisableCache {
 		return
@@ -217,37 +221,41 @@ func (c *Client) addCache() {
 	if c.opts.Cache == nil {
 		c.opts.Cache = NewCache(DefaultCacheSize)
 	}
-	nodes := len(c.opts.Addrs)
-	c.cache = cache.New(c.opts.Cache, nodes)
-	for i, cn := range c.conns {
-		if i < nodes {
-			cn.parent = newParent(i, cn)
-		} else {
-			cn.parent = c.conns[i%nodes].parent
-		}
-	}
+	c.cache = cache.New(c.opts.Cache, len(c.opts.Addrs)+maxFound)
 }
 
-// connect starts every connection and waits until one in the wanted region is
-// up, or else until all have been tried.
+// connect starts every connection and waits until one in the wanted region is up, or else until all have been tried.
+// The members that its Bond knows are tried beside the seeds, and then those that the seeds tell of.
 func (c *Client) connect(ctx context.Context) error {
-	tried := make(chan error, len(c.conns))
-	for _, cn := range c.conns {
-		c.tasks.Go(func() { cn.run(tried) })
-	}
+	tried := make(chan error, (len(c.opts.Addrs)+maxFound)*c.opts.ConnsPerNode)
 	var failures []error
-	for range c.conns {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case err := <-tried:
-			failures = append(failures, err)
-			if err == nil && len(c.routes.Load().local) > 0 {
-				return nil
+	for _, addr := range c.opts.Addrs {
+		c.addLink(addr, true)
+	}
+	c.followMembers(time.Now())
+	for round, fresh := 0, c.conns(); round < 2; round++ {
+		if round > 0 {
+			c.adoptNearestRegion()
+			if len(c.routes.Load().local) > 0 || c.isRefusedByMembers(failures) {
+				break
+			}
+			fresh = c.followMembers(time.Now())
+		}
+		for _, cn := range fresh {
+			cn.start(tried)
+		}
+		for i := 0; i < len(fresh) && !c.isRefusedByMembers(failures); i++ {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case err := <-tried:
+				failures = append(failures, err)
+				if err == nil && len(c.routes.Load().local) > 0 {
+					return nil
+				}
 			}
 		}
 	}
-	c.adoptNearestRegion()
 	if c.pick(false, nil) == nil {
 		unavailable := ErrUnavailable
 		if c.region != "" {
@@ -258,11 +266,20 @@ func (c *Client) connect(ctx context.Context) error {
 	return nil
 }
 
-// watch drives all time-outs from two tickers, so that a command needs no
+// isRefusedByMembers reports whether the login has failed, and only seeds that were replaced are yet to time out.
+func (c *Client) isRefusedByMembers(failures []error) bool {
+	_, isRefused := errors.AsType[ServerError](errors.Join(failures...))
+	mayAccept := func(cn *conn) bool { return cn.up.Load() || !cn.hasBeenTried.Load() && !cn.isFormerSeed() }
+	return isRefused && !slices.ContainsFunc(c.conns(), mayAccept)
+}
+
+// watch drives all time-outs from a few tickers, so that a command needs no
 // timer of its own.
 func (c *Client) watch() {
 	expiry := time.NewTicker(expiryPeriod)
 	defer expiry.Stop()
+	follows := time.NewTicker(followPeriod)
+	defer follows.Stop()
 	probes := time.NewTicker(max(c.opts.HedgeAfter/4, time.Millisecond))
 	defer probes.Stop()
 	if c.opts.DisableHedging {
@@ -273,7 +290,7 @@ func (c *Client) watch() {
 		case <-c.life.Done():
 			return
 		case now := <-expiry.C:
-			for _, cn := range c.conns {
+			for _, cn := range c.conns() {
 				cn.expire(now)
 				cn.askForTick(now)
 				for _, side := range cn.sideConns() {
@@ -282,12 +299,16 @@ func (c *Client) watch() {
 			}
 			if c.cache != nil {
 				c.cache.Review()
-				for _, cn := range c.conns[:len(c.opts.Addrs)] {
+				for _, cn := range c.firstConns() {
 					cn.parent.tendBypass(now)
 				}
 			}
+		case now := <-follows.C:
+			for _, cn := range c.followMembers(now) {
+				cn.start(nil)
+			}
 		case now := <-probes.C:
-			for _, cn := range c.conns {
+			for _, cn := range c.conns() {
 				cn.probe(now)
 				for _, side := range cn.sideConns() {
 					side.probe(now)

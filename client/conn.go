@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/logid"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -30,15 +31,19 @@ const (
 type conn struct {
 	client *Client
 	addr   string
-	parent *parent
-	node   atomic.Pointer[nodeInfo]    // nil until the first handshake
-	up     atomic.Bool                 // changes only under mu
-	claim  atomic.Pointer[logid.Claim] // the last that was accepted; may be nil
+	*link
+	node  atomic.Pointer[nodeInfo]    // nil until the first handshake
+	up    atomic.Bool                 // changes only under mu
+	claim atomic.Pointer[logid.Claim] // the last that was accepted; may be nil
 	health
 
-	sides      atomic.Pointer[[]*conn] // nil until one is needed, and changed under mu: see bulk.go
-	twin       *conn                   // the one at whose side this is, or nil
-	isForWaits bool
+	isFirst      bool        // of its link
+	hasBeenTried atomic.Bool // its first dial has had some outcome
+	isLeaving    atomic.Bool // it gets no new commands: see dropLink
+
+	sides atomic.Pointer[[]*conn] // nil until one is needed, and changed under mu: see bulk.go
+	twin  *conn                   // the one at whose side this is, or nil
+	cargo cargo                   // of one that has a twin
 
 	// Under Client.mu, and one more than the ticks that they stand for.
 	tick          uint64 // the last that the node gave
@@ -62,19 +67,24 @@ type conn struct {
 	unwritten   []byte
 	isFirstDial bool    // it takes attempts although it is not up yet
 	pending     pending // empty unless up, or isFirstDial
+	isShared    bool    // see large.go
 	tickTag     uint64  // of the latest question about the tick
 	tickAskedAt time.Time
 }
 
-func newConn(c *Client, addr string) *conn {
-	return &conn{client: c, addr: addr, lines: map[*Line]struct{}{}, wake: make(chan struct{}, 1), tickAskedAt: time.Now()}
+func newConn(c *Client, addr string, l *link) *conn {
+	return &conn{client: c, addr: addr, link: l, lines: map[*Line]struct{}{}, wake: make(chan struct{}, 1), tickAskedAt: time.Now()}
 }
 
-// run keeps the connection up until the client closes. It sends the outcome of
-// the first try to tried.
+// start keeps the connection up until its link ends. It sends the outcome of the first try to tried, unless that is nil.
+func (cn *conn) start(tried chan<- error) { cn.client.tasks.Go(func() { cn.run(tried) }) }
+
 func (cn *conn) run(tried chan<- error) {
-	var once sync.Once
-	report := func(err error) { once.Do(func() { tried <- err }) }
+	report := func(err error) {
+		if !cn.hasBeenTried.Swap(true) && tried != nil {
+			tried <- err
+		}
+	}
 	name := func(err error) error { return fmt.Errorf("perch: node at %s: %w", cn.addr, err) }
 	for failures := 2; ; failures++ {
 		err := name(cn.session(func() { failures = 2; report(nil) }, func(err error) { report(name(err)) }))
@@ -84,17 +94,25 @@ func (cn *conn) run(tried chan<- error) {
 		}
 		report(err)
 		cn.drop(err)
-		select {
-		case <-cn.client.life.Done():
+		if !cn.pause(failures) {
 			return
-		case <-time.After(backoff(failures)):
 		}
 	}
 }
 
+// pause reports whether to dial again.
+func (cn *conn) pause(failures int) bool {
+	for began := time.Now(); clock.Sleep(cn.life, backoff(failures)); {
+		if time.Since(began) >= formerSeedRest || !cn.isFormerSeed() || !cn.client.Connected() {
+			return true
+		}
+	}
+	return false
+}
+
 // session dials, calls ready, and serves the socket until it fails.
 func (cn *conn) session(ready func(), refused func(error)) error {
-	ctx, cancel := context.WithCancel(cn.client.life)
+	ctx, cancel := context.WithCancel(cn.life)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer cancel()
@@ -104,8 +122,7 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	replies := &replyReader{src: socket}
-	g := greeting{socket, replies}
+	g := greeting{socket, &replyReader{src: heeding{socket, &cn.health}}}
 	if err := cn.logIn(ctx, g); err != nil {
 		return err
 	}
@@ -121,10 +138,11 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 	cn.writing.Unlock()
 	cn.mu.Lock()
 	cn.socket = socket
-	cn.isFirstDial = false
+	cn.isFirstDial, cn.isShared = false, false
 	cn.heard.Store(true)
 	cn.up.Store(true)
 	cn.mu.Unlock()
+	cn.share(cn.twin == nil)
 	cn.client.reroute()
 	ready()
 
@@ -132,7 +150,7 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 		defer cancel()
 		cn.write(ctx, socket)
 	})
-	return cn.read(replies)
+	return cn.read(g.replies)
 }
 
 // enqueue takes over one attempt of k, unless it returns an error.
@@ -254,7 +272,6 @@ func (cn *conn) read(replies *replyReader) error {
 		if err != nil {
 			return fmt.Errorf("a reply with a foreign tag: %w", err)
 		}
-		cn.noteHeard()
 		reply.Elems[1].Raw = replies.untagged()
 		if err := cn.noteIfAboutLease(tag, reply.Elems[1]); err != nil {
 			return err
@@ -288,6 +305,9 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	}
 	if k == nil {
 		return // a probe, or an attempt that has expired
+	}
+	if cn.noteSize(k, reply) {
+		return
 	}
 	if k.borrows {
 		reply = cn.takeLoan(k, reply)

@@ -20,21 +20,29 @@ import (
 )
 
 type nodeInfo struct {
-	region    string
-	nameHash  uint64 // see place
-	share     share.Share
-	roundTrip time.Duration
-	condition condition    // at the handshake
-	tick      string       // likewise
-	claim     *logid.Claim // likewise
+	name, region string
+	nameHash     uint64 // see place
+	share        share.Share
+	roundTrip    time.Duration
+	condition    condition    // at the handshake
+	tick         string       // likewise
+	claim        *logid.Claim // likewise
+	members      string       // likewise
+
+	knowsShared bool // it has CLIENT SHARED
+}
+
+func (cn *conn) dialer() tcp.Dialer {
+	opts := &cn.client.opts
+	return tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.trust(), Wrap: poll.Dialed}
 }
 
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	opts := &cn.client.opts
 	if opts.Dial == nil {
-		tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
+		tcp.SystemNames.Prepare(ctx, cn.addr, cn.client.addrs())
 	}
-	dialer := tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.trust(), Wrap: poll.Dialed}
+	dialer := cn.dialer()
 	began := time.Now()
 	socket, err := dialer.Dial(ctx, cn.addr)
 	if err == nil {
@@ -51,6 +59,11 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 type greeting struct {
 	socket  net.Conn
 	replies *replyReader
+}
+
+// greet is for a few short replies.
+func greet(socket net.Conn) greeting {
+	return greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}
 }
 
 // ask returns the reply to the first command.
@@ -124,12 +137,22 @@ func (g greeting) describe() (*nodeInfo, error) {
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
 	node.claim = claimIn(fields, asked)
-	node.nameHash = xxh3.HashString(fields["perch_node"])
+	node.name, node.members = fields["perch_node"], membersIn(fields)
+	node.nameHash = xxh3.HashString(node.name)
+	node.knowsShared = node.members != ""              // They came with the same release.
 	node.share, _ = share.Parse(fields["perch_share"]) // One of a later form counts as whole.
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}
 	return node, g.socket.SetDeadline(time.Time{})
+}
+
+// membersIn is empty for an edge, which passes on some node's INFO. Its client must not go round it.
+func membersIn(info map[string]string) string {
+	if _, isEdge := info["perch_cache_hits"]; isEdge {
+		return ""
+	}
+	return info["perch_members"]
 }
 
 func parseInfo(text []byte) map[string]string {

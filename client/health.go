@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"io"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -11,9 +12,8 @@ import (
 const (
 	// shunFor is how long a node that refused a command is passed over.
 	shunFor = 250 * time.Millisecond
-	// redialAfter is how long a silent socket is kept. After an outage, TCP's
-	// own retransmissions can be minutes apart.
-	redialAfter = 15 * time.Second
+	// lineShunFor is the same for a node that has turned a line away.
+	lineShunFor = time.Second
 
 	// A node at which a command has waited for overdueAfter is asked, at intervals,
 	// whether it holds a lease.
@@ -42,7 +42,7 @@ var ping, info = newCommand("PING"), newCommand("INFO").AddString("perch")
 // seconds. It differs from one that waits out a stall with everyone else in that
 // it loses its lease, and is then treated like a silent one until it has one again.
 type health struct {
-	heard  atomic.Bool // a reply has come since the last probe
+	heard  atomic.Bool // some bytes have come since the last probe
 	silent atomic.Bool
 	lapsed atomic.Bool // it last said that it holds no lease
 
@@ -55,7 +55,10 @@ type health struct {
 
 	// A node that cannot take writes just now may well answer reads, which
 	// should not cross an ocean for that.
-	refusesReads, refusesWrites atomic.Bool
+	refusesReads, refusesWrites, refusesLines atomic.Bool
+
+	opinion       secondOpinion
+	backlogAtPing time.Duration // belongs to Client.watch
 
 	pingedAt time.Time // zero unless a PING is out; belongs to Client.watch
 	askedAt  time.Time // when it was last asked about its lease; belongs to Client.watch
@@ -67,19 +70,31 @@ func (cn *conn) healthy(mutates bool) bool {
 	return cn.up.Load() && !cn.silent.Load() && !cn.lapsed.Load() && !cn.refusesReads.Load() && (!mutates || !cn.refusesWrites.Load())
 }
 
-func (h *health) noteHeard() {
-	if !h.heard.Load() {
-		h.heard.Store(true)
+// heeding takes any bytes for a sign of life, since one large reply may take long.
+type heeding struct {
+	socket io.Reader
+	health *health
+}
+
+func (h heeding) Read(b []byte) (int, error) {
+	n, err := h.socket.Read(b)
+	if n > 0 && !h.health.heard.Load() {
+		h.health.heard.Store(true)
 	}
+	return n, err
 }
 
 func (h *health) shun(mutates bool) {
-	refuses := &h.refusesReads
 	if mutates {
-		refuses = &h.refusesWrites
+		setFor(&h.refusesWrites, shunFor)
+	} else {
+		setFor(&h.refusesReads, shunFor)
 	}
-	if refuses.CompareAndSwap(false, true) {
-		time.AfterFunc(shunFor, func() { refuses.Store(false) })
+}
+
+func setFor(flag *atomic.Bool, d time.Duration) {
+	if flag.CompareAndSwap(false, true) {
+		time.AfterFunc(d, func() { flag.Store(false) })
 	}
 }
 
@@ -95,21 +110,19 @@ func (cn *conn) probe(now time.Time) {
 		cn.silent.Store(false)
 	case cn.pingedAt.IsZero():
 		othersWait := cn.linesWaiting.Load() > 0 || slices.ContainsFunc(cn.sideConns(), (*conn).isDialling)
+		isAskingInVain := cn.leaseTag.Load() != 0 && now.Sub(cn.askedAt) > deadAfter+cn.node.Load().roundTrip
 		cn.mu.Lock()
-		if cn.pending.count > 0 || othersWait {
+		if cn.pending.count > 0 || othersWait || isAskingInVain {
 			cn.queue(ping, nil)
-			cn.pingedAt = now
+			cn.pingedAt, cn.backlogAtPing = now, cn.backlog()
 		}
 		cn.mu.Unlock()
 		cn.flush()
-	case now.Sub(cn.pingedAt) > max(redialAfter, cn.client.opts.Timeout):
-		cn.mu.Lock()
-		_ = cn.socket.SetDeadline(now) // fails the reader, which dials again
-		cn.mu.Unlock()
 	case now.Sub(cn.pingedAt) > cn.client.opts.HedgeAfter+cn.node.Load().roundTrip:
 		cn.silent.Store(true)
 		cn.spared.Store(true) // it may wake without a lease
 		cn.hedge()
+		cn.judgeSilence(now)
 	}
 }
 

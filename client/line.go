@@ -30,18 +30,21 @@ type Line struct {
 }
 
 // NewLine chooses a node for a line, or returns nil if none is up. It takes the node with
-// the address prefer if that is up, and otherwise tries to avoid the other address.
+// the address prefer if that is up, and otherwise tries to avoid the other addresses.
 // Either may be empty.
 //
 // While the caller waits for a node that is silent or has lost its lease, suspect is
 // called again and again. It must not block.
-func (c *Client) NewLine(prefer, avoid string, suspect func(othersAreWell bool)) *Line {
+func (c *Client) NewLine(prefer string, avoid []string, suspect func(othersAreWell bool)) *Line {
 	cn := c.connTo(prefer)
 	if cn == nil || !cn.up.Load() {
-		cn = c.fewestLines(avoid)
+		cn = c.nodeForLine(avoid)
+	}
+	if cn == nil && len(avoid) > 0 {
+		cn = c.pick(true, c.connTo(avoid[len(avoid)-1]))
 	}
 	if cn == nil {
-		cn = c.pick(true, c.connTo(avoid))
+		cn = c.pick(true, nil)
 	}
 	if cn == nil {
 		return nil
@@ -62,10 +65,24 @@ func (c *Client) CursorAddr(cursor []byte) string {
 	return ""
 }
 
+// HasNodeForLine reports whether some node is well and takes lines, apart from those at some addresses.
+func (c *Client) HasNodeForLine(avoid []string) bool { return c.nodeForLine(avoid) != nil }
+
+func (c *Client) nodeForLine(avoid []string) *conn {
+	if cn := c.fewestLines(avoid); cn != nil {
+		return cn
+	}
+	return c.pickWhere(anywhere, func(cn *conn) bool { return cn.takesLines(avoid) })
+}
+
+func (cn *conn) takesLines(avoid []string) bool {
+	return cn.healthy(true) && !cn.refusesLines.Load() && !slices.Contains(avoid, cn.addr)
+}
+
 // fewestLines returns the least used of this region's nodes that are in full health, or nil.
-func (c *Client) fewestLines(avoid string) (best *conn) {
+func (c *Client) fewestLines(avoid []string) (best *conn) {
 	for _, cn := range c.routes.Load().local {
-		if !cn.healthy(true) || cn.spared.Load() || cn.addr == avoid {
+		if !cn.takesLines(avoid) || cn.spared.Load() {
 			continue
 		}
 		if best == nil || cn.lineCount.Load() < best.lineCount.Load() {
@@ -76,8 +93,10 @@ func (c *Client) fewestLines(avoid string) (best *conn) {
 }
 
 func (c *Client) connTo(addr string) *conn {
-	if i := slices.IndexFunc(c.conns, func(cn *conn) bool { return cn.addr == addr }); i >= 0 {
-		return c.conns[i]
+	for _, cn := range c.conns() {
+		if cn.addr == addr {
+			return cn
+		}
 	}
 	return nil
 }
@@ -85,11 +104,22 @@ func (c *Client) connTo(addr string) *conn {
 // Addr returns the address of the line's node.
 func (l *Line) Addr() string { return l.conn.addr }
 
+// IsLocal reports whether that is in the client's region.
+func (l *Line) IsLocal() bool { return l.conn.isLocal() }
+
 // NoteCursor says that the line's node has replied to SCAN with a cursor.
 func (l *Line) NoteCursor(cursor []byte) { l.conn.client.cursors.note(cursor, l.conn) }
 
 // Dial connects and logs in. The connection is closed when ctx ends, which the caller must see to.
 func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
+	socket, err := l.dial(ctx)
+	if err != nil && ctx.Err() == nil { // It may have no room for more connections, and yet serve those that it has.
+		setFor(&l.conn.refusesLines, lineShunFor)
+	}
+	return socket, err
+}
+
+func (l *Line) dial(ctx context.Context) (net.Conn, error) {
 	socket, err := l.conn.dial(ctx)
 	if err != nil {
 		return nil, err
@@ -98,7 +128,7 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 	l.conn.mu.Lock()
 	l.socket = socket
 	l.conn.mu.Unlock()
-	g := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}
+	g := greet(socket)
 	if err := l.conn.logIn(ctx, g); err != nil {
 		return nil, err
 	}
@@ -132,7 +162,7 @@ func (l *Line) Readable(socket net.Conn) ([]string, error) {
 	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return nil, err
 	}
-	reply, err := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}.ask(newCommand("CLIENT", "READABLE"))
+	reply, err := greet(socket).ask(newCommand("CLIENT", "READABLE"))
 	return namesIn(reply), cmp.Or(socket.SetDeadline(time.Time{}), err)
 }
 
@@ -161,20 +191,21 @@ func (l *Line) Misplaced() bool {
 	if !cn.healthy(false) {
 		return cn.client.pickHealthy(true, cn) != nil
 	}
-	other := cn.client.fewestLines(cn.addr)
+	other := cn.client.fewestLines([]string{cn.addr})
 	if other == nil {
 		return false
 	}
-	return cn.spared.Load() || other.lineCount.Load()+1 < cn.lineCount.Load()
+	return cn.spared.Load() || cn.isLeaving.Load() || other.lineCount.Load()+1 < cn.lineCount.Load()
 }
 
-// Astray reports whether the line leads to another region, although the client's own is well again.
+// Astray reports whether the line leads to another region, although the client's own is well again,
+// or to a node that the client is leaving.
 func (l *Line) Astray() bool {
 	if l.conn.isLocal() {
 		return false
 	}
-	other := l.conn.client.pickHealthy(true, nil)
-	return other != nil && other.isLocal()
+	other := l.conn.client.nodeForLine(nil)
+	return other != nil && (other.isLocal() || l.conn.isLeaving.Load())
 }
 
 // Release makes the client forget the line.
@@ -199,8 +230,10 @@ func (cn *conn) cutLines() {
 
 // warnLines tells the callers that wait on lines that their node is suspect.
 func (cn *conn) warnLines() {
-	for _, l := range cn.linesWaitingSince(math.MaxInt64) {
-		l.suspect(cn.client.pickHealthy(false, cn) != nil)
+	lines := cn.linesWaitingSince(math.MaxInt64)
+	othersAreWell := len(lines) > 0 && cn.client.pickHealthy(false, cn) != nil
+	for _, l := range lines {
+		l.suspect(othersAreWell)
 	}
 }
 

@@ -14,7 +14,7 @@ func TestLinesLeaveASilentNodeAndComeBack(t *testing.T) {
 		c := connect(t, cluster, Options{})
 		suspected := make(chan bool, 1)
 		newLine := func(prefer string) *Line {
-			l := c.NewLine(prefer, "", func(othersAreWell bool) {
+			l := c.NewLine(prefer, nil, func(othersAreWell bool) {
 				select {
 				case suspected <- othersAreWell:
 				default:

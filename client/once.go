@@ -62,7 +62,7 @@ func (cn *conn) noteTick(text string) {
 	defer c.mu.Unlock()
 	cn.tick = tick + 1
 	var highest uint64
-	for _, other := range c.conns {
+	for _, other := range c.conns() {
 		heard := other == cn || other.up.Load()
 		if heard && other.isOfCurrentLog() && other.tick != other.disprovedTick {
 			highest = max(highest, other.tick)
@@ -83,7 +83,7 @@ func (cn *conn) noteLogsTick(text string) {
 	}
 	c := cn.client
 	c.mu.Lock()
-	for _, other := range c.conns {
+	for _, other := range c.conns() {
 		if other.tick > tick+1 {
 			other.disprovedTick = other.tick
 		}

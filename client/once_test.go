@@ -70,7 +70,7 @@ func TestIdleClientKeepsItsTickFresh(t *testing.T) {
 		cluster := fakeserver.Start(t, "a")
 		c := connect(t, cluster, Options{})
 		cluster.Tick.Store(5)
-		c.conns[0].askForTick(time.Now().Add(maxTickInterval))
+		c.conns()[0].askForTick(time.Now().Add(maxTickInterval))
 		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 			if tick, _ := c.KnownTick(); tick == 5 {
 				return
@@ -131,7 +131,7 @@ func TestTickOfALeftoverNodeIsIgnoredOnceTheLogRefusesIt(t *testing.T) {
 		}
 		defer c.Close()
 		for i := range int64(3) {
-			c.conns[len(c.conns)-1].noteTick("4000")
+			c.conns()[len(c.conns())-1].noteTick("4000")
 			expect(t, i+1)(c.IncrBy(t.Context(), "n", 1))
 		}
 	})

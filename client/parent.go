@@ -48,7 +48,7 @@ func (p *parent) rouse() {
 
 func (p *parent) ask() {
 	c := p.conn.client
-	if c.closed.Load() || !c.cache.IsAwake(p.number) {
+	if c.closed.Load() || p.conn.isLeaving.Load() || !c.cache.IsAwake(p.number) {
 		p.isAsking.Store(false)
 		return
 	}
@@ -101,9 +101,9 @@ func (p *parent) tendBypass(now time.Time) {
 		cn.expire(now)
 		cn.probe(now)
 	case p.wantsBypass.Load():
-		cn = newConn(c, p.conn.addr)
+		cn = newConn(c, p.conn.addr, p.conn.link)
 		p.bypass.Store(cn)
-		c.tasks.Go(func() { cn.run(make(chan error, 1)) })
+		cn.start(nil)
 	}
 }
 

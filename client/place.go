@@ -102,8 +102,15 @@ func (p place) choose(conns []*conn, turn uint64, usable func(*conn) bool) *conn
 // prefixWords may stand before a command's name. Each has one argument.
 var prefixWords = [...]string{"ONCE", "TICK", "SEQ", "FLOOR", "NOLOOP"}
 
-// place finds the command's first key.
 func (c *Command) place(seed share.Seed) place {
+	if _, key := c.nameAndKey(); key != nil {
+		return placeOf(key, seed)
+	}
+	return anywhere
+}
+
+// nameAndKey finds the command's first key, which is nil if it has none.
+func (c *Command) nameAndKey() (name, key []byte) {
 	name, rest := cutWord(c.body)
 	for _, prefix := range prefixWords {
 		if resp.Is(name, prefix) {
@@ -112,15 +119,15 @@ func (c *Command) place(seed share.Seed) place {
 		}
 	}
 	index, isCounted := firstKeyOf(name)
-	var before, key []byte
+	var before []byte
 	for range index {
 		before = key
 		key, rest = cutWord(rest)
 	}
-	if key == nil || isCounted && string(before) == "0" {
-		return anywhere
+	if isCounted && string(before) == "0" {
+		return name, nil
 	}
-	return placeOf(key, seed)
+	return name, key
 }
 
 // firstKeyOf returns which argument is a command's first key, or zero. If its keys are counted, their number comes before.

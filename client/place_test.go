@@ -19,7 +19,7 @@ import (
 func keyAt(c *Client, node int) string {
 	for i := 0; ; i++ {
 		key := strconv.Itoa(i)
-		if placeOf([]byte(key), 0).choose(c.routes.Load().local, 0, func(*conn) bool { return true }) == c.conns[node] {
+		if placeOf([]byte(key), 0).choose(c.routes.Load().local, 0, func(*conn) bool { return true }) == c.conns()[node] {
 			return key
 		}
 	}

@@ -18,7 +18,7 @@ func TestALoneNodeIsUsedOnlyOnEvidence(t *testing.T) {
 		{"staging", "c:1,a:1", false},
 	} {
 		bond := new(Bond)
-		cn := newConn(&Client{opts: Options{Addrs: []string{"a:1", "b:1", "c:1"}, Cluster: test.wanted, Bond: bond}}, "c:1")
+		cn := newConn(&Client{opts: Options{Addrs: []string{"a:1", "b:1", "c:1"}, Cluster: test.wanted, Bond: bond}}, "c:1", nil)
 		bond.noteLost("a:1")
 		bond.noteLost("b:1")
 		info := map[string]string{"perch_cluster": "prod", "perch_cluster_id": "7", "perch_lease": "held", "perch_addresses": test.addresses}

@@ -12,14 +12,14 @@ func TestANodeThatARecoveryLeftBehindGivesNoTick(t *testing.T) {
 	recovered := prod
 	recovered.Era++
 	for i, id := range []logid.ID{recovered, prod} {
-		cn := newConn(c, c.opts.Addrs[i])
-		c.conns = append(c.conns, cn)
+		cn := newConn(c, c.opts.Addrs[i], nil)
+		c.allConns.Store(new(append(c.conns(), cn)))
 		cn.up.Store(true)
 		cn.claim.Store(&logid.Claim{ID: id, IsLeased: id == recovered})
 		_, _ = cn.judge(cn.claim.Load()) // Only the choice matters.
 	}
-	c.conns[0].noteTick("10")
-	c.conns[1].noteTick("500")
+	c.conns()[0].noteTick("10")
+	c.conns()[1].noteTick("500")
 	if tick, _ := c.KnownTick(); tick != 10 {
 		t.Errorf("its writes state the tick %d, which the log has not reached", tick)
 	}

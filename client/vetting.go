@@ -38,7 +38,7 @@ type dialTry struct {
 func (cn *conn) vet(ctx context.Context, began time.Time, socket net.Conn, err error) error {
 	c := cn.client
 	hasPassword := func(other *conn) bool { return other.addr == cn.addr && other.up.Load() }
-	if c.opts.Password == "" || slices.ContainsFunc(c.conns, hasPassword) {
+	if c.opts.Password == "" || slices.ContainsFunc(c.conns(), hasPassword) {
 		return err
 	}
 	name := nodeName(socket)
@@ -77,7 +77,7 @@ func askWhoWasRemoved(ctx context.Context, socket net.Conn) ([]string, error) {
 	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return nil, err
 	}
-	reply, err := greeting{socket, &replyReader{src: socket}}.ask(newCommand("CLIENT", "REMOVED"))
+	reply, err := greet(socket).ask(newCommand("CLIENT", "REMOVED"))
 	if err != nil && reply.Kind != Error {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (c *Client) findAccuser(ctx context.Context, name string, began time.Time) 
 			c.askClusterWhoWasRemoved(ctx)
 			break
 		}
-		if v.hasHeardEnough(name, c.opts.Addrs, began.Add(-vettingGrace)) {
+		if v.hasHeardEnough(name, c.addrs(), began.Add(-vettingGrace)) {
 			break
 		}
 	}
@@ -112,7 +112,7 @@ func (c *Client) findAccuser(ctx context.Context, name string, began time.Time) 
 	for _, outsider := range v.removed {
 		delete(v.said, outsider)
 	}
-	return v.said.Accuser(name, len(c.opts.Addrs))
+	return v.said.Accuser(name, len(c.addrs()))
 }
 
 func (c *Client) askClusterWhoWasRemoved(ctx context.Context) {

@@ -146,7 +146,7 @@ func startPerch(ctx context.Context, s *setting, h *host) (*system, error) {
 	})
 	nodes := cluster.Config().Nodes
 	address := nodes[slices.IndexFunc(nodes, func(n config.Node) bool { return n.Region == central(s.geography) })].Client
-	c, err := client.New(ctx, client.Options{Addrs: []string{address}, DisableCache: true})
+	c, err := client.New(ctx, client.Options{Addrs: []string{address}, DisableCache: true, DisableDiscovery: true})
 	if err != nil {
 		return nil, err
 	}

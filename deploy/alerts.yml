@@ -215,3 +215,18 @@ groups:
         expr: perch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+
+      # Scrape the edges under a job whose name does not start with "perch".
+      - alert: PerchEdgeFailing
+        expr: |
+          perch_edge_ready == 0
+            or rate(perch_edge_failures_total[2m]) > 0.01 * (rate(perch_edge_replies_total[2m]) + rate(perch_edge_cache_hits_total[2m]))
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "The edge at {{ $labels.instance }} has no node, or fails over 1% of its commands."}
+
+      - alert: PerchEdgeSeedsGone
+        expr: perch_edge_has_seed == 0 and perch_edge_ready == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The edge at {{ $labels.instance }} would find no node if it started again."}

@@ -148,3 +148,24 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{region="euw"}', value: 1}
+
+  - name: an edge that is dark or failing pages, and one that has outlived its seeds makes a ticket
+    interval: 1m
+    input_series:
+      - {series: 'perch_edge_ready{instance="dark"}', values: "0x40"}
+      - {series: 'perch_edge_has_seed{instance="dark"}', values: "0x40"}
+      - {series: 'perch_edge_ready{instance="orphan"}', values: "1x40"}
+      - {series: 'perch_edge_has_seed{instance="orphan"}', values: "0x40"}
+      - {series: 'perch_edge_failures_total{instance="orphan"}', values: "0+5x40"}
+      - {series: 'perch_edge_replies_total{instance="orphan"}', values: "0+100x40"}
+      - {series: 'perch_edge_cache_hits_total{instance="orphan"}', values: "0+1000x40"}
+      - {series: 'perch_edge_failures_total{instance="failing"}', values: "0+5x40"}
+      - {series: 'perch_edge_replies_total{instance="failing"}', values: "0+100x40"}
+      - {series: 'perch_edge_cache_hits_total{instance="failing"}', values: "0x40"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="PerchEdgeFailing", instance="dark"}', value: 1}
+          - {labels: '{alertname="PerchEdgeFailing", instance="failing"}', value: 1}
+          - {labels: '{alertname="PerchEdgeSeedsGone", instance="orphan"}', value: 1}

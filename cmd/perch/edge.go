@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,8 @@ const maxEdgeDrift = 999_000
 // edgeFlags holds the command line of perch edge.
 type edgeFlags struct {
 	edge.Options
-	listen, buffers, cache      string
+	listen                      []string
+	admin, buffers, cache       string
 	authority, certificate, key string
 	skew                        clock.Skew
 	log                         *logs.Log
@@ -45,29 +47,33 @@ writes so that each applies at most once. Reads that repeat come from its cache,
 are linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
-Name all the nodes of the application's region, and a few of the nearest others.
-On SIGUSR2 it starts a new edge, which takes over the port, and then finishes its own
+--nodes are seeds: the edge learns the cluster's members from them, and follows those.
+Name two or three, by host names that will outlast the machines.
+On SIGUSR2 it starts a new edge, which takes over the ports, and then finishes its own
 connections. On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 --ca, --cert and --key. After a restore, it also moves the edge to the restored
 cluster, unless the old one still serves.`,
-		Example: "  perch edge --nodes use-1:6401,use-2:6401,use-3:6401,usw-1:6401 --ca ca.crt",
+		Example: "  perch edge --nodes use-1:6401,usw-1:6401,euw-1:6401 --ca ca.crt --listen unix:/run/perch-edge/edge.sock",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return e.run(cmd) },
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
+	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of some nodes, with commas between them")
 	f.StringVar(&e.Cluster, "cluster", "", "the cluster's `name`; no node of another is used (default: the name in --ca)")
-	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
+	f.StringArrayVar(&e.listen, "listen", []string{"127.0.0.1:6379"}, "an `address` for applications, or unix:PATH; it may be repeated")
+	f.StringVar(&e.admin, "admin", "", "an `address` for /metrics, /healthz and /readyz, which need no password")
 	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
 	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are linearizable; 0 keeps nothing")
 	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
 	// edge was not measured; journal/security.md has a node's.
 	f.StringVar(&e.authority, "ca", "", "the cluster's ca.crt `file`, if its nodes use TLS")
-	f.StringVar(&e.certificate, "cert", "", "a certificate `file`, with which applications reach the edge by TLS")
+	f.StringVar(&e.certificate, "cert", "", "a certificate `file`, with which applications reach the edge by TLS, except at a Unix socket")
 	f.StringVar(&e.key, "key", "", "the `file` with that certificate's key")
 	f.IntVar(&e.MaxConnections, "max-connections", edge.DefaultMaxConnections, "how many applications' connections to take")
 	f.StringVar(&e.buffers, "buffers", "256MiB", "a bound on the `size` of the commands and replies that wait")
+	// It saves the connections to other members. It is off because the edge then fails once its nodes have been replaced (journal/seeds.md).
+	f.BoolVar(&e.DisableDiscovery, "only-listed", false, "use no node but those of --nodes, as when they are proxies")
 	// For when to use it, see clock.Skew.
 	f.Float64Var(&e.skew.DriftPPM, "clock-drift-ppm", 0, "for tests: run the cache's clock fast or slow, by so many `millionths`")
 	withLog(cmd, &e.log)
@@ -84,7 +90,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 		if err := e.checkSecurity(); err != nil {
 			return err
 		}
-		e.RequirePassword = !config.IsLoopback(e.listen)
+		e.RequirePassword = slices.ContainsFunc(e.listen, isOnNetwork)
 	}
 	e.SendPassword = sendsPassword(cmd)
 	if err := e.load(); err != nil {
@@ -95,24 +101,46 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := e.newEdge()
-	listener, err := e.openPort(cmd, server)
+	listeners, err := e.openPorts(cmd, server)
 	if err != nil {
 		return err
 	}
-	return server.Serve(cmd.Context(), listener)
+	return server.Serve(cmd.Context(), listeners...)
+}
+
+func socketPath(address string) (path string, isUnix bool) {
+	return strings.CutPrefix(address, "unix:")
+}
+
+func isOnNetwork(address string) bool {
+	_, isUnix := socketPath(address)
+	return !isUnix && !config.IsLoopback(address)
 }
 
 func (e *edgeFlags) check() error {
 	if len(e.Nodes) == 0 {
 		return errors.New("--nodes is empty: give the client addresses of some nodes")
 	}
-	for _, address := range append([]string{e.listen}, e.Nodes...) {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("%q is no address: give a host and a port, such as 127.0.0.1:6401", address)
+	ports := slices.Clone(e.Nodes)
+	for i, address := range e.listen {
+		switch path, isUnix := socketPath(address); {
+		case slices.Contains(e.Nodes, address):
+			return fmt.Errorf("%s is among --nodes: give another address with --listen", address)
+		case slices.Contains(e.listen[:i], address), address == e.admin:
+			return fmt.Errorf("%q is given twice: give each address of --listen and --admin once", address)
+		case !isUnix:
+			ports = append(ports, address)
+		case path == "" || path[0] == '@':
+			return fmt.Errorf("%q names no file: give a path, such as unix:/run/perch-edge/edge.sock", address)
 		}
 	}
-	if slices.Contains(e.Nodes, e.listen) {
-		return fmt.Errorf("%s is among --nodes: give another address with --listen", e.listen)
+	if e.admin != "" {
+		ports = append(ports, e.admin)
+	}
+	for _, address := range ports {
+		if host, _, err := net.SplitHostPort(address); err != nil || host == "unix" {
+			return fmt.Errorf("%q is no address: give a host and a port, such as 127.0.0.1:6401", address)
+		}
 	}
 	if !(math.Abs(e.skew.DriftPPM) <= maxEdgeDrift) {
 		return fmt.Errorf("--clock-drift-ppm must be within %d of zero", maxEdgeDrift)
@@ -125,8 +153,8 @@ func (e *edgeFlags) check() error {
 
 // checkSecurity keeps passwords and data off the network, unless they are encrypted.
 func (e *edgeFlags) checkSecurity() error {
-	if !config.IsLoopback(e.listen) && e.certificate == "" {
-		return fmt.Errorf("%s is not a loopback address: give --cert and --key, or pass --insecure if you trust that network", e.listen)
+	if i := slices.IndexFunc(e.listen, isOnNetwork); i >= 0 && e.certificate == "" {
+		return fmt.Errorf("%s is not a loopback address: give --cert and --key, or pass --insecure if you trust that network", e.listen[i])
 	}
 	isDistant := func(address string) bool { return !config.IsLoopback(address) }
 	if slices.ContainsFunc(e.Nodes, isDistant) && e.authority == "" {

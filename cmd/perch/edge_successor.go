@@ -7,38 +7,48 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/cloudflare/tableflip"
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
+	"github.com/perchdb/perch/internal/sys/unixsocket"
 )
 
-// openPort returns the port, which an earlier edge may have passed on. On SIGUSR2 the edge runs its command
-// line again, with the program that is installed by then. It retires once that successor has the port.
-func (e *edgeFlags) openPort(cmd *cobra.Command, server *edge.Edge) (poll.Listener, error) {
+// openPorts returns the applications' ports, which an earlier edge may have passed on, and serves the admin port. On SIGUSR2
+// the edge runs its command line again, with the program that is installed by then. It retires once that successor has the ports.
+func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge) ([]poll.Listener, error) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGUSR2)
 	upgrader, err := tableflip.New(tableflip.Options{})
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(cmd.Context(), upgrader.Stop) // It has a second descriptor of the port.
+	context.AfterFunc(cmd.Context(), upgrader.Stop) // It has a second descriptor of each port.
 	if upgrader.HasParent() && !server.HasReachedANode() {
 		return nil, errors.New("the new edge reaches no node, so the old one keeps the port")
 	}
-	port, err := upgrader.ListenWithCallback("tcp", e.listen, func(_, address string) (net.Listener, error) {
-		return tcp.ListenForClients(address)
-	})
+	closeAdminPort, err := e.serveAdminPort(cmd, upgrader, server)
 	if err != nil {
-		return nil, fmt.Errorf("%w; give another address with --listen", err)
+		return nil, fmt.Errorf("%w; give another address with --admin", err)
 	}
-	listener, err := poll.Listen(port.(*net.TCPListener))
-	if err := announce(cmd, err, "listening on %s", port.Addr()); err != nil {
+	var ports []poll.Port
+	var addresses []string
+	for _, address := range e.listen {
+		port, err := inherit(upgrader, address)
+		if err != nil {
+			return nil, fmt.Errorf("%w; give another address with --listen", err)
+		}
+		ports, addresses = append(ports, port), append(addresses, port.Addr().String())
+	}
+	listeners, err := poll.ListenAll(ports...)
+	if err := announce(cmd, err, "listening on %s", strings.Join(addresses, " and ")); err != nil {
 		return nil, err
 	}
 	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
@@ -55,10 +65,47 @@ func (e *edgeFlags) openPort(cmd *cobra.Command, server *edge.Edge) (poll.Listen
 				continue
 			}
 			e.Log.Info("a new edge has taken over the port: finishing the open connections")
+			closeAdminPort()
 			server.Retire()
 		}
 	}()
-	return listener, nil
+	return listeners, nil
+}
+
+// inherit opens a port, unless the last edge has passed it on.
+func inherit(upgrader *tableflip.Upgrader, address string) (poll.Port, error) {
+	path, isUnix := socketPath(address)
+	// The first word is only a label. Under "unix", an edge that fails to start would remove its predecessor's file.
+	port, err := upgrader.ListenWithCallback("tcp", address, func(string, string) (net.Listener, error) {
+		if isUnix {
+			return unixsocket.Listen(path)
+		}
+		return tcp.ListenForClients(address)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return port.(poll.Port), nil
+}
+
+// serveAdminPort ends at SIGTERM, when the applications' ports close too.
+func (e *edgeFlags) serveAdminPort(cmd *cobra.Command, upgrader *tableflip.Upgrader, server *edge.Edge) (stop func(), _ error) {
+	const maxCallers = 64
+	if e.admin == "" {
+		return func() {}, nil
+	}
+	port, err := inherit(upgrader, e.admin)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(cmd.Context())
+	context.AfterFunc(ctx, func() { _ = port.Close() })
+	go func() {
+		if err := (admin.Port{MaxStrangers: maxCallers}).Serve(admin.NewEdgeServer(server.Status), port); ctx.Err() == nil {
+			e.Log.Error("the admin port has failed", "error", err)
+		}
+	}()
+	return stop, nil
 }
 
 func startSuccessor(upgrader *tableflip.Upgrader) error {

@@ -28,7 +28,7 @@ nodes:
 
 # For the template perch.edge.
 edge:
-  # The client addresses of the region's nodes, and of a few of the nearest others.
+  # The client addresses of two or three nodes, one of them in this region. The edge finds the others.
   nodes: []
   # The secret has only ca.crt.
   secret: perch-ca

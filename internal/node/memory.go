@@ -59,6 +59,7 @@ type memory struct {
 
 	// The rest are parts of the heap.
 	buffers, tokens int64
+	notifying       int64 // messages, tracked keys, and as much again for subscriptions
 	backlog         int64 // waiting for the disk
 	log             int   // saved entries, kept for peers
 	flight          int   // this node's writes; every other node's are here too
@@ -75,7 +76,7 @@ func shareMemory(total int64) memory {
 	const perBuilder = 128 << 20                // several times the largest reply
 	return memory{
 		bound: bound,
-		store: total - heap, buffers: min(heap/4, 256<<20), tokens: heap / 2,
+		store: total - heap, buffers: min(heap/4, 256<<20), tokens: heap / 2, notifying: heap / 8,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		heapSize: heap, builders: int(max(heap/perBuilder, 1)),
 	}

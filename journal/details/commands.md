@@ -115,7 +115,7 @@ These work at nodes and edges, in RESP2 and RESP3:
 
 **A subscriber that is still connected has missed nothing.** It is closed if its node takes a snapshot or is cut off for 3.5 to 6 s. So it is if it falls 32 MiB behind, is furthest behind when all queues are full, or has many patterns that match the same messages.
 After reconnecting, read the state again. A node that is not current answers `SUBSCRIBE` with `NOLEASE`, and closes.
-An edge keeps its subscribers through the loss of a node if, within 3.5 s, it finds another that still has their messages. Nodes keep up to 21 MB of those.
+An edge keeps its subscribers through the loss of a node if, within 3.5 s, it finds another that still has their messages. Nodes keep 9 MB of those with 1 GiB of `--memory`, and 90 with 32.
 
 **A stock client's own cache is not linearizable.** A write is acknowledged without waiting for invalidations, so a cached read can be stale.
 No invalidation is lost. All keys are invalidated by `FLUSHALL`, a snapshot or an edge's change of node, and every 0.5 to 1.5 s while the node is cut off. A direct client of a frozen node keeps its cache until its own ping times out.
@@ -178,6 +178,7 @@ They combine in this order: `TAGGED 7 ONCE a1b2 INCRBY coins:42 100`.
 | `CLIENT STRICT` | For programs that resend writes on another connection: see [One connection](../../docs/protocol.md#one-connection). |
 | `SUBLEASE`, `LEND` | A cache's commands (R25). `internal/protocol/sublease/text.go` has their forms. |
 | `AWAITKEYS key… timeout` | Replies 1 when a list or sorted set seems to have an element, and otherwise 0. Edges and the Go client send `timeout:kind:untried:name` between a blocking pop's attempts, which holds a place in line and needs the right to write. With an empty name it replies 2 at once if others wait. |
+| `CLIENT SHARED ON\|OFF` | While it is on, a tagged read that is answered at once gets `LARGE` in place of a reply of over 64 KiB. Ask again on another connection. |
 | `CLIENT EDGE` | An edge's figures, for the status page. |
 
 ## Order on a connection

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
+	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -37,6 +39,8 @@ func checkMetricsExist(t *testing.T, queries string) {
 	node.usage.Commands = func() diagnosis.Usage { return diagnosis.Usage{{User: "game", Command: "GET"}: {}} }
 	scraped := httptest.NewRecorder()
 	metricsHandler(node).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
+	ofEdge := NewEdgeServer(func(context.Context) edge.Status { return edge.Status{} })
+	ofEdge.Handler.ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
 	for _, metric := range regexp.MustCompile(`(perch|process)_\w+`).FindAllString(queries, -1) {
 		if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).Match(scraped.Body.Bytes()) {
 			t.Errorf("there is no metric %s", metric)

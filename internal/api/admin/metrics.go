@@ -17,12 +17,14 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-func metricsHandler(n Node) http.Handler {
+func metricsHandler(n Node) http.Handler { return handlerOf(collector{n}) }
+
+func handlerOf(own prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collector{n},
+		own,
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

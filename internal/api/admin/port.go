@@ -27,7 +27,7 @@ const maxHeaderBytes = 8 << 10
 //
 // The port also keeps out web pages that would use an operator's browser as their way in.
 type Port struct {
-	Cluster *config.Cluster
+	Cluster *config.Cluster // nil at an edge, whose port has nothing to hide
 
 	// These bound the connections in the two lobbies.
 	MaxStrangers, MaxOperators int
@@ -103,7 +103,7 @@ func (p Port) screen(next http.Handler) http.Handler {
 		w.Header().Set("Connection", "close") // see keepAlive
 		host := (&url.URL{Host: r.Host}).Hostname()
 		switch {
-		case r.URL.Path == "/healthz", r.URL.Path == "/readyz":
+		case r.URL.Path == "/healthz", r.URL.Path == "/readyz", p.Cluster == nil:
 			next.ServeHTTP(w, r)
 		case r.TLS == nil && !p.isOwnName(host):
 			answer(w, http.StatusMisdirectedRequest, fmt.Sprintf("%q is not a host in the cluster file: use one that is, or an IP address", host))

@@ -16,8 +16,9 @@
 //	lane.go      the sockets of a relay.Relay, which keeps commands in order
 //	cache.go     reads that the cache answers
 //	info.go      what the edge says of its cache
+//	status.go    what it says of its nodes, to its admin port and its log
 //	listening.go subscriptions and tracking
-//	feed.go      what brings those their news from some node, with feedline.go and feedkeys.go
+//	feed.go      what brings those their news from some node, with feedline.go, feedmove.go and feedkeys.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
 //
@@ -64,16 +65,19 @@ const (
 
 // Options configure an Edge. Only Nodes is required.
 type Options struct {
-	Nodes   []string           // client addresses
+	Nodes   []string           // client addresses, as client.Options.Addrs
 	Cluster string             // as in client.Options
 	Region  string             // by default that of the nearest node
 	NodeTLS func() *tls.Config // nil if the nodes have none
 	Dial    tcp.DialFunc       // reaches the nodes; nil means the system's sockets
 
+	// DisableDiscovery is as in client.Options.
+	DisableDiscovery bool
+
 	// SendPassword is as in client.Options, for all applications' passwords.
 	SendPassword bool
 
-	// TLS, unless nil, is for the applications' connections.
+	// TLS, unless nil, is for the applications' connections, except those at a Unix socket.
 	TLS *tls.Config
 
 	// RequirePassword turns away applications that have not logged in, even if the nodes would not.
@@ -99,10 +103,13 @@ type Edge struct {
 	upstreams *upstreams
 	memory    budget
 	courier   *notify.Courier
-	strangers *lobby.Lobby // the connections that have never logged in
-	keyRoom   atomic.Int64 // see feedKeys
-	unmarked  atomic.Int64 // the bytes that all feeds hold
-	readsAway atomic.Int64 // that the Go clients have yet to answer, apart from fetches
+	strangers *lobby.Lobby  // the connections that have never logged in
+	moving    chan struct{} // see mover
+	keyRoom   atomic.Int64  // see feedKeys
+	unmarked  atomic.Int64  // the bytes that all feeds hold
+	readsAway atomic.Int64  // that the Go clients have yet to answer, apart from fetches
+
+	counters counters
 
 	hasReachedANode bool
 	retired         context.Context
@@ -117,7 +124,7 @@ type Edge struct {
 func New(o Options) *Edge {
 	o.MaxConnections = cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	e := &Edge{options: o, conns: map[*conn]struct{}{}}
+	e := &Edge{options: o, conns: map[*conn]struct{}{}, moving: make(chan struct{}, maxMoving)}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
 	e.memory.reserve = cmp.Or(o.reserve, defaultReserve)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
@@ -132,40 +139,51 @@ func New(o Options) *Edge {
 // HasReachedANode reports whether New did.
 func (e *Edge) HasReachedANode() bool { return e.hasReachedANode }
 
-// Retire says that another edge has the listener's port too. Serve accepts no more, and lets its connections finish before it stops.
+// Retire says that another edge has the ports too. Serve accepts no more, and lets its connections finish before it stops.
 func (e *Edge) Retire() { e.retire() }
 
-// Serve accepts connections until ctx ends. It then ends each between two pipelines, sends the
-// replies that it owes, and returns nil. It closes the listener.
-func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
-	listener := poll.Date(port, poll.Clocks{
-		Tick: e.upstreams.knownTick,
-		Mono: clock.New(clock.Skew{}).Mono,
-	})
+// Serve accepts connections at one port or more, until ctx ends. It then ends each between two pipelines, sends the
+// replies that it owes, and returns nil. It closes the ports.
+func (e *Edge) Serve(ctx context.Context, ports ...poll.Listener) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer e.upstreams.close()
 	defer e.upstreams.awaitPutBacks()
 	defer running.Wait()
 	defer stop()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	defer context.AfterFunc(e.retired, func() { _ = port.Close() })() // The open connections' input is still dated.
 	running.Go(func() { e.evictSlowReaders(ctx) })
 	running.Go(func() {
 		for clock.Sleep(ctx, tidyPeriod) {
 			e.tidyLines()
 		}
 	})
-	running.Go(func() { e.watchCache(ctx, port.Addr()) })
+	running.Go(func() { e.watchCache(ctx, ports[0].Addr()) })
+	running.Go(func() { e.watchNodes(ctx) })
+	ended := make(chan error)
+	for _, port := range ports {
+		go func() { ended <- e.accept(ctx, port, &running) }()
+	}
+	for range ports {
+		if failure := <-ended; failure != nil {
+			err = failure
+			stop()
+		}
+	}
+	e.finishConnections(ctx)
+	return err
+}
+
+// accept returns nil once the edge stops or retires.
+func (e *Edge) accept(ctx context.Context, port poll.Listener, running *sync.WaitGroup) error {
+	listener := poll.Date(port, poll.Clocks{Tick: e.upstreams.knownTick, Mono: clock.New(clock.Skew{}).Mono})
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer context.AfterFunc(e.retired, func() { _ = port.Close() })() // The open connections' input is still dated.
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
 			running.Go(e.admit(ctx, socket))
-		case ctx.Err() != nil:
-			return nil
-		case e.retired.Err() != nil:
-			e.finishConnections(ctx)
+		case ctx.Err() != nil, e.retired.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -178,7 +196,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 
 // admit returns the work that serves a new connection, or turns it away.
 func (e *Edge) admit(ctx context.Context, socket net.Conn) (serve func()) {
-	if e.options.TLS != nil {
+	if e.options.TLS != nil && socket.LocalAddr().Network() != "unix" {
 		socket = tls.Server(socket, e.options.TLS)
 	}
 	if !e.makeRoom() {

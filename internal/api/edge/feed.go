@@ -47,7 +47,8 @@ type feed struct {
 	life   context.Context
 	end    context.CancelFunc
 
-	keys feedKeys
+	keys  feedKeys
+	mover mover
 
 	caughtUpAt int // how much input the connection had received at the last CatchUp
 
@@ -68,6 +69,8 @@ type feed struct {
 	held       int // the bytes of those
 	unacked    int // the requests with which the present line began
 	started    bool
+	lostAt     time.Time // of the last line that worked
+	endTurn    func()    // of the present line
 
 	// A node takes a subscription only if it is current. Until one has, the position may be that of a node far behind.
 	subscribed bool
@@ -76,6 +79,7 @@ type feed struct {
 func newFeed(c *conn, sink notify.Sink, writer uint64) *feed {
 	f := &feed{conn: c, login: c.upstream.login, writer: writer, sink: sink, answers: make(chan error, 1)}
 	f.life, f.end = context.WithCancel(c.alive)
+	f.mover.turns, f.mover.urged = c.edge.moving, make(chan struct{}, 1)
 	f.keys.room = &c.edge.keyRoom
 	context.AfterFunc(f.life, f.keys.close)
 	go f.run()
@@ -169,6 +173,7 @@ func (f *feed) call(request string, kind notify.Kind, names [][]byte, change fun
 		out.Add(f.request)
 	}
 	f.mu.Unlock()
+	f.mover.urge()
 
 	c := f.conn
 	c.unlockAndFlush()
@@ -242,18 +247,21 @@ func (f *feed) logIn(l login) {
 	f.login = l
 }
 
-// run is the feed's goroutine. It goes from node to node, until a subscriber has had none for too long.
+// run is the feed's goroutine. It goes from node to node, until a subscriber has had none for too long, and has tried all that are well.
 func (f *feed) run() {
 	defer f.end()
-	var avoid string
-	for lostAt := time.Now(); f.life.Err() == nil; {
-		var err error
-		avoid, err = f.followAny(avoid)
+	var tried []string
+	for f.lostAt = time.Now(); f.life.Err() == nil; {
+		address, hasOthers, err := f.followAny(tried)
 		switch {
 		case f.lose():
-			lostAt = time.Now()
+			f.lostAt, tried = time.Now(), []string{address}
+			continue
 		case f.life.Err() != nil:
-		case time.Since(lostAt) <= relay.Timeout:
+		case hasOthers:
+			tried = append(tried, address)
+			continue
+		case time.Since(f.lostAt) <= relay.Timeout:
 			clock.Sleep(f.life, connectRest)
 		case f.subscribed && f.hasSubscriptions():
 			f.sink.Push(notify.CutFor("no node could go on with them: " + err.Error()))
@@ -262,21 +270,23 @@ func (f *feed) run() {
 			f.invalidateCache()
 			clock.Sleep(f.life, outageRest)
 		}
+		tried = []string{address}
 	}
 }
 
-// followAny is followOne with the connection's present login.
-func (f *feed) followAny(avoid string) (address string, _ error) {
+// followAny is followOne with the connection's present login. It also reports whether an untried node is well.
+func (f *feed) followAny(tried []string) (address string, hasOthers bool, _ error) {
 	f.mu.Lock()
 	l := f.login
 	f.mu.Unlock()
 	upstreams := f.conn.edge.upstreams
 	u, err := upstreams.acquire(l)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	defer upstreams.release(u)
-	return f.followOne(u, avoid)
+	address, err = f.followOne(u, tried)
+	return address, !slices.Contains(tried, address) && u.HasNodeForLine(append(tried, address)), err
 }
 
 // lose forgets a line, and reports whether it had taken over.
@@ -288,6 +298,7 @@ func (f *feed) lose() (wasWorking bool) {
 	f.isStale = false
 	f.mu.Unlock()
 	if wasWorking && f.life.Err() == nil {
+		f.conn.edge.counters.moves.Add(1)
 		f.invalidateCache()
 	}
 	return wasWorking
@@ -394,6 +405,9 @@ func (f *feed) takeOver(out *outbox.Outbox) {
 		f.invalidateCache()
 	}
 	f.started = true
+	if f.endTurn != nil {
+		f.endTurn()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.out = out

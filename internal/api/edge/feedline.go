@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -18,12 +17,6 @@ const (
 	// A node that is current marks its position twice a second. One that says nothing for so long is left.
 	feedSilence = 3 * time.Second
 
-	// A feed leaves a node that has been suspect for so long. Thousands of them should not move for a hiccup.
-	feedPatience = 100 * time.Millisecond
-
-	// The Go client repeats a suspicion more often than this, for as long as it lasts.
-	suspicionGap = 150 * time.Millisecond
-
 	// forEver is how long the Go client is told that a feed may wait.
 	forEver = 100 * 365 * 24 * time.Hour
 )
@@ -36,13 +29,15 @@ var (
 )
 
 // followOne takes frames from one node until that fails, and returns its address.
-func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
+func (f *feed) followOne(u *upstream, avoid []string) (address string, _ error) {
+	queuedAt := time.Now()
+	f.endTurn = f.mover.awaitTurn(f.life, f.isAwaited)
+	f.lostAt = f.lostAt.Add(time.Since(queuedAt)) // That wait says nothing of the nodes.
+	defer f.endTurn()
 	ctx, leave := context.WithCancel(f.life)
 	defer leave()
-	var doubt suspicion
 	ln := u.NewLine("", avoid, func(othersAreWell bool) {
-		lasted := doubt.renew() >= feedPatience
-		if othersAreWell && (lasted || f.isAwaited()) {
+		if ctx.Err() == nil && othersAreWell && f.mover.suspect(f.isAwaited()) {
 			leave()
 		}
 	})
@@ -50,6 +45,9 @@ func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
 		return "", errNoNode
 	}
 	defer ln.Release()
+	if !ln.IsLocal() {
+		time.AfterFunc(maxFarTurn, f.endTurn)
+	}
 	ln.Await(time.Now().Add(forEver))
 	socket, err := ln.Dial(ctx)
 	if err != nil {
@@ -108,7 +106,7 @@ func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket ne
 		case nil:
 			err = f.takeFrame(words, out)
 		case resp.ErrIncomplete:
-			if f.unacked == 0 && ln.Astray() {
+			if f.unacked == 0 && ln.Astray() && f.mover.mayLeave() {
 				return errAstray
 			}
 			if u.LogChanges() != ln.LogChanges() {
@@ -140,21 +138,4 @@ func readMore(ctx context.Context, in *inbox, socket net.Conn) error {
 	_ = socket.SetReadDeadline(time.Now().Add(feedSilence)) // If that fails, so does the read.
 	_, err := in.fill(socket)
 	return err
-}
-
-// A suspicion measures for how long a node has been suspect without a break.
-type suspicion struct {
-	mu          sync.Mutex
-	first, last time.Time
-}
-
-func (s *suspicion) renew() (lasted time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	if now.Sub(s.last) > suspicionGap {
-		s.first = now
-	}
-	s.last = now
-	return now.Sub(s.first)
 }

@@ -79,7 +79,10 @@ func (e *Edge) cachedBytes() int64 {
 // watchCache tells a node how the cache is doing, for the status page. It logs why the nodes do not lend, once that has lasted.
 func (e *Edge) watchCache(ctx context.Context, address net.Addr) {
 	host, _ := os.Hostname() // The port will do without it.
-	_, port, _ := net.SplitHostPort(address.String())
+	_, port, err := net.SplitHostPort(address.String())
+	if err != nil {
+		port = address.String() // a Unix socket's path
+	}
 	var last client.CacheStats
 	var logged string
 	for lastAt := time.Now(); clock.Sleep(ctx, reportInterval); lastAt = time.Now() {

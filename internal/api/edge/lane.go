@@ -191,7 +191,7 @@ func (l *lane) Open(prefer, avoid string) string {
 		return ""
 	}
 	ln := &line{}
-	ln.Line = l.conn.upstream.NewLine(prefer, avoid, func(othersAreWell bool) {
+	ln.Line = l.conn.upstream.NewLine(prefer, []string{avoid}, func(othersAreWell bool) {
 		l.visitFor(ln, func() {
 			if ln.IsUnfit() {
 				l.relay.Suspect(othersAreWell)

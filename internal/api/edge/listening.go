@@ -216,6 +216,7 @@ func (l *listening) Deliver() {
 func (l *listening) Drop(reason string) {
 	c := l.conn
 	c.edge.options.Log.Warn("closing a client that would miss notifications", "client", c.socket.RemoteAddr(), "reason", reason)
+	c.edge.counters.dropped.Add(1)
 	c.isDropped.Store(true)
 	go c.visit(c.endAfterWrites) // The caller may have the lock.
 }

@@ -156,7 +156,7 @@ func (c *conn) endWatch() {
 	c.multi = multi{}
 }
 
-// introduce is the relay's Introduce. An application on the edge's own machine has the address that nodes see anyway.
+// introduce is the relay's Introduce. An application on the edge's own machine, as at a Unix socket, has the address that nodes see anyway.
 func (c *conn) introduce(isHeir bool) []byte {
 	from, _ := netip.ParseAddrPort(c.socket.RemoteAddr().String())
 	to, _ := netip.ParseAddrPort(c.socket.LocalAddr().String())

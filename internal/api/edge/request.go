@@ -315,6 +315,7 @@ func (r *request) reword(refusal []byte) []byte {
 // Reply implements sequence.Command.
 func (r *request) Reply() {
 	c := r.conn
+	c.edge.counters.noteReply(r.reply)
 	if r.header == nil {
 		c.noteReply()
 	}

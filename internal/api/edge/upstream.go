@@ -106,14 +106,20 @@ func newUpstreams(o *Options) *upstreams {
 
 // warmUp learns the region and the tick before the first client comes, if the nodes want no password.
 func (all *upstreams) warmUp() (hasReachedANode bool) {
-	u, err := all.acquireOnce(all.life, anonymous)
-	switch {
-	case err == nil:
-		all.release(u)
-	case !isFromNode(err):
+	err := all.reach(all.life)
+	if err != nil && !isFromNode(err) {
 		all.options.Log.Warn("cannot reach any node yet; check --nodes", "error", err)
 	}
 	return err == nil || isFromNode(err)
+}
+
+// reach connects without a password.
+func (all *upstreams) reach(ctx context.Context) error {
+	u, err := all.acquireOnce(ctx, anonymous)
+	if err == nil {
+		all.release(u)
+	}
+	return err
 }
 
 func isFromNode(err error) bool {
@@ -259,21 +265,22 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return client.Options{
-		Addrs:        all.options.Nodes,
-		Dial:         all.options.Dial,
-		Cluster:      all.options.Cluster,
-		Bond:         &all.bond,
-		Region:       all.region,
-		CurrentTLS:   all.options.NodeTLS,
-		Username:     l.user,
-		Password:     l.password,
-		SendPassword: all.options.SendPassword,
-		RESP3:        l.version == resp.V3,
-		Timeout:      relay.Timeout,
-		HedgeAfter:   hedgeAfter,
-		TickInterval: tickInterval,
-		Cache:        all.options.Cache,
-		DisableCache: all.options.Cache == nil,
+		Addrs:            all.options.Nodes,
+		Dial:             all.options.Dial,
+		Cluster:          all.options.Cluster,
+		Bond:             &all.bond,
+		Region:           all.region,
+		CurrentTLS:       all.options.NodeTLS,
+		Username:         l.user,
+		Password:         l.password,
+		SendPassword:     all.options.SendPassword,
+		RESP3:            l.version == resp.V3,
+		Timeout:          relay.Timeout,
+		HedgeAfter:       hedgeAfter,
+		TickInterval:     tickInterval,
+		Cache:            all.options.Cache,
+		DisableDiscovery: all.options.DisableDiscovery,
+		DisableCache:     all.options.Cache == nil,
 	}
 }
 

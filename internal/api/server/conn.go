@@ -61,19 +61,20 @@ type conn struct {
 	session
 	stay *lobby.Guest // nil if nobody has to log in
 
-	mu      queue.Mutex
-	roomy   sync.Cond // signalled when pending commands have gone
-	out     []byte    // replies not yet written, in order
-	hurried bool      // a guest is at work, so nothing may wait
-	version resp.Version
-	name    string
-	reader  localReader
-	nearby  nearby // what that reads
-	series  series
-	dice    sample.Dice
-	lag     lag
-	ending  bool // no more commands are taken
-	dead    bool // no more replies are sent
+	mu       queue.Mutex
+	roomy    sync.Cond // signalled when pending commands have gone
+	out      []byte    // replies not yet written, in order
+	hurried  bool      // a guest is at work, so nothing may wait
+	version  resp.Version
+	name     string
+	isShared bool // see clientShared
+	reader   localReader
+	nearby   nearby // what that reads
+	series   series
+	dice     sample.Dice
+	lag      lag
+	ending   bool // no more commands are taken
+	dead     bool // no more replies are sent
 	backlog
 	outbox    outbox
 	blockedBy *pending // an untagged pop, a change of subscriptions, or a transaction that may change the name, which is not over

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/policy/contacts"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -113,6 +114,10 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		}
 		return 0
 	}
+	var members contacts.List
+	if o.Members != nil {
+		members = o.Members()
+	}
 	var backup wire.NodeID
 	if len(status.Backups) > 0 {
 		backup = status.Backups[0]
@@ -123,6 +128,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_cluster", o.Cluster},
 		{"perch_cluster_id", fmt.Sprintf("%016x", status.Cluster)},
 		{"perch_addresses", strings.Join(o.Addresses, ",")},
+		{"perch_members", members},
 		{"perch_era", fmt.Sprintf("%x", uint64(status.Lead.Ballot.Era))},
 		{"perch_leader", status.Leader},
 		{"perch_backup", backup},

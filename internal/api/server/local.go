@@ -53,6 +53,7 @@ func init() {
 			{"READABLE", 2, clientReadable},
 			{"REMOVED", 2, clientRemoved},
 			{"STRICT", 2, clientStrict},
+			{"SHARED", 3, clientShared},
 			{"FOR", 4, clientFor},
 			{"EDGE", 7, clientEdge},
 			{"SETINFO", 4, clientSetInfo},

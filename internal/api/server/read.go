@@ -91,12 +91,21 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 		b.state = faraway{server: c.server, patience: patience}
 		start := len(c.out)
 		c.beginReply(r)
+		tagEnd := len(c.out)
 		if answered = c.readLocally(r, &b.reader); !answered {
 			c.out = c.out[:start]
+		} else if c.isShared && r.tagged && len(c.out)-tagEnd > resp.MaxShared {
+			c.out = resp.AppendError(c.out[:tagEnd], resp.ErrLarge.Error())
 		}
 		late = b.state.gaveUpOn
 	})
 	return answered, late
+}
+
+// clientShared is CLIENT SHARED ON|OFF, with which the Go client keeps large replies from delaying its others.
+func clientShared(c *conn, args [][]byte) {
+	c.isShared = resp.Is(args[2], "ON")
+	replyOK(c, args)
 }
 
 // A localReader builds the reply to one read at a time, as often as the gate

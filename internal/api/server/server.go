@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/contacts"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -127,6 +128,12 @@ type Options struct {
 
 	// Addresses are the client addresses in the cluster file. A client tells a stray node by them.
 	Addresses []string
+
+	// Members, if set, returns the nodes that a client may turn to.
+	Members func() contacts.List
+
+	// MaxNotifying bounds the messages and tracked keys. Subscriptions may take as much again. It is half of MaxBuffered unless set.
+	MaxNotifying int64
 
 	// Yield, if set, is called before each bounded piece of a connection's work, and
 	// reports whether it held that back for the sake of other work.

@@ -47,9 +47,8 @@ type vigil struct {
 	loggedAt  time.Time
 }
 
-// startNotifying gives notifications half as much memory again as commands and replies have.
 func (s *Server) startNotifying() {
-	memory := max(int(s.buffered.limit)/2, minNotifyMemory)
+	memory := max(int(cmp.Or(s.options.MaxNotifying, s.buffered.limit/2)), minNotifyMemory)
 	s.hub = notify.NewHub(s.options.Machine, memory*2/3, func(h *notify.Hub) { go h.Dispatch() })
 	s.courier = s.hub.NewCourier(memory / 3)
 	s.vigil.server = s

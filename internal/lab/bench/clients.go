@@ -75,6 +75,7 @@ func (l *load) newSender(ln *lane) (sender, error) {
 	if !opts.DisableFallback && edge == "" {
 		opts.Addrs = l.opts.addrs("")
 	}
+	opts.DisableDiscovery = true // The run says which nodes to measure.
 	var clients taggedClients
 	for range ln.clients {
 		if opts.DisableCache = l.opts.Cache == 0; !opts.DisableCache {

@@ -188,5 +188,5 @@ func (o *Options) addrs(region string) (addrs []string) {
 // not themselves measured.
 func (o *Options) patientClient(addrs ...string) client.Options {
 	return client.Options{Addrs: addrs, Username: o.Client.Username, Password: o.Client.Password, SendPassword: o.Client.SendPassword,
-		TLS: o.Client.TLS, Timeout: time.Minute, DisableHedging: true}
+		TLS: o.Client.TLS, Timeout: time.Minute, DisableHedging: true, DisableDiscovery: true}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,18 @@ import (
 func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 	skipIfShort(t)
 	_, nodes := startCluster(t, 0, "use")
-	dir, address := t.TempDir(), harness.FreeAddress()
+	dir, address, adminPort := t.TempDir(), harness.FreeAddress(), harness.FreeAddress()
+	path := filepath.Join(dir, "s")
+	expectAllPorts := func() {
+		t.Helper()
+		if reply := connect(t, "unix", path).do("PING"); reply.head != "+PONG" {
+			t.Fatalf("PING at the Unix socket got %v", reply)
+		}
+		await(t, "the edge is ready", func() bool {
+			answer, err := http.Get("http://" + adminPort + "/readyz")
+			return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+		})
+	}
 	notices, err := net.ListenPacket("unixgram", filepath.Join(dir, "notify"))
 	check(t, err)
 	defer notices.Close()
@@ -39,7 +51,7 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 		check(t, os.Symlink(target, program))
 	}
 	install(harness.Perch())
-	cmd := exec.Command(program, "edge", "--listen", address, "--nodes", nodes[0])
+	cmd := exec.Command(program, "edge", "--listen", address, "--listen", "unix:"+path, "--admin", adminPort, "--nodes", nodes[0])
 	cmd.Env = append(os.Environ(), "NOTIFY_SOCKET="+notices.LocalAddr().String())
 	old, err := harness.Start(cmd, log)
 	check(t, err)
@@ -64,6 +76,7 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 			text, _ := os.ReadFile(log)
 			return strings.Count(string(text), "no new edge has taken over") > i
 		})
+		expectAllPorts()
 	}
 
 	install(harness.Perch())
@@ -81,6 +94,7 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 		t.Errorf("the pipeline got %q, %v", replies, err)
 	}
 	check(t, old.Wait())
+	expectAllPorts()
 	if reply := connect(t, "tcp", address).do("INCR", "n"); reply.head != ":3" {
 		t.Errorf("the new edge replies %v", reply)
 	}

@@ -35,7 +35,10 @@ func startEdge(t *testing.T, nodes []string, flags ...string) string {
 }
 
 func startStoppableEdge(t *testing.T, nodes []string, flags ...string) (address string, stop func()) {
-	args := append([]string{"edge", "--listen", "127.0.0.1:0", "--nodes", strings.Join(nodes, ",")}, flags...)
+	args := append([]string{"edge", "--nodes", strings.Join(nodes, ",")}, flags...)
+	if !slices.Contains(flags, "--listen") {
+		args = append(args, "--listen", "127.0.0.1:0")
+	}
 	cmd := exec.Command(harness.Perch(), args...)
 	output, err := cmd.StdoutPipe()
 	check(t, err)

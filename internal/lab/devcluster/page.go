@@ -82,7 +82,7 @@ func (p *playground) harm(f Fault, undo Kind) error {
 func (p *playground) send(n config.Node) {
 	for p.ctx.Err() == nil {
 		if p.sending.Load() {
-			options := client.Options{Addrs: []string{n.Client}, DisableRetries: true, DisableHedging: true, DisableOnce: true, DisableCache: true, Timeout: buttonFault}
+			options := client.Options{Addrs: []string{n.Client}, DisableDiscovery: true, DisableRetries: true, DisableHedging: true, DisableOnce: true, DisableCache: true, Timeout: buttonFault}
 			if c, err := client.New(p.ctx, options); err == nil {
 				p.sendBy(c)
 			}

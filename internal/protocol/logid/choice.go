@@ -165,11 +165,13 @@ func (c *Choice) admit(address string, claim Claim, w Wanted, now time.Time) err
 }
 
 func (c *Choice) countVotes(claim Claim, w Wanted) {
-	switch {
-	case c.standing != provisional:
-	case w.isMajority(c.claims.supportOf(c.current.Cluster).all):
+	if c.standing != provisional {
+		return
+	}
+	switch listed := c.claims.among(w); {
+	case w.isMajority(listed.supportOf(c.current.Cluster).all):
 		c.standing = confirmed
-	case w.isMajority(c.claims.supportOf(claim.Cluster).leased):
+	case w.isMajority(listed.supportOf(claim.Cluster).leased):
 		c.standing = outvoted
 	}
 }
@@ -181,6 +183,19 @@ func (c *Choice) mayStartOver(claim Claim, w Wanted, now time.Time) bool {
 		return false
 	}
 	mayTakeName := claim.Name == c.current.Name || c.standing == outvoted
+	return claim.IsLeased && mayTakeName && claim.Cluster == c.successor(w)
+}
+
+// successor returns the cluster that an operator's word means, or zero. The listed nodes may have been replaced long
+// ago, so the restored cluster may stand where the members stood. If both places serve, and differ, one is a drill.
+func (c *Choice) successor(w Wanted) uint64 {
 	best, _ := c.claims.best(w) // It is zero if there is none.
-	return claim.IsLeased && mayTakeName && claim.Cluster == best.Cluster
+	heir, _ := c.claims.best(Wanted{Name: w.Name, Addresses: w.Members})
+	switch {
+	case c.standing == outvoted, heir.Cluster == 0, c.claims.supportOf(heir.Cluster).leased == 0:
+		return best.Cluster
+	case best.Cluster == 0, best.Cluster == heir.Cluster, c.claims.supportOf(best.Cluster).leased == 0:
+		return heir.Cluster
+	}
+	return 0
 }

@@ -2,6 +2,7 @@ package logid
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 )
@@ -14,8 +15,12 @@ var (
 
 // Wanted is all that a client is told of its cluster.
 type Wanted struct {
-	Name      string // empty if it is not told
-	Addresses []string
+	Name      string   // empty if it is not told
+	Addresses []string // as its user listed them
+
+	// Members are the addresses that the chosen cluster has given. They are that cluster's own word, so they
+	// count in no vote for or against it. They matter only at an operator's word: see mayStartOver.
+	Members []string
 }
 
 func (w Wanted) isMajority(addresses int) bool { return 2*addresses > len(w.Addresses) }
@@ -31,6 +36,13 @@ type Claim struct {
 
 // claims has the last of each node that can be reached, by address.
 type claims map[string]Claim
+
+// among leaves out the nodes that are not on a list.
+func (all claims) among(w Wanted) claims {
+	listed := maps.Clone(all)
+	maps.DeleteFunc(listed, func(address string, _ Claim) bool { return !slices.Contains(w.Addresses, address) })
+	return listed
+}
 
 // A support counts the listed nodes of one cluster.
 type support struct{ leased, all int }
@@ -89,6 +101,7 @@ func (all claims) isMeant(address string, w Wanted) bool {
 
 // best returns the latest era of the cluster with the most support, among those that the list may mean.
 func (all claims) best(w Wanted) (best ID, _ error) {
+	all = all.among(w)
 	most, isTie := support{}, false
 	for address, claim := range all {
 		switch s := all.supportOf(claim.Cluster); {

@@ -5,7 +5,7 @@ import "time"
 // Listing is what a node tells all others so that they can direct clients to it: see
 // package sentinel.
 type Listing struct {
-	Version uint64 // orders one incarnation's listings
+	Version uint64 // orders one incarnation's listings; zero if it has only Client, and is not for sentinels
 
 	Region                    string
 	Client, Replica, Sentinel string // addresses; the last two may be empty

@@ -82,8 +82,21 @@ func (p *Peer) Survey() *wire.Survey { return &p.survey }
 // SetSurvey takes a survey that is no older than the last.
 func (p *Peer) SetSurvey(s *wire.Survey) { p.survey = *s }
 
-// Listing returns how clients reach the node, or nil if its process has not said.
-func (p *Peer) Listing() *wire.Listing { return p.listing }
+// Listing returns what the node's process has told the sentinels, or nil.
+func (p *Peer) Listing() *wire.Listing {
+	if p.listing == nil || p.listing.Version == 0 {
+		return nil
+	}
+	return p.listing
+}
+
+// ClientAddress is empty if the node's process has not said.
+func (p *Peer) ClientAddress() string {
+	if p.listing == nil {
+		return ""
+	}
+	return p.listing.Client
+}
 
 // HearListing keeps the newest listing.
 func (p *Peer) HearListing(listing *wire.Listing) {

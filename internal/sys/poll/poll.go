@@ -1,4 +1,4 @@
-// Package poll makes small messages on TCP cheap.
+// Package poll makes small messages on TCP and Unix sockets cheap.
 //
 // With one request in a packet, a read's own work is a tenth of its cost. The rest is
 // the kernel's, and Go's habits add as much again: a goroutine for each connection
@@ -13,6 +13,7 @@ package poll
 import (
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -33,21 +34,39 @@ type Listener interface {
 	Sweep()
 }
 
+// A Port is a *net.TCPListener or a *net.UnixListener.
+type Port interface {
+	net.Listener
+	syscall.Conn
+	SetDeadline(time.Time) error
+}
+
+// A stream is what a Port accepts.
+type stream interface {
+	net.Conn
+	syscall.Conn
+	CloseRead() error
+	CloseWrite() error
+}
+
 // Listen takes over a listener, unless it fails.
-func Listen(port *net.TCPListener) (Listener, error) {
-	listeners, err := takeOver([]*net.TCPListener{port}, false)
+func Listen(port Port) (Listener, error) {
+	listeners, err := ListenAll(port)
 	if err != nil {
 		return nil, err
 	}
 	return listeners[0], nil
 }
 
+// ListenAll is Listen for ports that are to share their workers.
+func ListenAll(ports ...Port) ([]Listener, error) { return takeOver(ports, false) }
+
 // KeptProcessors is what the caller of ListenForReads should add to GOMAXPROCS.
 const KeptProcessors = 1
 
 // ListenForReads is Listen for ports whose guests must wait for nothing else that the process does.
 // They share their workers. While guests send replies, one of those keeps a thread of high priority.
-func ListenForReads(ports ...*net.TCPListener) ([]Listener, error) { return takeOver(ports, true) }
+func ListenForReads(ports ...Port) ([]Listener, error) { return takeOver(ports, true) }
 
 var keepNoThread atomic.Bool
 

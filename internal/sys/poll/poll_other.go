@@ -16,9 +16,9 @@ import (
 const fionread = 0x4004667f
 
 // takeOver returns listeners whose connections only count their input: only Linux has Lenders.
-func takeOver(ports []*net.TCPListener, _ bool) (listeners []Listener, _ error) {
+func takeOver(ports []Port, _ bool) (listeners []Listener, _ error) {
 	for _, port := range ports {
-		listeners = append(listeners, &listener{TCPListener: port})
+		listeners = append(listeners, &listener{Port: port})
 	}
 	return listeners, nil
 }
@@ -27,7 +27,7 @@ func takeOver(ports []*net.TCPListener, _ bool) (listeners []Listener, _ error) 
 func NewReactor() (Reactor, error) { return nil, errors.ErrUnsupported }
 
 type listener struct {
-	*net.TCPListener
+	Port
 	sockets sync.Map // a set of *countingConn
 }
 
@@ -35,15 +35,16 @@ func (*listener) Relieve(bool) {}
 func (*listener) Sweep()       {}
 
 func (l *listener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	accepted, err := l.Port.Accept()
 	if err != nil {
 		return nil, err
 	}
+	conn := accepted.(stream)
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	s := &countingConn{TCPConn: conn, raw: raw, listener: l}
+	s := &countingConn{stream: conn, raw: raw, listener: l}
 	l.sockets.Store(s, nil)
 	return s, nil
 }
@@ -56,7 +57,7 @@ func (l *listener) Connections() (all []Metered) {
 }
 
 type countingConn struct {
-	*net.TCPConn
+	stream
 	raw      syscall.RawConn
 	listener *listener
 
@@ -87,7 +88,7 @@ func (s *countingConn) Read(b []byte) (n int, err error) {
 
 func (s *countingConn) Close() error {
 	s.listener.sockets.Delete(s)
-	return s.TCPConn.Close()
+	return s.stream.Close()
 }
 
 func (s *countingConn) Meter() *Meter { return &s.meter }

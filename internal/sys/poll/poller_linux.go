@@ -73,19 +73,19 @@ func startPoller(users int, forReads bool) (*poller, error) {
 	return p, nil
 }
 
-func takeOver(ports []*net.TCPListener, forReads bool) (listeners []Listener, _ error) {
+func takeOver(ports []Port, forReads bool) (listeners []Listener, _ error) {
 	p, err := startPoller(len(ports), forReads)
 	if err != nil {
 		return nil, err
 	}
 	for _, port := range ports {
-		listeners = append(listeners, &listener{TCPListener: port, poller: p, release: sync.OnceFunc(p.release)})
+		listeners = append(listeners, &listener{Port: port, poller: p, release: sync.OnceFunc(p.release)})
 	}
 	return listeners, nil
 }
 
 type listener struct {
-	*net.TCPListener
+	Port
 	poller  *poller
 	release func()
 
@@ -110,19 +110,19 @@ func (l *listener) Sweep() { l.poller.workShift(&l.sweeping) }
 
 func (l *listener) Close() error {
 	defer l.release()
-	return l.TCPListener.Close()
+	return l.Port.Close()
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	conn, err := l.Port.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return l.adopt(conn)
+	return l.adopt(conn.(stream))
 }
 
 // adopt moves a connection from Go's poller to this one, by way of a second descriptor.
-func (l *listener) adopt(conn *net.TCPConn) (Lender, error) {
+func (l *listener) adopt(conn stream) (Lender, error) {
 	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {

@@ -122,9 +122,23 @@ func New(t *testing.T, o Options) *Cluster {
 	if o.File != nil {
 		o.File(c.File)
 	}
-	c.Operator = admin.NewClient(c.File, o.Login, io.Discard)
-	c.Operator.Dial = c.Network.Local.Dial
+	c.addOperator()
 	return c
+}
+
+// Provision puts a new node in the operator's cluster file, and takes out some others. The running nodes keep the file that they have.
+func (c *Cluster) Provision(name, region string, isVoter bool, without ...string) *Node {
+	file := *c.File
+	file.Nodes = slices.DeleteFunc(slices.Clone(file.Nodes), func(n config.Node) bool { return slices.Contains(without, n.Name) })
+	c.File = &file
+	c.addNode(name, region, isVoter)
+	c.addOperator()
+	return c.Node(name)
+}
+
+func (c *Cluster) addOperator() {
+	c.Operator = admin.NewClient(c.File, c.options.Login, io.Discard)
+	c.Operator.Dial = c.Network.Local.Dial
 }
 
 func (c *Cluster) check(err error) {

@@ -55,7 +55,7 @@ func main() {
 	nodes := must(config.Load(*file)).Nodes
 	var clients []*client.Client
 	for _, node := range nodes {
-		clients = append(clients, must(client.New(context.Background(), client.Options{Addrs: []string{node.Client}, Timeout: time.Minute})))
+		clients = append(clients, must(client.New(context.Background(), client.Options{Addrs: []string{node.Client}, Timeout: time.Minute, DisableDiscovery: true})))
 	}
 	b := &board{sent: make([]atomic.Int64, *players), acknowledged: make([]atomic.Int64, *players)}
 	began := time.Now()

@@ -33,7 +33,7 @@ func main() {
 	memory := client.NewCache(4 << 20)
 	var clients []*client.Client
 	for i := range *count {
-		c, err := client.New(ctx, client.Options{Addrs: []string{*address}, Cache: memory, DisableHedging: true})
+		c, err := client.New(ctx, client.Options{Addrs: []string{*address}, Cache: memory, DisableHedging: true, DisableDiscovery: true})
 		if err != nil {
 			log.Fatalf("client %d: %v", i, err)
 		}

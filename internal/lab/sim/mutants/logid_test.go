@@ -56,7 +56,7 @@ func init() {
 			{"logid.Choice.mayStartOver", `claim.IsLeased && `, ``},
 		}},
 		{"logid/only_a_restore_that_the_list_means", needless, unitTest, []patch{
-			{"logid.Choice.mayStartOver", `claim.Cluster == best.Cluster`, `best.Era == 0`},
+			{"logid.Choice.mayStartOver", `claim.Cluster == c.successor(w)`, `true`},
 		}},
 		{"logid/a_far_node_needs_a_barrier", "server.TestANodeThatIsReadyWithoutALeaseProvesItsLogByABarrier", unitTest, []patch{
 			{"server.pending.proveLog", `failure != nil`, `failure != nil && false`},

@@ -164,7 +164,7 @@ func init() {
 			{"edge.Edge.Serve", `e.finishConnections(ctx)`, `_ = e`},
 		}},
 		{"successor/the_old_edge_dates_its_input", "edge.TestAnEdgeWithASuccessorGoesOnDatingItsInput", unitTest, []patch{
-			{"edge.Edge.Serve", `_ = port.Close()`, `_ = listener.Close()`},
+			{"edge.Edge.accept", `_ = port.Close()`, `_ = listener.Close()`},
 		}},
 		{"slow_reader/a_node_shortens_local_reads", "server.TestAStopLeavesASlowReaderTheRepliesToItsWrites", unitTest, []patch{
 			{"server.conn.readLarge", `c.reprieve.Shortens(c.lender)`, `false`},
