@@ -17,7 +17,7 @@ func (r *Replica) feedView() feeding.View {
 	return feeding.View{
 		Now: r.awake, Lead: r.lead, IsLeader: r.leader != nil, IsSettled: r.adviser.IsSettled(r.awake), ByteRate: r.pressure.ByteRate(),
 		IsHasty:     wantsHaste && r.hasRoomForLog() && !r.pressure.IsOverloaded(r.awake),
-		KnownChosen: r.takeover.knownChosen,
+		KnownChosen: r.takeover.knownChosen, Clock: r.horizons.Clock.Now(),
 	}
 }
 

@@ -32,7 +32,7 @@ func giveHorizon(r *Replica) {
 func stateHorizons(r *Replica, report *wire.Report) {
 	report.OwesTimed = r.horizons.Grantor.Owes(r.now.Mono)
 	if hasHorizons(r) {
-		report.Horizon, report.Proved = r.horizons.Horizon(), r.tracker.Proved()
+		report.Horizon, report.Proved, report.Covered = r.horizons.Horizon(), r.tracker.Proved(), r.horizons.Covered()
 		report.Clock, report.SecondClock = r.horizons.Clock.Statement(), r.horizons.SecondClock()
 	}
 }

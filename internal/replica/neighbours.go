@@ -32,12 +32,14 @@ func neighbours(r *Replica) []link.Peer {
 	if r.phase.IsStopped() || r.life.leftAt != 0 && r.awake >= r.life.leftAt {
 		return nil
 	}
+	best := r.peers.BestCovered()
 	all := make([]link.Peer, 0, len(r.peers.Others()))
 	for _, p := range r.peers.Others() {
 		isDirect := !p.IsSilent() && p.Route.Way(wire.ControlLane).Via == ""
 		if isDirect && p.IsMember() && !hasParted(p) {
 			all = append(all, link.Peer{
-				Member: p.Member(), RoundTrip: r.peers.RoundTripTo(p), IsLeased: p.Is(wire.Leased), IsLeader: p.Node == r.lead.Leader.Node,
+				Member: p.Member(), RoundTrip: r.peers.RoundTripTo(p), IsLeader: p.Node == r.lead.Leader.Node,
+				IsLeased: p.Is(wire.Leased) && !(r.peers.IsNeighbour(p) && p.IsBehind(best)),
 			})
 		}
 	}

@@ -20,6 +20,7 @@ func planHorizons(r *Replica) horizon.Plan {
 	}
 	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsSteady(), IsLeased: r.permit.held}
 	v.Lead, v.HasLead = h.Lead()
+	v.IsOutrun = isOutrun(r)
 	v.Meetings, v.Waited = r.stamper.Meetings.Count, r.counters.Doubts.Waited
 	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
 		isQuiet := leader != r.self && r.awake > leader.HeardAt().Add(2*max(schedule.HorizonGap, r.peers.ReportGap()))
@@ -29,6 +30,11 @@ func planHorizons(r *Replica) horizon.Plan {
 	timed, plain := r.terms.Choose(v)
 	reach := r.stamper.Reach()
 	return horizon.Plan{Reach: reach, StatedReach: reach, Gap: schedule.HorizonGap, Timed: timed, NotPlain: !plain}
+}
+
+// isOutrun reports whether a neighbour could answer the reads that this node's horizons would hold.
+func isOutrun(r *Replica) bool {
+	return r.peers.IsOutrun(r.horizons.Covered(), r.horizons.Clock.Now())
 }
 
 // HorizonStatus is a node's part in R32, for operators.

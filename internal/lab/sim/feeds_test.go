@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"cmp"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -228,21 +228,40 @@ func TestALateLogBringsNoStampedeOnTheLeader(t *testing.T) {
 	})
 }
 
+// The horizons allow for about 120 ms. A voter counts as behind only from about 220. In the last case another is far behind as well.
 func TestARegionGetsRoundASlowVoter(t *testing.T) {
 	takesLong(t)
-	knownbug.Shows(t, "region-hangs-on-a-slow-voter", "too slow: .* lacks what the leader had", func(t *testing.T) {
-		playSeeds(t, 1, Options{Geography: "kestrel", Readers: 3, Newest: true, MaxClockOffset: ms}, func(w *World) {
-			c, reader := newTrial(w, 0), w.Node("euw-2")
-			c.writeMuch()
-			c.Run(2 * time.Second)
-			Links{c.leader.Link(w.Node("euw-1"))}.Slow(60*ms, wire.LogLane)
-			c.Run(3 * time.Second)
-			ordered := c.leader.Status().Received
-			if c.Run(c.OneWay(c.leader, reader) + 15*ms); reader.Status().Received < ordered {
-				c.Failf("too slow: %s lacks what the leader had a trip ago", reader)
-			}
-			c.load.Stop()
+	for _, late := range [][2]time.Duration{{60 * ms, 0}, {170 * ms, 0}, {400 * ms, 900 * ms}} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			playSeeds(t, 1, goodClocks.withReaders(10), func(w *World) {
+				c, voter := newTrial(w, 0), w.Node("apn-1")
+				c.writeMuch()
+				c.Run(time.Second)
+				From(c.Others(voter), []*Node{voter}).Slow(late[0], wire.LogLane)
+				From(c.Others(w.Node("euw-1")), []*Node{w.Node("euw-1")}).Slow(late[1], wire.LogLane)
+				c.Run(1500 * ms)
+				for _, n := range c.regionOf(voter) {
+					c.atMost(fmt.Sprint("the time for which reads were slow at ", n), c.watchColdReads(n, 500*ms), 0)
+				}
+				c.load.Stop()
+			})
 		})
+	}
+}
+
+// A second copy would come too late for such a freeze, and would then cost the leader for seconds.
+func TestOneFreezeBringsNoLastingSecondCopy(t *testing.T) {
+	playTrials(t, 1, goodClocks.withReaders(5), func(c *trial) {
+		voter := c.Node("apn-1")
+		voter.Pause()
+		c.Run(300 * ms)
+		voter.Wake()
+		c.Run(2 * time.Second)
+		counts := c.countLog()
+		c.Run(500 * ms)
+		if c.load.Stop(); counts.over(From(c.Others(c.regionOf(voter)...), c.readersBeside(voter))) > 0 {
+			c.Failf("too slow: the reader beside %s takes the log from afar", voter)
+		}
 	})
 }
 

@@ -188,6 +188,36 @@ func TestR32AHolderWhoseLogIsLateStaysTimed(t *testing.T) {
 	playTrials(t, 2, goodClocks, func(c *trial) { c.readsNoticeNothing("in other regions", c.damageOf(late, smallCrowd).far) })
 }
 
+// Two of the region's four nodes are late, so each must also pass the other over.
+func TestR32AHolderWhoseLogIsLateLeavesItsReadsToANeighbour(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 2, goodClocks.withReaders(15), func(c *trial) {
+		stragglers, late := []*Node{c.Node("apn-3"), c.Node("apn-4")}, []time.Duration{170 * ms, 900 * ms}[c.number%2]
+		c.awaitTimed(time.Second, stragglers...)
+		c.After(100*ms, func() { From(c.Others(stragglers...), stragglers).Slow(late, wire.LogLane) })
+		c.readsNoticeNothing("at a late node", slowness{during: c.watchColdReads(stragglers[0], 2*time.Second)})
+		c.load.Stop()
+	})
+}
+
+// A new process needs plain grants at first, and so does one that has fallen back.
+func TestR32AHolderThatIsLaterThanItsNeighboursHoldsUpNoWrites(t *testing.T) {
+	takesLong(t)
+	playTrials(t, 1, goodClocks.withReaders(5), func(c *trial) {
+		n := c.Node("apn-2")
+		n.Crash()
+		From(c.Others(n), []*Node{n}).Slow(140*ms, wire.LogLane)
+		c.Run(time.Second)
+		n.Start()
+		c.Run(4 * time.Second)
+		plain := countPlainRequests(n)
+		c.Run(time.Second)
+		if c.load.Stop(); *plain > 0 {
+			c.Failf("too slow: %s asked for plain grants %d times", n, *plain)
+		}
+	})
+}
+
 // Its link stalls for a little too long, twice a second.
 func TestR32AHolderWhoseLogIsOftenLateStaysTimedUnderHotKeys(t *testing.T) {
 	takesLong(t)

@@ -178,7 +178,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		Feed: string(r.Feed), Silent: names[string](r.Silent), Noticed: each(r.Noticed, packNoticeRun),
 		LoadTime: int64(r.LoadTime), Loading: each(r.Loading, func(slot wire.Slot) uint64 { return uint64(slot) }),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
-		OwesTimedAsBefore: repeats(r.OwesTimed, s.owesTimed), Horizon: packHorizon(r.Horizon), Proved: uint64(r.Proved),
+		OwesTimedAsBefore: repeats(r.OwesTimed, s.owesTimed), Horizon: packHorizon(r.Horizon), Proved: uint64(r.Proved), Covered: int64(r.Covered),
 		Clock: int64(r.Clock), SecondClock: int64(r.SecondClock),
 	}
 	if !p.OwesTimedAsBefore {
@@ -200,7 +200,7 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent), Noticed: each(p.Noticed, unpackNoticeRun),
 		LoadTime: time.Duration(p.LoadTime), Loading: each(p.Loading, func(slot uint64) wire.Slot { return wire.Slot(slot) }),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
-		OwesTimed: each(p.OwesTimed, unpackPeer), Horizon: unpackHorizon(p.Horizon), Proved: wire.Slot(p.Proved),
+		OwesTimed: each(p.OwesTimed, unpackPeer), Horizon: unpackHorizon(p.Horizon), Proved: wire.Slot(p.Proved), Covered: time.Duration(p.Covered),
 		Clock: time.Duration(p.Clock), SecondClock: time.Duration(p.SecondClock),
 	}
 	if p.OwesTimedAsBefore {

@@ -6,6 +6,7 @@
 //
 // Some delays count for nothing in that history, since plain grants would only spread them to every region. Those are
 // the holder's own freezes, a log that reaches it far too late, and any late log unless its clients would gain: see clients.go.
+// A holder that is later than its neighbours leaves its reads to them, and is the last that writes should wait for.
 package terms
 
 import (
@@ -49,6 +50,9 @@ type View struct {
 	Lead    time.Duration
 	HasLead bool
 
+	// IsOutrun says that the horizons are ahead at a neighbour, and clearly further than here.
+	IsOutrun bool
+
 	// LogIsLate says that the leader is not heard, or that its own horizon is behind too.
 	LogIsLate bool
 
@@ -67,6 +71,7 @@ const (
 	ahead
 	behind
 	absent // behind, where plain grants would be no better
+	outrun // behind, and a neighbour answers the reads
 )
 
 // A Chooser is one process's history. The zero Chooser is that of a new one.
@@ -97,9 +102,11 @@ func (c *Chooser) Choose(v View) (timed, plain bool) {
 	}
 	c.clients.note(v, heldFor)
 	c.account(v.Now)
-	c.condition = c.judge(v)
+	if c.condition = c.judge(v); c.condition == outrun {
+		c.served = c.spell
+	}
 	plain = !v.CanBeTimed || (c.needsPlain() && (c.condition != absent || !v.IsLeased))
-	c.holdsReads = !plain && v.IsLeased && c.condition != ahead
+	c.holdsReads = !plain && v.IsLeased && c.condition != ahead && c.condition != outrun
 	return v.CanBeTimed, plain
 }
 
@@ -142,6 +149,8 @@ func (c *Chooser) judge(v View) condition {
 		return unknown
 	case v.HasLead && v.Lead > 0:
 		return ahead
+	case v.IsOutrun:
+		return outrun
 	case !v.IsLeased:
 		return absent
 	case !v.HasLead || !v.LogIsLate:

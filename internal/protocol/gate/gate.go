@@ -104,7 +104,7 @@ func (g *Gate) Close() {
 // Leased reports whether the node holds a lease.
 func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().Until }
 
-// Allows reports whether the node holds a lease and responds for some keys.
+// Allows reports whether the node holds a lease, responds for some keys, and does not leave their reads to a neighbour.
 func (g *Gate) Allows(now wire.Time, keys [][]byte) bool { return g.permit.Load().allowsAll(now, keys) }
 
 // allows checks the lease against the clock itself. A flag that a timer cleared
@@ -114,6 +114,9 @@ func (p *permit) allows(now wire.Time, key []byte) bool {
 }
 
 func (p *permit) allowsAll(now wire.Time, keys [][]byte) bool {
+	if p.yields(now) {
+		return false
+	}
 	if len(keys) == 0 { // A script without keys still reads the cache of scripts, and the time.
 		return now.Mono < p.Until && len(p.keys) > 0
 	}

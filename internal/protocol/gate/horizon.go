@@ -10,6 +10,8 @@ import (
 // So a read that arrives beyond them is in doubt: the write that it must show may have no mark yet. It waits
 // until the horizons have passed its arrival, and then takes its ticket as of its arrival. By the
 // present time, horizons that kept a little behind would never do.
+//
+// If the log is late at this node alone, such a read is refused instead, and a neighbour answers it (R36).
 
 // A Lease says for how long a node may answer. Its times are on the monotonic clock.
 type Lease struct {
@@ -20,6 +22,9 @@ type Lease struct {
 
 	// At is the reading by which Horizon was worked out. If the wall clock steps forward after that, it counts too.
 	At wire.Time
+
+	// Yields says that a neighbour has more of the log. Only speed rests on it.
+	Yields bool
 }
 
 // Sure returns until when the lease lets reads start without doubt.
@@ -33,6 +38,8 @@ func (l *Lease) isSure(arrival wire.Time) bool {
 	return arrival.Mono < l.Horizon && !hasStepped
 }
 
+func (l *Lease) yields(arrival wire.Time) bool { return l.Yields && !l.isSure(arrival) }
+
 // IsSure reports whether every write that can have been released by now is marked here.
 func (g *Gate) IsSure(now wire.Time) bool { return g.permit.Load().isSure(now) }
 
@@ -41,7 +48,7 @@ const inDoubt = unclosed - 1
 
 // mustWait reports whether a read that is in doubt can be neither started nor refused yet.
 func (p *permit) mustWait(arrival wire.Time, now time.Duration) bool {
-	return !p.isSure(arrival) && now < p.Until
+	return !p.isSure(arrival) && now < p.Until && !p.Yields
 }
 
 // retake returns the ticket of a read that was in doubt. That names the marks and closings that have come since (R33).
@@ -64,7 +71,7 @@ func (d *Doubts) Add(more Doubts) {
 	d.Waited += more.Waited
 }
 
-// EndDoubts leaves to the applier the reads that the horizons have reached, or that have lost their lease. It is for the loop.
+// EndDoubts leaves to the applier the reads that the horizons have reached, or that must go elsewhere. It is for the loop.
 // They are taken in the order in which they came, so that a round costs nothing for those that stay.
 func (g *Gate) EndDoubts(now time.Duration) (ended Doubts) {
 	s, p := &g.holds, g.permit.Load()

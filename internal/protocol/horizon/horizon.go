@@ -68,7 +68,7 @@ type Node struct {
 
 	leaseEnd time.Duration // by timed grants, as last worked out
 	lead     time.Duration
-	hasLead  bool
+	covered  time.Duration
 
 	// Stamps that the Clock has not limited may put marks off until then, on the monotonic clock.
 	unlimited time.Duration
@@ -141,7 +141,7 @@ func (n *Node) Lease(sets [][]wire.Peer, log Log) (until, horizon time.Duration)
 		promised = min(promised, paxos.Reached(promises, majority))
 	}
 	n.leaseEnd = until
-	if n.hasLead = promised > 0; n.hasLead {
+	if n.covered = max(promised, 0); n.covered > 0 {
 		n.lead = n.Clock.deadline(promised) - n.Clock.now.Mono
 	}
 	if !n.Clock.IsUsable() || n.Clock.now.Mono < n.unlimited {
@@ -155,4 +155,7 @@ func (n *Node) IsAhead(voter wire.Peer) bool { return n.Records(voter).covered.U
 
 // Lead returns how far the horizons of a majority were ahead at the last call of Lease, whatever grants this
 // node has. It is negative if they were behind. Only speed rests on it.
-func (n *Node) Lead() (_ time.Duration, ok bool) { return n.lead, n.hasLead }
+func (n *Node) Lead() (_ time.Duration, ok bool) { return n.lead, n.covered > 0 }
+
+// Covered returns where those horizons stood, or zero.
+func (n *Node) Covered() time.Duration { return n.covered }

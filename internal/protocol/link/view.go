@@ -40,8 +40,9 @@ type View struct {
 // A Peer is a member that this node hears directly, and whose log it has not seen to differ.
 type Peer struct {
 	wire.Member
-	RoundTrip          time.Duration
-	IsLeased, IsLeader bool
+	RoundTrip time.Duration
+	IsLeased  bool // and its log is not far later than its neighbours'
+	IsLeader  bool
 }
 
 // Views holds the latest View. The replica stores, and any goroutine may load.

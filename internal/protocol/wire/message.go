@@ -160,6 +160,9 @@ type Report struct {
 	Horizon   Horizon
 	Proved    Slot // everything through it is released, and may be acknowledged
 
+	// Covered is where the horizons of a majority stand at the reporter, on their clock, or zero. Only speed rests on it.
+	Covered time.Duration
+
 	// Clock is as in horizon.Clock.Statement. SecondClock, unless zero, is a time that another node's trusted clock had not passed then.
 	Clock, SecondClock time.Duration
 

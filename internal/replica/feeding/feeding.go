@@ -5,6 +5,7 @@
 //	upstream.go  from whom it takes the log
 //	tree.go      which reader of a region feeds which
 //	haste.go     how it finds the log again in time for its horizons
+//	slowvoter.go when a region takes a second copy, since its voter is late
 //	tutor.go     from whom it takes the log while it is far behind
 //	search.go    which voter still has the log that its upstream has trimmed
 //	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
@@ -54,6 +55,8 @@ type View struct {
 	KnownChosen wire.Slot // the most that any peer has seen chosen
 
 	IsHasty bool // writes do not wait for a node that lacks the log (R32)
+
+	Clock time.Duration // the present, by the clock of the horizons
 }
 
 // A Delivery is a message that the caller must send.
@@ -70,15 +73,16 @@ type Feeder struct {
 	log   *paxos.Log
 	cfg   Config
 
-	upstream wire.NodeID // as this node's reports name it
-	gaps     peers.Each[gap]
-	catchUp  catchUp
-	tutoring tutoring
-	search   search
-	isHeavy  bool       // the log is: see weighLog
-	costlyAt awake.Time // when it last was: see mayLookAfar
-	haste    haste
-	dueAt    awake.Time // see TakeDue
+	upstream  wire.NodeID // as this node's reports name it
+	gaps      peers.Each[gap]
+	catchUp   catchUp
+	tutoring  tutoring
+	search    search
+	isHeavy   bool       // the log is: see weighLog
+	costlyAt  awake.Time // when it last was: see mayLookAfar
+	haste     haste
+	slowVoter slowVoter
+	dueAt     awake.Time // see TakeDue
 
 	subscribers peers.Each[subscriber]
 	lastBatch   []wire.Entry // in this call of Feed; most peers need the same

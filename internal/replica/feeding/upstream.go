@@ -47,6 +47,7 @@ func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) {
 	f.haste.tail.note(v.Now, f.log.Received())
 	f.weighLog(v)
 	f.reviewDeserted(v)
+	f.reviewVoter(v)
 	next := f.pick(v, source)
 	if stalled := f.stalledUpstream(v); stalled != nil && stalled == next {
 		next = f.desert(v, stalled, source)
@@ -177,7 +178,7 @@ func (f *Feeder) NeighboursToMeasure(lacksLease bool) (neighbours []*peers.Peer)
 //
 // When the leader's network is full, the log is late everywhere, and each further copy makes it later. Nodes then see
 // different things, so a costly log does not go by who seems late. Only the region's first reader goes afar, and it
-// passes by a voter that is running only if all the other voters keep up.
+// passes by a voter that is running only if most of the other voters keep up.
 func (f *Feeder) mayLookAfar(v *View) bool {
 	if v.ByteRate >= costlyRate {
 		f.costlyAt = v.Now
@@ -185,20 +186,31 @@ func (f *Feeder) mayLookAfar(v *View) bool {
 	if v.Now > f.costlyAt.Add(costlyMemory) {
 		return !f.regionFetchesTwice()
 	}
-	var hasVoter, othersLag bool
+	isRunning := func(p *peers.Peer) bool { return p.IsVoter() && f.isFitNeighbour(p) && !f.isDeserted(p) }
+	keepsUp := func(p *peers.Peer) bool { return p.Is(wire.Current) }
+	return f.isFirstReader() && (!slices.ContainsFunc(f.peers.Others(), isRunning) || f.mostFarVoters(keepsUp))
+}
+
+// isFitNeighbour reports whether a peer may feed this reader from within its region, and is not late by its own fault.
+func (f *Feeder) isFitNeighbour(p *peers.Peer) bool {
+	return f.peers.IsNeighbour(p) && f.mayFeedReader(p) && p.Is(wire.HasJoined) && !p.Survey().SittingOut
+}
+
+func (f *Feeder) isFirstReader() bool {
+	return !slices.ContainsFunc(f.peers.Others(), func(p *peers.Peer) bool { return !p.IsVoter() && f.isFitNeighbour(p) })
+}
+
+// mostFarVoters reports whether a condition holds for over half of the voters that the leader feeds in other regions, if any are heard.
+func (f *Feeder) mostFarVoters(meet func(*peers.Peer) bool) bool {
+	var all, meeting int
 	for _, p := range f.peers.Others() {
-		switch {
-		case !f.mayFeedReader(p):
-		case !f.peers.IsNeighbour(p):
-			othersLag = othersLag || !p.Is(wire.Current)
-		case !p.Is(wire.HasJoined) || p.Survey().SittingOut: // It is late by its own fault.
-		case !p.IsVoter():
-			return false
-		case !f.isDeserted(p):
-			hasVoter = true
+		if p.IsVoter() && !p.Is(wire.Leading) && !f.peers.IsNeighbour(p) && f.mayFeedReader(p) {
+			if all++; meet(p) {
+				meeting++
+			}
 		}
 	}
-	return !hasVoter || !othersLag
+	return all == 0 || 2*meeting > all
 }
 
 // regionFetchesTwice reports whether this reader could have the log from a voter of its
@@ -219,14 +231,15 @@ func (f *Feeder) regionFetchesTwice() bool {
 	return voter && reader
 }
 
-// compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that does not
-// keep freezing, then one that is heard directly, then the best of this region, then the quickest way from the leader.
+// compareFeeds prefers a peer that has not been deserted, then one that the log is reaching (R12), then one that neither
+// keeps freezing nor is shunned, then one that is heard directly, then the best of this region, then the quickest way from the leader.
 func (f *Feeder) compareFeeds(v *View, parent int, leader, a, b *peers.Peer) int {
 	if order := cmp.Or(
 		prefer(!f.isDeserted(a), !f.isDeserted(b)),
 		prefer(a.Is(wire.Current), b.Is(wire.Current)),
 		prefer(a.Is(wire.HasJoined), b.Is(wire.HasJoined)), // One that has just started may be current by way of this node.
 		prefer(!a.Survey().SittingOut, !b.Survey().SittingOut),
+		prefer(a != f.slowVoter.shunned, b != f.slowVoter.shunned),
 		prefer(f.self.Report().Hears(a.Node), f.self.Report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
 		prefer(f.peers.IsNeighbour(a), f.peers.IsNeighbour(b)),
 	); order != 0 {

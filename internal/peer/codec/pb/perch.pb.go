@@ -2139,6 +2139,7 @@ type Report struct {
 	Clock             int64                  `protobuf:"fixed64,143,opt,name=clock,proto3" json:"clock,omitempty"`
 	Proved            uint64                 `protobuf:"varint,144,opt,name=proved,proto3" json:"proved,omitempty"`
 	SecondClock       int64                  `protobuf:"fixed64,145,opt,name=second_clock,json=secondClock,proto3" json:"second_clock,omitempty"`
+	Covered           int64                  `protobuf:"fixed64,146,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2372,6 +2373,13 @@ func (x *Report) GetProved() uint64 {
 func (x *Report) GetSecondClock() int64 {
 	if x != nil {
 		return x.SecondClock
+	}
+	return 0
+}
+
+func (x *Report) GetCovered() int64 {
+	if x != nil {
+		return x.Covered
 	}
 	return 0
 }
@@ -4734,7 +4742,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeld\x12+\n" +
 	"\asegment\x18\xa0\x01 \x01(\v2\x0e.perch.SegmentH\x00R\asegmentB\x06\n" +
-	"\x04body\"\xa6\a\n" +
+	"\x04body\"\xc1\a\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4766,7 +4774,8 @@ const file_perch_proto_rawDesc = "" +
 	"\ahorizon\x18\x8e\x01 \x01(\v2\x0e.perch.HorizonR\ahorizon\x12\x15\n" +
 	"\x05clock\x18\x8f\x01 \x01(\x10R\x05clock\x12\x17\n" +
 	"\x06proved\x18\x90\x01 \x01(\x04R\x06proved\x12\"\n" +
-	"\fsecond_clock\x18\x91\x01 \x01(\x10R\vsecondClockJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
+	"\fsecond_clock\x18\x91\x01 \x01(\x10R\vsecondClock\x12\x19\n" +
+	"\acovered\x18\x92\x01 \x01(\x10R\acoveredJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
 	"\aHorizon\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x10R\x05until\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12%\n" +

@@ -2177,6 +2177,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Covered != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Covered))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.SecondClock != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondClock))
@@ -5431,6 +5439,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Proved))
 	}
 	if m.SecondClock != 0 {
+		n += 10
+	}
+	if m.Covered != 0 {
 		n += 10
 	}
 	if m.Kept != 0 {
@@ -11841,6 +11852,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SecondClock = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 146:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covered", wireType)
+			}
+			m.Covered = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Covered = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 170:
 			if wireType != 0 {
