@@ -169,3 +169,12 @@ At 275,000 the lead had moved to `apn` before the measuring began, so the phases
 
 ## A batch keeps its compressed form
 **The question.** With the sending thread relieved, do 30 machines carry 275,000 writes a second, and if not, what gives way next? One machine cannot say: 30 nodes at that rate need about 70 cores.
+
+That thread fell to 45% busy, of which compressing was a quarter. But these hosts were the most crowded yet: seven of the 30 servers lost 3 to 5.4 of their eight cores. One run each of 4fa916c3 carried 93% of 100,000 and 65% of 275,000.
+Each node's lease, sampled twice a second, showed three things:
+- **Writes waited for starved nodes that held plain grants.** At 100,000, half of the nodes had a slot after 77 ms, and released it after 455. A node that had once fallen back asked for plain grants whenever it caught up.
+- **A late node held all its reads** for over a second, beside five neighbours that were on time.
+- **Two slow voters kept each other's regions waiting.** A reader passed its voter by only if all the others kept up.
+
+## A late node leaves its reads to its neighbours
+**The question.** [Those three are mended](../late-nodes.md) in the simulator, whose noise is of our own making. Do the mends hold on real hosts, or do they start another stampede?
