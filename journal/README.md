@@ -46,6 +46,7 @@ After [the design](../docs/design.md), in this order:
 | [Notices](notices.md) | Keys are announced early, so that regional writes are quick in one order. |
 | [Sub-leases](sub-leases.md) | A cache borrows a piece of its node's lease, and no write waits for its answer. |
 | [Feeds](feeds.md) | The log takes a tree in each region, and a node leaves a quiet upstream at once, within an allowance. |
+| [Late nodes](late-nodes.md) | A node whose log is late passes its reads to a neighbour, and no write waits for it. |
 | [Gathering reports](gathering.md) | In a large cluster, one node reports for its region. |
 
 ## Clocks and stop times

@@ -54,8 +54,7 @@ A voter on a crowded host is never silent, and made the log late in its whole re
 It passed its tests in the simulator, each of which had one sick node. On 30 machines it carried 82% of 100,000 writes a second, against 97% before on quicker processors. The leader's own network was what made the log late, so every reader blamed its upstream and went to the leader, which fed 17 nodes. Readers that were far behind did the same, since it was the only tutor that was current.
 The wrong guess was that lateness has a local cause. With one voter starved on one machine, it gained nothing that three runs could show.
 
-It was taken out. From 1 MiB a second, only a region's first reader may go afar, and past a running voter only while the other voters keep up. That depends on little but whether a neighbour is silent. `TestALateLogBringsNoStampedeOnTheLeader` dips the leader's network for a second.
+It was taken out. From 1 MiB a second, only a region's first reader may go afar, and past a running voter only while the other voters keep up. That depends on little but whether a neighbour is silent. `TestALateLogBringsNoStampedeOnTheLeader` dips the leader's network for a second. [A later rule](late-nodes.md) blames a voter by comparing it with the others.
 
 **Still open.**
-- A region hangs on a voter that is late by less than about 200 ms. Blame should go by the other voters' receipts, which are late too when the leader is.
 - The sender has no bound of its own, since a reader that it refused would have no way to learn so. The leader can still be asked for nine copies, and for more by an earlier release's readers.

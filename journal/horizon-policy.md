@@ -93,7 +93,7 @@ In the simulator, five hosts that are each frozen for a tenth of the time gave t
 
 On `rough` with even keys no read was slow, no node fell back, and write p99 was 287.
 
-**Still open:** a timed node that renews but gets no log holds all its reads until it is barred, for about a second, even beside a neighbour that could answer.
+A node with neighbours [now leaves its reads to them](late-nodes.md), and the third rule applies only to one that is alone.
 
 **A poor clock passed for a late log.** One seed in 300 had a holder whose daemon's error was 265 ms, and whose clock was about that far ahead. By it the leader's horizon was behind too, which is the sign of a late log.
 So it stayed timed for good, and held every read for 450 ms. A holder whose own error is too large for horizons now draws no such conclusion, and goes plain.

@@ -20,7 +20,7 @@ func planHorizons(r *Replica) horizon.Plan {
 	}
 	v := terms.View{Now: r.awake, CanBeTimed: r.stamper.IsOffered() && h.Clock.IsSteady(), IsLeased: r.permit.held}
 	v.Lead, v.HasLead = h.Lead()
-	v.IsOutrun = isOutrun(r)
+	v.IsOutrun, v.HasNeighbours = isOutrun(r), r.peers.BestCovered() != 0
 	v.Meetings, v.Waited = r.stamper.Meetings.Count, r.counters.Doubts.Waited
 	if leader := r.peers.Get(r.lead.Leader.Node); leader != nil {
 		isQuiet := leader != r.self && r.awake > leader.HeardAt().Add(2*max(schedule.HorizonGap, r.peers.ReportGap()))

@@ -23,7 +23,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
-- [A region's readers get the log as late as its voter does](region-hangs-on-a-slow-voter.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)

@@ -178,3 +178,18 @@ Each node's lease, sampled twice a second, showed three things:
 
 ## A late node leaves its reads to its neighbours
 **The question.** [Those three are mended](../late-nodes.md) in the simulator, whose noise is of our own making. Do the mends hold on real hosts, or do they start another stampede?
+
+They started none. These hosts were calmer, with the worst losing 2 cores, so the gain on starved ones was not measured. Columns are single runs on the same hosts, of f1abfd6c and of the first three rules. Figures are of the worst region, and no answer was wrong.
+
+| writes offered a second | 100,000: before | after, twice | by edges: before | after | 180,000: after | 275,000: before | after | after, `tagged` |
+|---|---|---|---|---|---|---|---|---|
+| carried | all | all | all | all | all | 64% | 77% | 80% |
+| read p99 | 38 | 18; 23 | 1,142 | 9.2 | 256 | ∞ | ∞ | 733 |
+| `PING`'s there | 38 | 18; 21 | 455 | 8.8 | 26 | | | 63 |
+| write p99 | 380 | 434; 364 | 384 | 359 | 1,003 | ∞ | ∞ | ∞ |
+| the leader sends, MB a second | 82 | 81; 83 | 76 | 78 | 160 | 133 | 211 | 195 |
+
+The 1,142 was a starved generator's machine. In the run with 434, the leader's host took 0.7 of its cores, against 0.1.
+
+**What gives way now is the applier.** It took 3.3 to 4.5 µs a write on these processors, and was 60 to 85% busy in profiles. A node with a slow or crowded core falls behind from about 180,000, and stops taking the log.
+The network is not the limit: a plain sender on the leader's machine got 450 MB a second to five regions. The sending thread was half busy. The loop was 65% busy at 180,000, with 13,000 slots a second, and a third once slots were larger.

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -193,6 +193,24 @@ func TestAHeavyLogTakesANarrowTree(t *testing.T) {
 			if copies := counts.over(n.Outbound()) / counts.over(Links{c.leader.Link(voter)}); copies > 2.2 {
 				c.Failf("too slow: %s sent %.1f copies of the log", n, copies)
 			}
+		}
+		c.load.Stop()
+	})
+}
+
+// The way to all the readers beside the leader is slow, so each of them sees only late neighbours.
+func TestTheLeaderSendsItsRegionTwoCopiesOfAHeavyLogAtMost(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 80 * ms, Readers: 15, Tuning: replica.Tuning{HeavyLog: 1}}, func(w *World) {
+		c := newTrial(w, 0)
+		readers := c.readersBeside(c.leader)
+		From([]*Node{c.leader}, readers).Slow(300*ms, wire.LogLane)
+		c.Run(500 * ms)
+		counts := c.countLog()
+		c.Run(2 * time.Second)
+		log := counts.over(Links{c.leader.Link(c.anotherVoter())})
+		if copies := counts.over(From([]*Node{c.leader}, readers)) / log; copies > 2.5 {
+			c.Failf("too slow: the leader sent %.1f copies of the log to its region", copies)
 		}
 		c.load.Stop()
 	})

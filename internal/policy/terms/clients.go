@@ -8,6 +8,7 @@ import (
 
 // A late log holds every read of a timed holder. With plain grants it holds the writes instead, and so, in every region,
 // the reads that meet those writes and all that are queued behind them. Which is worse depends on the clients.
+// That is asked only of a node that is alone in its region. Among many plain holders, some one is always late.
 //
 // The gate sees only the first waiting read of a connection whose replies come in order. So few reads wait
 // there at once if the clients are of that kind, and thousands if they are not. That number, against the

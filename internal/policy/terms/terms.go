@@ -51,7 +51,7 @@ type View struct {
 	HasLead bool
 
 	// IsOutrun says that the horizons are ahead at a neighbour, and clearly further than here.
-	IsOutrun bool
+	IsOutrun, HasNeighbours bool
 
 	// LogIsLate says that the leader is not heard, or that its own horizon is behind too.
 	LogIsLate bool
@@ -157,7 +157,7 @@ func (c *Chooser) judge(v View) condition {
 		return behind
 	case v.Lead < -absence: // If it stays so, it loses its lease (R10).
 		return absent
-	case c.clients.preferPlain() || v.Now >= c.laggingSince.Add(steadyLag):
+	case !v.HasNeighbours && c.clients.preferPlain() || v.Now >= c.laggingSince.Add(steadyLag):
 		return behind
 	}
 	return absent

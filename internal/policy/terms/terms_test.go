@@ -83,6 +83,21 @@ func TestALateLogBringsPlainGrantsIfAStallWouldHoldFewReads(t *testing.T) {
 	}
 }
 
+func TestALateLogBringsNoPlainGrantsAmongNeighbours(t *testing.T) {
+	h, v := timedHolder(t), hiccuping
+	v.HasNeighbours = true
+	h.expect("its log is late", v, time.Second, 0)
+}
+
+func TestAHolderThatIsOutrunGivesUpItsPlainGrants(t *testing.T) {
+	h, v := timedHolder(t), hiccuping
+	h.see(shortOfVote, time.Second)
+	h.expect("after a fallback", healthy, time.Second, time.Second)
+	v.IsOutrun = true
+	h.expect("while it is outrun", v, 3*time.Second, 0)
+	h.expect("once it has caught up", healthy, time.Second, 0)
+}
+
 func TestALateLogBringsNoPlainGrantsToAFewSharedConnections(t *testing.T) {
 	h := timedHolder(t)
 	h.meetsEvery, h.waiting = 100*ms, 8

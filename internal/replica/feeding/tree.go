@@ -45,6 +45,21 @@ func (f *Feeder) parentPlace() int {
 	return (place - 1) / fanOut
 }
 
+// hasEnoughChildren reports whether a peer leads, and sends a heavy log to as many earlier readers as it should.
+// When the first of them is slow, the log is late at all below it, and each would turn to the leader.
+func (f *Feeder) hasEnoughChildren(p *peers.Peer) bool {
+	if !f.isHeavy || !p.Is(wire.Leading) {
+		return false
+	}
+	children := 0
+	for _, q := range f.peers.Others() {
+		if !q.IsVoter() && q.Report().Feed == p.Node && f.isFitNeighbour(q) && !f.isDeserted(q) {
+			children++
+		}
+	}
+	return children >= heavyFanOut
+}
+
 // rankInTree is lowest for the neighbour that this reader should take the log from. Readers must sort before it.
 func (f *Feeder) rankInTree(parent int, p *peers.Peer) int {
 	// These are in order of preference.

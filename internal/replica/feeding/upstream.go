@@ -78,7 +78,7 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 	}
 	leader, parent, mayLookAfar := source(), f.parentPlace(), f.mayLookAfar(v)
 	for _, p := range f.peers.Others() {
-		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && (best == nil || f.compareFeeds(v, parent, leader, p, best) < 0) {
+		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && !f.hasEnoughChildren(p) && (best == nil || f.compareFeeds(v, parent, leader, p, best) < 0) {
 			best = p
 		}
 	}
