@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
@@ -91,6 +92,7 @@ type part struct {
 	asker    wire.NodeID
 	greeting greeting
 	held     *store.Held // nil without a cut
+	isUsed   atomic.Bool // it has been asked for more than a ping
 }
 
 func (n *Node) newPart(ctx context.Context, asker wire.NodeID, g greeting) (p *part, err error) {
@@ -134,9 +136,12 @@ func (p *part) reach(ctx context.Context, r *Request) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, r.Patience, errBehind)
 	defer cancel()
 	switch {
+	case p.held != nil && r.Kind == ping && !p.isUsed.Load():
+		return p.held.CheckSpare()
 	case p.held != nil && r.Kind == ping:
 		return p.held.Check()
 	case p.held != nil:
+		p.isUsed.Store(true)
 		if err := p.held.Await(ctx); err != nil {
 			return err
 		}

@@ -22,7 +22,10 @@ var errReleased = errors.New("the state as of that slot is no longer held")
 // the values that are overwritten. Any goroutine may use it.
 type Held struct {
 	store *Store
-	room  machine.Room // when it was asked for
+	// These are as of when it was asked for.
+	room     machine.Room
+	wasTight bool
+
 	ctx   context.Context
 	end   context.CancelFunc
 	taken chan struct{} // closed once the rest is set
@@ -43,7 +46,7 @@ type cuts struct {
 }
 
 func (s *Store) newHeld(ctx context.Context) *Held {
-	h := &Held{store: s, room: s.Room(), taken: make(chan struct{})}
+	h := &Held{store: s, room: s.Room(), wasTight: s.IsTight(), taken: make(chan struct{})}
 	h.ctx, h.end = context.WithCancel(ctx)
 	stop := context.AfterFunc(s.ctx, h.end)
 	context.AfterFunc(h.ctx, func() { stop() })
@@ -143,6 +146,15 @@ func (h *Held) Check() error {
 		return errReleased
 	}
 	return nil
+}
+
+// CheckSpare is Check for a state that is held only in case another node fails. That must never cost a write.
+func (h *Held) CheckSpare() error {
+	if h.store.Room() != h.room && h.room == machine.Ample || h.store.IsTight() && !h.wasTight {
+		h.end()
+		return errWithdrawn
+	}
+	return h.Check()
 }
 
 // Await returns once the state is held. The methods below must follow it, or Hold.

@@ -186,3 +186,17 @@ func TestACutIsHeldAsOfExactlyItsSave(t *testing.T) {
 		t.Errorf("a read of keys that it lacks: %v", err)
 	}
 }
+
+func TestASpareHoldGivesWayBeforeOneThatIsRead(t *testing.T) {
+	d, err := openIdle(testDir, testOptions(vfs.NewMem())) // Nothing measures its room again.
+	must(t, err)
+	defer func() { must(t, d.Close()) }()
+	for _, room := range []machine.Room{machine.Ample, machine.Scarce, machine.Exhausted} {
+		d.space.room.Store(uint32(machine.Ample))
+		spare, read := d.ExpectCut(t.Context(), 1), d.ExpectCut(t.Context(), 3)
+		d.space.room.Store(uint32(room))
+		if a, b := spare.CheckSpare(), read.Check(); (a == nil) != (room == machine.Ample) || (b == nil) != (room != machine.Exhausted) {
+			t.Errorf("with the room %v, the spare says %v and the other %v", room, a, b)
+		}
+	}
+}

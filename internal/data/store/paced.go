@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -14,9 +16,14 @@ const minBackupRate = 16 << 20
 // WritePacedBackup is WriteBackup for a caller that is in no hurry. It leaves the disk, the network and the
 // cores to clients, and goes faster than minBackupRate only if it must to end in about the given time.
 func (s *Store) WritePacedBackup(ctx context.Context, out io.Writer, head Head, within time.Duration) error {
-	rate := max(minBackupRate, int64(float64(s.space.used.Load())/within.Seconds()))
 	return s.transfer(ctx, nil, func(ctx context.Context) error {
-		return s.send(ctx, &pacedWriter{out, pacer{ctx: ctx, rate: rate}}, request{}, head, rate)
+		o, err := s.takeOffer(backup.Place{}, head, share.Whole)
+		if err != nil {
+			return err
+		}
+		size := max(s.space.used.Load(), o.image.header.Estimate) // It may be gathered from many disks.
+		rate := max(minBackupRate, int64(float64(size)/within.Seconds()))
+		return s.sendOffer(ctx, &pacedWriter{out, pacer{ctx: ctx, rate: rate}}, o, request{}, rate)
 	})
 }
 

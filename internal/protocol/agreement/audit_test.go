@@ -76,6 +76,37 @@ func TestAShareIsComparedOnlyWithTheSameShare(t *testing.T) {
 	}
 }
 
+// A keeper that is itself a copy hears from three voters. The sums of y's replica may have been copied from x's.
+func TestAnAuditThatRestsOnACopyIsNoSource(t *testing.T) {
+	hear := func(isCopied bool, hashes map[wire.NodeID]uint64) (*Tally, Finding) {
+		keeper := startTally(share.Whole, func(share.Share) (wire.Slot, uint64) { return 1, 0 })
+		keeper.cfg.Source = func() wire.NodeID { return "another" }
+		keeper.cfg.Voters = func([]Voter) (voters []Voter) {
+			for _, name := range []wire.NodeID{"x", "y", "z"} {
+				voters = append(voters, Voter{Node: name, Heard: true, Flags: wire.HasJoined})
+			}
+			return voters
+		}
+		var last Finding
+		for _, name := range []wire.NodeID{"z", "x", "y"} {
+			voter := startTally(share.Whole, func(share.Share) (wire.Slot, uint64) { return 1, hashes[name] })
+			last = keeper.Compare(name, &wire.Grant{Outcome: voter.OutcomeAt(1), Audit: voter.Audited(), AuditIsCopied: isCopied && name == "y"}, 1)
+		}
+		return keeper, last
+	}
+	for _, isCopied := range []bool{false, true} {
+		if _, finding := hear(isCopied, map[wire.NodeID]uint64{"x": 9, "y": 9}); (finding == Outvoted) == isCopied {
+			t.Errorf("y is a copy: %v, and against x and y the finding is %v", isCopied, finding)
+		}
+		if keeper, finding := hear(isCopied, map[wire.NodeID]uint64{"z": 9}); (finding == Confirmed) == isCopied || keeper.IsDisputed() != isCopied {
+			t.Errorf("y is a copy: %v, and against z the finding is %v, with the disputes %v", isCopied, finding, keeper.Disputes())
+		}
+	}
+	if _, finding := hear(true, nil); finding != Confirmed {
+		t.Errorf("all agree, and the finding is %v", finding)
+	}
+}
+
 func TestAContradictedInputBringsOneAudit(t *testing.T) {
 	reader := startTally(share.Whole, func(share.Share) (wire.Slot, uint64) { return 1, 0 })
 	reader.NoteContradictions(1, 2)

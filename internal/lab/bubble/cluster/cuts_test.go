@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -182,7 +183,9 @@ func (c *Cluster) fillLarge() map[string]string {
 	data, app := c.fill(100), c.Redis(c.Nodes[0].Client)
 	for i := range 300 {
 		key := fmt.Sprint("large:", i)
-		data[key] = strings.Repeat(fmt.Sprintf("%020d", i*i*7919), 2000)
+		value := make([]byte, 30_000)
+		_, _ = rand.Read(value) // It never fails.
+		data[key] = string(value)
 		c.check(app.Set(c.t.Context(), key, data[key], 0).Err())
 	}
 	return data
@@ -201,6 +204,72 @@ func restored(t *testing.T, options Options, path string) *Cluster {
 	c.check(c.Operator.AddShares(t.Context()))
 	c.AwaitHealth()
 	return c
+}
+
+// restoredDespiteBreaks restores into other shares. One run of the command is interrupted once it has founded
+// some of the nodes, and in the next a connection breaks halfway.
+func restoredDespiteBreaks(t *testing.T, path string) *Cluster {
+	options := withShares("", "")
+	options.Voters, options.Name = []string{"a"}, "restored"
+	options.File = func(file *config.Cluster) {
+		for i := range file.Nodes {
+			file.Nodes[i].Share, _ = share.New(i+1, 3)
+		}
+	}
+	c := New(t, options)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	time.Sleep(time.Second)
+	var notes strings.Builder
+	restoreBreaking := func(breaks int) error {
+		operator := admin.NewClient(c.File, options.Login, &lockedWriter{out: &notes})
+		operator.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.Network.Local.Dial(ctx, address)
+			if err != nil || address != c.Nodes[2].Admin {
+				return conn, err
+			}
+			return &fragile{Conn: conn, breaks: &breaks}, nil
+		}
+		_, err := operator.Restore(t.Context(), path)
+		return err
+	}
+	c.expectFailure(restoreBreaking(-1), "share 3/3")
+	if voter := c.statusOf(c.Nodes[0]); voter.ClusterID == 0 || voter.Started {
+		t.Fatalf("without one share, the voter is founded: %v, and has started: %v", voter.ClusterID != 0, voter.Started)
+	}
+	c.check(restoreBreaking(1))
+	if !strings.Contains(notes.String(), "goes on where it stopped") {
+		t.Errorf("the command has said %q", &notes)
+	}
+	c.AwaitHealth()
+	return c
+}
+
+type lockedWriter struct {
+	mu  sync.Mutex
+	out io.Writer
+}
+
+func (w *lockedWriter) Write(b []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.out.Write(b)
+}
+
+// A fragile connection breaks after 1 MB, until it has used up its breaks. With fewer than none, it breaks after 2 kB, each time.
+type fragile struct {
+	net.Conn
+	breaks  *int
+	written int
+}
+
+func (f *fragile) Write(b []byte) (int, error) {
+	if f.written += len(b); f.written > 2<<10 && *f.breaks < 0 || f.written > 1<<20 && *f.breaks > 0 {
+		*f.breaks--
+		return 0, errors.Join(net.ErrClosed, f.Close())
+	}
+	return f.Conn.Write(b)
 }
 
 // onBackupStart calls a function as the operator's next backup begins to arrive.
@@ -248,13 +317,13 @@ func TestABackupOfSharesOutlivesAKeeperAndFailsWithoutAny(t *testing.T) {
 			t.Errorf("the folder has %v", files)
 		}
 
-		next := restored(t, withShares("2/3"), path)
+		next := restoredDespiteBreaks(t, path)
 		tokens := next.Redis(next.Nodes[0].Client).Keys(ctx, "token:*").Val()
 		if len(tokens) != 1 {
 			t.Fatalf("the backup has %q", tokens)
 		}
 		data[tokens[0]] = "it"
-		next.expectData(next.Nodes[3], data)
+		next.expectData(next.Nodes[2], data)
 	})
 }
 
