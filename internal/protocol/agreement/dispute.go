@@ -41,7 +41,7 @@ func (t *Tally) isOver(d wire.Dispute) bool {
 		return true
 	}
 	sides := func(voter Voter) bool { return t.sidesWithThisNode(voter, d) }
-	vouches := func(voter Voter) bool { return sides(voter) && !(d.ByAudit && t.verdict(voter.Node).auditIsCopied) }
+	vouches := func(voter Voter) bool { return sides(voter) && (!d.ByAudit || !t.verdict(voter.Node).auditIsCopied) }
 	if t.hasMajority(vouches) {
 		t.verdict(d.Voter).isOutvoted = true
 		return true
