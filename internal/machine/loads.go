@@ -88,6 +88,9 @@ type Inputs struct {
 	Lacking Load
 	Lane    int
 
+	// IsLost says that no keeper of some such key is in reach.
+	IsLost bool
+
 	// HasToken says that the command may be a repeat, which the log answers without inputs.
 	HasToken bool
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -164,6 +165,9 @@ type Quote interface {
 
 	// NeedsRoom returns how full the disks may be for the command to be taken.
 	NeedsRoom() Room
+
+	// KeepsClearOf reports whether the command has keys, and they are all spread outside some bins.
+	KeepsClearOf(share.Spans) bool
 
 	// FitTo makes the command keep within what NeedsRoom has said, on disks that are so full. It comes after the last Estimate.
 	FitTo(Room)

@@ -25,7 +25,7 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 	n.forwarder = forward.Forwarder{Caller: n.caller, Clock: n.now, ThroughLog: n.readThroughLog}
 	n.asides.turns = fair.NewTurns(max(n.memory.builders, 1))
 	data := &forward.Data{
-		Gate: n.gate, Clock: n.now, Parse: m.ParseForwarded, Memory: n.store.GetFromMemory, Disk: n.store.GetFromDisk,
+		Gate: n.gate, Clock: n.now, Parse: m.ParseForwarded, Memory: orHead(m, n.store.GetFromMemory), Disk: orHead(m, n.store.GetFromDisk),
 		HasKeys: n.store.LoadAtOnce, Load: n.loadForPeer, Aside: n.asides.run,
 	}
 	kept := &facts.Data{
@@ -41,6 +41,16 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 		forward.Respond(session, data)
 		facts.Serve(session, kept)
 		return session
+	}
+}
+
+func orHead(m *kv.Machine, get machine.Getter) machine.Getter {
+	return func(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+		if value, found, known = get(dst, key, hash, limit); known {
+			return value, found, true
+		}
+		value, known = m.ForeignHead(dst, key, hash, limit)
+		return value, known, known
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -16,9 +17,10 @@ func publishView(r *Replica) {
 	if !r.published.Due(r.awake, tick) && isSameLog && last.Roster == r.chosen.view && last.MayTell == r.answers() {
 		return
 	}
+	near := neighbours(r)
 	r.cfg.Views.Store(&link.View{
 		Cluster: r.cluster, Era: r.lead.Ballot.Era, Lineage: r.chosen.lineage, MayTell: r.answers(),
-		Roster: r.chosen.view, ShutOut: r.door.ShutOut(), Peers: neighbours(r),
+		Roster: r.chosen.view, ShutOut: r.door.ShutOut(), Peers: near, Lost: lostBins(r, near),
 	})
 }
 
@@ -45,4 +47,19 @@ func neighbours(r *Replica) []link.Peer {
 	}
 	slices.SortStableFunc(all, func(a, b link.Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
 	return all
+}
+
+// lostBins does not count a keeper that is being rebuilt, or is in dispute, since that gives no facts.
+func lostBins(r *Replica, near []link.Peer) share.Spans {
+	if r.cfg.Share.IsWhole() {
+		return nil
+	}
+	shares := []share.Share{r.cfg.Share}
+	for _, member := range near {
+		if p := r.peers.Get(member.Node); p.Is(wire.HasJoined) && !p.Is(wire.Disputed) {
+			shares = append(shares, member.Share)
+		}
+	}
+	_, lost := share.Whole.Selection().Divide(shares)
+	return lost
 }

@@ -116,7 +116,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
 	c.reader.init(&s.options, ownRoom)
-	c.nearby.state = s.options.State
+	c.nearby = nearby{state: s.options.State, heads: s.options.Machine}
 	c.reader.KeepTo(&c.nearby)
 	c.series.init(&c.reader, &c.nearby)
 	c.charge(s.anonymous)

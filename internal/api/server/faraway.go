@@ -23,10 +23,17 @@ const (
 // Builders are few, and every large reply needs one, so none may be caught by a hung disk. Another goroutine
 // therefore reads each key that is not in memory. If that is late, the builder gives up, and its
 // connection waits alone. While one key is late no builder asks for another, so such goroutines stay few.
+//
+// A key outside the node's share is fetched from a keeper likewise (R35), one at a time, so the values need not fit in memory together.
+// Keepers may be far away, so all such waits of one look share its patience.
 type faraway struct {
 	server   *Server
+	user     machine.User
 	patience time.Duration
 	gaveUpOn *diskRead
+
+	keepersTime time.Duration // spent so far
+	lacksKeeper bool
 }
 
 type diskRead struct {
@@ -54,8 +61,8 @@ func (f *faraway) GetFromMemory(dst, key []byte, hash uint64, limit int) (value 
 	if value, found, known = s.options.State.GetAtOnce(dst, key, hash, limit); known {
 		return value, found, true
 	}
-	if !s.options.Keeps(key, hash) { // The read then goes to a keeper: see readElsewhere.
-		return dst, false, false
+	if !s.options.Keeps(key, hash) {
+		return f.getForeign(dst, key, hash, limit)
 	}
 	if f.gaveUpOn == nil {
 		f.gaveUpOn = s.lateRead.unfinished()
@@ -70,6 +77,41 @@ func (f *faraway) GetFromMemory(dst, key []byte, hash uint64, limit int) (value 
 		return dst, false, false
 	}
 	return append(dst, read.value...), read.found, true
+}
+
+// getForeign may need several fetches: one can join another that brings only a head, and the table can drop the key.
+func (f *faraway) getForeign(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	o := &f.server.options
+	for fetches := 0; f.gaveUpOn == nil && !f.lacksKeeper; fetches++ {
+		if value, found, known = o.State.GetFromMemory(dst, key, hash, limit); known {
+			return value, found, true
+		}
+		if value, known = o.Machine.ForeignHead(dst, key, hash, limit); known {
+			return value, true, true
+		}
+		f.lacksKeeper = fetches == maxFetches || !f.awaitKeeper(bytes.Clone(key), hash)
+	}
+	return dst, false, false
+}
+
+// awaitKeeper reports false if no keeper will give the key. If it stops waiting, it sets gaveUpOn.
+func (f *faraway) awaitKeeper(key []byte, hash uint64) (mayCome bool) {
+	o, read := &f.server.options, &diskRead{began: time.Now(), done: make(chan struct{})}
+	load := machine.Load{User: f.user, Keys: [][]byte{key}, Hashes: []uint64{hash}, Values: true}
+	if !o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { read.found = isLoaded; close(read.done) }) {
+		return false
+	}
+	hasEnded := read.endsWithin(f.patience - f.keepersTime)
+	f.keepersTime += time.Since(read.began)
+	if !hasEnded {
+		f.gaveUpOn = read
+	}
+	return !hasEnded || read.found
+}
+
+// isHopeless reports whether another look would fare no better with the keepers.
+func (f *faraway) isHopeless() bool {
+	return f.lacksKeeper || f.gaveUpOn != nil && f.keepersTime >= hungDiskTime
 }
 
 func (s *Server) startDiskRead(key []byte, hash uint64, limit int) *diskRead {
@@ -101,7 +143,7 @@ func (r *diskRead) hasEnded() bool {
 
 // poppable is kv.Poppable, unless the disk hangs or no keeper answers. The key then counts as missing.
 func (s *Server) poppable(user machine.User, key []byte) (kind blocking.Kind, size int, _ error) {
-	state := &patientState{State: s.options.State, far: faraway{server: s, patience: hungDiskTime}, user: user}
+	state := &patientState{State: s.options.State, far: faraway{server: s, user: user, patience: hungDiskTime}}
 	kind, size = kv.Poppable(state, key)
 	return kind, size, state.failure
 }
@@ -109,28 +151,19 @@ func (s *Server) poppable(user machine.User, key []byte) (kind blocking.Kind, si
 type patientState struct {
 	machine.State
 	far     faraway
-	user    machine.User
 	failure error
 }
 
 func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	for fetches := 0; s.failure == nil; s.far.gaveUpOn = nil {
+	for ; s.failure == nil; s.far.gaveUpOn = nil {
 		switch value, found, known := s.far.GetFromMemory(dst, key, hash, limit); {
 		case known:
 			return value, found
-		case s.far.gaveUpOn == nil:
-			if fetches++; fetches > maxFetches || !s.awaitKeeper(key, hash) {
-				s.failure = errNoKeeper
-			}
+		case s.far.isHopeless():
+			s.failure = errNoKeeper
 		case !s.far.gaveUpOn.endsWithin(hungDiskTime):
 			s.failure = errDiskHangs
 		}
 	}
 	return dst, false
-}
-
-func (s *patientState) awaitKeeper(key []byte, hash uint64) (isLoaded bool) {
-	o, ended := &s.far.server.options, make(chan bool, 1)
-	load := machine.Load{User: s.user, Keys: [][]byte{key}, Hashes: []uint64{hash}, Values: true}
-	return o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ended <- isLoaded }) && <-ended
 }

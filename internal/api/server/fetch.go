@@ -53,6 +53,7 @@ type Loaders interface {
 // A nearby is the part of the state that a connection may read by itself. It notes the keys that a read has missed.
 type nearby struct {
 	state  State
+	heads  *kv.Machine
 	gets   int
 	missed keyList
 }
@@ -71,11 +72,14 @@ func (n *nearby) GetFromMemory(dst, key []byte, hash uint64, limit int) (value [
 	} else {
 		value, found, known = n.state.GetFromMemory(dst, key, hash, limit)
 	}
-	if !known {
+	if known {
+		return value, found, true
+	}
+	if value, known = n.heads.ForeignHead(dst, key, hash, limit); !known {
 		n.missed.keys = append(n.missed.keys, bytes.Clone(key))
 		n.missed.hashes = append(n.missed.hashes, hash)
 	}
-	return value, found, known
+	return value, known, known
 }
 
 // besides adds what was missed to a read's own keys. Those are all wanted, since a read may stop at its first miss.
@@ -94,7 +98,7 @@ func (n *nearby) besides(own keyList) keyList {
 func (c *conn) noteMisses(r *request) bool {
 	missed := c.nearby.missed.hashes
 	r.cold = len(missed) > 0 && int(r.fetches) < r.allowedFetches(missed[0])
-	if r.cold && r.fetches > 0 { // A keeper sends only the head of a large value.
+	if r.cold && r.fetches > 0 { // A keeper has sent only the head of a large value. A builder fetches the rest.
 		r.cold = c.server.options.Keeps(c.nearby.missed.keys[0], missed[0])
 	}
 	return r.cold

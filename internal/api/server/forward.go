@@ -8,7 +8,6 @@ import (
 	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/link"
-	shares "github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -25,20 +24,7 @@ func (o *Options) readElsewhere(p *pending, now wire.Time, done machine.Done) {
 		o.Backend.Read(command, done)
 		return
 	}
-	r := forward.Read{Command: command, Keys: p.keys, Done: done}
-	if o.Gate.Allows(now, p.keys) { // It may have large values outside this node's share, which only a keeper can read.
-		r.Bins = binsOf(o.Machine.Spreading(), p.keys)
-	}
-	o.Forwarder.Forward(r)
-}
-
-func binsOf(spreading shares.Spreading, keys [][]byte) (bins []shares.Bin) {
-	for _, key := range keys {
-		if spreading.IsOn() && shares.IsSpread(key) {
-			bins = append(bins, spreading.Seed.Bin(key))
-		}
-	}
-	return bins
+	o.Forwarder.Forward(forward.Read{Command: command, Keys: p.keys, Done: done})
 }
 
 // forwardInOrder is for a read of a run: see sequence/forwarded.go.

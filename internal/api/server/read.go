@@ -56,7 +56,12 @@ func (c *conn) readLarge(r *request) (answered bool) {
 	}
 	c.lag.large = true
 	for patience := firstDiskPatience; ; patience = min(2*patience, hungDiskTime) {
-		answered, late := c.tryLargeRead(r, patience)
+		answered, state := c.tryLargeRead(r, patience)
+		late := state.gaveUpOn
+		if !answered && state.isHopeless() {
+			c.refuseLargeRead(r, errRefusedNoKeeper)
+			return true
+		}
 		if answered || late == nil {
 			return answered || c.dead // or the protocol's loop would do the work, for nobody
 		}
@@ -79,8 +84,8 @@ func (c *conn) refuseLargeRead(r *request, why error) {
 	c.endReply()
 }
 
-// tryLargeRead also returns the read of the disk that it has given up on, if any.
-func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, late *diskRead) {
+// tryLargeRead also returns the state as its builder has left it.
+func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, state faraway) {
 	endScriptTurn := func() {}
 	if r.command.RunsScript(r.args) {
 		endScriptTurn = c.scriptTurn()
@@ -88,7 +93,7 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 	}
 	c.build(func(b *builder) {
 		defer endScriptTurn() // before the reply is sent, which may wait for the client
-		b.state = faraway{server: c.server, patience: patience}
+		b.state = faraway{server: c.server, user: c.owner.User(), patience: patience}
 		start := len(c.out)
 		c.beginReply(r)
 		tagEnd := len(c.out)
@@ -97,9 +102,9 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 		} else if c.isShared && r.tagged && len(c.out)-tagEnd > resp.MaxShared {
 			c.out = resp.AppendError(c.out[:tagEnd], resp.ErrLarge.Error())
 		}
-		late = b.state.gaveUpOn
+		state = b.state
 	})
-	return answered, late
+	return answered, state
 }
 
 // clientShared is CLIENT SHARED ON|OFF, with which the Go client keeps large replies from delaying its others.

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -219,6 +220,29 @@ func TestSettingTimeBackRevivesNoKey(t *testing.T) {
 		n.applySlot(chore)
 	}
 	n.expectAt(10_050, "GET bull:k", "$1 6")
+}
+
+func TestTimeIsNotSetBackWhileALostShareHasAClosedKey(t *testing.T) {
+	const hour = 3_600_000
+	n := newSpreadNode(t, 0, "SET k v PX 100")
+	closed := n.now.Milliseconds() + hour
+	n.away["k"], n.LostBins = true, func() share.Spans { return share.Spans{share.Whole.Span()} }
+	n.log(Close(closed))
+	for range 5 {
+		n.do("SET bull:other 1")
+		n.doChores()
+	}
+	if n.ClosedTime() != closed {
+		t.Fatal("time was set back, which revives the key")
+	}
+	n.away["k"], n.LostBins = false, func() share.Spans { return nil }
+	for range 5 {
+		n.do("SET bull:other 1")
+		n.doChores()
+	}
+	if n.ClosedTime() == closed || n.count(machine.Data, "k") != 0 {
+		t.Error("the key has not been cleared since its share came back")
+	}
 }
 
 // A lifetime would count from the closed time, and a stated deadline before it would delete the key.

@@ -3,11 +3,13 @@ package kv
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/share"
 )
 
 const (
@@ -51,8 +53,10 @@ var (
 type deadlines struct {
 	keys *keyFilter
 
-	// from is at or before every entry.
+	// from is at or before every entry that has not been passed over.
 	from int64
+
+	passed passedOver
 
 	// front, unless nil, is a whole entry that is too. Very many keys may have the same deadline, and
 	// each search would otherwise pass the tombstones of all that have ended.
@@ -75,6 +79,37 @@ type deadlines struct {
 	oldest  []byte // entry, as of the last round
 	found   int    // keys, since the last round began
 }
+
+// A passedOver is the due keys whose share has no keeper in reach. No chore could end them (R34), so searches leave them
+// behind. Otherwise they would head the index for good, and the brake would take them for a backlog and slow all writers.
+type passedOver struct {
+	seed     share.Seed
+	bins     share.Spans
+	earliest int64 // of their deadlines
+}
+
+// takes reports whether an entry is to be passed over, and notes it.
+func (p *passedOver) takes(entry []byte) bool {
+	if !p.bins.Have(p.seed, entry[numberSize:]) {
+		return false
+	}
+	p.earliest = min(p.earliest, int64(numberOf(entry)))
+	return true
+}
+
+// passOver says which bins are lost. If that has changed, searches go back for all that they have left behind.
+func (d *deadlines) passOver(seed share.Seed, lost share.Spans) {
+	if slices.Equal(lost, d.passed.bins) {
+		return
+	}
+	if d.passed.earliest != noDeadline {
+		d.from, d.front, d.resume, d.found = d.earliest(), nil, nil, 0
+	}
+	d.passed = passedOver{seed, lost, noDeadline}
+}
+
+// earliest is at or before every entry.
+func (d *deadlines) earliest() int64 { return min(d.from, d.passed.earliest) }
 
 // A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
 // A key that is not in it has none, so overwriting it needs no look at the old value. The
@@ -116,7 +151,7 @@ func (f *keyFilter) clear() {
 }
 
 func loadDeadlines(state machine.State) deadlines {
-	d := deadlines{keys: new(keyFilter), from: noDeadline, older: noDeadline, newer: noDeadline}
+	d := deadlines{keys: new(keyFilter), from: noDeadline, older: noDeadline, newer: noDeadline, passed: passedOver{earliest: noDeadline}}
 	count := 0
 	state.Scan(machine.Records, []byte{recordDeadline}, []byte{recordDeadline + 1}, func(entry, _ []byte) bool {
 		d.from = min(d.from, int64(numberOf(entry)))
@@ -161,11 +196,7 @@ func (d *deadlines) review(state machine.State, now int64, position uint64) (lat
 		d.older, d.olderAt, d.newer = d.newer, position, noDeadline
 		return false
 	})
-	oldest := indexAt(now + 1)
-	state.Scan(machine.Records, d.start(), indexAt(now+1), func(entry, _ []byte) bool {
-		oldest = bytes.Clone(entry)
-		return false
-	})
+	oldest, isLost := d.findOldest(state, now)
 	deadline, unsaved := int64(numberOf(oldest)), min(d.older, d.newer)
 	d.from = min(deadline, unsaved)
 	d.front = nil
@@ -178,7 +209,26 @@ func (d *deadlines) review(state machine.State, now int64, position uint64) (lat
 	}
 	d.oldest = oldest
 	d.found = 0
+	if isLost {
+		return 0
+	}
 	return time.Duration(min(now-deadline, math.MaxInt32)) * time.Millisecond
+}
+
+// findOldest returns the first due entry that is not passed over, or the place after them all.
+// If there are too many to pass at once, it returns one of those.
+func (d *deadlines) findOldest(state machine.State, now int64) (oldest []byte, isLost bool) {
+	oldest, count := indexAt(now+1), 0
+	state.Scan(machine.Records, d.start(), indexAt(now+1), func(entry, _ []byte) bool {
+		count++
+		takes := d.passed.takes(entry)
+		if takes && count < roundLimit.keys {
+			return true
+		}
+		oldest, isLost = bytes.Clone(entry), takes
+		return false
+	})
+	return oldest, isLost
 }
 
 func (d *deadlines) start() []byte {
@@ -216,12 +266,16 @@ func (d *deadlines) due(state machine.State, form byte, now int64, limit reapLim
 	if from == nil {
 		from = d.start()
 	}
-	count, size := 0, 0
+	count, passed, size := 0, 0, 0
 	var previous uint64
 	state.Scan(machine.Records, from, indexAt(now+1), func(entry, _ []byte) bool {
-		if count == limit.keys || size >= limit.bytes {
+		if count == limit.keys || size >= limit.bytes || passed == roundLimit.keys {
 			d.resume = bytes.Clone(entry)
 			return false
+		}
+		if d.passed.takes(entry) {
+			passed++
+			return true
 		}
 		start := entry[:numberSize]
 		if count%keysPerReap == 0 {

@@ -234,10 +234,10 @@ func (m *Machine) gather(s *supply, view *window.View, parsed staged, command []
 		in.Lacking.User, in.Lacking.Supplied = parsed.Footprint().User, len(in.Lacking.Keys)
 	}
 	for i, key := range in.Lacking.Keys {
-		if m.isForeign(key, in.Lacking.Hashes[i]) {
+		if in.Lane == 0 && m.isForeign(key, in.Lacking.Hashes[i]) {
 			in.Lane = 1 + int(view.Seed.Bin(key)>>(16-laneBits))
-			break
 		}
+		in.IsLost = in.IsLost || m.LostBins().Have(view.Seed, key)
 	}
 	return in
 }

@@ -190,7 +190,7 @@ type orphanSearch struct {
 }
 
 func (s *orphanSearch) chores(m *Machine) (chores [][]byte) {
-	suspects := s.appendPatrolled(s.suspects(m.state), m)
+	suspects := s.appendPatrolled(s.suspects(m), m)
 	count := len(suspects) / suspectSize
 	if count == 0 {
 		return nil
@@ -202,15 +202,30 @@ func (s *orphanSearch) chores(m *Machine) (chores [][]byte) {
 	return chores
 }
 
-func (s *orphanSearch) suspects(state machine.Scanner) (suspects []byte) {
-	state.Scan(machine.Records, appendNumber(nil, recordSuspect, s.firstSuspect), []byte{recordSuspect + 1}, func(key, _ []byte) bool {
-		if suspects == nil {
+// suspects leaves out those that no chore could judge just now. If they are very many, only the patrol finds the others.
+func (s *orphanSearch) suspects(m *Machine) (suspects []byte) {
+	seen := 0
+	m.state.Scan(machine.Records, appendNumber(nil, recordSuspect, s.firstSuspect), []byte{recordSuspect + 1}, func(key, _ []byte) bool {
+		if seen++; seen == 1 {
 			s.firstSuspect = numberOf(key)
 		}
-		suspects = append(suspects, key[1:]...)
-		return len(suspects) < maxSuspectsPerRound*suspectSize
+		if !m.hasLostOwner(binary.BigEndian.Uint64(key[numberSize:])) {
+			suspects = append(suspects, key[1:]...)
+		}
+		return seen < maxSuspectsPerRound
 	})
 	return suspects
+}
+
+// hasLostOwner guesses whether a generation belongs to a key that has no keeper in reach. It goes by what a chore has loaded.
+func (m *Machine) hasLostOwner(generation uint64) bool {
+	lost := m.LostBins()
+	if lost == nil {
+		return false
+	}
+	key := pageName{generation, ownerPage}.appendKey(nil)
+	page, _, _ := (&rationedDisk{machine: m}).GetFromMemory(nil, key, gate.Hash(key), 1+MaxKeySize)
+	return len(page) > 0 && lost.Have(m.Spreading().Seed, page[1:])
 }
 
 // appendPatrolled looks at the next few of all generations, and appends the orphans among them.
@@ -231,7 +246,7 @@ func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
 	disk := &rationedDisk{machine: m, reads: maxPatrolDiskReads}
 	c := &call{memory: disk, account: account{allowance: unmetered}}
 	for _, generation := range generations {
-		if listed[generation] {
+		if listed[generation] || m.hasLostOwner(generation) {
 			continue
 		}
 		kind, isKnown := c.orphaned(generation)

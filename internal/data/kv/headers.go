@@ -46,6 +46,15 @@ func (m *Machine) KeepHead(key, head []byte, isCurrent func() bool) {
 // HasHead implements facts.Heads.
 func (m *Machine) HasHead(key []byte) bool { return m.largeHeaders.find(key) != nil }
 
+// ForeignHead is for a read that has missed a key in memory. It answers if only a header is wanted, and a keeper has given that.
+func (m *Machine) ForeignHead(dst, key []byte, hash uint64, limit int) (value []byte, isKnown bool) {
+	if limit > maxRecordHeader || !m.isForeign(key, hash) {
+		return dst, false
+	}
+	header := m.largeHeaders.find(key)
+	return append(dst, header[:min(len(header), limit)]...), header != nil
+}
+
 // note must follow every change to the state.
 func (h *largeHeaders) note(ch *change) {
 	if len(ch.record) >= largeRecord {

@@ -22,6 +22,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/flat"
 )
@@ -79,9 +80,12 @@ type Retention struct {
 // Clocks and Retention only decide which chores to propose. The only times that a
 // result depends on are those written into the log.
 type Machine struct {
-	// Retention and Once may be changed before the machine is first used.
+	// These may be changed before the machine is first used.
 	Retention Retention
 	Once      once.Rule
+
+	// LostBins returns those of which no keeper is in reach. It only decides what is proposed. Any goroutine may call it.
+	LostBins func() share.Spans
 
 	state machine.State
 	cache cache // the state, unless it has every key in memory
@@ -158,6 +162,7 @@ func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
 	m := &Machine{
 		Retention: Retention{TokenMemory: func() int64 { return 2 << 30 }, StreamBytes: 1 << 30},
 		Once:      once.Standard,
+		LostBins:  func() share.Spans { return nil },
 		state:     state,
 		tokenRoom: room,
 	}
@@ -319,7 +324,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}
 	if m.isMended() {
-		chores = append(chores, m.scripts.clock.chores(now, m.deadlines.from)...)
+		chores = append(chores, m.scripts.clock.chores(now, m.deadlines.earliest())...)
 	}
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
 		chores = append(chores, m.nextTick())

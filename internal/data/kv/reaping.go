@@ -14,6 +14,7 @@ func (m *Machine) ExpiryChores(now wire.Time) [][]byte {
 	if now.Wall == 0 {
 		return nil
 	}
+	m.deadlines.passOver(m.Spreading().Seed, m.LostBins())
 	m.brake.Review(m.deadlines.review(m.state, max(now.Wall.Milliseconds(), m.ClosedTime()), m.stream.last))
 	return m.reapChores(now, roundLimit)
 }

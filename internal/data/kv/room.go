@@ -1,6 +1,11 @@
 package kv
 
-import "github.com/perchdb/perch/internal/machine"
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/share"
+)
 
 // This file says how full the disks may be for each command to be logged. That is never
 // asked while one runs, since free space differs between nodes.
@@ -36,6 +41,14 @@ func (q *quote) NeedsRoom() machine.Room {
 		room = min(room, command.needsRoom())
 	}
 	return room
+}
+
+func (q *quote) KeepsClearOf(bins share.Spans) bool {
+	spreading := q.machine.Spreading()
+	if q.parse(); q.op == nil || len(q.op.keys) == 0 || !spreading.IsOn() {
+		return false
+	}
+	return !slices.ContainsFunc(q.op.keys, func(key []byte) bool { return !share.IsSpread(key) || bins.Have(spreading.Seed, key) })
 }
 
 // canHide reports whether the command can become a formHidingRead, which needs no room.

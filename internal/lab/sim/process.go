@@ -133,6 +133,7 @@ func newProcess(n *Node) *process {
 	}
 	p.onTimer = p.flushIfDue
 	p.machine.Once = w.options.Once
+	p.machine.LostBins = p.requests.views.Lost
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()
 	p.build = n.Build

@@ -23,8 +23,8 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// A few large values would push all else out of a table, and EXISTS or DEL needs only their types and deadlines. So unless a
-// write needs all of one, only its head comes. A read of it is forwarded to a keeper, which takes no longer than to fetch it.
+// A few large values would push all else out of a table, and EXISTS or DEL needs only their types and deadlines. So only
+// the head of one comes, unless the asker says that it needs all.
 const (
 	largeValue = 64 << 10
 	headSize   = 32

@@ -10,7 +10,6 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/link"
-	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -32,9 +31,6 @@ type Read struct {
 	Keys    [][]byte
 	Done    machine.Done // must not block
 
-	// Bins, if set, are those of the keys. The responder must then store them all.
-	Bins []share.Bin
-
 	// These are as in a link.Call.
 	Order   *link.Order
 	IsAhead bool
@@ -44,14 +40,13 @@ type task struct {
 	link.Call
 	forwarder *Forwarder
 	keys      [][]byte
-	bins      []share.Bin
 	done      machine.Done
 	began     time.Duration
 }
 
 // Forward returns at once.
 func (f *Forwarder) Forward(r Read) {
-	t := &task{forwarder: f, keys: r.Keys, bins: r.Bins, done: r.Done, began: f.Clock().Mono}
+	t := &task{forwarder: f, keys: r.Keys, done: r.Done, began: f.Clock().Mono}
 	t.Call = link.Call{Task: t, Kind: link.Read, Body: r.Command, Order: r.Order, IsAhead: r.IsAhead}
 	f.Caller.Start(&t.Call)
 }
@@ -65,11 +60,6 @@ func (f *Forwarder) HasResponder(keys [][]byte) bool {
 func (t *task) Suits(v *link.View, p *link.Peer) bool {
 	for _, key := range t.keys {
 		if !v.Roster.Audience(key).Includes(p.Node) {
-			return false
-		}
-	}
-	for _, bin := range t.bins {
-		if !p.Share.Has(bin) {
 			return false
 		}
 	}

@@ -117,9 +117,10 @@ func (r *Responder) admit(rd *read) link.Status {
 	return link.Unfit
 }
 
+// load first brings only the heads of large values that other nodes store, since most reads need no more.
 func (r *Responder) load(rd *read, keys [][]byte, hashes []uint64) {
 	rd.loads++
-	rd.isLoading = r.data.Load(machine.Load{User: rd.footprint.User, Keys: keys, Hashes: hashes}, func(isLoaded bool) {
+	rd.isLoading = r.data.Load(machine.Load{User: rd.footprint.User, Keys: keys, Hashes: hashes, Values: rd.loads > 1}, func(isLoaded bool) {
 		r.session.Later(func() {
 			if rd.isLoading = false; !isLoaded {
 				rd.refusal = link.Declined

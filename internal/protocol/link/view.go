@@ -18,6 +18,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -35,6 +36,9 @@ type View struct {
 
 	// Peers are the members that may be asked, nearest first.
 	Peers []Peer
+
+	// Lost are the bins that neither this node stores, nor any of those that has joined. Nothing should wait for their keys.
+	Lost share.Spans
 }
 
 // A Peer is a member that this node hears directly, and whose log it has not seen to differ.
@@ -57,6 +61,9 @@ func (v *Views) Load() *View {
 	}
 	return &emptyView
 }
+
+// Lost returns those of the latest view.
+func (v *Views) Lost() share.Spans { return v.Load().Lost }
 
 // Store replaces the view.
 func (v *Views) Store(view *View) { v.latest.Store(view) }

@@ -1,6 +1,9 @@
 package share
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A Span is the bins from First up to, but not including, End. The zero Span has none.
 type Span struct{ First, End int }
@@ -27,6 +30,14 @@ func (s Span) Overlap(other Span) Span {
 func (s Span) Contains(other Span) bool { return s.Overlap(other).Len() == other.Len() }
 
 func (s Span) String() string { return fmt.Sprintf("bins %d to %d", s.First, s.End-1) }
+
+// Spans are some bins. Most often there are none.
+type Spans []Span
+
+// Have reports whether a key of the data is spread, and falls in one of the spans.
+func (s Spans) Have(seed Seed, key []byte) bool {
+	return slices.ContainsFunc(s, func(span Span) bool { return Selection{Bins: span}.Has(seed, key) })
+}
 
 // A Selection is the spread keys of some bins, and perhaps all that is common.
 type Selection struct {

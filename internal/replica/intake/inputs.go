@@ -16,12 +16,14 @@ import (
 //
 // A keeper may be silent. So a command that has waited for one a little moves to a queue for that part of the bins,
 // a lane, and the user's other commands go on. It takes along all of its connection, whose order so stays as it was.
+// If no keeper is even heard, it is refused at once. A pool's connections would otherwise all end up waiting for the lost share.
 
 // laneAfter is longer than a keeper in the same region usually takes.
 const laneAfter = 5 * time.Millisecond
 
 var (
 	errNoInputs   = fmt.Errorf("%w: the command's keys could not be read in time, from this node's disk or from a keeper of their share", machine.ErrTryAgain)
+	errLostShare  = fmt.Errorf("%w: no keeper of one of its keys is in reach: see perch shares show", machine.ErrTryAgain)
 	errLateInputs = fmt.Errorf("%w: the old values of its keys did not all reach the log in time; large ones that did need not go again", machine.ErrTryAgain)
 )
 
@@ -29,6 +31,7 @@ var (
 type inputWait struct {
 	hasLooked  bool
 	isLacking  bool
+	isLost     bool
 	hasToken   bool
 	needsClose bool
 	lane       int
@@ -49,7 +52,7 @@ type ParcelRequest struct {
 func (in *Intake) look(t *ticket, depth machine.Depth) (lacking machine.Load) {
 	found := t.Quote.GatherInputs(depth)
 	t.inputs = inputWait{hasLooked: true, isLacking: len(found.Lacking.Keys) > 0, lane: found.Lane, growth: found.Growth}
-	t.inputs.hasToken, t.inputs.needsClose = found.HasToken, found.NeedsClose
+	t.inputs.hasToken, t.inputs.needsClose, t.inputs.isLost = found.HasToken, found.NeedsClose, found.IsLost
 	if in.windowRoom = found.Room; found.Size >= route.LargeWrite && !t.wasDeferred { // A second try has no time to wait.
 		t.inputs.large = found.Command
 	}
@@ -61,7 +64,7 @@ func (in *Intake) hasInputsAtOnce(t *ticket) bool {
 	return t.IsRead || len(in.look(t, machine.Glance).Keys) == 0 && t.inputs.large == nil
 }
 
-// hasInputs reports whether a waiting command may start, and otherwise has the keys loaded that it lacks.
+// hasInputs reports whether a waiting command may start. Otherwise it has the keys loaded that it lacks, unless some are lost.
 func (in *Intake) hasInputs(v *View, t *ticket) bool {
 	if t.IsRead || t.inputs.isShipped {
 		return true
@@ -70,8 +73,10 @@ func (in *Intake) hasInputs(v *View, t *ticket) bool {
 	if !t.inputs.isLacking || t.goesWithoutInputs(v) {
 		return true
 	}
-	t.inputs.loading = in.cfg.Preloader.Load(v.Mono, lacking)
-	in.wakeIn(LoadPoll)
+	if !t.inputs.isLost {
+		t.inputs.loading = in.cfg.Preloader.Load(v.Mono, lacking)
+		in.wakeIn(LoadPoll)
+	}
 	return false
 }
 
@@ -88,7 +93,7 @@ func (t *ticket) ship() *ParcelRequest {
 
 // goesWithoutInputs lets the log answer a command that may be a repeat. A refusal would tell its client that it has not run.
 func (t *ticket) goesWithoutInputs(v *View) bool {
-	return t.inputs.hasToken && !t.wasDeferred && v.Mono >= t.Arrived+preload.MaxWait
+	return t.inputs.hasToken && !t.wasDeferred && (t.inputs.isLost || v.Mono >= t.Arrived+preload.MaxWait)
 }
 
 // awaitsInputs reports whether a look would find no more than the last.

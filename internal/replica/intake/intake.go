@@ -158,7 +158,7 @@ func (in *Intake) Refusal(v *View) error {
 
 // CheckWrite says why a write that Refusal allows must be refused all the same, or is nil. stuck is as for pressure.Gauge.Admits.
 func (in *Intake) CheckWrite(now awake.Time, stuck *wire.Write, quote machine.Quote) error {
-	if in.room.level != machine.Ample && in.LacksRoom(quote.NeedsRoom()) { // To ask is to parse.
+	if !in.hasRoomFor(quote) {
 		return machine.ErrDisksFull
 	}
 	if in.IsFull(now, stuck) && !in.IsLight(quote.User()) {

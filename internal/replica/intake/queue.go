@@ -119,16 +119,20 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 		estimate := t.estimate(v, machine.Thorough)
 		*effort += estimate.Effort
 		if estimate.Refusal != nil {
-			in.refuse(v, q, estimate.Refusal, func(other *ticket) bool { return other == t })
-			*effort += effortPerTicket * len(q.tickets)
+			*effort += in.refuseFirst(v, q, estimate.Refusal)
 			continue
 		}
-		if t.excess = admission.Excess(estimate.Work, t.Size); !fits(t) || !in.hasInputs(v, t) {
+		if t.excess = admission.Excess(estimate.Work, t.Size); !fits(t) {
 			t.Quote.Shelve()
-			if t.inputs.isLacking && in.stepAside(v, q) {
-				continue
-			}
 			return none
+		}
+		if !in.hasInputs(v, t) {
+			if t.Quote.Shelve(); t.inputs.isLost {
+				*effort += in.refuseFirst(v, q, errLostShare)
+			} else if !in.stepAside(v, q) {
+				return none
+			}
+			continue
 		}
 		if parcel := t.ship(); parcel != nil {
 			return Step{Parcel: parcel}
@@ -183,6 +187,13 @@ func (q *Queue) timeout() time.Duration {
 		return contention.MaxTurn + queueTimeout
 	}
 	return queueTimeout
+}
+
+// refuseFirst returns the effort that it took.
+func (in *Intake) refuseFirst(v *View, q *Queue, cause error) (effort int) {
+	first := q.tickets[0]
+	in.refuse(v, q, cause, func(t *ticket) bool { return t == first })
+	return effortPerTicket * len(q.tickets)
 }
 
 // refuse refuses some commands. With each go all that wait behind it on

@@ -5,6 +5,8 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
 	"github.com/perchdb/perch/internal/sys/awake"
@@ -14,8 +16,8 @@ import (
 // when its disk is nearly full, and origins refuse writes before those reach the log. What is in the
 // log runs everywhere, however full a disk is, so replicas cannot come to differ.
 //
-// A voter with a share is as full as the fullest node of its replica (R37). To refuse only
-// the writes to that node's share would not save it, since each write adds to its stream.
+// Where voters have shares, a replica (R37) is as full as its fullest node. One share may fill before the others, and
+// writes to those then go on. They still add to what is common on the full disks, so they too end once those run low.
 
 const (
 	// pacedWork is the work that an origin starts in a second while room is short. That is
@@ -33,9 +35,10 @@ const (
 	choreOverdraft = 256 << 10
 )
 
-// room is the space on the voters' disks, and the turns that commands take while it is short.
+// room is the space on the replicas' disks, and the turns that commands take while it is short.
 type room struct {
 	level machine.Room
+	full  share.Spans // the bins that some replica stores on a disk that is not Ample
 
 	writes, plainWrites, reads pacer
 }
@@ -69,10 +72,11 @@ func RoomFlags(own machine.Room) wire.Flags {
 // Once the disks are filling together, the fullest decides, so that deletions take no voter out.
 func (in *Intake) WatchRoom() {
 	table := in.cfg.Peers
+	in.room.level, in.room.full = machine.Ample, in.room.full[:0]
 	scarce := table.CountVoters(table.ReplicaSaying(wire.DiskScarce))
 	switch {
 	case scarce == 0 || table.CountVoters(peers.Any)-scarce >= table.View().Majority():
-		in.room.level = machine.Ample
+		return
 	case table.CountVoters(table.ReplicaSaying(wire.DiskExhausted)) > 0:
 		in.room.level = machine.Exhausted
 	case table.CountVoters(table.ReplicaSaying(wire.DiskLow)) > 0:
@@ -80,6 +84,19 @@ func (in *Intake) WatchRoom() {
 	default:
 		in.room.level = machine.Scarce
 	}
+	for _, m := range table.View().Members {
+		if p := table.Get(m.Node); roster.ReplicaOf(m) != "" && p.Is(wire.DiskScarce) {
+			in.room.full = append(in.room.full, m.Share.Span())
+		}
+	}
+}
+
+// hasRoomFor is LacksRoom for a client's write, which may keep clear of the full shares.
+func (in *Intake) hasRoomFor(quote machine.Quote) bool {
+	if in.room.level == machine.Ample { // To ask the quote is to parse.
+		return true
+	}
+	return !in.LacksRoom(quote.NeedsRoom()) || in.room.level == machine.Scarce && quote.KeepsClearOf(in.room.full)
 }
 
 // Room returns what WatchRoom last found.

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +17,8 @@ type disk struct {
 
 	// A MemFS takes its lock twice in three operations, and deadlocks if it is copied in between.
 	copying sync.Mutex
+
+	free atomic.Uint64 // the bytes that it claims to have left; zero for plenty
 }
 
 // newDisk returns one with an empty folder.
@@ -60,6 +64,8 @@ func (d *disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (v
 	return d.MemFS.ReuseForWrite(from, to, category)
 }
 
-func (*disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 100 << 30, TotalBytes: 200 << 30, UsedBytes: 100 << 30}, nil
+func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const total = 200 << 30
+	free := cmp.Or(d.free.Load(), total/2)
+	return vfs.DiskUsage{AvailBytes: free, TotalBytes: total, UsedBytes: total - free}, nil
 }

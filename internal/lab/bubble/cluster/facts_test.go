@@ -31,13 +31,15 @@ func (c *Cluster) appAt(n *Node) *redis.Client {
 }
 
 // receivedBy returns the bytes that a node's present process has had from its peers.
-func (c *Cluster) receivedBy(n *Node) (sum float64) {
+func (c *Cluster) receivedBy(n *Node) float64 { return c.metric(n, "perch_peer_received_bytes_total") }
+
+func (c *Cluster) metric(n *Node, prefix string) (sum float64) {
 	web := &http.Client{Transport: &http.Transport{DialContext: c.Network.Local.DialContext, DisableKeepAlives: true}}
 	answer, err := web.Get("http://" + n.Admin + "/metrics")
 	c.check(err)
 	defer answer.Body.Close()
 	for lines := bufio.NewScanner(answer.Body); lines.Scan(); {
-		if name, value, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(name, "perch_peer_received_bytes_total") {
+		if name, value, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(name, prefix) {
 			bytes, _ := strconv.ParseFloat(value, 64)
 			sum += bytes
 		}

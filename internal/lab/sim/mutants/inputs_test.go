@@ -11,6 +11,9 @@ func init() {
 		rewrite = "kv.TestRewritingALargeValueDoesNotTurnTheWindowOver"
 		secret  = "kv.TestOnlyACommandThatReadsAValuePutsItInTheLog"
 		silent  = "sim.TestASilentKeeperHoldsUpOnlyTheConnectionsThatNeedIt"
+		lost    = "cluster.TestALostShareStopsNoOther"
+		full    = "cluster.TestAFullShareRefusesOnlyItsOwnWrites"
+		setBack = "kv.TestTimeIsNotSetBackWhileALostShareHasAClosedKey"
 		absent  = "sim.TestWithoutAKeeperARepeatIsAnsweredAndANewWriteRefused"
 	)
 	for _, m := range []struct {
@@ -73,6 +76,13 @@ func init() {
 		{"a_write_behind_a_deferral_is_refused", "sim.TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp", wrongAnswer, patch{"replica.origin.failure", `err != nil &&`, `false &&`}},
 		{"a_write_behind_a_resumption_may_run", "sim.TestAWriteBehindALateResumptionIsNotRefused", wrongAnswer, patch{"replica.origin.suspend", `deferred.write.Seq < o.resumedBy`, `false`}},
 		{"a_suspension_outlasts_a_cut", "kv.TestAConnectionStaysSuspendedUntilVeryManyOthersHaveBeenLeftSo", unitTest, patch{"kv.Machine.sweepSuspensions", `m.Level() >= version.Shares`, `m.Level() < version.Shares`}},
+		{"a_lost_shares_write_is_refused_at_once", lost, unitTest, patch{"kv.Machine.gather", `m.LostBins().Have(view.Seed, key)`, `false`}},
+		{"a_lost_shares_keys_are_passed_over", lost, unitTest, patch{"kv.passedOver.takes", `!p.bins.Have(p.seed, entry[numberSize:])`, `true`}},
+		{"a_lost_shares_owners_are_passed_over", lost, unitTest, patch{"kv.Machine.hasLostOwner", `lost == nil`, `true`}},
+		{"passed_keys_are_gone_back_for", setBack, unitTest, patch{"kv.deadlines.passOver", `d.passed.earliest != noDeadline`, `false`}},
+		{"a_passed_key_holds_the_closed_time", setBack, unitTest, patch{"kv.Machine.Chores", `m.deadlines.earliest()`, `m.deadlines.from`}},
+		{"a_full_share_takes_no_write", full, unitTest, patch{"kv.quote.KeepsClearOf", ` || bins.Have(spreading.Seed, key)`, ``}},
+		{"a_low_disk_stops_every_share", full, unitTest, patch{"intake.Intake.hasRoomFor", `in.room.level == machine.Scarce && `, ``}},
 		{"any_ticket_may_be_the_oldest", "intake.TestACommandThatCameBackLateIsRefusedByItsOwnDeadline", unitTest, patch{"intake.Intake.expire", `q.tickets[1:]`, `q.tickets[:1]`}},
 	} {
 		table = append(table, mutant{"R34/" + m.name, m.test, m.failure, []patch{m.patch}})
