@@ -11,27 +11,45 @@ import (
 
 func TestABacklogThatFillsTheHeapLeavesTheCollectorRoom(t *testing.T) {
 	runtime.GC()
-	limit := sumMetrics("/gc/heap/live:bytes") + heapHeadroom + 16<<20
+	limit := heapNeeded() + garbageRoom + 16<<20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
 	running.Go(func() { leaveHeadroom(ctx, limit) })
-	await := func(what string, holds func() bool) {
-		t.Helper()
-		for end := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-			if time.Now().After(end) {
-				t.Fatalf("it never happened that %s", what)
-			}
-			runtime.GC()
-		}
-	}
 
 	backlog := make([]byte, limit)
-	await("there is room for garbage", func() bool {
-		return debug.SetMemoryLimit(-1) > int64(len(backlog))+heapHeadroom/2
+	awaitCollecting(t, "there is room for garbage", func() bool {
+		return debug.SetMemoryLimit(-1) > int64(len(backlog))+garbageRoom/2
 	})
 	runtime.KeepAlive(backlog)
-	await("the limit is back", func() bool { return debug.SetMemoryLimit(-1) == limit })
+	awaitCollecting(t, "the limit is back", func() bool { return debug.SetMemoryLimit(-1) == limit })
+}
+
+// Stacks stand in for what the runtime takes on a machine with many cores.
+func TestWhatIsNotObjectsLeavesTheCollectorRoom(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { leaveHeadroom(ctx, 1) })
+	for range 24 << 10 {
+		running.Go(func() { <-ctx.Done() })
+	}
+	awaitCollecting(t, "there is room for garbage", func() bool {
+		return sumMetrics("/gc/heap/goal:bytes") > sumMetrics("/gc/heap/live:bytes")+garbageRoom/2
+	})
+}
+
+func awaitCollecting(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for end := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if runtime.GC(); holds() {
+			return
+		} else if time.Now().After(end) {
+			t.Fatalf("it never happened that %s", what)
+		}
+	}
 }

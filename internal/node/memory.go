@@ -121,10 +121,13 @@ func (b heapBlock) faultAhead(ctx context.Context) {
 }
 
 func sumMetrics(names ...string) (sum int64) {
-	for _, name := range names {
-		sample := []metrics.Sample{{Name: name}}
-		metrics.Read(sample)
-		sum += int64(sample[0].Value.Uint64())
+	samples := make([]metrics.Sample, len(names))
+	for i, name := range names {
+		samples[i].Name = name
+	}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		sum += int64(sample.Value.Uint64())
 	}
 	return sum
 }
@@ -144,9 +147,15 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 	}
 }
 
-// heapHeadroom is the least that the limit leaves above what is live. It covers the runtime's
-// own needs, and a few of the largest values as garbage.
-const heapHeadroom = 40 << 20
+// garbageRoom is the least that the limit leaves for garbage. That is a few of the largest values, or some tenths of a second of heavy writes.
+const garbageRoom = 32 << 20
+
+// heapNeeded is what is live, and what the runtime takes beside the objects: stacks, tables and the unused parts of spans.
+// That grows with the cores, to 35 MiB with 32 of them.
+func heapNeeded() int64 {
+	others := sumMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	return sumMetrics("/gc/heap/live:bytes", "/memory/classes/total:bytes") - others
+}
 
 // leaveHeadroom lifts the limit on Go's memory for as long as what is live comes close to it.
 //
@@ -157,7 +166,7 @@ func leaveHeadroom(ctx context.Context, limit int64) {
 	const interval = 100 * time.Millisecond
 	const step = 4 << 20 // as each change stops the world for a moment
 	for present := limit; clock.Sleep(ctx, interval); {
-		needed := sumMetrics("/gc/heap/live:bytes") + heapHeadroom
+		needed := heapNeeded() + garbageRoom
 		if next := max(limit, needed/step*step); next != present {
 			present = next
 			debug.SetMemoryLimit(present)

@@ -51,8 +51,9 @@ func (s *Store) runCataloguer() {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.refiled:
+		case <-s.refiled: // Small files may change fifty times a second, and the next tick is soon enough.
 			c.isStale = true
+			continue
 		case <-s.overfull:
 			c.isStale = true
 		case <-ticker.C:
