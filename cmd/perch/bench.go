@@ -56,7 +56,7 @@ The last line has the worst region's figures. See docs/benchmarking.md.
 	}
 	b.declare(cmd)
 	network := declareNetwork(cmd, &b.dev)
-	for _, ownClusterOnly := range append(network, "fault", "readers", "shares", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg") {
+	for _, ownClusterOnly := range append(network, "fault", "readers", "shares", "whole-voters", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg") {
 		cmd.MarkFlagsMutuallyExclusive("config", ownClusterOnly)
 	}
 	cmd.MarkFlagsMutuallyExclusive("load-only", "skip-load")
@@ -99,7 +99,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, rough, wide, far, local, random-NUMBER or a TOML `file`; with --config, it only gives the floors")
 	// devcluster.Options says when to use --readers, --clocks and --clock-daemon.
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
-	f.IntVar(&b.dev.Shares, "shares", 0, sharesUsage)
+	addShareFlags(f, &b.dev)
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	f.StringSliceVar(&b.dev.Clocks, "clocks", nil, clocksUsage)
 	f.StringSliceVar(&b.dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
@@ -20,7 +21,10 @@ import (
 const clocksUsage = "set the wall clocks by `TARGET=OFFSET`, as in all=behind,use=ahead,apn=-10ms; " +
 	"ahead and behind are half the bound (default: spread over 80% of it)"
 
-const sharesUsage = "cut the keys into so many shares, which the readers of each region take in turn; it adds readers if there are fewer"
+func addShareFlags(flags *pflag.FlagSet, opts *devcluster.Options) {
+	flags.IntVar(&opts.Shares, "shares", 0, "cut the keys into so many shares, which the nodes of each region take in turn; it adds readers if there are too few")
+	flags.BoolVar(&opts.WholeVoters, "whole-voters", false, "with --shares, give shares only to readers")
+}
 
 func newDevCommand() *cobra.Command {
 	var opts devcluster.Options
@@ -52,9 +56,9 @@ can be paused, killed and restarted too.
 	cmd.PersistentFlags().StringVar(&opts.Dir, "dir", "perch-dev", "the cluster's `folder`")
 	flags := cmd.Flags()
 	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance), random-NUMBER or a TOML `file`")
-	// devcluster.Options says when to use --readers, --shares, --clock-daemon, --clocks and --no-sentinel.
+	// devcluster.Options says when to use --readers, --shares, --whole-voters, --clock-daemon, --clocks and --no-sentinel.
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
-	flags.IntVar(&opts.Shares, "shares", 0, sharesUsage)
+	addShareFlags(flags, &opts)
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, edges 300, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	flags.StringSliceVar(&opts.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")

@@ -75,11 +75,11 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.BoolVar(&opts.EdgeFaults, "edge-faults", false, "freeze, cut off and kill the edges (default: unless --faults is none)")
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
-	flags.IntVar(&dev.Shares, "shares", 0, sharesUsage)
+	addShareFlags(flags, &dev)
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
 	// For when to use it, see devcluster.Options.ClockDaemons.
 	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
-	for _, name := range []string{"faults", "long-faults", "edges", "edge-faults", "geography", "readers", "shares", "max-clock-offset", "clock-daemon"} {
+	for _, name := range []string{"faults", "long-faults", "edges", "edge-faults", "geography", "readers", "shares", "whole-voters", "max-clock-offset", "clock-daemon"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd

@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/wan"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -37,9 +38,13 @@ type Options struct {
 	// several nodes. journal/runs/many-nodes.md has their cost.
 	ReadersPerRegion int
 
-	// Shares, unless zero, spreads the keys, and cuts them into so many shares, which each region's readers take in
-	// turn. A region then has at least as many readers. See config.Node.Share for what that gains.
+	// Shares, unless zero, spreads the keys, and cuts them into so many shares, which each region's nodes take in
+	// turn, its voter first. A region then has at least as many nodes. See config.Node.Share for what that gains.
 	Shares int
+
+	// WholeVoters leaves the shares to the readers. The data must then fit on one disk, but no write rests on a reader's
+	// (journal/shares-operations.md). It is off so that Shares shows a cluster that grows. Set it to try the other kind.
+	WholeVoters bool
 
 	// MaxClockOffset goes into the cluster file unless it is zero: see config.Cluster for what it gains. The nodes'
 	// clocks are skewed either way, but never by more than this.
@@ -139,7 +144,8 @@ func (o *Options) fillDefaults() (err error) {
 	if o.Shares < 0 || o.Shares > share.MaxParts {
 		return fmt.Errorf("the number of shares must lie between 0 and %d", share.MaxParts)
 	}
-	o.ReadersPerRegion = max(o.ReadersPerRegion, o.Shares)
+	o.WholeVoters = o.WholeVoters || roster.CheckVoterShare(share.None) != nil
+	o.ReadersPerRegion = max(o.ReadersPerRegion, o.wholeNodes()+o.Shares-1)
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
 			return fmt.Errorf("cannot find the perch binary: %w", err)
@@ -149,6 +155,14 @@ func (o *Options) fillDefaults() (err error) {
 		o.Geography, err = geo.Load("kestrel")
 	}
 	return err
+}
+
+// wholeNodes is how many nodes of each region come before those that take shares.
+func (o *Options) wholeNodes() int {
+	if o.WholeVoters {
+		return 1
+	}
+	return 0
 }
 
 // Config returns the cluster file, with the nodes' direct addresses.

@@ -108,7 +108,7 @@ func (h *host) form(ctx context.Context) error {
 		commands = append(commands, "upgrade", "shares enable")
 	}
 	for _, n := range h.config.Nodes {
-		if !n.Share.IsWhole() {
+		if !n.Share.IsWhole() && !n.Voter {
 			commands = append(commands, "member add "+n.Name)
 		}
 	}

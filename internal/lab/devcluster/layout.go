@@ -64,7 +64,7 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 		MaxClockOffset: opts.MaxClockOffset,
 		Nodes:          nameNodes(opts.Geography.Regions, opts.ReadersPerRegion),
 	}
-	shareOut(c.Nodes[len(opts.Geography.Regions):], len(opts.Geography.Regions), opts.Shares)
+	shareOut(c.Nodes[opts.wholeNodes()*len(opts.Geography.Regions):], len(opts.Geography.Regions), opts.Shares)
 	old, err := config.Load(dir.config())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -119,11 +119,11 @@ func nameNodes(regions []string, readers int) []config.Node {
 	return nodes
 }
 
-// shareOut takes readers in the order of nameNodes.
-func shareOut(readers []config.Node, regions, shares int) {
-	for i := range readers {
+// shareOut takes nodes in the order of nameNodes.
+func shareOut(nodes []config.Node, regions, shares int) {
+	for i := range nodes {
 		if shares > 0 {
-			readers[i].Share, _ = share.New(i/regions%shares+1, shares) // fillDefaults has checked the number.
+			nodes[i].Share, _ = share.New(i/regions%shares+1, shares) // fillDefaults has checked the number.
 		}
 	}
 }

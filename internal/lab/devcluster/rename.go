@@ -23,7 +23,7 @@ func (c *Cluster) Rename(target string) error {
 	return c.rewrite(target, func(n *node) { n.renames.Add(1) })
 }
 
-// Reshare gives a reader another share in every cluster file. It takes that at its next start with an empty folder.
+// Reshare gives a node another share in every cluster file. It takes that at its next start with an empty folder.
 func (c *Cluster) Reshare(target string, to share.Share) error {
 	return c.rewrite(target, func(n *node) { n.reshared.Store(&to) })
 }

@@ -24,7 +24,7 @@ type Cluster interface {
 	Rename(node string) error
 	MemberName(node string) string
 
-	// Reshare gives a reader another share, which it takes at its next start with an empty folder.
+	// Reshare gives a node another share, which it takes at its next start with an empty folder.
 	Reshare(node string, to share.Share) error
 
 	Pause(target string) error

@@ -14,7 +14,7 @@ import (
 
 // moveLeader aims at the voter of the target's region, since a reader cannot lead.
 func (b *blow) moveLeader() error {
-	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && n.Voter }); i >= 0 {
+	if i := b.voterOf(b.region); i >= 0 {
 		b.target = b.nodes[i].Name
 	}
 	return b.operate("leader", "move", b.target)
@@ -43,7 +43,25 @@ const anyRegion = "--allow-region-majority"
 
 // replaceMember takes the target out of the cluster, and adds it again with a new name and an
 // empty disk. The cluster file says whether it is then promoted.
-func (b *blow) replaceMember() error { return b.inBackground(b.replacement()) }
+func (b *blow) replaceMember() error {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Name == b.target }); !b.nodes[i].Voter && !b.canDoWithout(i) {
+		b.target = b.nodes[b.voterOf(b.region)].Name
+	}
+	return b.inBackground(b.replacement())
+}
+
+// voterOf returns an index in the nodes, or -1.
+func (n *nemesis) voterOf(region string) int {
+	return slices.IndexFunc(n.nodes, func(node config.Node) bool { return node.Region == region && node.Voter })
+}
+
+// canDoWithout reports whether the i-th node may leave, or store less, whatever other blows have done before.
+// Of the nodes with one share, the first never does, or its voter's replica would lack that (R37).
+func (n *nemesis) canDoWithout(i int) bool {
+	node, voter := n.nodes[i], n.voterOf(n.nodes[i].Region)
+	hasTwin := slices.ContainsFunc(n.nodes[:i], func(other config.Node) bool { return other.Region == node.Region && other.Share == node.Share })
+	return voter < 0 || !hasShare(n.nodes[voter]) || hasTwin
+}
 
 // promoteReader makes a reader of the target's region a voter for a while. Where
 // there is none, the target is only replaced.
@@ -65,7 +83,8 @@ func (b *blow) promoteReader() error {
 
 func hasShare(n config.Node) bool { return !n.Share.IsWhole() }
 
-// splitShare rebuilds a reader of the target's region with one half of its first share, or with all of that again.
+// splitShare rebuilds a node of the target's region with one half of its first share, or with all of that again.
+// One that its replica needs gets every key in place of a half.
 func (b *blow) splitShare() error {
 	keepers := slices.DeleteFunc(slices.Clone(b.nodes), func(n config.Node) bool { return n.Region != b.region || !hasShare(n) })
 	if len(keepers) == 0 {
@@ -75,6 +94,9 @@ func (b *blow) splitShare() error {
 	to := n.Share
 	if half, err := share.New(2*int(to.Part)-b.random.IntN(2), 2*int(to.Of)); err == nil && b.random.IntN(3) > 0 {
 		to = half
+	}
+	if to != n.Share && !b.canDoWithout(slices.IndexFunc(b.nodes, func(other config.Node) bool { return other.Name == n.Name })) {
+		to = share.Whole
 	}
 	b.target = n.Name
 	err := onDisk(emptyDisk)(b)
