@@ -34,10 +34,11 @@ func TestWhatIsNotObjectsLeavesTheCollectorRoom(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { leaveHeadroom(ctx, 1) })
 	for range 24 << 10 {
 		running.Go(func() { <-ctx.Done() })
 	}
+	debug.SetMemoryLimit(1)
+	running.Go(func() { leaveHeadroom(ctx, 1) })
 	awaitCollecting(t, "there is room for garbage", func() bool {
 		return sumMetrics("/gc/heap/goal:bytes") > sumMetrics("/gc/heap/live:bytes")+garbageRoom/2
 	})
