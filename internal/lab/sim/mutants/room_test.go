@@ -4,10 +4,10 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"room/writes_are_refused", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
-			{"intake.Intake.CheckWrite", `in.room.level != machine.Ample`, `false`},
+			{"intake.Intake.CheckWrite", `!in.hasRoomFor(quote)`, `false`},
 		}},
 		{"room/deletions_go_on", "sim.TestFullDisksRefuseOnlyWhatAddsData", noProgress, []patch{
-			{"intake.Intake.CheckWrite", `in.LacksRoom(quote.NeedsRoom())`, `true`},
+			{"intake.Intake.hasRoomFor", `in.LacksRoom(quote.NeedsRoom())`, `true`},
 		}},
 		{"room/expiry_is_paced", "sim.TestExpiryIsPacedWhileRoomIsScarce", unbounded, []patch{
 			{"replica.choreLine.isFull", `l.room.IsPaced(r.now.Mono)`, `false`},
