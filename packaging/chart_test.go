@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net/http"
@@ -23,6 +24,8 @@ import (
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
 	"sigs.k8s.io/yaml"
+
+	"github.com/perchdb/perch/internal/lab/harness"
 )
 
 const applicationPod = `
@@ -32,8 +35,8 @@ volumes:
   {{- include "perch.edgeVolume" .Subcharts.perch | nindent 2 }}
 `
 
-// render gives values to the packaged chart, as a part of an application's. It returns the nodes' objects and the application's pod.
-func render(t *testing.T, text string) (nodes, pod string, _ error) {
+// render gives values to the packaged chart, as a part of an application's. It returns each file's text.
+func render(t *testing.T, text string) (map[string]string, error) {
 	perch, err := loader.Load(chartPath)
 	check(t, err)
 	application := &chart.Chart{
@@ -45,10 +48,38 @@ func render(t *testing.T, text string) (nodes, pod string, _ error) {
 	check(t, err)
 	values, err := util.ToRenderValues(application, given, common.ReleaseOptions{Name: "perch"}, nil)
 	if err != nil {
-		return "", "", err
+		return nil, err
 	}
-	files, err := engine.Engine{}.RenderWithContext(t.Context(), application, values)
-	return files["game/charts/perch/templates/nodes.yaml"], files["game/templates/pod.yaml"], err
+	return engine.Engine{}.RenderWithContext(t.Context(), application, values)
+}
+
+// objects are what the chart makes, and the application's pod.
+type objects struct {
+	set      apps.StatefulSet
+	services []core.Service
+	budgets  []policy.PodDisruptionBudget
+	pod      core.PodSpec
+}
+
+func mustRender(t *testing.T, text string) objects {
+	files, err := render(t, text)
+	check(t, err)
+	const templates = "game/charts/perch/templates/"
+	return objects{
+		set:      parseAll[apps.StatefulSet](t, files[templates+"nodes.yaml"])[0],
+		services: parseAll[core.Service](t, files[templates+"services.yaml"]),
+		budgets:  parseAll[policy.PodDisruptionBudget](t, files[templates+"budgets.yaml"]),
+		pod:      parseAll[core.PodSpec](t, files["game/templates/pod.yaml"])[0],
+	}
+}
+
+func parseAll[T any](t *testing.T, file string) (all []T) {
+	for text := range strings.SplitSeq(file, "\n---\n") {
+		var object T
+		check(t, yaml.UnmarshalStrict([]byte(text), &object))
+		all = append(all, object)
+	}
+	return all
 }
 
 // There is no Kubernetes here. The chart's objects must fit its types, and the containers'
@@ -67,16 +98,11 @@ func TestTheImageRunsAsTheChartSays(t *testing.T) {
 
 	s := newSite(t, filepath.Join(root, file.Config.Entrypoint[0]), filepath.Join(root, "etc/perch"))
 	port := func(address string) uint16 { return netip.MustParseAddrPort(address).Port() }
-	nodes, podText, err := render(t, fmt.Sprintf("{image: {repository: perch}, nodes: {region: use, ports: {admin: %d}}, edge: {nodes: ['%s'], port: %d}}", port(s.admin), s.client, port(s.edge)))
-	check(t, err)
-	var set apps.StatefulSet
-	var pod core.PodSpec
-	texts := append(strings.Split(nodes, "\n---\n"), podText)
-	for i, object := range []any{&set, &core.Service{}, &policy.PodDisruptionBudget{}, &pod} {
-		check(t, yaml.UnmarshalStrict([]byte(texts[i]), object))
-	}
+	o := mustRender(t, fmt.Sprintf("{image: {repository: perch}, nodes: {region: use, ports: {admin: %d}}, edge: {nodes: ['%s'], port: %d, adminPort: %d}}",
+		port(s.admin), s.client, port(s.edge), port(harness.FreeAddress())))
+	set, pod := o.set, o.pod
 	spec := set.Spec.Template.Spec
-	run(t, root, "sh", "-c", fmt.Sprintf("chmod 755 . && chgrp %d etc/perch/* && chmod %o etc/perch/*", *spec.SecurityContext.FSGroup, *spec.Volumes[0].Secret.DefaultMode))
+	run(t, root, "sh", "-c", fmt.Sprintf("chmod 755 . && chgrp %d etc/perch/* && chmod %o etc/perch/* && mkdir -p run/perch run/perch-edge && chmod 777 run/*", *spec.SecurityContext.FSGroup, *spec.Volumes[0].Secret.DefaultMode))
 
 	commandOf := func(container core.Container) *exec.Cmd {
 		if container.Image != "perch:"+testVersion {
@@ -90,28 +116,33 @@ func TestTheImageRunsAsTheChartSays(t *testing.T) {
 	}
 	s.runMainJob(commandOf(spec.Containers[0]), commandOf(pod.InitContainers[0]))
 
-	probe := spec.Containers[0].ReadinessProbe.HTTPGet
+	awaitProbe(t, spec.Containers[0].ReadinessProbe.HTTPGet)
+	awaitProbe(t, pod.InitContainers[0].StartupProbe.HTTPGet)
+}
+
+func awaitProbe(t *testing.T, probe *core.HTTPGetAction) {
 	kubelet := http.Client{Timeout: time.Minute, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		response, err := kubelet.Get(fmt.Sprintf("%s://127.0.0.1:%d%s", probe.Scheme, probe.Port.IntVal, probe.Path))
+		response, err := kubelet.Get(fmt.Sprintf("%s://127.0.0.1:%d%s", cmp.Or(probe.Scheme, core.URISchemeHTTP), probe.Port.IntVal, probe.Path))
 		check(t, err)
 		check(t, response.Body.Close())
 		if response.StatusCode == http.StatusOK {
 			return
 		}
 	}
-	t.Error("the node never passed its probe")
+	t.Errorf("%s never answered 200", probe.Path)
 }
 
 func TestTheChartNamesABadValue(t *testing.T) {
 	for values, want := range map[string]string{
-		"{nodes: {region: use}, edge: {nodes: ['a:1']}}":     "set image.repository",
-		"{image: {repository: p}, edge: {nodes: ['a:1']}}":   "set nodes.region",
-		"{image: {repository: p}, nodes: {count: 0}}":        "set edge.nodes",
-		"{image: {repository: p}, nodes: {memoryMiB: 8GiB}}": "memoryMiB",
-		"{image: {repository: p}, nodes: {replicas: 3}}":     "replicas",
+		"{nodes: {region: use}, edge: {nodes: ['a:1']}}":                                             "set image.repository",
+		"{image: {repository: p}, edge: {nodes: ['a:1']}}":                                           "set nodes.region",
+		"{image: {repository: p}, nodes: {count: 0}}":                                                "set edge.nodes",
+		"{image: {repository: p}, nodes: {memoryMiB: 8GiB}}":                                         "memoryMiB",
+		"{image: {repository: p}, nodes: {replicas: 3}}":                                             "replicas",
+		"{image: {repository: p}, edge: {nodes: ['a:1']}, nodes: {region: use, evictable: [use-2]}}": "none of use-1",
 	} {
-		if _, _, err := render(t, values); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := render(t, values); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", values, err, want)
 		}
 	}

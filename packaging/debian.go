@@ -17,6 +17,7 @@ func (r release) debian() (string, error) {
 	info.Depends = []string{"passwd", "procps"}
 	info.Suggests = []string{"chrony"}
 	info.Scripts.PostInstall = path.Join(checkout, "deploy/debian/postinst")
+	info.Scripts.PreRemove = path.Join(checkout, "deploy/debian/prerm")
 	info.Contents = files.Contents{
 		{Source: r.binary, Destination: "/usr/bin/perch"},
 		{Source: path.Join(checkout, "deploy/*.service"), Destination: "/usr/lib/systemd/system/"},

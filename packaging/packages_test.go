@@ -142,7 +142,7 @@ func TestTheDebianPackage(t *testing.T) {
 	tool.Need(t, "dpkg")
 	needRoot(t)
 	root := t.TempDir()
-	run(t, root, "sh", "-c", "mkdir -p etc var/lib/dpkg && touch etc/passwd etc/group var/lib/dpkg/status")
+	run(t, root, "sh", "-c", "mkdir -p etc var/lib/dpkg run/perch/use-1 run/perch-edge && touch etc/passwd etc/group var/lib/dpkg/status")
 	for range 2 { // as in an upgrade
 		run(t, root, "dpkg", "--root", root, "--log=/dev/null", "--force-depends,script-chrootless", "--install", debianPath)
 	}

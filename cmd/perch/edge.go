@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/collector"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
+	"github.com/perchdb/perch/internal/sys/reload"
 )
 
 // maxEdgeDrift keeps the clock running forward. Sub-leases allow for far less.
@@ -33,6 +34,8 @@ type edgeFlags struct {
 	skew                        clock.Skew
 	log                         *logs.Log
 
+	control string
+	reloads reload.Requests
 	running atomic.Pointer[edge.Edge]
 }
 
@@ -76,6 +79,7 @@ cluster, unless the old one still serves.`,
 	f.BoolVar(&e.DisableDiscovery, "only-listed", false, "use no node but those of --nodes, as when they are proxies")
 	// For when to use it, see clock.Skew.
 	f.Float64Var(&e.skew.DriftPPM, "clock-drift-ppm", 0, "for tests: run the cache's clock fast or slow, by so many `millionths`")
+	controlFlag(cmd, &e.control)
 	withLog(cmd, &e.log)
 	require(cmd, "nodes")
 	cmd.MarkFlagsRequiredTogether("cert", "key")

@@ -8,7 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/sys/certs"
-	"github.com/perchdb/perch/internal/sys/hangup"
+	"github.com/perchdb/perch/internal/sys/reload"
 )
 
 // edgeCertificates is the content of --ca, --cert and --key.
@@ -33,15 +33,16 @@ func (e *edgeFlags) loadCertificates() error {
 		own := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &current.Load().own, nil }
 		e.TLS = &tls.Config{GetCertificate: own, MinVersion: tls.VersionTLS12}
 	}
-	signals := hangup.Signals()
+	e.reloads = reload.BySignal()
 	go func() {
-		for range signals {
+		for answer := range e.reloads {
 			if server := e.running.Load(); server != nil {
 				server.FollowRestore()
 			}
 			next, err := e.readCertificates()
 			if err != nil {
 				e.Log.Error("reloaded nothing", "error", err)
+				answer(err)
 				continue
 			}
 			current.Store(next)
@@ -49,6 +50,7 @@ func (e *edgeFlags) loadCertificates() error {
 				server.CheckCertificates()
 			}
 			e.Log.Info("reloaded the certificates")
+			answer(nil)
 		}
 	}()
 	return nil

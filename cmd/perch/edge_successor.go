@@ -51,9 +51,10 @@ func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge) ([]poll.Lis
 	if err := announce(cmd, err, "listening on %s", strings.Join(addresses, " and ")); err != nil {
 		return nil, err
 	}
-	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
-		e.Log.Warn("cannot tell systemd which process is the edge", "error", err)
+	if err := e.reloads.Listen(e.control, upgrader.HasParent()); err != nil {
+		return nil, err
 	}
+	tellSystemd(e.Log, fmt.Sprint("MAINPID=", os.Getpid()), daemon.SdNotifyReady)
 	// This comes last, since the old edge may exit at once. If systemd still took that for the main process, it would end this one.
 	if err := upgrader.Ready(); err != nil {
 		return nil, err

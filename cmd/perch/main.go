@@ -63,6 +63,8 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newServeCommand(),
 		newEdgeCommand(),
+		newCheckCommand(),
+		newReloadCommand(),
 		newInitCommand(),
 		newStatusCommand(),
 		newDrainCommand(),

@@ -64,8 +64,8 @@ func (s *settings) watch(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.opts.Reload:
-			s.reload()
+		case answer := <-s.opts.Reload:
+			answer(s.reload())
 		case <-time.After(inspectInterval):
 		}
 		s.publish(s.inspect())
@@ -74,11 +74,11 @@ func (s *settings) watch(ctx context.Context) {
 
 const needsRestart = "its settings have changed, and only a restart puts those in force"
 
-func (s *settings) reload() {
+func (s *settings) reload() error {
 	file, own, err := s.read()
 	if err != nil {
 		s.opts.Log.Error("reloaded nothing", "error", err)
-		return
+		return err
 	}
 	if own != nil {
 		s.certs.Renew(own)
@@ -97,6 +97,7 @@ func (s *settings) reload() {
 	if s.hasOtherSettings(file) {
 		s.opts.Log.Warn("this node is not as its file says: " + needsRestart)
 	}
+	return nil
 }
 
 // read returns the files as they are now, if a reload could take them up.

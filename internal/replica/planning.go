@@ -14,7 +14,6 @@ import (
 // sampling is a node's part in planning the roster: it tells the leader which keys
 // its own clients use.
 type sampling struct {
-	writes sample.Sampler
 	dice   sample.Dice
 	sends  awake.Timer
 	served time.Duration // how long it has held a lease since it last sent
@@ -32,9 +31,9 @@ type planning struct {
 // sampleWrite offers the sampler one of a write's keys.
 func (r *Replica) sampleWrite(quote machine.Quote) {
 	s := &r.sampling
-	if roll := s.dice.Roll(); s.writes.Wants(roll) {
+	if roll := s.dice.Roll(); r.cfg.Writes.Wants(roll) {
 		if f := quote.Footprint(); f.Writes && len(f.Keys) > 0 {
-			s.writes.Keep(roll, f.Keys[s.dice.Roll()%uint32(len(f.Keys))])
+			r.cfg.Writes.Keep(roll, f.Keys[s.dice.Roll()%uint32(len(f.Keys))])
 		}
 	}
 }
@@ -50,7 +49,7 @@ func (r *Replica) sendTraffic() {
 	}
 	reads, writes := planner.Quota(r.chosen.view, r.self.Member())
 	t := &wire.Traffic{
-		Period: s.served, Writes: s.writes.Take(writes),
+		Period: s.served, Writes: r.cfg.Writes.Take(writes),
 		Local: r.cfg.Reads.Local.Take(reads), Forwarded: r.cfg.Reads.Forwarded.Take(reads),
 	}
 	if s.served = 0; r.hasLeader() {

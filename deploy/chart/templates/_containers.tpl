@@ -10,7 +10,7 @@ securityContext:
 {{- end }}
 
 {{/*
-An edge as a sidecar, on the pod's loopback. In a chart that depends on this one:
+An edge as a sidecar, on the pod's loopback, and at edge.sock in the volume perch-edge. In a chart that depends on this one:
 
   initContainers:
     {{- include "perch.edge" .Subcharts.perch | nindent 4 }}
@@ -27,15 +27,27 @@ An edge as a sidecar, on the pod's loopback. In a chart that depends on this one
     - --listen=127.0.0.1:{{ .Values.edge.port }}
     - --cache={{ int .Values.edge.cacheMiB }}MiB
     - --ca=/etc/perch/ca.crt
+    - --listen=unix:/run/perch-edge/edge.sock
+    - --admin=:{{ .Values.edge.adminPort }}
+    - --control=/run/perch-edge/control
     - --log-format=json
+  ports:
+    - {name: edge-admin, containerPort: {{ .Values.edge.adminPort }}}
+  # The application's containers start once the edge can serve.
+  startupProbe:
+    httpGet: {path: /readyz, port: {{ .Values.edge.adminPort }}}
+    periodSeconds: 1
+    failureThreshold: 300
   resources:
     requests:
       memory: {{ add .Values.edge.cacheMiB 384 }}Mi
   volumeMounts:
     - {name: perch-ca, mountPath: /etc/perch, readOnly: true}
+    - {name: perch-edge, mountPath: /run/perch-edge}
 {{- end }}
 
 {{- define "perch.edgeVolume" -}}
 - name: perch-ca
   secret: {secretName: {{ .Values.edge.secret }}}
+- {name: perch-edge, emptyDir: {}}
 {{- end }}

@@ -1,6 +1,6 @@
 {{- $nodes := .Values.nodes }}
 {{- if $nodes.count }}
-{{- $labels := dict "app.kubernetes.io/name" "perch" "app.kubernetes.io/instance" .Release.Name | toJson }}
+{{- $labels := include "perch.labels" . }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -9,14 +9,23 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}
   replicas: {{ $nodes.count }}
-  ordinals: {start: 1}
+  ordinals: {start: {{ $nodes.firstOrdinal }}}
+  # Releases that rolled by themselves could restart a voter in every region at once.
+  updateStrategy: {type: OnDelete}
   # No node is ready until a majority runs.
   podManagementPolicy: Parallel
   selector: {matchLabels: {{ $labels }}}
   template:
     metadata:
-      labels: {{ $labels }}
+      labels: {{ merge (fromJson $labels) $nodes.podLabels | toJson }}
+      annotations: {{ toJson $nodes.podAnnotations }}
     spec:
+      {{- if $nodes.hostNetwork }}
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      {{- end }}
+      priorityClassName: {{ quote $nodes.priorityClassName }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       terminationGracePeriodSeconds: 60
       automountServiceAccountToken: false
       securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
@@ -36,17 +45,19 @@ spec:
             - --node=$(POD_NAME)
             - --data=/var/lib/perch/data
             - --memory={{ int $nodes.memoryMiB }}MiB
+            - --control=/run/perch/control
             - --log-format=json
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            {{- range $nodes.env }}
+            - {{ toJson . }}
+            {{- end }}
+          envFrom: {{ toJson $nodes.envFrom }}
           ports:
-            - {name: client, containerPort: {{ $nodes.ports.client }}}
-            - {name: peer, containerPort: {{ $nodes.ports.peer }}}
-            - {name: peer-udp, containerPort: {{ $nodes.ports.peer }}, protocol: UDP}
-            - {name: admin, containerPort: {{ $nodes.ports.admin }}}
+            {{- include "perch.ports" (list $nodes.ports "containerPort") | nindent 12 }}
           readinessProbe:
-            httpGet: {path: /readyz, port: {{ $nodes.ports.admin }}, scheme: HTTPS}
+            httpGet: {path: "/readyz?drained=ok", port: {{ $nodes.ports.admin }}, scheme: HTTPS}
             periodSeconds: 2
           resources:
             # A limit on the processors would freeze the node, and every write would wait for it.
@@ -55,9 +66,17 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/perch, readOnly: true}
             - {name: data, mountPath: /var/lib/perch}
+            - {name: control, mountPath: /run/perch}
+            {{- range $nodes.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
         - name: config
           secret: {secretName: {{ $nodes.secret }}, defaultMode: 0440}
+        - {name: control, emptyDir: {}}
+        {{- range $nodes.volumes }}
+        - {{ toJson . }}
+        {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
@@ -66,27 +85,4 @@ spec:
         storageClassName: {{ . }}
         {{- end }}
         resources: {requests: {storage: {{ $nodes.storage }}}}
----
-apiVersion: v1
-kind: Service
-metadata:
-  name: {{ .Release.Name }}
-  labels: {{ $labels }}
-spec:
-  clusterIP: None
-  # Nodes must find each other to become ready.
-  publishNotReadyAddresses: true
-  selector: {{ $labels }}
-  ports:
-    - {name: client, port: {{ $nodes.ports.client }}}
-    - {name: admin, port: {{ $nodes.ports.admin }}}
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: {{ .Release.Name }}
-  labels: {{ $labels }}
-spec:
-  maxUnavailable: 1
-  selector: {matchLabels: {{ $labels }}}
 {{- end }}

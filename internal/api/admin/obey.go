@@ -18,6 +18,9 @@ import (
 // Describe returns a node's answer to a request for its status.
 func Describe(v View) NodeStatus { return describe(v) }
 
+// WhyNotReady is the Waiting of that answer.
+func WhyNotReady(v View) string { return v.waiting() }
+
 // ParseOrder returns what a node must do on its loop to carry out an order.
 func ParseOrder(n Node, v string, body []byte) (Operation, error) {
 	o, err := decodeOrder(n, body)

@@ -38,7 +38,7 @@ var routesOfKinds = [...]route{
 var localCommands = [...][]string{
 	keyless: {
 		"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "SUBLEASE", "CONFIG",
-		"SLOWLOG", "LATENCY",
+		"SLOWLOG", "LATENCY", "HOTKEYS",
 	},
 	transaction: {"MULTI", "EXEC", "DISCARD", "UNWATCH"},
 	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"},

@@ -37,7 +37,7 @@ var (
 // show nor change a key. One that is not listed needs the right to do anything.
 var keyless = []string{
 	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
-	"LATENCY", "SLOWLOG", // What SLOWLOG, INFO and CLIENT show depends on the viewer.
+	"LATENCY", "SLOWLOG", "HOTKEYS", // What the last two, INFO and CLIENT show depends on the viewer.
 	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL", sublease.RenewCommand,
 	"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", // Package notify checks their channels.
 }

@@ -42,6 +42,7 @@ func init() {
 		{"SELECT", 2, selectDB},
 		{"INFO", -1, info},
 		slowLogCommand,
+		hotKeysCommand,
 		latencyCommand,
 		{"ROLE", 1, tellRole},
 		{"READONLY", 1, replyOK}, // some clients say these two to any replica

@@ -75,7 +75,8 @@ type Options struct {
 	Gate    *gate.Gate
 	Lender  *lending.Lender // of that gate; without one, nothing is lent
 	Machine *kv.Machine
-	Reads   *sample.Reads // gets a sample of the keys read
+	Reads   *sample.Reads   // gets a sample of the keys read
+	Writes  *sample.Sampler // has one of those written
 
 	State   State
 	Loaders Loaders
@@ -236,6 +237,7 @@ func New(o Options) *Server {
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
+	o.Writes = cmp.Or(o.Writes, new(sample.Sampler))
 	o.Lender = cmp.Or(o.Lender, lending.New(o.Gate, 0))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {

@@ -38,6 +38,7 @@ const (
 type cluster struct {
 	t         *testing.T
 	dir       string
+	sockets   string // a folder whose name is short enough for them
 	file      *config.Cluster
 	processes []*harness.Process
 }
@@ -80,6 +81,10 @@ func startNodes(t *testing.T, count int, users ...access.User) *cluster {
 func startNodesOf(t *testing.T, binary string, count int, users ...access.User) *cluster {
 	tool.SkipIfShort(t)
 	c := &cluster{t: t, dir: t.TempDir(), file: &config.Cluster{Name: "operate"}, processes: make([]*harness.Process, count)}
+	var err error
+	c.sockets, err = os.MkdirTemp("", "")
+	check(t, err)
+	t.Cleanup(func() { check(t, os.RemoveAll(c.sockets)) })
 	for i := range count {
 		c.file.Nodes = append(c.file.Nodes, config.Node{
 			Name: fmt.Sprint("n", i), Region: fmt.Sprint("r", i), Voter: true,
@@ -119,6 +124,8 @@ func (c *cluster) path(i int, ending string) string {
 	return filepath.Join(c.dir, c.file.Nodes[i].Name+ending)
 }
 
+func (c *cluster) control(name string) string { return filepath.Join(c.sockets, name) }
+
 func (c *cluster) writeFile(i int) {
 	check(c.t, os.WriteFile(c.path(i, ".toml"), c.file.Marshal(), 0o600))
 }
@@ -130,8 +137,12 @@ func textOf(path string) string {
 	return string(text)
 }
 
-func (c *cluster) start(i int, binary string) {
+func (c *cluster) start(i int, binary string, environment ...string) {
 	serve := exec.Command(binary, "serve", "--config", c.path(i, ".toml"), "--node", c.file.Nodes[i].Name, "--data", c.path(i, ""), "--memory", "512MiB")
+	if binary == harness.Perch() {
+		serve.Args = append(serve.Args, "--control", c.control(c.file.Nodes[i].Name))
+	}
+	serve.Env = append(os.Environ(), environment...)
 	p, err := harness.Start(serve, c.path(i, ".log"))
 	check(c.t, err)
 	c.processes[i] = p
@@ -155,11 +166,16 @@ func (c *cluster) stop(i int) {
 
 // perch runs an operator's command, and returns all that it has printed.
 func (c *cluster) perch(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
-	defer cancel()
 	path := filepath.Join(c.dir, "operator.toml")
 	check(c.t, os.WriteFile(path, c.file.Marshal(), 0o600))
-	cmd := exec.CommandContext(ctx, harness.Perch(), append(args, "--config", path)...)
+	return c.run(append(args, "--config", path)...)
+}
+
+// run is perch for a command that takes no cluster file.
+func (c *cluster) run(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, harness.Perch(), args...)
 	cmd.Env = append(os.Environ(), "PERCH_USER=root", "PERCH_PASSWORD="+rootPassword)
 	out, err := cmd.CombinedOutput()
 	return string(out), err

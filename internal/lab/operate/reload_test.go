@@ -50,6 +50,7 @@ func (c *cluster) startEdge() edge {
 	e := edge{address: harness.FreeAddress(), logPath: filepath.Join(c.dir, "edge.log")}
 	file := func(name string) string { return filepath.Join(c.file.Certs, name) }
 	cmd := exec.Command(harness.Perch(), "edge", "--listen", e.address, "--ca", file("ca.crt"), "--cert", file("node-n0.crt"), "--key", file("node-n0.key"))
+	cmd.Args = append(cmd.Args, "--control", c.control("edge"))
 	for _, n := range c.file.Nodes {
 		cmd.Args = append(cmd.Args, "--nodes", n.Client)
 	}

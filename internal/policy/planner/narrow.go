@@ -14,6 +14,11 @@ const (
 	fewestWrites     = 16
 	leastWritesShare = 0.002
 
+	// No region is dropped from keys with fewer writes than this in the window. To get it back takes
+	// several reads of a round trip each, and fewer writes would not have gained as much as those lose.
+	// The keys go back to every region at an eighth of it.
+	minWrites = 64
+
 	// A region that has been seen to read a prefix n times may well read it n+3 times
 	// in the next such sample: no samples in a Poisson count bound its mean at 3.
 	doubt = 3
@@ -188,7 +193,7 @@ func (pl *plan) fewer(m *model, k *keyRange, unread set, forwarded []float64) se
 			optional = optional.with(r)
 		}
 	}
-	if optional == 0 || len(k.writes) < pl.fewestWrites() {
+	if optional == 0 || len(k.writes) < pl.fewestWrites() || k.load.written < minWrites*pl.policy.Evidence {
 		return k.responders
 	}
 	kept := pl.withinBudget(k, m.cheapest(k.load, k.responders&^optional, optional, 2*pl.policy.ReadWeight))

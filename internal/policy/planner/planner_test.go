@@ -393,6 +393,26 @@ func TestNoRegionIsDroppedForNothing(t *testing.T) {
 	}
 }
 
+// A few writes to a key that nobody has read yet, as to a new ban, say nothing of who will read it.
+func TestAFewWritesDropNoRegion(t *testing.T) {
+	ban := func(*rand.Rand) string { return "ban:3" }
+	r := newRig(t, "kestrel")
+	r.everywhere(200, 0, zipf("ent:%016d"))
+	r.flows = append(r.flows, flow{r.regions[0], 0, 1, ban})
+	r.quiet(time.Minute)
+
+	writes := &r.flows[len(r.flows)-1].writes
+	*writes = 50
+	r.run(10 * time.Second)
+	if len(r.View.Audience([]byte("ban:3")).Responders) == len(r.regions) {
+		t.Fatal("many writes have dropped no region either")
+	}
+	*writes = 0.1
+	r.flows = append(r.flows, flow{r.regions[0], 0, 2, evenly("ent:%016d")})
+	r.run(40 * time.Second)
+	r.expect("ban:3", r.regions...)
+}
+
 // No one of these drops would gain anything while the other prefixes waited for every region.
 func TestDropsThatPayOnlyTogether(t *testing.T) {
 	r := newRig(t, "kestrel")

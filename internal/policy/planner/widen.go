@@ -78,14 +78,14 @@ func (pl *plan) withinBudget(k *keyRange, responders set) set {
 }
 
 // unwritten reports whether writes have gone on for a whole window in which every
-// region was watched, and none was to this range.
+// region was watched, and hardly any were to this range.
 func (pl *plan) unwritten(k *keyRange) bool {
 	for _, r := range pl.regions {
 		if !pl.whole(r.watched) {
 			return false
 		}
 	}
-	return len(k.writes) == 0 && len(pl.all.writes) >= pl.fewestWrites()
+	return k.load.written < minWrites*pl.policy.Evidence/8 && len(pl.all.writes) >= pl.fewestWrites()
 }
 
 // whole reports whether a time is the whole window, but for a late message or two.

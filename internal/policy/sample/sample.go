@@ -1,5 +1,5 @@
 // Package sample draws random samples of the keys that a node's clients use, for
-// the planner.
+// the planner and for HOTKEYS.
 package sample
 
 import (
@@ -42,20 +42,26 @@ type Sampler struct {
 
 	mu   sync.Mutex
 	kept []drawn // all reach the bar
+
+	recent [keptSamples]past // a ring
+	taken  int
 }
 
 // A drawn key is stored in place, so that keeping it allocates nothing.
 type drawn struct {
 	key        [LongestKey]byte
 	size, roll uint32
+	isExample  bool // it stands for a read of some other key, which is not known
 }
 
 // Wants reports whether a key with this roll should be passed to Keep.
 func (s *Sampler) Wants(roll uint32) bool { return roll >= s.bar.Load() }
 
 // Keep copies a key into the sample.
-func (s *Sampler) Keep(roll uint32, key []byte) {
-	d := drawn{roll: roll}
+func (s *Sampler) Keep(roll uint32, key []byte) { s.keep(roll, key, false) }
+
+func (s *Sampler) keep(roll uint32, key []byte, isExample bool) {
+	d := drawn{roll: roll, isExample: isExample}
 	d.size = uint32(copy(d.key[:], key))
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -75,9 +81,15 @@ func (s *Sampler) Take(limit int) wire.Sample {
 		s.thin(0.9)
 	}
 	var sample wire.Sample
+	last := past{weight: 1 / s.chance()}
 	for _, d := range s.kept[:min(len(s.kept), limit)] {
-		sample.Keys = append(sample.Keys, string(d.key[:d.size]))
+		key := string(d.key[:d.size])
+		if sample.Keys = append(sample.Keys, key); !d.isExample {
+			last.keys = append(last.keys, key)
+		}
 	}
+	s.recent[s.taken%keptSamples] = last
+	s.taken++
 	sample.Of = uint64(math.Round(float64(len(sample.Keys)) / s.chance()))
 	if len(sample.Keys) < limit/8 { // too few to tell the rate by
 		s.setChance(1)
@@ -135,6 +147,6 @@ func (r *Reads) NoteHits(dice *Dice, hits int64, example func(uint32) []byte) {
 		if key == nil {
 			return
 		}
-		r.Local.Keep(roll, key)
+		r.Local.keep(roll, key, true)
 	}
 }

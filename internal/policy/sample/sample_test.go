@@ -2,6 +2,7 @@ package sample
 
 import (
 	"math"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -54,5 +55,33 @@ func BenchmarkNote(b *testing.B) {
 		if r.Note(&dice, keys, false); i%200_000 == 0 {
 			r.Local.Take(360)
 		}
+	}
+}
+
+func TestTheHottestKeysStandOutForAWhile(t *testing.T) {
+	var r Reads
+	var writes Sampler
+	var dice Dice
+	interval := func(hotReads int) {
+		for i := range 50_000 {
+			r.Note(&dice, [][]byte{strconv.AppendInt(nil, int64(dice.Roll()), 10)}, false)
+			if i < hotReads {
+				r.Note(&dice, [][]byte{[]byte("hot")}, false)
+			}
+		}
+		r.NoteHits(&dice, maxHits, func(uint32) []byte { return []byte("in a cache") })
+		r.Local.Take(360)
+	}
+	for range keptSamples {
+		interval(1500)
+	}
+	if hot := Hottest(&r, &writes); len(hot) != 1 || hot[0].Key != "hot" || math.Abs(float64(hot[0].Reads)/(1500*keptSamples)-1) > 0.25 {
+		t.Fatalf("the hottest keys are %v", hot)
+	}
+	for range keptSamples {
+		interval(0)
+	}
+	if hot := Hottest(&r, &writes); hot != nil {
+		t.Fatalf("even traffic has the hot keys %v", hot)
 	}
 }

@@ -18,7 +18,12 @@ import (
 //
 // The file stays when the listener closes. A successor may have the socket by then, and if none has,
 // a client is refused a connection, which it retries as it would at a port.
-func Listen(path string) (*net.UnixListener, error) {
+func Listen(path string) (*net.UnixListener, error) { return listen(path, 0o666) }
+
+// ListenPrivately is Listen for only this process's user.
+func ListenPrivately(path string) (*net.UnixListener, error) { return listen(path, 0o600) }
+
+func listen(path string, mode fs.FileMode) (*net.UnixListener, error) {
 	if most := len(unix.RawSockaddrUnix{}.Path) - 1; len(path) > most {
 		return nil, fmt.Errorf("%s is too long for a socket: use a path of at most %d bytes", path, most)
 	}
@@ -36,7 +41,7 @@ func Listen(path string) (*net.UnixListener, error) {
 		return nil, err
 	}
 	l.SetUnlinkOnClose(false)
-	if err := os.Chmod(path, 0o666); err != nil { //nolint:gosec // The nodes judge passwords.
+	if err := os.Chmod(path, mode); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil

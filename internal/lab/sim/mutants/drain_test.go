@@ -4,6 +4,7 @@ package mutants
 func init() {
 	const (
 		minority = "cluster.TestOnlyAMinorityOfTheVotersCanBeDrained"
+		starts   = "cluster.TestAStartEndsWhenTheNodeVotesOrWaitsForAnOperator"
 		inTheWay = "cluster.TestCanStopSaysWhatStandsInTheWay"
 	)
 	table = append(table, []mutant{
@@ -13,6 +14,12 @@ func init() {
 		{"can-stop/the_target_is_no_relay", inTheWay, unitTest, []patch{{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Via)`, ``}}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.checkMajorityWithout", `s.ReplicaIsUp(voter, isReliable)`, `isReliable(voter)`},
+		}},
+		{"start/a_member_needs_a_majority", starts, unitTest, []patch{{"node.awaitsOperator", `s.Outsider && !s.Stopped`, `true`}}},
+		{"start/an_empty_node_that_hears_data_waits", starts, unitTest, []patch{{"node.awaitsOperator", `p.Report.Chosen > 0`, `false`}}},
+		{"hotkeys/rights", "server.TestHotKeysNamesOnlyWhatItsUserMayRead", unitTest, []patch{{"server.hotKeys", `!c.maySee(h.Key)`, `false`}}},
+		{"planner/a_few_writes_drop_nobody", "planner.TestAFewWritesDropNoRegion", unitTest, []patch{
+			{"planner.plan.fewer", ` || k.load.written < minWrites*pl.policy.Evidence`, ``},
 		}},
 		{"can-stop/a_stopping_voter_does_not_count", "cluster.TestStoppingWhateverCanStopKeepsTheMajority", unitTest, []patch{
 			{"admin.View.waiting", `v.Stopping && v.Replica.Ready`, `false`},
