@@ -11,7 +11,7 @@ import (
 
 // readFromEnd returns nil unless a command is a blocking XREAD from "$".
 func readFromEnd(cmd *Command) *blocking.Read {
-	if cmd.effect != reads || !bytes.HasSuffix(cmd.body, []byte("$1\r\n$\r\n")) {
+	if cmd.effect != reads || !bytes.Contains(cmd.body, []byte("$1\r\n$\r\n")) {
 		return nil
 	}
 	if read := blocking.ParseRead(cmd.cloneWords()); read != nil && read.NeedsPosition() {

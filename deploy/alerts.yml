@@ -45,6 +45,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full."}
 
+      - alert: PerchConsumerBehind
+        expr: |
+          max by (job, stream, group) (perch_group_lag_bytes) > on (job) group_left min by (job) (perch_stream_max_held_bytes > 0) / 2
+            or max by (job, stream, group) (perch_group_lag_seconds) > on (job) group_left min by (job) (perch_stream_max_age_seconds > 0) / 2
+            or max by (job, stream, group) (perch_group_lag_seconds) > 3600
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The group {{ $labels.group }} of {{ $labels.stream }} is an hour behind, or needs half of what can be kept for it."}
+
+      - alert: PerchConsumerLost
+        expr: max by (job, stream, group) (perch_group_lost) == 1
+        labels: {severity: page}
+        annotations: {summary: "Entries that the group {{ $labels.group }} of {{ $labels.stream }} had not read are trimmed."}
+
       - alert: PerchFork
         expr: max by (job, instance) (perch_peer_differs) == 1 or max by (job, instance) (perch_set_aside_forks) > 0
         for: 30s

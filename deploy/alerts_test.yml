@@ -169,3 +169,22 @@ tests:
           - {labels: '{alertname="PerchEdgeFailing", instance="dark"}', value: 1}
           - {labels: '{alertname="PerchEdgeFailing", instance="failing"}', value: 1}
           - {labels: '{alertname="PerchEdgeSeedsGone", instance="orphan"}', value: 1}
+
+  - name: a consumer that stops is noticed before it loses entries
+    interval: 1m
+    input_series:
+      - {series: 'perch_stream_max_held_bytes{job="perch", instance="a"}', values: "1000x30"}
+      - {series: 'perch_stream_max_age_seconds{job="perch", instance="a"}', values: "0x30"}
+      - {series: 'perch_group_lag_bytes{job="perch", instance="a", stream="perch:log", group="g"}', values: "0+50x20"}
+      - {series: 'perch_group_lag_seconds{job="perch", instance="a", stream="perch:log", group="g"}', values: "0+60x20"}
+      - {series: 'perch_group_lost{job="perch", instance="a", stream="perch:log", group="g"}', values: "0x19 1"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="PerchConsumerBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PerchConsumerLost"}', value: 1}

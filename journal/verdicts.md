@@ -268,8 +268,8 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | lead 31 | On a busy collection, a watched `EXEC` gets a needless null, and a read between writes `NOLEASE`. | Tried, did not show at level 2. 60 watched `EXEC`s and 60 reads between writes all succeeded, at a node and an edge 150 ms from the others, while their range grew and shrank by 2,000 members. |
 | lead 32 | A command behind a script or `LMOVE` fails because its values grew. | [Fixed](bugs/pipelined-script-fails-on-an-idle-cluster.md): `kv.TestACommandMayPassAWrongEstimate`. That covers any wrong estimate. |
 | lead 33 | A transaction that outgrew its estimate is resent without its watch. | Tried, did not show. 40 trials, at c38c3840. |
-| lead 34 | The recipe for following a prefix repeats an `INCR` that its scan saw. | Fixed in [the manual](../docs/commands.md#following-a-prefix), with no test. It showed in one run. The recipe now reads each entry's keys again, and replays nothing. |
-| lead 35 | An empty `BLPOP k 0` is in the log, and would block a consumer that replays it. | Fixed in [the manual](../docs/commands.md#the-log-as-a-stream), with no test. The entry stays, with a null `result`, and a consumer is told to skip it. |
+| lead 34 | The recipe for following a prefix repeats an `INCR` that its scan saw. | Fixed in [the manual](../docs/log.md#keep-a-copy-of-a-prefix), with no test. It showed in one run. The recipe now reads each entry's keys again, and replays nothing. |
+| lead 35 | An empty `BLPOP k 0` is in the log, and would block a consumer that replays it. | Fixed in [the manual](../docs/log.md), with no test. The entry stays, with a null `result`, and a consumer is told to skip it. |
 | lead 36 | After a refused `ONCE token MULTI`, the steps run singly. | [Fixed](bugs/refused-multi-runs-its-steps-unwatched.md): `compat.TestARefusalLeavesNothingForTheConnectionsNextCaller`. |
 | lead 37 | A pointer to other leads. | See leads 40, 45, 48 and 50 to 54. |
 | | **Leads: commands** | |

@@ -109,6 +109,6 @@ func (n *node) Usage() admin.Usage {
 	return admin.Usage{
 		Server: n.server.Stats(), Facts: n.fetcher.Counts(), Link: n.caller.Counts(), Store: n.store.Stats(), Rounds: n.rounds.Load(),
 		Saves: n.disk.batches.Load(), SaveTime: time.Duration(n.disk.busy.Load()), SaveBacklog: n.disk.backlog.Load(),
-		DroppedLogLines: n.opts.DroppedLogLines(), Commands: n.server.Usage,
+		DroppedLogLines: n.opts.DroppedLogLines(), Commands: n.server.Usage, Stream: n.server.ReportStream,
 	}
 }

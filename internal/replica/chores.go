@@ -33,6 +33,7 @@ func (r *Replica) doChores() {
 		}
 	}
 	r.bounds.tokenMemory.Store(leastTokenMemory(r))
+	r.bounds.spareDisk.Store(r.peers.LeastSpareDisk(r.cfg.spareDisk()))
 	r.bounds.disksAreFull.Store(r.intake.DisksAreFull())
 	askForChores(r, find, date)
 }
@@ -111,6 +112,7 @@ func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
 // Bounds are what chores must know of the other members. Any goroutine may use them.
 type Bounds struct {
 	tokenMemory  atomic.Int64
+	spareDisk    atomic.Int64
 	disksAreFull atomic.Bool
 }
 
@@ -120,6 +122,9 @@ func (r *Replica) Bounds() *Bounds { return &r.bounds }
 // TokenMemory returns the smallest Config.TokenMemory among the members that this node
 // has heard from. Every node keeps every token, so the leader's ticks state that as the limit.
 func (b *Bounds) TokenMemory() int64 { return b.tokenMemory.Load() }
+
+// SpareDisk returns the least Config.SpareDisk among the members that are running, or zero if none knows its own.
+func (b *Bounds) SpareDisk() int64 { return b.spareDisk.Load() }
 
 // DisksAreFull reports whether writes are refused for want of space.
 func (b *Bounds) DisksAreFull() bool { return b.disksAreFull.Load() }

@@ -272,7 +272,7 @@ Less is kept only [when the disks are full](operations.md#when-disks-fill-up) an
 Starting at a position that has been trimmed is an error; `-` starts at the oldest kept.
 If trimming overtakes a long reply, its remaining elements are errors. There is never a silent gap.
 
-`perch:log` is the only stream, apart from [its prefixes](../../docs/commands.md#following-a-prefix). Writing to it as a key is a `WRONGTYPE` error, and `GET` and `EXISTS` see it as absent.
+`perch:log` is the only stream, apart from [its prefixes](../../docs/log.md#keep-a-copy-of-a-prefix). Writing to it as a key is a `WRONGTYPE` error, and `GET` and `EXISTS` see it as absent.
 
 ## Fields of `INFO`
 

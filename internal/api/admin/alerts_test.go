@@ -15,6 +15,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -37,6 +38,7 @@ func checkMetricsExist(t *testing.T, queries string) {
 	node.view.Traffic = map[wire.NodeID]transport.Traffic{"b": {UDP: true}}
 	node.view.Files.Digests = map[string]string{"users": "0"}
 	node.usage.Commands = func() diagnosis.Usage { return diagnosis.Usage{{User: "game", Command: "GET"}: {}} }
+	node.usage.Stream = func() (kv.StreamReport, bool) { return kv.StreamReport{Groups: []kv.GroupReport{{Name: "\xff"}}}, true }
 	scraped := httptest.NewRecorder()
 	metricsHandler(node).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
 	ofEdge := NewEdgeServer(func(context.Context) edge.Status { return edge.Status{} })

@@ -44,7 +44,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.files(view.Files)
 	s.scheduledBackups(view.ScheduledBackups)
 	s.setAside(view)
-	s.usage(c.node.Usage())
+	usage := c.node.Usage()
+	s.usage(usage)
+	s.stream(usage)
 }
 
 type scrape chan<- prometheus.Metric

@@ -126,7 +126,9 @@ type Usage struct {
 
 	DroppedLogLines uint64
 
-	Commands func() diagnosis.Usage // too costly for each pulse
+	// These are too costly for each pulse.
+	Commands func() diagnosis.Usage
+	Stream   func() (_ kv.StreamReport, ok bool)
 }
 
 // NewServer returns a node's admin server, ready for a listener.

@@ -144,15 +144,20 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command == &kv.Forfeit && (c.user.MaySome(access.Read) || c.user.MayWriteSome()) {
 		return nil // It concerns only the user's own tokens.
 	}
+	if command.IsGroupChange() { // It changes no key, and a consumer should need no right to.
+		prefix, _ := kv.StreamPrefix(args[2])
+		return c.permitStreams(command, prefix)
+	}
 	right := access.Write
 	switch command.Kind {
 	case kv.Read, kv.Watch, kv.Await:
 		right = access.Read
 	case kv.StreamRead:
-		right = access.Read
-		if query, err := kv.ParseQuery(args); err == nil && query.Prefix() != nil {
-			return c.permitKeys(right, [][]byte{query.Prefix()})
+		query, err := kv.ParseQuery(args)
+		if err != nil {
+			return err
 		}
+		return c.permitStreams(command, query.Prefixes()...)
 	case kv.KeyspaceRead:
 		right = access.Read
 		if scan, err := kv.ParseScan(args); err == nil && c.user.May(right, scan.Prefix()) {
@@ -175,6 +180,13 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 		}
 	}
 	return c.permitKeys(right, keys)
+}
+
+func (c *conn) permitStreams(command *kv.Command, prefixes ...[]byte) error {
+	if prefixes[0] == nil {
+		return c.permitEverywhere(access.Read, command.Name)
+	}
+	return c.permitKeys(access.Read, prefixes)
 }
 
 func (c *conn) permitKeys(right access.Right, keys [][]byte) error {

@@ -112,6 +112,9 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		if command.IsPubSub() {
 			args = []string{"PUBSUB", "NUMSUB", "ent:1", "secret"}
 		}
+		if form := streamForms[command.Name]; form != "" {
+			args = strings.Fields(command.Name + " " + form)
+		}
 		if command.Name == "KEYS" {
 			args[1] = "en*"
 		}
@@ -121,7 +124,7 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		}
 		refuse(game, args)
 		game.send("MULTI; SET ent:1 x; "+strings.Join(args, " ")+"; EXEC").expect("+OK", "+QUEUED", "-NOPERM ...", "-EXECABORT ...")
-		if command.Kind == kv.Write {
+		if command.Kind == kv.Write && !command.IsGroupChange() { // A reader may keep its position.
 			refuse(auditor, args)
 		}
 	}
@@ -134,6 +137,12 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 	game.send("SET ent:1 sword; MGET ent:1 ban:1").expect("+OK", "[sword $-1]")
 	auditor.send("XLEN perch:log; GET ent:1").expect(":1", "sword")
 	game.send("SUNIONSTORE ent:2 ban:1; COPY ban:1 ent:2; SUNIONSTORE ban:1 ent:2; COPY ent:1 ban:1").expect(":0", ":0", "-NOPERM ...", "-NOPERM ...")
+}
+
+// streamForms are the arguments for commands that name a stream.
+var streamForms = map[string]string{
+	"XRANGE": "perch:log - +", "XLEN": "perch:log", "XREAD": "STREAMS perch:log:ent: perch:log:secret 0 0",
+	"XINFO": "GROUPS perch:log:secret", "XGROUP": "DESTROY perch:log:secret g",
 }
 
 // numberedForms are the arguments for commands that state their number of keys.

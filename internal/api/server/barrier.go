@@ -100,10 +100,12 @@ func (p *pending) awaitSaved(slot wire.Slot) error {
 // awaitStream returns no reply if the query is ready to give its pages.
 func (p *pending) awaitStream() (reply []byte, failure error) {
 	p.query.UserName = p.conn.server.userNames()
-	var topic *feed.Topic
-	if prefix := p.query.Prefix(); prefix != nil {
-		topic = p.conn.server.follow(prefix)
-		defer topic.Leave()
+	var topics []*feed.Topic
+	if p.query.Sifts() {
+		for _, prefix := range p.query.Prefixes() {
+			topics = append(topics, p.conn.server.follow(prefix))
+			defer topics[len(topics)-1].Leave()
+		}
 	}
 	barrier, failure := p.passBarrier()
 	if failure != nil {
@@ -113,8 +115,13 @@ func (p *pending) awaitStream() (reply []byte, failure error) {
 	if err != nil {
 		return p.failQuery(err), nil
 	}
-	if topic != nil {
-		return p.followPrefix(topic, slot)
+	if p.query.HasTimes() {
+		if reply, failure := p.seekTimes(slot); reply != nil || failure != nil {
+			return reply, failure
+		}
+	}
+	if topics != nil {
+		return p.followPrefixes(topics, slot)
 	}
 	if _, blocks := p.query.Blocks(); !blocks {
 		return nil, p.awaitSaved(slot)
@@ -132,6 +139,19 @@ func (p *pending) awaitStream() (reply []byte, failure error) {
 		return nil, failure
 	}
 	return nil, p.awaitSaved(slot)
+}
+
+// seekTimes returns what awaitStream does if the query cannot go on.
+func (p *pending) seekTimes(slot wire.Slot) (reply []byte, failure error) {
+	if failure := p.awaitSaved(slot); failure != nil {
+		return nil, failure
+	}
+	state := p.conn.slicedState()
+	state.onHang = func() { failure = errDiskHangs }
+	if err := p.query.Seek(state); err != nil && failure == nil {
+		return p.failQuery(err), nil
+	}
+	return nil, failure
 }
 
 func (p *pending) failQuery(err error) (reply []byte) {

@@ -48,17 +48,23 @@ func (s *Server) feedPrefixes(ctx context.Context) {
 	}
 }
 
-// followPrefix is for a query that has passed its barrier. It returns what awaitStream does.
-func (p *pending) followPrefix(topic *feed.Topic, slot wire.Slot) (reply []byte, failure error) {
+// followPrefixes is for a query that has passed its barrier. It returns what awaitStream does.
+func (p *pending) followPrefixes(topics []*feed.Topic, slot wire.Slot) (reply []byte, failure error) {
 	if failure := p.awaitSaved(slot); failure != nil {
 		return nil, failure
 	}
 	isHung := false
 	state := p.conn.slicedState()
 	state.onHang = func() { isHung = true }
+	var skips []func(uint64) uint64
+	for _, topic := range topics {
+		skips = append(skips, topic.Skip)
+	}
+	watcher := feed.NewWatcher(topics...)
+	defer watcher.Stop()
 	failure = p.follow(func() <-chan struct{} {
-		through, changed := topic.Watch()
-		found, err := p.query.Sift(state, through, topic.Skip)
+		through, changed := watcher.Watch()
+		found, err := p.query.Sift(state, through, skips...)
 		if isHung {
 			return nil
 		}
@@ -74,6 +80,13 @@ func (p *pending) followPrefix(topic *feed.Topic, slot wire.Slot) (reply []byte,
 		return nil, errDiskHangs
 	}
 	return reply, failure
+}
+
+// ReportStream gives up if the disk hangs.
+func (s *Server) ReportStream() (_ kv.StreamReport, ok bool) {
+	ok = true
+	report := s.options.Machine.ReportStream(slicedState{State: s.options.State, server: s, onHang: func() { ok = false }})
+	return report, ok
 }
 
 // userNames returns a query's UserName. The state lacks the name of a user who has not written since

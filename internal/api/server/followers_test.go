@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
@@ -106,4 +108,45 @@ func TestReadsShareOnlyABarrierThatFollowsThemAll(t *testing.T) {
 	if <-first.passed; string(first.reply) != "shared" {
 		t.Errorf("they got the reply %q", first.reply)
 	}
+}
+
+func TestAFollowerOfAnEmptyLogGetsAPosition(t *testing.T) {
+	c := startNode(t, Options{}).dial()
+	for _, command := range []string{"XREAD STREAMS perch:log:ban: +", "XREAD BLOCK 0 STREAMS perch:log:ban: +"} {
+		if got := c.entries(command); got != "[[perch:log:ban: [[0-0 [keys ]]]]]" {
+			t.Errorf("%s: %s", command, got)
+		}
+	}
+}
+
+func TestAFollowerMayStartAtTheOldestEntryAndIsToldOfABadID(t *testing.T) {
+	n := startGuarded(t)
+	admin, game := n.as("default"), n.as("game")
+	admin.send("MSET ban:1 a secret b").expect("+OK")
+	if got := game.entries("XREAD STREAMS perch:log:ban: -"); !strings.HasPrefix(got, "[[perch:log:ban: [[1-0 [keys ban:1 ") {
+		t.Errorf("got %s", got)
+	}
+	if got := admin.entries("XREAD STREAMS perch:log -"); !strings.HasPrefix(got, "[[perch:log [[1-0 ") {
+		t.Errorf("got %s", got)
+	}
+	game.send("XREAD STREAMS perch:log:ban: x").expect("-ERR Invalid stream ID...")
+}
+
+func TestOneReadFollowsSeveralPrefixes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := startGuarded(t)
+		admin, game := n.as("default"), n.as("game")
+		game.send("XREAD BLOCK 0 STREAMS perch:log:ban: perch:log:ent: $ $")
+		synctest.Wait()
+		time.Sleep(time.Second)
+		admin.send("MSET ent:1 a secret b; MSET ban:1 c ent:2 d").expect("+OK", "+OK")
+		if got := plainEntries(game.reply()); !strings.Contains(got, "[perch:log:ent: [[1-0 [keys ent:1 ") {
+			t.Errorf("the blocked read got %s", got)
+		}
+		want := "[[perch:log:ban: [[2-0 [keys ban:1 user default]]]] [perch:log:ent: [[1-0 [keys ent:1 user default]] [2-0 [keys ent:2 user default]]]]]"
+		if got := game.entries("XREAD STREAMS perch:log:ban: perch:log:ban:9 perch:log:ent: 0 0 0"); got != want {
+			t.Errorf("got %s", got)
+		}
+		game.send("XREAD STREAMS perch:log:ban: perch:log:secret 0 0; XREAD STREAMS perch:log:ban: perch:log 0 0").expect("-NOPERM ...", "-ERR one XREAD takes...")
+	})
 }

@@ -44,7 +44,7 @@ func (p *pending) isAllowedTo(user *access.User) bool {
 	case user.HasRightsOf(p.warrant.user):
 		return true
 	case p.query != nil:
-		return user.May(access.Read, p.query.Prefix())
+		return !slices.ContainsFunc(p.query.Prefixes(), func(prefix []byte) bool { return !user.May(access.Read, prefix) })
 	case p.scan != nil:
 		return user.May(access.Read, p.scan.Prefix())
 	case p.command == nil:

@@ -19,6 +19,7 @@ import (
 type Read struct {
 	args      [][]byte
 	timeoutAt int
+	streamsAt int
 	timeout   time.Duration // zero for ever
 	deadline  time.Time     // zero until a node has been asked to block
 	stage     stage
@@ -32,7 +33,7 @@ const (
 	blocked
 )
 
-// ParseRead returns nil unless a command is an XREAD of one stream that blocks. It copies the words.
+// ParseRead returns nil unless a command is an XREAD that blocks. It copies the words.
 func ParseRead(args [][]byte) *Read {
 	if !resp.Is(args[0], "XREAD") {
 		return nil
@@ -45,9 +46,10 @@ func ParseRead(args [][]byte) *Read {
 		}
 	}
 	millis, ok := resp.ParseInt(args[r.timeoutAt])
-	if !ok || millis < 0 || len(args) != at+3 {
+	if !ok || millis < 0 || len(args) < at+3 || (len(args)-at)%2 == 0 {
 		return nil
 	}
+	r.streamsAt = at
 	r.timeout = time.Duration(min(millis, Forever.Milliseconds())) * time.Millisecond
 	for _, word := range args {
 		r.args = append(r.args, bytes.Clone(word))
@@ -56,13 +58,17 @@ func ParseRead(args [][]byte) *Read {
 }
 
 // NeedsPosition reports whether the read still starts at "$".
-func (r *Read) NeedsPosition() bool { return string(r.args[len(r.args)-1]) == "$" }
+func (r *Read) NeedsPosition() bool { return slices.ContainsFunc(r.ids(), isEnd) }
+
+func (r *Read) ids() [][]byte { return r.args[(r.streamsAt+1+len(r.args))/2:] }
+
+func isEnd(id []byte) bool { return string(id) == "$" }
 
 // First returns the first command for a node, in the Redis protocol.
 func (r *Read) First(now time.Time) []byte {
 	if r.NeedsPosition() {
 		r.stage = catchingUp
-		return resp.AppendCommand(nil, slices.Concat(r.args[:1], r.args[len(r.args)-3:])...)
+		return resp.AppendCommand(nil, r.args[0], r.args[r.streamsAt], r.args[r.streamsAt+1], []byte("$"))
 	}
 	r.stage = blocked
 	if r.deadline.IsZero() {
@@ -92,6 +98,10 @@ func (r *Read) Next(reply []byte, now time.Time) []byte {
 	}
 	_, rest, _ := bytes.Cut(reply, []byte("\nperch_position:"))
 	position, _, _ := bytes.Cut(rest, []byte("\r"))
-	r.args[len(r.args)-1] = bytes.Clone(position)
+	for i, id := range r.ids() {
+		if isEnd(id) {
+			r.ids()[i] = bytes.Clone(position)
+		}
+	}
 	return r.First(now)
 }

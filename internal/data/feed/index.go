@@ -43,7 +43,7 @@ type Topic struct {
 	since     uint64
 	positions []uint64
 
-	changed   chan struct{} // nil while nobody waits
+	waiting   map[*Watcher]bool
 	followers int
 	leftAt    time.Time
 }
@@ -152,10 +152,13 @@ func (t *Topic) forgetBefore(position uint64) {
 }
 
 func (t *Topic) wake() {
-	if t.changed != nil {
-		close(t.changed)
-		t.changed = nil
+	for w := range t.waiting {
+		select {
+		case w.changed <- struct{}{}:
+		default:
+		}
 	}
+	t.waiting = nil
 }
 
 // Skip returns the first position, from the given one on, that may concern the prefix.
@@ -171,12 +174,35 @@ func (t *Topic) Skip(from uint64) uint64 {
 	return max(from, t.index.through+1)
 }
 
-// Watch returns the last position noted, and a channel that is closed when a later one may concern the prefix.
-func (t *Topic) Watch() (through uint64, changed <-chan struct{}) {
-	t.index.mu.Lock()
-	defer t.index.mu.Unlock()
-	if t.changed == nil {
-		t.changed = make(chan struct{})
+// A Watcher waits for the entries of some topics of one Index.
+type Watcher struct {
+	topics  []*Topic
+	changed chan struct{}
+}
+
+// NewWatcher returns one that the caller must Stop.
+func NewWatcher(topics ...*Topic) *Watcher { return &Watcher{topics, make(chan struct{}, 1)} }
+
+// Watch returns the last position noted, and a channel that gets a value when a later one may concern a topic.
+func (w *Watcher) Watch() (through uint64, changed <-chan struct{}) {
+	x := w.topics[0].index
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, t := range w.topics {
+		if t.waiting == nil {
+			t.waiting = map[*Watcher]bool{}
+		}
+		t.waiting[w] = true
 	}
-	return t.index.through, t.changed
+	return x.through, w.changed
+}
+
+// Stop ends the watch.
+func (w *Watcher) Stop() {
+	x := w.topics[0].index
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, t := range w.topics {
+		delete(t.waiting, w)
+	}
 }

@@ -48,7 +48,7 @@ func TestATopicNeverSkipsAnEntryOfItsOwn(t *testing.T) {
 func TestOnlyItsOwnEntriesWakeATopic(t *testing.T) {
 	var x Index
 	topic, _ := x.Follow([]byte("ban:"), 7)
-	_, changed := topic.Watch()
+	_, changed := NewWatcher(topic).Watch()
 	for i, key := range []string{"ban", "coins:1", "ban:1"} {
 		x.Note(uint64(8+i), [][]byte{[]byte(key)}, false)
 		woke := true

@@ -160,7 +160,7 @@ func nameBucket(name []byte) uint8 {
 // leftOut has the commands for what Perch lacks on purpose.
 var leftOut = map[string][]string{
 	"numbered databases":        {"MOVE", "SWAPDB"},
-	"applications' own streams": {"XACK", "XAUTOCLAIM", "XCLAIM", "XDEL", "XGROUP", "XINFO", "XPENDING", "XREADGROUP", "XSETID", "XTRIM"},
+	"applications' own streams": {"XACK", "XAUTOCLAIM", "XCLAIM", "XDEL", "XPENDING", "XREADGROUP", "XSETID", "XTRIM"},
 }
 
 // UnknownCommand is Redis's error for a command that it does not have.
@@ -210,6 +210,9 @@ func (c *Command) Check(args [][]byte) error {
 	}
 	if c.Keys == oneKey && isClientKey(args[1]) && !isStreamKey(args[1]) {
 		return checkSizes(args) // as for most writes
+	}
+	if c.IsGroupChange() {
+		return checkXgroup(args)
 	}
 	if c.IsExecFenced() {
 		return checkFencedSteps(args)

@@ -20,7 +20,7 @@ const (
 	// A string of up to this size is given whole, even if only a part of it has changed.
 	maxRepeatedText = 1 << 10
 
-	// A RENAME lists a large collection's items while its command has done less work than this. That allows for about 6 MiB of them.
+	// A RENAME lists a large collection's items while its command has done less work than this. That allows for 6 to 10 MiB of them.
 	maxListingWork = maxWork / 2
 )
 

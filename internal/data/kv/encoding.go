@@ -17,7 +17,7 @@ import (
 //	formTied     | connection:64 | body
 //	formBarrier
 //	formForget   | slot:64
-//	formTrim     | position:64
+//	formTrim     | see trim
 //	formReap     | body
 //	formWatching | size | (hash:64 | slot:64)… | a command of the first two forms, or the next
 //	formOwned    | owner:64 | a command of the first two forms

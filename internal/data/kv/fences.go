@@ -55,7 +55,7 @@ func (l lane) recordKey() []byte {
 // UsesFence reports whether the command must be claimed by its user even without a token.
 func (c *Command) UsesFence() bool {
 	if c.Keys == noKeys {
-		return c.Name != forfeitName && c != &timeStep
+		return c.Name == "FENCE" || c.Name == "FENCEBY"
 	}
 	return c.Keys == fencedPairs || c.IsExecFenced()
 }

@@ -18,7 +18,9 @@ const formLevel byte = 0x7e
 const recordLevel byte = 'V'
 
 // commandLevels gives the feature level that has added a command. Any other command is of level 0.
-var commandLevels = map[string]wire.Level{execFencedName: version.Mended, forfeitName: version.Revised}
+var commandLevels = map[string]wire.Level{
+	execFencedName: version.Mended, forfeitName: version.Revised, xgroupName: version.Effects, "XINFO": version.Effects,
+}
 
 // Level returns the feature level of the next command to run. Any goroutine may call it.
 func (m *Machine) Level() wire.Level { return wire.Level(m.scripts.level.Load()) }

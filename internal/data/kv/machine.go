@@ -65,6 +65,15 @@ type Retention struct {
 	// StreamBytes is the size down to which the stream is trimmed.
 	StreamBytes uint64
 
+	// GrowsWithDisks keeps more than that where the disks have room: see streamLimits.
+	GrowsWithDisks bool
+
+	// HeldBytes, unless zero, is the most that groups may hold in place of the default.
+	HeldBytes uint64
+
+	// SpareDisk, if set, returns the least that a node has free beyond what it wants free, or zero if that is not known.
+	SpareDisk func() int64
+
 	// StreamAge, unless zero, is the age at which entries go whatever the size.
 	StreamAge time.Duration
 
@@ -105,6 +114,7 @@ type Machine struct {
 	deadlines deadlines
 	pace      expiry.Pace
 	stream    stream
+	groups    groups
 	squeeze   squeeze
 	orphans   orphanSearch
 	window    window.Window
@@ -230,6 +240,7 @@ func (m *Machine) Reload() {
 	m.orphans = orphanSearch{}
 	m.window.Load(m.state, m.windowRoom())
 	m.stream = loadStream(m.state)
+	m.groups = loadGroups(m.state)
 	m.reloadNotices(m.stream.last)
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
@@ -305,8 +316,8 @@ func (p *parser) parse(command []byte) staged {
 		return m.scripts.clock.parseSetClock(command)
 	case form == formClose && size == numberSize:
 		return closing{clock: &m.scripts.clock, time: int64(numberOf(command))}
-	case form == formTrim && size == numberSize:
-		return trim{stream: &m.stream, before: numberOf(command)}
+	case form == formTrim && (size == numberSize || size == numberSize+8):
+		return m.parseTrim(command)
 	}
 	return unreadable{err: errUnreadable}
 }
@@ -317,12 +328,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.turns.Age(now.Wall)
 	m.watches.sweep(m.horizon, sweptPerChores)
 	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
-	m.squeeze.review(&m.Retention)
-	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
 	chores = append(m.ExpiryChores(now), m.orphans.chores(m)...)
-	if now.Wall != 0 {
-		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
-	}
 	if m.isMended() {
 		chores = append(chores, m.scripts.clock.chores(now, m.deadlines.earliest())...)
 	}
@@ -332,8 +338,8 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	if m.watchTable.hasExpired(m.horizon) {
 		chores = append(chores, appendNumber(nil, formUnwatch, 0))
 	}
-	if trimTo > m.stream.first {
-		chores = append(chores, appendNumber(nil, formTrim, trimTo))
+	if trim := m.trimChore(now); trim != nil {
+		chores = append(chores, trim)
 	}
 	return chores
 }

@@ -87,6 +87,9 @@ func (n *node) query(args [][]byte, barrier []byte) (*Query, error) {
 	if err == nil {
 		_, err = q.Bound(n.apply(barrier))
 	}
+	if err == nil && q.HasTimes() {
+		err = q.Seek(n.state)
+	}
 	return q, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,12 +15,18 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// pageSize is about how much of a stream read's reply is in memory at a time.
-const pageSize = 64 << 10
+const (
+	// pageSize is about how much of a stream read's reply is in memory at a time.
+	pageSize = 64 << 10
+
+	// maxStreams bounds the prefixes of one XREAD, each of which has its own walk through the log.
+	maxStreams = 16
+)
 
 var (
 	errStreamID  = errors.New("ERR Invalid stream ID specified as stream command argument")
 	errNotStream = errors.New("ERR no such stream: applications' own streams are left out of Perch, and the only one is " + StreamKey)
+	errStreams   = fmt.Errorf("ERR one XREAD takes either %s by itself, or up to %d of its prefixes", StreamKey, maxStreams)
 
 	errTimeout         = errors.New("ERR timeout is not an integer or out of range")
 	errNegativeTimeout = blocking.ErrNegativeTimeout
@@ -30,77 +37,120 @@ var (
 // it is read from disk a page at a time, away from the protocol's loop:
 //
 //  1. Submit the encoded command, which is a barrier, and pass its reply to Bound.
-//  2. If it Blocks, call Follow until there are entries or the time is up.
-//  3. Wait until the slot that the last of those returned is saved.
-//  4. Call Page until it reports the end.
+//  2. If it HasTimes, wait until the slot that Bound returned is saved, and call Seek.
+//  3. If it Blocks, call Follow until there are entries or the time is up.
+//  4. Wait until the slot that Bound or Follow last returned is saved.
+//  5. Call Page until it reports the end.
 //
-// One with a Prefix calls Sift in place of Follow, and after step 3.
+// One that Sifts calls Sift in place of Follow, and after step 4.
 type Query struct {
 	// UserName, if set, gives the entries' field "user".
 	UserName func(machine.User) string
 
+	form    queryForm
+	blocks  bool
+	timeout time.Duration
+
+	// One for each stream. Page drops those that it has finished.
+	cursors  []*cursor
+	prefixes [][]byte
+
+	bounds  Bounds
+	started bool // a part of the reply has been sent
+}
+
+type queryForm uint8
+
+const (
+	asRange queryForm = iota
+	asLength
+	asRead
+	asGroups
+)
+
+// A cursor is a query's place in one stream.
+type cursor struct {
 	sieve
 
-	length bool // XLEN
 	oldest bool // the start is "-"
 	newest bool // the start is "$"
 	latest bool // the start is "+", which wants only the last entry
 
-	read    bool // XREAD
-	blocks  bool
-	timeout time.Duration
+	// Unless zero, these times stand for next and last until Seek.
+	since, until int64
 
 	// What remains to be sent is the positions from next to last, and at most
 	// count of them.
 	next, last, count uint64
 
-	started bool // the array's length has been sent
+	started bool // its array's length has been sent
 }
 
 // ParseQuery reads a StreamRead command that has passed Check.
-func ParseQuery(args [][]byte) (*Query, error) {
-	q := &Query{last: math.MaxUint64, count: math.MaxUint64}
-	if resp.Is(args[0], "XREAD") {
-		return q, q.parseRead(args[1:])
+func ParseQuery(args [][]byte) (q *Query, err error) {
+	q = new(Query)
+	switch {
+	case resp.Is(args[0], "XREAD"):
+		q.form, err = asRead, q.parseRead(args[1:])
+	case resp.Is(args[0], "XINFO"):
+		q.form, err = asGroups, q.parseInfo(args[1:])
+	case bytes.HasPrefix(args[1], []byte(prefixStream)):
+		err = errPrefixRead
+	case resp.Is(args[0], "XLEN"):
+		q.form, err = asLength, q.parseRange(args[1], []byte("-"), []byte("+"), nil)
+	default:
+		err = q.parseRange(args[1], args[2], args[3], args[4:])
 	}
-	if bytes.HasPrefix(args[1], []byte(prefixStream)) {
-		return nil, errPrefixRead
-	}
-	if !isStreamKey(args[1]) {
-		return nil, errNotStream
-	}
-	if resp.Is(args[0], "XLEN") {
-		q.length, q.oldest = true, true
-		return q, nil
-	}
-	if err := q.parseRange(args[2], args[3]); err != nil {
+	if err != nil {
 		return nil, err
-	}
-	for options := args[4:]; len(options) > 0; options = options[2:] {
-		if len(options) < 2 || !resp.Is(options[0], "COUNT") {
-			return nil, ErrSyntax
-		}
-		count, ok := resp.ParseInt(options[1])
-		if !ok {
-			return nil, errNotInteger
-		}
-		q.count = uint64(max(count, 0))
 	}
 	return q, nil
 }
 
+// StreamPrefix returns what all keys begin with that a stream can show. That is nil for the whole log.
+func StreamPrefix(name []byte) ([]byte, error) {
+	if prefix, found := bytes.CutPrefix(name, []byte(prefixStream)); found {
+		return prefix, checkClientKeys(prefix)
+	}
+	if !isStreamKey(name) {
+		return nil, errNotStream
+	}
+	return nil, nil
+}
+
+func (q *Query) addCursor(name []byte) (*cursor, error) {
+	prefix, err := StreamPrefix(name)
+	c := &cursor{sieve: sieve{prefix: bytes.Clone(prefix)}, last: math.MaxUint64, count: math.MaxUint64}
+	q.cursors, q.prefixes = append(q.cursors, c), append(q.prefixes, c.prefix)
+	return c, err
+}
+
+// Prefixes returns the StreamPrefix of each stream that the query names.
+func (q *Query) Prefixes() [][]byte { return q.prefixes }
+
+func (q *Query) parseInfo(args [][]byte) error {
+	if !resp.Is(args[0], "GROUPS") {
+		return fmt.Errorf("ERR unknown subcommand '%.128s': Perch has only XINFO GROUPS", args[0])
+	}
+	if len(args) != 2 {
+		return WrongArity("xinfo|groups")
+	}
+	_, err := q.addCursor(args[1])
+	return err
+}
+
 func (q *Query) parseRead(args [][]byte) error {
-	for q.read = true; len(args) >= 2; args = args[2:] {
+	for limit := uint64(math.MaxUint64); len(args) >= 2; args = args[2:] {
 		n, ok := resp.ParseInt(args[1])
 		switch count, block := resp.Is(args[0], "COUNT"), resp.Is(args[0], "BLOCK"); {
 		case resp.Is(args[0], "STREAMS"):
-			return q.parseStreams(args[1:])
+			return q.parseStreams(args[1:], limit)
 		case count && !ok:
 			return errNotInteger
 		case count && n > 0:
-			q.count = uint64(n)
+			limit = uint64(n)
 		case count:
-			q.count = math.MaxUint64
+			limit = math.MaxUint64
 		case !block:
 			return ErrSyntax
 		case !ok:
@@ -114,45 +164,77 @@ func (q *Query) parseRead(args [][]byte) error {
 	return ErrSyntax
 }
 
-func (q *Query) parseStreams(args [][]byte) error {
-	if prefix, found := bytes.CutPrefix(args[0], []byte(prefixStream)); found {
-		q.prefix = bytes.Clone(prefix)
-	}
-	switch {
-	case len(args)%2 != 0:
+func (q *Query) parseStreams(args [][]byte, count uint64) error {
+	streams := len(args) / 2
+	if len(args)%2 != 0 {
 		return errUnbalanced
-	case len(args) != 2, q.prefix == nil && !isStreamKey(args[0]):
-		return errNotStream
-	case string(args[1]) == "$":
-		q.newest = true
-		return nil
-	case string(args[1]) == "+":
-		q.latest = true
-		q.count = 1
-		return nil
 	}
-	after, ok := parseID(args[1], 0)
-	if !ok || args[1][0] < '0' {
-		return errStreamID
+	if streams > maxStreams {
+		return errStreams
 	}
-	q.next = after.position + 1
+	for i, name := range args[:streams] {
+		c, err := q.addCursor(name)
+		if err != nil {
+			return err
+		}
+		if c.prefix == nil && streams > 1 {
+			return errStreams
+		}
+		c.count = count
+		c.room = maxFoundSize / uint64(streams)
+		if err := c.parseAfter(args[streams+i]); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func (q *Query) parseRange(startArg, endArg []byte) error {
+// parseAfter reads an id of XREAD's.
+func (c *cursor) parseAfter(arg []byte) error {
+	switch after, ok := parseID(arg, 0); {
+	case string(arg) == "$":
+		c.newest = true
+	case string(arg) == "+":
+		c.latest, c.count = true, 1
+	case string(arg) == "-":
+		c.oldest = true
+	case !ok || after.open:
+		return errStreamID
+	default:
+		c.next, c.since = after.position+1, after.time
+	}
+	return nil
+}
+
+func (q *Query) parseRange(name, startArg, endArg []byte, options [][]byte) error {
+	c, err := q.addCursor(name)
+	if err != nil {
+		return err
+	}
 	start, ok1 := parseID(startArg, 0)
 	end, ok2 := parseID(endArg, math.MaxUint64)
 	if !ok1 || !ok2 {
 		return errStreamID
 	}
-	q.oldest, q.next, q.last = string(startArg) == "-", start.position, end.position
+	c.oldest, c.next, c.last = string(startArg) == "-", start.position, end.position
+	c.since, c.until = start.time, end.time
 	if start.sequence > 0 || start.open {
-		q.next++
+		c.next++
 	}
-	if end.sequence == 0 && end.open && q.last > 0 {
-		q.last--
+	if end.sequence == 0 && end.open && c.last > 0 {
+		c.last--
 	}
-	q.next = max(q.next, 1)
+	c.next = max(c.next, 1)
+	for ; len(options) > 0; options = options[2:] {
+		if len(options) < 2 || !resp.Is(options[0], "COUNT") {
+			return ErrSyntax
+		}
+		count, ok := resp.ParseInt(options[1])
+		if !ok {
+			return errNotInteger
+		}
+		c.count = uint64(max(count, 0))
+	}
 	return nil
 }
 
@@ -160,6 +242,7 @@ func (q *Query) parseRange(startArg, endArg []byte) error {
 type id struct {
 	position, sequence uint64
 	open               bool
+	time               int64 // unless zero, it is "@" and this, in milliseconds
 }
 
 func parseID(arg []byte, sequence uint64) (_ id, ok bool) {
@@ -169,61 +252,68 @@ func parseID(arg []byte, sequence uint64) (_ id, ok bool) {
 	case "+":
 		return id{position: math.MaxInt64}, true
 	}
+	if digits, isTime := bytes.CutPrefix(arg, []byte("@")); isTime {
+		time, ok := resp.ParseInt(digits)
+		return id{position: math.MaxInt64, time: min(max(time, 1), math.MaxInt64-1)}, ok && time >= 0
+	}
 	arg, open := bytes.CutPrefix(arg, []byte("("))
 	before, after, found := bytes.Cut(arg, []byte("-"))
 	position, err := strconv.ParseUint(string(before), 10, 64)
 	if err == nil && found {
 		sequence, err = strconv.ParseUint(string(after), 10, 64)
 	}
-	return id{min(position, math.MaxInt64), sequence, open}, err == nil
+	return id{position: min(position, math.MaxInt64), sequence: sequence, open: open}, err == nil
 }
 
 // Bound confines the query to what the stream held at its barrier. It returns
 // the slot that must be saved before Page is called.
-func (q *Query) Bound(reply []byte) (wire.Slot, error) {
-	bounds, err := ParseBounds(reply)
-	switch {
-	case err != nil:
+func (q *Query) Bound(reply []byte) (_ wire.Slot, err error) {
+	if q.bounds, err = ParseBounds(reply); err != nil {
 		return 0, err
-	case q.oldest:
-		q.next = bounds.First
-	case q.newest:
-		q.next = bounds.Last + 1
-	case q.latest:
-		q.next = max(bounds.Last, bounds.First)
-	case q.next < bounds.First && q.prefix == nil: // A prefix may be known to have had no entry there.
-		return 0, q.trimmed()
 	}
-	q.from = q.next
-	q.patience = q.patienceFor(bounds)
-	q.last = min(q.last, bounds.Last)
-	if q.length {
+	if q.form == asGroups {
+		return q.bounds.Slot, nil
+	}
+	for _, c := range q.cursors {
+		if err := c.bound(q.bounds); err != nil {
+			return 0, err
+		}
+	}
+	if q.form == asLength {
 		return 0, nil
 	}
-	return bounds.Slot, nil
+	return q.bounds.Slot, nil
 }
 
-func (q *Query) patienceFor(bounds Bounds) uint64 {
+func (c *cursor) bound(bounds Bounds) error {
 	switch {
-	case q.latest:
-		return 1
-	case bounds.First > 1:
-		return min(maxPassed, (bounds.Last-bounds.First)/4+1)
+	case c.oldest:
+		c.next = bounds.First
+	case c.newest:
+		c.next = bounds.Last + 1
+	case c.latest:
+		c.next = max(bounds.Last, bounds.First)
+	case c.next < bounds.First && c.prefix == nil: // A prefix may be known to have had no entry there.
+		return c.trimmed()
+	case looksLikeTime(c.next, bounds):
+		return errIDIsNoTime
 	}
-	return maxPassed
+	c.last = min(c.last, bounds.Last)
+	c.beginSifting(bounds)
+	return nil
 }
 
 // Blocks reports whether the query wants to wait for entries, and for how long. Zero
 // means for ever.
 func (q *Query) Blocks() (timeout time.Duration, blocks bool) {
-	return q.timeout, q.blocks && q.remaining() == 0
+	return q.timeout, q.blocks && !slices.ContainsFunc(q.cursors, (*cursor).hasMore)
 }
 
 // Follow extends a query that Blocks to all that a machine has settled. That needs no
 // new barrier: it is all released. Follow returns the slot that must be saved, and a
 // channel that is closed when there is more.
 func (q *Query) Follow(m *Machine) (slot wire.Slot, grown <-chan struct{}) {
-	q.last, slot, grown = m.Tip()
+	q.cursors[0].last, slot, grown = m.Tip()
 	return slot, grown
 }
 
@@ -235,90 +325,114 @@ func (m *Machine) Tip() (position uint64, slot wire.Slot, grown <-chan struct{})
 	return position, wire.Slot(m.tip.slot.Load()), grown
 }
 
-func (q *Query) trimmed() error {
-	if q.prefix != nil {
-		return fmt.Errorf("ERR position %d has been trimmed from %s: start at + and read the keys afresh", q.next, q.name())
+func (c *cursor) trimmed() error {
+	if c.prefix != nil {
+		return fmt.Errorf("ERR position %d has been trimmed from %s: start again from a new export, or at - for the oldest entry kept", c.next, c.name())
 	}
-	return fmt.Errorf("ERR position %d has been trimmed from %s: start at - for the oldest entry kept", q.next, q.name())
+	return fmt.Errorf("ERR position %d has been trimmed from %s: start at - for the oldest entry kept", c.next, c.name())
 }
 
-func (q *Query) name() string {
-	if q.prefix != nil {
-		return prefixStream + string(q.prefix)
+func (c *cursor) name() string {
+	if c.prefix != nil {
+		return prefixStream + string(c.prefix)
 	}
 	return StreamKey
 }
 
 // advance goes on to the next entry to be sent.
-func (q *Query) advance() {
-	q.next++
-	q.count--
-	if q.prefix == nil {
+func (c *cursor) advance() {
+	c.next++
+	c.count--
+	if c.prefix == nil {
 		return
 	}
-	q.found = q.found[1:]
-	if len(q.found) > 0 {
-		q.next = q.found[0]
+	c.found = c.found[1:]
+	if len(c.found) > 0 {
+		c.next = c.found[0]
 	}
 }
 
 // remaining is the number of entries still to be sent.
-func (q *Query) remaining() uint64 {
-	if q.prefix != nil {
-		return uint64(len(q.found))
+func (c *cursor) remaining() uint64 {
+	if c.prefix != nil {
+		return uint64(len(c.found))
 	}
-	if q.next > q.last {
+	if c.next > c.last {
 		return 0
 	}
-	return min(q.last-q.next+1, q.count)
+	return min(c.last-c.next+1, c.count)
 }
+
+func (c *cursor) hasMore() bool { return c.remaining() > 0 }
+func (c *cursor) isDone() bool  { return !c.hasMore() }
 
 // Page appends the next part of the reply, and reports whether there is more. If
 // trimming overtakes a reply that has begun, its other elements are errors.
 func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ []byte, more bool) {
-	switch {
-	case q.length:
-		return resp.AppendInt(dst, int64(q.remaining())), false
-	case q.count == 0, q.read && q.remaining() == 0:
-		return version.AppendNullArray(dst), false
-	case q.remaining() == 0:
+	switch first := q.cursors[0]; {
+	case q.form == asLength:
+		return resp.AppendInt(dst, int64(first.remaining())), false
+	case q.form == asGroups:
+		return appendGroups(dst, version, state, first.name(), q.bounds), false
+	case q.form == asRange && first.isDone() && first.count > 0:
 		return resp.AppendArray(dst, 0), false
 	}
-	full, before := len(dst)+pageSize, q.next
+	if q.cursors = slices.DeleteFunc(q.cursors, (*cursor).isDone); len(q.cursors) == 0 {
+		return version.AppendNullArray(dst), false
+	}
+	c := q.cursors[0]
+	full, before := len(dst)+pageSize, c.next
 	writer := entryWriter{userName: q.UserName}
-	scanEntries(state, q.next, func(e *savedEntry) bool {
-		if !q.started && q.oldest && e.position <= q.last {
-			q.next = e.position
+	if q.started {
+		dst = q.begin(dst, version, c)
+	}
+	if c.next == 0 { // A prefix's bookmark in an empty log.
+		dst = c.appendPart(q.begin(dst, version, c), &writer, new(savedEntry))
+		c.advance()
+		return dst, len(q.cursors) > 1
+	}
+	scanEntries(state, c.next, func(e *savedEntry) bool {
+		if !c.started && c.oldest && c.prefix == nil && e.position <= c.last {
+			c.next = e.position
 		}
-		if e.position != q.next {
-			return e.position < q.next && q.next-e.position < worthSeeking
+		if e.position != c.next {
+			return e.position < c.next && c.next-e.position < worthSeeking
 		}
-		if !q.started {
-			dst, q.started = q.appendHeader(dst, version), true
-		}
-		if q.prefix != nil {
-			dst = q.appendPart(dst, &writer, e)
+		if dst = q.begin(dst, version, c); c.prefix != nil {
+			dst = c.appendPart(dst, &writer, e)
 		} else {
 			dst = writer.append(dst, e)
 		}
-		q.advance()
-		return q.remaining() > 0 && len(dst) < full
+		c.advance()
+		return c.hasMore() && len(dst) < full
 	})
 	if !q.started {
-		return resp.AppendError(dst, q.trimmed().Error()), false
+		return resp.AppendError(dst, c.trimmed().Error()), false
 	}
-	for lost := q.next == before; lost && q.remaining() > 0 && len(dst) < full; q.advance() {
-		dst = resp.AppendError(dst, q.trimmed().Error())
+	for lost := c.next == before; lost && c.hasMore() && len(dst) < full; c.advance() {
+		dst = resp.AppendError(dst, c.trimmed().Error())
 	}
-	return dst, q.remaining() > 0
+	return dst, c.hasMore() || len(q.cursors) > 1
 }
 
-func (q *Query) appendHeader(dst []byte, version resp.Version) []byte {
-	switch {
-	case q.read && version == resp.V2:
-		dst = resp.AppendBulk(resp.AppendArray(resp.AppendArray(dst, 1), 2), q.name())
-	case q.read:
-		dst = resp.AppendBulk(version.AppendMap(dst, 1), q.name())
+// begin appends what must come before a cursor's entries, unless that has been sent.
+func (q *Query) begin(dst []byte, version resp.Version, c *cursor) []byte {
+	if c.started {
+		return dst
 	}
-	return resp.AppendArray(dst, int(q.remaining()))
+	switch isFirst := !q.started; {
+	case q.form != asRead:
+	case version == resp.V2 && isFirst:
+		dst = resp.AppendArray(dst, len(q.cursors))
+		fallthrough
+	case version == resp.V2:
+		dst = resp.AppendBulk(resp.AppendArray(dst, 2), c.name())
+	case isFirst:
+		dst = version.AppendMap(dst, len(q.cursors))
+		fallthrough
+	default:
+		dst = resp.AppendBulk(dst, c.name())
+	}
+	q.started, c.started = true, true
+	return resp.AppendArray(dst, int(c.remaining()))
 }

@@ -475,7 +475,7 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
 	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", forfeitName, "EXPIRED", timeStep.Name:
 		t = tariff{grows: byNothing}
-	case "PUBLISH", "SPUBLISH", "CONFIG":
+	case "PUBLISH", "SPUBLISH", "CONFIG", xgroupName:
 		t = tariff{fixed: workPerStore, perArgByte: workPerStoredByte, grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}

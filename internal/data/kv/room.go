@@ -82,7 +82,7 @@ func (c *Command) needsRoom() machine.Room {
 		return machine.Exhausted
 	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName,
 		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
-		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM", forfeitName:
+		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM", forfeitName, xgroupName:
 		return machine.Low
 	}
 	return machine.Ample

@@ -19,13 +19,19 @@ const (
 	maxPassed     = 1 << 16
 	maxSiftedSize = 16 << 20
 
+	// It also ends once what it has found takes so many bytes as saved. Its reply may have several times that, and must pass an edge.
+	maxFoundSize = 1 << 20
+
+	// A quiet prefix gets a bookmark after so many milliseconds of other entries, so that its group does not seem to lag.
+	maxPassedTime = 30_000
+
 	// To seek costs about as much as to read so many entries.
 	worthSeeking = 256
 )
 
 var errPrefixRead = errors.New("ERR only XREAD can follow a prefix")
 
-// A sieve is the part of a Query that follows a prefix.
+// A sieve is the part of a cursor that follows a prefix.
 //
 // Its client goes on from the last id that it was given. If the prefix is quiet, that id would fall
 // ever further behind, and at last be trimmed. So a read that has passed over many entries gives
@@ -36,58 +42,94 @@ type sieve struct {
 	from     uint64 // the first position that was wanted
 	patience uint64 // how many may be passed over before a bookmark
 	sifted   uint64 // bytes
+	room     uint64 // for the entries that it finds
 
 	found []uint64 // the positions that are yet to be sent
 }
 
-// Prefix returns what all keys begin with that the query can show. It is nil for the whole stream.
-func (q *Query) Prefix() []byte { return q.prefix }
+// Sifts reports whether the query follows prefixes.
+func (q *Query) Sifts() bool { return q.form == asRead && q.prefixes[0] != nil }
 
-// Sift looks for the prefix's entries among the saved ones, up to a position or to the query's barrier,
-// whichever is later. skip returns the first position from the given one on that may concern the prefix.
-// It may be called again until it has found something to send, or fails.
-func (q *Query) Sift(state machine.Scanner, through uint64, skip func(uint64) uint64) (found bool, _ error) {
-	q.last = max(q.last, through)
-	for !q.isFull() && q.next <= q.last {
-		q.next = min(skip(q.next), q.last+1)
-		if q.next <= q.last && !q.siftRun(state, skip) {
-			return false, q.trimmed()
+// beginSifting follows each change to where a cursor starts.
+func (c *cursor) beginSifting(bounds Bounds) {
+	c.from, c.patience = c.next, maxPassed
+	switch {
+	case c.latest:
+		c.patience = min(bounds.Last, 1)
+	case bounds.First > 1:
+		c.patience = min(maxPassed, (bounds.Last-bounds.First)/4+1)
+	}
+}
+
+// Sift looks for each prefix's entries among the saved ones, up to a position or to the query's barrier, whichever is later.
+// There is a skip for each, which returns the first position from the given one on that may concern that prefix.
+// Sift may be called again until it has found something to send, or fails.
+func (q *Query) Sift(state machine.Scanner, through uint64, skips ...func(uint64) uint64) (found bool, _ error) {
+	for i, c := range q.cursors {
+		if err := c.sift(state, through, skips[i]); err != nil {
+			return false, err
+		}
+		found = found || c.hasMore()
+	}
+	return found, nil
+}
+
+func (c *cursor) sift(state machine.Scanner, through uint64, skip func(uint64) uint64) error {
+	isFirstLook := c.next == c.from
+	c.last = max(c.last, through)
+	for !c.isFull() && c.next <= c.last {
+		c.next = min(skip(c.next), c.last+1)
+		if c.next <= c.last && !c.siftRun(state, skip) {
+			return c.trimmed()
 		}
 	}
-	if len(q.found) == 0 && (q.isFull() || q.next-q.from >= q.patience) {
-		q.found = append(q.found, q.next-1)
+	if len(c.found) == 0 && (c.isFull() || c.next-c.from >= c.patience || isFirstLook && c.hasPassedLong(state)) {
+		c.found = append(c.found, c.next-1)
 	}
-	if len(q.found) == 0 {
-		return false, nil
+	if len(c.found) > 0 {
+		c.next = c.found[0]
 	}
-	q.next = q.found[0]
-	return true, nil
+	return nil
 }
 
-func (q *Query) isFull() bool {
-	return uint64(len(q.found)) >= min(q.count, maxFound) || q.sifted >= maxSiftedSize
+func (c *cursor) isFull() bool {
+	return uint64(len(c.found)) >= min(c.count, maxFound) || c.sifted >= maxSiftedSize || c.room == 0
 }
 
-// siftRun reads on from q.next for as long as that is quicker than to seek. It reports false if that
+// hasPassedLong reports whether the entries that were passed over span maxPassedTime.
+func (c *cursor) hasPassedLong(state machine.Scanner) bool {
+	if c.next <= c.from+1 {
+		return false
+	}
+	first, _ := entryAt(state, c.from)
+	last, _ := entryAt(state, c.next-1)
+	return first.hasEffects && last.latest-first.latest >= maxPassedTime
+}
+
+// siftRun reads on from c.next for as long as that is quicker than to seek. It reports false if that
 // entry has been trimmed, or does not say which keys it changed.
-func (q *Query) siftRun(state machine.Scanner, skip func(uint64) uint64) (ok bool) {
-	start := q.next
+func (c *cursor) siftRun(state machine.Scanner, skip func(uint64) uint64) (ok bool) {
+	start := c.next
 	wanted := start
 	scanEntries(state, start, func(e *savedEntry) bool {
-		if e.position != q.next || e.isOld {
+		if c.oldest && c.next == c.from && !e.isOld { // A trim may have followed the barrier.
+			c.next, wanted = e.position, e.position
+		}
+		if e.position != c.next || e.isOld {
 			return false
 		}
-		q.next++
-		q.sifted += e.end - e.offset
+		c.next++
+		c.sifted += e.end - e.offset
 		if e.position == wanted {
-			if keys, every := q.ownKeys(e); len(keys) > 0 || every {
-				q.found = append(q.found, e.position)
+			if keys, every := c.ownKeys(e); len(keys) > 0 || every {
+				c.found = append(c.found, e.position)
+				c.room -= min(c.room, e.end-e.offset)
 			}
-			wanted = skip(q.next)
+			wanted = skip(c.next)
 		}
-		return wanted <= q.last && wanted-q.next < worthSeeking && !q.isFull()
+		return wanted <= c.last && wanted-c.next < worthSeeking && !c.isFull()
 	})
-	return q.next > start
+	return c.next > start
 }
 
 func (s *sieve) ownKeys(e *savedEntry) (keys [][]byte, every bool) {

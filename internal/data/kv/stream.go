@@ -27,8 +27,9 @@ type stream struct {
 	// The entries kept are first to last. Before the first write, that is 1 to 0.
 	first, last uint64
 
-	size uint64 // of all records ever, the open one included
-	hash runningHash
+	start uint64 // about the offset of first
+	size  uint64 // of all records ever, the open one included
+	hash  runningHash
 
 	// open is the record of the slot that is being applied, which has count entries so far.
 	open  []byte
@@ -38,7 +39,7 @@ type stream struct {
 	// latest is the latest time of any entry from version.Effects on. The times need not rise, but this does, and so can be searched for.
 	latest int64
 
-	// slot is the last entry's, or zero if that was saved before Reload.
+	// slot is that of the last entry or change to a group, or zero if that was saved before Reload.
 	slot wire.Slot
 
 	// marks are some of the entries after first, in order. They differ between
@@ -81,11 +82,9 @@ func loadStream(state machine.Scanner) stream {
 		}
 		return false
 	})
-	first := mark{position: s.first}
-	scanEntries(state, s.first, func(e *savedEntry) bool {
-		first.offset = e.offset
-		return false
-	})
+	oldest, _ := entryAt(state, s.first)
+	first := mark{s.first, oldest.offset}
+	s.start = first.offset
 	step := mark{count/marksPerStream + 1, (s.size-first.offset)/(marksPerStream/2) + 1}
 	s.loadMarks(state, first, mark{s.last + 1, s.size}, step)
 	return s
@@ -97,14 +96,8 @@ func (s *stream) loadMarks(state machine.Scanner, from, to, step mark) {
 	if entries <= 1 || entries <= step.position && to.offset-from.offset <= step.offset {
 		return
 	}
-	middle := mark{position: from.position + entries/2}
-	var millis int64
-	scanEntries(state, middle.position, func(e *savedEntry) bool {
-		var b body
-		b.parse(e.body)
-		middle.offset, millis = e.offset, b.time
-		return false
-	})
+	e, _ := entryAt(state, from.position+entries/2)
+	middle, millis := mark{from.position + entries/2, e.offset}, e.time
 	s.loadMarks(state, from, middle, step)
 	s.marks = append(s.marks, middle)
 	if millis != 0 {
@@ -186,12 +179,16 @@ func (m *Machine) sealStream(changes []machine.Mutation) []machine.Mutation {
 	return append(changes, m.record(recordEntry, s.last, record))
 }
 
-// addMark does nothing if the last mark is near, for a stream that is trimmed to limit bytes.
+// addMark does nothing if the last mark is near, for a stream that is trimmed to limit bytes. Groups may hold far more.
 func (s *stream) addMark(m mark, limit uint64) {
+	limit = max(limit, s.bytes()/marksPerStream)
 	if n := len(s.marks); m.position > s.first && (n == 0 || m.offset-s.marks[n-1].offset >= limit/marksPerStream) {
 		s.marks = append(s.marks, m)
 	}
 }
+
+// bytes returns about the size of the entries that are kept.
+func (s *stream) bytes() uint64 { return s.size - s.start }
 
 // excess returns a position before which entries can go, leaving limit bytes.
 func (s *stream) excess(limit uint64) (position uint64) {
@@ -229,6 +226,7 @@ func (s *stream) aged(now, limit time.Duration) (position uint64) {
 // A tip is the end of the stream, for other goroutines.
 type tip struct {
 	position, slot atomic.Uint64
+	kept           atomic.Pointer[kept]
 
 	// grown is closed and removed when the stream grows. It is nil while nobody waits.
 	grown atomic.Pointer[chan struct{}]
@@ -280,26 +278,6 @@ func xadd(c *call) error {
 
 func appendID(dst []byte, position uint64) []byte {
 	return append(strconv.AppendUint(dst, position, 10), "-0"...)
-}
-
-// trim is the chore that drops the oldest entries.
-type trim struct {
-	inert
-	stream *stream
-	before uint64
-}
-
-func (t trim) Settle(changes []machine.Mutation) []machine.Mutation {
-	s, old := t.stream, t.stream.first
-	s.first = max(old, min(t.before, s.last))
-	if s.first == old {
-		return changes
-	}
-	for len(s.marks) > 0 && s.marks[0].position <= s.first {
-		s.marks = s.marks[1:]
-	}
-	oldest := machine.Mutation{Space: machine.Records, Key: appendNumber(nil, recordOldest, 0), Value: binary.BigEndian.AppendUint64(nil, s.first)}
-	return append(changes, dropRecords(recordEntry, old, s.first), oldest)
 }
 
 // A barrier starts a read of the stream or of all keys. Any write acknowledged before it began

@@ -159,7 +159,9 @@ type savedEntry struct {
 	hasEffects bool // its record is of effectsFormat
 	notes      []byte
 	closed     int64
-	latest     int64 // of its time and those before. Without hasEffects, that goes back only to the start of its record.
+
+	// The latest time of the entries before it, and with it. Without hasEffects, they go back only to the start of its record.
+	earlier, latest int64
 
 	offset, end uint64 // the size of the stream before it, and through it
 }
@@ -198,7 +200,7 @@ func (e *savedEntry) cutNext(b []byte) (rest []byte) {
 	e.body, rest, _ = cutField(b[1:])
 	e.position++
 	e.hash.add(e.body)
-	e.latest = max(e.latest, timeOf(e.body))
+	e.earlier, e.latest = e.latest, max(e.latest, timeOf(e.body))
 	if e.flags&resultIsOK != 0 {
 		e.result = sharedOK
 	}

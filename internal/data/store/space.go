@@ -72,6 +72,15 @@ func (s *Store) IsTight() bool { return s.space.tight.Load() }
 // programs. It is zero if that is not known. Any goroutine may call it.
 func (s *Store) StreamRoom() uint64 { return uint64(s.space.streamRoom.Load()) }
 
+// SpareDisk returns the free space beyond that at which the store begins to give way. That may be negative, and
+// is zero only if it is not known. Any goroutine may call it.
+func (s *Store) SpareDisk() int64 {
+	if headroom := s.space.headroom.Load(); headroom > 0 {
+		return cmp.Or(s.space.free.Load()-2*headroom, -1)
+	}
+	return 0
+}
+
 // logRetention is Options.LogRetention, unless that is too much for a disk that is filling.
 // The log is kept only for peers that fall behind, and those can take a snapshot instead.
 func (s *Store) logRetention() int64 {

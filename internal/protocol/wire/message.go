@@ -272,6 +272,7 @@ type Survey struct {
 	Hiccups    time.Duration // the part of Lost that was in freezes short enough to sit through
 
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
+	SpareDisk   int64 // the bytes that its disk has free beyond what it wants free; zero if it does not know
 
 	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
 

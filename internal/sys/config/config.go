@@ -37,12 +37,15 @@ type Cluster struct {
 	// journal entry covers the setting: see journal/details/clocks.md, and journal/stop-times.md for the 35 ms.
 	WriteBudget time.Duration
 
-	// The log stream is trimmed down to LogMaxSize bytes. Zero means the default size.
+	// The log stream is trimmed down to LogMaxSize bytes. Zero lets it follow the room on the disks.
 	LogMaxSize uint64
+
+	// LogHoldSize is the most that consumers' groups may keep of it. Zero means the default.
+	LogHoldSize uint64
 
 	// LogMaxAge also trims the stream of older entries, which frees disk sooner (not measured). While it is off,
 	// LogMaxSize alone bounds the stream, and consumers can resume from further back. Set it if entries should not be
-	// kept beyond some age. No journal entry covers the choice: see docs/commands.md.
+	// kept beyond some age. No journal entry covers the choice: see docs/log.md.
 	LogMaxAge time.Duration
 
 	// Certs is the folder of the certificates. If it is set, every port has TLS. That gains privacy and proof of who a

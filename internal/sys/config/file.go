@@ -25,6 +25,7 @@ type clusterFile struct {
 	ClockDaemon    string        `toml:"clock_daemon,omitempty"`
 	WriteBudget    string        `toml:"write_budget,omitempty"`
 	LogMaxSize     string        `toml:"log_max_size,omitempty"`
+	LogHoldSize    string        `toml:"log_hold_size,omitempty"`
 	LogMaxAge      string        `toml:"log_max_age,omitempty"`
 	Certs          string        `toml:"certs,omitempty"`
 	Backup         *backupFile   `toml:"backup,omitempty"`
@@ -97,19 +98,27 @@ func Parse(text []byte) (*Cluster, error) {
 	return c, nil
 }
 
-func (f *clusterFile) parseSettings(c *Cluster) (err error) {
-	if f.LogMaxSize != "" {
-		if c.LogMaxSize, err = ParseSize(f.LogMaxSize); err != nil || c.LogMaxSize == 0 {
-			return fmt.Errorf(`log_max_size is %q: give a size such as "10GiB" or "1.5GiB", with no comma`, f.LogMaxSize)
-		}
-	}
+func (f *clusterFile) parseSettings(c *Cluster) error {
 	return cmp.Or(
+		parseSizeSetting(&c.LogMaxSize, "log_max_size", f.LogMaxSize),
+		parseSizeSetting(&c.LogHoldSize, "log_hold_size", f.LogHoldSize),
 		f.parseClockSource(c),
 		f.Backup.parse(c),
 		parseDuration(&c.MaxClockOffset, "max_clock_offset", f.MaxClockOffset, `"50ms", or leave it out to make no promise about clocks`),
 		parseDuration(&c.WriteBudget, "write_budget", f.WriteBudget, `"300ms"`),
 		parseDuration(&c.LogMaxAge, "log_max_age", f.LogMaxAge, `"72h", or leave it out to trim by size alone`),
 	)
+}
+
+// parseSizeSetting leaves size zero if the setting is absent.
+func parseSizeSetting(size *uint64, name, text string) (err error) {
+	if text == "" {
+		return nil
+	}
+	if *size, err = ParseSize(text); err != nil || *size == 0 {
+		return fmt.Errorf(`%s is %q: give a size such as "10GiB" or "1.5GiB", with no comma`, name, text)
+	}
+	return nil
 }
 
 // parseDuration leaves d zero if the setting is absent.
@@ -162,6 +171,9 @@ func (c *Cluster) Marshal() []byte {
 	}
 	if c.LogMaxSize != 0 {
 		f.LogMaxSize = fmt.Sprint(c.LogMaxSize)
+	}
+	if c.LogHoldSize != 0 {
+		f.LogHoldSize = fmt.Sprint(c.LogHoldSize)
 	}
 	if c.LogMaxAge != 0 {
 		f.LogMaxAge = c.LogMaxAge.String()

@@ -2631,6 +2631,7 @@ type Survey struct {
 	Lateness      int64                  `protobuf:"varint,130,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	Hiccups       int64                  `protobuf:"varint,170,opt,name=hiccups,proto3" json:"hiccups,omitempty"`
 	Horizon       int64                  `protobuf:"varint,131,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	SpareDisk     int64                  `protobuf:"zigzag64,190,opt,name=spare_disk,json=spareDisk,proto3" json:"spare_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2752,6 +2753,13 @@ func (x *Survey) GetHiccups() int64 {
 func (x *Survey) GetHorizon() int64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Survey) GetSpareDisk() int64 {
+	if x != nil {
+		return x.SpareDisk
 	}
 	return 0
 }
@@ -4790,7 +4798,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06writes\x18\x01 \x03(\v2\x10.perch.AnnouncedR\x06writes\"F\n" +
 	"\tAnnounced\x12%\n" +
 	"\x06notice\x18\x01 \x01(\v2\r.perch.NoticeR\x06notice\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xfd\x02\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9d\x03\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -4807,7 +4815,9 @@ const file_perch_proto_rawDesc = "" +
 	"overrun_by\x18\x1f \x01(\x12R\toverrunBy\x12\x1b\n" +
 	"\blateness\x18\x82\x01 \x01(\x03R\blateness\x12\x19\n" +
 	"\ahiccups\x18\xaa\x01 \x01(\x03R\ahiccups\x12\x19\n" +
-	"\ahorizon\x18\x83\x01 \x01(\x03R\ahorizonJ\x04\b\x03\x10\x04\"M\n" +
+	"\ahorizon\x18\x83\x01 \x01(\x03R\ahorizon\x12\x1e\n" +
+	"\n" +
+	"spare_disk\x18\xbe\x01 \x01(\x12R\tspareDiskJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

@@ -2659,6 +2659,13 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpareDisk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SpareDisk)<<1)^uint64((m.SpareDisk>>63))))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Hiccups != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hiccups))
 		i--
@@ -5588,6 +5595,9 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.Hiccups != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Hiccups))
+	}
+	if m.SpareDisk != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SpareDisk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12701,6 +12711,27 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareDisk", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.SpareDisk = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
