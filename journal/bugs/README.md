@@ -5,7 +5,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
-- [Bull cannot move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
@@ -152,6 +151,7 @@ No system can avoid these. Each has a test of its bound.
 
 - [A node that is too far for a lease refused `LOGID` for ever](too-far-node-refuses-logid.md)
 - [A blocked pop was woken by a key of another type](blocked-pop-wakes-for-another-type.md)
+- [Bull seemed unable to move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
 - [Bull's delayed jobs never ran once many were due](bull-delayed-jobs-never-run.md)
 - [Lexical ranges missed members, and removed others](bylex-misses-members.md)
 - [A Celery worker hung while it restored its tasks](celery-worker-hangs-restoring-tasks.md)

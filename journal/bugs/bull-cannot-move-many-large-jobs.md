@@ -1,13 +1,21 @@
-# Bull cannot move many large delayed jobs
+# Bull seemed unable to move many large delayed jobs
 
-Status: open. It is what [the fix for smaller jobs](bull-delayed-jobs-never-run.md) left.
+Status: closed. The fault was in the test.
 
-Found by the author of that fix.
+Found by the author of [the fix for smaller jobs](bull-delayed-jobs-never-run.md).
 
-**How it shows.** 1,000 delayed jobs of 30 kB are due together. Bull's script gets `ERR the script is too much work` at every try.
+**How it showed.** In a test of the state machine, 1,000 delayed jobs of 30 kB were due together, and Bull's script got `ERR the script is too much work`.
 
-**Cause.** The script's `HSET` saves each job's whole hash again, and a script may do at most 256 Mi units of work. That is about 20 MB of jobs.
+**Cause.** The test added its jobs by commands in the first release's form, which keep a hash of any size in one record. The script's `HSET` then had to split each of them into pages.
+Any later release splits a hash of over 4 KiB when it is written, and a field of over 1 KiB gets a page to itself. So we had planned a change of format that was not needed.
 
-**What to try.** A higher limit would only move the edge, and lets one command hold up all writes for longer. A hash could keep a large field apart from its small ones.
+| `HSET` of a short field, beside one of | 5 kB | 30 kB | 300 kB |
+|---|---|---|---|
+| work, if the hash is one record | 35,382 | 185,398 | 1,805,406 |
+| work, once it has pages | 4,334 | 4,343 | 4,349 |
 
-**Test.** `kv.TestAScriptMovesAThousandLargeJobs` is expected to fail.
+Bull 4.16.5 ran 1,000 jobs of 30 kB that fell due together, on a24aee12 and on this build, without an error. This build also ran 1,000 of 200 kB.
+
+**Test.** `kv.TestAScriptMovesAThousandLargeJobs` now adds its jobs as a client does, and has jobs of 100 kB too.
+
+**What is left.** Delayed jobs that a release before disk format 6 wrote, and that nothing has changed since, still have that limit of about 20 MB.

@@ -18,4 +18,4 @@ A lower charge for each key would have served only tiny jobs, because `HSET` sav
 
 **Tests.** `kv.TestAScriptMovesAThousandDelayedJobs` and `kv.TestAScriptOnManyJobsIsStillBounded`.
 
-**Cost and limit.** Such a script can hold up other writes four times as long as any other. Jobs that are due together and hold over about 20 MB [still never move](bull-cannot-move-many-large-jobs.md).
+**Cost and limit.** Such a script can hold up other writes four times as long as any other. The table is of jobs that the first release wrote: [later ones cost far less](bull-cannot-move-many-large-jobs.md).

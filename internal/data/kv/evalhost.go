@@ -23,7 +23,7 @@ const (
 	maxUndeclaredKeys    = maxWork / workPerUndeclaredKey
 
 	// Job queues move up to 1,000 jobs in one script, and their users cannot split that. So from version.Revised
-	// on, each undeclared key raises a write's limit on work. That is enough for jobs of about 20 kB.
+	// on, each undeclared key raises a write's limit on work. A large field has a page to itself, and adds nothing.
 	workPerJob = 192 << 10
 	maxJobWork = 4 * maxWork
 

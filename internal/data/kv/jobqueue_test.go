@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // moveDueJobs makes the calls that Bull makes for each delayed job that is due. Bull takes up to 1,000 at once.
@@ -29,12 +27,17 @@ for _, id in ipairs(due) do
 end
 return redis.call('LLEN', KEYS[2])`) + " 3 bull:q:delayed bull:q:wait bull:q:priority"
 
+func addAThousandJobs(do func(line string) string, size, priority int) {
+	for id := 1_000_000; id < 1_001_000; id++ {
+		do(fmt.Sprintf("HSET bull:q:%d data %s priority %d delay 5000", id, strings.Repeat("x", size), priority))
+		do(fmt.Sprintf("ZADD bull:q:delayed %d %d", id, id))
+	}
+}
+
+// moveAThousandJobs has the first release add them, which keeps a hash of any size in one record.
 func moveAThousandJobs(t *testing.T, size, priority int) {
 	n := newRevisedNode(t)
-	for id := 1_000_000; id < 1_001_000; id++ {
-		n.do(fmt.Sprintf("HSET bull:q:%d data %s priority %d delay 5000", id, strings.Repeat("x", size), priority))
-		n.do(fmt.Sprintf("ZADD bull:q:delayed %d %d", id, id))
-	}
+	addAThousandJobs(n.do, size, priority)
 	expectStart(t, n.underestimated(moveDueJobs), ":1000")
 }
 
@@ -44,10 +47,13 @@ func TestAScriptMovesAThousandDelayedJobs(t *testing.T) {
 	moveAThousandJobs(t, 5000, 3)
 }
 
+// A large field has a page to itself, which the script neither reads nor writes.
 func TestAScriptMovesAThousandLargeJobs(t *testing.T) {
-	knownbug.Shows(t, "bull-cannot-move-many-large-jobs", "the script is too much work", func(t *testing.T) {
-		moveAThousandJobs(t, 30_000, 0)
-	})
+	for _, size := range []int{30_000, 100_000} {
+		n := newRevisedNode(t)
+		addAThousandJobs(n.underestimated, size, 0)
+		expectStart(t, n.underestimated(moveDueJobs), ":1000")
+	}
 }
 
 func TestAScriptOnManyJobsIsStillBounded(t *testing.T) {
