@@ -66,6 +66,11 @@ func (c *chain) load() (note uint64, err error) {
 // commit writes what fill puts in a batch, atomically, if it is anything. Calls
 // must not overlap.
 func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*pebble.Batch) error) error {
+	return c.link(note, fill, func(batch *pebble.Batch, _ uint64) error { return batch.Commit(durability) })
+}
+
+// link is commit for a caller that commits the batch itself, once that has its number.
+func (c *chain) link(note uint64, fill func(*pebble.Batch) error, commit func(*pebble.Batch, uint64) error) error {
 	batch := c.newBatch()
 	if c.mark != nil {
 		_ = batch.LogData(c.mark, nil) // It only appends.
@@ -82,7 +87,7 @@ func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*
 		err = batch.SingleDelete(linkKey(last), nil)
 	}
 	if err = errors.Join(err, batch.Set(linkKey(last+1), binary.AppendUvarint(nil, note), nil)); err == nil {
-		err = batch.Commit(durability)
+		err = commit(batch, last+1)
 	}
 	if err == nil {
 		c.last.Add(1)

@@ -56,8 +56,8 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 // a seek finds the one with a given slot, and trimming never takes one that is needed.
 type logDB struct {
 	chain
-	synced *syncedFile
-	note   uint64 // that every batch leaves: zero, and then founded for good
+	receipt *receipt
+	note    uint64 // that every batch leaves: zero, and then founded for good
 
 	noted *wire.Checkpoint // the last that this run put under redoKey
 
@@ -71,20 +71,23 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, err
 	}
-	mark, err := s.folder.drawMark()
+	receipt, err := s.folder.openReceipt()
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	synced, err := s.folder.openSynced()
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	synced.isDurable.Store(s.options.Irreplaceable)
+	receipt.isDurable.Store(s.options.Irreplaceable)
 	// Until a save has looked, any slot may be taken.
-	return &logDB{chain: chain{db: db, indexed: true, mark: mark}, synced: synced, highest: math.MaxUint64}, nil
+	l := &logDB{chain: chain{db: db, indexed: true}, receipt: receipt, highest: math.MaxUint64}
+	if err = l.putBackCopies(s.folder, s.options.Log); err == nil {
+		l.mark, err = s.folder.drawMark()
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
 }
 
-func (l *logDB) close() error { return errors.Join(l.db.Close(), l.synced.file.Close()) }
+func (l *logDB) close() error { return errors.Join(l.db.Close(), l.receipt.close()) }
 
 func (l *logDB) vote() (wire.Vote, error) {
 	vote, err := readRecord(l.db, voteKey, codec.ParseVote)
@@ -103,11 +106,7 @@ func (l *logDB) has(key []byte) (bool, error) {
 }
 
 func (l *logDB) write(fill func(*pebble.Batch) error) error {
-	before := l.last.Load()
-	if err := l.commit(pebble.Sync, l.note, fill); err != nil || l.last.Load() == before {
-		return err
-	}
-	return l.synced.set(l.last.Load())
+	return l.link(l.note, fill, func(batch *pebble.Batch, number uint64) error { return l.receipt.commit(l.db, batch, number) })
 }
 
 // save also notes the checkpoint that a start should redo, unless that is nil: see redoKey.

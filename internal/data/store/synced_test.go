@@ -1,12 +1,17 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -17,6 +22,7 @@ var spoilings = map[string]func(wal []byte, last int) []byte{
 	"a cut":         func(wal []byte, last int) []byte { return wal[:last] },
 }
 
+// This write is too large to have a copy.
 func TestASoleVoterTellsADamagedLastWriteFromATornOne(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	options := testOptions(disk)
@@ -29,7 +35,7 @@ func TestASoleVoterTellsADamagedLastWriteFromATornOne(t *testing.T) {
 	must(t, err)
 	countBefore, err := d.folder.read(syncedName)
 	must(t, err)
-	d.queued.Entries = []wire.Entry{entryAt(2, []byte("acknowledged"))}
+	d.queued.Entries = []wire.Entry{entryAt(2, make([]byte, copyPlaceSize))}
 	d.save()
 
 	for how, spoil := range spoilings {
@@ -55,6 +61,183 @@ func TestASoleVoterTellsADamagedLastWriteFromATornOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+// soleVoter has synced so often that its write-ahead log lies over zeros.
+type soleVoter struct {
+	*driver
+	wal    string
+	starts map[wire.Slot]int // where each entry's batch begins in that
+}
+
+func startSoleVoter(t *testing.T, disk vfs.FS) *soleVoter {
+	v := &soleVoter{driver: start(t, soleOptions(disk)), starts: map[wire.Slot]int{}}
+	v.fill(1, 10)
+	v.driver = v.restart()
+	var err error
+	v.wal, _, err = v.folder.newestWAL(logName)
+	must(t, err)
+	for slot := wire.Slot(2); slot < 80; slot++ {
+		v.saveEntry(t, slot, 10)
+	}
+	if wal, _ := v.folder.read(v.wal); !bytes.HasSuffix(wal, make([]byte, 16<<10)) {
+		t.Fatal("there are no zeros ahead of the log")
+	}
+	return v
+}
+
+func soleOptions(disk vfs.FS) Options {
+	options := testOptions(disk)
+	options.Irreplaceable = true
+	options.Memory, options.LogRetention = 256<<20, 64<<20 // for one write-ahead log throughout
+	return options
+}
+
+func (v *soleVoter) saveEntry(t *testing.T, slot wire.Slot, size int) {
+	wal, err := v.folder.read(v.wal)
+	must(t, err)
+	v.starts[slot] = len(bytes.TrimRight(wal, "\x00")) // No batch ends in a zero, once the log is founded.
+	must(t, v.SaveLog([]*machine.Save{{Entries: []wire.Entry{entryAt(slot, ofSize(size)(0))}}}))
+}
+
+// lastEntry opens a folder twice, since a start must leave what the next one needs.
+func lastEntry(t *testing.T, disk *vfs.MemFS) (last wire.Slot, err error) {
+	for i := range 2 {
+		s, again := Open(testDir, soleOptions(disk))
+		if i > 0 && (again == nil) != (err == nil) {
+			t.Errorf("one start returned %v, and the next %v", err, again)
+		}
+		if err = again; err == nil {
+			entries := s.Boot().Entries
+			last = entries[len(entries)-1].Slot
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
+			must(t, s.Close())
+		}
+	}
+	return last, err
+}
+
+func spoilWAL(t *testing.T, disk vfs.FS, name string, spoil func([]byte, int) []byte, at int) {
+	f := folder{disk, testDir}
+	wal, err := f.read(name)
+	must(t, err)
+	must(t, f.write(name, spoil(wal, at)))
+}
+
+func TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	for how, spoil := range spoilings {
+		for from := wire.Slot(77); from < 80; from++ {
+			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+			spoilWAL(t, crashed, v.wal, spoil, v.starts[from])
+			mayMend := from == 79 || from == 78 && how != "a flipped bit"
+			if last, err := lastEntry(t, crashed); mayMend && last != 79 || !mayMend && !errors.Is(err, ErrDamaged) {
+				t.Errorf("with %s in slot %d of 79, the log ends at %d: %v", how, from, last, err)
+			}
+		}
+	}
+}
+
+// An earlier release knows no copies. It may give a torn batch's number to another, and it draws a mark of its own.
+func TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	for how, spoil := range map[string]func(folder){
+		"of an earlier run": func(f folder) { _, _ = f.drawMark() },
+		"damaged": func(f folder) {
+			copies, _ := f.read(copiesName)
+			must(t, f.write(copiesName, bytes.ReplaceAll(copies, []byte("vvv"), []byte("www"))))
+		},
+	} {
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[79])
+		spoil(folder{crashed, testDir})
+		if last, err := lastEntry(t, crashed); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with a copy that is %s, the log ends at %d: %v", how, last, err)
+		}
+	}
+}
+
+func TestATornCopyLeavesTheOneBefore(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	v.saveEntry(t, 80, 1000)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[79])
+	spoilWAL(t, crashed, copiesName, func(copies []byte, _ int) []byte {
+		return bytes.Replace(copies, ofSize(sectorSize)(0), make([]byte, sectorSize), 1)
+	}, 0)
+	if last, err := lastEntry(t, crashed); last != 79 {
+		t.Errorf("the log ends at %d: %v", last, err)
+	}
+}
+
+func TestASoleVoterLosesNoWriteUnnoticedToAPowerCutAtAnyPoint(t *testing.T) {
+	c := &crasher{MemFS: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(3, 4))}
+	var records atomic.Bool
+	v := startSoleVoter(t, errorfs.Wrap(c, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if records.Load() {
+			return c.record(op)
+		}
+		return nil
+	})))
+	c.done.Store(79)
+	records.Store(true)
+	for i, size := range []int{10, 9 << 10, 40 << 10, copyPlaceSize, 9 << 10, 9 << 10, 10} {
+		v.saveEntry(t, wire.Slot(80+i), size)
+		c.done.Store(uint64(80 + i))
+	}
+	records.Store(false)
+	for i, crash := range c.crashes {
+		damaged := crash.disk.CrashClone(vfs.CrashCloneCfg{})
+		if last, err := lastEntry(t, crash.disk); last < crash.done {
+			t.Errorf("crash %d: the log ends at %d, and %d was saved: %v", i, last, crash.done, err)
+		}
+		spoilWAL(t, damaged, v.wal, spoilings["zeros"], v.starts[crash.done])
+		if last, err := lastEntry(t, damaged); last < crash.done && !errors.Is(err, ErrDamaged) {
+			t.Errorf("crash %d, with damage: the log ends at %d, and %d was saved: %v", i, last, crash.done, err)
+		}
+	}
+}
+
+func TestAPowerCutWhileACopyIsPutBackLosesNothing(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	c := &crasher{MemFS: disk.CrashClone(vfs.CrashCloneCfg{}), random: rand.New(rand.NewPCG(5, 6))}
+	spoilWAL(t, c.MemFS, v.wal, spoilings["zeros"], v.starts[79])
+	s, err := openIdle(testDir, soleOptions(errorfs.Wrap(c, errorfs.InjectorFunc(c.record))))
+	must(t, err)
+	must(t, s.Close())
+	for i, crash := range c.crashes {
+		if s, err = openIdle(testDir, soleOptions(crash.disk)); err != nil {
+			t.Fatalf("crash %d: %v", i, err)
+		}
+		if len(s.Entries(79, 1)) == 0 {
+			t.Errorf("crash %d has lost the last write", i)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestACopyOfAFolderHasASoleVotersLastWrite(t *testing.T) {
+	dir := t.TempDir()
+	s := startIn(t, dir, soleOptions(vfs.Default))
+	s.fill(1, 10)
+	name, _, err := s.folder.newestWAL(logName)
+	must(t, err)
+	before, err := s.folder.read(name)
+	must(t, err)
+	must(t, s.SaveLog([]*machine.Save{{Entries: []wire.Entry{entryAt(2, []byte("acknowledged"))}}}))
+	path := s.folder.path(name)
+	s.stop()
+	must(t, os.Truncate(path, int64(len(before))))
+	copied, err := OpenCopy(dir, t.TempDir(), false, testOptions(vfs.Default))
+	must(t, err)
+	if copied.LogIsCut() || len(copied.Entries(2, 1)) == 0 {
+		t.Error("the copy lacks the write")
+	}
+	must(t, copied.Close())
 }
 
 func TestACopyOfAFolderShowsADamagedLastWrite(t *testing.T) {
@@ -87,7 +270,7 @@ func TestTheCountIsSyncedWhileANodeVotesAlone(t *testing.T) {
 	self := wire.Member{Node: wire.NodeID(s.options.Node), Voter: true}
 	for _, otherVotes := range []bool{false, true, false} {
 		must(t, s.noteVoters(&wire.Checkpoint{Members: []wire.Member{self, {Node: "other", Voter: otherVotes}}}))
-		if s.log.synced.isDurable.Load() == otherVotes {
+		if s.log.receipt.isDurable.Load() == otherVotes {
 			t.Errorf("both are %v: that another node votes, and that the count is synced", otherVotes)
 		}
 	}

@@ -62,9 +62,27 @@ func (f growingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 // A growingFile takes the space that it is asked to, but only a step ahead of its writes. Pebble asks for the largest
 // write buffer's, however small this one is, so a few of them could fill the disk. All of it at once would also
 // hold up the first vote, by 36 ms on a file system that clears what it hands out.
+//
+// While its syncs are many and small, it also writes zeros ahead. A sync of bytes that replace
+// those changes no metadata, and takes half as long. Pebble reads zeros as the end of a crashed log.
 type growingFile struct {
 	vfs.File
-	written, taken, wanted int64
+	written, zeroed, taken, wanted int64
+
+	// credit is how many zeros the syncs so far would have been worth, less the bytes that they wrote.
+	credit int64
+}
+
+const (
+	zerosPerSync = 32 << 10 // that take as long to write as they save
+	minCredit    = 64 * zerosPerSync
+)
+
+var zeros [256 << 10]byte
+
+func (f *growingFile) SyncData() error {
+	f.credit = min(f.credit+zerosPerSync, 2*minCredit)
+	return f.File.SyncData()
 }
 
 func (f *growingFile) Preallocate(offset, length int64) error {
@@ -80,12 +98,26 @@ func (f *growingFile) Write(p []byte) (int, error) {
 		_ = f.File.Preallocate(f.taken, end-f.taken) // Pebble ignores this error too. The write will tell.
 		f.taken = end
 	}
+	f.credit = max(f.credit-int64(len(p)), 0)
+	if f.credit >= minCredit && f.zeroed <= f.written {
+		f.zeroAhead()
+	}
 	return f.File.Write(p)
+}
+
+// zeroAhead at most doubles a small file, and keeps to the space that it has taken, if it takes any.
+func (f *growingFile) zeroAhead() {
+	size := min(max(f.written, zerosPerSync), int64(len(zeros)))
+	if f.wanted > 0 {
+		size = max(min(size, f.taken-f.written), 0)
+	}
+	n, _ := f.File.WriteAt(zeros[:size], f.written) // An error costs only speed.
+	f.zeroed = f.written + int64(n)
 }
 
 func (f growingFS) Unwrap() vfs.FS { return f.FS }
 
-// drawMark is for a log that has just been opened, and so has an empty write-ahead log.
+// drawMark is for a log that has just been opened, and has yet to write a batch of its own.
 func (f folder) drawMark() ([]byte, error) {
 	mark := make([]byte, markSize)
 	_, _ = rand.Read(mark) // It never fails.

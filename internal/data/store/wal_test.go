@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -269,4 +270,30 @@ func TestAFlushFreesItsWriteAheadLog(t *testing.T) {
 		names, err := d.folder.fs.List(d.folder.path(logName))
 		return err == nil && len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })) == 1
 	})
+}
+
+// Over zeros, a power cut may keep any sectors of the batch that was being written, in any order.
+func TestANodeStartsWhicheverSectorsOfTheLastBatchAreLost(t *testing.T) {
+	sizes := []int{200, 200, 200, 40 << 10}
+	c := crashWithEntries(t, true, len(sizes), func(uint32) []byte {
+		defer func() { sizes = sizes[1:] }()
+		return ofSize(sizes[0])(0)
+	})
+	name, _, err := c.newestWAL(logName)
+	must(t, err)
+	must(t, c.fs.Remove(c.path(syncedName)))
+	for _, lost := range [][2]int{{c.starts[3], 4 << 10}, {c.starts[3], manifestBlock}, {4 << 10, 8 << 10}, {manifestBlock, manifestBlock + sectorSize}} {
+		f := folder{c.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), testDir}
+		wal := append(slices.Clone(c.wal), make([]byte, 100<<10)...)
+		clear(wal[lost[0]:lost[1]])
+		must(t, f.write(name, wal))
+		s, err := Open(testDir, testOptions(f.fs))
+		if err != nil {
+			t.Fatalf("without the bytes from %d to %d: %v", lost[0], lost[1], err)
+		}
+		if entries := s.Boot().Entries; entries[len(entries)-1].Slot != 4 {
+			t.Errorf("without the bytes from %d to %d, the log ends at %d", lost[0], lost[1], entries[len(entries)-1].Slot)
+		}
+		must(t, s.Close())
+	}
 }

@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"disk/log_is_synced", "powercut.TestThreeVotersKeepTheirWritesThroughPowerCuts", failure{"lost write", `lost write:`}, []patch{
-			{"store.logDB.write", `pebble.Sync`, `pebble.NoSync`},
+			{"store.receipt.commit", `batch.Commit(pebble.Sync)`, `batch.Commit(pebble.NoSync)`},
 		}},
 	}...)
 }

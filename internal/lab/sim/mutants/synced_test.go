@@ -7,7 +7,22 @@ func init() {
 			{"store.Store.checkChains", `max(logBatches, synced)`, `max(logBatches, synced*0)`},
 		}},
 		{"disk/synced_count_outlasts_a_power_cut", "store.TestASoleVoterTellsADamagedLastWriteFromATornOne", unitTest, []patch{
-			{"store.syncedFile.set", `s.isDurable.Load()`, `false`},
+			{"store.receipt.commit", `r.setCount(number, isDurable)`, `r.setCount(number, false)`},
+		}},
+		{"disk/a_copy_outlasts_a_power_cut", "store.TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther", unitTest, []patch{
+			{"store.receipt.commit", `err = r.copies.SyncData()`, ``},
+		}},
+		{"disk/a_copy_spares_the_one_before", "store.TestATornCopyLeavesTheOneBefore", unitTest, []patch{
+			{"store.receipt.commit", `number%copyPlaces*copyPlaceSize`, `0`},
+		}},
+		{"disk/copies_count_as_synced", "store.TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther", unitTest, []patch{
+			{"store.logDB.putBackCopies", `max(synced, number)`, `max(synced, number*0)`},
+		}},
+		{"disk/a_copy_is_of_the_last_run", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
+			{"store.folder.copiedBatches", `if isOfLastRun &&`, `if (isOfLastRun || size > 0) &&`},
+		}},
+		{"disk/a_copy_is_whole", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
+			{"store.folder.copiedBatches", `appendCopy(nil, number, batch)`, `nil`},
 		}},
 	}...)
 }
