@@ -154,6 +154,12 @@ func AppendError(dst []byte, text string) []byte {
 // AppendInt appends an integer.
 func AppendInt(dst []byte, n int64) []byte { return appendHeader(dst, ':', n) }
 
+// BeginBulk appends what comes before a string of some size, and EndBulk what follows it.
+func BeginBulk(dst []byte, size int) []byte { return appendHeader(dst, '$', int64(size)) }
+
+// EndBulk is described at BeginBulk.
+func EndBulk(dst []byte) []byte { return append(dst, '\r', '\n') }
+
 // AppendBulk appends a string of any bytes.
 func AppendBulk[T string | []byte](dst []byte, value T) []byte {
 	dst = appendHeader(dst, '$', int64(len(value)))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/fair"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // ownRoom is how many bytes of values a connection may read, or take into a reply, in
@@ -52,16 +53,32 @@ func (c *conn) buildInTurn(turns *fair.Turns, fill func(*builder)) {
 	if len(b.out) < flushSize {
 		c.out = append(c.out, b.out...)
 	} else if !c.dead {
-		large = s.outgoing.pack(c, b.out, asked)
+		if rest := c.sendAtOnce(b.out); len(rest) > 0 {
+			large = s.outgoing.pack(c, rest, asked)
+		}
 	}
+	isLarge := len(b.out) >= flushSize
 	s.builders.Put(b)
 	turn.End()
 	if large != nil {
 		c.deliver(large)
+	}
+	if isLarge {
+		c.order.ForgetTime()
 		c.yield()
 	} else if time.Since(asked) >= slowBuild {
 		c.flush() // so that a client that has gone is noticed before the rest of its pipeline
 	}
+}
+
+// sendAtOnce returns the part of a reply that the kernel has no room for. Only that needs memory of its own.
+func (c *conn) sendAtOnce(reply []byte) (rest []byte) {
+	if c.probe != nil { // A probe holds earlier replies.
+		return reply
+	}
+	sent := poll.TryLongWrite(c.socket, reply)
+	c.counters.sent.Add(uint64(sent))
+	return reply[sent:]
 }
 
 func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {

@@ -83,6 +83,8 @@ type conn struct {
 	listening *listening // may be nil
 	listens   bool       // it has subscribed, or turned tracking on
 
+	longScript uint64 // see ranLong
+
 	// order has the untagged commands that wait, and the time that reads go by.
 	order *sequence.Queue[*pending]
 
@@ -373,6 +375,10 @@ func (c *conn) answer(r *request) bool {
 		r.verdict = gate.Held // so that its reply comes back whole, to be sent among theirs
 		return false
 	}
+	if r.is(kv.Read) && (r.isLarge || c.ranLong(r)) {
+		r.verdict = gate.Answered
+		return c.answerLarge(r)
+	}
 	start := len(c.out)
 	c.beginReply(r)
 	switch {
@@ -393,7 +399,7 @@ func (c *conn) answer(r *request) bool {
 	case r.command.Kind != kv.Read || !c.readSmall(r):
 		c.out = c.out[:start]
 		isCramped := r.command.Kind == kv.Read && r.verdict == gate.Answered
-		return isCramped && !c.noteMisses(r) && !c.hurried && c.timeLargeRead(r)
+		return isCramped && !c.noteMisses(r) && c.answerLarge(r)
 	}
 	c.endReply()
 	return true

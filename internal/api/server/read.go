@@ -42,6 +42,27 @@ func (c *conn) sampleQueued(p *pending) {
 	p.sampled = true
 }
 
+// answerLarge leaves the read to the receiver, if a guest has it.
+func (c *conn) answerLarge(r *request) (answered bool) {
+	r.isLarge = c.hurried
+	return !c.hurried && c.timeLargeRead(r)
+}
+
+// ranLong reports whether a read is the script that last needed a builder, and did at its last run. To try it in
+// the connection's own reader would waste all of that one's allowance. Not so for a client that is refused large reads.
+func (c *conn) ranLong(r *request) bool {
+	return c.longScript != 0 && r.command.IsEval() && !r.cold && !c.lag.refusing && c.longScript == gate.Hash(r.args[1])
+}
+
+func (c *conn) noteScriptRun(r *request, reader *localReader) {
+	switch name := gate.Hash(r.args[1]); {
+	case reader.Work() > kv.ConfinedWork(ownRoom):
+		c.longScript = name
+	case name == c.longScript:
+		c.longScript = 0
+	}
+}
+
 // readLarge starts again with a read that the connection had no room for.
 func (c *conn) readLarge(r *request) (answered bool) {
 	if c.lag.refusing {
@@ -101,6 +122,8 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 			c.out = c.out[:start]
 		} else if c.isShared && r.tagged && len(c.out)-tagEnd > resp.MaxShared {
 			c.out = resp.AppendError(c.out[:tagEnd], resp.ErrLarge.Error())
+		} else if r.command.IsEval() {
+			c.noteScriptRun(r, &b.reader)
 		}
 		state = b.state
 	})

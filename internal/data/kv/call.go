@@ -385,9 +385,12 @@ func (r *Reader) Confine(room int) {
 	r.call.room = room
 	r.allowance = maxWork
 	if room > 0 {
-		r.allowance = min(workPerCollectionByte*room, maxWork)
+		r.allowance = ConfinedWork(room)
 	}
 }
+
+// ConfinedWork is the most that a read may cost within some room.
+func ConfinedWork(room int) int { return min(workPerCollectionByte*room, maxWork) }
 
 // A Memory is the part of a state that can be read without waiting.
 type Memory = machine.Memory

@@ -45,6 +45,23 @@ func (c *call) readPart(from, limit int) (part []byte, size int) {
 	return c.scratch, size
 }
 
+// replyInPlace copies a long string from memory straight into the reply. It fails for any other key, and as cut does.
+func (c *call) replyInPlace() bool {
+	record, size := c.readPart(0, maxRecordHeader)
+	start, ok := stringIn(record)
+	if !ok || size < largeRecord || c.unlessOverdue(0, record) == nil {
+		return false
+	}
+	header := len(record) - len(start)
+	out, sizeNow := c.parts.GetPart(resp.BeginBulk(c.out, size-header), c.keys[0], c.hashes[0], header, size)
+	if sizeNow != size {
+		return false
+	}
+	c.work += size
+	c.out = resp.EndBulk(out)
+	return true
+}
+
 func strlen(c *call) error {
 	e, err := c.excerpt()
 	if err != nil {

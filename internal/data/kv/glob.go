@@ -50,6 +50,10 @@ func (g glob) matches(name []byte, budget *int) bool {
 		*budget -= max(len(g)-len(rest), 1)
 		switch {
 		case len(g) > 0 && g[0] == '*':
+			if len(rest) == 0 && *budget >= len(name) { // The last star takes the rest.
+				*budget -= len(name)
+				return true
+			}
 			g = rest
 			afterStar, resume, starred = g, name, true
 		case ok:

@@ -32,6 +32,9 @@ func text(payload []byte) value { return value{kind: typeString, payload: payloa
 func (c *call) replyString(v value) error { return c.replyIf(v.payload, v.kind == typeString) }
 
 func get(c *call) error {
+	if c.room == 0 && c.mayReadParts() && c.replyInPlace() {
+		return nil
+	}
 	record := c.fetch(0)
 	if payload, ok := stringIn(record); ok {
 		return c.replyBulk(payload)

@@ -179,7 +179,7 @@ func (p *prober) info(ctx context.Context) (string, error) {
 	conn := p.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(answerTimeout)) // if it is closed, writing says so
-	if _, err := io.WriteString(conn, "*1\r\n$4\r\nINFO\r\n"); err != nil {
+	if _, err := io.WriteString(conn, "*2\r\n$4\r\nINFO\r\n$5\r\nperch\r\n"); err != nil {
 		return "", err
 	}
 	return readBulk(p.reader)

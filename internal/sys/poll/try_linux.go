@@ -41,6 +41,16 @@ func TryWrite(w io.Writer, b []byte) int {
 	return n
 }
 
+// TryLongWrite is TryWrite for any number of bytes. It takes none unless the connection is from Listen, without TLS.
+func TryLongWrite(conn net.Conn, b []byte) (sent int) {
+	s, goesOn := conn.(*socket)
+	for goesOn && sent < len(b) {
+		n := s.tryWrite(b[sent:])
+		sent, goesOn = sent+n, n == mostAtOnce
+	}
+	return sent
+}
+
 func (s *socket) tryWrite(b []byte) int {
 	if !s.writing.TryLock() {
 		return 0

@@ -12,3 +12,6 @@ func TryWrite(io.Writer, []byte) int { return 0 }
 
 // Dialed returns conn.
 func Dialed(conn net.Conn) net.Conn { return conn }
+
+// TryLongWrite is like TryWrite.
+func TryLongWrite(net.Conn, []byte) int { return 0 }
