@@ -51,6 +51,25 @@ Left: if only one line is forgotten, a pipeline leaves it after 1.3 s and a subs
 
 If the other connection cannot be had, the client turns that off. Replies that were held or forwarded are not turned away, since they would cross the world twice.
 
+## Stuck replies
+
+One client reads 1 MB a hundred times a second, while 400 others connect within 2 s, ask for it, and never read. The node has 1 GiB. This is the first client's slowest read:
+
+| the others | before | after |
+|---|---|---|
+| ask a node | 264 ms, for each of them | 126 ms |
+| each ask an edge once | 9 errors | 17 ms |
+| each ask an edge 100 times | `NOLEASE` after 2.8 s | 270 ms |
+| subscribe at an edge, and get 22 MB a second | 1.4 s for a message on another channel | 104 ms |
+
+- A node that had no room waited 250 ms for each reply, and only then dropped the worst client. An edge's large replies share a connection, so they came four a second. A client that has taken nothing for 250 ms is now dropped at once.
+  The age of its reply alone would not do, since slow readers would then lose connections that they used to keep.
+- An edge evicts after 1 s. Meanwhile a client that has taken large replies before may go beyond `--buffers` by up to 64 MiB. Any other's lone read is sent again, for up to 2 s.
+- At an edge, only a feed whose own client is behind waits for the others to be shed.
+
+Left: stuck clients that fill a node's room in under 250 ms still delay large replies, by less than that. At a node one goroutine hands out all messages, so a new set of stuck subscribers still delays them once, by 0.3 s.
+To cut that we would have to judge a subscriber in under a second, which a burst for thousands on a busy machine does not allow.
+
 ## Patterns
 
 Those that begin alike were tried one by one, and those beyond 64 KiB of work were taken to match. An index by their ends would miss `*:player:17:*`.

@@ -25,15 +25,6 @@ type budget struct {
 // add counts bytes that are taken whatever the limit, or given back.
 func (b *budget) add(bytes int) { b.used.Add(int64(bytes)) }
 
-// take counts the bytes if they fit.
-func (b *budget) take(bytes int) bool {
-	if !b.hasRoom(bytes) {
-		return false
-	}
-	b.add(bytes)
-	return true
-}
-
 func (b *budget) hasRoom(bytes int) bool {
 	if b.used.Load()+int64(bytes) <= b.limit {
 		return true
@@ -45,6 +36,12 @@ func (b *budget) hasRoom(bytes int) bool {
 // hasReserve reports whether the bytes fit for a pipeline that must not wait.
 func (b *budget) hasReserve(bytes int) bool { return b.used.Load()+int64(bytes) <= b.limit+b.reserve }
 
+// hasRoomForReader reports whether the bytes fit for a client that is known to take its large replies. It gets
+// a little more than the limit, so that it need not wait until those that take none have been evicted.
+func (b *budget) hasRoomForReader(bytes int) bool {
+	return b.hasRoom(bytes) || b.used.Load()+int64(bytes) <= b.limit+min(b.limit, b.reserve)/2
+}
+
 // isPlentiful reports whether memory may be spent on what could also wait.
 func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
 
@@ -52,12 +49,15 @@ func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
 // command or reply, at the edge's expense, and shrinks after it.
 type inbox struct {
 	memory     *budget
+	hasRoom    func(bytes int) bool
 	buffer     []byte
 	start, end int
 	overdraws  bool
 }
 
-func newInbox(memory *budget) *inbox { return &inbox{memory: memory, buffer: make([]byte, allowance)} }
+func newInbox(memory *budget) *inbox {
+	return &inbox{memory: memory, hasRoom: memory.hasRoom, buffer: make([]byte, allowance)}
+}
 
 func (in *inbox) unused() []byte { return in.buffer[in.start:in.end] }
 
@@ -71,23 +71,12 @@ func (in *inbox) overdraw(most int) bool {
 	if count := in.memory.overdrafts.Load(); !in.overdraws && count < maxOverdrafts {
 		in.overdraws = in.memory.overdrafts.CompareAndSwap(count, count+1)
 	}
-	if in.overdraws {
-		size := min(2*len(in.buffer), most)
-		in.memory.add(size - len(in.buffer))
-		in.moveTo(make([]byte, size))
-	}
-	return in.overdraws
+	return in.overdraws && in.growIf(min(2*len(in.buffer), most), func(int) bool { return true })
 }
 
 // drawOnReserve grows the inbox beyond the edge's limit, in small steps, and reports whether there was room for that.
 func (in *inbox) drawOnReserve(most int) bool {
-	size := min(len(in.buffer)+len(in.buffer)/4, most)
-	if !in.memory.hasReserve(size - len(in.buffer)) {
-		return false
-	}
-	in.memory.add(size - len(in.buffer))
-	in.moveTo(make([]byte, size))
-	return true
+	return in.growIf(min(len(in.buffer)+len(in.buffer)/4, most), in.memory.hasReserve)
 }
 
 func (in *inbox) endOverdraft() {
@@ -111,11 +100,13 @@ func (in *inbox) fill(from io.Reader) (int, error) {
 }
 
 // grow reports whether there was room for that, within a limit.
-func (in *inbox) grow(limit int) bool {
-	size := min(2*len(in.buffer), limit)
-	if size == len(in.buffer) || !in.memory.take(size-len(in.buffer)) {
+func (in *inbox) grow(limit int) bool { return in.growIf(min(2*len(in.buffer), limit), in.hasRoom) }
+
+func (in *inbox) growIf(size int, fits func(bytes int) bool) bool {
+	if size == len(in.buffer) || !fits(size-len(in.buffer)) {
 		return false
 	}
+	in.memory.add(size - len(in.buffer))
 	in.moveTo(make([]byte, size))
 	return true
 }

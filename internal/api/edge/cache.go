@@ -115,7 +115,7 @@ func (r *request) leave() {
 	case r.isFetched:
 		r.foresight.Fetch(alive, (*cachedRead)(r))
 	case r.foresight != nil:
-		r.foresight.Fetch(alive, r)
+		r.foresight.Fetch(r.limitIfDelayed(alive), r)
 	default:
 		command := client.Spelled(r.relayed.Wire, !r.writes)
 		r.upstream.Queue(r.limitIfDelayed(alive), &command, r)

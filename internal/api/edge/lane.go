@@ -261,6 +261,7 @@ func (l *lane) run(ctx context.Context, ln *line) {
 // holds back too.
 func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 	in := newInbox(&l.conn.edge.memory)
+	in.hasRoom = l.conn.mayHold
 	defer in.release()
 	defer in.endOverdraft()
 	var scanner resp.Scanner

@@ -55,7 +55,7 @@ type request struct {
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
 
-	isDelayed bool // it is tagged, and has waited for its Go client
+	isDelayed bool // it has waited for its Go client, or for memory
 
 	mayBeRetried bool // a stop has refused it, and will run no later write of its connection
 
@@ -161,6 +161,9 @@ func (r *request) Handle(reply client.Reply, err error) {
 		defer r.releaseNumber(r.relayed.Number, err)
 	}
 	r.conn.visit(func() {
+		if err == nil && r.waitsForRoom(len(reply.Raw)) {
+			return
+		}
 		o := r.resultOf(reply, err)
 		switch {
 		case r.lane != nil && o.reply != nil:
@@ -242,7 +245,25 @@ func (r *request) mayKeep(bytes int) bool {
 }
 
 func (c *conn) hasRoomForReply(bytes int) bool {
-	return c.out.Size()+bytes <= maxUnsent && c.edge.memory.hasRoom(bytes)
+	return c.out.Size()+bytes <= maxUnsent && c.mayHold(bytes)
+}
+
+// mayHold reports whether the edge has memory for a large reply to this connection.
+func (c *conn) mayHold(bytes int) bool {
+	if c.out.HasDelivered(2 * max(bytes, allowance)) {
+		return c.edge.memory.hasRoomForReader(bytes)
+	}
+	return c.edge.memory.hasRoom(bytes)
+}
+
+// waitsForRoom reports whether a lone read will be sent again, once the clients that fill the memory may have been evicted.
+func (r *request) waitsForRoom(bytes int) bool {
+	if r.writes || r.header != nil || r.mayKeep(bytes) || !r.conn.out.HasDelivered(0) || time.Since(r.arrivedAt) >= memoryWait {
+		return false
+	}
+	r.isDelayed = true
+	r.lane.After(slowReader/4, func() { r.conn.queue(r) })
+	return true
 }
 
 func (r *request) failure(inDoubt bool, reason string) []byte {

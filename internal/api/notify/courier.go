@@ -122,15 +122,12 @@ func (c *Courier) charge(body *Body, change int32) {
 	c.queued.Add(int64(change) * int64(bytes))
 }
 
-// keepWithinLimit follows each push.
+// keepWithinLimit follows a push that has passed the limit.
 //
 // A burst for thousands of clients is queued far quicker than it can be sent, which is no fault of theirs. So the
 // pusher first waits for them. The rest of the burst stays in the notice.Queue, which has each message only once.
 // The wait ends before that overflows, since a gap would cut every subscriber.
 func (c *Courier) keepWithinLimit() {
-	if c.queued.Load() <= c.limit {
-		return
-	}
 	c.shedding.Lock()
 	defer c.shedding.Unlock()
 	if c.queued.Load() <= c.limit {

@@ -126,7 +126,9 @@ func (s *Session) Close() {
 // Push implements Sink. Any goroutine may call it.
 func (s *Session) Push(p Push) {
 	s.enqueue(p)
-	s.courier.keepWithinLimit()
+	if c := s.courier; c.queued.Load() > c.limit && (c.notices != nil || s.backlog() > p.Memory()+drainSize) { // At an edge, only its own feed waits.
+		c.keepWithinLimit()
+	}
 }
 
 func (s *Session) enqueue(p Push) {

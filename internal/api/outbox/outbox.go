@@ -177,6 +177,13 @@ func (o *Outbox) Size() int {
 	return len(o.held) + o.unsent() + o.inFlight
 }
 
+// HasDelivered reports whether the socket has taken all that was added, and that was at least so many bytes.
+func (o *Outbox) HasDelivered(bytes int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.finished >= bytes && o.unsent()+o.inFlight == 0
+}
+
 // Flush returns when all is written, or another caller is at it and little is left. So a
 // peer that does not read stops whoever would add more.
 func (o *Outbox) Flush() {

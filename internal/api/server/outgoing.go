@@ -17,7 +17,12 @@ const (
 	chunkSize = 32 << 10
 
 	// A large reply waits this long for room before another client is dropped to make it.
+	// One that has already taken nothing for so long is dropped at once.
 	roomPatience = 250 * time.Millisecond
+	lookInterval = roomPatience / 10
+
+	// A parcel is written so many chunks at a time, which shows that its client reads.
+	chunksPerWrite = 16
 
 	// The kernel takes the rest of a reply within this time, if it can.
 	reprievePatience = 50 * time.Millisecond
@@ -40,12 +45,14 @@ var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 type outgoing struct {
 	limit int
 
-	door  queue.Mutex // held by the one reply that is looking for room
-	freed queue.Bell  // rung when a parcel has gone
+	door           queue.Mutex // held by the one reply that is looking for room
+	reprievedUntil time.Time   // under door
+	freed          queue.Bell  // rung when a parcel has gone
 
-	mu      sync.Mutex
-	bytes   int
-	parcels list.List // of *parcel
+	mu       sync.Mutex
+	bytes    int
+	parcels  list.List // of *parcel
+	lookedAt time.Time
 }
 
 // A parcel is one large reply.
@@ -56,6 +63,10 @@ type parcel struct {
 	bytes  int
 	place  *list.Element
 	chunks net.Buffers
+
+	// These are under the lock of outgoing.
+	delivery *poll.Delivery
+	isStuck  bool
 }
 
 // pack waits for room for a reply that was asked for at the given time, and copies it.
@@ -74,14 +85,13 @@ func (o *outgoing) enter(p *parcel, patientUntil time.Time) {
 	o.door.Lock()
 	defer o.door.Unlock()
 	for !o.tryAdd(p) {
+		if now := time.Now(); !now.Before(o.reprievedUntil) && o.dropWorst(now.Before(patientUntil)) {
+			<-o.freed
+			continue
+		}
 		select {
 		case <-o.freed:
-		case <-time.After(time.Until(patientUntil)):
-			if o.dropWorst() {
-				<-o.freed
-			} else {
-				patientUntil = time.Now().Add(reprievePatience)
-			}
+		case <-time.After(lookInterval):
 		}
 	}
 }
@@ -89,17 +99,24 @@ func (o *outgoing) enter(p *parcel, patientUntil time.Time) {
 func (o *outgoing) tryAdd(p *parcel) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.bytes >= o.limit/2 && time.Since(o.lookedAt) >= lookInterval {
+		o.lookedAt = time.Now()
+		for e := o.parcels.Front(); e != nil; e = e.Next() {
+			other := e.Value.(*parcel)
+			other.isStuck = other.delivery.IsOverdue(roomPatience)
+		}
+	}
 	if o.bytes >= o.limit {
 		return false
 	}
-	p.since, p.place = time.Now(), o.parcels.PushBack(p)
+	p.since, p.place, p.delivery = time.Now(), o.parcels.PushBack(p), poll.NewDelivery(p.conn.socket)
 	o.bytes += p.bytes
 	p.share.buffered.add(p.bytes)
 	return true
 }
 
 // dropWorst ends a write, unless there is room after all, or its client gets a reprieve.
-func (o *outgoing) dropWorst() bool {
+func (o *outgoing) dropWorst(onlyIfStuck bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.bytes < o.limit {
@@ -110,11 +127,15 @@ func (o *outgoing) dropWorst() bool {
 	now, most := time.Now(), -1.0
 	for e := o.parcels.Front(); e != nil; e = e.Next() {
 		p := e.Value.(*parcel)
-		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); p.share == greediest && cost > most {
+		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); p.share == greediest && cost > most && (p.isStuck || !onlyIfStuck) {
 			worst, most = p, cost
 		}
 	}
+	if worst == nil {
+		return false
+	}
 	if c := worst.conn; c.wrote.Load() && c.reprieve.Begin(c.lender) {
+		o.reprievedUntil = now.Add(reprievePatience)
 		return false
 	}
 	_ = worst.conn.socket.SetWriteDeadline(past) // If it is closed, so much the better.
@@ -136,7 +157,17 @@ func (o *outgoing) greediest() (most *share) {
 
 // deliver writes a parcel, and frees it.
 func (o *outgoing) deliver(p *parcel) error {
-	err := writeParts(p.conn.socket, slices.Clone(p.chunks))
+	var err error
+	for rest := slices.Clone(p.chunks); len(rest) > 0 && err == nil; {
+		count := min(len(rest), chunksPerWrite)
+		if err = writeParts(p.conn.socket, rest[:count]); count < len(rest) {
+			o.mu.Lock()
+			p.delivery.NoteWrite(time.Now())
+			p.isStuck = false
+			o.mu.Unlock()
+		}
+		rest = rest[count:]
+	}
 	for _, chunk := range p.chunks {
 		spareChunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
 	}

@@ -410,3 +410,57 @@ func TestTheRoomForSubscriptionsGrowsWithMemory(t *testing.T) {
 		}
 	})
 }
+
+// neverRead opens a connection that sends some commands, and reads no reply.
+func (c *Cluster) neverRead(address string, times int, args ...string) {
+	socket, err := c.Network.Local.Dial(c.t.Context(), address)
+	c.check(err)
+	c.t.Cleanup(func() { _ = socket.Close() })
+	_, err = socket.Write(bytes.Repeat(resp.AppendCommand(nil, args...), times))
+	c.check(err)
+}
+
+func TestStuckRepliesHoldUpNoOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		buffers  int64 // of the edge, or zero for none
+		pipeline int
+	}{"at a node": {0, 10}, "an edge's memory fills": {32 << 20, 1}, "its node's memory fills": {256 << 20, 10}} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, ctx := Start(t, Options{Voters: []string{"a"}}), t.Context()
+				address := c.Nodes[0].Client
+				if test.buffers > 0 {
+					address = c.StartEdge("a", edge.Options{MaxBuffered: test.buffers}).Address
+				}
+				connect := func() *redis.Client { return c.RedisOn(c.Network.Local, &redis.Options{Addr: address, MaxRetries: -1}) }
+				app := connect()
+				c.check(app.Set(ctx, "large", strings.Repeat("v", 1<<20), 0).Err())
+				for i := range 40 {
+					began := time.Now()
+					if err := app.Get(ctx, "large").Err(); err != nil || time.Since(began) > 20*time.Millisecond {
+						t.Fatalf("beside %d stuck clients, a read took %v: %v", i, time.Since(began), err)
+					}
+					c.neverRead(address, test.pipeline, "GET", "large")
+					if test.pipeline > 1 {
+						time.Sleep(50 * time.Millisecond)
+					}
+				}
+				c.check(connect().Get(ctx, "large").Err()) // A newcomer may have to wait.
+			})
+		})
+	}
+}
+
+func TestAStuckSubscriberHoldsUpNoOtherAtAnEdge(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := Start(t, Options{Voters: []string{"a"}})
+		e := c.StartEdge("a", edge.Options{MaxBuffered: 8 << 20})
+		news := c.subscribe(e, 1)
+		c.neverRead(e.Address, 1, "SUBSCRIBE", "bulk")
+		for range 40 {
+			c.check(news.publisher.Publish(t.Context(), "bulk", make([]byte, 256<<10)).Err())
+			news.publish()
+			news.expectAllWithin(30 * time.Millisecond)
+		}
+	})
+}
