@@ -1,52 +1,24 @@
 package bulk
 
 import (
-	"encoding/json"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
-	"strings"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 const jsonExample = `write one object on each line, such as {"key": "ban:42", "value": "cheating"}`
 
+var errHalfCharacter = errors.New("it has a broken character, half of a UTF-16 pair, as when text is cut within an emoji: mend or remove it")
+
 // A jsonDecoder reads JSON Lines. It refuses any field that it would otherwise lose, such as a lifetime.
 type jsonDecoder struct {
-	objects *json.Decoder
-	object  struct {
-		Key   jsonField `json:"key"`
-		Value jsonField `json:"value"`
-	}
-}
-
-func newJSONDecoder(l *lines) *jsonDecoder {
-	d := &jsonDecoder{objects: json.NewDecoder(l)}
-	d.objects.DisallowUnknownFields()
-	return d
-}
-
-func (d *jsonDecoder) decode(rec *record) error {
-	key, value := &d.object.Key, &d.object.Value
-	key.isSet = false
-	value.isSet = false
-	err := d.objects.Decode(&d.object)
-	if other, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		err = fmt.Errorf("a JSON %s ends here, and not an object", other.Value)
-	}
-	switch {
-	case err == io.EOF, errors.Is(err, errNotText), errors.Is(err, errHalfCharacter), errors.Is(err, errFileChanged):
-		return err
-	case err != nil:
-		return fmt.Errorf("%w; %s", err, jsonExample)
-	case !key.isSet, !value.isSet:
-		return errors.New(`it lacks "key" or "value"; ` + jsonExample)
-	}
-	rec.key = key.text
-	rec.value = value.text
-	return nil
+	tokens     *jsontext.Decoder
+	name       []byte
+	key, value jsonField
 }
 
 // A jsonField is a string, or a number with its digits as they are written.
@@ -55,31 +27,91 @@ type jsonField struct {
 	isSet bool
 }
 
-func (f *jsonField) UnmarshalJSON(raw []byte) error {
-	if f.isSet {
-		return errors.New(`it has "key" or "value" twice`)
-	}
-	f.isSet = true
-	switch raw[0] {
-	case '"':
-		var text string
-		err := json.Unmarshal(raw, &text)
-		if strings.ContainsRune(text, utf8.RuneError) && escapesHalfAPair(raw) {
-			return errHalfCharacter
+func newJSONDecoder(l *lines) *jsonDecoder {
+	// It finds both of these itself, with plainer messages.
+	return &jsonDecoder{tokens: jsontext.NewDecoder(l, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))}
+}
+
+func (d *jsonDecoder) decode(rec *record) error {
+	d.key.isSet, d.value.isSet = false, false
+	err := d.readObject()
+	for _, plain := range []error{errNotText, errHalfCharacter, errFileChanged} {
+		if errors.Is(err, plain) {
+			return plain
 		}
-		f.text = append(f.text[:0], text...)
-		return err
-	case '{', '[', 't', 'f', 'n':
-		return fmt.Errorf("%.60s is neither a string nor a number, and could be stored in several ways: give it as a string", raw)
 	}
-	f.text = append(f.text[:0], raw...)
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("%w; %s", syntax.Err, jsonExample)
+	}
+	switch {
+	case err == io.EOF:
+		return err
+	case err != nil:
+		return fmt.Errorf("%w; %s", err, jsonExample)
+	case !d.key.isSet, !d.value.isSet:
+		return errors.New(`it lacks "key" or "value"; ` + jsonExample)
+	}
+	rec.key, rec.value = d.key.text, d.value.text
 	return nil
 }
 
-// jsonEscape matches a whole surrogate pair, or else half of one, or else the start of any other escape.
-var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
+func (d *jsonDecoder) readObject() error {
+	switch start, err := d.tokens.ReadToken(); {
+	case err != nil:
+		return err
+	case start.Kind() == '[':
+		return errors.New("a JSON array begins here, and not an object")
+	case start.Kind() != '{':
+		return fmt.Errorf("%.60q is not an object", start.String())
+	}
+	for d.tokens.PeekKind() != '}' {
+		field, err := d.readName()
+		if err == nil {
+			err = field.read(d.tokens)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := d.tokens.ReadToken()
+	return err
+}
 
-// escapesHalfAPair finds what encoding/json turns into U+FFFD without an error.
-func escapesHalfAPair(raw []byte) bool {
-	return slices.ContainsFunc(jsonEscape.FindAll(raw, -1), func(escape []byte) bool { return len(escape) == len(`\ud800`) })
+func (d *jsonDecoder) readName() (*jsonField, error) {
+	raw, err := d.tokens.ReadValue()
+	if err != nil {
+		return nil, err
+	}
+	d.name, err = jsontext.AppendUnquote(d.name[:0], raw)
+	switch {
+	case bytes.EqualFold(d.name, []byte("key")):
+		return &d.key, nil
+	case bytes.EqualFold(d.name, []byte("value")):
+		return &d.value, nil
+	case string(d.name) == "type":
+		return nil, errors.New(`only a file of perch export may have "type", and this one lacks the first line of that`)
+	case string(d.name) == "perch_export":
+		return nil, errors.New("a file of perch export must have its first object on one line, with nothing before it")
+	}
+	return nil, cmp.Or(err, fmt.Errorf("unknown field %.60q", d.name))
+}
+
+func (f *jsonField) read(tokens *jsontext.Decoder) error {
+	raw, err := tokens.ReadValue()
+	switch {
+	case err != nil:
+		return err
+	case f.isSet:
+		return errors.New(`it has "key" or "value" twice`)
+	case raw.Kind() == '0':
+		f.text = append(f.text[:0], raw...)
+	case raw.Kind() != '"':
+		return fmt.Errorf("%.60s is neither a string nor a number, and could be stored in several ways: give it as a string", raw)
+	default:
+		if f.text, err = jsontext.AppendUnquote(f.text[:0], raw); err != nil {
+			return errHalfCharacter // The line is UTF-8, so an escape is at fault.
+		}
+	}
+	f.isSet = true
+	return nil
 }

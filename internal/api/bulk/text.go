@@ -93,8 +93,7 @@ func Text(input io.Reader) io.Reader {
 }
 
 func (l Layout) open(input io.Reader) *records {
-	pairs := &pairWatch{input: input}
-	r := &records{lines: &lines{text: bufio.NewReaderSize(Text(pairs), maxRecord), pairs: pairs}, header: l.Header}
+	r := &records{lines: &lines{text: bufio.NewReaderSize(Text(input), maxRecord)}, header: l.Header}
 	switch l.Format {
 	case CSV:
 		r.decoder = newCSVDecoder(r.lines)
@@ -144,8 +143,7 @@ func atLine(line int64, err error) error {
 
 // lines cuts text into lines, and counts them.
 type lines struct {
-	text  *bufio.Reader
-	pairs *pairWatch
+	text *bufio.Reader
 
 	// vet, if set, may refuse a line before a decoder sees it.
 	vet func(line []byte) error
@@ -171,8 +169,6 @@ func (l *lines) next() ([]byte, error) {
 		return nil, errTooLong
 	case err != nil && err != io.EOF:
 		return nil, err
-	case l.number == l.pairs.brokenLine:
-		return nil, errHalfCharacter
 	case l.vet != nil:
 		if err := l.vet(line); err != nil {
 			return nil, err
