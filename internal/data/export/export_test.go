@@ -91,6 +91,7 @@ func TestAnExportThatIsChangedIsRefusedWithTheCause(t *testing.T) {
 		{"AP4=", "AP4", "base64"},
 		{"1799571156424", "1.8e12", "whole number"},
 		{"\n", "\r", "one object on each line"},
+		{`"perch_export":1`, `"perch_export":1.0`, "line 1: 1.0 is not a whole number"},
 		{`"perch_export":1`, `"perch_export":2`, "newer perch"},
 	} {
 		if _, err := readAll(strings.ReplaceAll(sample, c[0], c[1])); err == nil || !strings.Contains(err.Error(), c[2]) {

@@ -24,6 +24,7 @@ type line struct {
 }
 
 type content struct {
+	isFirst   bool
 	format    int64
 	header    Header
 	hasPrefix bool
@@ -68,7 +69,7 @@ func (l *line) parseField(name []byte) {
 	case "value":
 		l.parseValue()
 	case "perch_export":
-		l.format = l.number(1)
+		l.isFirst, l.format = true, l.number(1)
 	case "cluster":
 		l.header.Cluster = string(l.word())
 	case "logid":

@@ -50,9 +50,9 @@ func NewReader(text io.Reader) (*Reader, error) {
 	first := &r.line
 	err := first.parse(r.lines.Bytes())
 	switch {
-	case first.format == 0:
+	case !first.isFirst:
 		return nil, ErrNotAnExport
-	case first.format != format:
+	case first.format > format:
 		return nil, fmt.Errorf("the export has format %d, and this perch reads %d: run a newer perch", first.format, format)
 	case err != nil:
 		return nil, r.atLine(err)
@@ -138,7 +138,7 @@ func (r *Reader) lacksRest() error {
 func (r *Reader) checkPlace(p *kv.Part) error {
 	last, isFirst := &r.last, r.last.Type == ""
 	switch order := bytes.Compare(last.Key, p.Key); {
-	case r.line.format != 0:
+	case r.line.isFirst:
 		return errors.New("another export begins here, before the last line of the first")
 	case !r.line.hasKey:
 		return errors.New(`it lacks "key"`)
