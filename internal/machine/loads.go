@@ -99,4 +99,7 @@ type Inputs struct {
 
 	// Growth is about how many bytes the command may add to the window, and Room how many one user's may while they are in flight.
 	Growth, Room int
+
+	// Start is the window's, which moves each time that a half is full.
+	Start uint64
 }

@@ -222,7 +222,7 @@ func (m *Machine) gather(s *supply, view *window.View, parsed staged, command []
 	}
 	in.Lacking = g.look(m, parsed, &disk)
 	in.Command, in.Size = g.wrap(command, &m.gathered)
-	in.Growth, in.Room = in.Size, max(view.Half, minWindowHalf)/4
+	in.Growth, in.Room, in.Start = in.Size, max(view.Half, minWindowHalf)/4, view.Start
 	*s = supply{command: in.Command}
 	for i := range g.wants {
 		if w := &g.wants[i]; len(w.record) >= window.Bulky {

@@ -215,3 +215,31 @@ func TestLargeInputsDoNotHoldUpTheLog(t *testing.T) {
 		}
 	})
 }
+
+// Writers beside the leader could fill a half in less than the time that a far write takes to reach the log.
+func TestHeavyWritersDoNotTurnTheWindowOverBeforeAFarWriteArrives(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, newest(Options{Geography: "kestrel"}), func(w *World) {
+		const half, writers = 4 << 20, 400
+		leader, others := w.spreadCast(half)
+		value, written, isOver := strings.Repeat("v", 16<<10), 0, false
+		var write func([]byte, error)
+		write = func([]byte, error) {
+			if written++; !isOver {
+				key := fmt.Sprint("offender:", written)
+				w.After(w.between(0, 20*ms), func() { leader.SendAs(offender, 0, []string{"SET", key, value}, write) })
+			}
+		}
+		for range writers {
+			write(nil, nil)
+		}
+		w.Run(2 * time.Second)
+		began, before, load := w.now, written, w.StartLoad("other:", 50*ms, others)
+		w.Run(3 * time.Second)
+		isOver = true
+		load.Stop()
+		if far := load.Measure(began, w.now, others...); far.FailedWrites > 0 || far.WriteMax > 300*ms || (written-before)*len(value) < 4*half {
+			w.Failf("too slow: %v, beside %d large writes", far, written-before)
+		}
+	})
+}

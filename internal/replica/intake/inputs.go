@@ -49,8 +49,9 @@ type ParcelRequest struct {
 }
 
 // look gives the command the inputs that this node has.
-func (in *Intake) look(t *ticket, depth machine.Depth) (lacking machine.Load) {
+func (in *Intake) look(v *View, t *ticket, depth machine.Depth) (lacking machine.Load) {
 	found := t.Quote.GatherInputs(depth)
+	in.turnover.note(v.Now, found.Start, in.unfinishedBytes())
 	t.inputs = inputWait{hasLooked: true, isLacking: len(found.Lacking.Keys) > 0, lane: found.Lane, growth: found.Growth}
 	t.inputs.hasToken, t.inputs.needsClose, t.inputs.isLost = found.HasToken, found.NeedsClose, found.IsLost
 	if in.windowRoom = found.Room; found.Size >= route.LargeWrite && !t.wasDeferred { // A second try has no time to wait.
@@ -60,8 +61,8 @@ func (in *Intake) look(t *ticket, depth machine.Depth) (lacking machine.Load) {
 }
 
 // hasInputsAtOnce is for a command that has just come. A read gets its own only if it goes through the log.
-func (in *Intake) hasInputsAtOnce(t *ticket) bool {
-	return t.IsRead || len(in.look(t, machine.Glance).Keys) == 0 && t.inputs.large == nil
+func (in *Intake) hasInputsAtOnce(v *View, t *ticket) bool {
+	return t.IsRead || len(in.look(v, t, machine.Glance).Keys) == 0 && t.inputs.large == nil
 }
 
 // hasInputs reports whether a waiting command may start. Otherwise it has the keys loaded that it lacks, unless some are lost.
@@ -69,7 +70,7 @@ func (in *Intake) hasInputs(v *View, t *ticket) bool {
 	if t.IsRead || t.inputs.isShipped {
 		return true
 	}
-	lacking := in.look(t, machine.Thorough)
+	lacking := in.look(v, t, machine.Thorough)
 	if !t.inputs.isLacking || t.goesWithoutInputs(v) {
 		return true
 	}
@@ -137,7 +138,7 @@ func (in *Intake) laneOf(v *View, t *ticket) int {
 		return 0
 	}
 	if !t.inputs.hasLooked {
-		in.look(t, machine.Glance)
+		in.look(v, t, machine.Glance)
 		t.Quote.Shelve()
 	}
 	return t.inputs.lane

@@ -17,6 +17,7 @@
 //	queue.go      the commands that wait
 //	loads.go      waiting for keys to be read from the disks
 //	inputs.go     waiting for the old values that a write carries into the log
+//	turnover.go   slowing the writes that would make those too old
 //	flood.go      waiting for a holder's disk that falls behind
 //	room.go       refusing and pacing writes as the disks fill
 //	deferred.go   commands that the log has sent back
@@ -107,6 +108,7 @@ type Intake struct {
 	flood flood
 	room  room
 
+	turnover   turnover
 	windowUse  windowUse
 	windowRoom int // zero while shares are off
 
@@ -173,7 +175,7 @@ func (in *Intake) IsFull(now awake.Time, stuck *wire.Write) bool {
 }
 
 func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {
-	return in.cfg.Gauge.Admits(now, *in.cfg.Flight, stuck) && !in.isAtCapacity(1)
+	return in.cfg.Gauge.Admits(now, *in.cfg.Flight, stuck) && !in.isAtCapacity(1) && !in.outrunsWindow(now)
 }
 
 // isAtCapacity reports whether this node holds so many times its bound on unfinished writes.

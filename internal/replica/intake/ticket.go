@@ -128,7 +128,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	}
 	isReady := estimate.Known && !t.goesWhole && in.isLoaded(v, &t) && !in.awaitsExpiry(&t, true) && !t.yields(v)
 	q := cmp.Or(in.queueWith(t.Connection), in.queueOf(user, t.awaits()))
-	if isReady && in.mayPass(v, &t, q, admission.Excess(estimate.Work, t.Size)) && in.hasInputsAtOnce(&t) {
+	if isReady && in.mayPass(v, &t, q, admission.Excess(estimate.Work, t.Size)) && in.hasInputsAtOnce(v, &t) {
 		return in.start(v, &t, estimate)
 	}
 	if q == nil {

@@ -95,6 +95,9 @@ func (g *Gauge) NoteLatency(mono, took time.Duration) {
 // NoteRefusing is told that this node has no room for another write.
 func (g *Gauge) NoteRefusing(now awake.Time) { g.refusingUntil = now.Add(Memory) }
 
+// WriteTime is how long one of this node's writes should take.
+func (g *Gauge) WriteTime() time.Duration { return g.due }
+
 // IsRefusing reports whether that has lately been so.
 func (g *Gauge) IsRefusing(now awake.Time) bool { return now < g.refusingUntil }
 

@@ -72,6 +72,7 @@ func init() {
 		{"a_large_input_goes_once", "sim.TestLargeInputsDoNotHoldUpTheLog", timing, patch{"kv.Machine.expectsInWindow", `size > 0`, `size < 0`}},
 		{"a_repeat_goes_without_inputs", absent, wrongAnswer, patch{"intake.ticket.goesWithoutInputs", `t.inputs.hasToken &&`, `false &&`}},
 		{"large_results_are_paced", "sim.TestOneUsersLargeResultsVoidNobodysInputs", timing, patch{"intake.Intake.crowdsWindow", `in.windowRoom > 0`, `false`}},
+		{"a_quick_turnover_is_slowed", "sim.TestHeavyWritersDoNotTurnTheWindowOverBeforeAFarWriteArrives", timing, patch{"intake.Intake.outrunsWindow", `t.start == 0`, `true`}},
 		{"a_chore_waits_for_its_inputs", "sim.TestKeysExpireThoughTheLeaderBorrowsThem", noProgress, patch{"replica.choreLine.advance", ` && !c.hasLooked {`, ` && false {`}},
 		{"a_write_behind_a_deferral_is_refused", "sim.TestAWriteBehindADeferredOneIsRefusedWhenItsTimeIsUp", wrongAnswer, patch{"replica.origin.failure", `err != nil &&`, `false &&`}},
 		{"a_write_behind_a_resumption_may_run", "sim.TestAWriteBehindALateResumptionIsNotRefused", wrongAnswer, patch{"replica.origin.suspend", `deferred.write.Seq < o.resumedBy`, `false`}},
