@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // These tests are of reads and writes where no node has every key, the leader included.
@@ -26,6 +31,13 @@ func (c *Cluster) keysIn(half int, prefix string, count int) (keys []string) {
 		}
 	}
 	return keys
+}
+
+func numbered(prefix string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprint(prefix, i))
+	}
+	return names
 }
 
 func (c *Cluster) setAll(app *redis.Client, keys []string, value string, lifetime time.Duration) {
@@ -55,12 +67,9 @@ func TestCommandsSpanSharesThatNoNodeHasTogether(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, ctx := startSplit(t), t.Context()
 		own, other := c.keysIn(1, "k", 6), c.keysIn(2, "k", 6)
-		app, members := c.appAt(c.Nodes[0]), make([]any, 3000)
-		for i := range members {
-			members[i] = fmt.Sprint("member:", i)
-		}
+		app := c.appAt(c.Nodes[0])
 		c.setAll(app, slices.Concat(own[:3], other[:3]), "5", 0)
-		c.check(app.SAdd(ctx, other[3], members...).Err())
+		c.check(app.SAdd(ctx, other[3], numbered("member:", 3000)).Err())
 		c.check(app.RPush(ctx, other[4], "job").Err())
 		c.forget(c.Nodes...)
 
@@ -113,19 +122,27 @@ func TestLargeValuesAreReadAcrossShares(t *testing.T) {
 
 func TestALostShareStopsNoOther(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c, ctx := startSplit(t), t.Context()
-		app, due, lost := c.appAt(c.Nodes[0]), c.keysIn(2, "due:", 300), c.keysIn(2, "lost:", 2)
-		members := make([]any, 3000)
-		for i := range members {
-			members[i] = i
-		}
-		c.setAll(app, lost[:1], "1", 0)
-		c.check(app.SAdd(ctx, lost[1], members...).Err())
-		c.setAll(app, due, "v", 30*time.Second)
-		dueAt := time.Now().Add(30 * time.Second)
-		c.forget(c.Nodes[:3]...)
+		const lifetime = 25 * time.Second
+		var dueAt time.Time
+		c, ctx := startSplitWith(t, func(c *Cluster, app *redis.Client) {
+			c.setAll(app, numbered("lost:", 20), "1", 0)
+			for _, key := range numbered("large:", 20) {
+				c.check(app.SAdd(t.Context(), key, numbered("member:", 2000)).Err())
+			}
+			dueAt = time.Now().Add(lifetime)
+			c.setAll(app, numbered("due:", 300), "v", lifetime)
+		}), t.Context()
+		app, lost := c.appAt(c.Nodes[0]), c.keysIn(2, "lost:", 1)
 		for _, keeper := range c.Nodes[3:] {
 			keeper.Crash()
+		}
+		if time.Now().After(dueAt) {
+			t.Fatal("the keys have fallen due too soon")
+		}
+		for _, voter := range c.Nodes[:3] { // They have fetched the owners of the large collections.
+			voter.Stop()
+			voter.Start()
+			c.Await("the voter is back", func() bool { return c.statusOf(voter).Ready })
 		}
 		time.Sleep(max(time.Until(dueAt), 0) + 5*time.Second)
 
@@ -135,6 +152,7 @@ func TestALostShareStopsNoOther(t *testing.T) {
 				t.Errorf("it took %v to refuse %s", time.Since(began), command)
 			}
 		}
+		c.expectFailure(app.Do(ctx, "ONCE", "token", "INCR", lost[0]).Err(), "no keeper")
 		slot := c.statusOf(c.Nodes[0]).Saved
 		time.Sleep(4 * time.Second)
 		if logged := c.statusOf(c.Nodes[0]).Saved - slot; logged > 3 {
@@ -153,8 +171,8 @@ func TestALostShareStopsNoOther(t *testing.T) {
 		}
 
 		c.Nodes[3].Start()
-		c.Await("the lost share's keys end", func() bool { return c.expiredKeys(app, "due:") == len(due) })
-		if count, err := app.Incr(ctx, lost[0]).Result(); count != 2 {
+		c.Await("the lost share's keys end", func() bool { return c.expiredKeys(app, "due:") == 300 })
+		if count, err := app.Do(ctx, "ONCE", "token", "INCR", lost[0]).Int(); count != 2 {
 			t.Errorf("the counter is %d: %v", count, err)
 		}
 	})
@@ -182,5 +200,68 @@ func TestAFullShareRefusesOnlyItsOwnWrites(t *testing.T) {
 		c.expectFailure(app.Set(ctx, roomy, 1, 0).Err(), "nearly full")
 		leave(0, c.Nodes[3:]...)
 		c.check(app.Set(ctx, full, 1, 0).Err())
+	})
+}
+
+// startSplitWith is startSplit for data that is older than the window, so that writes must bring it as inputs.
+func startSplitWith(t *testing.T, fill func(*Cluster, *redis.Client)) *Cluster {
+	c := Start(t, Options{Readers: []string{"a", "b", "c"}, NumberByRegion: true, Node: withShares().Node})
+	fill(c, c.Redis(c.Nodes[0].Client))
+	c.check(c.Operator.EnableShares(t.Context()))
+	for i, n := range slices.Backward(c.Nodes) {
+		c.reshare(n, []string{"1/2", "2/2"}[i/3])
+	}
+	return c
+}
+
+// The altered value reaches the log as a fact, by way of a voter that does not store the key.
+func TestAWrongInputIsNoticedWithoutAWholeVoter(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		var data map[string]string
+		c, ctx := startSplitWith(t, func(c *Cluster, _ *redis.Client) { data = c.fill(40) }), t.Context()
+		keeper, keys := c.Nodes[3], c.keysIn(2, "key:", 2)
+		keeper.Stop()
+		c.alter(keeper, func(s *store.Store) (altered []machine.Mutation) {
+			for _, key := range keys {
+				record, _ := s.Get(nil, []byte(key), gate.Hash([]byte(key)), 100)
+				altered = append(altered, machine.Mutation{Key: []byte(key), Value: append(record, '0')})
+			}
+			return altered
+		})
+		keeper.Start()
+		c.AwaitHealth()
+
+		c.check(c.Redis(c.Nodes[0].Client).Incr(ctx, keys[0]).Err())
+		c.Await("the audit outvotes the keeper", func() bool { return !keeper.IsRunning() })
+		if err := keeper.Wait(); !errors.Is(err, replica.ErrForked) {
+			t.Errorf("the keeper has stopped with %v", err)
+		}
+		time.Sleep(time.Second)
+		if warnings := fmt.Sprint(c.Operator.Survey(ctx).ShareWarnings); !strings.Contains(warnings, "other old values than") {
+			t.Errorf("the warnings are %s", warnings)
+		}
+		c.empty(keeper)
+		c.AwaitHealth()
+		data[keys[0]] += "1" // The write has taken effect. The other key is mended.
+		for _, n := range c.Nodes {
+			c.expectData(n, data)
+		}
+	})
+}
+
+func TestAnInputShowsNowhereButInTheLog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := startSplitWith(t, func(c *Cluster, app *redis.Client) { c.setAll(app, []string{"a", "b", "c"}, "secret", 0) }), t.Context()
+		app := c.appAt(c.Nodes[0])
+		c.check(app.ConfigSet(ctx, "slowlog-log-slower-than", "0").Err())
+		shown := fmt.Sprint(app.Incr(ctx, "a"), app.Do(ctx, "SET", "b", "new", "IFEQ", "guess"), app.HSet(ctx, "c", "f", "v"))
+		slow, err := app.Do(ctx, "SLOWLOG", "GET", 100).Result()
+		c.check(err)
+		if shown += fmt.Sprint(slow, app.XRange(ctx, "perch:log", "4", "+").Val(), app.Info(ctx, "everything"), c.statusOf(c.Nodes[0]), c.LogText()); strings.Contains(shown, "secret") {
+			t.Errorf("an old value is shown: %s", shown)
+		}
+		if !strings.Contains(fmt.Sprint(slow), "guess") || c.metric(c.Nodes[0], "perch_inputs_compared_total") < 3 {
+			t.Errorf("the writes had no inputs, or are not among %v", slow)
+		}
 	})
 }
