@@ -208,6 +208,20 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The nodes of {{ $labels.job }} keep backups in different locations."}
 
+      - alert: PerchNoReplicaToSpare
+        expr: |
+          max by (job) (perch_share_replicas) <= floor(max by (job) (perch_voters) / 2) + 1
+            and max by (job) (perch_share_replicas) < max by (job) (perch_voters)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Some keys of {{ $labels.job }} are on a bare majority of its replicas, or on fewer."}
+
+      - alert: PerchReplicaLacksShare
+        expr: min by (job) (perch_keepers_down) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A voter of {{ $labels.job }} lacks a keeper, so its replica counts as failed."}
+
       - alert: PerchShareShortOfCopies
         expr: max by (job, region) (perch_share_copies) < 2
         for: 5m

@@ -188,3 +188,20 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="PerchConsumerLost"}', value: 1}
+
+  - name: a keeper of five replicas is a ticket, and a second with its share a page
+    interval: 1m
+    input_series:
+      - {series: 'perch_voters{job="perch", instance="a"}', values: "5x20"}
+      - {series: 'perch_keepers_down{job="perch", instance="a"}', values: "1x9 2x10"}
+      - {series: 'perch_share_replicas{job="perch", instance="a"}', values: "4x9 3x10"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="PerchReplicaLacksShare"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="PerchNoReplicaToSpare"}', value: 1}
+          - {labels: '{alertname="PerchReplicaLacksShare"}', value: 1}

@@ -110,10 +110,14 @@ func (n *node) StartFromBackup(r *replica.Replica, cluster uint64) error {
 		return errors.New("this node does not have the backup")
 	}
 	defer s.fetching.Store(false)
+	return n.foundFrom(r, staged)
+}
+
+func (n *node) foundFrom(r *replica.Replica, staged *store.Staged) error {
 	n.disk.drain()
 	n.reportSaves()
 	if err := r.FoundFrom(staged.Checkpoint, staged.Install); err != nil {
-		return errors.Join(fmt.Errorf("cannot start from the backup: %w", err), staged.Discard())
+		return errors.Join(fmt.Errorf("cannot found the cluster: %w", err), staged.Discard())
 	}
 	n.disk.noteCheckpoint(staged.Checkpoint.Slot)
 	return nil

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/custody"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -28,29 +27,14 @@ func needsItsLog(r *Replica, c *wire.Checkpoint) bool {
 	return r.disk.whole && !r.phase.IsFrozen() && !r.custody.MayInstall(c)
 }
 
-// wordsOfRunning leaves out the nodes that are silent or catching up.
+// wordsOfRunning leaves out the nodes that are silent, catching up or about to stop.
 func wordsOfRunning(table *peers.Table) custody.Words {
 	return func(m wire.Member) wire.Slot {
-		if p := table.Get(m.Node); p == nil || p.IsSilent() || !p.Is(wire.HasJoined) {
+		if p := table.Get(m.Node); p == nil || p.IsSilent() || !p.Is(wire.HasJoined) || p.Is(wire.Leaving) {
 			return 0
 		}
 		return custody.Reports(table.ReportOf).OfJoined(m)
 	}
-}
-
-// isFitToKeep returns the condition that a member may be named as a keeper.
-func isFitToKeep(table *peers.Table) func(wire.Member) bool {
-	return func(m wire.Member) bool { return wordsOfRunning(table)(m) > 0 }
-}
-
-// checkComplete returns an error that says what to add, unless a voter's replica among some members has every bin.
-func checkComplete(members []wire.Member, voter wire.NodeID) error {
-	view := roster.New(0, members, roster.Default())
-	m, _ := view.Member(voter)
-	if lacking := view.Lacks(voter, roster.Anyone); m.Voter && lacking != nil {
-		return fmt.Errorf("the replica of %s would lack some keys: first have a spare reader running in %s for each of the shares %q (perch member add)", voter, m.Region, lacking)
-	}
-	return nil
 }
 
 // whyNotInCustody says what keeps a process of a replica from joining, if R37 does.
@@ -73,7 +57,7 @@ func checkOwnShare(r *Replica) error {
 	if !r.custody.ChangesShare() {
 		return nil
 	}
-	return checkComplete(r.chosen.view.MembersAfter(&wire.Join{Peer: r.self.Peer, Share: r.cfg.Share}), roster.ReplicaOf(r.self.Member()))
+	return roster.CheckComplete(r.chosen.view.WithShare(r.self.Node, r.cfg.Share, roster.HasEverJoined), roster.ReplicaOf(r.self.Member()))
 }
 
 // reasonToSetAside returns ErrLastCopy in place of a reason to start empty, unless the nodes that go on could fill this one again.
@@ -95,15 +79,4 @@ func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
 	}
 	return fmt.Errorf("%s, but %w, so it keeps its data: start another node that stores the share %q, and then this one; if there is none, see perch backup folder",
 		reason.Error(), ErrLastCopy, r.cfg.Share)
-}
-
-// withoutKeeper returns the next step toward the members without a keeper. If its replica needs
-// spares in its place, that step only names them, since they must first vouch for what is trimmed.
-func withoutKeeper(table *peers.Table, keeper wire.Member) (members []wire.Member, isRemoved bool, err error) {
-	rest := slices.DeleteFunc(slices.Clone(table.View().Members), func(m wire.Member) bool { return m.Node == keeper.Node })
-	members = roster.Completed(rest, keeper.Completes, isFitToKeep(table))
-	if isRemoved = slices.Equal(members, rest); !isRemoved {
-		return append(members, keeper), false, checkComplete(members, keeper.Completes)
-	}
-	return members, true, checkComplete(members, keeper.Completes)
 }

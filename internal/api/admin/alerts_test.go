@@ -34,7 +34,7 @@ func readFile(t *testing.T, path string) string {
 // A query over a metric that has been renamed would be silent for ever.
 func checkMetricsExist(t *testing.T, queries string) {
 	node := fakeNode{view: View{Replica: &replica.Status{Peers: []replica.PeerStatus{{Node: "b"}}}, Expires: time.Now()}}
-	node.view.Replica.Members = []wire.Member{{Node: "b", Share: share.None}}
+	node.view.Replica.Members = []wire.Member{{Node: "b", Voter: true, Share: share.None}}
 	node.view.Traffic = map[wire.NodeID]transport.Traffic{"b": {UDP: true}}
 	node.view.Files.Digests = map[string]string{"users": "0"}
 	node.usage.Commands = func() diagnosis.Usage { return diagnosis.Usage{{User: "game", Command: "GET"}: {}} }

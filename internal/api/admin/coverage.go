@@ -12,7 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
-// neededCopies lets a region lose a node, and still fetch no key from another region. The voters have every key, so no write rests on it.
+// neededCopies lets a region lose a node, and still fetch no key from another region. No write rests on that.
 const neededCopies = 2
 
 // A coverage says how the members of one region store the keys between them (R35).
@@ -36,20 +36,32 @@ func coverageOf(region string, members []Member, isRunning func(Member) bool) co
 
 // coverage is of the node's own region, whose members it hears directly.
 func (v View) coverage() coverage {
+	return coverageOf(v.Region, describeMembership(v.Replica), func(m Member) bool { return v.hasJoined(m.Name) })
+}
+
+func (v View) hasJoined(name string) bool {
 	r := v.Replica
-	return coverageOf(v.Region, describeMembership(r), func(m Member) bool {
-		if m.Name == string(r.Node) {
-			return r.Flags.Has(wire.HasJoined)
-		}
-		return slices.ContainsFunc(r.Peers, func(p replica.PeerStatus) bool {
-			return string(p.Node) == m.Name && !p.Silent && p.Report.Flags.Has(wire.HasJoined)
-		})
+	if name == string(r.Node) {
+		return r.Flags.Has(wire.HasJoined)
+	}
+	return slices.ContainsFunc(r.Peers, func(p replica.PeerStatus) bool {
+		return string(p.Node) == name && !p.Silent && p.Report.Flags.Has(wire.HasJoined)
 	})
 }
 
-func (s *Survey) coverageOf(region string) coverage {
-	return coverageOf(region, s.Members, func(m Member) bool { return s.node(m.Name).Joined })
+// shortage is the worst that this node has to say of the copies of keys. A voter speaks for the replicas.
+func (v View) shortage() string {
+	if m := v.muster(); slices.Contains(roster.VotersOf(m.Members), v.Replica.Node) && m.shortages() != nil {
+		return m.shortages()[0]
+	}
+	return v.coverage().shortage()
 }
+
+func (s *Survey) coverageOf(region string) coverage {
+	return coverageOf(region, s.Members, func(m Member) bool { return s.hasJoined(m.Name) })
+}
+
+func (s *Survey) hasJoined(name string) bool { return s.node(name).Joined }
 
 // coverages are of the regions that use shares.
 func (s *Survey) coverages() (all []coverage) {
@@ -106,6 +118,7 @@ func (c coverage) shortage() string {
 }
 
 func (s *Survey) shareWarnings(file *config.Cluster) (warnings []string) {
+	warnings = s.muster().shortages()
 	for _, c := range s.coverages() {
 		if shortage := c.shortage(); shortage != "" {
 			warnings = append(warnings, shortage)
@@ -115,8 +128,7 @@ func (s *Survey) shareWarnings(file *config.Cluster) (warnings []string) {
 		if err := s.checkShare(listed); err != nil && s.foremost != nil {
 			warnings = append(warnings, err.Error())
 		} else if n := s.node(listed.Name); n.Error == "" && n.Share != listed.Share {
-			warnings = append(warnings, fmt.Sprintf("%s stores the share %q, and this file gives it %q: to change that, stop it, empty its folder and start it with this file",
-				n.Name, n.Share, listed.Share))
+			warnings = append(warnings, fmt.Sprintf("%s stores the share %q, and this file gives it %q: %s", n.Name, n.Share, listed.Share, s.howToRebuild(listed)))
 		}
 	}
 	for _, n := range s.Nodes {
@@ -132,22 +144,9 @@ func (s scrape) shares(v View) {
 	first, end := v.Replica.Share.Bounds()
 	s.gauge("share_ratio", "The part of the spread keys that this node stores.", float64(end-first)/share.Bins)
 	s.gauge("inputs_contradicted", "Whether this node lists writes that went by other old values than it had.", bit(v.Contradicted != ""))
+	s.replicas(v)
 	if c := v.coverage(); c.usesShares() {
 		fewest, _ := share.Copies(c.running(), share.Whole)
 		s.gauge("share_copies", "The fewest running copies that any key has in this node's region, if that uses shares.", float64(fewest), "region", c.region)
 	}
-}
-
-// viewOf returns members as package roster has them, with no incarnations.
-func viewOf(members []Member) *roster.View {
-	var all []wire.Member
-	for _, m := range members {
-		all = append(all, m.wire())
-	}
-	return roster.New(0, all, roster.Default())
-}
-
-// ReplicaIsUp reports whether a voter and all its keepers are up (R37).
-func (s *Survey) ReplicaIsUp(voter string, isUp func(name string) bool) bool {
-	return !slices.ContainsFunc(viewOf(s.Members).Replica(wire.NodeID(voter)), func(m wire.Member) bool { return !isUp(string(m.Node)) })
 }

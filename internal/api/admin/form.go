@@ -39,8 +39,10 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 	for _, n := range c.cluster.Nodes {
 		found.Members = append(found.Members, memberOf(n))
 	}
-	if found.isSplit() && backup != "" {
-		found.Members = withKeepers(found.Members)
+	if found.isSplit() {
+		if err := nameKeepers(found.Members); err != nil {
+			return found, nil, err
+		}
 	} else { // See AddShares.
 		found.Members = slices.DeleteFunc(found.Members, func(m Member) bool { return !m.Share.IsWhole() })
 	}
@@ -63,19 +65,21 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 	return found, survey, err
 }
 
-// withKeepers names each voter's keepers among the founders (R37).
-func withKeepers(founders []Member) []Member {
-	var members []wire.Member
-	for _, m := range founders {
-		members = append(members, m.wire())
-	}
+// nameKeepers names each voter's keepers among the founders (R37).
+func nameKeepers(founders []Member) error {
+	members := viewOf(founders).Members
 	for _, voter := range roster.VotersOf(members) {
 		members = roster.Completed(members, voter, roster.Anyone)
+		if err := roster.CheckComplete(members, voter); err != nil {
+			return fmt.Errorf("%w: add those to the cluster file, with voter = false", err)
+		}
 	}
-	for i, m := range members {
+	view := roster.New(0, members, roster.Default())
+	for i := range founders {
+		m, _ := view.Member(wire.NodeID(founders[i].Name))
 		founders[i].Completes = string(m.Completes)
 	}
-	return founders
+	return nil
 }
 
 // foundingID returns the id of an unfinished attempt with the same charter, or zero if
@@ -150,7 +154,7 @@ func describeMembers(members []Member) string {
 	return strings.Join(descriptions, ", ")
 }
 
-// form founds the nodes that are still empty, and waits until the voters are ready.
+// form founds the nodes that are still empty, and waits until the voters and their keepers are ready.
 //
 // It can stop anywhere. The nodes do not start a cluster until all its founders have its
 // id on their disks, so one that is half formed has taken no write.
@@ -169,8 +173,8 @@ func (c *Client) form(ctx context.Context, found order) error {
 				return err
 			}
 		}
-		for _, n := range c.voters() {
-			if status := s.node(n.Name); !status.Ready {
+		for _, n := range found.Members {
+			if status := s.node(n.Name); (n.Voter || n.Completes != "") && !status.Ready {
 				return pending("%s is not ready: %s", n.Name, status.trouble())
 			}
 		}

@@ -46,8 +46,7 @@ func ParseStaging(n Node, body []byte, h backup.Header) (wire.Checkpoint, error)
 	if err := version.Build.Check("the backup", h.Level); err != nil {
 		return wire.Checkpoint{}, err
 	}
-	view := roster.New(0, members, roster.Default())
-	first := wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}
+	view, first := roster.New(0, members, roster.Default()), o.firstCheckpoint(members)
 	first.Levels.Active = h.Level
 	for _, node := range h.Removed {
 		if _, isFounder := view.Member(node); !isFounder {

@@ -78,6 +78,9 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		if err == nil && o.needsBackup(string(n.View().Replica.Node)) {
 			err = errors.New("a voter of a restored cluster must start from the backup")
 		}
+		if o.isSplit() {
+			return afterListening(func(r *replica.Replica) error { return n.StartSpread(r, o.firstCheckpoint(members)) }), err
+		}
 		return afterListening(func(r *replica.Replica) error { return r.Found(o.ID, members) }), err
 	case verbRestore:
 		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
@@ -169,7 +172,7 @@ func (o order) founders() ([]wire.Member, error) {
 		if err := m.check(); err != nil {
 			return nil, err
 		}
-		if !m.Share.IsWhole() && !o.needsBackup(m.Name) {
+		if !m.Share.IsWhole() && !o.isSplit() {
 			return nil, fmt.Errorf("%s has a share, so it cannot be a founder", m.Name)
 		}
 		if err := roster.CheckVoterShare(m.Share); m.Voter && err != nil {
@@ -181,6 +184,11 @@ func (o order) founders() ([]wire.Member, error) {
 		return nil, errors.New("each voter with a share needs readers in its region that store the other shares")
 	}
 	return members, nil
+}
+
+func (o order) firstCheckpoint(founders []wire.Member) wire.Checkpoint {
+	view := roster.New(0, founders, roster.Default())
+	return wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}
 }
 
 func (o order) changeRoster(v verb, responders []string) (Operation, error) {

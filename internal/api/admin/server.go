@@ -68,6 +68,9 @@ type Node interface {
 	// SpreadKeys returns the operation that switches shares on (R34).
 	SpreadKeys() Operation
 
+	// StartSpread makes the node a founder of a cluster without data, whose keys are spread from the start (R37).
+	StartSpread(r *replica.Replica, first wire.Checkpoint) error
+
 	// AwaitAcknowledged returns once a backup would have every write that was
 	// acknowledged before the call.
 	AwaitAcknowledged(context.Context) error

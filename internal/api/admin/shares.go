@@ -70,7 +70,11 @@ func (s *Survey) checkShare(n config.Node) error {
 func (s *Survey) PrintShares(w io.Writer) error {
 	rows := [][]string{{"Shares are off: every node stores every key. See perch shares enable --help."}}
 	if s.UsesShares {
-		rows = [][]string{{"Shares are on. Voters store every key."}, nil, {"REGION", "SHARE", "RUNNING COPIES", "NODES"}}
+		rows = [][]string{{"Shares are on. Voters store every key."}}
+		if m := s.muster(); m.IsSplit() {
+			rows = append([][]string{{"Shares are on. Each voter and its keepers store every key between them."}, nil}, m.rows()...)
+		}
+		rows = append(rows, nil, []string{"REGION", "SHARE", "RUNNING COPIES", "NODES"})
 		var regions []string
 		for _, m := range s.Members {
 			regions = append(regions, m.Region)

@@ -32,7 +32,7 @@ type NodeStatus struct {
 	Level      wire.Level    `json:"level"`
 	LevelInUse wire.Level    `json:"level_in_use"`
 
-	// Share is what it stores. Shortage says which keys have too few running copies in its region (R35).
+	// Share is what it stores. Shortage says which keys have too few running copies, in its region (R35) or among the replicas (R37).
 	Share      share.Share `json:"share"`
 	UsesShares bool        `json:"uses_shares,omitempty"` // the cluster, as far as it has applied
 	Shortage   string      `json:"shortage,omitempty"`
@@ -251,7 +251,7 @@ func describe(v View) NodeStatus {
 	s.MembersVersion = r.MembersVersion
 	s.MembersUnsaved = r.MembersUnsaved
 	s.Members = describeMembership(r)
-	s.Share, s.UsesShares, s.Shortage = r.Share, v.UsesShares, v.coverage().shortage()
+	s.Share, s.UsesShares, s.Shortage = r.Share, v.UsesShares, v.shortage()
 	s.Roster = describeRoster(r)
 	s.Placement = describePlacement(r.Placement)
 	s.Displaced = r.Displaced

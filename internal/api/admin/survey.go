@@ -305,19 +305,24 @@ func (s *Survey) addressNotes(n NodeStatus) (notes []string) {
 }
 
 func (s *Survey) role(name string) string {
-	switch m, isMember := s.member(name); {
+	m, isMember := s.member(name)
+	role := "reader"
+	switch {
 	case s.foremost == nil:
 		return "-"
 	case !isMember:
 		return "no member"
 	case name == s.Leader:
-		return "leader"
+		role = "leader"
 	case m.Voter:
-		return "voter"
-	case !m.Share.IsWhole():
-		return "reader " + m.Share.String()
+		role = "voter"
+	case m.Completes != "":
+		role = "keeper"
 	}
-	return "reader"
+	if !m.Share.IsWhole() {
+		role += " " + m.Share.String()
+	}
+	return role
 }
 
 // printTable aligns the columns of each run of rows between empty ones.

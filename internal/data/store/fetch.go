@@ -186,8 +186,21 @@ func (s *Store) stagedFor(r *backup.Reader) (*Staged, error) {
 	if r.Place().Chunks > 0 {
 		return nil, errors.New("this node no longer has the start of the backup: run the command again")
 	}
+	st, err := s.beginStaging()
+	if err == nil {
+		st.place = r.Place()
+	}
+	return st, err
+}
+
+// beginStaging discards whatever is staged. The caller holds staging.mu.
+func (s *Store) beginStaging() (*Staged, error) {
+	g := &s.staging
+	if err := g.discard(); err != nil {
+		return nil, err
+	}
 	g.generation++
-	g.current = &Staged{store: s, generation: g.generation, place: r.Place(), arrival: newArrival(s, stateName(g.generation))}
+	g.current = &Staged{store: s, generation: g.generation, arrival: newArrival(s, stateName(g.generation))}
 	return g.current, nil
 }
 

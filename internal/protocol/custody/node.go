@@ -109,13 +109,10 @@ func (n *Node) MayJoin(joinSlot wire.Slot, isWhole bool) bool {
 func (n *Node) MayInstall(c *wire.Checkpoint) bool {
 	view := roster.New(c.Version, c.Members, roster.Default())
 	return !n.isPartialVoterIn(view) || c.Slot <= Safe(view, func(m wire.Member) wire.Slot {
-		_, report := n.reports(m.Node)
-		switch {
-		case report.Share != m.Share:
-			return 0
-		case m.Node == n.self:
+		if m.Node == n.self {
 			return c.Slot
 		}
+		_, report := n.reports(m.Node)
 		return report.Kept
 	})
 }

@@ -12,14 +12,14 @@
 // is true or the node is bad. A bad node's replica is bad, and only a minority may be. So one good replica has each safe
 // slot, provided that no node passes for good again before its old word is true again, or no longer needed.
 //
-//	safe.go  which slots are safe, and which changes of members keep them so
-//	node.go  what one node says, keeps and waits for
+//	safe.go     which slots are safe
+//	members.go  which changes of members keep them so
+//	node.go     what one node says, keeps and waits for
 //
 // journal/shares-for-voters.md has the argument, and model_test.go checks it.
 package custody
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -84,23 +84,4 @@ func Awaited(view *roster.View, slot wire.Slot, words Words) (nodes []wire.NodeI
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
-}
-
-// CheckChange returns an error unless the members may change from one view to the next. changedAt is the slot of the
-// change before. The words must be of running nodes that have joined.
-//
-// What was trimmed since changedAt is on a majority of the present replicas, of which one change leaves more than a
-// minority of the next. Two could leave too few. So whatever is older must be on a majority of the next replicas.
-func CheckChange(view, next *roster.View, changedAt wire.Slot, words Words) error {
-	takesAway := slices.ContainsFunc(view.Members, func(m wire.Member) bool {
-		after, _ := next.Member(m.Node)
-		return roster.ReplicaOf(m) != "" && roster.ReplicaOf(after) != roster.ReplicaOf(m)
-	})
-	if !view.IsSplit() && !next.IsSplit() || !takesAway && len(next.Voters) == len(view.Voters) {
-		return nil
-	}
-	if awaited := Awaited(next, max(changedAt, 1), words); awaited != nil {
-		return fmt.Errorf("some keys would be on too few replicas, unless more of %v are running and have caught up", awaited)
-	}
-	return nil
 }

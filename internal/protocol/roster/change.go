@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -34,23 +35,27 @@ func (v *View) withJoin(j *wire.Join) *View {
 	if j.Before != 0 && v.Version >= j.Before {
 		return v
 	}
-	if next := New(v.Version, v.MembersAfter(j), v.Ranges); next.HasWholeReplicas() {
+	members := v.WithShare(j.Peer.Node, j.Share, HasEverJoined)
+	members[i].Incarnation = j.Peer.Incarnation
+	if next := New(v.Version, members, v.Ranges); next.HasWholeReplicas() {
 		return next
 	}
 	return v
 }
 
-// MembersAfter returns what a member's join would make of the members. If that leaves its replica without some bins,
-// spares that have ever joined are named as keepers of those (R37).
-func (v *View) MembersAfter(j *wire.Join) []wire.Member {
-	i, _ := v.index(j.Peer.Node)
+// WithShare returns the members, with another share for one of them. If its replica then lacks bins, fit spares become their keepers (R37).
+func (v *View) WithShare(node wire.NodeID, part share.Share, isFit func(wire.Member) bool) []wire.Member {
+	i, _ := v.index(node)
 	members := slices.Clone(v.Members)
-	members[i].Incarnation, members[i].Share = j.Peer.Incarnation, j.Share
-	if voter := ReplicaOf(members[i]); voter != "" && j.Share != v.Members[i].Share {
-		return Completed(members, voter, func(m wire.Member) bool { return m.Incarnation != 0 })
+	members[i].Share = part
+	if voter := ReplicaOf(members[i]); voter != "" && part != v.Members[i].Share {
+		return Completed(members, voter, isFit)
 	}
 	return members
 }
+
+// HasEverJoined is the condition under which a join makes a spare a keeper.
+func HasEverJoined(m wire.Member) bool { return m.Incarnation != 0 }
 
 // keepsKeepers reports whether each keeper that stays a member stays with its voter, if that still has a share.
 // A join can name a keeper, and a change of members that was proposed before it must not undo that.

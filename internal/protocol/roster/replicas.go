@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -77,6 +78,16 @@ func (v *View) HasWholeReplicas() bool {
 		}
 	}
 	return true
+}
+
+// CheckComplete returns an error that says what to add, unless a voter's replica among some members has every bin.
+func CheckComplete(members []wire.Member, voter wire.NodeID) error {
+	view := New(0, members, Default())
+	m, _ := view.Member(voter)
+	if lacking := view.Lacks(voter, Anyone); m.Voter && lacking != nil {
+		return fmt.Errorf("the replica of %s would lack some keys: it needs a running reader in %s, of no other replica, for each of the shares %q", voter, m.Region, lacking)
+	}
+	return nil
 }
 
 // Completed returns the members, with fit spares of a voter's region named as its keepers wherever its replica lacks bins.

@@ -37,25 +37,30 @@ func (r Request) Spread(ctx context.Context, out io.Writer, file io.Reader) (err
 	return work.relabel(out, work.source.Taken, func(out io.Writer) error { return store.WriteCut(ctx, out, store.Helds{held}, kv.Head) })
 }
 
-// switchSharesOn does what perch upgrade and perch shares enable would.
 func (r *run) switchSharesOn(ctx context.Context) error {
-	m := r.machine.Machine
+	seed := xxh3.HashStringSeed(r.source.Hash, uint64(r.source.Taken.UnixNano()))
+	return SwitchSharesOn(r.machine.Machine, *r.reached, share.Seed(seed|1), func(s *machine.Save) error { return r.save(ctx, s) })
+}
+
+// SwitchSharesOn does to a state what perch upgrade and perch shares enable would, and passes the results to save.
+func SwitchSharesOn(m *kv.Machine, from wire.Checkpoint, seed share.Seed, save func(*machine.Save) error) error {
 	if m.Spreading().IsOn() {
 		return nil
 	}
+	from.Levels.Active = max(from.Levels.Active, version.Shares)
 	runOne := func(command []byte) error {
-		from := *r.reached
-		from.Levels.Active = max(from.Levels.Active, version.Shares)
 		entry := wire.Entry{Slot: from.Slot + 1, Write: wire.Write{Command: command, Level: from.Levels.Active}} // As a closing, it needs no origin.
-		return replica.Replay(machine.Boot{Checkpoint: &from, Entries: []wire.Entry{entry}}, m, func(s *machine.Save) error { return r.save(ctx, s) })
+		return replica.Replay(machine.Boot{Checkpoint: new(from), Entries: []wire.Entry{entry}}, m, func(s *machine.Save) error {
+			from = *s.Checkpoint
+			return save(s)
+		})
 	}
 	if raise := m.LevelCommand(version.Shares); raise != nil {
 		if err := runOne(raise); err != nil {
 			return err
 		}
 	}
-	seed := xxh3.HashStringSeed(r.source.Hash, uint64(r.source.Taken.UnixNano()))
-	spread, err := m.SpreadCommand(share.Seed(seed|1), 0)
+	spread, err := m.SpreadCommand(seed, 0)
 	if err != nil {
 		return err
 	}

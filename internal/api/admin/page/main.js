@@ -108,16 +108,17 @@ function health() {
   return short ? [`serving${short}`, "warn"] : ["healthy", "good"];
 }
 
-function nodeCells({ name, region, voter, share, pulse, points }) {
+function nodeCells({ name, region, voter, share, completes, pulse, points }) {
   const up = pulse && !pulse.error;
   const failed = points.at(-1)?.failed;
   const figures = (kind) => {
     const { rate, p50, p99 } = points.at(-1)?.[kind] ?? {};
     return [count(rate), duration(p50), duration(p99)].map((text) => [text, "number"]);
   };
-  ({ voter, share } = model.foremost?.members?.find((m) => m.name === name) ?? { voter, share });
+  ({ voter, share, completes } = model.foremost?.members?.find((m) => m.name === name) ?? { voter, share });
+  const role = (what) => (share ? `${what} ${share}` : what);
   return [
-    [name, "name"], [region], name === model.leader ? ["leader", "good"] : [voter ? "voter" : share ? `reader ${share}` : "reader"],
+    [name, "name"], [region], name === model.leader ? [role("leader"), "good"] : [role(voter ? "voter" : completes ? "keeper" : "reader")],
     !up ? ["–", "lease"] : pulse.lease ? ["held", "lease good"] : ["none", "lease warn"],
     [count(up ? pulse.released : undefined), "number"], ...figures("reads"), ...figures("writes"),
     [count(failed), failed ? "number failed bad" : "number"], stateCell(pulse),
