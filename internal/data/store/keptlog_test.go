@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func TestTheLogIsKeptUntilItIsBackedUp(t *testing.T) {
@@ -33,4 +35,31 @@ func TestADiskThatFillsUpKeepsNoLogForTheBackups(t *testing.T) {
 	if must(t, d.chores(time.Now().Add(resumeWindow))); d.hasEntry(1000) {
 		t.Fatal("the log is kept")
 	}
+}
+
+// R37. A start has yet to say what it needs.
+func TestAFullDiskKeepsTheLogThatKeepersNeed(t *testing.T) {
+	options := spreadOptions(t, fillingUp{vfs.NewMem()}, "1/2")
+	options.LogRetention = 16 << 10
+	d := start(t, options)
+	d.catchUp(startWhole(t, 10))
+	first := d.slot + 1
+	expect := func(kept wire.Slot) {
+		t.Helper()
+		must(t, d.log.db.Flush())
+		if must(t, d.chores(time.Now())); !d.hasEntry(kept) || kept > first && d.hasEntry(first) {
+			t.Fatalf("the log has slot %d: %t, and slot %d: %t", first, d.hasEntry(first), kept, d.hasEntry(kept))
+		}
+	}
+	for i := range 400 {
+		d.put(keyOf(i), randomValue(4<<10))
+	}
+	d.queued.Needed = first
+	d.save()
+	expect(first)
+	d = d.restart()
+	expect(first)
+	d.queued.Needed = first + 200
+	d.save()
+	expect(first + 200)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -87,19 +86,20 @@ func (m *model) between(low, high wire.Slot) wire.Slot {
 }
 
 func (m *model) newNode(region string, d disk) *node {
-	n := &node{Peer: wire.Peer{Node: wire.NodeID(fmt.Sprint(region, len(m.nodes)))}, region: region, disk: d}
+	neighbours := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.region != region })
+	n := &node{Peer: wire.Peer{Node: wire.NodeID(fmt.Sprint(region, len(neighbours)+1))}, region: region, disk: d}
 	m.nodes = append(m.nodes, n)
 	return n
 }
 
-func newModel(seed uint64, reached map[string]int) *model {
-	m := &model{Rand: rand.New(rand.NewPCG(seed, 37)), changedAt: []wire.Slot{0}, reached: reached}
+// newModel has one region for each list of shares. The first of each is the voter's.
+func newModel(random *rand.Rand, regions ...[]share.Share) *model {
+	m := &model{Rand: random, changedAt: []wire.Slot{0}, reached: map[string]int{}}
 	var members []wire.Member
-	for _, region := range strings.Split("abcde"[:pick(m, []int{3, 3, 3, 4, 5})], "") {
-		shares := pick(m, [][]share.Share{modelShares[:2], modelShares[1:4], modelShares[:4], modelShares[2:6], {share.Whole, modelShares[1]}})
+	for r, shares := range regions {
 		for i, part := range shares {
-			n := m.newNode(region, disk{share: part, hasData: true, isWhole: true})
-			members = append(members, wire.Member{Node: n.Node, Region: region, Voter: i == 0, Share: part})
+			n := m.newNode(string(rune('a'+r)), disk{share: part, hasData: true, isWhole: true})
+			members = append(members, wire.Member{Node: n.Node, Region: n.region, Voter: i == 0, Share: part})
 		}
 	}
 	for _, voter := range roster.VotersOf(members) {
@@ -110,6 +110,16 @@ func newModel(seed uint64, reached map[string]int) *model {
 		m.restart(n)
 	}
 	return m
+}
+
+func drawModel(seed uint64) *model {
+	random := rand.New(rand.NewPCG(seed, 37))
+	layouts := [][]share.Share{modelShares[:2], modelShares[1:4], modelShares[:4], modelShares[2:6], {share.Whole, modelShares[1]}}
+	regions := make([][]share.Share, 3+max(0, random.IntN(5)-2))
+	for i := range regions {
+		regions[i] = layouts[random.IntN(len(layouts))]
+	}
+	return newModel(random, regions...)
 }
 
 func (m *model) restart(n *node) {
@@ -141,7 +151,7 @@ func (m *model) order(w wire.Write) bool {
 	for _, i := range m.Perm(len(m.view().Voters)) {
 		voter := m.view().Voters[i]
 		n := m.node(voter.Node)
-		if len(acceptors) < m.view().Majority() && (n.Incarnation == voter.Incarnation || !n.isBad) {
+		if len(acceptors) < m.view().Majority() && !n.isStuck && (n.Incarnation == voter.Incarnation || !n.isBad) {
 			if m.follow(n); n.disk.hasData && n.disk.last == m.last() {
 				acceptors = append(acceptors, n)
 			}
@@ -257,29 +267,35 @@ func (m *model) swapDisk(n *node, d disk) {
 	m.note("got another disk", n)
 }
 
+func (n *node) words(member wire.Member) wire.Slot {
+	if !n.heard[member.Node].hasJoined {
+		return 0
+	}
+	return n.rules.reports.OfJoined(member)
+}
+
+// propose takes a change of members, if its origin's checks pass. It is ordered later.
+func (m *model) propose(origin *node, members []wire.Member, err error) {
+	view := m.views[origin.chosen]
+	if err == nil && CheckChange(view, view.WithMembers(members), m.changedAt[origin.chosen], origin.words) == nil {
+		m.proposed = append(m.proposed, wire.Write{Members: &wire.MemberChange{Base: view.Version, Members: members}})
+	}
+}
+
 func (m *model) command(origin *node) {
 	view := m.views[origin.chosen]
-	words := func(member wire.Member) wire.Slot {
-		if !origin.heard[member.Node].hasJoined {
-			return 0
-		}
-		return origin.rules.reports.OfJoined(member)
-	}
 	subject := pick(m, view.Members)
-	var members []wire.Member
-	var err error
 	switch isSpare := roster.ReplicaOf(subject) == ""; {
 	case len(m.nodes) < 18 && m.IntN(3) == 0:
 		n := m.newNode(subject.Region, disk{share: pick(m, modelShares)})
 		m.restart(n)
-		members = append(slices.Clone(view.Members), wire.Member{Node: n.Node, Region: n.region, Share: n.disk.share})
-	case isSpare && words(subject) > 0 && len(view.Voters) < 6 && m.IntN(8) > 0:
-		members, err = Promoted(view, subject.Node, words)
+		m.propose(origin, append(slices.Clone(view.Members), wire.Member{Node: n.Node, Region: n.region, Share: n.disk.share}), nil)
+	case isSpare && origin.words(subject) > 0 && len(view.Voters) < 6 && m.IntN(8) > 0:
+		members, err := Promoted(view, subject.Node, origin.words)
+		m.propose(origin, members, err)
 	case len(view.Voters) > 3 || !subject.Voter:
-		members, err = Without(view, subject.Node, words)
-	}
-	if members != nil && err == nil && CheckChange(view, view.WithMembers(members), m.changedAt[origin.chosen], words) == nil {
-		m.proposed = append(m.proposed, wire.Write{Members: &wire.MemberChange{Base: view.Version, Members: members}})
+		members, err := Without(view, subject.Node, origin.words)
+		m.propose(origin, members, err)
 	}
 }
 
@@ -414,7 +430,8 @@ func (m *model) play() (err error) {
 func TestNoMinorityOfReplicasLosesAWrite(t *testing.T) {
 	reached := map[string]int{}
 	for seed := range uint64(*modelRuns) {
-		m := newModel(seed, reached)
+		m := drawModel(seed)
+		m.reached = reached
 		if err := m.play(); err != nil {
 			for _, step := range m.trace[max(0, len(m.trace)-40):] {
 				t.Log(step...)

@@ -210,9 +210,8 @@ func TestARecoveryNeedsAKeeperOfEveryShare(t *testing.T) {
 			c.Node(name).Start()
 		}
 		agree := func(_, _ []string) error { return nil }
-		time.Sleep(time.Second)
-		c.expectFailure(c.Operator.Recover(ctx, agree), `no running node has the shares ["2/2"]`)
 		c.Node("b-2").Start() // The log that it lacks has been trimmed.
+		time.Sleep(time.Second)
 		c.expectFailure(c.Operator.Recover(ctx, agree), `no running node has the shares ["2/2"]`)
 		c.Node("a-2").Start()
 		c.check(c.Operator.Recover(ctx, agree))
