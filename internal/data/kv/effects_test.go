@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/examples/mirror/model"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -419,6 +420,20 @@ func TestARenameListsOnlySoMuch(t *testing.T) {
 	}
 }
 
+func TestAHugeCollectionThatIsRenamedIntoAPrefixHasItsMembers(t *testing.T) {
+	knownbug.Shows(t, "a-huge-rename-has-no-members-in-the-feed", "the feed does not have", func(t *testing.T) {
+		n, keys := newNodeAt(t, version.Effects), model.Keys{}
+		for range 12 {
+			n.send("RPUSH spare " + strings.Repeat("e", MaxValueSize))
+		}
+		for _, effect := range n.effectsOf("RENAME spare p:a", "p:") {
+			if err := keys.Apply(effect); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
 func TestEffectsBeginWithTheirLevel(t *testing.T) {
 	n := newNodeAt(t, version.Timed)
 	incr := Owner(0).Meter(encode(t, "INCR a"))
@@ -459,5 +474,32 @@ func BenchmarkEffects(b *testing.B) {
 				b.ReportMetric(float64(n.stream.size-start)/float64(250*b.N), "B/entry")
 			})
 		}
+	}
+}
+
+func TestHugeCollectionsThatAreSwappedOrNewKeepAMirrorRight(t *testing.T) {
+	n, states := newNodeAt(t, version.Effects), map[uint64]shown{}
+	n.scripts.listingWork = 0
+	for _, line := range []string{
+		"SADD a" + numbered(" a#", 0, 2000), "SADD b" + numbered(" b#", 0, 2000),
+		"EXEC 3 RENAME a c 3 RENAME b a 3 RENAME c b",
+		"EXEC 2002 SADD c" + numbered(" c#", 0, 2000) + " 3 RENAME c a",
+	} {
+		n.send(line)
+		states[n.Position()] = readAll(n.Machine, n.state, strings.Fields("a b c"))
+	}
+	f := follower{t: t, keys: model.Keys{}, mayReload: true, seen: map[string]int{}}
+	if f.follow(n.state, n.Position(), states); f.seen["RELOAD"] != 1 {
+		t.Errorf("the effects were %v", f.seen)
+	}
+}
+
+func TestAPushThatPutsBackShowsItsDeadline(t *testing.T) {
+	n := newQueueNode(t)
+	n.run("RPUSH q job; PEXPIREAT q 2000000")
+	n.lose("LPOP q", resp.V2)()
+	last := prefixEntries(t, n.state, "q", n.Position())[n.Position()]
+	if got := fmt.Sprint(model.Split(last["effects"])); got != "[[LPUSH q job] [PEXPIREAT q 2000000]]" {
+		t.Errorf("the effects are %s", got)
 	}
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -228,13 +229,28 @@ func TestAQuietPrefixGetsABookmarkAfterSomeTime(t *testing.T) {
 	}
 }
 
+// A read takes a write's time. One of only 1,024 entries let a follower in another region take 4,000 a second.
+func TestAReadOfABusyPrefixGivesASecondsEntries(t *testing.T) {
+	n := newNodeAt(t, version.Effects)
+	for range 120 {
+		n.inOneSlot(slices.Repeat([]string{"SET ent:0123456789 " + strings.Repeat("v", 64)}, 250)...)
+	}
+	q, _ := n.query(words("XREAD STREAMS perch:log:ent: 0"), Barrier())
+	if _, err := q.Sift(n.state, 0, func(from uint64) uint64 { return from }); err != nil {
+		t.Fatal(err)
+	}
+	if reply := n.pages(q, nil); bytes.Count(reply, []byte("effects")) < 25_000 || len(reply) > maxFoundSize {
+		t.Errorf("it has %d entries in %d bytes", bytes.Count(reply, []byte("effects")), len(reply))
+	}
+}
+
 // An edge takes no reply of over 32 MiB, and a follower that got one would never get further.
 func TestAReadOfAPrefixGivesFewLargeEntries(t *testing.T) {
 	n := newNodeAt(t, version.Effects)
 	for range 20 {
 		n.send("SET k " + strings.Repeat("v", MaxValueSize-1))
 	}
-	if size := len(n.sift("XREAD STREAMS perch:log:k 0")); size > 4*MaxValueSize {
+	if size := len(n.sift("XREAD STREAMS perch:log:k 0")); size > maxFoundSize {
 		t.Errorf("the reply has %d bytes", size)
 	}
 }

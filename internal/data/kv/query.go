@@ -343,19 +343,16 @@ func (c *cursor) name() string {
 func (c *cursor) advance() {
 	c.next++
 	c.count--
-	if c.prefix == nil {
-		return
-	}
-	c.found = c.found[1:]
-	if len(c.found) > 0 {
-		c.next = c.found[0]
+	if c.prefix != nil {
+		c.found.pop()
+		c.next = c.found.first
 	}
 }
 
 // remaining is the number of entries still to be sent.
 func (c *cursor) remaining() uint64 {
 	if c.prefix != nil {
-		return uint64(len(c.found))
+		return c.found.count
 	}
 	if c.next > c.last {
 		return 0

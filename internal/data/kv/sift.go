@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strconv"
@@ -14,13 +15,13 @@ import (
 const prefixStream = StreamKey + ":"
 
 const (
-	// A read of a prefix ends once it has found or passed over so many entries, or read so many bytes.
-	maxFound      = 1 << 10
+	// A read of a prefix ends once it has passed over so many entries, or read so many bytes.
 	maxPassed     = 1 << 16
 	maxSiftedSize = 16 << 20
 
-	// It also ends once what it has found takes so many bytes as saved. Its reply may have several times that, and must pass an edge.
-	maxFoundSize = 1 << 20
+	// It also ends before its reply would pass maxFoundSize, by savedEntry.replySize. That must get through an edge. But each
+	// read takes a write's time, so a follower of 25,000 writes a second needs many more than 10,000 entries in one.
+	maxFoundSize = 16 << 20
 
 	// A quiet prefix gets a bookmark after so many milliseconds of other entries, so that its group does not seem to lag.
 	maxPassedTime = 30_000
@@ -44,8 +45,31 @@ type sieve struct {
 	sifted   uint64 // bytes
 	room     uint64 // for the entries that it finds
 
-	found []uint64 // the positions that are yet to be sent
+	found positions // that are yet to be sent
 }
+
+// positions is a queue of rising ones. Most take a byte, since thousands of reads may each hold tens of thousands.
+type positions struct {
+	count, first, last uint64
+	gaps               []byte
+}
+
+func (p *positions) push(position uint64) {
+	if p.count++; p.count == 1 {
+		p.first = position
+	} else {
+		p.gaps = binary.AppendUvarint(p.gaps, position-p.last)
+	}
+	p.last = position
+}
+
+func (p *positions) pop() {
+	gap, size := binary.Uvarint(p.gaps)
+	p.count, p.first, p.gaps = p.count-1, p.first+gap, p.gaps[size:]
+}
+
+// replySize is a generous guess. A reply has names for its fields, and may repeat a key or a value.
+func (e *savedEntry) replySize() uint64 { return 200 + 4*(e.end-e.offset) }
 
 // Sifts reports whether the query follows prefixes.
 func (q *Query) Sifts() bool { return q.form == asRead && q.prefixes[0] != nil }
@@ -83,17 +107,17 @@ func (c *cursor) sift(state machine.Scanner, through uint64, skip func(uint64) u
 			return c.trimmed()
 		}
 	}
-	if len(c.found) == 0 && (c.isFull() || c.next-c.from >= c.patience || isFirstLook && c.hasPassedLong(state)) {
-		c.found = append(c.found, c.next-1)
+	if c.found.count == 0 && (c.isFull() || c.next-c.from >= c.patience || isFirstLook && c.hasPassedLong(state)) {
+		c.found.push(c.next - 1)
 	}
-	if len(c.found) > 0 {
-		c.next = c.found[0]
+	if c.found.count > 0 {
+		c.next = c.found.first
 	}
 	return nil
 }
 
 func (c *cursor) isFull() bool {
-	return uint64(len(c.found)) >= min(c.count, maxFound) || c.sifted >= maxSiftedSize || c.room == 0
+	return c.found.count >= c.count || c.sifted >= maxSiftedSize || c.room == 0
 }
 
 // hasPassedLong reports whether the entries that were passed over span maxPassedTime.
@@ -122,8 +146,10 @@ func (c *cursor) siftRun(state machine.Scanner, skip func(uint64) uint64) (ok bo
 		c.sifted += e.end - e.offset
 		if e.position == wanted {
 			if keys, every := c.ownKeys(e); len(keys) > 0 || every {
-				c.found = append(c.found, e.position)
-				c.room -= min(c.room, e.end-e.offset)
+				if c.found.count == 0 || e.replySize() <= c.room {
+					c.found.push(e.position)
+				}
+				c.room -= min(c.room, e.replySize())
 			}
 			wanted = skip(c.next)
 		}
