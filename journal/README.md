@@ -157,6 +157,7 @@ After [the design](../docs/design.md), in this order:
 | [Scripts in the log](scripts-in-the-log.md) | A script is one metered command, whose keys are known beforehand. |
 | [Notifications](notifications.md) | Messages come from the log, in its order. |
 | [Following a prefix](change-feed.md) | The prefix is part of the stream's name, so stock clients can ask for it. |
+| [Effects, groups and retention](effects.md) | The applier notes each edit, and the reader nets them. The fullest disk sizes the stream. |
 
 ## Clients
 

@@ -6,7 +6,7 @@
 Ids are the log's positions, so a consumer can go on at any node. `XRANGE` and `XLEN` are refused for a prefix: a complete answer could need a walk of the whole log.
 
 **What a follower sees.** Every entry has `keys`, the changed keys under the prefix. It has `command` and `result` only if the command named no other key, and was no script or transaction.
-Cutting an `MSET` or an `EXEC` down to the prefix was rejected. It would need a rule for each command, and `SMOVE` or `RENAME` has no such part. The follower reads those keys instead.
+Cutting an `MSET` or an `EXEC` down to the prefix was rejected. It would need a rule for each command, and `SMOVE` or `RENAME` has no such part. The follower read those keys instead, until entries had [effects](effects.md).
 
 **Bookmarks.** A follower of a quiet prefix keeps an old id, which is at last trimmed although it has missed nothing. So a read that has passed over 65,536 entries, 16 MiB, or a quarter of a trimmed log gives an entry with no keys.
 That also bounds one read's work. We first thought of giving one in place of every empty reply, but a consumer that reads until it gets nothing would then spin.

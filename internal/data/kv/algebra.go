@@ -313,7 +313,7 @@ func (c *call) replace(i int, old value, s collection, deadline int64) error {
 	s.old = old
 	s.deadline = deadline
 	c.noteWhole(i, s)
-	return c.saveNoted(s)
+	return c.save(s)
 }
 
 // storeResult gives the first key a new collection, and replies with its size.

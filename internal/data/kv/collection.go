@@ -27,6 +27,8 @@ type collection struct {
 
 	payload []byte  // no name is there twice
 	trees   *forest // in place of the payload
+
+	isGiven bool // its items are a command's words, so to merge it into a key is an edit
 }
 
 // An item is a field of a hash with its value, a member of a sorted set with its score, or else only a name.
@@ -168,7 +170,7 @@ func (c *call) replyFound(s collection, reply func(value []byte, found bool) err
 // collect makes a collection that belongs to no key, out of members or else of fields and
 // their values in turn. Of two items with one name, the later counts.
 func (c *call) collect(kind byte, words [][]byte) collection {
-	s, width, size := collection{kind: kind}, 1, 0
+	s, width, size := collection{kind: kind, isGiven: true}, 1, 0
 	if kind == typeHash {
 		width = 2
 	}
@@ -221,6 +223,7 @@ var (
 // merge changes s by another collection, and returns how many names the two share. A shared
 // item takes the other's value. The old payload stays as it is.
 func (c *call) merge(s *collection, other collection, rule mergeRule) (shared int) {
+	isNoted := c.takesNotes && other.isGiven
 	first, second := s.payload, other.payload
 	if len(second) == 0 && rule.onlyFirst {
 		return 0
@@ -237,11 +240,14 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 			merged = append(merged, first[:len(first)-len(rest)]...)
 		}
 		first = rest
-		keep := rule.onlySecond
+		keep, sharedBefore := rule.onlySecond, shared
 		if a, afterA := cutItem(first, s.kind); len(first) > 0 && bytes.Equal(a.name, b.name) {
 			first = afterA
 			keep = rule.shared
 			shared++
+		}
+		if isNoted {
+			c.noteMerged(s, b, rule, shared > sharedBefore)
 		}
 		if keep {
 			merged = append(merged, second[:len(second)-len(afterB)]...)
@@ -253,6 +259,11 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 	}
 	if rule.onlySecond {
 		merged = append(merged, second...)
+	}
+	for isNoted && len(second) > 0 {
+		var b item
+		b, second = cutItem(second, other.kind)
+		c.noteMerged(s, b, rule, false)
 	}
 	s.payload = merged
 	return shared

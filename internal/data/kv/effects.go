@@ -39,10 +39,13 @@ func (c *call) beginNotes(o *op) {
 
 // savedNotes is for an op that has run. What it returns is valid until the next does.
 func (o *op) savedNotes() []byte {
-	c := &o.desk.call
-	if !c.takesNotes || len(o.changes) == 0 {
+	if !o.desk.call.takesNotes || len(o.changes) == 0 {
 		return nil
 	}
+	return o.saveNotes(&o.desk.call)
+}
+
+func (o *op) saveNotes(c *call) []byte {
 	if cap(c.savedNotes) > keptScratch {
 		c.savedNotes = nil
 	}
@@ -142,27 +145,12 @@ func (c *call) noteRemoved(s *collection, name []byte) {
 	}
 }
 
-// noteDifference is for a small hash or set that is about to be saved.
-func (c *call) noteDifference(s *collection) {
-	old, present := s.old.payload, s.payload
-	for c.takesNotes && !bytes.Equal(old, present) {
-		a, afterA := cutItem(old, s.kind)
-		for len(old) > 0 && bytes.HasPrefix(present, old[:len(old)-len(afterA)]) {
-			old, present = afterA, present[len(old)-len(afterA):]
-			a, afterA = cutItem(old, s.kind)
-		}
-		b, afterB := cutItem(present, s.kind)
-		switch order := bytes.Compare(a.name, b.name); {
-		case len(present) == 0, len(old) > 0 && order < 0:
-			c.noteRemoved(s, a.name)
-			old = afterA
-		case len(old) == 0, order > 0:
-			c.notePut(s, b.name, b.value, true)
-			present = afterB
-		default:
-			c.notePut(s, b.name, b.value, false)
-			old, present = afterA, afterB
-		}
+// noteMerged is for an item of a command's own that has been merged into a small hash or set, or taken from it.
+func (c *call) noteMerged(s *collection, it item, rule mergeRule, wasThere bool) {
+	if rule == union {
+		c.notePut(s, it.name, it.value, !wasThere)
+	} else if wasThere {
+		c.noteRemoved(s, it.name)
 	}
 }
 

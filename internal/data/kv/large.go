@@ -148,16 +148,8 @@ func (c *call) fillNames(s *collection) {
 	s.payload = nil
 }
 
-// save stores a collection that has changed.
+// save stores a collection that has changed, in the form that suits its size. An empty one is an absent key.
 func (c *call) save(s collection) error {
-	if s.trees == nil {
-		c.noteDifference(&s)
-	}
-	return c.saveNoted(s)
-}
-
-// saveNoted stores a collection in the form that suits its size. An empty one is an absent key.
-func (c *call) saveNoted(s collection) error {
 	if s.trees == nil && len(s.payload) > tree.SmallSize && !c.isOfEarlierRelease() {
 		c.fillNames(&s)
 	}

@@ -28,7 +28,7 @@ func init() {
 			{"kv.call.lottery", `c.isLogged()`, `false`},
 		}},
 		{"R31/earlier_entries_make_no_pages", "kv.TestEntriesOfEarlierReleasesKeepTheirResults", unitTest, []patch{
-			{"kv.call.saveNoted", ` && !c.isOfEarlierRelease()`, ``},
+			{"kv.call.save", ` && !c.isOfEarlierRelease()`, ``},
 		}},
 		{"R31/no_client_names_a_page", "kv.TestNoClientCanNameAPage", unitTest, []patch{
 			{"kv.isClientKey", ` && !IsPageKey(key)`, ``},
