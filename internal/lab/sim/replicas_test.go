@@ -36,9 +36,7 @@ func TestReplicaRecoverySeeds(t *testing.T) {
 	t.Parallel()
 	const usual = 6
 	sweepSeeds(t, effort(1, usual, 12), usual, func(seed uint64, trace io.Writer, messages bool) Result {
-		options := splitting(recoveryOptions(seed, trace, messages))
-		options.Voters = max(options.Voters, 3)
-		return recoveryChaos(options)
+		return recoveryChaos(splitting(recoveryOptions(seed, trace, messages)))
 	}, "perch recover succeeded")
 }
 
@@ -275,5 +273,14 @@ func TestR37AVoterThatNoOneNodeContainsCatchesUpWithoutAMajority(t *testing.T) {
 		voters[1].Crash()
 		links.Mend()
 		w.Await("the bare majority serves", 20*time.Second, func() bool { return voters[0].Serving() && voters[2].Serving() })
+	})
+}
+
+func TestReplicaLossyRecoverySeeds(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	const usual = 4
+	sweepSeeds(t, effort(1, usual, 8), usual, func(seed uint64, trace io.Writer, messages bool) Result {
+		return lossyRecoveryChaos(splitting(recoveryOptions(seed, trace, messages)))
 	})
 }

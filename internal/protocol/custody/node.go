@@ -81,8 +81,11 @@ func (n *Node) Needed() wire.Slot {
 }
 
 func (n *Node) isPartialVoterIn(view *roster.View) bool {
+	if n.share.IsWhole() {
+		return false
+	}
 	m, _ := view.Member(n.self)
-	return m.Voter && !n.share.IsWhole()
+	return m.Voter
 }
 
 // ChangesShare reports whether a join would change what the node stores for its replica.
