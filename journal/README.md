@@ -197,7 +197,7 @@ After [the design](../docs/design.md), in this order:
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
-| [Voters with shares](shares-for-voters.md) | The plan. None of it is built. |
+| [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |
 | [Packages](packages.md) | One Go program makes them all. |
 
 ## Testing and the code

@@ -1,37 +1,77 @@
-# Voters with shares: the plan
+# Voters with shares
 
-**None of this is built.** Today [only readers have shares](shares-operations.md), so the data must fit on a voter's disk. Once voters drop keys, readers hold data that voters lack, and durability rests on their disks too.
+While [only readers had shares](shares-operations.md), the data had to fit on a voter's disk. Once voters drop keys, readers hold data that voters lack, and durability rests on their disks too.
+This page is how promise 1 survives that (R37).
 
-## What promise 1 must then say
+## What promise 1 counts
 
-A *replica* is a voter with named keepers that cover every bin. One bad disk among them makes it bad. No minority of replicas may lose a write.
-Count majorities in replicas, and never in regions or nodes. Otherwise three disks of 30, none a voter's, could hold a bin's only current copies.
+A *replica* is a voter with named keepers that cover every bin. One bad disk among them makes it bad. No minority of replicas may lose a write, after any order of commands.
+Counted in regions or nodes, three disks of 30, none a voter's, could hold a bin's only current copies.
 
-## The rules
-
-1. **Replicas are in the log.** `Member` names the voter that it completes. A change of members has no effect if it leaves a voter's replica without some bin.
-2. **A keeper counts by its data, and not by its membership.** A join already states a share only after the snapshot. It must also state the slot from which that folder has been synced, and a removal checks it at its own slot.
-   Otherwise three empty keepers could be added, and the three old ones removed while the copies run.
-3. **Voters trim only what every replica has,** or has been removed for lacking. A keeper's word counts only if its joined incarnation gave it after saving the slot, and a new join voids it. A keeper's disk may have been emptied or rolled back since.
-4. **A voter that took a snapshot joins only once that slot is safe** by rule 3. Keepers' full disks refuse writes, share by share.
-5. **A node that is outvoted, or left behind by an era, stops** if it has a share's last copy. Today it sets its data aside.
-6. **A restart from disks and a forced recovery name each bin that lacks a keeper** whose chosen log the new one contains, and refuse until there is none.
-7. **Cuts.** At a cut's slot every keeper saves a checkpoint, as for an audit. `KEYS`, `DBSIZE` and backups take one keeper's part for each share. A restore to a time runs the one log on each part in turn.
-
-## What changes in the code
-
-| today | then |
+| who names the keepers | |
 |---|---|
-| `isPartialVoter` in `roster/change.go` voids a voter's share. `config`, `admin.checkShare`, `store.sendShare` and `checkMembership` refuse it early. | Rule 1 takes its place. **Lift these last,** once backups, restores, scans, audits and a forced recovery have passed, and someone else has tried to lose data. |
-| `diskFlags` withholds `WholeDisk` from a share. | It says only that the log is whole. Rule 6 speaks for the keys. |
-| A snapshot needs one source whose share contains the new one. | A larger share needs several sources at one cut. Merging shares is the same work. |
-| A voter's sums vouch for each reader. | Voters vouch for the common keys and their own share, and keepers for each other. `binSums` already gives any interval, so keepers with unequal shares can compare their overlap. |
-| One whole peer takes each step of a scan. | A step visits one share, and the cursor names it. `ScanOrder` gains a share. |
-| A backup is one image. `checkOffered` and `Staged.finish` refuse a share as one. | It is a set of images of one cut, whose shares must add up. The vault's catalog needs that too. |
-| `coverage` asks for two copies in a region, for speed. | It must also page when a replica lacks a bin. |
+| The cluster file | It needs a new field, and files differ while they are being copied. |
+| A new command, before a voter is narrowed | One more step to forget, after which a folder has been emptied for nothing. |
+| **The log, at the join that needs them** | Chosen. The user adds readers and rebuilds a node, as for any share. The join takes spares of its region, or has no effect. |
 
-## Order of work
+A replica has as few keepers as cover it, so a second copy in a region is a *spare*, whose loss makes nothing bad. A join can name a spare that is down. Its replica then counts as failed, and `perch status` says so.
 
-First a model of rules 1 to 4, with lost, emptied and rolled-back disks and any order of commands. Then cuts and backups, which can be tested while voters are whole, by ignoring their keys. Then recovery, and last the command that narrows a voter.
+## When a voter may trim
 
-**Why not yet.** A node that keeps all of 3.2 TB needs about 1.8 GB/s of disk at 275,000 writes a second, by arithmetic. Two or three disks give that. Build this when the data outgrows one machine.
+| option | |
+|---|---|
+| What **every** replica has (the first plan) | One dead keeper, or a lost region, pins every voter's log until an operator removes it. At 100 MB/s that fills a terabyte in three hours, so a minority's failure would stop writes. |
+| What its own replica has | A dead keeper fills its voter's disk. To give up then is unsafe: two keepers that merely lag leave one copy, with no disk lost. |
+| What a majority of whole replicas has | Two dead keepers of different shares, in two regions, stop all trimming. With 30 nodes that is an ordinary day. |
+| **What a majority of replicas has, bin by bin** | Chosen. Logs grow only while most copies of some bin are away. Writes are then refused for want of room, and nothing is lost. |
+
+**A node's word** is not its synced checkpoint, as planned, but how far its saved log is known to be chosen. `Vote.Chosen` already held that for recoveries.
+A checkpoint trails by a gathered set, and moves only while slots are released. So a join that waited for it could wait for a majority that needed that join.
+
+## Why it is safe
+
+Nothing tells when a disk was rolled back. So the invariant is that each word is *true, or its node is bad*. A majority has vouched for each safe slot and a minority is bad, so one good replica has it. Later slots are in a majority of voters' logs.
+All that remains is that no node passes for good too early, and that no command takes a copy away.
+
+| danger | rule |
+|---|---|
+| A keeper vouched for slot 100, and was rolled back. | Its next join is later than 100, and it is good only once it has kept that. The old word is then true again. |
+| An emptied voter's snapshot lacks the log that lagging keepers need. After two such rebuilds one voter has it. | A new folder is good only once its join is safe. |
+| A folder with a smaller share leaves bins to a spare that lags. | The same. A folder with data and another share first saves that it is not whole, or a crash would forget the debt. |
+| A voter with a good disk takes a snapshot, and so drops unsafe slots. | It waits until the snapshot is safe, counting itself. |
+| A keeper is replaced by one that lags. | A replica has a slot only if **all** its nodes with that bin do. The successor is named first, and the removal waits until that change is safe. |
+| Voters go from three to five while the new keepers lag. | Each change waits until the one before is safe among the next members. |
+
+Three parts of the first plan proved needless:
+
+- **A new join need not void the old word,** by the first row.
+- **A keeper need not state from which slot it is synced.** One test of the last change's slot covers promotions, removals and successors.
+- **A restart from disks need not refuse for a missing keeper.** The voters' logs decide it, and to go on loses nothing. Only the missing share's commands fail.
+
+We also dropped a guard that compared each report's share with the log's before a snapshot. A node with another share is bad until its join is safe, which covers it.
+
+## What the model and the simulator found
+
+`custody/model_test.go` runs the real rules among abstract disks. After a step it removes each minority of replicas, and asks whether every bin could be rebuilt.
+The first version passed 1,500 runs and was nearly worthless: it caught 6 of 18 mutants, since nodes kept up too well for any slot to be on a bare majority.
+With spells in which some nodes are stuck it caught 11 of 16 in 3,000 runs, four of them only after 30 to 50 s. So each guard also has a written schedule. The other five need a second process under one name, or an order too rare for it.
+
+The simulator's disks hold every key, so a loss would show in no answer. `checkCustody` asks the model's question of them instead. It found no loss, but two ways to be stuck:
+
+- **The quorum needed the gatherer.** The last whole voter lagged behind all the logs, and another voter died. No one node had its keys, and to gather them took an entry in the log. Now keepers that stand at one slot [serve a cut without one](../docs/protocol.md#shares).
+- **`perch recover` waited for such a voter,** although the others were a majority. It now leaves it out.
+
+Reading the code found three more. A recovery's joins stated no share, so the log would have called every founder whole. The longest log need not reach back the farthest, so the plan names an *archive* and *lenders* of snapshots.
+And a keeper that met a trimmed upstream asked only for a snapshot, which no node may have: it now asks each voter for the log first.
+
+## Founding
+
+A node with a share can begin only from a state whose keys are spread. With no whole node there is none to copy.
+So each founder works that state out by itself, from the cluster's id, and stages it like a backup. To send an empty backup instead would have needed the same seed in a repeated `perch init`, before the id was known.
+
+## What is left
+
+- A dead keeper's place is not taken by a spare until an operator removes it.
+- A rebuild makes its replica bad for as long as the copy takes, also when it only narrows a share. To drop keys in place would avoid that.
+- With one or two voters no node of a replica can be rebuilt, since its data cannot be spared. Add its successor first.
+- Writes are not slowed for keepers that lag. The voters' logs grow instead.

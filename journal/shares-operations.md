@@ -2,7 +2,7 @@
 
 Once the log carries what a write reads, and a node can fetch a key that it lacks, a reader can store only a share of the keys. Everything else took a node's folder to be all of the data:
 snapshots, backups, audits, scans, promotions and recoveries. Each was a way for a part to pass for the whole, which would lose data without a word.
-This page is how they were closed. Voters are whole: [the plan for voters with shares](shares-for-voters.md) is apart.
+This page is how they were closed. Voters were whole then: [voters with shares](shares-for-voters.md) came later.
 
 ## Who says what a node stores
 
