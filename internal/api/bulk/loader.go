@@ -3,7 +3,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"hash/maphash"
 	"time"
@@ -73,7 +72,7 @@ func NewLoader(c *client.Client, queue time.Duration) *Loader {
 
 func newLoader(link Link, queue time.Duration, size int) *Loader {
 	return &Loader{
-		link: link, size: size, window: window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)},
+		link: link, size: size, window: newWindow(queue),
 		answers: make(chan *batch, maxInFlight), arrivals: make(chan struct{}, maxInFlight),
 		seed: maphash.MakeSeed(), newest: map[uint64]*batch{},
 	}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -50,6 +51,10 @@ type window struct {
 	heldBack   bool          // in this round
 
 	nextSend time.Time
+}
+
+func newWindow(queue time.Duration) window {
+	return window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)}
 }
 
 // full reports whether the next command must wait. The first round of a dip allows less.
