@@ -263,7 +263,7 @@ of arguments. So carrying out the entries in order gives exactly the store's sta
 The cluster file says how much is kept. The leader's settings count, and trimming goes in steps of about a 64th.
 
 ```toml
-log_max_size = "10GiB"   # 1 GiB unless set
+log_max_size = "10GiB"   # by the disks unless set
 log_max_age  = "72h"     # older entries go too, but for the newest; no limit unless set
 ```
 
