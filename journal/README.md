@@ -199,6 +199,7 @@ After [the design](../docs/design.md), in this order:
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
 | [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |
 | [Packages](packages.md) | One Go program makes them all. |
+| [Maintenance](maintenance.md) | Drains, whether a node can stop, and when a start has ended. |
 
 ## Testing and the code
 

@@ -25,5 +25,7 @@ Each test forms a cluster of one node with TLS and a user, and writes and reads 
 - The image is unpacked, and the chart's two containers run in it by `chroot`, as its user. The chart's readiness probe is then made.
 - `go install` builds from a local git URL, at a tag.
 
-**Only checked, not run:** the units have not run under systemd, nor the image under a container runtime, nor the chart on Kubernetes. The chart is rendered by Helm's engine,
+[Maintenance](maintenance.md) has a run of the units under systemd, and of the chart against an API server.
+
+**Only checked, not run:** the image has not run under a container runtime, nor the chart with a kubelet. The chart is rendered by Helm's engine,
 and its objects are decoded strictly into Kubernetes's types. Only amd64 was built.

@@ -114,3 +114,18 @@ The cost of a set of responders is the time that the range's clients wait:
 ```
 
 The latency includes the usual wait for earlier writes. Drops that pay only together, such as one prefix for each region, are weighed together.
+
+## A floor on the writes behind a drop
+
+A user's new key `ban:3` went to Europe alone after under 20 writes and no reads. Four of Asia's first ten checks then took up to 380 ms. Sixteen samples were enough, and at a low rate every write is a sample.
+
+A drop now needs 64 writes in the window, counted by weight, and the keys go back to every region below 8. Getting a region back takes four forwarded reads. At 250 ms and a weight of 4 those cost what 40 writes gain at 100 ms each.
+
+| floor | outcome |
+|---|---|
+| 200 | `TestRegionAfterAShard` was still changing after 45 s: its 250 prefixes have 180 writes a window each. |
+| 100 | Two drops came 0.5 and 1 s later in `TestNarrowWritesAreNearTheirFloor`, with the same roster in the end, and its seed 1 then failed. |
+| 64 | Chosen. It is above that estimate, and both tests pass as they are. |
+
+That failure was chance. Without any floor the test fails 5 of 16 seeds, and with 100 it fails 6. Its floors leave out stop times, which one read that meets a write turns on for a range, and notices. The test is unchanged.
+The floor does not help a wave of several bans a second that nobody abroad has read yet. Pin such a prefix.

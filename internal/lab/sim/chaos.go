@@ -54,6 +54,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		n.attackClocks()
 		n.attackDaemons()
 		n.shiftPlans()
+		if options.Drains {
+			n.tendDrains()
+		}
 		n.start()
 		if options.Seed%3 == 0 {
 			n.strain()

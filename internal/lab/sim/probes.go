@@ -28,6 +28,7 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(batch.Count(e.Command) > 1 && e.StopTime != 0, "stamped batch chosen")
 	w.probeIf(e.Notice != nil && e.Notice.Author == e.Author, "announced write chosen")
 	w.probeIf(e.Notice != nil && e.Notice.Author != e.Author, "announced write ordered by a later ballot")
+	w.probeIf(e.Drain != nil, "drain chosen")
 	w.probeIf(e.Sweep, "sweep chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
 	w.probeIf(e.Origin == 0 && e.Join == nil && !e.IsClosing(), "no-op chosen")

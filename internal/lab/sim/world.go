@@ -85,6 +85,9 @@ type Options struct {
 	// SplitsVoters gives voters shares and keepers before the script begins, and has faults for those: see replicas.go. It needs Newest.
 	SplitsVoters bool
 
+	// Drains has an operator drain and undrain nodes in a chaotic run. It needs Newest.
+	Drains bool
+
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool
 

@@ -299,6 +299,15 @@ func TestAKeeperCanStopOnlyWhenItsVoterCould(t *testing.T) {
 		canStop := func(n *Node) error { return c.Operator.Survey(t.Context()).CanStop(n.Name) }
 		c.Await("the keeper can stop", func() bool { return canStop(keeper) == nil })
 
+		app := c.Redis(c.StartEdge("a", edge.Options{}).Address)
+		stopCounting := c.count("k", app, app)
+		for _, target := range []string{keeper.Name, "a"} {
+			c.check(c.Operator.Drain(t.Context(), target))
+			c.check(canStop(c.Nodes[1]))
+		}
+		c.check(c.Operator.Undrain(t.Context(), "a"))
+		stopCounting()
+
 		keeper.Stop()
 		c.refuses(canStop(c.Nodes[1]), keeper.Name+" does not count")
 		c.check(canStop(voter))

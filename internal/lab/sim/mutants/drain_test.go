@@ -9,6 +9,9 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"R40/a_majority_is_never_drained", minority, unitTest, []patch{{"roster.View.WithDrain", `!d.Ends && IsMostlyDrained(members)`, `false`}}},
+		{"R40/voters_refuse_grants", "sim.TestVotersStopGrantingToADrainedNodeThatHasYetToHearOfIt", unitTest, []patch{
+			{"replica.Replica.mayGrant", `holder.Member().Drained`, `false`},
+		}},
 		{"R40/old_levels_get_no_drain", minority, unitTest, []patch{{"replica.Drain", `r.chosen.levels.Active < version.Drains`, `false`}}},
 		{"can-stop/a_restarted_voter_counts_once_ready", inTheWay, unitTest, []patch{{"admin.Survey.whyUnreliable", `n.trouble() != ""`, `n.Error != ""`}}},
 		{"can-stop/the_target_is_no_relay", inTheWay, unitTest, []patch{{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Via)`, ``}}},
