@@ -41,7 +41,7 @@ func neighbours(r *Replica) []link.Peer {
 		if isDirect && p.IsMember() && !hasParted(p) {
 			all = append(all, link.Peer{
 				Member: p.Member(), RoundTrip: r.peers.RoundTripTo(p), IsLeader: p.Node == r.lead.Leader.Node,
-				IsLeased: p.Is(wire.Leased) && !(r.peers.IsNeighbour(p) && p.IsBehind(best)),
+				IsLeased: p.Is(wire.Leased) && (!r.peers.IsNeighbour(p) || !p.IsBehind(best)),
 			})
 		}
 	}

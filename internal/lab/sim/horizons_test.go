@@ -88,9 +88,11 @@ func TestR32AWriteOutwaitsTheHorizonOfAHolderThatIsCutOff(t *testing.T) {
 	})
 }
 
+// No neighbour says that it is in time, so the holder keeps its reads.
 func TestR32AHorizonCountsOnlyWithItsSlots(t *testing.T) {
 	scenario(t, withHorizons(3, ms), func(w *World) {
 		leader, _, holder := w.castTimed()
+		alter(holder, func(r *wire.Report) { r.Covered = 0 })
 		starve(holder)
 		pounce(leader, holder.send, "k").Wait()
 		w.mustHaveLapsed()
