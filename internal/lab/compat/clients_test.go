@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/perchdb/perch/internal/lab/tool"
 )
@@ -39,6 +40,7 @@ func TestGoRedis(t *testing.T) {
 	db, ctx := redis.NewClient(&redis.Options{Addr: startPerch(t)}), t.Context()
 	defer db.Close()
 	redis.SetLogger(failingLog{t})
+	defer logging.Disable() // The logger is the whole process's.
 	check(t, db.Set(ctx, "ban", "x", time.Hour).Err())
 	check(t, db.HSet(ctx, "player", "level", 3).Err())
 	buy := func(meddle bool) error {
