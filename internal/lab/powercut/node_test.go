@@ -5,9 +5,11 @@ import (
 	"errors"
 	"log"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -21,7 +23,7 @@ import (
 )
 
 const (
-	nodeCommand = "node" // then the cluster file, and the node's name
+	nodeCommand = "node" // then the cluster file, the node's name, and load.keptPercent
 	cutSignal   = syscall.SIGUSR1
 
 	// syncTime is long enough that a cut usually finds a sync under way.
@@ -29,14 +31,15 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if len(os.Args) == 4 && os.Args[1] == nodeCommand {
-		log.Fatal(runNode(os.Args[2], os.Args[3]))
+	if len(os.Args) == 5 && os.Args[1] == nodeCommand {
+		keptPercent, _ := strconv.Atoi(os.Args[4])
+		log.Fatal(runNode(os.Args[2], os.Args[3], keptPercent))
 	}
 	m.Run()
 }
 
 // runNode starts from what the last cut left, in a folder beside the cluster file.
-func runNode(file, name string) error {
+func runNode(file, name string, keptPercent int) error {
 	cluster, err := config.Load(file)
 	if err != nil {
 		return err
@@ -50,7 +53,7 @@ func runNode(file, name string) error {
 	signal.Notify(cuts, cutSignal)
 	go func() {
 		<-cuts
-		if err := disk.cut(); err != nil {
+		if err := disk.cut(keptPercent); err != nil {
 			log.Fatal(err)
 		}
 		os.Exit(0)
@@ -94,9 +97,9 @@ func (d *disk) delay(op errorfs.Op) error {
 	return nil
 }
 
-func (d *disk) cut() error {
+func (d *disk) cut(keptPercent int) error {
 	d.power.Lock()
-	left := d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 0})
+	left := d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(1, 2))})
 	if err := os.RemoveAll(d.dir); err != nil {
 		return err
 	}

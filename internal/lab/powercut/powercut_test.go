@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -22,24 +23,40 @@ import (
 )
 
 const (
-	cuts         = 3
-	writers      = 48
-	writesPerCut = 2000
+	cuts = 3
 
 	// patience is only there to end a test that hangs.
 	patience = time.Minute
 )
 
-func TestASoleVoterKeepsItsWritesThroughPowerCuts(t *testing.T) { cutUnderLoad(t, "a") }
+type load struct{ writers, writesPerCut, keptPercent int } // of the blocks that were not synced
 
-func TestThreeVotersKeepTheirWritesThroughPowerCuts(t *testing.T) { cutUnderLoad(t, "a", "b", "c") }
+var (
+	heavy = load{48, 2000, 0}
 
-func cutUnderLoad(t *testing.T, names ...string) {
+	// Syncs of a few writes each have the log written over zeros, and a sole voter keep a copy of each.
+	light = load{2, 150, 50}
+)
+
+func TestASoleVoterKeepsItsWritesThroughPowerCuts(t *testing.T) { cutUnderLoad(t, heavy, "a") }
+
+func TestASoleVoterKeepsSmallBatchesThroughPowerCuts(t *testing.T) { cutUnderLoad(t, light, "a") }
+
+func TestThreeVotersKeepTheirWritesThroughPowerCuts(t *testing.T) {
+	cutUnderLoad(t, heavy, "a", "b", "c")
+}
+
+func TestThreeVotersKeepSmallBatchesThroughPowerCuts(t *testing.T) {
+	cutUnderLoad(t, light, "a", "b", "c")
+}
+
+func cutUnderLoad(t *testing.T, l load, names ...string) {
 	if testing.Short() {
 		t.Skip("it restarts a cluster three times")
 	}
 	t.Parallel()
 	c := newCluster(t, names)
+	c.load = l
 	c.start()
 	c.check(admin.NewClient(&c.file, access.Login{}, io.Discard).Init(t.Context()))
 	c.awaitService()
@@ -54,6 +71,7 @@ func cutUnderLoad(t *testing.T, names ...string) {
 
 type cluster struct {
 	*testing.T
+	load
 	file      config.Cluster
 	path      string
 	processes []*harness.Process
@@ -92,9 +110,9 @@ func (c *cluster) check(err error) {
 func (c *cluster) start() {
 	c.processes, c.clients = nil, nil
 	for _, n := range c.file.Nodes {
-		process, err := harness.Start(exec.Command(os.Args[0], nodeCommand, c.path, n.Name), c.logOf(n.Name))
+		process, err := harness.Start(exec.Command(os.Args[0], nodeCommand, c.path, n.Name, strconv.Itoa(c.keptPercent)), c.logOf(n.Name))
 		c.check(err)
-		client := redis.NewClient(&redis.Options{Addr: n.Client, PoolSize: writers, ReadTimeout: patience, MaxRetries: -1})
+		client := redis.NewClient(&redis.Options{Addr: n.Client, PoolSize: c.writers, ReadTimeout: patience, MaxRetries: -1})
 		c.Cleanup(func() {
 			process.Kill()
 			_ = client.Close()
@@ -128,7 +146,7 @@ func (c *cluster) writeAndCut(cut int) (acknowledged []string) {
 	defer writing.Wait()
 	ctx, stop := context.WithCancel(c.Context())
 	defer stop()
-	for writer := range writers {
+	for writer := range c.writers {
 		writing.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
 				key := fmt.Sprint(cut, ":", writer, ":", i)
@@ -143,7 +161,7 @@ func (c *cluster) writeAndCut(cut int) (acknowledged []string) {
 	c.retry(func() error {
 		mu.Lock()
 		defer mu.Unlock()
-		if len(acknowledged) < writesPerCut {
+		if len(acknowledged) < c.writesPerCut {
 			return fmt.Errorf("only %d writes were acknowledged", len(acknowledged))
 		}
 		return nil
