@@ -16,10 +16,10 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// At 275,000 writes a second in five regions, so many commands share a slot, and so many slots wait for their release.
+// At 275,000 writes a second on 30 nodes, so many commands share a slot, and so many slots wait for their release.
 const (
-	commandsPerSlot = 55
-	slotsInFlight   = 1000
+	commandsPerSlot = 16
+	slotsInFlight   = 3500
 )
 
 // A follower is the stages that every node takes a write through, without the protocol.
@@ -96,7 +96,8 @@ func BenchmarkFollower(b *testing.B) {
 		"set": func(key int) string { return fmt.Sprintf("SET ent:%016d %064d", key, key) },
 		"session": func(key int) string {
 			sequence++
-			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d", sequence, max(sequence-16_000, 0), key, 32+rand.N(65), key)
+			number := sequence ^ 0x55 // Callers pass each other.
+			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d", number, max(sequence-16_000, 0), key, 32+rand.N(65), key)
 		},
 		"token": func(key int) string { // as in the workload steady
 			write := fmt.Sprintf("ONCE %016x TICK 1 SET ent:%016d %0*d", rand.Uint64(), key, 32+rand.N(65), key)

@@ -7,8 +7,11 @@ import (
 	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
-// warmKeys is how many keys begin to be fetched together. The processor can wait for that many while it runs commands.
-const warmKeys = 4
+// warmKeys is how many keys begin to be fetched together.
+const warmKeys = 16
+
+// A slot's own memory is asked for so many slots before its keys are read.
+const slotsAhead = 1
 
 // No keys are fetched from beyond so many slots.
 const warmSlots = 48
@@ -25,7 +28,8 @@ type warmth struct {
 	slot wire.Slot
 	key  int
 
-	ahead int // about how many keys are fetched and not yet used
+	fetched wire.Slot // the last whose own memory has been asked for
+	ahead   int       // about how many keys are fetched and not yet used
 
 	keys   [][]byte
 	hashes []uint64
@@ -52,6 +56,7 @@ func (w *warmth) advance(slots []*Slot, hints machine.Hints) (more bool) {
 		room = min(max(len(slots[next].Footprint.Keys), room), loneWarmKeys)
 	}
 	for i := next; i < min(len(slots), warmSlots) && len(w.keys) < room; i++ {
+		w.fetchSlots(slots[i:min(i+slotsAhead+1, len(slots))])
 		w.gather(slots[i], room)
 	}
 	ready, more := hints.PrefetchPuts(w.keys, w.hashes, w.sizes)
@@ -63,14 +68,26 @@ func (w *warmth) advance(slots []*Slot, hints machine.Hints) (more bool) {
 	return more
 }
 
+// fetchSlots asks for what the slots themselves hold. They were received a round trip ago, on another core.
+func (w *warmth) fetchSlots(slots []*Slot) {
+	for _, s := range slots {
+		if s.Number <= w.fetched {
+			continue
+		}
+		if w.fetched = s.Number; len(s.Command) <= batch.MaxBytes {
+			cpucache.Fetch(s.Footprint.Keys)
+			cpucache.Fetch(s.Footprint.Hashes)
+			cpucache.Fetch(s.Footprint.Sizes)
+			cpucache.Fetch(s.Command)
+		}
+	}
+}
+
 // gather takes the next keys of one slot, as far as there is room.
 func (w *warmth) gather(s *Slot, room int) {
 	f, from := &s.Footprint, w.key
-	if from == 0 && len(s.Command) <= batch.MaxBytes { // It was received a round trip ago, on another core.
-		cpucache.Fetch(f.Keys)
-		cpucache.Fetch(f.Hashes)
-		cpucache.Fetch(f.Sizes)
-		cpucache.Fetch(s.Command)
+	if op, ok := s.Op.(machine.Warmer); ok && from == 0 {
+		op.Warm()
 	}
 	w.key = min(from+room-len(w.keys), len(f.Keys))
 	w.keys = append(w.keys, f.Keys[from:w.key]...)

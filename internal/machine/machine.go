@@ -94,6 +94,12 @@ type Op interface {
 	Apply(slot wire.Slot, wantReply bool, changes []Mutation) (Result, []Mutation)
 }
 
+// A Warmer is an Op whose commands need memory besides their keys'.
+type Warmer interface {
+	// Warm starts to fetch that. The applier may call it shortly before Apply, between any two commands.
+	Warm()
+}
+
 // A Query is a read that a peer has forwarded. Any goroutine may use it, but only one at a time.
 type Query interface {
 	Footprint() Footprint

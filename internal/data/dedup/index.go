@@ -48,11 +48,11 @@ func (x *index) after(i int) int {
 	return i + 1
 }
 
-// warm starts to fetch the cells that a search usually reads.
-func (x *index) warm(hash uint64) {
+// warm adds the cells that a search usually reads.
+func (x *index) warm(burst *cpucache.Burst, hash uint64) {
 	const usualRun = 12
 	home := x.home(hash)
-	cpucache.FetchToWrite(x.cells[home:min(home+usualRun, len(x.cells))])
+	cpucache.Add(burst, x.cells[home:min(home+usualRun, len(x.cells))])
 }
 
 // candidates yields the positions from head on whose entries may have a hash.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // Saved visits the saved records from a slot on, in order, until visit returns false.
@@ -99,7 +100,8 @@ func (t *tokens) indexPart(part, parts int) {
 	q := t.queue
 	q.joined = nil // the others read it too
 	var scratch []uint64
-	var group [64]struct {
+	var burst cpucache.Burst
+	var group [WarmTogether]struct {
 		hash uint64
 		at   position
 	}
@@ -115,8 +117,9 @@ func (t *tokens) indexPart(part, parts int) {
 			p = end
 		}
 		for _, token := range group[:n] {
-			t.warm(token.hash)
+			t.warm(&burst, token.hash)
 		}
+		burst.Fetch()
 		for _, token := range group[:n] {
 			shard := t.shard(token.hash)
 			if shard.isFull(token.at) {

@@ -57,6 +57,7 @@ type session struct {
 	slack   int      // bytes dropped since replies was last moved
 	index   index
 	indexed position // the replies from here on are not yet in it
+	recent  *recent  // nil until a busy session needs it
 }
 
 // A numbered is one of a session's replies.
@@ -127,7 +128,7 @@ func (all *sessions) find(w *Write) (numbered, Status) {
 	if w.Number < s.floor {
 		return numbered{}, BelowFloor
 	}
-	if w.Number > s.highest { // as most are
+	if !s.mayHaveRun(w.Number) {
 		return numbered{}, Unknown
 	}
 	s.indexAll(&all.scratch)
@@ -245,6 +246,9 @@ func (s *session) push(n numbered) {
 	binary.LittleEndian.PutUint32(header[13:], uint32(len(n.reply)))
 	s.replies = append(append(s.replies, header[:]...), n.reply...)
 	s.count++
+	if s.recent != nil {
+		s.recent.note(n.number, s.highest)
+	}
 	s.highest = max(s.highest, n.number)
 }
 
@@ -255,7 +259,9 @@ func (all *sessions) dropFirst(s *session, first *numbered) {
 	s.replies = s.replies[size:]
 	s.head += position(size)
 	s.slack += size
-	s.count--
+	if s.count--; s.count < minRepliesForRecent/2 {
+		s.recent = nil
+	}
 	if s.slack+cap(s.replies) > 3*len(s.replies) {
 		s.replies = bytes.Clone(s.replies)
 		s.slack = 0

@@ -2,7 +2,7 @@
 //
 //	store.go     what the state machine asks
 //	tokens.go    writes that are known by a token
-//	sessions.go  writes that are known by a session and a number
+//	sessions.go  writes that are known by a session and a number, and recent.go a filter of those numbers
 //	quota.go     each user's share of the memory
 //	record.go    how all of that is saved, and load.go how it comes back
 //	overflow.go  tokens that do not fit in this node's memory, and stubs.go the same for sessions' replies
@@ -15,6 +15,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // An Owner stands for a user. It is zero where there are no users.
@@ -81,6 +82,7 @@ type Room struct {
 type Store struct {
 	tokens tokens
 	tick   once.Tick
+	burst  cpucache.Burst
 
 	mu       sync.Mutex // for what HasRoom uses
 	sessions sessions
@@ -124,16 +126,15 @@ func (s *Store) Find(w *Write) (reply []byte, status Status) {
 	return nil, Unknown
 }
 
-// Warm comes before Find for each of some tokens in turn. It starts to fetch the memory for a later one.
-func (s *Store) Warm(tokens []Fingerprint, next int) {
-	const ahead = 2
-	from := next + ahead
-	if next == 0 {
-		from = 0
+// WarmTogether is how many tokens Warm looks at.
+const WarmTogether = 32
+
+// Warm starts to fetch the memory that Find will need for the first few of some tokens.
+func (s *Store) Warm(tokens []Fingerprint) {
+	for i := range min(len(tokens), WarmTogether) {
+		s.tokens.warm(&s.burst, indexHash(&tokens[i]))
 	}
-	for i := from; i <= next+ahead && i < len(tokens); i++ {
-		s.tokens.warm(indexHash(&tokens[i]))
-	}
+	s.burst.Fetch()
 }
 
 // HasRoom reports whether the owner's share can take an unknown write.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 const (
@@ -95,7 +96,7 @@ func shardOf(hash uint64) int {
 
 func (t *tokens) shard(hash uint64) *index { return &t.shards[shardOf(hash)] }
 
-func (t *tokens) warm(hash uint64) { t.shard(hash).warm(hash) }
+func (t *tokens) warm(burst *cpucache.Burst, hash uint64) { t.shard(hash).warm(burst, hash) }
 
 // tokenAt returns the token at a position, and where its reply starts and ends.
 func tokenAt(q *queue, p position) (token Fingerprint, start, end position) {

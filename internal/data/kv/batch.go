@@ -82,7 +82,7 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	for commands.More() {
 		parsed := m.parse(commands.Next())
 		b.include(parsed)
-		b.tokens.note(parsed)
+		b.tokens.note(parsed, count)
 		m.loopParser.recycle(parsed)
 	}
 	return b
@@ -115,6 +115,8 @@ func guessRecordSize(o *op) uint16 {
 }
 
 func (b *batchOp) Footprint() machine.Footprint { return b.footprint }
+
+func (b *batchOp) Warm() { b.machine.retries.Warm(b.tokens.all) }
 
 // AppendLoads lets the op of a command that has loads go with them, since they point into it.
 func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {

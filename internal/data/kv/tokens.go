@@ -72,8 +72,11 @@ type batchTokens struct {
 }
 
 // note takes each command on receipt.
-func (b *batchTokens) note(parsed staged) {
+func (b *batchTokens) note(parsed staged, commands int) {
 	if o := opOf(parsed); o != nil && o.hasToken() {
+		if b.all == nil {
+			b.all = make([]dedup.Fingerprint, 0, commands)
+		}
 		b.all = append(b.all, o.fingerprint())
 	}
 }
@@ -84,7 +87,9 @@ func (b *batchTokens) attach(parsed staged) {
 	if o == nil || !o.hasToken() {
 		return
 	}
-	o.machine.retries.Warm(b.all, b.next)
+	if later := b.next + dedup.WarmTogether/4; later%dedup.WarmTogether == 0 && later < len(b.all) {
+		o.machine.retries.Warm(b.all[later:])
+	}
 	o.retry.fingerprint = &b.all[b.next]
 	b.next++
 }

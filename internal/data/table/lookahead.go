@@ -19,67 +19,73 @@ type forecast struct {
 // A Lookahead fetches the memory that Puts will touch, for one goroutine and one table. The zero Lookahead is ready.
 //
 // A Put touches more than a Get: the shard's lock and, if the record changes its class, two slabs and the place
-// that it moves to. Each address comes from the memory before it. To ask for dozens at once fills the processor's
-// queue of misses, and it then stalls. So small groups of keys take one step at a time, between which earlier writes run:
+// that it moves to. Each address comes from the memory before it.
+// So groups of keys take one step at a time, between which earlier writes run:
 //
 //	call n: the shard    n+1: the slot and the new slab    n+2: the record    n+3: the old slab and the new place
 //
 // Like Prefetch it takes no lock, and at worst fetches the wrong memory.
 type Lookahead struct {
 	groups [3][]forecast // newest first
+	burst  cpucache.Burst
 }
 
 // Advance begins a group of keys, which may be empty, and takes the earlier groups a step on. sizes guesses that of
 // each new value, or has zero. It returns how many keys have taken their last step, and whether others have yet to.
 func (l *Lookahead) Advance(t *Table, hashes []uint64, keys [][]byte, sizes []uint16) (ready int, more bool) {
-	g := &l.groups
+	g, burst := &l.groups, &l.burst
 	for i := range g[2] {
-		g[2][i].fetchNewPlace(t.arena)
+		g[2][i].findNewPlace(burst, t.arena)
 	}
+	burst.Fetch()
 	for i := range g[1] {
-		g[1][i].fetchRecord(t.arena)
+		g[1][i].findRecord(burst, t.arena)
 	}
+	burst.Fetch()
 	for i := range g[0] {
-		g[0][i].fetchSlot()
+		g[0][i].findSlot(burst)
 	}
+	burst.Fetch()
 	ready = len(g[2])
 	begun := slices.Grow(g[2][:0], len(keys))[:len(keys)]
 	for i, key := range keys {
-		begun[i].fetchShard(t, hashes[i], key, int(sizes[i]))
+		begun[i].findShard(burst, t, hashes[i], key, int(sizes[i]))
 	}
+	burst.Fetch()
 	g[0], g[1], g[2] = begun, g[0], g[1]
 	return ready, len(g[0])+len(g[1])+len(g[2]) > 0
 }
 
-func (f *forecast) fetchShard(t *Table, hash uint64, key []byte, valueSize int) {
+func (f *forecast) findShard(burst *cpucache.Burst, t *Table, hash uint64, key []byte, valueSize int) {
 	f.shard, f.fingerprint = t.locate(hash, key)
 	f.size = 0
 	if valueSize > 0 && valueSize <= pieceSize {
 		f.size = headerSize + len(key) + valueSize
 	}
-	cpucache.FetchValueToWrite(&f.shard.mu)
-	prefetch(unsafe.Pointer(&f.shard.index))
+	cpucache.AddValue(burst, &f.shard.mu)
+	cpucache.AddValue(burst, &f.shard.published)
 }
 
-func (f *forecast) fetchSlot() {
+func (f *forecast) findSlot(burst *cpucache.Burst) {
 	const usualRun = 4
 	f.guess = f.shard.guess(f.fingerprint)
 	if f.leaf != nil {
-		cpucache.FetchToWrite(f.leaf.slots[f.home:][:usualRun])
+		cpucache.Add(burst, f.leaf.slots[f.home:][:usualRun])
 	}
 	if slab := f.shard.peekSlab(f.size); slab != nil {
-		cpucache.FetchValueToWrite(slab)
+		cpucache.AddValue(burst, slab)
 	}
 }
 
-func (f *forecast) fetchRecord(a *arena) {
+func (f *forecast) findRecord(burst *cpucache.Burst, a *arena) {
 	const usualSize = 96
-	f.record = f.guess.record()
-	cpucache.FetchToWrite(a.peek(f.record, usualSize))
+	if f.record = f.guess.record(); f.record != 0 {
+		cpucache.Add(burst, a.peek(f.record, usualSize))
+	}
 }
 
 //go:norace
-func (f *forecast) fetchNewPlace(a *arena) {
+func (f *forecast) findNewPlace(burst *cpucache.Burst, a *arena) {
 	to := f.shard.peekSlab(f.size)
 	if to == nil {
 		return
@@ -92,14 +98,14 @@ func (f *forecast) fetchNewPlace(a *arena) {
 		return
 	}
 	if from != nil {
-		cpucache.FetchValueToWrite(from)
+		cpucache.AddValue(burst, from)
 	}
 	place := to.last + address(to.size)
 	if holes := to.holeCount; holes > 0 {
 		place = to.holes[holes-1]
 	}
 	const enough = 256 // for the processor to go on by itself
-	cpucache.FetchToWrite(a.peek(place, min(f.size, enough)))
+	cpucache.Add(burst, a.peek(place, min(f.size, enough)))
 }
 
 // peekSlab returns the slab for records of a size, or nil. It takes no lock, so it reads only one word of the slice.

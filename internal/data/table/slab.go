@@ -48,7 +48,7 @@ type slab struct {
 }
 
 const (
-	maxHoles       = 7
+	maxHoles       = 15
 	recordsPerHole = 64 // at least, so that holes keep no page from an emptied slab
 )
 

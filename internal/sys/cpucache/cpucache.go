@@ -23,3 +23,39 @@ func FetchToWrite[T any](s []T) {
 
 // FetchValueToWrite is FetchToWrite for one value.
 func FetchValueToWrite[T any](p *T) { fetchToWrite(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+const lineSize = 64
+
+// A Burst gathers memory that will change, to ask for all of it at once. The zero Burst is empty.
+//
+// To ask for a line is not free if the processor must first look up its page, which in a virtual machine takes
+// 100 ns or more. Such lookups overlap only if next to nothing lies between the requests.
+type Burst struct {
+	count int
+	lines [128]uintptr
+}
+
+// Add takes the memory of a slice, which should be short.
+func Add[T any](b *Burst, s []T) {
+	var element T
+	b.add(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(element))
+}
+
+// AddValue is Add for one value.
+func AddValue[T any](b *Burst, p *T) { b.add(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+
+// add leaves out what the burst has no room for.
+func (b *Burst) add(start, size uintptr) {
+	for line := start &^ (lineSize - 1); line < start+size && uint(b.count) < uint(len(b.lines)); line += lineSize {
+		b.lines[b.count] = line
+		b.count++
+	}
+}
+
+// Fetch asks for the memory, and empties the burst.
+func (b *Burst) Fetch() {
+	if b.count > 0 {
+		fetchLines(&b.lines[0], b.count)
+		b.count = 0
+	}
+}

@@ -9,3 +9,6 @@ func fetch(p unsafe.Pointer, size uintptr)
 
 //go:noescape
 func fetchToWrite(p unsafe.Pointer, size uintptr)
+
+//go:noescape
+func fetchLines(lines *uintptr, count int)

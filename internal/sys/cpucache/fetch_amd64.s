@@ -25,3 +25,15 @@ line:
 	CMPQ AX, BX
 	JCS  line
 	RET
+
+TEXT ·fetchLines(SB), NOSPLIT, $0-16
+	MOVQ lines+0(FP), SI
+	MOVQ count+8(FP), BX
+
+line:
+	MOVQ (SI), AX
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX)
+	ADDQ $8, SI
+	DECQ BX
+	JNZ  line
+	RET

@@ -25,3 +25,14 @@ line:
 	CMP  R1, R0
 	BLO  line
 	RET
+
+TEXT ·fetchLines(SB), NOSPLIT, $0-16
+	MOVD lines+0(FP), R2
+	MOVD count+8(FP), R1
+
+line:
+	MOVD.P 8(R2), R0
+	PRFM   (R0), PSTL1KEEP
+	SUBS   $1, R1
+	BNE    line
+	RET

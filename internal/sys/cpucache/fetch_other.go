@@ -7,3 +7,5 @@ import "unsafe"
 func fetch(unsafe.Pointer, uintptr) {}
 
 func fetchToWrite(unsafe.Pointer, uintptr) {}
+
+func fetchLines(*uintptr, int) {}

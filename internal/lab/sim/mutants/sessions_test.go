@@ -35,6 +35,15 @@ func init() {
 		{"R27/a_full_share_takes_the_write_that_empties_it", restarts, noProgress, []patch{
 			{"dedup.sessions.netCost", `cost -= kept.refund().Short`, ``},
 		}},
+		{"R27/the_filter_has_each_new_number", "dedup.TestABusySessionKnowsItsRepeatsInAnyOrder", unitTest, []patch{
+			{"dedup.session.push", `s.recent != nil`, `false`},
+		}},
+		{"R27/the_filter_has_the_numbers_before_it", "dedup.TestABusySessionKnowsItsRepeatsInAnyOrder", unitTest, []patch{
+			{"dedup.session.mayHaveRun", `s.highest-kept.number < recentSpan`, `false`},
+		}},
+		{"R27/the_filter_says_nothing_of_old_numbers", "dedup.TestABusySessionKnowsItsRepeatsInAnyOrder", unitTest, []patch{
+			{"dedup.session.mayHaveRun", `s.highest-number >= recentSpan ||`, ``},
+		}},
 		{"R27/the_highest_floor_is_saved", model, unitTest, []patch{
 			{"dedup.Record.addNumber", `w.Number-s.floor`, `w.Number-w.Floor`},
 		}},
