@@ -1,6 +1,8 @@
 package server
 
 import (
+	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
@@ -26,17 +28,20 @@ type Submission struct {
 type outbox struct {
 	submissions []Submission
 	isGathering bool
-	billed      int // of the connection's pendingBytes, to its share
-	room        *[256]byte
+	billed      int           // of the connection's pendingBytes, to its share
 	age         time.Duration // see ageOfRun
 }
 
-// scratch returns room in which to encode a small command, until the next call.
-func (o *outbox) scratch() []byte {
-	if o.room == nil {
-		o.room = new([256]byte)
+// encodingRooms has the buffers in which commands are encoded, before Meter gives each memory of its own.
+// They are kept apart by size, so that small commands keep no large one alive.
+var encodingRooms [8]sync.Pool
+
+func takeEncodingRoom(words [][]byte) (room *[]byte, from *sync.Pool) {
+	from = &encodingRooms[bits.Len(uint(kv.WordsSize(words)))/4]
+	if room, _ = from.Get().(*[]byte); room == nil {
+		room = new([]byte)
 	}
-	return o.room[:0]
+	return room, from
 }
 
 // ageOfRun is age, with one look at the clock for the writes that go together.

@@ -241,7 +241,11 @@ func (c *conn) encode(p *pending, r *request) {
 			p.steps = p.locals.others
 		}
 	}
-	p.encoded, p.date.place, p.err = kv.AppendDated(c.outbox.scratch(), r.all, tie, date)
+	room, rooms := takeEncodingRoom(r.all)
+	defer rooms.Put(room)
+	if p.encoded, p.date.place, p.err = kv.AppendDated((*room)[:0], r.all, tie, date); p.err == nil {
+		*room = p.encoded
+	}
 	p.date.note(date, dating, now)
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded, r.all[1], p.isFinal())

@@ -68,7 +68,8 @@ type op struct {
 	clock   int64  // the logClock with our date; zero below version.Mended
 
 	// entry is the encoded body for the stream. Run drops it if the op is to have none.
-	entry []byte
+	entry      []byte
+	parsedFrom *byte // the start of that, until Run rewrites it
 
 	// Set by Run.
 	result      []byte // valid until the next op runs
@@ -137,6 +138,7 @@ func (p *parser) parseOp(encoded []byte) (o *op, err error) {
 	if !o.parse(o.entry) {
 		return nil, errUnreadable
 	}
+	o.parsedFrom = &o.entry[0]
 	if isReap(form) {
 		o.isReap = true
 		o.isClear = form == formClear
@@ -383,7 +385,12 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.userName != nil {
 		changes = o.saveUserName(changes)
 	}
-	changes = m.addToStream(changes, &write{o.entry, o.result, o.savedNotes(), o.changes, o.command.Keys == everything, o.user})
+	var w write
+	w.body, w.result, w.notes, w.changes, w.flushes, w.user = o.entry, o.result, o.savedNotes(), o.changes, o.command.Keys == everything, o.user
+	if &o.entry[0] == o.parsedFrom && len(o.args) > 1 {
+		w.operand = o.args[1]
+	}
+	changes = m.addToStream(changes, &w)
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
 	return changes

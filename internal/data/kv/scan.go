@@ -211,6 +211,7 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	}
 	s.overdue, s.overdueBy, s.isRefused = nil, s.now, false
 	overdueBytes := 0
+	keys = make([]byte, 0, 32*leastScanned)
 	s.scanDated(state, from, func(key, record []byte, clock savedClock) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false

@@ -54,6 +54,7 @@ const maxResult = 1 << 10
 // A write is what a command leaves in the stream.
 type write struct {
 	body    []byte
+	operand []byte // the first in the body, or nil if that is not at hand
 	result  []byte // its reply, or nil
 	notes   []byte // nil unless its effects need any
 	changes []change
@@ -75,7 +76,7 @@ func (w *write) appendTo(record []byte) []byte {
 	switch {
 	case w.flushes:
 		flags |= changedEveryKey
-	case len(w.changes) == 1 && bytes.Equal(w.changes[0].key, firstOperand(w.body)):
+	case len(w.changes) == 1 && bytes.Equal(w.changes[0].key, w.firstOperand()):
 		flags |= changedOperand
 	case len(w.changes) > 0:
 		flags |= changedKeysFollow
@@ -106,8 +107,15 @@ func shortResult(reply []byte) []byte {
 
 // timeOf returns the time in an entry's body.
 func timeOf(body []byte) int64 {
-	time, _ := binary.Uvarint(body)
+	time, _ := cutTime(body)
 	return int64(time)
+}
+
+func (w *write) firstOperand() []byte {
+	if w.operand != nil {
+		return w.operand
+	}
+	return firstOperand(w.body)
 }
 
 func firstOperand(body []byte) []byte {
@@ -137,11 +145,15 @@ type runningHash struct {
 }
 
 func (h *runningHash) add(body []byte) {
+	if len(body) >= largeRecord { // A copy would cost more than a hasher does.
+		long := xxh3.New()
+		_, _ = long.Write(h.sum[:]) // It never fails.
+		_, _ = long.Write(body)
+		h.sum = long.Sum128().Bytes()
+		return
+	}
 	h.input = append(append(h.input[:0], h.sum[:]...), body...)
 	h.sum = xxh3.Hash128(h.input).Bytes()
-	if cap(h.input) > keptScratch {
-		h.input = nil
-	}
 }
 
 // A savedEntry is an entry as it is read back. It points into its record.

@@ -62,8 +62,7 @@ type logDB struct {
 	noted *wire.Checkpoint // the last that this run put under redoKey
 
 	highest wire.Slot    // no run ends beyond this
-	run     []wire.Entry // save's buffers
-	value   []byte
+	run     []wire.Entry // save's buffer
 }
 
 func (s *Store) openLog(mustExist bool) (*logDB, error) {
@@ -162,8 +161,14 @@ func (l *logDB) put(batch *pebble.Batch, run []wire.Entry) error {
 	if len(run) == 0 {
 		return nil
 	}
-	l.value = codec.AppendEntries(l.value[:0], run)
-	return batch.Set(entryKey(run[len(run)-1].Slot), l.value, nil)
+	var set *pebble.DeferredBatchOp
+	codec.PutEntries(run, func(size int) []byte {
+		key := entryKey(run[len(run)-1].Slot)
+		set = batch.SetDeferred(len(key), size)
+		copy(set.Key, key)
+		return set.Value
+	})
+	return set.Finish()
 }
 
 // cut removes the slots from first through last, and keeps the rest of their runs. It

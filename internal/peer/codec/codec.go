@@ -81,6 +81,14 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	}, nil
 }
 
+// PutEntries is AppendEntries into the room that its caller finds for so many bytes.
+func PutEntries(entries []wire.Entry, roomFor func(size int) []byte) {
+	room := takeRoom()
+	defer room.free()
+	packed := &pb.Entries{Entries: room.packEntries(entries)}
+	marshal(roomFor(packed.SizeVT())[:0], packed)
+}
+
 // AppendEntries appends the encoding of entries to dst. Their slots need not be
 // consecutive, but take less room if they are.
 func AppendEntries(dst []byte, entries []wire.Entry) []byte {
