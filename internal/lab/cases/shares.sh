@@ -1,53 +1,69 @@
 #!/usr/bin/env bash
-# Measures what a reader stores and writes in a region of some shares, with data in proportion. Run it with 1, 2 and 4.
+# Measures how a region grows: a voter and its keepers, one for each share, on disks of one size and speed. Run it with 1, 2 and 4.
+# It loads keys in proportion, overwrites them evenly with the disks capped, and then adds keys until the disks are full.
 #
 #	internal/lab/cases/shares.sh PERCH SHARES
 #
-# It needs Linux, and about 1 kB of disk for each key, and 2 GB more for each node. Values are 300 bytes.
+# It needs Linux with the first version of cgroups, and root. Each disk is a loop device, on a file under $TMPDIR. Values are 300 bytes.
 #
-#	KEYS=2000000     for each share
-#	WRITES=4000000   that then fall evenly on all keys
-#	MEMORY=1GiB      each node's --memory
+#	KEYS=2400000     for each share
+#	DISK=1800M       each node's
+#	RATE=20000000    the bytes that it may write in a second
+#	DURATION=600     seconds of overwrites
+#	MEMORY=512MiB    each node's --memory
 set -euo pipefail
 perch=${1:?usage: shares.sh PERCH SHARES}
 shares=${2:?usage: shares.sh PERCH SHARES}
-keys=$((${KEYS:-2000000} * shares)) writes=${WRITES:-4000000}
+keys=$((${KEYS:-2400000} * shares)) duration=${DURATION:-600}
 dir=$(mktemp -d)
-trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; rm -rf "$dir"' EXIT
+file=$dir/cluster.toml group=/sys/fs/cgroup/blkio/perch-$$
+pids=() devices=()
+trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount "$dir"/*.mount || true; rmdir "$group"; rm -rf "$dir"' EXIT
 source "$(dirname "$0")/common.sh"
-file=$dir/cluster.toml
+mkdir "$group"
+
 printf 'cluster="shares"\nlog_max_size="16MiB"\n' >"$file"
-pids=()
-
-start() { # number settings
-	local port=$((26600 + 100 * shares + 3 * $1))
-	printf '[[node]]\nname="n%d"\nregion="r"\nclient="127.0.0.1:%d"\npeer="127.0.0.1:%d"\nadmin="127.0.0.1:%d"\n%b' "$1" $port $((port + 1)) $((port + 2)) "$2" >>"$file"
-	: >"$dir/$1.log"
-	"$perch" serve --config "$file" --node "n$1" --data "$dir/$1" --memory "${MEMORY:-1GiB}" >"$dir/$1.log" 2>&1 &
-	pids+=($!)
-	await $! "$dir/$1.log" msg=started
-}
-
-import() { # count key, as awk works it out from the line's number
-	head -c $((225 * $1)) /dev/urandom | base64 -w 300 | awk -v keys=$keys "{ printf \"key:%016d\t%s\n\", $2, \$0 }" >"$dir/rows"
-	"$perch" import --config "$file" "$dir/rows" 2>&1 | tail -1
-	rm "$dir/rows"
-}
-
-start 0 ''
-"$perch" init --config "$file" >/dev/null 2>&1
-"$perch" shares enable --config "$file" >/dev/null
-import $keys 'NR - 1'
 for i in $(seq "$shares"); do
-	start "$i" "voter=false\nshare=\"$i/$shares\"\n"
-	"$perch" member add "n$i" --config "$file" >/dev/null 2>&1
-	await "${pids[i]}" "$dir/$i.log" held=true
-done
-echo "the voter has $(du -smc "$dir"/0/data/state-* | awk 'END { print $1 }') MiB and a reader $(du -smc "$dir"/1/data/state-* | awk 'END { print $1 }');" \
-	"its copy $(grep -m1 -o 'sent a snapshot.*' "$dir/0.log" | grep -o 'took=.*')"
+	port=$((26600 + 3 * i))
+	printf '[[node]]\nname="n%d"\nregion="r"\nclient="127.0.0.1:%d"\npeer="127.0.0.1:%d"\nadmin="127.0.0.1:%d"\n' "$i" $port $((port + 1)) $((port + 2))
+	((i == 1)) || echo voter=false
+	((shares == 1)) || echo "share=\"$i/$shares\""
+done >>"$file"
 
-voter=$(disk "${pids[0]}" write) reader=$(disk "${pids[1]}" write)
-import "$writes" 'int(rand() * keys)'
-sleep 10 # for the compactions
-echo "$shares shares, $keys keys: for each write, the voter wrote $((($(disk "${pids[0]}" write) - voter) / writes)) bytes" \
-	"and a reader $((($(disk "${pids[1]}" write) - reader) / writes))"
+for i in $(seq "$shares"); do
+	truncate -s "${DISK:-1800M}" "$dir/$i.image"
+	mkfs.ext4 -q -m 0 -E lazy_itable_init=0,lazy_journal_init=0 "$dir/$i.image"
+	mkdir "$dir/$i.mount"
+	mount -o loop "$dir/$i.image" "$dir/$i.mount"
+	device=$(mountpoint -d "$dir/$i.mount")
+	[[ $(<"/sys/dev/block/$device/loop/backing_file") == "$(realpath "$dir/$i.image")" ]]
+	devices+=("$device")
+	(echo $BASHPID >"$group/cgroup.procs" && exec "$perch" serve --config "$file" --node "n$i" --data "$dir/$i.mount/data" --memory "${MEMORY:-512MiB}") >"$dir/$i.log" 2>&1 &
+	pids+=($!)
+done
+for i in $(seq "$shares"); do await "${pids[i - 1]}" "$dir/$i.log" msg=started; done
+"$perch" init --config "$file" >"$dir/init.log" 2>&1 || { cat "$dir/init.log" && exit 1; }
+
+# write pipelines SETs to the voter, and prints how many were acknowledged. awk works out each key's number, and when to stop.
+write() { # number until
+	exec 3<>/dev/tcp/127.0.0.1/26603
+	base64 -w 300 /dev/urandom | awk -v keys=$keys -v end=$(($(date +%s) + duration)) \
+		"$2 { printf \"QUIT\r\n\"; exit } { printf \"SET key:%016d %s\r\n\", $1, \$0 }" >&3 &
+	echo $(($(grep -c '^+OK' <&3) - 1))
+}
+cap() { for device in "${devices[@]}"; do echo "$device $1" >"$group/blkio.throttle.write_bps_device"; done; }
+written() { awk '{ printf "%.0f", $7 * 512 }' "/sys/dev/block/${devices[-1]}/stat"; }
+
+loaded=$(write NR 'NR > keys')
+cap "${RATE:-20000000}"
+before=$(written) began=$SECONDS
+writes=$(write '1 + int(rand() * keys)' 'NR % 1000 == 0 && systime() >= end')
+bytes=$(($(written) - before)) took=$((SECONDS - began))
+echo "$shares shares, $loaded keys: $((writes / took)) writes a second, $((bytes / writes)) bytes to a disk for each, $((bytes / took / 1000)) kB a second"
+
+cap 0
+until "$perch" status --config "$file" --json | grep '"disk_full": *true' >/dev/null; do
+	keys=$((keys + 50000))
+	loaded=$((loaded + $(write 'keys + NR' 'NR > 50000')))
+done
+echo "$shares shares: the disks are full at $loaded keys"
