@@ -44,7 +44,7 @@ const anyRegion = "--allow-region-majority"
 // replaceMember takes the target out of the cluster, and adds it again with a new name and an
 // empty disk. The cluster file says whether it is then promoted.
 func (b *blow) replaceMember() error {
-	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Name == b.target }); !b.nodes[i].Voter && !b.canDoWithout(i) {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Name == b.target }); i >= 0 && !b.nodes[i].Voter && !b.canDoWithout(i) {
 		b.target = b.nodes[b.voterOf(b.region)].Name
 	}
 	return b.inBackground(b.replacement())
