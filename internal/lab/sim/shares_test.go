@@ -139,6 +139,7 @@ func TestR35VotersRestartThoughAReaderWithAShareIsAhead(t *testing.T) {
 		}
 		for _, n := range voters {
 			n.disk.steps = n.disk.steps[:min(len(n.disk.steps), steps[n])]
+			n.disk.vote.Chosen = min(n.disk.vote.Chosen, n.disk.checkpointSlot()) // Nor had it noted more as chosen (R37).
 			n.Start()
 		}
 		keeper.Start()
