@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -213,6 +214,9 @@ func (h *Held) Read(keys share.Selection, r Range, size int) (b Batch, err error
 				case len(b.Pairs)+b.LeftOut >= size:
 					b.Next = bytes.Clone(key)
 				case selects(keys, h.seed, key):
+					if len(b.Pairs) > size/16 && cap(b.Pairs) < size { // It will probably fill.
+						b.Pairs = slices.Grow(b.Pairs, size)
+					}
 					b.Pairs = appendField(appendField(b.Pairs, key), value)
 				default:
 					b.LeftOut += len(key) + len(value)

@@ -4,10 +4,11 @@
 #	internal/lab/cases/cuts.sh PERCH     # built with -tags votershares
 #
 # Each backup is restored with other shares, and so is the kept log up to the same position. Their keys are read with
-# SCAN and MGET, and must be equal. It needs Linux, valkey-cli, and about 6 kB of disk for each key.
+# SCAN and MGET, and must be equal. It needs Linux, redis-cli, and about 6 kB of disk for each key.
 #
 #	KEYS=1000000     with values of 300 bytes
 #	MEMORY=512MiB    each node's --memory
+#	SHARES=4         in place of all that, time each operation on a whole node and on so many shares
 #	LOAD=100s        how long perch verify runs
 set -euo pipefail
 perch=${1:?usage: cuts.sh PERCH}
@@ -58,8 +59,8 @@ timed() { # title command
 }
 
 dump() { # node name: writes its strings, and prints their number and checksum
-	local cli=(valkey-cli -p "${ports[$1]}")
-	"${cli[@]}" --scan --count 20000 >"$dir/keys"
+	local cli=(redis-cli -p "${ports[$1]}")
+	"${cli[@]}" --scan >"$dir/keys"
 	[ "$("${cli[@]}" dbsize)" = "$(wc -l <"$dir/keys")" ] || echo "DBSIZE differs from SCAN" >&2
 	xargs -d '\n' -n 2000 -P 1 "${cli[@]}" mget <"$dir/keys" | paste "$dir/keys" - >"$dir/$2"
 	echo "$(wc -l <"$dir/$2") keys, $(cksum <"$dir/$2")"
@@ -80,6 +81,37 @@ start solo s1
 head -c $((225 * keys)) /dev/urandom | base64 -w 300 | awk '{ printf "key:%016d\t%s\n", NR, $0 }' >"$dir/rows"
 timed "import $keys keys" "$perch" import --config "$dir/solo.toml" "$dir/rows"
 timed "back up one whole node" "$perch" backup --config "$dir/solo.toml" "$dir/whole.perch"
+if [ -n "${SHARES:-}" ]; then
+	describe again s 1
+	describe parts s "$SHARES"
+	start again s1
+	timed "restore that into one" "$perch" restore --config "$dir/again.toml" "$dir/whole.perch"
+	empty again s1
+	start parts $(seq -f s%g "$SHARES")
+	timed "restore that into $SHARES shares" "$perch" restore --config "$dir/parts.toml" --scratch "$dir" "$dir/whole.perch"
+	rm "$dir/whole.perch"
+	sed -n '1~5p' "$dir/rows" >"$dir/fifth"
+	for node in solo-s1 parts-s1; do
+		ask() { "$perch" "$1" --config "$dir/${node%-*}.toml" "${@:2}"; }
+		rm -f "$dir/$node.perch"
+		timed "$node: backup" ask backup "$dir/$node.perch"
+		timed "$node: export" eval 'ask export - >/dev/null'
+		timed "$node: DBSIZE" redis-cli -p "${ports[$node]}" dbsize
+		timed "$node: KEYS" redis-cli -p "${ports[$node]}" keys '*99999'
+		timed "$node: 1,000 first steps of SCAN" redis-cli -p "${ports[$node]}" -r 1000 scan 0
+		timed "$node: write a fifth again" ask import "$dir/fifth"
+		redis-cli -p "${ports[$node]}" -r -1 scan 0 >/dev/null &
+		timed "$node: the same beside SCAN" ask import "$dir/fifth"
+		kill $!
+		(while ask backup "$dir/beside.perch" >/dev/null 2>&1 && [ ! -e "$dir/enough" ]; do rm "$dir/beside.perch"; done) &
+		timed "$node: the same beside backups" ask import "$dir/fifth"
+		touch "$dir/enough" && wait $! && rm -f "$dir/enough" "$dir/beside.perch"
+	done
+	empty parts $(seq -f s%g "$SHARES")
+	start parts $(seq -f s%g "$SHARES")
+	timed "restore the gathered one into $SHARES shares" "$perch" restore --config "$dir/parts.toml" "$dir/parts-s1.perch"
+	exit
+fi
 empty solo s1
 
 describe old "a b c" 2
