@@ -198,6 +198,7 @@ After [the design](../docs/design.md), in this order:
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
 | [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |
+| [Cuts](cuts.md) | Keepers hold one slot, and one node merges their keys: for scans, backups and snapshots. |
 | [Packages](packages.md) | One Go program makes them all. |
 | [Maintenance](maintenance.md) | Drains, whether a node can stop, and when a start has ended. |
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ var (
 
 // Serve answers a peer until that hangs up.
 func (n *Node) Serve(ctx context.Context, asker wire.NodeID, conn net.Conn) {
+	var answering sync.WaitGroup
+	defer answering.Wait() // The store must stay open that long.
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	in := &io.LimitedReader{R: conn, N: maxRequestSize}
@@ -49,14 +52,14 @@ func (n *Node) Serve(ctx context.Context, asker wire.NodeID, conn net.Conn) {
 			return
 		}
 		done := make(chan Answer, 1)
-		go func() {
+		answering.Go(func() {
 			answer, err := p.answer(ctx, &r)
 			if err != nil {
 				answer = Answer{Refusal: err.Error()}
 			}
 			answer.IsDone = true
 			done <- answer
-		}()
+		})
 		for answer = (Answer{}); !answer.IsDone; {
 			select {
 			case answer = <-done:

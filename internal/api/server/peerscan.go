@@ -141,14 +141,14 @@ func (s *Server) estimateAtPeer() int64 {
 	if time.Since(e.askedAt) >= estimateAge {
 		done := make(chan struct{})
 		e.askedAt, e.asking = time.Now(), done
-		go func() {
+		s.running.Go(func() { // It may read this node's own store.
 			defer close(done)
 			if keys, err := s.options.Cuts.EstimateKeys(context.Background()); err == nil {
 				e.mu.Lock()
 				defer e.mu.Unlock()
 				e.keys = keys
 			}
-		}()
+		})
 	}
 	asking, patience := e.asking, estimatePatience-time.Since(e.askedAt)
 	e.mu.Unlock()

@@ -158,7 +158,12 @@ echo "transfers that broke: $(cat "$dir"/old-*.log | grep -c 'could not send a b
 for node in a1 c1; do echo "$node has $(dump old-$node $node)"; done
 cmp "$dir/a1" "$dir/c1"
 sleep 5 # for the kept log
-empty old a1 a2 b1 b2 c1 c2
+crash old a1 a2 b1 b2 c1 c2
+timed "back up from the folders of halves" "$perch" backup folder "$dir"/old-{a1,b1,c2} "$dir/folders.perch"
+rm -r "$dir"/old-{a,b,c}{1,2}
+restored folders "$dir/folders.perch"
+cmp "$dir/folders" "$dir/a1"
+rm "$dir/folders" "$dir/folders.perch" "$dir/c1"
 
 for name in frozen killed emptied; do
 	restored "$name" "$dir/$name.perch"

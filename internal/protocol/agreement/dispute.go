@@ -76,6 +76,9 @@ func (t *Tally) WhyRefusing() string {
 	if t.IsDisputed() {
 		var names []string
 		for _, d := range t.disputes {
+			if slices.ContainsFunc(t.voters, func(v Voter) bool { return v.Node == d.Voter && !v.Share.IsWhole() }) {
+				d.Voter += " or its keepers"
+			}
 			names = append(names, string(d.Voter))
 		}
 		return fmt.Sprintf("its data differs from that of %s, and no majority of voters sides with either, so it votes but refuses clients: start any voter that is down or, if all run, %s",

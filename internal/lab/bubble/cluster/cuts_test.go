@@ -133,6 +133,21 @@ func TestScansShowOneMomentOfAllShares(t *testing.T) {
 				}
 			}
 		}
+
+		// The keeper stutters, and so gets a cut together with the slots behind it.
+		writer := c.Redis(c.Nodes[1].Client)
+		for pause := 10 * time.Millisecond; pause < 100*time.Millisecond; pause += 10 * time.Millisecond {
+			began := time.Now()
+			for i := range 20 {
+				time.AfterFunc(time.Duration(i)*7*time.Millisecond, func() { writer.Set(ctx, "key:0", data["key:0"], 0) })
+			}
+			time.AfterFunc(pause, c.Nodes[3].Host.Freeze)
+			time.AfterFunc(pause+100*time.Millisecond, c.Nodes[3].Host.Thaw)
+			if err := c.Redis(c.Nodes[0].Client).DBSize(ctx).Err(); err != nil || time.Since(began) > time.Second {
+				t.Errorf("a count took %v: %v", time.Since(began), err)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
 		stop()
 		app := c.RedisOn(c.Network.Local, &redis.Options{Addr: c.Nodes[0].Client, MaxRetries: -1})
 		data[app.Keys(ctx, "token:*").Val()[0]] = "it"

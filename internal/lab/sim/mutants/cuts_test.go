@@ -14,6 +14,7 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"R38/a_cut_ends_a_batch_of_saves", held, unitTest, []patch{{"store.Store.SaveState", `s.saveState(saves[first : i+1])`, `s.saveState(saves[first:])`}}},
+		{"R38/no_slot_settles_before_a_cut_is_saved", moment, unitTest, []patch{{"replica.Replica.Settle", `r.disk.cut == 0`, `true`}}},
 		{"R38/keepers_scan_the_cut", moment, unitTest, []patch{{"server.Server.AnswerScan", `heldState{o.State, held, cancel}`, `o.State`}}},
 		{"R38/a_count_is_not_of_a_later_save", held, unitTest, []patch{{"store.Store.countAsOf", `c.slot > h.checkpoint.Slot`, `false`}}},
 		{"R38/common_keys_count_once", held, unitTest, []patch{{"store.Held.Count", `!keys.Common`, `false`}}},
