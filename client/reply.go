@@ -92,7 +92,7 @@ func (r *replyReader) awaitWhole(start int) error {
 	seen := 0 // bytes of the reply; it may be beyond those that have come
 	owed := 1 // elements
 	for ; owed > 0 || seen > len(r.buf); start = 0 {
-		if err := r.fill(start); err != nil {
+		if err := r.fill(start, seen); err != nil {
 			return err
 		}
 		for owed > 0 && seen < len(r.buf) {
@@ -136,8 +136,9 @@ func announced(line []byte) (bulk, elements int, _ error) {
 	return 0, 0, malformed(line)
 }
 
-// fill drops the bytes before start, rewinds to there and reads more.
-func (r *replyReader) fill(start int) error {
+// fill drops the bytes before start, rewinds to there and reads more. It reads little beyond the size
+// that the reply is known to have, since the next call would have to move that.
+func (r *replyReader) fill(start, size int) error {
 	if start > 0 {
 		r.buf = r.buf[:copy(r.buf, r.buf[start:])]
 	}
@@ -148,7 +149,7 @@ func (r *replyReader) fill(start int) error {
 	if len(r.buf) == cap(r.buf) {
 		r.buf = slices.Grow(r.buf, max(len(r.buf), readBufferSize))
 	}
-	n, err := r.src.Read(r.buf[len(r.buf):cap(r.buf)])
+	n, err := r.src.Read(r.buf[len(r.buf):min(cap(r.buf), max(size, len(r.buf)+readBufferSize))])
 	r.buf = r.buf[:len(r.buf)+n]
 	if n > 0 {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/api/outbox"
+	"github.com/perchdb/perch/internal/sys/spare"
 )
 
 // allowance is what each of a connection's buffers may hold when the edge's memory is
@@ -106,8 +107,7 @@ func (in *inbox) growIf(size int, fits func(bytes int) bool) bool {
 	if size == len(in.buffer) || !fits(size-len(in.buffer)) {
 		return false
 	}
-	in.memory.add(size - len(in.buffer))
-	in.moveTo(make([]byte, size))
+	in.resize(size)
 	return true
 }
 
@@ -115,9 +115,15 @@ func (in *inbox) growIf(size int, fits func(bytes int) bool) bool {
 func (in *inbox) shrink() {
 	size := max(allowance, 1<<bits.Len(uint(len(in.unused()))))
 	if size < len(in.buffer) {
-		in.memory.add(size - len(in.buffer))
-		in.moveTo(make([]byte, size))
+		in.resize(size)
 	}
+}
+
+func (in *inbox) resize(size int) {
+	old := in.buffer
+	in.memory.add(size - len(old))
+	in.moveTo(spare.Get(size)[:size])
+	spare.Put(old)
 }
 
 func (in *inbox) moveTo(buffer []byte) {

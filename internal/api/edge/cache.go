@@ -72,14 +72,14 @@ func (c *conn) sendHits() {
 type cachedRead request
 
 func (r *cachedRead) Foresee() relay.Outlook {
-	r.foresight = new(r.upstream.Foresee(client.Spelled(r.relayed.Wire, true)))
-	switch {
-	case r.foresight.IsCached:
-		return relay.Cached
-	case r.foresight.IsFetchable:
-		return relay.Fetchable
+	foresight := r.upstream.Foresee(client.Spelled(r.relayed.Wire, true))
+	if !foresight.IsCached && !foresight.IsFetchable {
+		return relay.Uncached
 	}
-	return relay.Uncached
+	if r.foresight = new(foresight); foresight.IsCached {
+		return relay.Cached
+	}
+	return relay.Fetchable
 }
 
 func (r *cachedRead) Fetch() {
@@ -104,7 +104,11 @@ func (r *cachedRead) Recall() []byte {
 	return reply
 }
 
-func (r *cachedRead) Forgo() { r.foresight.Forgo() }
+func (r *cachedRead) Forgo() {
+	if r.foresight != nil {
+		r.foresight.Forgo()
+	}
+}
 
 // leave hands a request to the Go client.
 func (r *request) leave() {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
@@ -66,8 +67,10 @@ type conn struct {
 
 	pending      int // commands whose replies are not in the outbox yet
 	pendingBytes int
-	tagged       int // of those pending
-	unstarted    int // of those pending, the ones that have not reached their relay
+	billed       int    // of those, to the edge's memory
+	replies      uint64 // that the edge has yet to count
+	tagged       int    // of those pending
+	unstarted    int    // of those pending, the ones that have not reached their relay
 
 	lastNumber once.Number // that one of its writes got
 
@@ -99,6 +102,10 @@ type conn struct {
 	session
 	order *sequence.Queue[*request] // of the untagged replies
 	lane  *lane                     // of the untagged commands
+
+	// A node's reply stays in its reader's buffer until mu is let go.
+	lent      []byte // the latest
+	borrowers []*request
 
 	// These wait for mu to be let go.
 	hits      []byte           // replies from the cache, for the outbox
@@ -210,6 +217,8 @@ func (c *conn) visit(work func()) {
 	d.sendToNodesAside()
 	if d.isLast && d.isCalm {
 		c.out.FlushAtOnce()
+	} else if d.isLast {
+		c.edge.sender.Flush(c.out)
 	} else {
 		c.out.FlushAside()
 	}
@@ -270,6 +279,12 @@ func (c *conn) leave() departure {
 	if c.Alive() {
 		c.order.Advance()
 	}
+	for _, r := range c.borrowers {
+		r.reply = bytes.Clone(r.reply)
+	}
+	clear(c.borrowers)
+	c.lent, c.borrowers = nil, c.borrowers[:0]
+	c.bill()
 	c.lane.publish()
 	d := departure{lines: c.unflushed, isLast: c.pending == 0}
 	d.isCalm = c.edge.readsAway.Load() < fewReads
@@ -373,7 +388,8 @@ func (c *conn) killOnceSettled() {
 // release gives back all that a connection held, once nothing more can reach it.
 func (c *conn) release() {
 	c.mu.Lock()
-	c.edge.memory.add(-c.pendingBytes)
+	c.pendingBytes = 0
+	c.bill()
 	c.abandonTakings()
 	c.out.DropHeld()
 	c.lane.release()

@@ -293,6 +293,7 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 		if reply := in.unused()[:length]; bytes.HasPrefix(reply, probeReply) {
 			l.relay.ProbeAnswered()
 		} else {
+			c.lent = reply
 			l.relay.Reply(reply)
 		}
 		in.start += length

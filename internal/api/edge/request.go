@@ -62,7 +62,7 @@ type request struct {
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
 	held   []byte
 
-	foresight *client.Foresight // nil unless its relay has asked the cache
+	foresight *client.Foresight // nil unless its relay expects something of the cache
 	isFetched bool
 
 	pop        *blockedPop // nil unless it may take several attempts
@@ -119,7 +119,21 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 func (r *request) charge(bytes int) {
 	r.size += bytes
 	r.conn.pendingBytes += bytes
-	r.conn.edge.memory.add(bytes)
+	if r.conn.pendingBytes-r.conn.billed > allowance {
+		r.conn.bill()
+	}
+}
+
+// bill brings the edge's counts up to date. All cores share them, so that is done once for a packet.
+func (c *conn) bill() {
+	if c.pendingBytes != c.billed {
+		c.edge.memory.add(c.pendingBytes - c.billed)
+		c.billed = c.pendingBytes
+	}
+	if c.replies > 0 {
+		c.edge.counters.replies.Add(c.replies)
+		c.replies = 0
+	}
 }
 
 // Answer implements sequence.Command. It is the relay that asks the cache.
@@ -165,6 +179,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 			return
 		}
 		o := r.resultOf(reply, err)
+		r.conn.lent = reply.Raw
 		switch {
 		case r.lane != nil && o.reply != nil:
 			r.lane.relay.AloneAnswered(o.reply)
@@ -306,13 +321,17 @@ func (r *request) Done(reply []byte, refused bool) {
 	r.conn.order.Finish(r)
 }
 
-// keep copies a reply until its turn.
+// keep holds a reply until its turn. That has usually come, so one that is lent is copied only if it is still here at conn.leave.
 func (r *request) keep(reply []byte, refused bool) {
 	if refused {
 		r.reply = r.reword(reply)
 		return
 	}
-	r.reply = bytes.Clone(reply)
+	if c := r.conn; len(c.lent) > 0 && len(reply) > 0 && &c.lent[0] == &reply[0] {
+		r.reply, c.borrowers = reply, append(c.borrowers, r)
+	} else {
+		r.reply = bytes.Clone(reply)
+	}
 	r.charge(max(len(reply)-smallReply, 0))
 }
 
@@ -336,7 +355,7 @@ func (r *request) reword(refusal []byte) []byte {
 // Reply implements sequence.Command.
 func (r *request) Reply() {
 	c := r.conn
-	c.edge.counters.noteReply(r.reply)
+	c.countReply(r.reply)
 	if r.header == nil {
 		c.noteReply()
 	}

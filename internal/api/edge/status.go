@@ -32,10 +32,10 @@ type Status struct {
 
 type counters struct{ replies, failures, moves, dropped atomic.Uint64 }
 
-func (c *counters) noteReply(reply []byte) {
-	c.replies.Add(1)
+func (c *conn) countReply(reply []byte) {
+	c.replies++
 	if o := outcome.Of(reply); o.IsRefusal() || o.IsTooOld() || o == outcome.NoLease || o == outcome.Unknown {
-		c.failures.Add(1)
+		c.edge.counters.failures.Add(1)
 	}
 }
 

@@ -2,13 +2,16 @@
 package outbox
 
 import (
+	"bytes"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/spare"
 )
 
 // Allowance is how much may wait before a caller does.
@@ -108,10 +111,17 @@ func (o *Outbox) add(parts [][]byte) {
 	if o.held != nil {
 		to = &o.held
 	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if len(*to) == 0 && size > Allowance {
+		*to = spare.Get(size)
+	}
 	for _, part := range parts {
 		*to = append(*to, part...)
-		o.count(len(part))
 	}
+	o.count(size)
 }
 
 // Hold keeps what is added from now on from the socket, until Resume or DropHeld.
@@ -136,17 +146,21 @@ func (o *Outbox) DropHeld() {
 	o.held = nil
 }
 
-// AddRead is Add for a large reply to a read, which it keeps.
+// AddRead is Add for a large reply to a read. If nothing waits, what the socket has room for goes there uncopied.
 func (o *Outbox) AddRead(header, reply []byte) {
 	o.mu.Lock()
+	defer o.mu.Unlock()
+	if socket, ok := o.socket.(net.Conn); ok && len(reply) > Allowance && o.unsent()+o.inFlight+len(header) == 0 && o.held == nil {
+		sent := poll.TryLongWrite(socket, reply)
+		o.finished += sent
+		reply = reply[sent:]
+	}
 	if o.unsent()+o.inFlight <= Allowance || o.held != nil {
-		o.mu.Unlock()
-		o.Add(header, reply)
+		o.add([][]byte{header, reply})
 		return
 	}
-	defer o.mu.Unlock()
 	o.backlog.Add(append(o.data, header...))
-	o.backlog.AddRead(reply)
+	o.backlog.AddRead(bytes.Clone(reply))
 	o.data = nil
 	o.count(len(header) + len(reply))
 }
@@ -227,6 +241,7 @@ func (o *Outbox) FlushAtOnce() {
 	if len(o.data) > 0 {
 		go o.Flush()
 	} else if cap(o.data) > Allowance {
+		spare.Put(o.data)
 		o.data = nil
 	}
 }
@@ -326,6 +341,8 @@ func (o *Outbox) write() {
 	}
 	if isOwn && cap(batch) <= Allowance {
 		o.spare = batch
+	} else if isOwn {
+		spare.Put(batch)
 	}
 	o.written.Broadcast()
 }

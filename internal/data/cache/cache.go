@@ -278,6 +278,9 @@ func (c *Cache) Miss(parent int, args [][]byte, need Need) (borrow bool) {
 	if q.form == uncached {
 		return false
 	}
+	if c.isFutile(parent) {
+		return c.noteMiss(NoParent, len(q.keys), false, need)
+	}
 	isRepeat := true
 	if q.form == ofOneKey {
 		var room [128]byte

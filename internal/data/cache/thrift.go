@@ -74,9 +74,10 @@ const (
 
 // An account is what one parent costs and saves.
 type account struct {
-	isAwake atomic.Bool
-	mayWake atomic.Bool
-	lead    atomic.Int64 // see wakingLead
+	isAwake   atomic.Bool
+	mayWake   atomic.Bool
+	isRefused atomic.Bool  // its latest answer was no grant
+	lead      atomic.Int64 // see wakingLead
 
 	// These count since its last trial.
 	repeats atomic.Int64
@@ -140,6 +141,15 @@ func (t *thrift) noteMiss(parent, keys int, isRepeat bool, need Need) bool {
 	return a.isAwake.Load()
 }
 
+// isFutile reports whether a parent lends nothing, and has had enough repeats to go on being asked until the next review.
+func (t *thrift) isFutile(parent int) bool {
+	if parent == NoParent {
+		return false
+	}
+	a := &t.parents[parent]
+	return a.isRefused.Load() && a.isAwake.Load() && a.lead.Load() >= wakingLead
+}
+
 // IsAwake reports whether a parent is to be asked for sub-leases. Only Miss wakes one.
 func (t *thrift) IsAwake(parent int) bool { return t.parents[parent].isAwake.Load() }
 
@@ -148,6 +158,7 @@ func (t *thrift) NoteAnswer(parent int, refusal string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.parents[parent].refusal = refusal
+	t.parents[parent].isRefused.Store(refusal != "")
 	if refusal == "" {
 		t.parents[parent].grants++
 	}

@@ -64,7 +64,11 @@ func LimitUnsent(conn interface{ Control(func(fd uintptr)) error }, isLimited bo
 	if !isLimited {
 		limit = 4 << 20 // about the most that Linux gives a socket
 	}
-	err := conn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit) })
+	err := conn.Control(func(fd uintptr) {
+		if unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit) == unix.EOPNOTSUPP { // It is a Unix socket.
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, limit/2) // The kernel doubles it, within wmem_max.
+		}
+	})
 	if buffered, ok := conn.(interface{ SetWriteBuffer(int) error }); ok && err != nil { // It is in memory.
 		_ = buffered.SetWriteBuffer(limit)
 	}
