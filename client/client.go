@@ -39,7 +39,7 @@ type Options struct {
 	// and follows those as they come and go.
 	Addrs []string
 	// Region is the region whose nodes to use. If it is empty, it is the
-	// region of the node that answers soonest.
+	// region of the one of Addrs that answers soonest.
 	Region string
 
 	// Dial, if set, opens the connections to nodes, as through a proxy or a network in memory. TLS goes on top.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // A firewall or NAT that loses its table drops the packets of open connections, and passes new ones. After a cut, TCP's
@@ -19,6 +20,9 @@ const (
 
 	// A node that has just woken gets so long to answer on the first socket too.
 	wakeGrace = 150 * time.Millisecond
+
+	// If the other machine has acknowledged the PING, the node is more likely busy. But a proxy that is stuck does so too.
+	busyPatience = 1200 * time.Millisecond
 
 	// A node may leave a PING unread behind many commands, or a link may be narrow. So each gives it more time.
 	timePerCommand = 200 * time.Microsecond
@@ -37,18 +41,23 @@ type secondOpinion struct {
 // judgeSilence is for probe, while a PING is overdue.
 func (cn *conn) judgeSilence(now time.Time) {
 	silence, roundTrip := now.Sub(cn.pingedAt), cn.node.Load().roundTrip
+	doubtfulFor := silence - deadAfter - 2*roundTrip - cn.backlogAtPing
 	switch answeredAt := cn.opinion.answeredAt.Load(); {
 	case silence > max(redialAfter, cn.client.opts.Timeout):
 		cn.sever()
+	case doubtfulFor < 0, doubtfulFor < busyPatience && cn.isHeardByKernel():
 	case answeredAt != nil && answeredAt.After(cn.pingedAt):
-		if now.Sub(*answeredAt) > wakeGrace+roundTrip { // The node's other sockets took the same path.
-			cn.sever()
+		if now.Sub(*answeredAt) <= wakeGrace+roundTrip {
+			return
+		}
+		if !cn.isHeardByKernel() { // The node's other sockets took the same path.
 			cn.cutLines()
 			for _, side := range cn.sideConns() {
 				side.sever()
 			}
 		}
-	case silence > deadAfter+2*roundTrip+cn.backlogAtPing && cn.opinion.isSought.CompareAndSwap(false, true):
+		cn.sever()
+	case cn.opinion.isSought.CompareAndSwap(false, true):
 		cn.client.tasks.Go(func() {
 			defer cn.opinion.isSought.Store(false)
 			if cn.answersAfresh() {
@@ -58,6 +67,12 @@ func (cn *conn) judgeSilence(now time.Time) {
 			}
 		})
 	}
+}
+
+func (cn *conn) isHeardByKernel() bool {
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	return poll.HasAllArrived(cn.socket)
 }
 
 // backlog returns how long the node may need for what it has been sent. The caller holds cn.mu.

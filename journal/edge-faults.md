@@ -35,9 +35,9 @@ A look that found the socket empty forgot its own time. The next input was then 
 |---|---|
 | Close a socket after 1 s of silence | Every frozen or overloaded node would get all its writes again, and its lines would be cut for nothing. |
 | `TCP_USER_TIMEOUT` | It misses a proxy that acknowledges, and ends connections to a node whose window is only full. Not built. |
-| **After 300 ms, dial a second socket and send `PING`** | Chosen. If that is answered and the first stays silent for 150 ms more, the first is dead, and so are taken to be the node's lines. |
+| **After 300 ms, dial a second socket and send `PING`** | Chosen. If that is answered and the first stays silent for 150 ms more, the first is dead, and the node's lines are taken to be too. |
 
-A node may leave a `PING` unread behind many writes, so the wait grows with what was sent before it. Any byte now counts as a sign of life, where only a whole reply did.
+A node may leave a `PING` unread behind many writes, so the wait grows with what was sent before it. It is 1.2 s longer if the other machine has acknowledged everything, and the lines then stay: an overloaded node that greets newcomers must not get all their writes again. Any byte now counts as a sign of life, where only a whole reply did.
 Left: if only one line is forgotten, a pipeline leaves it after 1.3 s and a subscriber after 3 s, as before.
 
 ## Large replies
@@ -81,4 +81,5 @@ Each pattern of a crowd now has a Bloom filter of the pairs of bytes that it nee
 - Its mode is 0666, which is what a port on loopback allows. With 0660 every application would need the edge's group, and the folder can narrow it anyway.
 - The file is never removed at exit. tableflip would remove it, also in a successor that fails to start, while the old edge still serves. A start removes it only if nobody listens.
 - It has no resets, so a client that had gone passed for one that had only closed its sending half. `POLLHUP` tells them apart.
+- It holds about 200 KB, or 280 small writes, where a port holds megabytes. So a client that writes each command by itself, and reads no reply until 64 MiB wait, is not recognised as stuck unless its library resends.
 - A lost watch is held against the same address. Unix clients count as the edge's own machine, as those on loopback do.

@@ -66,7 +66,7 @@ cluster, unless the old one still serves.`,
 	f.StringVar(&e.Cluster, "cluster", "", "the cluster's `name`; no node of another is used (default: the name in --ca)")
 	f.StringArrayVar(&e.listen, "listen", []string{"127.0.0.1:6379"}, "an `address` for applications, or unix:PATH; it may be repeated")
 	f.StringVar(&e.admin, "admin", "", "an `address` for /metrics, /healthz and /readyz, which need no password")
-	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
+	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest of --nodes)")
 	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are linearizable; 0 keeps nothing")
 	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
 	// edge was not measured; journal/security.md has a node's.

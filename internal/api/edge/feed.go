@@ -62,15 +62,16 @@ type feed struct {
 	out       *outbox.Outbox   // nil unless a node has all the interests
 
 	// These belong to the feed's goroutine.
-	logChanges uint64 // the count for the log that the position belongs to
-	position   uint64
-	readable   []string // the prefixes that its user could read at the last line
-	unmarked   []notify.Push
-	held       int // the bytes of those
-	unacked    int // the requests with which the present line began
-	started    bool
-	lostAt     time.Time // of the last line that worked
-	endTurn    func()    // of the present line
+	logChanges  uint64 // the count for the log that the position belongs to
+	position    uint64
+	readable    []string // the prefixes that its user could read at the last line
+	unmarked    []notify.Push
+	held        int // the bytes of those
+	unacked     int // the requests with which the present line began
+	started     bool
+	lostAt      time.Time // of the last line that worked
+	hasTriedAll bool      // since then
+	endTurn     func()    // of the present line
 
 	// A node takes a subscription only if it is current. Until one has, the position may be that of a node far behind.
 	subscribed bool
@@ -255,7 +256,7 @@ func (f *feed) run() {
 		address, hasOthers, err := f.followAny(tried)
 		switch {
 		case f.lose():
-			f.lostAt, tried = time.Now(), []string{address}
+			f.lostAt, f.hasTriedAll, tried = time.Now(), false, []string{address}
 			continue
 		case f.life.Err() != nil:
 		case hasOthers:
@@ -270,7 +271,7 @@ func (f *feed) run() {
 			f.invalidateCache()
 			clock.Sleep(f.life, outageRest)
 		}
-		tried = []string{address}
+		f.hasTriedAll, tried = true, []string{address}
 	}
 }
 

@@ -32,7 +32,9 @@ var (
 func (f *feed) followOne(u *upstream, avoid []string) (address string, _ error) {
 	queuedAt := time.Now()
 	f.endTurn = f.mover.awaitTurn(f.life, f.isAwaited)
-	f.lostAt = f.lostAt.Add(time.Since(queuedAt)) // That wait says nothing of the nodes.
+	if !f.hasTriedAll { // That wait says nothing of the nodes.
+		f.lostAt = f.lostAt.Add(time.Since(queuedAt))
+	}
 	defer f.endTurn()
 	ctx, leave := context.WithCancel(f.life)
 	defer leave()

@@ -25,6 +25,7 @@ func TestAConnectionLetsGoOfItsLargeBuffer(t *testing.T) {
 	check(t, err)
 	take("GET", "k")
 	runtime.GC()
+	runtime.GC() // Package spare keeps it through the first.
 	if large.Value() != nil {
 		t.Error("the buffer has been refunded, and is still reachable")
 	}

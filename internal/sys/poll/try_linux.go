@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxTried bounds the time that a TryWrite takes, and the bytes that it may leave behind.
@@ -74,10 +76,22 @@ func Dialed(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	d := &dialed{Conn: conn}
+	d := &dialed{Conn: conn, control: raw.Control}
 	d.in.init(raw.Read, dialedReceive)
 	d.out.init(raw.Write, dialedSend)
 	return d
+}
+
+// HasAllArrived reports whether the other machine is known to have acknowledged all that has left by a connection
+// from Dialed. That holds while its process is slow to read, and not if the path drops packets.
+func HasAllArrived(conn net.Conn) (has bool) {
+	if d, ok := beneath(conn).(*dialed); ok {
+		_ = d.control(func(fd uintptr) { // If that fails, nothing is known.
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			has = err == nil && info.Unacked == 0
+		})
+	}
+	return has
 }
 
 // These are others under the race detector.
@@ -86,6 +100,7 @@ var dialedReceive, dialedSend = receive, send
 type dialed struct {
 	net.Conn
 	in, out direction
+	control func(func(fd uintptr)) error
 
 	writing sync.Mutex
 	hurried atomic.Bool

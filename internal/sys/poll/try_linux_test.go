@@ -77,3 +77,24 @@ func secureBoth(t *testing.T, dialed, accepted net.Conn) (client, server *tls.Co
 	}
 	return client, server
 }
+
+func TestASocketThatIsNotReadIsNoDeadPath(t *testing.T) {
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	conn, err := net.Dial("tcp", port.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket := Dialed(conn)
+	defer socket.Close()
+	for TryWrite(socket, make([]byte, maxTried)) > 0 {
+	}
+	for began := time.Now(); !HasAllArrived(socket); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a full window passes for lost packets")
+		}
+	}
+}

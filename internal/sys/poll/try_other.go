@@ -15,3 +15,6 @@ func Dialed(conn net.Conn) net.Conn { return conn }
 
 // TryLongWrite is like TryWrite.
 func TryLongWrite(net.Conn, []byte) int { return 0 }
+
+// HasAllArrived is never known.
+func HasAllArrived(net.Conn) bool { return false }
