@@ -4,9 +4,11 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/bubble"
 )
 
 func TestAConnectionLetsGoOfItsLargeBuffer(t *testing.T) {
@@ -30,4 +32,22 @@ func TestAConnectionLetsGoOfItsLargeBuffer(t *testing.T) {
 		t.Error("the buffer has been refunded, and is still reachable")
 	}
 	runtime.KeepAlive(c)
+}
+
+// A reply is passed on from the buffer into which the Go client reads the next.
+func TestAReplyThatMustWaitIsCopied(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{})
+		a := h.dial()
+		a.say("SET a first").expect("+OK")
+		c := h.connections()[0]
+		c.visit(func() { c.order.AwaitsMore = true })
+		a.say("GET a")
+		time.Sleep(10 * time.Millisecond)
+		other := h.dial()
+		other.say("SET a other").expect("+OK")
+		other.say("GET a").expect("$5", "other")
+		c.visit(func() { c.order.AwaitsMore = false })
+		a.expect("$5", "first")
+	})
 }

@@ -16,10 +16,10 @@ var (
 	modest = &access.User{Name: "modest", Read: []string{"greedy:", "modest:"}}
 )
 
-// spreadPatterns gives each of many connections as many patterns as one may have for free.
+// spreadPatterns gives each of many connections as many patterns as one may have for free. No sieve can rule them out.
 func spreadPatterns(t *testing.T, h *Hub, start string, connections int) (all []*pushCounts) {
 	for i := range connections {
-		all = append(all, listenTo(t, h, greedy, Pattern, fmt.Sprint(start, i, "-%d"), freeOverlaps))
+		all = append(all, listenTo(t, h, greedy, Pattern, fmt.Sprint(start, "[", i, ",%d]"), freeOverlaps))
 	}
 	return all
 }

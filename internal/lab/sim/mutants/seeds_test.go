@@ -23,6 +23,9 @@ func init() {
 		{"seeds/no_client_goes_round_its_edge", unheeded, unitTest, []patch{
 			{"client.membersIn", `return ""`, ``},
 		}},
+		{"seeds/a_lent_reply_is_copied_if_it_waits", "edge.TestAReplyThatMustWaitIsCopied", unitTest, []patch{
+			{"edge.conn.leave", `r.reply = bytes.Clone(r.reply)`, `_ = bytes.Clone(r.reply)`},
+		}},
 		{"seeds/a_sieve_skips_classes", "notify.TestASieveRulesOutNoMatch", unitTest, []patch{
 			{"kv.PatternLiterals", `g, _ = g[length:].cut(0)`, `g = g[length+1:]`},
 		}},
