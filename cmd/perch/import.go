@@ -135,7 +135,7 @@ func (f *importFlags) importFile(cmd *cobra.Command, cluster *config.Cluster, in
 	}
 	if isExport {
 		typed.file.Open = spool.Open
-		return typed.run(movein.Target{Link: bulk.Over(c), User: login.User, Lane: int(f.lane), Queue: f.queue}, c.Region())
+		return typed.run(movein.Target{Link: bulk.Over(c), User: login.User, Lane: int(f.lane)}, c.Region())
 	}
 	return runImport(cmd, size, &bulk.Import{Link: bulk.Over(c), Input: spool.Open(), Layout: check.Layout, Lane: int(f.lane), PlaceFile: f.place, Queue: f.queue})
 }

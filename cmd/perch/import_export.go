@@ -80,7 +80,7 @@ func (e *exportImport) run(target movein.Target, region string) error {
 	}
 	nodes := e.flags.source.nodesToSearch(e.cluster, e.login, region)
 	nodes.Prefixes = within(e.file.Prefix, nodes.Prefixes)
-	load := movein.Load{File: e.file, Target: target, Report: report}
+	load := movein.Load{File: e.file, Target: target, Report: report, Queue: e.flags.queue}
 	var others movein.Extras
 	var searchFailure error
 	if !e.flags.source.mirror { // Before the writes, the search is over fewer keys.

@@ -3,6 +3,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"time"
@@ -72,7 +73,7 @@ func NewLoader(c *client.Client, queue time.Duration) *Loader {
 
 func newLoader(link Link, queue time.Duration, size int) *Loader {
 	return &Loader{
-		link: link, size: size, window: newWindow(queue),
+		link: link, size: size, window: window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)},
 		answers: make(chan *batch, maxInFlight), arrivals: make(chan struct{}, maxInFlight),
 		seed: maphash.MakeSeed(), newest: map[uint64]*batch{},
 	}

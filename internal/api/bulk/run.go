@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,14 +16,13 @@ var errOldCluster = errors.New("the cluster cannot fence these writes yet, so no
 // A Run writes keys of any type under the fence that imports of files use. See Import for what that gives.
 type Run struct {
 	fence fence
-	pacer *pacer
 	logID string // from before the first write
 }
 
-// Begin ends the writes of all earlier runs in a lane, and then runs a first step. For queue, see NewLoader.
-func Begin(ctx context.Context, link Link, lane int, queue time.Duration, first []string) (_ *Run, err error) {
+// Begin ends the writes of all earlier runs in a lane, and then runs a first step.
+func Begin(ctx context.Context, link Link, lane int, first []string) (_ *Run, err error) {
 	const noNumber = -1
-	r := &Run{fence: fence{link: link, lane: lane, number: noNumber}, pacer: newPacer(link, queue)}
+	r := &Run{fence: fence{link: link, lane: lane, number: noNumber}}
 	if _, err := r.Write(ctx, first); err != nil && !errors.Is(err, ErrSuperseded) { // A run that cannot write must not stop another.
 		return nil, err
 	}
@@ -43,26 +41,23 @@ func Begin(ctx context.Context, link Link, lane int, queue time.Duration, first 
 
 // Write runs all the steps or none, and returns the integer that the last replied with. It may be called concurrently.
 func (r *Run) Write(ctx context.Context, steps ...[]string) (last int64, err error) {
-	var replies []client.Reply
-	waitErr := r.pacer.run(ctx, slices.Concat(steps...), func() { replies, err = r.exec(ctx, steps...) })
-	if err = cmp.Or(waitErr, err); err != nil || len(replies) == 0 {
+	replies, err := r.exec(ctx, steps...)
+	if err != nil || len(replies) == 0 {
 		return 0, err
 	}
 	return replies[len(replies)-1].Int, nil
 }
 
 // NewLoader returns one whose Sets are under the run's fence. Flush it before Finish.
-func (r *Run) NewLoader() *Loader {
-	l := newLoader(r.fence.link, r.pacer.window.queue, batchBytes)
+func (r *Run) NewLoader(queue time.Duration) *Loader {
+	l := newLoader(r.fence.link, queue, batchBytes)
 	l.fence = &r.fence
 	return l
 }
 
 // Eval runs a script, which no fence stops. It may be called concurrently.
-func (r *Run) Eval(ctx context.Context, script string, keys, args []string) (reply client.Reply, err error) {
-	words := slices.Concat([]string{script, strconv.Itoa(len(keys))}, keys, args)
-	waitErr := r.pacer.run(ctx, words, func() { reply, err = do(ctx, r.fence.link, "EVAL", words...) })
-	return reply, cmp.Or(waitErr, err)
+func (r *Run) Eval(ctx context.Context, script string, keys, args []string) (client.Reply, error) {
+	return do(ctx, r.fence.link, "EVAL", slices.Concat([]string{script, strconv.Itoa(len(keys))}, keys, args)...)
 }
 
 // Date returns the time from which the cluster counts lifetimes, in Unix milliseconds, as of some moment during the

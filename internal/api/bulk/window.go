@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -51,10 +50,6 @@ type window struct {
 	heldBack   bool          // in this round
 
 	nextSend time.Time
-}
-
-func newWindow(queue time.Duration) window {
-	return window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)}
 }
 
 // full reports whether the next command must wait. The first round of a dip allows less.

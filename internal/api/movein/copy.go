@@ -20,6 +20,10 @@ const (
 	maxInFlight = 8 << 20
 	keyOverhead = 512
 
+	// A word that joins a large set, hash or sorted set counts for so many more bytes. It is much work,
+	// and a node refuses a user's costly writes if they wait long, so one might never get its turn.
+	sortingOverhead = 512
+
 	// A write ends after so many bytes, words of members, or keys. The parts of a list go one
 	// at a time and cost little, so only their bytes count.
 	writeSize    = 256 << 10
@@ -32,10 +36,9 @@ const (
 
 // A Target is where a copy goes.
 type Target struct {
-	Link  bulk.Link
-	User  string // as whom the link has logged in
-	Lane  int
-	Queue time.Duration // see bulk.NewLoader
+	Link bulk.Link
+	User string // as whom the link has logged in
+	Lane int
 }
 
 // A copier is one run. One goroutine reads the source, and starts another for each write.
@@ -76,7 +79,7 @@ func Copy(ctx context.Context, source *Server, target Target, report *Report) (*
 func runCopier(ctx context.Context, target Target, report *Report, read func(context.Context, *copier) error) (*Copied, error) {
 	spares := kv.SpareKeys(target.User, target.Lane)
 	deleteSpares := append([]string{"DEL"}, spares...)
-	run, err := bulk.Begin(ctx, target.Link, target.Lane, target.Queue, deleteSpares) // A run that was killed may have left some.
+	run, err := bulk.Begin(ctx, target.Link, target.Lane, deleteSpares) // A run that was killed may have left some.
 	if err != nil {
 		return nil, err
 	}

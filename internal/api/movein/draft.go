@@ -43,8 +43,12 @@ func (d *draft) add(ctx context.Context, words []string) error {
 		opening = []string{"DEL", d.spare}
 	}
 	write := append([]string{kinds[d.item.kind].write, d.spare}, words...)
+	size := keyOverhead + sizeOf(words)
+	if d.item.kind != "list" {
+		size += sortingOverhead * len(words)
+	}
 	d.parts.Add(1)
-	return d.start(ctx, keyOverhead+sizeOf(words), func() error {
+	return d.start(ctx, size, func() error {
 		defer d.parts.Done()
 		defer close(done)
 		if !isFirst {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/data/export"
@@ -144,6 +145,7 @@ type Load struct {
 	File   *File
 	Target Target
 	Report *Report
+	Queue  time.Duration // see bulk.NewLoader
 
 	// BeforeWrites, if set, is called once the file can serve as a Source.
 	BeforeWrites func(context.Context)
@@ -161,7 +163,7 @@ func (l *Load) Run(ctx context.Context) (*Copied, error) {
 		if l.BeforeWrites != nil {
 			l.BeforeWrites(ctx)
 		}
-		plain := c.run.NewLoader() // It takes strings without a deadline, at a fraction of the cost.
+		plain := c.run.NewLoader(l.Queue) // It takes strings without a deadline, at a fraction of the cost.
 		var counted int64
 		count := func() {
 			l.Report.add(plain.Done() - counted)

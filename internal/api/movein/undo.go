@@ -20,8 +20,13 @@ import (
 //go:embed undo.lua
 var undoScript string
 
-// A script takes so many changes. A list counts for more, by its length.
-const changesPerScript = 256
+const (
+	// A script takes so many changes. A list counts for more, by its length.
+	changesPerScript = 256
+
+	// scriptWeight is what each counts for in maxInFlight. Scripts are costly, and a node refuses those that wait long.
+	scriptWeight = maxInFlight / 16
+)
 
 var errChangedSince = errors.New("it has changed again since, so that part is left as it is")
 
@@ -122,7 +127,7 @@ func (u *undoer) send(ctx context.Context) error {
 	}
 	u.changes, u.size, u.weight, u.lastSent = nil, 0, 0, changes[len(changes)-1].key
 	u.scripts.Add(1)
-	return u.start(ctx, size, func() error {
+	return u.start(ctx, max(size, scriptWeight), func() error {
 		defer u.scripts.Done()
 		if err := u.runScript(ctx, changes); err != nil {
 			u.fail(err) // before a Wait can end
