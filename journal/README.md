@@ -193,6 +193,7 @@ After [the design](../docs/design.md), in this order:
 | [Scheduled backups](scheduled-backups.md) | One voter stores encrypted backups, and the log between them. |
 | [Import](import.md) | A fence stops the late writes of an earlier run. |
 | [Moving in from Redis](moving-in.md) | Copy by `SCAN` and ordinary commands. |
+| [Exports](export.md) | A node walks one prefix in a snapshot. An undo compares and sets each member. |
 | [Rolling upgrades](rolling-upgrades.md) | New features stay off until the log turns them on. |
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |

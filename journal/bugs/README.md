@@ -22,7 +22,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
-- [A restore to a time in the half minute after a node stops is refused](stopped-voter-refuses-restores-to-a-time.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
@@ -488,6 +487,7 @@ No system can avoid these. Each has a test of its bound.
 - [A restore to a time kept later writes](restore-to-a-time-keeps-later-writes.md)
 - [A restore to a time looked at only 10,000 dates of an undated full backup](restore-to-a-time-reads-too-few-dates.md)
 - [With a voter down, a restore to a time trusted the keeper's wrong clock](restore-to-a-time-trusts-the-keepers-clock.md)
+- [A restore to a time in the half minute after a node stopped was refused](stopped-voter-refuses-restores-to-a-time.md)
 - [After restarts, a restore to a time forgot a slow clock](restore-to-a-time-forgets-a-slow-clock.md)
 - [Pruning deleted what a long restore was about to read](pruning-deletes-what-a-restore-needs.md)
 - [A restore to a time took an unmeasured skew for none](restore-to-a-time-trusts-dates-after-a-keepers-restart.md)

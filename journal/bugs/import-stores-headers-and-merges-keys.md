@@ -18,6 +18,8 @@ A key below that differs from the first only in its digits shows that the row is
 
 `bulk/utf16.go` watches the raw bytes, and refuses half a pair, or an odd last byte, with its line. An escape for half a pair in JSON is refused too. `--literal` allows neither, since no bytes stand for them. A real U+FFFD is loaded as before.
 
+That watch has since [given way to a doubt about U+FFFD](../export.md#text).
+
 **Not chosen.** Refusing every first row of two words would catch all headers, and also every list of names. Refusing every U+FFFD in UTF-16 would refuse good files.
 
 **Cost.** Some files whose first key is unlike the rest now need `--literal`. A header of unusual words above rows just like it, such as `spieler,grund` above `alice,spam`, cannot be told from data.

@@ -1,0 +1,69 @@
+# Exports, and undoing a deploy
+
+**The problem.** The only way to see old data was to restore all of it into a scratch cluster, and nothing took keys back into a live one.
+
+All figures are from five nodes and the command on four cores of a machine whose load was 30 to 140. They vary twofold between runs. No quiet machine was measured.
+
+## Where the keys come from
+
+| option | verdict |
+|---|---|
+| `SCAN` and ordinary reads | Not of one position. |
+| Download a backup, and pick the prefix out | Costs the whole cluster, and needs the right to everything. It is what `--from` does. |
+| **The node walks the prefix in a snapshot of its store** | Chosen. With shares, the same call merges the keepers' ranges (R38). |
+
+The node writes the JSON, and the command only unpacks and saves it: 0.12 s of its CPU for a million strings. A second format between them would have saved the node little, since the walk costs more.
+
+| keys | export | its memory | import, no distance | import, `kestrel` |
+|---|---|---|---|---|
+| 10 among 2.6 million | 0.06 s | | 0.05 s | 1.6 s |
+| 1,000,000 strings, 102 MB | 1.8 s | 61 MB | 6.9 s | 9.9 s |
+| 300,000 strings with TTLs | 0.9 s | 61 MB | 5.4 s | 8.2 s |
+| 300,000 hashes of 8 fields | 1.1 s | 61 MB | 10 s | 16 s |
+| a list of 1,000,000 | 0.3 s | 61 MB | 5.6 s | 120 s, then **14 s** |
+| a hash of 1,000,000 | 1.1 s | 61 MB | 8.3 s | 71 s |
+| a sorted set of 1,000,000 | 1.5 s | 61 MB | 30 s | 72 s |
+
+The command takes 60 MB to do nothing. A `tree.Forest` keeps each page that it reads, so the node opens it anew every 256 KiB.
+
+## The file
+
+- **Pairs, and not objects,** for hashes: a field may be binary, and a JSON name cannot be.
+- **Deadlines, and not lifetimes:** a ban must not grow by the file's age.
+- **A due key stays in.** Closings take no position, so leaving it out would give one position two exports.
+- **The checksum is of the meaning.** One of the bytes would refuse a file that Windows has saved.
+- **Sorted keys** let the check find a repeat, `--mirror` find extras and `--undo` find differences, all without memory.
+
+## Loading
+
+It shares the writer of [moving in](moving-in.md): small keys in fenced transactions, and large ones built in a spare key and renamed. Plain strings go by `MSETFENCED`.
+Keys that the file lacks stay by default. An import from Redis fails on them instead, but here they are the expected case: the purchases since.
+
+**The worst gap was a long list across regions.** Its parts go in turn, and had 2,000 elements each. By bytes alone they have about 9,000, and 120 s became 14.
+**Next was plain JSON Lines,** at 7.9 to 9.4 s of CPU for a million keys, where tabs took 1.3. With `jsontext` in place of `encoding/json` it takes 3.0 to 3.4 s, and the import 6.3 to 8.4 s for 10 to 18.
+
+**What failed.** I took the 71 s of a large hash for the fixed bound on bytes in flight, and paced typed writes by their latency instead (bc5850743). It stayed at 71 s.
+Small keys got slower, in three runs each: 10.1 to 11.6 s for 8.2 to 9.1 with TTLs, and 16 to 34 s for 16 to 18 as hashes. Another client's write p99 was 160 to 510 ms with it, and 170 to 320 without. So it is gone.
+
+**What stands in the way.** A hash and a sorted set both ran at 14 writes a second across regions, with either bound. That points to the node's window of *estimated* work for one user, which prices each member as a walk of its own. I read that in the code, and did not measure it.
+Without distance, a sorted set costs each node 15 µs a member: it comes in order of score, so each lands on another page of names. A hash comes in the order of its pages, and takes a third of the time that it does shuffled (8 s for 24).
+
+## Undo
+
+Replacing whole keys loses a purchase in the same hash as the damage.
+
+| option | verdict |
+|---|---|
+| Compare with a fresh export, and write the difference | A write between the two is lost. |
+| `WATCH`, read, compare and replace the key | Gives up on any key that has changed since, which is every active player. |
+| Invert the log's entries | Needs old values, which it lacks, and the log for that long. |
+| **Compare and set each member in a script** | Chosen. It needs no feature level, and a late write is harmless. |
+
+Three traps each have a case in `TestAnUndoKeepsWhatWasWrittenSince`: a field must not bring back a key that was deleted since, an old deadline must not end a key that was made anew, and a key must not be empty for a moment, and lose its deadline.
+
+**Not done.** Good writes within the span are undone too. Telling them apart needs each write's user, from the log. Counters are not merged, since nothing says that a number is a sum.
+
+## Text
+
+`bulk` watched the raw bytes of UTF-16 for half a pair, beside the decoder. Now the decoder stands alone, and U+FFFD in tab-separated text is a doubt, as it was in the other formats. So `--literal` loads such a file, with U+FFFD for the half.
+Of 94 variants of three samples, one was misread: a table without a header whose columns were swapped. An export in another Unicode normal form is refused as edited, which is right, since its keys differ.
