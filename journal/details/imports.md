@@ -21,7 +21,7 @@ A pipe is first copied to a temporary file in `$TMPDIR`, so it needs that much r
 
 | format | refused |
 |---|---|
-| any | What is not text, and lines that end in CR alone. |
+| any | What is not text, U+FFFD, and lines that end in CR alone. |
 | tsv and CSV | A first row that looks like a header or a title. A pipe whose last line has no newline. With `--header`, a skipped row that looks like data, or a later row that repeats it. |
 | tsv | A field wholly in quotes, or a line with only a tab. |
 | CSV | Semicolons between columns, a space after every comma, or an unquoted key with spaces around it. |

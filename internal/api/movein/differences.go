@@ -159,16 +159,10 @@ func (d keyDifference) addValue(ctx context.Context, c change, isRedated bool) e
 // addMembers reads both sides in step, and holds each member until it meets that on the other side.
 // Two exports give a collection in the same order, apart from new scores. So it holds only about as many as have changed.
 func (d keyDifference) addMembers(ctx context.Context, c change) (err error) {
-	// The first removal goes last. Otherwise the key might be empty for a moment, and lose its deadline.
-	var firstRemoval *change
 	add := d.undoer.addInTurn // It may follow the removal of another type.
 	note := func(name string, after, before *string) {
 		c.name, c.after, c.before = name, after, before
-		switch {
-		case err != nil, after != nil && before != nil && *after == *before:
-		case before == nil && firstRemoval == nil:
-			firstRemoval = new(c)
-		default:
+		if isSame := after != nil && before != nil && *after == *before; err == nil && !isSame {
 			err = add(ctx, c)
 			add = d.undoer.add
 		}
@@ -193,13 +187,12 @@ func (d keyDifference) addMembers(ctx context.Context, c change) (err error) {
 	for name, value := range onlyBefore {
 		note(name, nil, &value)
 	}
+	// These go last. Otherwise the key might be empty for a moment, and lose its deadline.
+	add = d.undoer.addInTurn
 	for name, value := range onlyAfter {
 		note(name, &value, nil)
 	}
-	if err != nil || firstRemoval == nil {
-		return err
-	}
-	return d.undoer.addInTurn(ctx, *firstRemoval)
+	return err
 }
 
 func takeFrom(members map[string]string, name string) *string {

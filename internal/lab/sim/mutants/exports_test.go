@@ -26,6 +26,5 @@ func init() {
 		{"export/an_undo_revives_no_deleted_key", since, unitTest, []patch{{"movein.change.flags", `c.needsKey`, `false`}}},
 		{"export/an_undo_ends_no_new_key", since, unitTest, []patch{{"movein.keyDifference.add", `d.after == absent`, `false`}}},
 		{"export/an_undo_ends_no_new_value", since, unitTest, []patch{{"movein.keyDifference.addValue", `(isLong || !isRedated)`, `true`}}},
-		{"export/an_undo_keeps_the_deadline", since, unitTest, []patch{{"movein.keyDifference.addMembers", `before == nil && firstRemoval == nil`, `false`}}},
 	}...)
 }
