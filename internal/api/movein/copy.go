@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -231,6 +232,9 @@ func (c *copier) writeBatch(ctx context.Context, batch []whole) error {
 	if err != nil {
 		return err
 	}
+	if len(batch) == 1 && batch[0].kind != "string" && isTooMuchWork(refusal) {
+		return c.writeInParts(ctx, batch[0])
+	}
 	if refusal == nil || len(batch) == 1 {
 		for _, w := range batch {
 			c.report.note(w.key, refusal)
@@ -288,4 +292,9 @@ func (c *copier) replace(ctx context.Context, steps [][]string, firstKey string)
 func isRefusal(err error) bool {
 	refusal, _ := errors.AsType[client.ServerError](err)
 	return refusal.Code() == "ERR" || refusal.Code() == "NOPERM"
+}
+
+func isTooMuchWork(err error) bool {
+	refusal, _ := errors.AsType[client.ServerError](err)
+	return strings.HasPrefix(string(refusal), "ERR the command is too much work")
 }

@@ -24,25 +24,41 @@ type draft struct {
 
 func (d *draft) hasBegun() bool { return d.spare != "" }
 
+func (d *draft) takeSpare(ctx context.Context) error {
+	select {
+	case d.spare = <-d.spares:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// writeInParts is for a key that has turned out to be too much work for one write. It returns once that is done.
+func (c *copier) writeInParts(ctx context.Context, w whole) error {
+	d := &draft{copier: c, item: w.item}
+	if err := d.takeSpare(ctx); err != nil {
+		return err
+	}
+	d.writePart(ctx, []string{"DEL", d.spare}, w.words)
+	return d.conclude(ctx)
+}
+
 // add writes a part in the background. A list's parts go in turn, and others wait only for the first.
 func (d *draft) add(ctx context.Context, words []string) error {
 	isFirst := !d.hasBegun()
 	if isFirst {
-		select {
-		case d.spare = <-d.spares:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := d.takeSpare(ctx); err != nil {
+			return err
 		}
 	}
 	turn, done := d.turn, make(chan struct{})
 	if isFirst || d.item.kind == "list" {
 		d.turn = done
 	}
-	opening := []string{"RENAME", d.spare, d.spare} // It fails if the earlier parts are gone, as after a FLUSHALL.
+	opening := d.goOn()
 	if isFirst {
 		opening = []string{"DEL", d.spare}
 	}
-	write := append([]string{kinds[d.item.kind].write, d.spare}, words...)
 	size := keyOverhead + sizeOf(words)
 	if d.item.kind != "list" {
 		size += sortingOverhead * len(words)
@@ -54,26 +70,36 @@ func (d *draft) add(ctx context.Context, words []string) error {
 		if !isFirst {
 			<-turn
 		}
-		d.writePart(ctx, opening, write)
+		d.writePart(ctx, opening, words)
 		return nil
 	})
 }
 
-func (d *draft) writePart(ctx context.Context, opening, write []string) {
+// goOn opens each part but the first. It fails if the earlier parts are gone, as after a FLUSHALL.
+func (d *draft) goOn() []string { return []string{"RENAME", d.spare, d.spare} }
+
+// writePart halves a part that is too much work, which depends on the size of the collection.
+func (d *draft) writePart(ctx context.Context, opening, words []string) {
 	d.mu.Lock()
 	hasFailed := d.refusal != nil
 	d.mu.Unlock()
 	if hasFailed {
 		return
 	}
-	last, err := d.run.Write(ctx, opening, write)
+	kind := kinds[d.item.kind]
+	last, err := d.run.Write(ctx, opening, append([]string{kind.write, d.spare}, words...))
+	if half := len(words) / kind.width / 2 * kind.width; isTooMuchWork(err) && half > 0 {
+		d.writePart(ctx, opening, words[:half])
+		d.writePart(ctx, d.goOn(), words[half:])
+		return
+	}
 	if err != nil && !isRefusal(err) {
 		d.fail(fmt.Errorf("write %.100q: %w", d.item.key, err)) // before commit can wake
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.refusal = cmp.Or(d.refusal, err)
-	if write[0] == "RPUSH" { // It replies with the length.
+	if kind.write == "RPUSH" { // It replies with the length.
 		d.added = 0
 	}
 	d.added += int(last)
@@ -86,17 +112,19 @@ func (d *draft) finish(ctx context.Context, words []string) error {
 			return err
 		}
 	}
-	return d.start(ctx, keyOverhead, func() error {
-		d.parts.Wait()
-		if err := context.Cause(ctx); err != nil {
-			return err
-		}
-		err := d.commit(ctx)
-		if err == nil { // Otherwise a write to it may still be on its way.
-			d.spares <- d.spare
-		}
+	return d.start(ctx, keyOverhead, func() error { return d.conclude(ctx) })
+}
+
+func (d *draft) conclude(ctx context.Context) error {
+	d.parts.Wait()
+	if err := context.Cause(ctx); err != nil {
 		return err
-	})
+	}
+	err := d.commit(ctx)
+	if err == nil { // Otherwise a write to it may still be on its way.
+		d.spares <- d.spare
+	}
+	return err
 }
 
 // commit leaves the spare key absent, whether or not the real key is replaced.

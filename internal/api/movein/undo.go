@@ -154,9 +154,10 @@ func (u *undoer) runScript(ctx context.Context, changes []change) error {
 	case err == nil && len(reply.Elems) == len(changes):
 		const undone, left = 1, 2
 		for i, outcome := range reply.Elems {
-			if outcome.Int == left {
+			switch outcome.Int {
+			case left:
 				u.leave(changes[i].key, changes[i].explain(errChangedSince))
-			} else if outcome.Int == undone {
+			case undone:
 				u.noteUndone(changes[i].key)
 			}
 		}

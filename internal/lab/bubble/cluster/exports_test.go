@@ -135,7 +135,8 @@ func randomWrite(r *rand.Rand, prefixes ...string) []any {
 	case 4:
 		return many("SADD", func(name string) []any { return []any{name} })
 	case 5:
-		return many("ZADD", func(name string) []any { return []any{score, name} })
+		words := many("ZADD", func(name string) []any { return []any{score, name} })
+		return words[:min(len(words), 2+2*1000)] // New scores for many more would be too much work for one command.
 	case 6:
 		return []any{"RPUSH", key, word(), word()}
 	case 7:
@@ -151,8 +152,9 @@ func randomWrite(r *rand.Rand, prefixes ...string) []any {
 func (c *Cluster) writeRandomly(app *redis.Client, r *rand.Rand, count int, prefixes ...string) {
 	c.t.Helper()
 	for range count {
-		if err := app.Do(c.t.Context(), randomWrite(r, prefixes...)...).Err(); err != nil && !redis.HasErrorPrefix(err, "WRONGTYPE") {
-			c.t.Error(err)
+		write := randomWrite(r, prefixes...)
+		if err := app.Do(c.t.Context(), write...).Err(); err != nil && !redis.HasErrorPrefix(err, "WRONGTYPE") {
+			c.t.Errorf("%s %q with %d words: %v", write[0], write[1], len(write), err)
 		}
 	}
 }
@@ -344,6 +346,38 @@ func TestAnImportKeepsTheKeysMadeSince(t *testing.T) {
 		want := c.contents(app, "")
 		c.run(app, "DEL items; SET items bad PX 90000")
 		c.load(file, false)
+		c.expectSame("the cluster", c.contents(app, ""), want)
+	})
+}
+
+// A strictLink stands for a cluster whose collections are so large that few members are too much work.
+type strictLink struct{ bulk.Link }
+
+func (l strictLink) Send(ctx context.Context, command *client.Command, handler client.Handler) {
+	if command.Size() > 4<<10 {
+		handler.Handle(client.Reply{}, client.ServerError("ERR the command is too much work, and had no effect"))
+		return
+	}
+	l.Link.Send(ctx, command, handler)
+}
+
+func TestAnImportSplitsWhatIsTooMuchWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, app := startAlone(t, "import")
+		for _, members := range []int{701, 2501} {
+			pairs := make([]any, 2*members)
+			for i := range pairs {
+				pairs[i] = i
+			}
+			c.check(app.HSet(t.Context(), fmt.Sprint("hash", members), pairs...).Err())
+			c.check(app.RPush(t.Context(), fmt.Sprint("list", members), pairs...).Err())
+		}
+		want, file := c.contents(app, ""), c.export("")
+		c.run(app, "FLUSHALL")
+		target, report, _ := c.importer()
+		target.Link = strictLink{target.Link}
+		_, err := (&movein.Load{File: file, Target: target, Report: report}).Run(t.Context())
+		c.check(err)
 		c.expectSame("the cluster", c.contents(app, ""), want)
 	})
 }

@@ -23,6 +23,9 @@ func init() {
 		{"export/an_ended_key_deletes_no_new_one", "cluster.TestAnImportKeepsTheKeysMadeSince", unitTest, []patch{
 			{"movein.cursor.advance", `c.part.Deadline > c.now`, `true`},
 		}},
+		{"export/too_much_work_is_split", "cluster.TestAnImportSplitsWhatIsTooMuchWork", unitTest, []patch{
+			{"movein.copier.writeBatch", `isTooMuchWork(refusal)`, `false`},
+		}},
 		{"export/an_undo_revives_no_deleted_key", since, unitTest, []patch{{"movein.change.flags", `c.needsKey`, `false`}}},
 		{"export/an_undo_ends_no_new_key", since, unitTest, []patch{{"movein.keyDifference.add", `d.after == absent`, `false`}}},
 		{"export/an_undo_ends_no_new_value", since, unitTest, []patch{{"movein.keyDifference.addValue", `(isLong || !isRedated)`, `true`}}},
