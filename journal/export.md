@@ -39,6 +39,8 @@ The command takes 60 MB to do nothing. A `tree.Forest` keeps each page that it r
 It shares the writer of [moving in](moving-in.md): small keys in fenced transactions, and large ones built in a spare key and renamed. Plain strings go by `MSETFENCED`.
 Keys that the file lacks stay by default. An import from Redis fails on them instead, but here they are the expected case: the purchases since.
 
+A part that the cluster finds too much work is halved. No real collection has needed that yet: 26 with members of up to 1 MiB did not.
+
 **The worst gap was a long list across regions.** Its parts go in turn, and had 2,000 elements each. By bytes alone they have about 9,000, and 120 s became 14.
 **Next was plain JSON Lines,** at 7.9 to 9.4 s of CPU for a million keys, where tabs took 1.3. With `jsontext` in place of `encoding/json` it takes 3.0 to 3.4 s, and the import 6.3 to 8.4 s for 10 to 18.
 
@@ -58,6 +60,8 @@ Replacing whole keys loses a purchase in the same hash as the damage.
 | `WATCH`, read, compare and replace the key | Gives up on any key that has changed since, which is every active player. |
 | Invert the log's entries | Needs old values, which it lacks, and the log for that long. |
 | **Compare and set each member in a script** | Chosen. It needs no feature level, and a late write is harmless. |
+
+On five real nodes it undid 60,000 hashes, and 60,000 fields of a hash of a million, in 16 s and under 100 MB. The leader was killed meanwhile, and all 60,000 later purchases stayed.
 
 Three traps each have a case in `TestAnUndoKeepsWhatWasWrittenSince`: a field must not bring back a key that was deleted since, an old deadline must not end a key that was made anew, and a key must not be empty for a moment, and lose its deadline.
 

@@ -117,7 +117,14 @@ func (c *Client) Export(ctx context.Context, o ExportOrder) (export.Summary, err
 	for try := 1; ; try++ {
 		asked, s, err := c.tryExport(ctx, nodes, o)
 		_, isLocal := errors.AsType[*fs.PathError](err)
-		if err == nil || asked < 0 || isLocal || o.Rewind == nil || try == maxFruitlessTries || ctx.Err() != nil {
+		switch {
+		case err == nil, asked < 0, isLocal:
+			return s, err
+		case ctx.Err() != nil:
+			return s, ctx.Err()
+		}
+		err = fmt.Errorf("the transfer from %s broke, and its log may say why: %w", nodes[asked].Name, err)
+		if o.Rewind == nil || try == maxFruitlessTries {
 			return s, err
 		}
 		c.note("The export begins again: %v.", err)
@@ -161,9 +168,7 @@ func (c *Client) tryExport(ctx context.Context, nodes []config.Node, o ExportOrd
 	bar := progress.NewBytes(c.notes, "exporting", 0)
 	defer bar.Finish()
 	if s, err = export.Copy(o.Out, bar.Follow(s2.NewReader(io.TeeReader(body, watchdog)))); err != nil {
-		if _, isLocal := errors.AsType[*fs.PathError](err); !isLocal {
-			err = fmt.Errorf("the transfer from %s broke, and its log may say why: %w", nodes[asked].Name, cmp.Or(context.Cause(ctx), err))
-		}
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return asked, s, err
 }
