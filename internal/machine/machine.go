@@ -231,6 +231,9 @@ type Estimate struct {
 	Known  bool // false if a Glance gave up
 	Effort int  // the work of making the estimate
 
+	// Unlikely is the part of Work that only allows for a rare run which costs far more than usual.
+	Unlikely int
+
 	// MayShareSlot says that the command may be one of a batch, unless it is large or costly (R26).
 	MayShareSlot bool
 

@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/sha1"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,4 +149,37 @@ func TestOnlyLongScriptsWaitForATurn(t *testing.T) {
 		}
 		c.expect(":1")
 	})
+}
+
+// countingState counts the reads of keys.
+type countingState struct {
+	State
+	reads *atomic.Int32
+}
+
+func (s countingState) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	s.reads.Add(1)
+	return s.State.GetAtOnce(dst, key, hash, limit)
+}
+
+func TestALongScriptStartsTwiceAndThenOnce(t *testing.T) {
+	const count = "EVAL_RO for\ti=1,ARGV[1]\tdo\tend\treturn\t1 1 k "
+	n, starts := startNode(t, Options{}), new(atomic.Int32) // Each start reads the script's only key.
+	n.Server.mu.Lock()
+	n.options.State = countingState{n.state, starts}
+	n.Server.mu.Unlock()
+	c := n.dial()
+	c.send(count + "1").expect(":1")
+	for i, want := range []int32{2, 1, 1} {
+		starts.Store(0)
+		if c.send(count + "10000").expect(":1"); starts.Load() != want {
+			t.Errorf("run %d started %d times, want %d", i, starts.Load(), want)
+		}
+	}
+	c.send(count + "1").expect(":1")
+	for range scriptTurns() {
+		turn, _ := n.scripting.Take(t.Context(), "another user")
+		defer turn.End()
+	}
+	c.send(count + "1").expect(":1") // It is short again.
 }

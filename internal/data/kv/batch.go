@@ -73,6 +73,8 @@ type batchOp struct {
 
 	rest  batch.Cursor
 	begun bool
+
+	hasUnreadable bool // or any other command that is no op
 }
 
 func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
@@ -81,6 +83,7 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	b.footprint.Sizes = make([]uint16, 0, count)
 	for commands.More() {
 		parsed := m.parse(commands.Next())
+		b.hasUnreadable = b.hasUnreadable || opOf(parsed) == nil
 		b.include(parsed)
 		b.tokens.note(parsed, count)
 		m.loopParser.recycle(parsed)
@@ -142,7 +145,9 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 		}
 		b.begun = true
 	}
+	m.applierParser.isChecked = !b.hasUnreadable
 	next := m.applierParser.parseSingle(b.rest.Next())
+	m.applierParser.isChecked = false
 	b.tokens.attach(next.staged)
 	changes = next.apply(&result, wantReply, changes)
 	m.applierParser.recycle(next.staged)

@@ -270,6 +270,7 @@ func (e *estimator) addScript(args [][]byte) {
 	q.scripted = true
 	if f, known := q.machine.forecasts.find(forecastKey{q.User(), xxh3.Hash(args[1])}); known {
 		e.Work += f.estimate()
+		e.Unlikely += f.estimate() - forecastMargin*f.usual
 	} else {
 		e.Work += unknownScriptWork + compileWork(len(args[1]))
 	}

@@ -48,7 +48,7 @@ func TestPartsGiveTheRepliesOfWholeStrings(t *testing.T) {
 	indexes := []int64{math.MinInt64, -100_001, -300, -1, 0, 2, excerptStart - maxRecordHeader, excerptStart - 2, excerptStart - 1, 99_999, math.MaxInt64}
 	var lines []string
 	for _, key := range []string{"long", "dated", "short", "set", "absent"} {
-		lines = append(lines, "STRLEN "+key)
+		lines = append(lines, "STRLEN "+key, "GET "+key)
 		for _, first := range indexes {
 			for _, last := range indexes {
 				lines = append(lines, fmt.Sprint("GETRANGE ", key, " ", first, " ", last))
@@ -79,6 +79,18 @@ func TestALittleOfALongStringCostsLittle(t *testing.T) {
 	state.given = 0
 	if _, answered := readLocally(reader, "GETRANGE long 0 -1"); answered || state.given > 2000 {
 		t.Errorf("a reader with room for 1000 bytes took %d", state.given)
+	}
+}
+
+func TestALongStringGoesStraightIntoItsReplyUnlessItIsClosed(t *testing.T) {
+	n := newNodeWithStrings(t)
+	reader := n.NewReader(&partedState{State: n.state, partsLeft: math.MaxInt}, nil)
+	if got, _ := readLocally(reader, "GET dated"); !strings.HasSuffix(got, "19999") || cap(reader.call.scratch) > excerptStart {
+		t.Errorf("it got %.40q, by way of %d bytes", got, cap(reader.call.scratch))
+	}
+	n.scripts.clock.closed.Store(math.MaxInt64)
+	if got, _ := readLocally(reader, "GET dated"); got != "_" {
+		t.Errorf("a closed key has the value %.40q", got)
 	}
 }
 

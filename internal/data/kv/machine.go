@@ -262,6 +262,8 @@ type parser struct {
 	machine *Machine
 	spare   *op
 	last    *Command // that it has looked up
+
+	isChecked bool // the command has been parsed before, without an error
 }
 
 // recycle lets the next parse reuse a command's op. Nothing may refer to it any more.

@@ -162,6 +162,9 @@ func (p *parser) resolve(args [][]byte) (*Command, error) {
 			return Resolve(args)
 		}
 	}
+	if p.isChecked {
+		return p.last, nil
+	}
 	return p.last, p.last.Check(args)
 }
 

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -10,6 +11,8 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // The pages of large collections (R31) are keys of machine.Data that no client may name:
@@ -159,8 +162,10 @@ type forest struct {
 	call       *call
 	generation uint64 // zero unless the key's record is that of a large collection
 
+	head []byte // as it was last read or written
+
 	// Scratch space for the head, and for a key of each tree.
-	head, nameKey, orderKey []byte
+	oldHead, nameKey, orderKey []byte
 }
 
 var forests = sync.Pool{New: func() any { return new(forest) }}
@@ -177,6 +182,7 @@ func (c *call) newForest(kind byte) *forest {
 	f := forests.Get().(*forest)
 	f.call = c
 	f.generation = 0
+	f.head = f.head[:0]
 	f.Reset(f, kind != typeSet)
 	f.ChargesForCopies = c.isMended()
 	c.paging.open = append(c.paging.open, f)
@@ -199,8 +205,10 @@ func (f *forest) writeChanges() {
 }
 
 func (f *forest) writeHead() {
-	f.head = f.AppendHead(f.head[:0])
-	f.call.writePage(pageName{f.generation, headPage}, f.head)
+	f.head, f.oldHead = f.AppendHead(f.oldHead[:0]), f.head
+	if !bytes.Equal(f.head, f.oldHead) || wire.Level(f.call.scripts.level.Load()) < version.SteadyHeads {
+		f.call.writePage(pageName{f.generation, headPage}, f.head)
+	}
 }
 
 // checkForests fails if the step has been told anything that does not count.

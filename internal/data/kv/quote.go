@@ -217,9 +217,8 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	}
 	e.foreseeOverdueKeys()
 	q.findTurn()
-	e.Work = min(e.Work, maxWork)
-	if q.wantsAll {
-		e.Work = maxWork
+	if q.wantsAll || e.Work >= maxWork {
+		e.Work, e.Unlikely = maxWork, 0
 	}
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
 	e.NeedsClose = len(q.growth) > 0 || q.lifetimes.weight > 0

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -41,6 +42,7 @@ type changeSet struct {
 	keys    int    // how many changes are to Data
 	ranges  int
 	records layer
+	hints   [64]btree.PathHint
 
 	checkpoint *wire.Checkpoint // of the last save
 	logBatches uint64           // see stateDB.chain
@@ -104,7 +106,7 @@ func (s *changeSet) add(save *machine.Save, l load, logBatches uint64) {
 			s.copyIn(m)
 			s.keys++
 		default:
-			s.records.changes.Set(changeAt(s.block[:cap(s.block)], s.copyIn(m)))
+			s.records.changes.SetHint(changeAt(s.block[:cap(s.block)], s.copyIn(m)), s.hintFor(m.Key))
 		}
 	}
 	s.size += l.size
@@ -113,6 +115,14 @@ func (s *changeSet) add(save *machine.Save, l load, logBatches uint64) {
 	s.logBatches = logBatches
 	s.garbage.note(save)
 	s.mayFreeSpace = s.mayFreeSpace || mayFreeSpace(save)
+}
+
+// hintFor keeps the place of the last record of each kind, since most come in order.
+func (s *changeSet) hintFor(key []byte) *btree.PathHint {
+	if len(key) == 0 {
+		return nil
+	}
+	return &s.hints[int(key[0])%len(s.hints)]
 }
 
 // copyIn returns where in the block the change begins.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,22 @@ func TestR26WritesOfOneRoundShareSlots(t *testing.T) {
 		expectIncrements(w, increments(others[0], 2*batch.MaxCommands+1))
 		if slots := leader.Status().Highest - before; slots < 3 || slots > 6 {
 			w.Failf("three batches and a few chores took %d slots", slots)
+		}
+	})
+}
+
+func TestR26AScriptThatHasBeenQuickSharesASlot(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(w *World) {
+		leader, others := w.cast()
+		const script, runs = "EVAL return(redis.call('INCR',KEYS[1])) 1 n", 100
+		others[0].Pipeline(script)[0].Wait()
+		before := leader.Status().Highest
+		for _, r := range others[0].Pipeline(slices.Repeat([]string{script}, runs)...) {
+			r.Wait()
+		}
+		expectValue(others[1], "n", "101")
+		if slots := leader.Status().Highest - before; slots > runs/10 {
+			w.Failf("%d runs took %d slots", runs, slots)
 		}
 	})
 }

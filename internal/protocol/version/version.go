@@ -80,6 +80,9 @@ const Drains = unreleased
 // Effects saves what each entry of the stream did to its keys, and keeps consumers' positions (R39).
 const Effects = unreleased
 
+// SteadyHeads leaves a large collection's head unwritten if a command has not changed it.
+const SteadyHeads = unreleased
+
 // Addresses has every node tell the others its client address. An earlier build would take that for a Sentinel's listing.
 const Addresses = unreleased
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A command with more excess work than this, about 30 µs, has a slot to itself.
+	// A command that is likely to have more excess work than this, about 30 µs, has a slot to itself.
 	maxSharingExcess = 64 << 10
 
 	// bulkyExcess is about the estimate for a change to a string of 500 kB.
@@ -239,7 +239,7 @@ func (in *Intake) start(v *View, t *ticket, estimate machine.Estimate) Step {
 		in.pace(v.Mono, t, reserved)
 		in.accounts.Space(t.Quote.User(), reserved)
 		t.Quote.FitTo(in.room.level)
-		step.SharesSlot = estimate.MayShareSlot && reserved <= maxSharingExcess
+		step.SharesSlot = estimate.MayShareSlot && reserved-estimate.Unlikely <= maxSharingExcess
 	}
 	return step
 }

@@ -9,6 +9,12 @@ func init() {
 		{"R26/numbers_outlast_a_restart", "kv.TestBatchingChangesNoResult", unitTest, []patch{
 			{"kv.Machine.endBatch", `m.batch.current() != m.batch.first`, `false`},
 		}},
+		{"R26/an_unsound_command_is_checked_again", "kv.TestABatchChecksItsCommandsAgainIfOneIsUnsound", unitTest, []patch{
+			{"kv.batchOp.Apply", `!b.hasUnreadable`, `true`},
+		}},
+		{"R29/a_head_is_written_below_its_level", "kv.TestAFieldsNewValueLeavesItsHashsHeadUnwritten", unitTest, []patch{
+			{"kv.forest.writeHead", `< version.SteadyHeads`, `< version.SteadyHeads*0`},
+		}},
 		{"R26/every_key_is_marked", "sim.TestR26ABatchMarksAllItsKeys", wrongAnswer, []patch{
 			{"kv.batchOp.include", `!f.Writes`, `!f.Writes || all.Writes`},
 		}},

@@ -20,6 +20,12 @@ func init() {
 		lifetimes    = "cluster.TestALifetimeHasBegunByItsReply"
 	)
 	table = append(table, []mutant{
+		{"R33/a_long_string_is_hidden_too", "kv.TestALongStringGoesStraightIntoItsReplyUnlessItIsClosed", unitTest, []patch{
+			{"kv.call.replyInPlace", `|| c.unlessOverdue(0, record) == nil`, ``},
+		}},
+		{"read/a_long_string_may_leave_memory", "kv.TestPartsGiveTheRepliesOfWholeStrings", unitTest, []patch{
+			{"kv.call.replyInPlace", `sizeNow != size`, `sizeNow < 0`},
+		}},
 		// Reads.
 		{"R33/a_closing_marks_due_keys", slowNode, wrongAnswer, []patch{
 			{"gate.Gate.isClosing", `k.deadline > t.closings.latest`, `true`},
