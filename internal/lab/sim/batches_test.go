@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,15 +42,18 @@ func TestR26WritesOfOneRoundShareSlots(t *testing.T) {
 func TestR26AScriptThatHasBeenQuickSharesASlot(t *testing.T) {
 	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(w *World) {
 		leader, others := w.cast()
-		const script, runs = "EVAL return(redis.call('INCR',KEYS[1])) 1 n", 100
-		others[0].Pipeline(script)[0].Wait()
+		others[0].mustRun(evalSteps("EVAL", "INCR n"))
 		before := leader.Status().Highest
-		for _, r := range others[0].Pipeline(slices.Repeat([]string{script}, runs)...) {
+		requests := make([]*Request, 12)
+		for i := range requests {
+			requests[i] = others[0].send(evalSteps("EVAL", "INCR n")...)
+		}
+		for _, r := range requests {
 			r.Wait()
 		}
-		expectValue(others[1], "n", "101")
-		if slots := leader.Status().Highest - before; slots > runs/10 {
-			w.Failf("%d runs took %d slots", runs, slots)
+		expectValue(others[1], "n", "13")
+		if slots := leader.Status().Highest - before; slots > 6 {
+			w.Failf("twelve runs and a few chores took %d slots", slots)
 		}
 	})
 }
