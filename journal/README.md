@@ -120,6 +120,7 @@ After [the design](../docs/design.md), in this order:
 |---|---|
 | [The table](table.md) | Slabs outside Go's heap, at under 25 bytes a key. |
 | [The store](store.md) | The log and the state are two Pebble databases. |
+| [The log's syncs](log-syncs.md) | The log lies over zeros, and a sole voter syncs a copy beside it. |
 | [Gathered saves](gathered-saves.md) | Heavy writes are sorted in memory, and ingested as files. |
 | [Compactions](compactions.md) | Files are cut at the same keys, so that compactions run side by side. |
 | [The stream's records](stream-records.md) | One record for each batch, with results. |
