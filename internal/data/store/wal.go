@@ -111,7 +111,7 @@ func (f *growingFile) zeroAhead() {
 	if f.wanted > 0 {
 		size = max(min(size, f.taken-f.written), 0)
 	}
-	n, _ := f.File.WriteAt(zeros[:size], f.written) // An error costs only speed.
+	n, _ := f.WriteAt(zeros[:size], f.written) // An error costs only speed.
 	f.zeroed = f.written + int64(n)
 }
 
