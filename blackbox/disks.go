@@ -64,7 +64,8 @@ func (c *cluster) rewrite(folder, verb string, edit func(b []byte, at int) []byt
 	if err != nil {
 		return "nothing"
 	}
-	at := len(b) - 1 - c.rng.IntN(min(len(b), pick(c.rng, []int{64, 4096, len(b), len(b)})))
+	used := max(len(strings.TrimRight(string(b), "\x00")), 1) // Zeros may be room for later writes.
+	at := used - 1 - c.rng.IntN(min(used, pick(c.rng, []int{64, 4096, used, used})))
 	c.must(os.WriteFile(filepath.Join(folder, name), edit(b, at), 0o644))
 	return fmt.Sprintf("%s %s at %d of %d", verb, name, at, len(b))
 }

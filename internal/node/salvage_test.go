@@ -30,18 +30,23 @@ func TestSkipLogStillUsesTheGoodLogs(t *testing.T) {
 	c.restoredFrom(c.path("bad"), c.path("a"), "--skip-log").recall("logged", "solo")
 }
 
+// halveLog cuts off half of what the newest write-ahead log holds, not counting the zeros ahead of that.
+func (c *cluster) halveLog(name string) {
+	files, err := filepath.Glob(filepath.Join(c.path(name), "data", "log", "*.log"))
+	c.check(err)
+	last := files[len(files)-1]
+	content, err := os.ReadFile(last)
+	c.check(err)
+	c.check(os.Truncate(last, int64(len(strings.TrimRight(string(content), "\x00"))/2)))
+}
+
 func TestBackupFromAFolderRefusesALogThatIsCutShort(t *testing.T) {
 	c := formed(t, "a")
 	for i := range 20 {
 		c.agree(fmt.Sprint("key", i), "a")
 	}
 	c.terminate("a")
-	files, err := filepath.Glob(filepath.Join(c.path("a"), "data", "log", "*.log"))
-	c.check(err)
-	last := files[len(files)-1]
-	info, err := os.Stat(last)
-	c.check(err)
-	c.check(os.Truncate(last, info.Size()/2))
+	c.halveLog("a")
 
 	out, err := c.offline("backup", "folder", c.path("a"), c.path("rescued"))
 	if err == nil || !strings.Contains(out, "lost writes") {
@@ -60,12 +65,7 @@ func TestASoleVoterWhoseLogIsCutShortDoesNotServe(t *testing.T) {
 		c.agree(fmt.Sprint("key", i), "a")
 	}
 	c.terminate("a")
-	files, err := filepath.Glob(filepath.Join(c.path("a"), "data", "log", "*.log"))
-	c.check(err)
-	last := files[len(files)-1]
-	info, err := os.Stat(last)
-	c.check(err)
-	c.check(os.Truncate(last, info.Size()/2))
+	c.halveLog("a")
 	for range 2 {
 		c.refuses("lost writes that were synced; a is the only voter", c.serveArgs("a")...)
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,9 +25,17 @@ func tearTail(dir string, random *rand.Rand) (string, error) {
 		return "", err
 	}
 	file := slices.MaxFunc(files, func(a, b file) int { return a.ModTime().Compare(b.ModTime()) })
-	lost := 1 + random.Int64N(min(file.Size(), 64<<10))
-	return fmt.Sprintf("%d bytes of %s", lost, file.Name()), os.Truncate(file.path, file.Size()-lost)
+	content, err := os.ReadFile(file.path)
+	if err != nil {
+		return "", err
+	}
+	size := usedSize(content)
+	lost := 1 + random.IntN(min(size, 64<<10))
+	return fmt.Sprintf("%d bytes of %s", lost, file.Name()), os.Truncate(file.path, int64(size-lost))
 }
+
+// usedSize leaves out the zeros at the end of a file, where harm would seldom matter. It is at least one.
+func usedSize(content []byte) int { return max(len(bytes.TrimRight(content, "\x00")), 1) }
 
 // flipBits flips a few bits in one file.
 func flipBits(dir string, random *rand.Rand) (string, error) {
@@ -39,8 +48,9 @@ func flipBits(dir string, random *rand.Rand) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	size := usedSize(content)
 	for range 3 { // An odd number cannot cancel out.
-		content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+		content[random.IntN(size)] ^= 1 << random.IntN(8)
 	}
 	return file.Name(), os.WriteFile(file.path, content, file.Mode())
 }
