@@ -33,7 +33,7 @@ func (r *Replica) doChores() {
 		}
 	}
 	r.bounds.tokenMemory.Store(leastTokenMemory(r))
-	r.bounds.spareDisk.Store(r.peers.LeastSpareDisk(r.cfg.spareDisk()))
+	r.bounds.spareDisks.Store(new(r.peers.WeighDisks(r.cfg.disk(), choreInterval)))
 	r.bounds.disksAreFull.Store(r.intake.DisksAreFull())
 	askForChores(r, find, date)
 }
@@ -112,7 +112,7 @@ func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
 // Bounds are what chores must know of the other members. Any goroutine may use them.
 type Bounds struct {
 	tokenMemory  atomic.Int64
-	spareDisk    atomic.Int64
+	spareDisks   atomic.Pointer[peers.SpareDisks]
 	disksAreFull atomic.Bool
 }
 
@@ -123,8 +123,11 @@ func (r *Replica) Bounds() *Bounds { return &r.bounds }
 // has heard from. Every node keeps every token, so the leader's ticks state that as the limit.
 func (b *Bounds) TokenMemory() int64 { return b.tokenMemory.Load() }
 
-// SpareDisk returns the least Config.SpareDisk among the members that are running, or zero if none knows its own.
-func (b *Bounds) SpareDisk() int64 { return b.spareDisk.Load() }
+// SpareDisk returns the fields of peers.SpareDisks.
+func (b *Bounds) SpareDisk() (now, forGroups int64) {
+	spare := cmp.Or(b.spareDisks.Load(), new(peers.SpareDisks))
+	return spare.Now, spare.ForGroups
+}
 
 // DisksAreFull reports whether writes are refused for want of space.
 func (b *Bounds) DisksAreFull() bool { return b.disksAreFull.Load() }

@@ -115,6 +115,12 @@ func (c *conn) authorize(r *request) error {
 		return errNoAuth
 	case r.err != nil:
 		return r.err
+	case r.command != nil && r.command.IsGroupChange():
+		if prefix, _ := kv.StreamPrefix(r.args[2]); c.user.May(access.Administer, prefix) {
+			forced := kv.ForceGroupChange(r.args)
+			r.all, r.args = slices.Concat(r.oncePrefix(), forced), forced
+		}
+		fallthrough
 	case r.command != nil:
 		return c.permit(r.command, r.args)
 	case r.local.name == "RESET" && !r.tagged:
@@ -146,6 +152,9 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	}
 	if command.IsGroupChange() { // It changes no key, and a consumer should need no right to.
 		prefix, _ := kv.StreamPrefix(args[2])
+		if kv.IsForcedGroupChange(args) {
+			return c.permitKeys(access.Administer, [][]byte{prefix})
+		}
 		return c.permitStreams(command, prefix)
 	}
 	right := access.Write

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
+	levels "github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -129,7 +130,13 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		}
 	}
 	refuse(game, []string{"SET", "ban:1", "pardoned"})
+	for _, stream := range []string{"perch:log", "perch:log:", "perch:log:en"} {
+		for _, form := range []string{"XREAD STREAMS # 0", "XINFO GROUPS #", "XGROUP CREATE # g $", "XGROUP SETID # g $", "XGROUP DESTROY # g"} {
+			refuse(game, strings.Fields(strings.Replace(form, "#", stream, 1)))
+		}
+	}
 	refuse(game, []string{"XRANGE", kv.StreamKey, "-", "+"})
+	refuse(auditor, strings.Fields("XGROUP DESTROY perch:log g FORCE"))
 	if len(n.calls) > 0 {
 		t.Fatal("a refused command reached the protocol")
 	}
@@ -137,6 +144,19 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 	game.send("SET ent:1 sword; MGET ent:1 ban:1").expect("+OK", "[sword $-1]")
 	auditor.send("XLEN perch:log; GET ent:1").expect(":1", "sword")
 	game.send("SUNIONSTORE ent:2 ban:1; COPY ban:1 ent:2; SUNIONSTORE ban:1 ent:2; COPY ent:1 ban:1").expect(":0", ":0", "-NOPERM ...", "-NOPERM ...")
+}
+
+func TestAGroupIsItsCreatorsOrAnAdmins(t *testing.T) {
+	n := startGuarded(t).raiseTo(levels.Effects)
+	game, auditor, admin := n.as("game"), n.as("auditor"), n.as("default")
+	game.send("SET ent:1 x; XGROUP CREATE perch:log:ent: g 0").expect("+OK", "+OK")
+	for _, prefix := range []string{"", "ONCE o "} {
+		auditor.send(prefix + "XGROUP SETID perch:log:ent: g $").expect("-NOPERM ...")
+	}
+	auditor.send("XGROUP DESTROY perch:log:ent: g; XGROUP CREATE perch:log:ent: g $").expect("-NOPERM ...", "-BUSYGROUP ...")
+	admin.send("XGROUP SETID perch:log:ent: g 0").expect("+OK")
+	game.send("XGROUP SETID perch:log:ent: g 1").expect("+OK")
+	admin.send("ONCE o XGROUP DESTROY perch:log:ent: g").expect(":1")
 }
 
 // streamForms are the arguments for commands that name a stream.

@@ -78,6 +78,9 @@ type account struct {
 	work      int // not counting the reply
 	allowance int
 
+	listingWork int // see noteMoved
+	excusedWork int // is billed, but is not in work
+
 	// handled is the bytes of values that were read and written.
 	handled int
 	stores  int // how many changes were made

@@ -20,7 +20,7 @@ const (
 	// A string of up to this size is given whole, even if only a part of it has changed.
 	maxRepeatedText = 1 << 10
 
-	// A RENAME lists a large collection's items while its command has done less work than this. That allows for 6 to 10 MiB of them.
+	// The RENAMEs of one command may do so much work to list the items of large collections. That allows for 6 to 10 MiB of them.
 	maxListingWork = maxWork / 2
 )
 
@@ -229,22 +229,32 @@ func (c *call) noteCopied(v value) {
 }
 
 // noteMoved is for RENAME. A follower of the new name may not see the old one, so it needs all the items.
-// Nothing else makes the command read those of a large collection, so it pays for them.
+// Nothing else makes the command read those of a large collection, so its user pays for them.
 func (c *call) noteMoved(v value) {
 	if !v.isLarge() {
 		c.noteCopied(v)
 		return
 	}
-	if !c.scripts.keepsEffects() {
+	if !c.scripts.keepsEffects() || c.overdrawn() {
 		return
+	}
+	work, allowance, room := c.work, c.allowance, c.scripts.listingWork-c.listingWork
+	limit, isBeyondTheLimit := c.spent()+room, allowance >= maxWork && allowance != unmetered
+	if isBeyondTheLimit { // What was within the limit on work before version.Effects must stay so.
+		c.allowance += maxWork
 	}
 	isListed := c.notes.Try(func() bool {
 		const leastPerItem = tree.WorkPerItem + 8
 		s, _ := c.open(0, v, v.kind&^flagLarge)
-		return c.spent()+leastPerItem*c.count(s) <= c.scripts.listingWork && c.noteItems(1, s, c.scripts.listingWork)
+		return leastPerItem*c.count(s) <= room && c.noteItems(1, s, limit)
 	})
 	if !isListed {
 		c.notes.Move(c.keys[1], c.keys[0])
+	}
+	c.listingWork += c.work - work
+	if isBeyondTheLimit {
+		c.excusedWork += c.work - work
+		c.work, c.allowance = work, allowance
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"testing"
@@ -417,6 +418,30 @@ func TestARenameListsOnlySoMuch(t *testing.T) {
 		if got := fmt.Sprint(n.effectsOf(c.command, "p:")); got != c.effects {
 			t.Errorf("%s: got %.200s", c.command, got)
 		}
+	}
+}
+
+func TestTheListingOfARenameHasWorkOfItsOwn(t *testing.T) {
+	const loops = "for\ti=1,ARGV[1]\tdo\tend\t"
+	const rename = "redis.call('RENAME',KEYS[1],KEYS[2])\t"
+	n := newNodeAt(t, version.Effects)
+	for range 4 {
+		n.send("RPUSH a" + strings.Repeat(" "+strings.Repeat("e", 128), 8<<10))
+	}
+	most := sort.Search(1000, func(thousands int) bool {
+		return n.do(fmt.Sprint("EVAL ", loops, " 0 ", 1000*thousands))[0] == '-'
+	})
+	for _, script := range []string{rename + loops, loops + rename} {
+		effects := n.effectsOf(fmt.Sprint("EVAL ", script, " 2 a p:a ", 1000*(most-10)), "p:")
+		if len(effects) < 32 || effects[0][0] != "DEL" {
+			t.Errorf("%q has the effects %.100s", script, fmt.Sprint(effects))
+		}
+		n.send("RENAME p:a a")
+	}
+	n.send("COPY a b")
+	n.send("COPY a c")
+	if effects := n.effectsOf("EXEC 3 RENAME a p:a 3 RENAME b p:b 3 RENAME c p:c", "p:"); fmt.Sprint(effects[len(effects)-1]) != "[RELOAD p:c]" {
+		t.Error("one command has listed 12 MiB")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
@@ -24,10 +25,14 @@ const (
 	maxGroupName     = 256
 
 	xgroupName = "XGROUP"
+
+	// forceWord ends a SETID or a DESTROY that may concern another user's group. The origin adds it for an admin.
+	forceWord = "FORCE"
 )
 
 var (
 	errGroupExists = errors.New("BUSYGROUP Consumer Group name already exists") //nolint:staticcheck // Redis's text
+	errOthersGroup = errors.New("NOPERM the group is another user's: only that user or an admin may change it")
 	errGroupName   = fmt.Errorf("ERR a group's name has 1 to %d bytes", maxGroupName)
 	errManyGroups  = fmt.Errorf("ERR a user may have %d groups, and a cluster %d: destroy some", maxGroupsPerUser, maxGroups)
 )
@@ -88,7 +93,29 @@ func (all groups) hasRoomFor(user machine.User) bool {
 // IsGroupChange reports whether the command is XGROUP. Its third word is a stream's name.
 func (c *Command) IsGroupChange() bool { return c.Name == xgroupName }
 
+// IsForcedGroupChange is for an XGROUP that has passed Check.
+func IsForcedGroupChange(args [][]byte) bool {
+	isLonger := len(args) == 6 || len(args) == 5 && resp.Is(args[1], "DESTROY")
+	return isLonger && !resp.Is(args[1], "CREATE") && resp.Is(args[len(args)-1], forceWord)
+}
+
+// ForceGroupChange lets such a command change any user's group.
+func ForceGroupChange(args [][]byte) [][]byte {
+	if resp.Is(args[1], "CREATE") || IsForcedGroupChange(args) {
+		return args
+	}
+	return append(slices.Clip(args), []byte(forceWord))
+}
+
+// isOthers reports false where there are no logins, or were none when the group was made.
+func (g group) isOthers(user machine.User) bool {
+	return g.creator != user && g.creator != 0 && user != 0
+}
+
 func checkXgroup(args [][]byte) error {
+	if IsForcedGroupChange(args) {
+		args = args[:len(args)-1]
+	}
 	words := 5
 	switch {
 	case resp.Is(args[1], "DESTROY"):
@@ -112,25 +139,28 @@ func checkXgroup(args [][]byte) error {
 	return checkSizes(args)
 }
 
-func xgroup(c *call) (err error) {
+func xgroup(c *call) error {
 	o, m := c.op, c.op.machine
 	o.entry = nil
 	name := groupName{string(c.args[2]), string(c.args[3])}
 	g, exists := m.groups[name]
 	destroys, creates := resp.Is(c.args[1], "DESTROY"), resp.Is(c.args[1], "CREATE")
+	position, idErr := m.stream.positionFor(c.args[min(4, len(c.args)-1)]) // A DESTROY has no use for it.
 	switch {
+	case !creates && g.isOthers(o.user) && !IsForcedGroupChange(c.args):
+		return errOthersGroup
 	case destroys:
 		_ = c.replyBool(exists)
-	case creates && exists:
+	case creates && exists && !errors.Is(idErr, errStreamID): // in Redis's order
 		return errGroupExists
 	case creates && !m.groups.hasRoomFor(o.user):
 		return errManyGroups
 	case !creates && !exists:
 		return fmt.Errorf("NOGROUP No such consumer group '%s' for key name '%.128s'", name.name, name.stream)
+	case idErr != nil:
+		return idErr
 	default:
-		if g.position, err = m.stream.positionFor(c.args[4]); err != nil {
-			return err
-		}
+		g.position = position
 		_ = c.replyOK()
 	}
 	if !c.afford(workPerStore + workPerStoredByte*(len(name.stream)+len(name.name))) { // Nothing can be undone below.

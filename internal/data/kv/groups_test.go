@@ -143,17 +143,31 @@ func TestTheStreamGrowsOnlyIntoTheRoomOfTheFullestDisk(t *testing.T) {
 		usual, held uint64
 	}{
 		{version.Effects, false, 1000 * gib, 16 * gib, 128 * gib},
-		{version.Effects, false, 40 * gib, 5 * gib, 20 * gib},
-		{version.Effects, true, 40 * gib, gib, 20 * gib},
+		{version.Effects, false, 48 * gib, 6 * gib, 16 * gib},
+		{version.Effects, true, 48 * gib, gib, 16 * gib},
 		{version.Effects, false, -1, gib, gib},
 		{version.Effects, false, 0, gib, 128 * gib},
 		{version.Timed, false, 1000 * gib, gib, gib}, // Older builds do not tell of their disks.
 	} {
 		n := newNodeAt(t, c.level)
-		n.Retention.GrowsWithDisks, n.Retention.SpareDisk = !c.isStated, func() int64 { return c.spare }
+		n.Retention.GrowsWithDisks, n.Retention.SpareDisk = !c.isStated, func() (int64, int64) { return c.spare, c.spare }
+		n.Retention.StateBytes = func() uint64 { return 100 * gib }
 		if got := n.streamLimits(); got != (streamLimits{c.usual, c.held}) {
 			t.Errorf("%+v: got %+v", c, got)
 		}
+	}
+}
+
+func TestTheUsualStreamIsAtMostHalfOfASnapshot(t *testing.T) {
+	n := newNodeAt(t, version.Effects)
+	n.Retention.GrowsWithDisks, n.Retention.SpareDisk = true, func() (int64, int64) { return 1 << 40, 1 << 40 }
+	for state, usual := range map[uint64]uint64{1 << 20: 1 << 30, 8 << 30: 4 << 30} {
+		if n.Retention.StateBytes = func() uint64 { return state }; n.streamLimits() != (streamLimits{usual, mostHeldByDefault}) {
+			t.Errorf("a state of %d bytes has %+v", state, n.streamLimits())
+		}
+	}
+	if n.Retention.SpareDisk = func() (int64, int64) { return -1, 60 << 30 }; n.streamLimits() != (streamLimits{1 << 30, 20 << 30}) {
+		t.Errorf("beside a disk that others have filled, the limits are %+v", n.streamLimits())
 	}
 }
 
@@ -252,5 +266,38 @@ func TestAReadOfAPrefixGivesFewLargeEntries(t *testing.T) {
 	}
 	if size := len(n.sift("XREAD STREAMS perch:log:k 0")); size > maxFoundSize {
 		t.Errorf("the reply has %d bytes", size)
+	}
+}
+
+func TestAReadOfSeveralPrefixesGivesTheOldestOfTheirLargeEntries(t *testing.T) {
+	n, names, ids := newNodeAt(t, version.Effects), "", make([]string, maxStreams)
+	for i := range maxStreams {
+		n.send(fmt.Sprintf("SET %x %s", maxStreams-1-i, strings.Repeat("v", MaxValueSize)))
+		names, ids[i] = fmt.Sprintf("%s perch:log:%x", names, i), "0"
+	}
+	for next := 1; next <= maxStreams; {
+		reply := n.sift(fmt.Sprint("XREAD STREAMS", names, " ", strings.Join(ids, " ")))
+		if len(reply) > maxFoundSize || !slices.Contains(idsIn(reply), fmt.Sprint(next)) {
+			t.Fatalf("with %d next, the reply has %v in %d bytes", next, idsIn(reply), len(reply))
+		}
+		for ; slices.Contains(idsIn(reply), fmt.Sprint(next)); next++ {
+			ids[maxStreams-next] = fmt.Sprint(next)
+		}
+	}
+}
+
+// Before version.Effects, a search had only the entries' own times, and one without a date hid all before it.
+func TestATimeAmongEntriesOfALowerLevelIsRefused(t *testing.T) {
+	n := newNodeAt(t, version.Timed)
+	for _, time := range []int64{1000, 1001, 0, 1003, 1004} {
+		n.writeAt(time, "SET a b")
+	}
+	n.script("XRANGE perch:log @1001 + => -ERR a time...")
+	n.applySlot(n.LevelCommand(version.Effects))
+	n.writeAt(2000, "SET a b")
+	n.writeAt(2001, "SET a b")
+	n.script("XRANGE perch:log @1001 + => -ERR a time...\nXRANGE perch:log - @1003 => -ERR a time...")
+	if got := idsIn(n.do("XRANGE perch:log @2001 +")); fmt.Sprint(got) != "[7]" {
+		t.Errorf("got %v", got)
 	}
 }

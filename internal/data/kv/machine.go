@@ -72,7 +72,9 @@ type Retention struct {
 	HeldBytes uint64
 
 	// SpareDisk, if set, returns the least that a node has free beyond what it wants free, or zero if that is not known.
-	SpareDisk func() int64
+	// The second figure overlooks a few disks that other programs have lately filled. StateBytes must then be set too.
+	SpareDisk  func() (now, forGroups int64)
+	StateBytes func() uint64
 
 	// StreamAge, unless zero, is the age at which entries go whatever the size.
 	StreamAge time.Duration

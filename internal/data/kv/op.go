@@ -296,7 +296,7 @@ func (o *op) call() []byte {
 	c.account = account{}
 	c.work, c.allowance = o.entryWork()-waived, o.allowance
 	reply := c.run(o.desk.reply[:0], o.command)
-	o.work = c.work + waived
+	o.work = c.work + waived + c.excusedWork
 	o.chargeBudget(granted)
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil

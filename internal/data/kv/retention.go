@@ -12,13 +12,16 @@ import (
 // This file decides how much of the stream is kept. Only the leader's decision counts, and it takes effect by a trim.
 //
 // Every node stores all of the stream, and a full disk refuses writes. So beyond Retention.StreamBytes the stream grows
-// only into a share of its room: what the fullest node has to spare, and what the stream takes already.
+// only into a share of its room: what the fullest node would have to spare without it. A snapshot has a second copy.
 const (
 	// At 25,000 short writes a second, these keep 3 hours, and a day for a group.
 	mostByDefault     = 16 << 30
 	mostHeldByDefault = 128 << 30
 
-	usualShare, heldShare = 8, 2
+	usualShare, heldShare = 8, 3
+
+	// Each snapshot and full backup has the stream. Unless a group needs more, it is at most half of one.
+	stateShare = 2
 )
 
 // streamLimits are the sizes down to which the stream is trimmed, where no group needs it, and where one does.
@@ -32,10 +35,13 @@ func (m *Machine) streamLimits() streamLimits {
 		return streamLimits{least, least}
 	}
 	usual, held := least, cmp.Or(r.HeldBytes, mostHeldByDefault)
-	if r.SpareDisk != nil && r.SpareDisk() != 0 {
-		room := uint64(max(r.SpareDisk()+int64(m.stream.bytes()), 0))
-		if held = min(held, room/heldShare); r.GrowsWithDisks {
-			usual = max(least, min(room/usualShare, mostByDefault))
+	if r.SpareDisk == nil {
+		return streamLimits{usual, max(usual, held)}
+	}
+	if now, forGroups := r.SpareDisk(); now != 0 {
+		room := func(spare int64) uint64 { return uint64(max(spare+2*int64(m.stream.bytes()), 0)) }
+		if held = min(held, room(forGroups)/heldShare); r.GrowsWithDisks {
+			usual = max(least, min(room(now)/usualShare, r.StateBytes()/stateShare, mostByDefault))
 		}
 	}
 	return streamLimits{usual, max(usual, held)}

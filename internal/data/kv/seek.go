@@ -12,7 +12,10 @@ import (
 // This file enters the stream at a time. The id "@T" starts at the first entry with a time of T or later, and
 // ends before the first with a later time than T. Times need not rise, so the search goes by savedEntry.latest, which does.
 
-var errIDIsNoTime = errors.New("ERR the ids of " + StreamKey + " are positions, and this one looks like a time: put @ before the milliseconds")
+var (
+	errIDIsNoTime   = errors.New("ERR the ids of " + StreamKey + " are positions, and this one looks like a time: put @ before the milliseconds")
+	errTimeTooEarly = errors.New("ERR a time can be found only after the first write at feature level 4: give a position or a later time")
+)
 
 // looksLikeTime reports whether a position is a date of this century, as Redis's ids are, and so far off that nobody could mean it.
 func looksLikeTime(position uint64, bounds Bounds) bool {
@@ -26,28 +29,38 @@ func (q *Query) HasTimes() bool {
 }
 
 // Seek turns the query's times into positions.
-func (q *Query) Seek(state machine.Scanner) error {
+func (q *Query) Seek(state machine.Scanner) (err error) {
 	for _, c := range q.cursors {
 		if c.since != 0 {
-			c.next = firstAt(state, q.bounds, c.since)
+			if c.next, err = firstAt(state, q.bounds, c.since); err != nil {
+				return err
+			}
 			if c.next == q.bounds.First && mayHaveLost(state, q.bounds, c.since) {
 				return fmt.Errorf("ERR position @%d has been trimmed from %s: start at a later time, or at - for the oldest entry kept", c.since, c.name())
 			}
 			c.beginSifting(q.bounds)
 		}
 		if c.until != 0 {
-			c.last = firstAt(state, q.bounds, c.until+1) - 1
+			if c.last, err = firstAt(state, q.bounds, c.until+1); err != nil {
+				return err
+			}
+			c.last--
 		}
 	}
 	return nil
 }
 
 // firstAt returns the first position whose time is at or after a given one, or else the one beyond the stream's end.
-func firstAt(state machine.Scanner, bounds Bounds, time int64) uint64 {
-	return bounds.First + uint64(sort.Search(int(bounds.Last+1-bounds.First), func(i int) bool {
+// It fails if that may be an entry from before version.Effects, since those have nothing that rises.
+func firstAt(state machine.Scanner, bounds Bounds, time int64) (uint64, error) {
+	position := bounds.First + uint64(sort.Search(int(bounds.Last+1-bounds.First), func(i int) bool {
 		e, _ := entryAt(state, bounds.First+uint64(i))
-		return e.latest >= time
+		return e.hasEffects && e.latest >= time
 	}))
+	if before, _ := entryAt(state, position-1); position > bounds.First && !before.hasEffects {
+		return 0, errTimeTooEarly
+	}
+	return position, nil
 }
 
 // mayHaveLost reports whether an entry that has been trimmed may have been at or after a time.

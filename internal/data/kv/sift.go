@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -45,7 +46,8 @@ type sieve struct {
 	sifted   uint64 // bytes
 	room     uint64 // for the entries that it finds
 
-	found positions // that are yet to be sent
+	found     positions // that are yet to be sent
+	foundSize uint64
 }
 
 // positions is a queue of rising ones. Most take a byte, since thousands of reads may each hold tens of thousands.
@@ -95,7 +97,22 @@ func (q *Query) Sift(state machine.Scanner, through uint64, skips ...func(uint64
 		}
 		found = found || c.hasMore()
 	}
+	if found && len(q.cursors) > 1 {
+		q.keepToSize()
+	}
 	return found, nil
+}
+
+// keepToSize is needed since each prefix gets its first entry, however large. Those with the oldest entries go first, so none waits for ever.
+func (q *Query) keepToSize() {
+	var size uint64
+	for _, c := range slices.SortedFunc(slices.Values(q.cursors), func(a, b *cursor) int { return cmp.Compare(a.found.first, b.found.first) }) {
+		if size > 0 && size+c.foundSize > maxFoundSize {
+			c.found = positions{}
+		} else {
+			size += c.foundSize
+		}
+	}
 }
 
 func (c *cursor) sift(state machine.Scanner, through uint64, skip func(uint64) uint64) error {
@@ -148,6 +165,7 @@ func (c *cursor) siftRun(state machine.Scanner, skip func(uint64) uint64) (ok bo
 			if keys, every := c.ownKeys(e); len(keys) > 0 || every {
 				if c.found.count == 0 || e.replySize() <= c.room {
 					c.found.push(e.position)
+					c.foundSize += e.replySize()
 				}
 				c.room -= min(c.room, e.replySize())
 			}

@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -11,7 +12,7 @@ import (
 func (n *node) sift(line string) string {
 	q, err := n.query(words(line), []byte{formBarrier})
 	if err == nil {
-		_, err = q.Sift(n.state, 0, func(from uint64) uint64 { return from })
+		_, err = q.Sift(n.state, 0, slices.Repeat([]func(uint64) uint64{func(from uint64) uint64 { return from }}, maxStreams)...)
 	}
 	if err != nil {
 		return err.Error()

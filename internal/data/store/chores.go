@@ -40,8 +40,7 @@ func (s *Store) chores(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	s.space.used.Store(int64(state.db.Metrics().DiskSpaceUsage()))
-	s.space.logged.Store(int64(s.log.db.Metrics().DiskSpaceUsage()))
+	s.measureUse(state.db)
 	return s.trimLog(durable)
 }
 

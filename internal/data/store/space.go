@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/cushion"
 )
@@ -58,6 +59,7 @@ type space struct {
 	bufferRoom     atomic.Int64 // the most that a write buffer should hold
 	logRoom        atomic.Int64 // the most that the log may keep, or zero while there is plenty free
 	streamRoom     atomic.Int64
+	disk           atomic.Pointer[wire.Disk]
 	reserved       int64 // what this run has put in RESERVE; belongs to watchSpace
 }
 
@@ -72,13 +74,22 @@ func (s *Store) IsTight() bool { return s.space.tight.Load() }
 // programs. It is zero if that is not known. Any goroutine may call it.
 func (s *Store) StreamRoom() uint64 { return uint64(s.space.streamRoom.Load()) }
 
-// SpareDisk returns the free space beyond that at which the store begins to give way. That may be negative, and
-// is zero only if it is not known. Any goroutine may call it.
-func (s *Store) SpareDisk() int64 {
-	if headroom := s.space.headroom.Load(); headroom > 0 {
-		return cmp.Or(s.space.free.Load()-2*headroom, -1)
+// Disk counts as spare only what is left beside a second copy of the state, since a snapshot arrives before the old state goes.
+// Any goroutine may call it.
+func (s *Store) Disk() wire.Disk { return *cmp.Or(s.space.disk.Load(), new(wire.Disk)) }
+
+// StateBytes returns what the keys and the stream take on the disk. Any goroutine may call it.
+func (s *Store) StateBytes() uint64 { return uint64(s.space.used.Load()) }
+
+// measureUse asks for the free space first. Files that are deleted meanwhile then never seem to have been another program's.
+func (s *Store) measureUse(state *pebble.DB) {
+	free, total := s.diskUsage()
+	used, logged := int64(state.Metrics().DiskSpaceUsage()), int64(s.log.db.Metrics().DiskSpaceUsage())
+	s.space.used.Store(used)
+	s.space.logged.Store(logged)
+	if total > 0 {
+		s.space.disk.Store(&wire.Disk{Spare: cmp.Or(free-2*s.space.headroom.Load()-used, -1), Others: max(total-free-used-logged, 0)})
 	}
-	return 0
 }
 
 // logRetention is Options.LogRetention, unless that is too much for a disk that is filling.

@@ -51,6 +51,18 @@ func (d *driver) settleDown(count, size int) {
 	must(d.t, d.chores(time.Now()))
 }
 
+func TestWhatIsSpareLeavesRoomForASnapshotFromTheStart(t *testing.T) {
+	const data = 4 << 20
+	disk := &shrinkingDisk{FS: vfs.NewMem()}
+	disk.free.Store(60 << 30)
+	d := start(t, testOptions(disk))
+	d.settleDown(data/(64<<10), 64<<10)
+	d = d.restart()
+	if got := d.Disk(); d.StateBytes() < data || got.Spare > 60<<30-2*d.Stats().Headroom-data/2 || got.Spare < 58<<30 || got.Others>>30 != 39 {
+		t.Errorf("with a state of %d bytes, the disk is %+v", d.StateBytes(), got)
+	}
+}
+
 func TestDeletingKeysGivesBackRoom(t *testing.T) {
 	const keys = 200
 	d, disk := startOnSmallDisk(t)

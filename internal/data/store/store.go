@@ -175,6 +175,7 @@ func Open(dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.measureUse(s.view.Load().state.db) // A leader would otherwise trim the stream as if there were no keys.
 	s.background.Go(func() { s.must(s.folder.removeLitter()) })
 	s.background.Go(s.runChores)
 	s.background.Go(s.reclaim)

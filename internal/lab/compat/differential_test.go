@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -282,9 +283,34 @@ func TestStreamRepliesAreRedis(t *testing.T) {
 	})
 }
 
+// TestGroupRepliesAreRedis leaves out "entries-read" and "lag", which Redis can only sometimes tell.
+func TestGroupRepliesAreRedis(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, client func() pair, g *generator) {
+		p := client()
+		for i := range 3 {
+			p.perch.do("XADD", kv.StreamKey, "*", "x", "y")
+			p.redis.do("XADD", kv.StreamKey, fmt.Sprint(i+1), "x", "y")
+		}
+		for range 100 {
+			group, id := " perch:log "+g.pick([]string{"a", "b"})+" ", g.pick([]string{"0", "1", "2-0", "$", "x"})
+			p.compare(g.expand("XGROUP " + g.pick([]string{
+				"CREATE" + group + id, "create" + group + id + " MKSTREAM", "SETID" + group + id, "DESTROY" + group, "CREATE" + group, "setid" + group,
+			})))
+			got, want := p.perch.do("XINFO", "GROUPS", kv.StreamKey), p.redis.do("XINFO", "GROUPS", kv.StreamKey)
+			for _, group := range slices.Concat(got.elements, want.elements) {
+				clear(group.elements[9:10])
+				clear(group.elements[11:12])
+			}
+			if !reflect.DeepEqual(got, want) {
+				t.Fatalf("the groups are %v, and in Redis %v", got, want)
+			}
+		}
+	})
+}
+
 func TestEveryCommandIsCompared(t *testing.T) {
 	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences and AWAITKEYS are Perch's own. TestMessagesArriveAsInValkey has PUBSUB,
-	// and TestScansAndDrawsAreValkeys has ZSCAN. Only Redis 8 has DELEX.
+	// and TestScansAndDrawsAreValkeys has ZSCAN. Only Redis 8 has DELEX. The two tests above have the stream's commands.
 	others := []string{"DELIFEQ", "DELEX", "ZSCAN", "AWAITKEYS", "PUBSUB", "FENCE", "FENCEBY", "MSETFENCED", "EXECFENCED", "XADD", "XLEN", "XRANGE", "XREAD", "XGROUP", "XINFO"}
 	others = append(others, "MEMORY") // Each server has its own sizes.
 	for _, command := range kv.Commands {

@@ -241,7 +241,7 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 		Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }),
 		Lost: int64(s.Lost), Hiccups: int64(s.Hiccups), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError),
 		OverrunSlot: uint64(s.Overrun.Slot), OverrunBy: int64(s.Overrun.By), Lateness: int64(s.Lateness), Horizon: int64(s.Horizon),
-		SpareDisk: s.SpareDisk,
+		SpareDisk: s.Disk.Spare, OthersDisk: s.Disk.Others,
 	}
 }
 
@@ -251,7 +251,7 @@ func unpackSurvey(p *pb.Survey) *wire.Survey {
 		Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }),
 		Lost: time.Duration(p.Lost), Hiccups: time.Duration(p.Hiccups), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError),
 		Overrun: wire.Overrun{Slot: wire.Slot(p.OverrunSlot), By: time.Duration(p.OverrunBy)}, Lateness: time.Duration(p.Lateness),
-		Horizon: time.Duration(p.Horizon), SpareDisk: p.SpareDisk,
+		Horizon: time.Duration(p.Horizon), Disk: wire.Disk{Spare: p.SpareDisk, Others: p.OthersDisk},
 	}
 }
 

@@ -272,7 +272,7 @@ type Survey struct {
 	Hiccups    time.Duration // the part of Lost that was in freezes short enough to sit through
 
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
-	SpareDisk   int64 // the bytes that its disk has free beyond what it wants free; zero if it does not know
+	Disk        Disk
 
 	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
 
@@ -280,6 +280,12 @@ type Survey struct {
 
 	Lateness time.Duration // from the leader: what it adds to stop times, beyond what distances explain
 	Horizon  time.Duration // from the leader: how long after it orders a slot the horizons should fall; zero for none (R32)
+}
+
+// A Disk says how much room a node has for a longer stream.
+type Disk struct {
+	Spare  int64 // what is free beyond what it wants free; zero only if it does not know
+	Others int64 // what is taken by anything but its state and its log
 }
 
 // An Overrun says how long after a slot's planned release (R9) a responder had all the reports

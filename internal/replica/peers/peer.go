@@ -34,6 +34,7 @@ type Peer struct {
 	survey  wire.Survey
 	listing *wire.Listing
 	circle  Circle
+	sharing sharing
 
 	heardAt  awake.Time
 	silent   bool

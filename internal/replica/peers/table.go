@@ -73,18 +73,6 @@ func (t *Table) Self() *Peer { return t.self }
 // Others returns all the other nodes, sorted by name. The caller must not change the slice.
 func (t *Table) Others() []*Peer { return t.others }
 
-// LeastSpareDisk returns the lowest of a node's own figure and those of the other members. Zero stands for none.
-// A silent member's does not count: if it had died of a full disk, it would keep the stream short for as long as it stayed away.
-func (t *Table) LeastSpareDisk(own int64) int64 {
-	least := own
-	for _, p := range t.others {
-		if spare := p.Survey().SpareDisk; p.IsMember() && !p.IsSilent() && spare != 0 && (least == 0 || spare < least) {
-			least = spare
-		}
-	}
-	return least
-}
-
 // View returns the members and the roster, as of the last slot chosen.
 func (t *Table) View() *roster.View { return t.view }
 

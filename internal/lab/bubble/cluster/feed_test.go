@@ -64,22 +64,28 @@ func TestAGroupAtAnEdgeHoldsItsEntriesThroughATakeover(t *testing.T) {
 	})
 }
 
-func TestTheFullestDiskThatIsRunningSizesTheStream(t *testing.T) {
+func TestTheDisksThatAreRunningSizeWhatGroupsHold(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := Start(t, Options{Readers: []string{"b"}})
 		expect := func(leastGiB, mostGiB float64) {
 			t.Helper()
 			time.Sleep(5 * time.Second)
-			if got := c.metric(c.Leader(), "perch_stream_max_bytes") / (1 << 30); got < leastGiB || got > mostGiB {
-				t.Errorf("the stream may have %.1f GiB", got)
+			if got := c.metric(c.Leader(), "perch_stream_max_held_bytes") / (1 << 30); got < leastGiB || got > mostGiB {
+				t.Errorf("groups may hold %.1f GiB", got)
 			}
 		}
-		expect(11, 12.5) // of 100
+		expect(30, 33.4) // of 100
 		reader := c.Nodes[len(c.Nodes)-1]
-		reader.disk.free.Store(24 << 30)
-		expect(2, 3)
+		reader.disk.free.Store(1 << 30)
+		expect(30, 33.4) // Another program has filled one disk.
+		c.Nodes[0].disk.free.Store(24 << 30)
+		expect(6, 8)
 		reader.Crash()
-		expect(11, 12.5)
+		expect(30, 33.4)
+		c.Nodes[0].disk.free.Store(200 << 20)
+		expect(30, 33.4)
+		c.Nodes[1].disk.free.Store(200 << 20)
+		expect(1, 1)
 	})
 }
 

@@ -69,5 +69,20 @@ func init() {
 		{"R39/each_prefix_needs_the_right_to_read", "server.TestEveryCommandKeepsToThePrefixes", unitTest, []patch{
 			{"server.conn.permitStreams", `c.permitKeys(access.Read, prefixes)`, `c.permitKeys(access.Read, prefixes[:1])`},
 		}},
+		{"R39/a_group_is_its_creators", "server.TestAGroupIsItsCreatorsOrAnAdmins", unitTest, []patch{
+			{"kv.xgroup", `g.isOthers(o.user)`, `false`},
+		}},
+		{"R39/only_an_admin_forces_a_group", "server.TestEveryCommandKeepsToThePrefixes", unitTest, []patch{
+			{"server.conn.permit", `kv.IsForcedGroupChange(args)`, `false`},
+		}},
+		{"R39/no_time_among_older_entries", "kv.TestATimeAmongEntriesOfALowerLevelIsRefused", unitTest, []patch{
+			{"kv.firstAt", `!before.hasEffects`, `!before.hasEffects && false`},
+		}},
+		{"R39/a_listing_is_beyond_the_limit_on_work", "kv.TestTheListingOfARenameHasWorkOfItsOwn", unitTest, []patch{
+			{"kv.call.noteMoved", `allowance >= maxWork &&`, `false &&`},
+		}},
+		{"R39/listings_have_a_limit_of_their_own", "kv.TestTheListingOfARenameHasWorkOfItsOwn", unitTest, []patch{
+			{"kv.call.noteMoved", `c.listingWork += c.work - work`, ``},
+		}},
 	}...)
 }

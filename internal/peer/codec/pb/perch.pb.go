@@ -2632,6 +2632,7 @@ type Survey struct {
 	Hiccups       int64                  `protobuf:"varint,170,opt,name=hiccups,proto3" json:"hiccups,omitempty"`
 	Horizon       int64                  `protobuf:"varint,131,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	SpareDisk     int64                  `protobuf:"zigzag64,190,opt,name=spare_disk,json=spareDisk,proto3" json:"spare_disk,omitempty"`
+	OthersDisk    int64                  `protobuf:"varint,191,opt,name=others_disk,json=othersDisk,proto3" json:"others_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2760,6 +2761,13 @@ func (x *Survey) GetHorizon() int64 {
 func (x *Survey) GetSpareDisk() int64 {
 	if x != nil {
 		return x.SpareDisk
+	}
+	return 0
+}
+
+func (x *Survey) GetOthersDisk() int64 {
+	if x != nil {
+		return x.OthersDisk
 	}
 	return 0
 }
@@ -4798,7 +4806,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06writes\x18\x01 \x03(\v2\x10.perch.AnnouncedR\x06writes\"F\n" +
 	"\tAnnounced\x12%\n" +
 	"\x06notice\x18\x01 \x01(\v2\r.perch.NoticeR\x06notice\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9d\x03\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xbf\x03\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -4817,7 +4825,9 @@ const file_perch_proto_rawDesc = "" +
 	"\ahiccups\x18\xaa\x01 \x01(\x03R\ahiccups\x12\x19\n" +
 	"\ahorizon\x18\x83\x01 \x01(\x03R\ahorizon\x12\x1e\n" +
 	"\n" +
-	"spare_disk\x18\xbe\x01 \x01(\x12R\tspareDiskJ\x04\b\x03\x10\x04\"M\n" +
+	"spare_disk\x18\xbe\x01 \x01(\x12R\tspareDisk\x12 \n" +
+	"\vothers_disk\x18\xbf\x01 \x01(\x03R\n" +
+	"othersDiskJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

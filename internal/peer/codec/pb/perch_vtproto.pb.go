@@ -2659,6 +2659,13 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OthersDisk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OthersDisk))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.SpareDisk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SpareDisk)<<1)^uint64((m.SpareDisk>>63))))
 		i--
@@ -5598,6 +5605,9 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.SpareDisk != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SpareDisk))
+	}
+	if m.OthersDisk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OthersDisk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12732,6 +12742,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SpareDisk = int64(v)
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OthersDisk", wireType)
+			}
+			m.OthersDisk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OthersDisk |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
