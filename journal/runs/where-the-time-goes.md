@@ -193,3 +193,6 @@ The 1,142 was a starved generator's machine. In the run with 434, the leader's h
 
 **What gives way now is the applier.** It took 3.3 to 4.5 µs a write on these processors, and was 60 to 85% busy in profiles. A node with a slow or crowded core falls behind from about 180,000, and stops taking the log.
 The network is not the limit: a plain sender on the leader's machine got 450 MB a second to five regions. The sending thread was half busy. The loop was 65% busy at 180,000, with 13,000 slots a second, and a third once slots were larger.
+
+## A quicker applier, and voters with shares
+**The questions.** How much does the applier's first step raise what 30 machines carry? Does it help if a node goes on taking and passing on the log while its applier is briefly behind? And what do three shares, with no whole node, gain or cost there?
