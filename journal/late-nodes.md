@@ -23,6 +23,9 @@ Each report now says where a majority's horizons stand at its sender. That is a 
 
 The other readers do not follow the first. Half of the region stays under the voter, so reads need only one of the two copies to be on time, and the first reader may be on a bad host too.
 
+**A starved node still refused 7% of its reads** on 30 machines, beside healthy neighbours. Only five had failed on the link. Each then waited 2 s for the log, in which that node was seconds behind, and took its connection's pipeline with it.
+That node moved 4,000 calls in 24 s, and a call that had been moved three times could not outlast one refusal. Moves and refusals are now counted apart. That this was the cause is inferred.
+
 ## Options that lost
 - **A flag for "on time".** Flags are up to a beat old. When the leader hiccups, every node would take its neighbours to be on time, and all reads would cross the region for nothing. Not built.
 - **Forward every read in doubt.** It needs no report, and would also cover a node whose loop alone is stalled. It doubles the cost of all reads just when the whole cluster is late. Not built.

@@ -196,3 +196,7 @@ The network is not the limit: a plain sender on the leader's machine got 450 MB 
 
 ## A quicker applier, and voters with shares
 **The questions.** How much does the applier's first step raise what 30 machines carry? Does it help if a node goes on taking and passing on the log while its applier is briefly behind? And what do three shares, with no whole node, gain or cost there?
+
+Only the first has an answer, and a weak one. The second build had failed to compile, which went unseen until it was to run. The hosts grew more crowded from run to run, until the median reader lost 2 cores and one generator ran 12 s late.
+At 8e725e34, with whole nodes, 200,000 writes a second were 92% carried, with a typical write at 252 to 387 ms. The applier was 43 to 54% busy at about 200,000.
+With three shares and no whole node, 30 machines formed a cluster, loaded 10 million keys, and carried all of 100,000 writes by way of edges, with no wrong answer. In the two regions whose generators kept up, read p99 was 11 and 20 ms over `PING`'s. They carried 85% of 200,000.

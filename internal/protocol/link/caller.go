@@ -17,7 +17,7 @@ const (
 	tick        = 2 * time.Millisecond
 	tickPerCall = time.Microsecond
 
-	// A call goes to so many peers at most, so that an overload does not multiply itself.
+	// A call goes to so many peers at most for being late, and may be declined by as many, so that an overload does not multiply itself.
 	maxAttempts = 4
 
 	// unfitTime is how long a peer gets no calls of a kind for which it has said that it is Unfit. By then the view knows why.

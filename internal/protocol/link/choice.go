@@ -48,7 +48,7 @@ func (c *Caller) mayAsk(p *peer, call *Call, now time.Duration) bool {
 // Of those that are as near as the nearest, it takes the one with the fewest open calls, and equals take turns.
 // The leader is everybody's bottleneck, so it gets calls only if it is the only one of them.
 func (c *Caller) choose(call *Call, now time.Duration) (best *peer, least time.Duration) {
-	if call.attempts >= maxAttempts {
+	if len(call.declined) >= maxAttempts {
 		return nil, 0
 	}
 	var room [8]*peer
@@ -88,7 +88,7 @@ func (p *peer) isPreferredTo(other *peer, call *Call) bool {
 // betterPeer returns one that would clearly answer before the call's own, or nil. A tick more keeps calls from going to and fro.
 func (c *Caller) betterPeer(call *Call, now time.Duration) *peer {
 	to, least := c.choose(call, now)
-	if to == nil || call.peer.waitOf(call) <= tolerance(least)+tick {
+	if to == nil || call.attempts >= maxAttempts || call.peer.waitOf(call) <= tolerance(least)+tick {
 		return nil
 	}
 	return to

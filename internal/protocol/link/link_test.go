@@ -241,6 +241,22 @@ func TestACallerThatHearsAllPeersLateSoonStopsMovingItsCalls(t *testing.T) {
 	}
 }
 
+// A starved caller moves its calls often. Only the log would be left for them, and there it is far behind.
+func TestACallThatHasMovedOftenOutlastsARefusal(t *testing.T) {
+	r := newRig(t, at("a", ms), at("b", ms), at("c", ms), at("d", ms), at("e", ms))
+	call := &Call{Task: rigTask{r, "x"}}
+	r.caller.Start(call)
+	r.pass(200 * ms)
+	if call.attempts != maxAttempts {
+		t.Fatalf("it went to %d peers", call.attempts)
+	}
+	for _, status := range []Status{Declined, Answered} {
+		p := r.peers[call.peer.Node]
+		p.reply(p.exchange()-1, status, "value")
+	}
+	r.mustHaveEnded("x:value")
+}
+
 func TestACallEndsAtItsTimeout(t *testing.T) {
 	r := newRig(t, at("a", ms))
 	r.start("x", Call{})
