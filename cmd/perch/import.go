@@ -125,9 +125,7 @@ func (f *importFlags) importFile(cmd *cobra.Command, cluster *config.Cluster, in
 			return fmt.Errorf("--mirror and --merge need --from or an export, and --undo an export, but %w", err)
 		}
 		check.Piped, check.Open = isPiped, open
-		if size, err = check.Run(); err == nil && size == 0 && check.Format == bulk.JSONLines {
-			return errors.New("the input is empty, as after an export that has failed")
-		}
+		size, err = check.Run()
 		return err
 	})
 	if err != nil {

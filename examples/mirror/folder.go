@@ -30,8 +30,8 @@ type entry struct {
 
 // A header is the first line of an export.
 type header struct {
-	LogID, Prefix string
-	Position      int64
+	LogID, Prefix    string
+	Position, Closed int64
 }
 
 // A snapshot is the keys after an export and some entries.
@@ -162,7 +162,7 @@ func readExport(path string) (*snapshot, error) {
 	for err = lines.Decode(&s.header); err == nil; {
 		var line exportLine
 		if err = lines.Decode(&line); line.End {
-			s.known = s.Position
+			s.known, s.closed = s.Position, s.Closed
 			return s, nil
 		} else if err == nil {
 			err = line.addTo(s.keys)

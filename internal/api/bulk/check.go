@@ -61,6 +61,9 @@ func (c *Check) Run() (size int64, err error) {
 	if err == nil {
 		err = doubts.ofWhole()
 	}
+	if err == nil && input.lines.bytes == 0 && !c.Literal && (c.Piped || c.Format == JSONLines) {
+		err = errors.New("the input is empty, as after an export or another command that has failed: if that is meant, pass --literal")
+	}
 	if err == nil && findsRepeats {
 		err = repeats.find(func() *records { return c.open(c.Open()) })
 	}
@@ -123,7 +126,7 @@ func (d *doubts) add(rec *record) error {
 	}
 	switch {
 	case d.format == JSONLines:
-		return doubtReplacement(rec.key, rec.value)
+		return doubtReplacement(rec)
 	case d.count <= headerRows && namesColumns(rec, d.count == 1):
 		return doubtHeader(rec, d.count == 1 && !d.headerIsGone)
 	case d.headerIsGone && bytes.Equal(rec.key, d.header.key) && bytes.Equal(rec.value, d.header.value):
@@ -145,7 +148,7 @@ func (d *doubts) add(rec *record) error {
 			return fmt.Errorf("the quotes of %.60s may be data, or a spreadsheet's: save the file as CSV%s", field, orLiteral)
 		}
 	}
-	return doubtReplacement(rec.bareKey, rec.bareValue) // An escape can still give it.
+	return nil
 }
 
 func (d *doubts) addCSV(rec *record) error {
@@ -165,7 +168,7 @@ func (d *doubts) addCSV(rec *record) error {
 	case bytes.HasPrefix(rec.bareKey, []byte("# ")), string(rec.bareKey) == "sep=":
 		return fmt.Errorf("%.60q may be a key, or a note about the file: remove the line, or put quotes around the key", rec.key)
 	}
-	return doubtReplacement(rec.key, rec.value)
+	return doubtReplacement(rec)
 }
 
 // ofWhole returns what is doubtful about all the records together.
@@ -199,9 +202,9 @@ func doubtHeader(rec *record, isFirstRow bool) error {
 }
 
 // doubtReplacement finds the character that decoders put in place of what they cannot read.
-func doubtReplacement(key, value []byte) error {
+func doubtReplacement(rec *record) error {
 	const replacement = string(utf8.RuneError)
-	if bytes.Contains(key, []byte(replacement)) || bytes.Contains(value, []byte(replacement)) {
+	if bytes.Contains(rec.key, []byte(replacement)) || bytes.Contains(rec.value, []byte(replacement)) {
 		return errors.New("it has a broken character (U+FFFD): export the file again in UTF-8" + orLiteral)
 	}
 	return nil

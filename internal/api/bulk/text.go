@@ -93,7 +93,8 @@ func Text(input io.Reader) io.Reader {
 }
 
 func (l Layout) open(input io.Reader) *records {
-	r := &records{lines: &lines{text: bufio.NewReaderSize(Text(input), maxRecord)}, header: l.Header}
+	source := &original{}
+	r := &records{lines: &lines{text: bufio.NewReaderSize(Text(io.TeeReader(input, source)), maxRecord), source: source}, header: l.Header}
 	switch l.Format {
 	case CSV:
 		r.decoder = newCSVDecoder(r.lines)
@@ -143,7 +144,8 @@ func atLine(line int64, err error) error {
 
 // lines cuts text into lines, and counts them.
 type lines struct {
-	text *bufio.Reader
+	text   *bufio.Reader
+	source *original
 
 	// vet, if set, may refuse a line before a decoder sees it.
 	vet func(line []byte) error
@@ -169,6 +171,8 @@ func (l *lines) next() ([]byte, error) {
 		return nil, errTooLong
 	case err != nil && err != io.EOF:
 		return nil, err
+	case !l.source.goesOnWith(line):
+		return nil, errHalfCharacter
 	case l.vet != nil:
 		if err := l.vet(line); err != nil {
 			return nil, err

@@ -21,17 +21,19 @@ func inUTF16(order binary.AppendByteOrder, text string) string {
 
 func TestBrokenUTF16IsRefusedWithItsLine(t *testing.T) {
 	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
-		const whole = "k<>\t\\xef\\xbf\\xbd\n"
-		if got := read(Check{}, inUTF16(order, whole)); got != "[k😀=\uFFFD]" {
-			t.Errorf("whole characters: got %q", got)
-		}
-		broken := []string{inUTF16(order, whole+"j\tv") + "w"}
-		for _, rest := range []string{"j<\tv\ni\tv\n", "j>\tv\n", "j\t><\n", "j\t<<>\n", "j\tv<\ni\tv\n", "j\tv<"} {
-			broken = append(broken, inUTF16(order, whole+rest))
-		}
-		for _, text := range broken {
-			if got := read(Check{}, text); !strings.HasPrefix(got, "line 2: it has a broken character") {
-				t.Errorf("%q: got %q", text, got)
+		for _, check := range []Check{{}, {Literal: true}} {
+			const whole = "k<>\t\uFFFD\n"
+			if got := read(check, inUTF16(order, whole)); got != "[k😀=\uFFFD]" {
+				t.Errorf("whole characters: got %q", got)
+			}
+			broken := []string{inUTF16(order, whole+"j\tv") + "w"}
+			for _, rest := range []string{"j<\tv\ni\tv\n", "j>\tv\n", "j\t><\n", "j\t<<>\n", "j\tv<\ni\tv\n", "j\tv<"} {
+				broken = append(broken, inUTF16(order, whole+rest))
+			}
+			for _, text := range broken {
+				if got := read(check, text); !strings.HasPrefix(got, "line 2: it has a broken character") {
+					t.Errorf("%q: got %q", text, got)
+				}
 			}
 		}
 	}
@@ -45,6 +47,20 @@ func TestHalfAPairInJSONIsRefusedEvenIfLiteral(t *testing.T) {
 	} {
 		if got := read(check, `{"key":"k","value":"`+value+`"}`); !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", value, got, want)
+		}
+	}
+}
+
+func TestAReplacementCharacterInTabSeparatedTextIsData(t *testing.T) {
+	if got := read(Check{}, "k\t\uFFFD\n"); got != "[k=\uFFFD]" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnEmptyPipeIsRefusedUnlessItIsMeant(t *testing.T) {
+	for _, check := range []Check{{Piped: true}, {Piped: true, Literal: true}, {}} {
+		if got := read(check, ""); strings.Contains(got, "is empty") != (check.Piped && !check.Literal) {
+			t.Errorf("%+v: got %q", check, got)
 		}
 	}
 }

@@ -17,7 +17,7 @@ var errLongList = errors.New("the list is too long to undo in one step, so it is
 // A side is one key as one file has it.
 type side struct {
 	kind     string // empty if the file lacks it
-	deadline *string
+	deadline int64
 	members  int // so far
 
 	keys   *cursor
@@ -31,11 +31,7 @@ func sideOf(keys *cursor, name string) *side {
 	if p == nil || string(p.Key) != name {
 		return &side{isOver: true}
 	}
-	s := &side{kind: p.Type, keys: keys, unread: p.Words}
-	if p.Deadline != 0 {
-		s.deadline = new(strconv.FormatInt(p.Deadline, 10))
-	}
-	return s
+	return &side{kind: p.Type, deadline: p.Deadline, keys: keys, unread: p.Words}
 }
 
 func (s *side) isOneValue() bool { return s.kind == "string" || s.kind == "list" }
@@ -103,28 +99,48 @@ type keyDifference struct {
 }
 
 func (d keyDifference) add(ctx context.Context) error {
-	absent := &side{isOver: true}
-	deadline := change{key: d.key, kind: "deadline", before: d.before.deadline}
-	if d.before.kind == d.after.kind {
-		deadline.after = d.after.deadline
-	} else if err := (keyDifference{d.undoer, d.key, absent, d.after}).addContents(ctx, false); err != nil {
-		return err
-	} else {
-		d.after = absent
+	if d.before.kind != d.after.kind {
+		return d.addReplacement(ctx)
 	}
-	isRedated := orEmpty(deadline.before) != orEmpty(deadline.after)
+	isRedated := d.before.deadline != d.after.deadline
 	if err := d.addContents(ctx, isRedated); err != nil || !isRedated {
 		return err
 	}
-	if d.after == absent { // If the key has other members, a client has made it anew, and it must not end with the old one.
-		deadline.name = strconv.Itoa(d.before.members)
+	c := change{key: d.key, kind: "deadline", before: spell(d.before.deadline), after: spell(d.after.deadline)}
+	if isShortened := d.before.deadline != 0 && (d.after.deadline == 0 || d.before.deadline < d.after.deadline); isShortened {
+		c.name = strconv.Itoa(d.before.members) // Any others are a client's, who has counted on the longer life.
 	}
-	return d.undoer.addInTurn(ctx, deadline)
+	return d.undoer.addInTurn(ctx, c)
+}
+
+// addReplacement takes the later key away, and then makes the earlier one. Either may be absent.
+func (d keyDifference) addReplacement(ctx context.Context) error {
+	absent := &side{isOver: true}
+	err := keyDifference{d.undoer, d.key, absent, d.after}.addContents(ctx, false)
+	if err == nil && d.after.deadline != 0 && !d.after.isOneValue() { // Members that clients have added must not end with it.
+		err = d.undoer.addInTurn(ctx, change{key: d.key, kind: "deadline", after: spell(d.after.deadline), ofKind: d.after.kind})
+	}
+	if err == nil {
+		err = keyDifference{d.undoer, d.key, d.before, absent}.addContents(ctx, false)
+	}
+	if err != nil || d.before.deadline == 0 {
+		return err
+	}
+	// The key has got its deadline as it was made. This only names one that a client had made anew.
+	return d.undoer.addInTurn(ctx, change{key: d.key, kind: "deadline", before: spell(d.before.deadline), after: spell(d.before.deadline)})
+}
+
+func spell(deadline int64) *string {
+	if deadline == 0 {
+		return nil
+	}
+	return new(strconv.FormatInt(deadline, 10))
 }
 
 // addContents is for two sides of one type, of which either may be absent.
 func (d keyDifference) addContents(ctx context.Context, isRedated bool) error {
 	c := change{key: d.key, kind: cmp.Or(d.before.kind, d.after.kind), needsKey: d.before.kind == d.after.kind}
+	c.newKeysDeadline = orEmpty(spell(d.before.deadline))
 	switch {
 	case c.kind == "":
 		return nil

@@ -38,6 +38,9 @@ type change struct {
 	after, before *string
 	needsKey      bool // it is left if the key has been deleted since
 	weight        int
+
+	newKeysDeadline string // for a key that this change makes
+	ofKind          string // with a deadline: if set, there is nothing to do for a key of another type, or none
 }
 
 type undoneKey struct {
@@ -147,7 +150,7 @@ func (u *undoer) runScript(ctx context.Context, changes []change) error {
 		if i == 0 || c.key != changes[i-1].key {
 			keys = append(keys, c.key.name)
 		}
-		args = append(args, strconv.Itoa(len(keys)), c.kind, c.name, c.flags(), orEmpty(c.after), orEmpty(c.before))
+		args = append(args, strconv.Itoa(len(keys)), c.kind, c.name, c.flags(), orEmpty(c.after), orEmpty(c.before), c.newKeysDeadline+c.ofKind)
 	}
 	reply, err := u.run.Eval(ctx, undoScript, keys, args)
 	switch {

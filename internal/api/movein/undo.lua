@@ -50,9 +50,10 @@ local function undoDeadline(key, present, members, after, before)
 end
 
 local outcomes, left = {}, {}
-for i = 1, #ARGV, 6 do
+for i = 1, #ARGV, 7 do
   local key, kind, name, flags = KEYS[tonumber(ARGV[i])], ARGV[i + 1], ARGV[i + 2], tonumber(ARGV[i + 3])
   local after, before, needsKey = flags % 2 == 1 and ARGV[i + 4], flags % 4 >= 2 and ARGV[i + 5], flags >= 4
+  local newKeysDeadline, ofKind = ARGV[i + 6], ARGV[i + 6]
   local present, outcome = call('TYPE', key).ok, 2
   if kind ~= 'deadline' then
     local now = present == kind and read(kind, key, name)
@@ -60,8 +61,11 @@ for i = 1, #ARGV, 6 do
       outcome = 0
     elseif now == after and (present == kind or present == 'none' and not needsKey) then
       write(kind, key, name, before, present == kind)
+      if present == 'none' and newKeysDeadline ~= '' then call('PEXPIREAT', key, newKeysDeadline) end
       outcome = 1
     end
+  elseif ofKind ~= '' and ofKind ~= present then
+    outcome = 0
   elseif not left[key] then
     outcome = undoDeadline(key, present, name, after, before)
   end

@@ -22,12 +22,12 @@ type Entry struct {
 	Score func(kept []byte) []byte
 }
 
-// Append appends the entry's effects on the keys with a prefix, as commands in the Redis protocol.
-func (e *Entry) Append(dst, prefix []byte) []byte {
+// Append appends the entry's effects on the reader's own keys, as commands in the Redis protocol.
+func (e *Entry) Append(dst []byte, isForeign func(key []byte) bool) []byte {
 	r := reader(e.Notes)
 	var own []changedKey
 	for _, key := range e.Keys {
-		if outcome := r.outcome(); bytes.HasPrefix(key, prefix) {
+		if outcome := r.outcome(); !isForeign(key) {
 			own = append(own, changedKey{key: key, Outcome: outcome})
 		}
 	}
@@ -40,7 +40,7 @@ func (e *Entry) Append(dst, prefix []byte) []byte {
 		}
 	}
 	w := writer{Entry: e, out: dst}
-	w.rename(own, prefix)
+	w.rename(own, isForeign)
 	for i := range own {
 		w.change(&own[i])
 	}
@@ -130,7 +130,7 @@ func (w *writer) commands(name string, key []byte, words [][]byte, wordsPerItem 
 func number[T int | int64](n T) []byte { return strconv.AppendInt(nil, int64(n), 10) }
 
 // rename comes before all other effects, while the sources still have what they had.
-func (w *writer) rename(own []changedKey, prefix []byte) {
+func (w *writer) rename(own []changedKey, isForeign func(key []byte) bool) {
 	var moved []*changedKey
 	for i := range own {
 		if own[i].base == baseMoved {
@@ -143,7 +143,7 @@ func (w *writer) rename(own []changedKey, prefix []byte) {
 		k.IsRetimed = true
 		switch {
 		case bytes.Equal(k.source, k.key):
-		case !bytes.HasPrefix(k.source, prefix), overwritten[string(k.source)]:
+		case isForeign(k.source), overwritten[string(k.source)]:
 			k.base = baseUnseen
 		default:
 			w.command("RENAME", k.source, k.key)

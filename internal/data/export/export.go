@@ -28,6 +28,7 @@ type Header struct {
 	LogID    string // as LOGID gives it; empty in an export from backups
 	Prefix   string
 	Position uint64 // of the stream's last entry whose effect is there
+	Closed   int64  // keys with a deadline through this time were absent to reads
 }
 
 // Width returns the words in one member of a type, or zero if there is no such type.

@@ -78,6 +78,8 @@ func (l *line) parseField(name []byte) {
 		l.header.Prefix, l.hasPrefix = string(l.word()), true
 	case "position":
 		l.header.Position = uint64(l.number(0))
+	case "closed":
+		l.header.Closed = l.number(0)
 	case "end":
 		l.isEnd = l.truth()
 	case "keys":

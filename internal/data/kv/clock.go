@@ -57,12 +57,19 @@ func parseClock(record []byte) (c savedClock) {
 	return c
 }
 
-func (c *logClock) load(state machine.Scanner) {
-	c.saved = savedClock{}
+func loadClock(state machine.Scanner) (saved savedClock) {
 	state.Scan(machine.Records, []byte{recordClock}, []byte{recordClock + 1}, func(_, record []byte) bool {
-		c.saved = parseClock(record)
+		saved = parseClock(record)
 		return false
 	})
+	return saved
+}
+
+// SavedClosedTime is Machine.ClosedTime for a state on disk.
+func SavedClosedTime(state machine.Scanner) int64 { return loadClock(state).closed }
+
+func (c *logClock) load(state machine.Scanner) {
+	c.saved = loadClock(state)
 	c.newest.Store(c.saved.newest)
 	c.closed.Store(c.saved.closed)
 }

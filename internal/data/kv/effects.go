@@ -102,8 +102,8 @@ func (o *op) describeText(outcome *effects.Outcome, key, text []byte, args [][]b
 	return rest
 }
 
-// appendEffects gives those of an entry on the keys with a prefix. args is its command.
-func (e *savedEntry) appendEffects(dst, prefix []byte, args [][]byte) []byte {
+// appendEffects gives those of an entry on the keys of a prefix. args is its command.
+func (e *savedEntry) appendEffects(dst []byte, isForeign func(key []byte) bool, args [][]byte) []byte {
 	keys, every := e.changedKeys()
 	switch {
 	case every:
@@ -112,7 +112,7 @@ func (e *savedEntry) appendEffects(dst, prefix []byte, args [][]byte) []byte {
 		return resp.AppendCommand(dst, args...)
 	}
 	entry := effects.Entry{Position: e.position, Args: args, Keys: keys, Notes: e.notes, Score: spellScore}
-	return entry.Append(dst, prefix)
+	return entry.Append(dst, isForeign)
 }
 
 func spellScore(kept []byte) []byte { return resp.AppendFloat(nil, scoreOf(kept)) }

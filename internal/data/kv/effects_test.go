@@ -445,6 +445,18 @@ func TestTheListingOfARenameHasWorkOfItsOwn(t *testing.T) {
 	}
 }
 
+// An export lacks them, so a copy that began during an import would take a part of a collection for all of it.
+func TestAnImportsSpareKeysAreInNoPrefix(t *testing.T) {
+	n, spare := newNodeAt(t, version.Effects), SpareKeys("", 0)[0]
+	n.scripts.listingWork = 0
+	if effects := n.effectsOf("SADD "+spare+numbered(" a#", 0, 2000), ""); len(effects) > 0 {
+		t.Errorf("a part has the effects %.100s", fmt.Sprint(effects))
+	}
+	if got := fmt.Sprint(n.effectsOf("RENAME "+spare+" a", "")); got != "[[RELOAD a]]" {
+		t.Errorf("the last step has the effects %q", got)
+	}
+}
+
 func TestAHugeCollectionThatIsRenamedIntoAPrefixHasItsMembers(t *testing.T) {
 	knownbug.Shows(t, "a-huge-rename-has-no-members-in-the-feed", "the feed does not have", func(t *testing.T) {
 		n, keys := newNodeAt(t, version.Effects), model.Keys{}

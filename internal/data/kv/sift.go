@@ -181,7 +181,10 @@ func (s *sieve) ownKeys(e *savedEntry) (keys [][]byte, every bool) {
 	return slices.DeleteFunc(keys, s.isForeign), every
 }
 
-func (s *sieve) isForeign(key []byte) bool { return !bytes.HasPrefix(key, s.prefix) }
+// isForeign is true of an import's spare keys for every prefix, since no export has them.
+func (s *sieve) isForeign(key []byte) bool {
+	return !bytes.HasPrefix(key, s.prefix) || bytes.HasPrefix(key, []byte(sparePrefix))
+}
 
 // appendPart gives as much of an entry as concerns the prefix alone.
 func (s *sieve) appendPart(dst []byte, w *entryWriter, e *savedEntry) []byte {
@@ -202,7 +205,7 @@ func (s *sieve) appendPart(dst []byte, w *entryWriter, e *savedEntry) []byte {
 		w.addResult(e)
 	}
 	if e.hasEffects {
-		w.text = e.appendEffects(w.text[:0], s.prefix, w.args)
+		w.text = e.appendEffects(w.text[:0], s.isForeign, w.args)
 		w.add(fieldEffects, w.text)
 		w.text = strconv.AppendInt(w.text[:0], e.closed, 10)
 		w.addPair("closed", w.text)

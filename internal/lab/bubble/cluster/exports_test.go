@@ -301,6 +301,12 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 		"a counter":          {"SET K 5", "SET K 0", "INCR K", "SET K 1", true},
 		"deleted since":      {"SADD K a b", "SREM K a", "DEL K", "", true},
 		"made anew":          {"SADD K a; PEXPIREAT K" + later, "DEL K", "SADD K bought", "SADD K a bought", true},
+		"bought for good":    {"SET K 1 PXAT" + later, "DEL K", "SET K 1", "SET K 1", true},
+		"member for good":    {"SADD K a; PEXPIREAT K" + later, "DEL K", "SADD K a", "SADD K a", true},
+		"added for good":     {"SADD K a; PEXPIREAT K" + later, "PERSIST K", "SADD K bought", "SADD K a bought", true},
+		"made with a life":   {"", "HSET K junk 1; PEXPIREAT K" + later, "HSET K bought 1", "HSET K bought 1", false},
+		"value with a life":  {"", "SET K 1 PXAT" + later, "INCR K", "SET K 2 PXAT" + later, true},
+		"deleted with life":  {"RPUSH K a; PEXPIREAT K" + later, "SET K 1 PXAT 2000000000001", "", "RPUSH K a; PEXPIREAT K" + later, false},
 		"set anew":           {"SET K 1 PXAT" + later, "PERSIST K", "SET K 2", "SET K 2", true},
 		"all members":        {"SADD K a; PEXPIREAT K" + later, "SADD K b; SREM K a", "", "SADD K a; PEXPIREAT K" + later, false},
 		"fewer members":      {"SADD K a b; PEXPIREAT K" + later, "SADD K c; SREM K a b", "", "SADD K a b; PEXPIREAT K" + later, false},
@@ -333,6 +339,19 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 			t.Errorf("it named %q, and not %q", troubles, left)
 		}
 		c.expectSame("the cluster", c.contents(app, ""), c.contents(model, ""))
+	})
+}
+
+// Keys with one deadline vanish together, but are cleared away a few at a time.
+func TestAnExportSaysWhichKeysHadEnded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, app := startAlone(t, "export")
+		c.run(app, "SET trial 1 PX 1000; SET pass 1 PX 9000")
+		deadline := app.PExpireTime(t.Context(), "trial").Val().Milliseconds()
+		time.Sleep(2 * time.Second)
+		if closed := c.export("").Closed; closed < deadline || closed > time.Now().UnixMilli() {
+			t.Errorf("a key has ended at %d, and the export is closed through %d", deadline, closed)
+		}
 	})
 }
 

@@ -10,7 +10,7 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"R39/only_the_prefixes_keys", results, unitTest, []patch{
-			{"effects.Entry.Append", `bytes.HasPrefix(key, prefix)`, `true`},
+			{"effects.Entry.Append", `!isForeign(key)`, `true`},
 		}},
 		{"R39/no_name_that_came_and_went", results, unitTest, []patch{
 			{"effects.writer.changeItems", ` && wasThere[i]`, ``},
@@ -22,7 +22,7 @@ func init() {
 			{"effects.sketch.find", `!runOf(s.splitAt(rank)).isNew`, `false`},
 		}},
 		{"R39/no_rename_from_another_prefix", "kv.TestARenameListsOnlySoMuch", unitTest, []patch{
-			{"effects.writer.rename", `!bytes.HasPrefix(k.source, prefix), `, ``},
+			{"effects.writer.rename", `isForeign(k.source), `, ``},
 		}},
 		{"R39/no_rename_of_what_is_overwritten", "kv.TestHugeCollectionsThatAreSwappedOrNewKeepAMirrorRight", unitTest, []patch{
 			{"effects.writer.rename", `, overwritten[string(k.source)]:`, `:`},
@@ -68,6 +68,9 @@ func init() {
 		}},
 		{"R39/each_prefix_needs_the_right_to_read", "server.TestEveryCommandKeepsToThePrefixes", unitTest, []patch{
 			{"server.conn.permitStreams", `c.permitKeys(access.Read, prefixes)`, `c.permitKeys(access.Read, prefixes[:1])`},
+		}},
+		{"R39/spare_keys_are_in_no_prefix", "kv.TestAnImportsSpareKeysAreInNoPrefix", unitTest, []patch{
+			{"kv.sieve.isForeign", ` || bytes.HasPrefix(key, []byte(sparePrefix))`, ``},
 		}},
 		{"R39/a_group_is_its_creators", "server.TestAGroupIsItsCreatorsOrAnAdmins", unitTest, []patch{
 			{"kv.xgroup", `g.isOthers(o.user)`, `false`},

@@ -27,7 +27,11 @@ func init() {
 			{"movein.copier.writeBatch", `isTooMuchWork(refusal)`, `false`},
 		}},
 		{"export/an_undo_revives_no_deleted_key", since, unitTest, []patch{{"movein.change.flags", `c.needsKey`, `false`}}},
-		{"export/an_undo_ends_no_new_key", since, unitTest, []patch{{"movein.keyDifference.add", `d.after == absent`, `false`}}},
+		{"export/an_undo_ends_no_new_key", since, unitTest, []patch{
+			{"movein.keyDifference.addReplacement", `, after: spell(d.before.deadline)})`, `})`},
+		}},
+		{"export/an_undo_ends_no_new_member", since, unitTest, []patch{{"movein.keyDifference.add", `; isShortened {`, `; isShortened && false {`}}},
+		{"export/no_new_member_ends_with_an_undone_key", since, unitTest, []patch{{"movein.keyDifference.addReplacement", `d.after.deadline != 0`, `false`}}},
 		{"export/an_undo_ends_no_new_value", since, unitTest, []patch{{"movein.keyDifference.addValue", `(isLong || !isRedated)`, `true`}}},
 	}...)
 }
