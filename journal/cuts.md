@@ -15,7 +15,9 @@ Scans, backups, exports, audits and snapshots each took one whole node for grant
 Requests name their bins and the key to go on from, and keepers remember nothing. So a second keeper, which also holds the cut, takes over in the middle of a backup.
 
 **The first version needed a majority, and that was a hole.** The simulator of replicas found a voter that lagged behind the trimmed log, whose share no single node contained, and without which there was no majority.
-But then nothing is released, so running keepers stand at one slot. An asker that is not ready now uses those that have saved exactly what it has. `perch backup --salvage` gets that for free.
+But then nothing is released, so running keepers stand at one slot. The asker now uses those that have saved exactly what it has. `perch backup --salvage` gets that for free.
+
+The second version did so only if the asker was not ready, and a tester found it stuck for good: a voter that needs a snapshot still grants leases, so its peers were ready. Now the two kinds are tried in turn, and the log first gets one second.
 
 ## Where the parts meet
 

@@ -167,11 +167,11 @@ func readShowing(ctx context.Context, path string, notes io.Writer, title string
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = file.Close() })()
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, func() { _ = file.Close() })()
 	_, _ = file.Seek(0, io.SeekStart) // for a scratch.File; a pipe is at its start anyway
 	bar := progress.NewBytes(notes, title, info.Size())
 	defer bar.Finish()

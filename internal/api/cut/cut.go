@@ -5,9 +5,9 @@
 //  3. It sends requests, each for some bins. Any keeper that holds the cut and has those bins can answer.
 //  4. It hangs up, and the keepers let go.
 //
-// A node that has no lease cannot count on the log, and a majority may be waiting for the very snapshot that it is
-// asked for. But then nothing is being released. So it makes a *still* cut: it holds its saved state, and each keeper
-// that has saved exactly as much does the same. That serves snapshots, and promises nothing about later writes.
+// The log may stand still, even because the majority waits for the very snapshot that is asked for. But then nothing
+// is being released. So the asker makes a *still* cut: it holds its saved state, and each keeper that has saved
+// exactly as much does the same. That promises nothing about later writes.
 //
 // Any other cut follows every write that was acknowledged before it was opened. No keeper remembers anything between two
 // requests, so another can take over at any time. Scans, backups, exports and snapshots all read cuts.

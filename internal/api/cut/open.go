@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -29,6 +30,9 @@ type terms struct {
 	// patience is how long a keeper may take to save the cut, or be silent if no other has its keys.
 	patience time.Duration
 
+	// logPatience is how long the log may take over the cut. With none, the cut is still.
+	logPatience time.Duration
+
 	// barrier, if set, is a slot that is late enough. One whole peer then needs no cut.
 	barrier wire.Slot
 
@@ -43,7 +47,12 @@ type terms struct {
 const (
 	scanPatience = 3 * time.Second
 	copyPatience = 25 * time.Second
+
+	// With the tries before it, this is less than a receiver waits for the start of a snapshot.
+	maxLogPatience = 8 * time.Second
 )
+
+var errLogStands = fmt.Errorf("%w: the log does not move", machine.ErrTryAgain)
 
 // A LackError says that some keys are out of reach.
 type LackError struct {
@@ -62,12 +71,28 @@ func (e *LackError) Error() string {
 
 // Open returns a cut that has some bins, for a long read. It lasts until ctx ends.
 // A second keeper of each bin holds it too, and takes over if the first fails.
-func (n *Node) Open(ctx context.Context, bins share.Span) (store.Cut, error) {
-	var cut *Session
-	err := n.try(ctx, terms{bins: bins, copies: 2, patience: copyPatience}, func(s *Session) error {
-		cut = s
-		return nil
-	})
+//
+// Nothing that a node knows of itself shows whether the log can move: a voter that needs a snapshot still grants leases.
+// So it tries a logged cut and a still one in turn, and gives the log twice as long each time.
+func (n *Node) Open(ctx context.Context, bins share.Span) (cut store.Cut, err error) {
+	attempt := func(logPatience time.Duration) error {
+		return n.try(ctx, terms{bins: bins, copies: 2, patience: copyPatience, logPatience: logPatience}, func(s *Session) error {
+			cut = s
+			return nil
+		})
+	}
+	for wait := time.Second; isServing(n.Status()); wait *= 2 {
+		if err = attempt(wait); !errors.Is(err, errLogStands) {
+			return cut, err
+		}
+		if attempt(0) == nil {
+			return cut, nil
+		}
+		if 2*wait > maxLogPatience {
+			return nil, err
+		}
+	}
+	err = attempt(0)
 	return cut, err
 }
 
@@ -75,7 +100,7 @@ func (n *Node) Open(ctx context.Context, bins share.Span) (store.Cut, error) {
 func (n *Node) Briefly(ctx context.Context, barrier wire.Slot, use func(*Session) error) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	return n.try(ctx, terms{bins: share.Whole.Span(), copies: 1, patience: scanPatience, barrier: barrier}, use)
+	return n.try(ctx, terms{bins: share.Whole.Span(), copies: 1, patience: scanPatience, logPatience: maxLogPatience, barrier: barrier}, use)
 }
 
 // EstimateKeys returns about how many keys the clients have.
@@ -168,8 +193,10 @@ func (n *Node) open(s *Session, status *replica.Status, peers []replica.PeerStat
 		return err
 	}
 	if g.Cut != 0 {
-		if err := n.Log(s.ctx, kv.CutCommand(g.Cut)); err != nil {
-			return err
+		logging, cancel := context.WithTimeoutCause(s.ctx, s.logPatience, errLogStands)
+		defer cancel()
+		if err := n.Log(logging, kv.CutCommand(g.Cut)); err != nil {
+			return cmp.Or(context.Cause(logging), err)
 		}
 		saving, cancel := context.WithTimeoutCause(s.ctx, s.patience, errors.New("this node's disk is too far behind"))
 		defer cancel()
@@ -188,7 +215,7 @@ func (n *Node) takePart(s *Session, status *replica.Status, g *greeting) (err er
 	s.own, s.keepers = &part{Node: n, asker: status.Node}, []*keeper{{node: status.Node, share: status.Share}}
 	switch {
 	case s.isRough:
-	case s.barrier != 0 || isServing(status):
+	case s.logPatience > 0:
 		g.Cut = rand.Uint64() | 1
 		s.own.held = n.Store.ExpectCut(s.ctx, g.Cut)
 	default:

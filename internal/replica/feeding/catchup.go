@@ -130,8 +130,12 @@ func (f *Feeder) ChooseSource(mayJoin func(*peers.Peer) bool) wire.NodeID {
 		c.refusers = nil
 	}
 	// A peer with the whole share is best, unless it needs a snapshot itself. Any other must gather the share (R38).
-	runs := f.peers.Nearest(peers.Saying(wire.Leased)) != nil
-	if f.peers.Nearest(func(p *peers.Peer) bool { return offers(p) && (p.Is(wire.Current) || !runs) }) == nil {
+	isAbreast := func(p *peers.Peer) bool {
+		return f.peers.Nearest(func(q *peers.Peer) bool {
+			return q.Cluster() == p.Cluster() && q.Report().Released > p.Report().Released
+		}) == nil
+	}
+	if f.peers.Nearest(func(p *peers.Peer) bool { return offers(p) && (p.Is(wire.Current) || isAbreast(p)) }) == nil {
 		supplies = canSupplyOrGather
 	}
 	fit := func(p *peers.Peer) bool {

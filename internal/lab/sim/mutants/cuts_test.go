@@ -25,6 +25,7 @@ func init() {
 		{"R38/a_session_has_every_bin", backup, unitTest, []patch{{"cut.Session.divide", `lacking != nil`, `false`}}},
 		{"R38/a_step_ends_where_any_part_does", byParts, unitTest, []patch{{"kv.Scan.combine", `stopAt(p.Next)`, ``}}},
 		{"R38/a_still_cut_is_of_one_slot", same, unitTest, []patch{{"cut.Node.newPart", `p.held.Checkpoint().Slot != g.Still`, `false`}}},
+		{"R38/a_cut_needs_no_majority", "cut.TestReadyNodesMakeACutWhetherTheLogStandsStillOrIsSlow", unitTest, []patch{{"cut.Node.Open", `attempt(0) == nil`, `false`}}},
 		{"R38/a_cut_has_one_result", same, unitTest, []patch{{"cut.part.reach", ` || at.Changes != r.Changes`, ``}}},
 		{"R38/a_cut_is_of_one_cluster", same, unitTest, []patch{{"cut.Node.checkFit", `status.Cluster != g.Cluster`, `false`}}},
 		{"R38/no_keeper_in_a_dispute", same, unitTest, []patch{{"cut.part.checkStillFit", `status.Flags.Has(wire.Disputed)`, `false`}}},
