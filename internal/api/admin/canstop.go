@@ -25,6 +25,9 @@ func (s *Survey) CanStop(target string) error {
 	}
 	var stopping []string
 	for _, m := range members {
+		if err := s.checkSpare(m); err != nil {
+			return fmt.Errorf("%s must not stop: %w", target, err)
+		}
 		stopping = append(stopping, m.Name)
 	}
 	if err := s.checkMajorityWithout(stopping); err != nil {

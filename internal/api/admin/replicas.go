@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -44,21 +43,13 @@ func (m muster) down(voter wire.NodeID) (nodes []wire.Member) {
 	return nodes
 }
 
-// copies returns how many replicas have all their nodes with a bin running.
-func (m muster) copies(bin share.Bin) (n int) {
-	for _, voter := range m.Voters {
-		if !slices.ContainsFunc(m.down(voter.Node), func(down wire.Member) bool { return down.Share.Has(bin) }) {
-			n++
-		}
-	}
-	return n
-}
+func (m muster) runs(member wire.Member) bool { return m.isRunning(string(member.Node)) }
 
-// fewestCopies is copies for the bin that has the fewest.
+// fewestCopies is Copies for the bin that has the fewest.
 func (m muster) fewestCopies() int {
 	fewest := len(m.Voters)
 	for _, bin := range share.Edges(roster.SharesOf(m.Members)) {
-		fewest = min(fewest, m.copies(bin))
+		fewest = min(fewest, m.Copies(bin, m.runs))
 	}
 	return fewest
 }
@@ -81,8 +72,7 @@ func (m muster) shortages() (warnings []string) {
 	if fewest := m.fewestCopies(); fewest < m.Majority() {
 		var needed []string
 		for _, member := range m.Members {
-			isShort := func(bin share.Bin) bool { return member.Share.Has(bin) && m.copies(bin) < m.Majority() }
-			if roster.ReplicaOf(member) != "" && !m.isRunning(string(member.Node)) && slices.ContainsFunc(share.Edges(roster.SharesOf(m.Members)), isShort) {
+			if roster.ReplicaOf(member) != "" && !m.runs(member) && m.IsShort(member.Share, m.runs) {
 				needed = append(needed, fmt.Sprintf("%s (%v)", member.Node, member.Share))
 			}
 		}
@@ -96,11 +86,19 @@ func (m muster) shortages() (warnings []string) {
 	return warnings
 }
 
+func (s *Survey) checkSpare(member Member) error {
+	m := s.muster()
+	return m.CheckSpare(member.wire(), m.runs)
+}
+
 // howToRebuild says how a node comes to store the share that a file gives it.
 func (s *Survey) howToRebuild(n config.Node) string {
 	const rebuild = "stop it, empty its folder and start it with this file"
 	m, _ := s.member(n.Name)
 	voter := roster.ReplicaOf(m.wire())
+	if err := s.checkSpare(m); err != nil {
+		return "do not empty its folder yet, since " + err.Error()
+	}
 	if voter == "" {
 		return "to change that, " + rebuild
 	}

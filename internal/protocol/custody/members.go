@@ -31,7 +31,7 @@ func Without(view *roster.View, node wire.NodeID, words Words) ([]wire.Member, e
 	removed, _ := view.Member(node)
 	rest := slices.DeleteFunc(slices.Clone(view.Members), func(m wire.Member) bool { return m.Node == node })
 	if roster.ReplicaOf(removed) == "" {
-		return rest, nil
+		return rest, view.CheckSpare(removed, words.isRunning)
 	}
 	members := roster.Completed(rest, roster.ReplicaOf(removed), words.isRunning)
 	if err := roster.CheckComplete(members, removed.Completes); err != nil {

@@ -49,6 +49,32 @@ func (v *View) Lacks(voter wire.NodeID, counts func(wire.Member) bool) []share.S
 	return share.Lacking(SharesOf(where(nodes, counts)), SharesOf(nodes), 1)
 }
 
+// Copies returns how many replicas have a bin, counting those whose nodes with that bin are all running.
+func (v *View) Copies(bin share.Bin, isRunning func(wire.Member) bool) (n int) {
+	for _, voter := range v.Voters {
+		if !slices.ContainsFunc(v.Replica(voter.Node), func(m wire.Member) bool { return m.Share.Has(bin) && !isRunning(m) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// IsShort reports whether most replicas lack some bin of a share on their running nodes.
+func (v *View) IsShort(part share.Share, isRunning func(wire.Member) bool) bool {
+	return v.IsSplit() && slices.ContainsFunc(share.Edges(SharesOf(v.Members)), func(bin share.Bin) bool {
+		return part.Has(bin) && v.Copies(bin, isRunning) < v.Majority()
+	})
+}
+
+// CheckSpare returns an error if a member is a running spare that the cluster should not lose just now.
+// The keepers that are down may be gone for good, and it can take their place.
+func (v *View) CheckSpare(m wire.Member, isRunning func(wire.Member) bool) error {
+	if ReplicaOf(m) == "" && isRunning(m) && v.IsShort(m.Share, isRunning) {
+		return fmt.Errorf("%s has one of the last copies of some keys: first start or replace the nodes that perch status names", m.Node)
+	}
+	return nil
+}
+
 // Anyone is the condition that every member meets.
 func Anyone(wire.Member) bool { return true }
 

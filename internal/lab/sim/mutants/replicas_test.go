@@ -9,6 +9,7 @@ func init() {
 		naming    = "roster.TestAJoinNamesTheKeepersThatItsReplicaNeeds"
 		fullDisk  = "store.TestAFullDiskKeepsTheLogThatKeepersNeed"
 		replacing = "cluster.TestAReplicaIsReplacedByAnother"
+		spare     = "cluster.TestASpareIsKeptWhileMostReplicasLackItsKeys"
 		search    = "sim.TestR37AKeeperFindsTheLogAtAVoter"
 		lostLog   = "sim.TestR37AVoterThatLostItsLogIsBadUntilTheKeepersHaveIt"
 		newShare  = "sim.TestR37AFolderWithAnotherShareIsBadAcrossARestart"
@@ -24,6 +25,8 @@ func init() {
 		{"a_join_names_keepers", naming, unitTest, patch{"roster.View.WithShare", `voter != ""`, `false`}},
 		{"keepers_are_in_their_voters_region", naming, unitTest, patch{"roster.Completed", `m.Region == members[i].Region`, `true`}},
 		{"a_change_keeps_the_keepers_of_a_join", naming, unitTest, patch{"roster.View.WithMembership", `v.keepsKeepers(next)`, `true`}},
+		{"a_needed_spare_is_not_removed", spare, unitTest, patch{"custody.Without", `view.CheckSpare(removed, words.isRunning)`, `nil`}},
+		{"a_needed_spare_is_not_stopped", spare, unitTest, patch{"admin.Survey.checkSpare", `m.runs`, `roster.Anyone`}},
 
 		// What is safe.
 		{"voters_keep_unsafe_slots", model, unitTest, patch{"custody.Node.Needed", `n.isPartialVoterIn(n.view)`, `false`}},
