@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Measures how a region grows: a voter and its keepers, one for each share, on disks of one size and speed. Run it with 1, 2 and 4.
-# It loads keys in proportion, overwrites them evenly with the disks capped, and then adds keys until the disks are full.
+# It loads keys in proportion, and overwrites them evenly with the disks capped. With DURATION=0, it adds keys until the disks are full.
 #
 #	internal/lab/cases/shares.sh PERCH SHARES
 #
 # It needs Linux with the first version of cgroups, and root. Each disk is a loop device, on a file under $TMPDIR. Values are 300 bytes.
 #
 #	KEYS=2400000     for each share
-#	DISK=1800M       each node's
+#	DISK=4G          each node's
 #	RATE=20000000    the bytes that it may write in a second
 #	DURATION=600     seconds of overwrites
 #	MEMORY=512MiB    each node's --memory
@@ -31,10 +31,10 @@ for i in $(seq "$shares"); do
 done >>"$file"
 
 for i in $(seq "$shares"); do
-	truncate -s "${DISK:-1800M}" "$dir/$i.image"
+	truncate -s "${DISK:-4G}" "$dir/$i.image"
 	mkfs.ext4 -q -m 0 -E lazy_itable_init=0,lazy_journal_init=0 "$dir/$i.image"
 	mkdir "$dir/$i.mount"
-	mount -o loop "$dir/$i.image" "$dir/$i.mount"
+	mount -o loop,discard "$dir/$i.image" "$dir/$i.mount"
 	device=$(mountpoint -d "$dir/$i.mount")
 	[[ $(<"/sys/dev/block/$device/loop/backing_file") == "$(realpath "$dir/$i.image")" ]]
 	devices+=("$device")
@@ -54,16 +54,18 @@ write() { # number until
 cap() { for device in "${devices[@]}"; do echo "$device $1" >"$group/blkio.throttle.write_bps_device"; done; }
 written() { awk '{ printf "%.0f", $7 * 512 }' "/sys/dev/block/${devices[-1]}/stat"; }
 
+if ((duration == 0)); then
+	for ((keys = 0; ; )); do
+		keys=$((keys + $(write 'keys + NR' 'NR > 50000')))
+		if "$perch" status --config "$file" --json | grep '"disk_full": *true' >/dev/null; then break; fi
+	done
+	echo "$shares shares: the disks are full at $keys keys"
+	exit
+fi
+
 loaded=$(write NR 'NR > keys')
 cap "${RATE:-20000000}"
 before=$(written) began=$SECONDS
 writes=$(write '1 + int(rand() * keys)' 'NR % 1000 == 0 && systime() >= end')
 bytes=$(($(written) - before)) took=$((SECONDS - began))
 echo "$shares shares, $loaded keys: $((writes / took)) writes a second, $((bytes / writes)) bytes to a disk for each, $((bytes / took / 1000)) kB a second"
-
-cap 0
-until "$perch" status --config "$file" --json | grep '"disk_full": *true' >/dev/null; do
-	keys=$((keys + 50000))
-	loaded=$((loaded + $(write 'keys + NR' 'NR > 50000')))
-done
-echo "$shares shares: the disks are full at $loaded keys"
