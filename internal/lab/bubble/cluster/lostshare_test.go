@@ -125,7 +125,7 @@ func TestALostShareStopsNoOther(t *testing.T) {
 		const lifetime = 25 * time.Second
 		var dueAt time.Time
 		c, ctx := startSplitWith(t, func(c *Cluster, app *redis.Client) {
-			c.setAll(app, numbered("lost:", 20), "1", 0)
+			c.setAll(app, numbered("lost:", 60), "1", 0)
 			for _, key := range numbered("large:", 20) {
 				c.check(app.SAdd(t.Context(), key, numbered("member:", 2000)).Err())
 			}
@@ -217,8 +217,11 @@ func startSplitWith(t *testing.T, fill func(*Cluster, *redis.Client)) *Cluster {
 // The altered value reaches the log as a fact, by way of a voter that does not store the key.
 func TestAWrongInputIsNoticedWithoutAWholeVoter(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		var data map[string]string
-		c, ctx := startSplitWith(t, func(c *Cluster, _ *redis.Client) { data = c.fill(40) }), t.Context()
+		data := map[string]string{}
+		for _, key := range numbered("key:", 60) {
+			data[key] = "7"
+		}
+		c, ctx := startSplitWith(t, func(c *Cluster, app *redis.Client) { c.check(app.MSet(t.Context(), data).Err()) }), t.Context()
 		keeper, keys := c.Nodes[3], c.keysIn(2, "key:", 2)
 		keeper.Stop()
 		c.alter(keeper, func(s *store.Store) (altered []machine.Mutation) {
@@ -242,7 +245,7 @@ func TestAWrongInputIsNoticedWithoutAWholeVoter(t *testing.T) {
 		}
 		c.empty(keeper)
 		c.AwaitHealth()
-		data[keys[0]] += "1" // The write has taken effect. The other key is mended.
+		data[keys[0]] = "71" // The write has taken effect. The other key is mended.
 		for _, n := range c.Nodes {
 			c.expectData(n, data)
 		}
