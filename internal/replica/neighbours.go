@@ -49,14 +49,14 @@ func neighbours(r *Replica) []link.Peer {
 	return all
 }
 
-// lostBins does not count a keeper that is being rebuilt, or is in dispute, since that gives no facts.
+// lostBins does not count a keeper that is being rebuilt. One in a dispute gives no facts either, but that usually ends in a moment.
 func lostBins(r *Replica, near []link.Peer) share.Spans {
 	if r.cfg.Share.IsWhole() {
 		return nil
 	}
 	shares := []share.Share{r.cfg.Share}
 	for _, member := range near {
-		if p := r.peers.Get(member.Node); p.Is(wire.HasJoined) && !p.Is(wire.Disputed) {
+		if p := r.peers.Get(member.Node); p.Is(wire.HasJoined) {
 			shares = append(shares, member.Share)
 		}
 	}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -236,7 +235,8 @@ func TestAWrongInputIsNoticedWithoutAWholeVoter(t *testing.T) {
 
 		c.check(c.Redis(c.Nodes[0].Client).Incr(ctx, keys[0]).Err())
 		c.Await("the audit outvotes the keeper", func() bool { return !keeper.IsRunning() })
-		if err := keeper.Wait(); !errors.Is(err, replica.ErrForked) {
+		// It keeps its folder if the other keepers are still waiting for the voters' verdicts on theirs.
+		if err := keeper.Wait(); err == nil || !strings.Contains(err.Error(), replica.ErrForked.Error()) {
 			t.Errorf("the keeper has stopped with %v", err)
 		}
 		time.Sleep(time.Second)
