@@ -217,8 +217,6 @@ func (c *conn) visit(work func()) {
 	d.sendToNodesAside()
 	if d.isLast && d.isCalm {
 		c.out.FlushAtOnce()
-	} else if d.isLast {
-		c.edge.sender.Flush(c.out)
 	} else {
 		c.out.FlushAside()
 	}

@@ -40,7 +40,6 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
-	"github.com/perchdb/perch/internal/api/outbox"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -111,7 +110,6 @@ type Edge struct {
 	readsAway atomic.Int64  // that the Go clients have yet to answer, apart from fetches
 
 	counters counters
-	sender   outbox.Sender
 
 	hasReachedANode bool
 	retired         context.Context

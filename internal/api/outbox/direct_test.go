@@ -33,7 +33,6 @@ func TestRepliesArriveWholeHoweverTheyLeave(t *testing.T) {
 		t.Fatal(err)
 	}
 	var used atomic.Int64
-	var sender Sender
 	var want []byte
 	o := New(func(bytes int) { used.Add(int64(bytes)) }, socket, func() { t.Error("the socket has failed") })
 	go func() {
@@ -44,7 +43,7 @@ func TestRepliesArriveWholeHoweverTheyLeave(t *testing.T) {
 			_, _ = random.Read(reply)
 			want = append(want, reply...)
 			o.AddRead(nil, reply)
-			if sender.Flush(o); i%3 == 0 {
+			if o.FlushAtOnce(); i%3 == 0 {
 				o.Drain()
 			}
 		}
