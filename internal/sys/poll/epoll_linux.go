@@ -45,15 +45,12 @@ func newEpoll() (*epoll, error) {
 	return e, nil
 }
 
-func (e *epoll) add(fd int) error { return e.watch(unix.EPOLL_CTL_ADD, fd) }
-
-// repeat makes a new event of whatever a socket is ready for.
-func (e *epoll) repeat(fd uintptr) {
-	_ = e.watch(unix.EPOLL_CTL_MOD, int(fd)) // fails only on a bad argument
-}
-
-func (e *epoll) watch(operation, fd int) error {
-	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET
+// watch adds or changes a socket. Either makes a new event of whatever it is ready for.
+func (e *epoll) watch(operation, fd int, ignoresRoom bool) error {
+	events := uint32(unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET)
+	if ignoresRoom {
+		events &^= unix.EPOLLOUT
+	}
 	return unix.EpollCtl(e.fd, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 

@@ -15,7 +15,7 @@ func (s *socket) shows(events int16) bool {
 }
 
 func (s *socket) IsReset() bool {
-	if s.local.Network() == "unix" { // It has no resets. A write fails at once, and leaves no error behind.
+	if s.isUnix { // It has no resets. A write fails at once, and leaves no error behind.
 		return s.shows(unix.POLLHUP)
 	}
 	pendingError := 0

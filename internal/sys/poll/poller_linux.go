@@ -129,6 +129,7 @@ func (l *listener) adopt(conn stream) (Lender, error) {
 		return nil, err
 	}
 	s := &socket{poller: l.poller, listener: l, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	_, s.isUnix = conn.(*net.UnixConn)
 	s.in.bell, s.out.bell = queue.NewBell(), queue.NewBell()
 	if err := errors.Join(raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }), err); err != nil {
 		return nil, err
@@ -145,7 +146,7 @@ func (p *poller) add(s *socket) error {
 	if p.users == 0 {
 		return net.ErrClosed
 	}
-	if err := p.events.add(s.fd); err != nil {
+	if err := p.events.watch(unix.EPOLL_CTL_ADD, s.fd, s.isUnix); err != nil {
 		return err
 	}
 	p.sockets[int32(s.fd)] = s

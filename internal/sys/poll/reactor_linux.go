@@ -28,7 +28,7 @@ func NewReactor() (Reactor, error) {
 		return nil, errors.Join(err, unix.Close(timer))
 	}
 	r := &reactor{listener: listener{poller: p, release: sync.OnceFunc(p.release)}, timer: timer}
-	if err := p.events.add(timer); err != nil {
+	if err := p.events.watch(unix.EPOLL_CTL_ADD, timer, false); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil

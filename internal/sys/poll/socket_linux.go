@@ -24,6 +24,11 @@ type socket struct {
 	open sync.RWMutex
 	fd   int // negative once closed
 
+	// A Unix socket tells of room each time that its client reads, which would double the events. So it is asked only while a write waits.
+	isUnix     bool
+	interest   sync.Mutex // held while its events change
+	awaitsRoom bool
+
 	in, out waiter
 	meter   Meter
 
@@ -94,7 +99,7 @@ func (s *socket) write(b []byte) (sent int, err error) {
 			return sent, err
 		}
 		if n, err = s.call(send, b[sent:]); err == ErrEmpty && !s.out.hurried.Load() {
-			s.out.wait()
+			s.awaitRoom()
 			err = nil
 		}
 	}
@@ -110,7 +115,7 @@ func (s *socket) WriteParts(parts [][]byte) error {
 	}
 	for n := 0; len(parts) > 0 && err == nil; parts = skip(parts, n) {
 		if n, err = s.call(sendParts, nil); err == unix.EAGAIN {
-			s.out.wait()
+			s.awaitRoom()
 			err = s.out.check()
 		}
 	}
@@ -208,8 +213,27 @@ func (s *socket) endTurn(done bool) {
 	}
 	s.turn.Unlock()
 	if more {
-		_ = s.Control(s.poller.events.repeat) // its owner sees if it is closed
+		s.repeatEvents(func() {})
 	}
+}
+
+// repeatEvents makes a new event of whatever the socket is ready for, after a change of its interest.
+func (s *socket) repeatEvents(change func()) {
+	s.interest.Lock()
+	defer s.interest.Unlock()
+	change()
+	_ = s.Control(func(fd uintptr) { // Its owner sees if it is closed.
+		_ = s.poller.events.watch(unix.EPOLL_CTL_MOD, int(fd), s.isUnix && !s.awaitsRoom) // fails only on a bad argument
+	})
+}
+
+// awaitRoom may return for no reason.
+func (s *socket) awaitRoom() {
+	if s.isUnix {
+		s.repeatEvents(func() { s.awaitsRoom = true })
+		defer s.repeatEvents(func() { s.awaitsRoom = false })
+	}
+	s.out.wait()
 }
 
 func (s *socket) Unread() int {

@@ -30,7 +30,7 @@ func init() {
 			{"kv.PatternLiterals", `g, _ = g[length:].cut(0)`, `g = g[length+1:]`},
 		}},
 		{"seeds/a_unix_socket_has_no_resets", "poll.TestADepartureShowsAtAUnixSocket", unitTest, []patch{
-			{"poll.socket.IsReset", `s.local.Network() == "unix"`, `false`},
+			{"poll.socket.IsReset", `s.isUnix`, `false`},
 		}},
 	}...)
 }
