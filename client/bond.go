@@ -115,9 +115,10 @@ func (cn *conn) judge(claim *logid.Claim) (changes uint64, _ error) {
 	return changes, err
 }
 
-// hearMembers takes the list of a node that has just been judged fit for use. Only a lease shows that it is recent.
+// hearMembers takes the list of a node that has just been judged fit for use. One without a lease, such as a drained one,
+// may have old addresses, so it is heard only about a later membership.
 func (cn *conn) hearMembers(claim *logid.Claim, changes uint64, text string) {
-	if claim == nil || !claim.IsLeased || text == "" || cn.client.opts.DisableDiscovery {
+	if claim == nil || text == "" || cn.client.opts.DisableDiscovery {
 		return
 	}
 	told := contacts.Parse(text)
@@ -130,7 +131,7 @@ func (cn *conn) hearMembers(claim *logid.Claim, changes uint64, text string) {
 	if changes > b.membersOf { // A restore or a recovery counts its versions anew.
 		b.members, b.membersOf = contacts.List{}, changes
 	}
-	if changes == b.membersOf {
+	if changes == b.membersOf && (claim.IsLeased || told.Version > b.members.Version || b.members.Members == nil) {
 		b.members = b.members.Update(told)
 	}
 }

@@ -59,16 +59,31 @@ func TestAClientFollowsMembersButNotToAnotherCluster(t *testing.T) {
 }
 
 func TestWhoseMembersAreNotFollowed(t *testing.T) {
-	for _, teller := range []string{"an edge", "a node without a lease", "any, if discovery is off"} {
+	for _, teller := range []string{"an edge", "any, if discovery is off"} {
 		bubble.Test(t, func(t *testing.T) {
 			cluster := fakeserver.Start(t, "a", "a")
 			tellMembers(cluster.Nodes[0], 1, map[string]string{"an edge": "perch_cache_hits:0\r\n"}[teller], cluster.Nodes...)
-			cluster.Nodes[0].Unleased.Store(teller == "a node without a lease")
 			if got := seededBy(t, cluster, Options{DisableDiscovery: teller == "any, if discovery is off"})(); len(got) != 1 {
 				t.Errorf("on the word of %s it uses %v", teller, got)
 			}
 		})
 	}
+}
+
+func TestANodeWithoutALeaseIsHeardOnlyAboutLaterMembers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cluster := fakeserver.Start(t, "a", "a", "a")
+		seed := cluster.Nodes[0]
+		seed.Unleased.Store(true)
+		tellMembers(seed, 1, "", seed, cluster.Nodes[1])
+		connected := seededBy(t, cluster, Options{})
+		for _, step := range []struct{ version, wanted int }{{1, 1}, {2, 2}} {
+			tellMembers(seed, step.version, "", seed, cluster.Nodes[2])
+			if got := connected(); !slices.Equal(got, []string{seed.Client, cluster.Nodes[step.wanted].Client}) {
+				t.Errorf("at version %d it uses %v", step.version, got)
+			}
+		}
+	})
 }
 
 func TestAClientStartsInARegionWhereItHasNoSeed(t *testing.T) {

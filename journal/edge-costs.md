@@ -41,6 +41,32 @@ The first `TryWrite` could wait: TLS wrote a second record behind one that had n
 
 Hits take the same path in both, so their difference shows the noise. A hit costs an edge about what the read would cost a node, since both are mostly one `recv` and one `send`.
 
+## Copies and the Unix socket
+
+`valkey-benchmark` on two cores, against an edge and its node on three others of a 32-core virtual machine that ran nothing else, and was still noisy. These are µs of CPU for a command, in three turns, over the Unix socket.
+
+| | Valkey over TCP | over a Unix socket | the edge at 37231b14 | after | its node, after |
+|---|---|---|---|---|---|
+| a miss | 14.4, 11.6, 17.6 | 8.6, 6.9, 9.7 | 26.0, 21.8, 24.3 | 27.7, 18.7, 25.5 | 6.1, 4.3, 5.7 |
+| 16 in a packet | 1.8, 1.1, 1.4 | 1.2, 0.9, 1.3 | 5.2, 3.1, 5.2 | 4.6, 2.7, 4.5 | 2.1, 1.2, 2.0 |
+| 100 KB | 39, 29, 41 | 23, 23, 37 | 135, 117, 172 | 84, 72, 84 | 64, 53, 61 |
+| 1 MB | 386, 293, 324 | 331, 268, 343 | 1,527, 1,132, 1,299 | 699, 628, 718 | 600, 525, 645 |
+| `MULTI` with two `GET`s | 3.6, 2.9, 4.1 | 3.5, 2.1, 2.7 | 11.5, 8.9, 12.6 | 9.4, 8.9, 13.9 | 8.6, 7.2, 11.4 |
+| a hit | 11.1, 13.0, 14.1 | 7.4, 8.2, 6.8 | 9.8, 11.0, 9.4 | 9.4, 11.7, 11.9 | |
+| a hit over TCP | | | 16.2, 14.2, 15.2 | 15.9, 17.2, 23.7 | |
+
+The changes were measured together, but each row rests on its own:
+
+- **Large values** were cloned, appended to a fresh buffer, and moved within the reader's. Now the socket takes what it can from the reader's buffer, and the rest goes to a buffer that is used again.
+- **Pipelines** gain an eighth. A reply whose turn has come is not cloned, memory is billed once for a packet, and a cache that is refused looks for no repeats.
+- A few goroutines that send the replies of a node's packet, in place of one for each, gained nothing on a miss (27.0, 18.5, 24.8), and lost at 100 KB (131, 85, 135). That is commit 4895355f.
+- A Unix socket wakes `epoll` each time that its client reads. It is now asked for room only while a write waits. On busy cores a hit went from 9.4, 9.5 and 9.9 to 8.1, 8.7 and 10.5, which shows little.
+
+**The targets are missed:** half of Valkey's cost for a hit, and Valkey's for a miss with its node.
+Of a hit, the kernel has 49%, Go's scheduler 12%, the cache 10% and the clock 6%. The generator cannot fill the edge, so it sleeps and wakes for a few commands each time. Valkey's own Unix socket gets only 0.5 to 0.7.
+Of a miss, the kernel has 39%, and no function of ours has over 2%: it passes `conn`, `sequence`, `relay` and the Go client, and three goroutines. A shorter path for lone reads would be a second copy of their rules.
+A `MULTI` has a line of its own, so the kernel's 43% is four system calls for each transaction. To share packets, a node would need a tagged form of it.
+
 ## Memory
 
 100 clients ask for 1 MB values and never read them, at an edge with `--cache 32MiB --buffers 64MiB`. Peak MiB:

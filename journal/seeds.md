@@ -27,7 +27,7 @@ A seed that answers with a member's name stands for that member, so aliases and 
 
 ## The rules that keep it to one log
 
-A found node is judged like a seed: same cluster, no earlier era, not behind. Only a node that has passed that, and holds a lease, is heard about members. Two things were new.
+A found node is judged like a seed: same cluster, no earlier era, not behind. Only a node that has passed that is heard about members. We first demanded a lease too, and an edge whose seeds were drained learned nothing. Now a node without one is heard about a later membership only. Two things were new.
 
 - **Found nodes cast no vote.** The first choice of a cluster is provisional until most seeds agree. A stray at one seed would have named its own members, and those would have confirmed it.
 - **A restore may stand where the members stood,** with the seeds long gone. So at SIGHUP both lists are evidence. If both serve and differ, one is a drill, and the edge follows neither.
@@ -35,9 +35,9 @@ A found node is judged like a seed: same cluster, no earlier era, not behind. On
 Without TLS, an address counts only if it is on loopback exactly when the teller's is. Otherwise an edge behind an SSH tunnel would send passwords to whatever listens on that port of its own machine, or over a network that `--insecure` never allowed.
 
 Left: an edge has no disk, so it needs a live seed at each start, and at SIGUSR2. It logs that, and `PerchEdgeSeedsGone` fires.
-With passwords, it learns nothing until the first login.
+With passwords, it learns nothing until the first login, and keeps one login from then on. To tell strangers the members would mend that, and give them a map of the cluster.
 
 ## Shown
 
 `TestEveryNodeIsReplacedUnderAnEdge` replaces all three voters on simulated time, under lone and pipelined counters, a Go client with one seed, and 1,000 subscribers that must hear every number. The running nodes never get the new file.
-Nothing fails. Before, every command failed from the third removal on.
+Nothing fails. On real processes with TLS, users and a Unix socket, 33 connections made 59,915 checked rounds through the same, the slowest in 0.63 s, and all 1,000 subscribers heard every message. Before, every command failed from the third removal on.

@@ -322,13 +322,23 @@ func (all *upstreams) release(u *upstream) {
 	}
 }
 
-// closeIfUnused keeps the last client that has a node, because the edge needs to know the tick.
+// isLast reports whether no other client has a node. The caller holds the lock.
+func (all *upstreams) isLast(u *upstream) bool {
+	for other := range all.open {
+		if other != u && other.Connected() {
+			return false
+		}
+	}
+	return true
+}
+
+// closeIfUnused keeps the last client, even through an outage, because the edge needs to know the tick and the members.
 func (all *upstreams) closeIfUnused(u *upstream) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	switch {
 	case u.users > 0:
-	case len(all.byLogin) == 1 && all.byLogin[u.login] == u && u.Connected(), !u.AwaitPutBacks(time.Now()):
+	case all.byLogin[u.login] == u && all.isLast(u), !u.AwaitPutBacks(time.Now()):
 		u.linger.Reset(upstreamLinger)
 	default:
 		all.forget(u)

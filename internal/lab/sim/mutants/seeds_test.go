@@ -17,8 +17,8 @@ func init() {
 		{"seeds/two_heirs_are_none", restore, unitTest, []patch{
 			{"logid.Choice.successor", `return 0`, `return heir.Cluster`},
 		}},
-		{"seeds/only_a_leased_node_is_heard", unheeded, unitTest, []patch{
-			{"client.conn.hearMembers", `!claim.IsLeased`, `false`},
+		{"seeds/only_a_leased_node_corrects_a_list", "client.TestANodeWithoutALeaseIsHeardOnlyAboutLaterMembers", unitTest, []patch{
+			{"client.conn.hearMembers", `claim.IsLeased`, `true`},
 		}},
 		{"seeds/no_client_goes_round_its_edge", unheeded, unitTest, []patch{
 			{"client.membersIn", `return ""`, ``},
