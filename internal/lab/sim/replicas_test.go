@@ -25,8 +25,8 @@ func splitting(options Options) Options {
 func TestReplicaSeeds(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	const usual = 30
-	sweepSeeds(t, effort(4, usual, 60), usual, func(seed uint64, trace io.Writer, messages bool) Result {
+	const usual = 24
+	sweepSeeds(t, effort(4, usual, orAll(usual, 300)), usual, func(seed uint64, trace io.Writer, messages bool) Result {
 		return chaos(splitting(drawOptions(seed)), trace, messages)
 	}, "a fact was used", "snapshot installed", "disk damaged", "rebuilt with another share")
 }
@@ -35,7 +35,7 @@ func TestReplicaRecoverySeeds(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	const usual = 6
-	sweepSeeds(t, effort(1, usual, 12), usual, func(seed uint64, trace io.Writer, messages bool) Result {
+	sweepSeeds(t, effort(1, usual, orAll(usual, 100)), usual, func(seed uint64, trace io.Writer, messages bool) Result {
 		return recoveryChaos(splitting(recoveryOptions(seed, trace, messages)))
 	}, "perch recover succeeded")
 }
@@ -280,7 +280,7 @@ func TestReplicaLossyRecoverySeeds(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	const usual = 4
-	sweepSeeds(t, effort(1, usual, 8), usual, func(seed uint64, trace io.Writer, messages bool) Result {
+	sweepSeeds(t, effort(1, usual, orAll(usual, 60)), usual, func(seed uint64, trace io.Writer, messages bool) Result {
 		return lossyRecoveryChaos(splitting(recoveryOptions(seed, trace, messages)))
 	})
 }
