@@ -200,3 +200,6 @@ The network is not the limit: a plain sender on the leader's machine got 450 MB 
 Only the first has an answer, and a weak one. The second build had failed to compile, which went unseen until it was to run. The hosts grew more crowded from run to run, until the median reader lost 2 cores and one generator ran 12 s late.
 At 8e725e34, with whole nodes, 200,000 writes a second were 92% carried, with a typical write at 252 to 387 ms. The applier was 43 to 54% busy at about 200,000.
 With three shares and no whole node, 30 machines formed a cluster, loaded 10 million keys, and carried all of 100,000 writes by way of edges, with no wrong answer. In the two regions whose generators kept up, read p99 was 11 and 20 ms over `PING`'s. They carried 85% of 200,000.
+
+## Minutes, with no whole node
+**The question.** No run with voters' shares has had separate machines, more data than memory, or more than a minute. Do 100 million keys in three shares take 100,000 writes a second by way of edges for minutes, and through a frozen leader, a frozen reader and an emptied keeper?
