@@ -61,7 +61,8 @@ func checkOwnShare(r *Replica) error {
 }
 
 // reasonToSetAside returns ErrLastCopy in place of a reason to start empty, unless the nodes that go on could fill this one again.
-// Those are the ones with another log or, if only the results differ, with this one.
+// Those are the ones with another log or, if only the results differ, with this one. Some may be in a dispute for a moment,
+// having heard the wrong side first. If they lose it, they find that this node has gone.
 func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
 	var others []share.Share
 	for _, p := range r.peers.Others() {
@@ -69,7 +70,7 @@ func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
 		if hasForked(p) {
 			report = p.Fork.Report()
 		}
-		if !p.IsSilent() && hasParted(p) == isOtherLog && report.Flags&(wire.HasJoined|wire.Disputed) == wire.HasJoined {
+		if !p.IsSilent() && hasParted(p) == isOtherLog && report.Flags.Has(wire.HasJoined) {
 			others = append(others, report.Share)
 		}
 	}

@@ -107,7 +107,7 @@ fill_the_logs() {
 	local value count=0
 	value=$(head -c 75000 /dev/urandom | base64 -w 0)
 	crash k a4 b2
-	until yes "SET filler $value" | head -n 100 | redis-cli -p "${ports[k-a1]}" | grep -q OOM; do count=$((count + 100)); done
+	until [[ $(redis-cli -p "${ports[k-a1]}" -r 100 set filler "$value") = *OOM* ]]; do count=$((count + 100)); done
 	echo "writes were refused after $((count / 10)) MB"
 	run status | grep Warning.*replica || true
 	empty k c2

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -235,8 +236,7 @@ func TestAWrongInputIsNoticedWithoutAWholeVoter(t *testing.T) {
 
 		c.check(c.Redis(c.Nodes[0].Client).Incr(ctx, keys[0]).Err())
 		c.Await("the audit outvotes the keeper", func() bool { return !keeper.IsRunning() })
-		// It keeps its folder if the other keepers are still waiting for the voters' verdicts on theirs.
-		if err := keeper.Wait(); err == nil || !strings.Contains(err.Error(), replica.ErrForked.Error()) {
+		if err := keeper.Wait(); !errors.Is(err, replica.ErrForked) {
 			t.Errorf("the keeper has stopped with %v", err)
 		}
 		time.Sleep(time.Second)
