@@ -38,7 +38,7 @@ Zeros double the bytes, so a file gets them only while its syncs average under 3
 With a copy there is nothing to tell apart. If the log lacks a batch that the copy has whole, it goes back in, whatever took it. If neither has it, it was never acknowledged, or two files are damaged. The count had that limit too.
 
 - There are two places, used in turn. With one, a power cut during the next copy would leave no evidence of the last batch.
-- A copy counts only with the last run's mark. An earlier release knows no copies, and may have given its number to another batch.
+- Up to the count, a copy needs the last run's mark. An earlier release knows no copies, and may have given its number to another batch. Beyond the count it [needs none](runs/testing-the-log-on-disk.md).
 - A start writes what the copies show into the count, before it draws a new mark. So a start that is refused hides nothing.
 - A batch of over 64 KiB gets no copy, and has its count synced as before. It is worth two syncs.
 

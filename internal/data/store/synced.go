@@ -98,9 +98,10 @@ func appendCopy(dst []byte, number uint64, batch []byte) []byte {
 	return dst
 }
 
-// copiedBatches returns the whole copies by their numbers. Only those with the last run's mark count, since
-// an earlier release may have run meanwhile, and given a number to another batch.
-func (f folder) copiedBatches() (map[uint64][]byte, error) {
+// copiedBatches returns the whole copies by their numbers. An earlier release may have run meanwhile, and given a number
+// to another batch, which it then counted as synced. So up to that count, a copy needs the last run's mark.
+// Beyond it, a copy is the only evidence, and must not hang on a mark that may be damaged too.
+func (f folder) copiedBatches(synced uint64) (map[uint64][]byte, error) {
 	file, err := f.read(copiesName)
 	if err != nil {
 		return nil, err
@@ -117,7 +118,7 @@ func (f folder) copiedBatches() (map[uint64][]byte, error) {
 		size, number := int(binary.LittleEndian.Uint32(place[4:])), binary.LittleEndian.Uint64(place[8:])
 		batch := place[copyHeaderSize:][:min(size, len(place)-copyHeaderSize)]
 		isOfLastRun := len(batch) >= markOffset+markSize && bytes.Equal(batch[markOffset:][:markSize], mark)
-		if isOfLastRun && bytes.HasPrefix(place, appendCopy(nil, number, batch)) {
+		if (isOfLastRun || number > synced) && bytes.HasPrefix(place, appendCopy(nil, number, batch)) {
 			batches[number] = slices.Clone(batch)
 		}
 	}
@@ -127,12 +128,12 @@ func (f folder) copiedBatches() (map[uint64][]byte, error) {
 // putBackCopies gives a log that has just been opened the batches that it lacks, if there are copies. All that those
 // show then goes into the count, since the next mark will void them.
 func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
-	copies, err := f.copiedBatches()
-	if err != nil || len(copies) == 0 {
-		return err
-	}
 	synced, err := f.syncedBatches()
 	if err != nil {
+		return err
+	}
+	copies, err := f.copiedBatches(synced)
+	if err != nil || len(copies) == 0 {
 		return err
 	}
 	_, chainErr := l.load() // checkChains reports that.

@@ -159,6 +159,20 @@ func TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack(t *testing.T) {
 	}
 }
 
+// The power cut sets the count back, so only the copies show the loss.
+func TestADamagedMarkHidesNoLostWrite(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	for _, from := range []wire.Slot{70, 79} {
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[from])
+		spoilWAL(t, crashed, markName, spoilings["zeros"], 0)
+		if last, err := lastEntry(t, crashed); from == 79 && last != 79 || from < 79 && !errors.Is(err, ErrDamaged) {
+			t.Errorf("with zeros from slot %d of 79, the log ends at %d: %v", from, last, err)
+		}
+	}
+}
+
 func TestATornCopyLeavesTheOneBefore(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	v := startSoleVoter(t, disk)

@@ -19,7 +19,10 @@ func init() {
 			{"store.logDB.putBackCopies", `max(synced, number)`, `max(synced, number*0)`},
 		}},
 		{"disk/a_copy_is_of_the_last_run", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
-			{"store.folder.copiedBatches", `if isOfLastRun &&`, `if (isOfLastRun || size > 0) &&`},
+			{"store.folder.copiedBatches", `number > synced`, `number > synced*0`},
+		}},
+		{"disk/a_damaged_mark_hides_no_loss", "store.TestADamagedMarkHidesNoLostWrite", unitTest, []patch{
+			{"store.folder.copiedBatches", `number > synced`, `number > synced && false`},
 		}},
 		{"disk/a_copy_is_whole", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
 			{"store.folder.copiedBatches", `appendCopy(nil, number, batch)`, `nil`},
