@@ -22,3 +22,9 @@ func CheckVoterShare(s share.Share) error {
 	}
 	return nil
 }
+
+// ShutGate makes this build like a release until a test ends. That test must not be a parallel one.
+func ShutGate(t testing.TB) {
+	votersMayShare = false
+	t.Cleanup(func() { votersMayShare = true })
+}

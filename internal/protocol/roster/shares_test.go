@@ -83,8 +83,7 @@ func TestAJoinNamesTheKeepersThatItsReplicaNeeds(t *testing.T) {
 }
 
 func TestTheGateRefusesAVotersShare(t *testing.T) {
-	votersMayShare = false
-	defer func() { votersMayShare = true }()
+	ShutGate(t)
 	if CheckVoterShare(half) == nil || CheckVoterShare(share.None) == nil || CheckVoterShare(share.Whole) != nil {
 		t.Error("only a whole voter may pass")
 	}
