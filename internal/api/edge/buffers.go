@@ -21,6 +21,7 @@ type budget struct {
 	short   atomic.Bool // somebody has found no room
 
 	overdrafts atomic.Int32 // inboxes that may grow whatever the limit
+	waiting    atomic.Int64 // what is used by those that wait for room, with part of the reply to a read
 }
 
 // add counts bytes that are taken whatever the limit, or given back.
@@ -45,6 +46,9 @@ func (b *budget) hasRoomForReader(bytes int) bool {
 
 // isPlentiful reports whether memory may be spent on what could also wait.
 func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
+
+// isJammed is for one who finds no room. It reports whether that is for parts of replies that wait too, which no eviction would free.
+func (b *budget) isJammed() bool { return b.used.Load()-b.waiting.Load() < b.limit/2 }
 
 // An inbox is what has been read from a socket and not yet used. It grows for a large
 // command or reply, at the edge's expense, and shrinks after it.
@@ -73,6 +77,11 @@ func (in *inbox) overdraw(most int) bool {
 		in.overdraws = in.memory.overdrafts.CompareAndSwap(count, count+1)
 	}
 	return in.overdraws && in.growIf(min(2*len(in.buffer), most), func(int) bool { return true })
+}
+
+// breakJam is overdraw for a read. It leaves half of the turns to writes.
+func (in *inbox) breakJam(most int) bool {
+	return (in.overdraws || in.memory.isJammed() && in.memory.overdrafts.Load() < maxOverdrafts/2) && in.overdraw(most)
 }
 
 // drawOnReserve grows the inbox beyond the edge's limit, in small steps, and reports whether there was room for that.

@@ -133,7 +133,7 @@ func (f *feed) takeFrame(words [][]byte, out *outbox.Outbox) error {
 
 func readMore(ctx context.Context, in *inbox, socket net.Conn) error {
 	if in.isFull() {
-		if failure := makeRoom(ctx, in); failure != "" {
+		if failure := makeRoom(ctx, in, func() {}); failure != "" {
 			return errors.New(failure)
 		}
 	}

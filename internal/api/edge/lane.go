@@ -26,7 +26,7 @@ const (
 	// A large reply waits this long for memory, which is time for slow readers to be evicted.
 	memoryWait = 2 * slowReader
 
-	// So many lines at a time may exceed the edge's memory, each for the reply to one write.
+	// So many lines at a time may exceed the edge's memory, each for one reply.
 	maxOverdrafts = 4
 
 	// A write to the client that takes this long is waiting for it to read.
@@ -334,14 +334,21 @@ func (l *lane) flushReplies(ln *line, mustGoOn bool) {
 }
 
 // makeRoom grows an inbox for a large reply, or says why it cannot.
-func makeRoom(ctx context.Context, in *inbox) (failure string) {
+func makeRoom(ctx context.Context, in *inbox, onWait func()) (failure string) {
 	if len(in.buffer) == maxReply {
 		return "the reply is too large to pass through the edge: ask for fewer entries with COUNT"
 	}
-	for end := time.Now().Add(memoryWait); !in.grow(maxReply); {
+	size := int64(len(in.buffer) - allowance)
+	in.memory.waiting.Add(size)
+	defer in.memory.waiting.Add(-size)
+	for end := time.Now().Add(memoryWait); !in.grow(maxReply) && !in.breakJam(maxReply); {
+		if in.memory.isJammed() { // Its turn will come.
+			end = time.Now().Add(memoryWait)
+		}
 		if time.Now().After(end) || !clock.Sleep(ctx, evictionPeriod/10) {
 			return "the edge has no memory to keep the reply"
 		}
+		onWait()
 	}
 	return ""
 }
@@ -354,7 +361,8 @@ func (l *lane) makeRoom(ctx context.Context, ln *line, in *inbox) (failure strin
 		wouldRepeat = l == l.conn.lane && l.conn.wouldRepeat()
 	})
 	if !isOfWrite || len(in.buffer) == maxReply {
-		return makeRoom(ctx, in)
+		// No probe's answer can pass this reply. If the line seemed dead for that, its node would have to make the reply again.
+		return makeRoom(ctx, in, func() { l.visitFor(ln, func() { l.relay.Receiving(0) }) })
 	}
 	grows := func() bool {
 		return in.grow(maxReply) || wouldRepeat && in.drawOnReserve(maxReply) || in.overdraw(maxReply)

@@ -3,7 +3,10 @@ package edge
 import (
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
@@ -23,6 +26,39 @@ func TestRepliesToWritesAreNotDroppedForWantOfMemory(t *testing.T) {
 		})
 		for range 2 * maxOverdrafts {
 			h.dial().say("SET a 1; LPOP jobs").expect("+OK", element)
+		}
+	})
+}
+
+// Parts of replies fill the memory, and the turns to exceed it are taken for longer than a probe may go unanswered.
+func TestFollowersWhoseRepliesFillTheMemoryTakeTurns(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const limit, followers = 1 << 20, 8
+		h := start(t, Options{MaxBuffered: limit})
+		entries := "+" + strings.Repeat("x", limit+limit/2) + "\r\n"
+		var reads atomic.Int32
+		h.hook(func(args []string, run func() string) string {
+			if slices.Contains(args, "XREAD") {
+				reads.Add(1)
+				return entries
+			}
+			return agreeToAll(args, run)
+		})
+		h.memory.overdrafts.Add(maxOverdrafts)
+		var all sync.WaitGroup
+		for range followers {
+			a := h.dial().say("XREAD STREAMS perch:log:a 0")
+			all.Go(func() {
+				if reply, err := a.in.ReadString('\n'); reply != entries {
+					t.Errorf("got %.100q, %v", reply, err)
+				}
+			})
+		}
+		time.Sleep(3 * memoryWait)
+		h.memory.overdrafts.Add(-maxOverdrafts)
+		if all.Wait(); reads.Load() != followers {
+			t.Errorf("the nodes got %d reads", reads.Load())
 		}
 	})
 }

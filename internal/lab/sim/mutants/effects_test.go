@@ -72,6 +72,12 @@ func init() {
 		{"R39/spare_keys_are_in_no_prefix", "kv.TestAnImportsSpareKeysAreInNoPrefix", unitTest, []patch{
 			{"kv.sieve.isForeign", ` || bytes.HasPrefix(key, []byte(sparePrefix))`, ``},
 		}},
+		{"R39/parts_of_replies_take_turns", "edge.TestFollowersWhoseRepliesFillTheMemoryTakeTurns", unitTest, []patch{
+			{"edge.budget.isJammed", `-b.waiting.Load()`, ``},
+		}},
+		{"R39/a_line_that_waits_for_memory_is_alive", "edge.TestFollowersWhoseRepliesFillTheMemoryTakeTurns", unitTest, []patch{
+			{"edge.lane.makeRoom", `l.relay.Receiving(0)`, ``},
+		}},
 		{"R39/a_group_is_its_creators", "server.TestAGroupIsItsCreatorsOrAnAdmins", unitTest, []patch{
 			{"kv.xgroup", `g.isOthers(o.user)`, `false`},
 		}},
