@@ -48,7 +48,7 @@ func (b *budget) hasRoomForReader(bytes int) bool {
 func (b *budget) isPlentiful() bool { return b.used.Load() < b.limit/2 }
 
 // isJammed is for one who finds no room. It reports whether that is for parts of replies that wait too, which no eviction would free.
-func (b *budget) isJammed() bool { return b.used.Load()-b.waiting.Load() < b.limit/2 }
+func (b *budget) isJammed() bool { return b.used.Load()-b.waiting.Load() < b.limit/4 }
 
 // An inbox is what has been read from a socket and not yet used. It grows for a large
 // command or reply, at the edge's expense, and shrinks after it.
