@@ -28,7 +28,8 @@ type Submission struct {
 type outbox struct {
 	submissions []Submission
 	isGathering bool
-	billed      int           // of the connection's pendingBytes, to its share
+	billed      int // of the connection's pendingBytes, to its share
+	room        []byte
 	age         time.Duration // see ageOfRun
 }
 
@@ -36,8 +37,13 @@ type outbox struct {
 // They are kept apart by size, so that small commands keep no large one alive.
 var encodingRooms [8]sync.Pool
 
-func takeEncodingRoom(words [][]byte) (room *[]byte, from *sync.Pool) {
-	from = &encodingRooms[bits.Len(uint(kv.WordsSize(words)))/4]
+// takeRoom returns no pool for a small command, which gets the connection's own room.
+func (o *outbox) takeRoom(words [][]byte) (room *[]byte, from *sync.Pool) {
+	class := bits.Len(uint(kv.WordsSize(words))) / 4
+	if class < 2 {
+		return &o.room, nil
+	}
+	from = &encodingRooms[class]
 	if room, _ = from.Get().(*[]byte); room == nil {
 		room = new([]byte)
 	}

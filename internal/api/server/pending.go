@@ -66,6 +66,7 @@ type backlog struct {
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
+// Each write allocates one, which takes 896 bytes while this has at most 888, and otherwise 1,024.
 type pending struct {
 	request
 	sequence.Place // unless it is tagged
@@ -86,12 +87,12 @@ type pending struct {
 	claim       *putback.Claim // nil unless it is a pop whose elements may be put back
 	contestedAt time.Time      // see retryContested
 	nonce       []byte         // of such a pop
-	inFull      bool           // see retryOutgrown
 	refusal     error          // why it must not be started, if known on arrival
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
 	mayBlock bool
+	inFull   bool // see retryOutgrown
 
 	takesData, isOverdraft bool // see mailbox
 
@@ -241,8 +242,10 @@ func (c *conn) encode(p *pending, r *request) {
 			p.steps = p.locals.others
 		}
 	}
-	room, rooms := takeEncodingRoom(r.all)
-	defer rooms.Put(room)
+	room, rooms := c.outbox.takeRoom(r.all)
+	if rooms != nil {
+		defer rooms.Put(room)
+	}
 	if p.encoded, p.date.place, p.err = kv.AppendDated((*room)[:0], r.all, tie, date); p.err == nil {
 		*room = p.encoded
 	}

@@ -34,10 +34,9 @@ var (
 // A request is a command with its prefixes taken off. It points into the input,
 // until it is made pending.
 type request struct {
-	tagged bool
-	tag    []byte
+	tagged, once bool
 
-	once bool
+	tag  []byte
 	all  [][]byte // with the ONCE prefix
 	args [][]byte // without it
 

@@ -19,9 +19,9 @@ type trail struct {
 	present, longest diagnosis.Cause
 	since, lasted    time.Duration // of those two
 
-	rejected  bool     // on its arrival, when that was counted
 	wordsSize int      // see kv.WordsSize
 	words     []string // if they are not kept otherwise
+	rejected  bool     // on its arrival, when that was counted
 	blocks    bool     // its client has asked to wait
 }
 
