@@ -29,7 +29,7 @@ Probes in the nodes showed where the time goes.
 - **A collection runs every 2.1 s, and marks for 30 ms.** That is 1.4% of the time, so it may set the p99. Rarer collections were not tried.
 
 A node used 2.9 to 3.2 of its four cores. In one pair of runs, the peak under an overload fell from a24aee12's 282,000 writes a second to 251,000. The applier's benchmark became a tenth slower in the same time.
-The next step is to take parsing and prefetching off the applier's thread, or to apply in parallel.
+[Later work](node-costs.md) won that back.
 
 ## A stricter window in an overload was not kept
 An origin's window is what it has released in the time that a write should take. We also divided it by how late its oldest write is, while the cluster is overloaded.
