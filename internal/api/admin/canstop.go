@@ -92,6 +92,6 @@ func (s *Survey) whyUnreliable(n NodeStatus) string {
 // hearsWithout reports whether a node hears a peer, other than by way of certain relays.
 func (n NodeStatus) hearsWithout(peer string, relays []string) bool {
 	return slices.ContainsFunc(n.Peers, func(p Peer) bool {
-		return p.Name == peer && !p.Silent && !slices.Contains(relays, p.Via)
+		return p.Name == peer && !p.Silent && !slices.Contains(relays, p.Via) && !slices.Contains(relays, p.Then)
 	})
 }

@@ -177,6 +177,7 @@ type Peer struct {
 	Connected   bool    `json:"connected"`
 	Silent      bool    `json:"silent"`
 	Via         string  `json:"via,omitempty"`
+	Then        string  `json:"then,omitempty"` // the second relay
 	RoundTripMS float64 `json:"round_trip_ms"`
 	LagMS       float64 `json:"lag_ms"`
 	Owed        bool    `json:"owed"`
@@ -259,7 +260,7 @@ func describe(v View) NodeStatus {
 	for _, p := range r.Peers {
 		traffic := v.Traffic[p.Node]
 		s.Peers = append(s.Peers, Peer{
-			Name: string(p.Node), Connected: traffic.Connected, Silent: p.Silent, Via: string(p.Via),
+			Name: string(p.Node), Connected: traffic.Connected, Silent: p.Silent, Via: string(p.Via), Then: string(p.Then),
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
 			Address: traffic.Address, Way: describeWay(traffic), UDPBlocked: traffic.Fallback, Loss: traffic.Loss,
 			Differs: p.Differs,

@@ -290,6 +290,21 @@ func TestCanStopSaysWhatStandsInTheWay(t *testing.T) {
 	})
 }
 
+// All that c-3 sends to a-1 passes b-5, and then b-2.
+func TestTheSecondRelayOfADetourCannotStop(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := Start(t, Options{Readers: []string{"a", "b"}})
+		c.check(c.Operator.MoveLeader(t.Context(), "a-1"))
+		for _, cut := range [][2]string{{"c-3", "a-1"}, {"c-3", "b-2"}, {"b-5", "a-1"}} {
+			c.Network.CutOneWay(c.Node(cut[0]).Host, c.Node(cut[1]).Host)
+		}
+		c.Network.Cut(c.Node("a-4").Host, c.Node("c-3").Host)
+		c.Network.Cut(c.Node("a-4").Host, c.Node("b-2").Host)
+		time.Sleep(6 * time.Second)
+		c.refuses(c.Operator.Survey(t.Context()).CanStop("b-2"), "would reach each other")
+	})
+}
+
 func TestAKeeperCanStopOnlyWhenItsVoterCould(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := Start(t, withShares("2/2", "1/2"))

@@ -15,6 +15,9 @@ func init() {
 		{"R40/old_levels_get_no_drain", minority, unitTest, []patch{{"replica.Drain", `r.chosen.levels.Active < version.Drains`, `false`}}},
 		{"can-stop/a_restarted_voter_counts_once_ready", inTheWay, unitTest, []patch{{"admin.Survey.whyUnreliable", `n.trouble() != ""`, `n.Error != ""`}}},
 		{"can-stop/the_target_is_no_relay", inTheWay, unitTest, []patch{{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Via)`, ``}}},
+		{"can-stop/the_target_is_no_second_relay", "cluster.TestTheSecondRelayOfADetourCannotStop", unitTest, []patch{
+			{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Then)`, ``},
+		}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.checkMajorityWithout", `s.ReplicaIsUp(voter, isReliable)`, `isReliable(voter)`},
 		}},
