@@ -36,6 +36,8 @@ That node moved 4,000 calls in 24 s, and a call that had been moved three times 
 ## A test that was wrong
 `TestARegionGetsRoundASlowVoter` was expected to fail, with a voter that was 60 late. That holds no read, so a second copy would buy nothing. It now asserts that no read is slow, at 60, 170 and 400.
 
+It also passes without any shunning: a voter that is steadily 130 late or more counts as behind, and its readers leave it for that. Shunning gains where the voter is 170 late for 400 at a time. Reads were then slow for 260 to 540 of 800 without it, and never with it. `TestARegionGetsRoundAVoterThatIsOftenLate` holds that.
+
 ## What is left
 - A node that is alone in its region has nobody to ask.
 - A node whose loop is stalled does not see that it is late. Only an edge gets its clients away.

@@ -246,7 +246,7 @@ func TestALateLogBringsNoStampedeOnTheLeader(t *testing.T) {
 	})
 }
 
-// The horizons allow for about 120 ms. A voter counts as behind only from about 220. In the last case another is far behind as well.
+// The horizons allow for about 120 ms. A voter that is steadily much later counts as behind. In the last case another is far behind as well.
 func TestARegionGetsRoundASlowVoter(t *testing.T) {
 	takesLong(t)
 	for _, late := range [][2]time.Duration{{60 * ms, 0}, {170 * ms, 0}, {400 * ms, 900 * ms}} {
@@ -265,6 +265,25 @@ func TestARegionGetsRoundASlowVoter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each spell is over by the time that the region has left the voter for being behind.
+func TestARegionGetsRoundAVoterThatIsOftenLate(t *testing.T) {
+	takesLong(t)
+	playSeeds(t, 1, goodClocks.withReaders(5), func(w *World) {
+		c, voter := newTrial(w, 0), w.Node("apn-1")
+		c.writeMuch()
+		c.Run(time.Second)
+		for i := range 14 {
+			late := []time.Duration{170 * ms, 0}[i%2]
+			c.After(time.Duration(i)*400*ms, func() { From(c.Others(voter), []*Node{voter}).Slow(late, wire.LogLane) })
+		}
+		c.Run(2500 * ms)
+		for _, n := range c.regionOf(voter) {
+			c.atMost(fmt.Sprint("the time for which reads were slow at ", n), c.watchColdReads(n, 800*ms), 0)
+		}
+		c.load.Stop()
+	})
 }
 
 // A second copy would come too late for such a freeze, and would then cost the leader for seconds.

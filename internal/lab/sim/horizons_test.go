@@ -99,6 +99,15 @@ func TestR32AHorizonCountsOnlyWithItsSlots(t *testing.T) {
 	})
 }
 
+func TestR32AHolderThatIsOutrunShowsTheWriteThatItLacks(t *testing.T) {
+	scenario(t, withHorizons(3, ms), func(w *World) {
+		leader, _, holder := w.castTimed()
+		starve(holder)
+		pounce(leader, holder.send, "k").Wait()
+		w.mustHaveLapsed()
+	})
+}
+
 // One voter has the write late, and another never.
 func TestR32BothSidesNeedAMajority(t *testing.T) {
 	scenario(t, withHorizons(3, ms), func(w *World) {

@@ -53,6 +53,12 @@ func init() {
 		{"R32/a_read_needs_the_horizon", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
 			{"gate.Gate.Ticket", `!p.isSure(now)`, `false`},
 		}},
+		{"R32/an_outrun_holder_forwards", r32 + "AHolderWhoseLogIsLateLeavesItsReadsToANeighbour", timing, []patch{
+			{"gate.Lease.yields", `l.Yields && !l.isSure(arrival)`, `false`},
+		}},
+		{"R32/a_slow_voter_is_shunned", "sim.TestARegionGetsRoundAVoterThatIsOftenLate", timing, []patch{
+			{"feeding.Feeder.reviewVoter", `s.blame >= shunningBlame`, `false`},
+		}},
 		{"R32/a_horizon_needs_its_slots", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
 			{"horizon.marked.covers", `h.Through <= chosen`, `true`},
 		}},
