@@ -19,7 +19,7 @@ A list's elements have no names. One splice by index would have been the simples
 
 **Closed time.** A key is absent to reads before its `EXPIRED`, and keys with one deadline vanish together. Each record has the closed time, so that a copy can do the same.
 
-**`RENAME` of a large collection** was the one write that did not touch its members. It now lists them, and is charged and loaded ahead like `COPY`. Leaving that uncharged would have let a pipeline of short commands stall every applier. [Beyond half of the limit on work it lists none](bugs/a-huge-rename-has-no-members-in-the-feed.md).
+**`RENAME` of a large collection** was the one write that did not touch its members. It now lists them, and is billed and loaded ahead like `COPY`. Leaving that uncharged would have let a pipeline of short commands stall every applier. The listings of one command have a limit of their own, half of that on work, and [beyond that it lists none](bugs/a-huge-rename-has-no-members-in-the-feed.md).
 
 ## Costs
 
@@ -50,8 +50,7 @@ A read of a prefix gave at most 1,024 entries, and each read passes a barrier th
 - `XGROUP` has no entry. A follower of the whole log would otherwise find one after each of its own `SETID`s.
 - A trim carries two positions, and meets the groups as it is applied. If only the leader looked at them, a trim on its way would pass a group that had just been created.
 - A larger fixed default could fill small disks, and the leader's own disk says nothing of a reader's. So each node's survey has its spare space. The room counts the stream's own size, so that the limit does not fall as the stream grows.
-- The default stops at 16 GiB because full backups and snapshots carry the stream. Their time with one that large was not measured.
-- The price: another program that fills one running node's disk cuts the stream for all, down to 1 GiB, and a late group is then lost. Keeping it would leave that node unable to save.
+- The first version grew to an eighth of the room whatever the data, and gave way to any one disk. [A test](runs/testing-feed-and-export.md#the-size-of-the-stream) changed both.
 
 ## Entering at a time
 
