@@ -6,18 +6,18 @@ A tester who wrote none of them read the code, and then used them on real proces
 
 | promise | how it was checked | result |
 |---|---|---|
-| A copy holds only states that the log had. | Three writers sent random commands of all types, alone, in transactions and in scripts that may fail halfway, across two prefixes and with short TTLs. Every ninth or so was a script that stored a digest of some keys, which the copy had to match at that entry. Nodes were killed and paused, and all killed at once. | No difference in 82,000 commands and 3,500 digests. After the fixes, none in 114,000 and 5,100, with two readers that have shares. |
+| A copy holds only states that the log had. | Three writers sent random commands of all types, alone, in transactions and in scripts that may fail halfway, across two prefixes and with short TTLs. After every eight came a script that stored a digest of some keys, which the copy had to match at that entry. Nodes were killed and paused, and all killed at once. | No difference in 82,000 commands and 3,500 digests. After the fixes, none in 114,000 and 5,100, with two readers that have shares. |
 | An export is the state at its position. | In the same runs, each was compared with the copy. | 86 of 86 |
 | A group leaves no gap, and `-` and `@` skip nothing. | The stream was trimmed to 1 MiB meanwhile. | None, in 436 searches too. |
 | No other prefix shows. | Each marked word in an effect had to be in its key before the entry or after. Users with narrow rights tried the rest by hand, through an edge. | Nothing. |
 | An import gives back what was exported. | Awkward bytes, members of 1 MiB, scores and deadlines at their limits, and collections of 30,000. | Equal. |
 | A file is read rightly or refused. | 33 ways of saving an export. | 11 loaded the same. 22 changed the data or broke the format, and were refused with a cause. |
 | A restore to a time has all that was acknowledged, and nothing sent later. | 63 times around kills and pauses in each run, against the clients' record, to 1 ms. | None wrong. With right clocks 1 was refused, with one clock stepped back by 300 ms 5, and with one 80 ms fast 29. |
-| It works beside a24aee12. | An old cluster was upgraded node by node under load, with one node taken back. | Entries were alike on both builds. Exports and imports worked throughout, and the example's copy equalled an export afterwards. |
+| It works beside a24aee12. | An old cluster was upgraded node by node under load, with one node taken back. | Entries were alike on both builds. Exports and imports worked from the first new node on, and the example's copy equalled an export afterwards. |
 
 ## What did not
 
-Each is mended, and has a test that failed before.
+Each is mended, and has a test. Those of the disks and of `closed` use new interfaces, so they could not be run on the old code.
 
 | fault | mend |
 |---|---|
