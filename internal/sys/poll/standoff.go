@@ -10,6 +10,9 @@ const (
 	// A peer with less than this in the socket is seldom waiting to send more.
 	minStuckInput = 32 << 10
 
+	// A Unix socket bills each write as up to a kilobyte, and wakes its writer when a quarter is left. That may be some 50 commands.
+	minStuckUnixInput = 512
+
 	// A client that times out sends its writes again, after 3 s or more. One that has not written can only hang.
 	writersPatience = time.Second
 	readersPatience = 30 * time.Second
@@ -24,8 +27,11 @@ type Standoff struct {
 
 // IsHopeless is called now and then while a server has no room to read on. It reports whether the server should give up the rest of the pipeline.
 func (s *Standoff) IsHopeless(socket Lender, hasWritten, isResender bool) bool {
-	unread := socket.Unread()
-	isSending := unread >= minStuckInput || unread > 0 && isResender
+	unread, least := socket.Unread(), minStuckInput
+	if socket.LocalAddr().Network() == "unix" {
+		least = minStuckUnixInput
+	}
+	isSending := unread >= least || unread > 0 && isResender
 	unacknowledged := socket.Unacknowledged()
 	if unacknowledged == 0 || unacknowledged != s.unacknowledged || !isSending {
 		s.unacknowledged, s.since = unacknowledged, time.Now()
