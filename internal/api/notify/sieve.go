@@ -6,7 +6,7 @@ const (
 	// crowd is how many patterns may begin alike before they get a sieve.
 	crowd = 32
 
-	// maxSifted take about as long as matchBudget.
+	// maxSifted bounds the sifting of one user's patterns for one message. So many take about as long as matchBudget.
 	maxSifted = 1 << 17
 )
 
@@ -57,12 +57,12 @@ func (s *sieve) remove(pattern string) {
 	s.needs, s.patterns = s.needs[:last], s.patterns[:last]
 }
 
-// sift visits the patterns that may match a channel. Those beyond maxSifted all may, so that the hub's bounds on work see them.
-func (s *sieve) sift(channel []byte, visit func(pattern string)) {
+// sift visits the patterns that may match a channel. Those beyond the first few all may, so that the hub's bounds on work see them.
+func (s *sieve) sift(channel []byte, few int, visit func(pattern string)) {
 	var has pairs
 	has.add(channel)
 	for i := range s.needs {
-		if i >= maxSifted || s.needs[i].isWithin(&has) {
+		if i >= few || s.needs[i].isWithin(&has) {
 			visit(s.patterns[i])
 		}
 	}

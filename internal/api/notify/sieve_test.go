@@ -33,6 +33,21 @@ func TestACrowdOfPatternsIsCountedAndNotCut(t *testing.T) {
 	}
 }
 
+// What a sieve rules out costs no budget. So its bound must hold for all the starts of a channel together.
+func TestSeveralCrowdsShareTheBoundOnSifting(t *testing.T) {
+	const channel, each = "game:7", maxSifted / 2
+	var index prefixIndex
+	for length := range 3 {
+		for i := range each {
+			index.add(channel[:length], fmt.Sprint(channel[:length], "*:nobody:", i), nil)
+		}
+	}
+	visits := 0
+	if index.visit([]byte(channel), func(string, audience) { visits++ }); visits < each {
+		t.Errorf("the hub's bounds on work saw %d patterns of %d", visits, 3*each)
+	}
+}
+
 func TestASieveRulesOutNoMatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	text := func(alphabet string) string {
@@ -53,7 +68,7 @@ func TestASieveRulesOutNoMatch(t *testing.T) {
 	}
 	for range 300 {
 		channel, passed := []byte(text(`aabb*]-\`)), map[string]bool{}
-		s.sift(channel, func(pattern string) { passed[pattern] = true })
+		s.sift(channel, maxSifted, func(pattern string) { passed[pattern] = true })
 		for pattern, isKept := range kept {
 			if passed[pattern] && !isKept || !passed[pattern] && isKept && kv.Matches([]byte(pattern), channel) {
 				t.Fatalf("%q, which is kept: %t, passes for %q: %t", pattern, isKept, channel, passed[pattern])

@@ -194,13 +194,15 @@ func (x *prefixIndex) remove(prefix, name string, l *Listener) {
 
 // visit goes through the names that are filed under any start of a text, but for patterns that a sieve rules out.
 func (x *prefixIndex) visit(text []byte, visit func(name string, listeners audience)) {
+	maySift := maxSifted
 	for _, length := range x.lengths {
 		if length > len(text) {
 			return
 		}
 		names := x.byPrefix[string(text[:length])]
 		if s := x.sieves[string(text[:length])]; s != nil {
-			s.sift(text, func(pattern string) { visit(pattern, names[pattern]) })
+			s.sift(text, maySift, func(pattern string) { visit(pattern, names[pattern]) })
+			maySift -= len(names)
 			continue
 		}
 		for name, listeners := range names {
