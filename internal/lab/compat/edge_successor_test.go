@@ -17,6 +17,18 @@ import (
 	"github.com/perchdb/perch/internal/lab/harness"
 )
 
+// newMortalGroup returns a process group that ends with the test, even if another test panics and no cleanup runs.
+// The harness's tether holds only a child, and a successor is a grandchild.
+func newMortalGroup(t *testing.T) int {
+	leader := exec.Command("sh", "-c", "read -r line; kill -KILL 0")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	lifeline, err := leader.StdinPipe()
+	check(t, err)
+	check(t, leader.Start())
+	t.Cleanup(func() { _, _ = lifeline.Close(), leader.Wait() })
+	return leader.Process.Pid
+}
+
 // The test stands in for systemd, which learns of each new edge by its socket for notices.
 func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 	skipIfShort(t)
@@ -53,6 +65,7 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 	install(harness.Perch())
 	cmd := exec.Command(program, "edge", "--listen", address, "--listen", "unix:"+path, "--admin", adminPort, "--nodes", nodes[0])
 	cmd.Env = append(os.Environ(), "NOTIFY_SOCKET="+notices.LocalAddr().String())
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: newMortalGroup(t)}
 	old, err := harness.Start(cmd, log)
 	check(t, err)
 	defer old.Kill()
@@ -82,7 +95,6 @@ func TestANewEdgeTakesOverThePortOfAnOldOne(t *testing.T) {
 	install(harness.Perch())
 	check(t, old.Signal(syscall.SIGUSR2))
 	successor := mainProcess()
-	defer func() { _ = syscall.Kill(successor, syscall.SIGKILL) }()
 	for range 100 { // None finds the port closed.
 		if reply := connect(t, "tcp", address).do("PING"); reply.head != "+PONG" {
 			t.Fatalf("PING got %v", reply)
