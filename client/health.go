@@ -45,6 +45,7 @@ type health struct {
 	heard  atomic.Bool // some bytes have come since the last probe
 	silent atomic.Bool
 	lapsed atomic.Bool // it last said that it holds no lease
+	ready  atomic.Bool // and that it is in touch with the log, as a drained or far node is without one
 
 	// A node that has just started answers from its disk, which is some fifty times
 	// dearer. Its neighbours take its share until it has filled its memory, as they do
@@ -158,13 +159,13 @@ func (c *Client) hasSeveralNodes() bool { return len(c.routes.Load().local) > c.
 
 // condition is what a node says of itself.
 type condition struct {
-	lapsed, warming, overflows bool
-	binSeed                    uint64 // zero until it knows that keys are spread
+	lapsed, ready, warming, overflows bool
+	binSeed                           uint64 // zero until it knows that keys are spread
 }
 
 func conditionIn(info map[string]string) condition {
 	seed, _ := strconv.ParseUint(info["perch_bin_seed"], 16, 64)
-	return condition{info["perch_lease"] == "none", info["perch_warming"] == "1", info["perch_beyond_memory"] == "1", seed}
+	return condition{info["perch_lease"] == "none", info["perch_ready"] == "1", info["perch_warming"] == "1", info["perch_beyond_memory"] == "1", seed}
 }
 
 func (cn *conn) note(c condition) {
@@ -172,6 +173,7 @@ func (cn *conn) note(c condition) {
 		cn.client.binSeed.Store(c.binSeed)
 	}
 	cn.overflows.Store(c.overflows)
+	cn.ready.Store(c.ready)
 	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
 	cn.lapsed.Store(lapsed)

@@ -181,8 +181,10 @@ func (l *Line) Await(since time.Time) {
 	}
 }
 
-// IsUnfit reports whether the line's node has no lease, or the client has lost it. One that is only silent may be busy.
-func (l *Line) IsUnfit() bool { return l.conn.lapsed.Load() || !l.conn.up.Load() }
+// IsUnfit reports whether the line's node is out of touch with the log, or the client has lost it. One that is only silent may be busy.
+func (l *Line) IsUnfit() bool {
+	return l.conn.lapsed.Load() && !l.conn.ready.Load() || !l.conn.up.Load()
+}
 
 // Misplaced reports whether a new line would go to a node that is in better health, or has
 // clearly fewer lines. So a node that comes back gets its share again.

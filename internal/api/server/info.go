@@ -134,6 +134,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_backup", backup},
 		{"perch_ballot", status.Lead.Ballot.Round},
 		{"perch_lease", lease},
+		{"perch_ready", flag(func() bool { return status.Ready })},
 		{"perch_drained", flag(func() bool { return status.Drained })},
 		{"perch_lease_lapses", status.Counters.LeaseLapses},
 		{"perch_lease_timed", flag(func() bool { return status.Horizons.IsTimed })},

@@ -82,7 +82,7 @@ func (r *Relay) LogChanged(isSameCluster bool) {
 	r.forfeitOverdue()
 }
 
-// Suspect says that the line's node has no lease, or that the host has lost it.
+// Suspect says that the line's node is out of touch with the log, or that the host has lost it.
 func (r *Relay) Suspect(othersAreWell bool) {
 	r.line.unfitAt = r.host.Now()
 	r.Silent(othersAreWell)

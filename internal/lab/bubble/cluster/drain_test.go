@@ -335,3 +335,32 @@ func TestAKeeperCanStopOnlyWhenItsVoterCould(t *testing.T) {
 		c.check(canStop(spare))
 	})
 }
+
+func TestABlockedReadAtAnEdgeLastsWhileItsDrainedNodeIsInTouch(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{}), t.Context()
+		drained := c.Nodes[0]
+		e := c.StartEdge("a", edge.Options{Nodes: []string{drained.Client}, DisableDiscovery: true})
+		app := c.RedisOn(e.Host, &redis.Options{Addr: e.Address, ReadTimeout: time.Minute, MaxRetries: -1})
+		await := func() error { return app.Do(ctx, "XREAD", "BLOCK", 0, "STREAMS", "perch:log:ban:", "$").Err() }
+		c.check(c.Operator.Drain(ctx, "a"))
+
+		var later sync.WaitGroup
+		defer later.Wait()
+		later.Go(func() {
+			time.Sleep(10 * time.Second)
+			if err := c.appAt(c.Nodes[1]).Set(ctx, "ban:1", "x", 0).Err(); err != nil {
+				t.Error(err)
+			}
+		})
+		c.check(await())
+
+		c.Network.Cut(drained.Host, c.Nodes[1].Host)
+		c.Network.Cut(drained.Host, c.Nodes[2].Host)
+		cutAt := time.Now()
+		c.refuses(await(), "NOLEASE")
+		if took := time.Since(cutAt); took > 6*time.Second {
+			t.Errorf("the read hid the cut for %v", took)
+		}
+	})
+}
