@@ -53,6 +53,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing the guide, upgrades and scheduled backups](testing-install-upgrade-restore.md)
 - [The last review: code and changed tests since 6106633](testing-last-review.md)
 - [Testing the naming of masters, and the edge](testing-masters-and-the-edge.md)
+- [Testing the edge's buffers, Unix sockets and dead sockets](testing-the-edge-2.md)
 - [A short test of datagrams, detours and stop times](testing-network.md)
 - [Testing notifications](testing-notifications.md)
 - [Testing old disks, disputes and proofs against clocks](testing-old-disks-and-clocks.md)
