@@ -39,7 +39,8 @@ With a copy there is nothing to tell apart. If the log lacks a batch that the co
 
 - There are two places, used in turn. With one, a power cut during the next copy would leave no evidence of the last batch.
 - Up to the count, a copy needs the last run's mark. An earlier release knows no copies, and may have given its number to another batch. Beyond the count it [needs none](runs/testing-the-log-on-disk.md).
-- A start writes what the copies show into the count, before it draws a new mark. So a start that is refused hides nothing.
+- A start writes what the copies show into the count, and erases them. So a start that is refused hides nothing, and no copy outlives its number.
+- The count is synced twice a second, and at a stop. Without that, a power cut left it hundreds of batches behind, and damage then went unnoticed by an earlier release, or if the copies were damaged too. That is still so for the last half second.
 - A batch of over 64 KiB gets no copy, and has its count synced as before. It is worth two syncs.
 
 ## Figures

@@ -28,7 +28,7 @@ func (s *Store) runChores() {
 }
 
 func (s *Store) chores(now time.Time) error {
-	if err := errors.Join(s.offers.expire(now), s.offers.giveWay(s.Room()), s.staging.expire(now)); err != nil {
+	if err := errors.Join(s.log.receipt.syncCount(), s.offers.expire(now), s.offers.giveWay(s.Room()), s.staging.expire(now)); err != nil {
 		return err
 	}
 	state := s.acquireView().state

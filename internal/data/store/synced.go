@@ -41,6 +41,8 @@ type receipt struct {
 	// isDurable is set on a sole voter. Elsewhere a power cut may set the count back, and other voters have what the log lacks.
 	isDurable atomic.Bool
 
+	countLags atomic.Bool // only the copies on disk show the latest batches
+
 	scratch []byte
 }
 
@@ -58,7 +60,15 @@ func (f folder) openReceipt() (r *receipt, err error) {
 	return r, nil
 }
 
-func (r *receipt) close() error { return errors.Join(r.count.Close(), r.copies.Close()) }
+func (r *receipt) close() error { return errors.Join(r.syncCount(), r.count.Close(), r.copies.Close()) }
+
+// syncCount is a chore, and may run beside commit. Earlier releases know only the count, and the copies may be damaged.
+func (r *receipt) syncCount() error {
+	if !r.countLags.Swap(false) {
+		return nil
+	}
+	return r.count.SyncData()
+}
 
 // commit syncs a batch of the log, and the evidence of it.
 func (r *receipt) commit(db *pebble.DB, batch *pebble.Batch, number uint64) error {
@@ -80,7 +90,8 @@ func (r *receipt) commit(db *pebble.DB, batch *pebble.Batch, number uint64) erro
 	if err = errors.Join(err, batch.SyncWait()); err != nil {
 		return err
 	}
-	return r.setCount(number, false) // Earlier releases know only the count.
+	defer r.countLags.Store(true)
+	return r.setCount(number, false)
 }
 
 // setCount writes over the last count. All counts have one length, and lie within one sector.
@@ -126,7 +137,7 @@ func (f folder) copiedBatches(synced uint64) (map[uint64][]byte, error) {
 }
 
 // putBackCopies gives a log that has just been opened the batches that it lacks, if there are copies. All that those
-// show then goes into the count, since the next mark will void them.
+// show then goes into the count, and they are erased: a log that has lost its end gives their numbers to other batches.
 func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
 	synced, err := f.syncedBatches()
 	if err != nil {
@@ -152,7 +163,19 @@ func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
 	for number := range copies {
 		synced = max(synced, number)
 	}
-	return l.receipt.setCount(synced, true)
+	if err := l.receipt.setCount(synced, true); err != nil {
+		return err
+	}
+	return l.receipt.eraseCopies()
+}
+
+func (r *receipt) eraseCopies() error {
+	for place := range int64(copyPlaces) {
+		if _, err := r.copies.WriteAt(zeros[:copyHeaderSize], place*copyPlaceSize); err != nil {
+			return err
+		}
+	}
+	return r.copies.SyncData()
 }
 
 // syncedBatches returns how many batches the log must have. A count that is damaged, or that

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -171,6 +172,39 @@ func TestADamagedMarkHidesNoLostWrite(t *testing.T) {
 			t.Errorf("with zeros from slot %d of 79, the log ends at %d: %v", from, last, err)
 		}
 	}
+}
+
+func TestTheCountSoonShowsWhatTheCopiesDo(t *testing.T) {
+	for name, settle := range map[string]func(*soleVoter){
+		"the chores": func(v *soleVoter) { must(t, v.chores(time.Now())) },
+		"a stop":     func(v *soleVoter) { v.stop() },
+	} {
+		disk := vfs.NewCrashableMem()
+		v := startSoleVoter(t, disk)
+		want := v.log.last.Load()
+		settle(v)
+		if got, err := (folder{disk.CrashClone(vfs.CrashCloneCfg{}), testDir}).syncedBatches(); got < want {
+			t.Errorf("after %s and a power cut, the count is %d of %d: %v", name, got, want, err)
+		}
+	}
+}
+
+// The node has other voters by now, so it starts with what is left of its log.
+func TestACopyDoesNotOutliveTheLogsLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoter(t, disk)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[70])
+	s, err := openIdle(testDir, testOptions(crashed))
+	must(t, err)
+	must(t, s.SaveLog([]*machine.Save{{History: &machine.History{Since: 30}}}))
+	must(t, s.Close())
+	s, err = openIdle(testDir, testOptions(crashed))
+	must(t, err)
+	if s.LogIsCut() {
+		t.Error("the log still counts as cut")
+	}
+	must(t, s.Close())
 }
 
 func TestATornCopyLeavesTheOneBefore(t *testing.T) {

@@ -24,6 +24,12 @@ func init() {
 		{"disk/a_damaged_mark_hides_no_loss", "store.TestADamagedMarkHidesNoLostWrite", unitTest, []patch{
 			{"store.folder.copiedBatches", `number > synced`, `number > synced && false`},
 		}},
+		{"disk/the_count_catches_up", "store.TestTheCountSoonShowsWhatTheCopiesDo", unitTest, []patch{
+			{"store.receipt.commit", `countLags.Store(true)`, `countLags.Store(false)`},
+		}},
+		{"disk/a_start_erases_the_copies", "store.TestACopyDoesNotOutliveTheLogsLoss", unitTest, []patch{
+			{"store.logDB.putBackCopies", `l.receipt.eraseCopies()`, `nil`},
+		}},
 		{"disk/a_copy_is_whole", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
 			{"store.folder.copiedBatches", `appendCopy(nil, number, batch)`, `nil`},
 		}},
