@@ -24,8 +24,12 @@ func TestRepliesToWritesAreNotDroppedForWantOfMemory(t *testing.T) {
 			}
 			return agreeToAll(args, run)
 		})
-		for range 2 * maxOverdrafts {
-			h.dial().say("SET a 1; LPOP jobs").expect("+OK", element)
+		for _, others := range []int{0, 2 * allowance} { // Once others have the memory, a read would get no turn.
+			h.memory.add(others)
+			t.Cleanup(func() { h.memory.add(-others) })
+			for range 2 * maxOverdrafts {
+				h.dial().say("SET a 1; LPOP jobs").expect("+OK", element)
+			}
 		}
 	})
 }
