@@ -54,9 +54,6 @@ func (s *Store) writeSet(d *stateDB, set *changeSet) error {
 	return nil
 }
 
-// depth is the most files of the first level that overlap at any key.
-func (d *stateDB) depth() int { return int(d.db.Metrics().Levels[0].Sublevels) }
-
 type batchWriter struct{ *pebble.Batch }
 
 func (b batchWriter) put(c change) error {

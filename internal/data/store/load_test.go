@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -22,6 +24,26 @@ func TestSortedKeysLeaveTheFirstLevelWithoutBeingCopied(t *testing.T) {
 	}
 	if copied := db.Metrics().Total().TableBytesCompacted; copied > keys*size/2 {
 		t.Errorf("compactions wrote %d bytes", copied)
+	}
+}
+
+// An import from several connections brings such keys. Each file overlaps the one before, and no other.
+func TestKeysThatComeNearlyInOrderDoNotPutTheStoreBehind(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	state := d.view.Load().state
+	for i := range 2 * easyDepth {
+		batch := state.db.NewBatch()
+		for _, key := range []int{10 * i, 10*i + 15} {
+			must(t, batch.Set(fmt.Appendf(nil, "\x00key%04d", key), []byte("value"), nil))
+		}
+		must(t, batch.Commit(pebble.NoSync))
+		must(t, state.db.Flush())
+	}
+	if sublevels := state.db.Metrics().Levels[0].Sublevels; sublevels <= easyDepth {
+		t.Fatalf("the first level has only %d sublevels", sublevels)
+	}
+	if depth := state.depth(); depth != 2 || d.buffersAreFilling() {
+		t.Errorf("the store is behind, or its depth is %d and not 2", depth)
 	}
 }
 

@@ -46,6 +46,7 @@ type stateDB struct {
 	inputs     inputChecks
 	seed       atomic.Uint64 // for those; zero until the first has been read from the disk
 	keyCount   keyCount
+	lastDepth  atomic.Pointer[knownDepth]
 	swept      atomic.Bool // no key has changed since the last sweep began
 
 	users         sync.RWMutex                    // locked for good by close
