@@ -1,6 +1,6 @@
 # Bull seemed unable to move many large delayed jobs
 
-Status: closed. The fault was in the test.
+Status: fixed, in the test, where the fault was.
 
 Found by the author of [the fix for smaller jobs](bull-delayed-jobs-never-run.md).
 

@@ -73,7 +73,7 @@ func TestAnEdgeCarriesEveryCommand(t *testing.T) {
 	_, behind := startCluster(t, 0, "use")
 	node, relayed := connect(t, "tcp", alone[0]), connect(t, "tcp", startEdge(t, behind))
 	// These replies have times, counts or ids.
-	varying := []string{"HELLO", "INFO", "TIME", "LASTTICK", "LOGID", "ROLE"}
+	varying := []string{"HELLO", "INFO", "TIME", "LASTTICK", "LOGID", "ROLE", "HOTKEYS"}
 	for i, entry := range node.do("COMMAND").elements {
 		name := strings.ToUpper(entry.elements[0].text)
 		if !edge.Carries(name) {
