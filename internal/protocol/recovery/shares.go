@@ -34,8 +34,26 @@ func (p *Plan) chooseSuppliers(tails []*Tail, keeper *Tail) {
 		if best != nil {
 			p.Lenders = append(p.Lenders, best.Of.Node)
 		} else if !keeper.Share.IsWhole() {
-			p.Stranded = t
+			p.gatherFor(t, tails, keeper)
 		}
+	}
+}
+
+// gatherFor names the Lenders from which the Keeper can gather a founder's share. With no majority the
+// cut must be still (R38), so they must have saved exactly as much as the Keeper.
+func (p *Plan) gatherFor(t *Tail, tails []*Tail, keeper *Tail) {
+	abreast := slices.DeleteFunc(slices.Clone(tails), func(other *Tail) bool { return other.Saved != keeper.Saved || p.needsSnapshot(other) })
+	var shares []share.Share
+	for _, lender := range abreast {
+		shares = append(shares, lender.Share)
+	}
+	pieces, lacking := share.Selection{Bins: t.Share.Span()}.Divide(shares)
+	if lacking != nil {
+		p.Stranded = t
+		return
+	}
+	for _, piece := range pieces {
+		p.Lenders = append(p.Lenders, abreast[piece.Supplier].Of.Node)
 	}
 }
 
@@ -62,7 +80,7 @@ func (p *Plan) CheckShares(tails []*Tail, keeper *Tail) error {
 			"or, if that is gone for good, restore a backup", lacking, keepersOf(keeper.Members, lacking))
 	}
 	if t := p.Stranded; t != nil {
-		return fmt.Errorf("%s lags behind all the logs, and no running node has all of its share %q: start one, or another voter", t.Of.Node, t.Share)
+		return fmt.Errorf("%s lags behind all the logs, and the running nodes that are up to date lack some of its share %q: start those that store it, or another voter", t.Of.Node, t.Share)
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // a has seen the most chosen, and has trimmed it. b holds the same slots without knowing that. c lacks them.
@@ -25,5 +27,16 @@ func TestAFounderIsSuppliedByTheLogThatReachesBackTheFarthest(t *testing.T) {
 	tails[1].Share = tails[2].Share
 	if plan, _ = NewPlan(tails); plan.Stranded != nil || !plan.Needs("b") {
 		t.Errorf("b has the share of c, and the plan is %+v", plan)
+	}
+
+	for i, part := range []share.Share{{Part: 1, Of: 4}, {Part: 2, Of: 4}, {Part: 1, Of: 2}} {
+		tails[i].Share, tails[i].Saved = part, wire.Slot(4-i)
+	}
+	if plan, _ = NewPlan(tails); plan.Stranded != tails[2] {
+		t.Errorf("a and b have the share of c as of different slots, and the plan is %+v", plan)
+	}
+	tails[1].Saved = tails[0].Saved
+	if plan, _ = NewPlan(tails); plan.Stranded != nil || !slices.Contains(plan.Lenders, "b") {
+		t.Errorf("a and b have the share of c between them, and the plan is %+v", plan)
 	}
 }

@@ -220,3 +220,26 @@ func TestARecoveryNeedsAKeeperOfEveryShare(t *testing.T) {
 		c.expectData(c.Node("b-2"), data)
 	})
 }
+
+// Region b lags behind all the logs, and a is lost. No one node of c has a half.
+func TestARecoveryGathersAVotersShareFromSeveralNodes(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, bornInHalves()), t.Context()
+		c.addReader("c-3", "2/4")
+		c.reshare(c.Node("c-1"), "1/4")
+		data := c.fill(300)
+		c.Node("b-1").Stop()
+		c.Node("b-2").Stop()
+		c.outgrowLogs(c.Node("a-1"), data)
+		for _, n := range c.Nodes {
+			n.CutPower()
+		}
+		for _, name := range []string{"b-1", "b-2", "c-1", "c-2", "c-3"} {
+			c.Node(name).Start()
+		}
+		time.Sleep(time.Second)
+		c.check(c.Operator.Recover(ctx, func(_, _ []string) error { return nil }))
+		c.Await("the keeper has caught up", func() bool { return c.statusOf(c.Node("b-2")).Ready })
+		c.expectData(c.Node("b-1"), data)
+	})
+}

@@ -65,6 +65,7 @@ func init() {
 		{"from_a_keeper_that_the_log_reaches", everyBin, wrongAnswer, patch{"recovery.Plan.CheckShares", ` && t.Log.Through >= p.Trimmed`, ``}},
 		{"a_recovery_keeps_the_shares", everyBin, wrongAnswer, patch{"recovery.Plan.addJoins", `, Share: t.Share`, ``}},
 		{"a_recovery_takes_the_longest_archive", "recovery.TestAFounderIsSuppliedByTheLogThatReachesBackTheFarthest", unitTest, patch{"recovery.Plan.chooseSuppliers", `t.Trimmed < archive.Trimmed`, `false`}},
+		{"lenders_that_add_up_are_at_one_slot", "recovery.TestAFounderIsSuppliedByTheLogThatReachesBackTheFarthest", unitTest, patch{"recovery.Plan.gatherFor", `other.Saved != keeper.Saved`, `false`}},
 		{"a_recovery_takes_a_lender", lagging, noProgress, patch{"recovery.Plan.Needs", ` || slices.Contains(p.Lenders, node)`, ``}},
 	} {
 		table = append(table, mutant{"R37/" + m.name, m.test, m.failure, []patch{m.patch}})
