@@ -284,3 +284,20 @@ func TestReplicaLossyRecoverySeeds(t *testing.T) {
 		return lossyRecoveryChaos(splitting(recoveryOptions(seed, trace, messages)))
 	})
 }
+
+// The lagging voter may take a snapshot only once its keeper has one too. With no leader, nobody else tells that keeper that it is behind.
+func TestR37AReplicaThatLagsBehindAllLogsCatchesUpForARestart(t *testing.T) {
+	scenario(t, threeReplicas, func(w *World) {
+		w.AwaitLeader().Spread(0)
+		voters, thirds := w.Voters(), equalShares(3)
+		lost := w.Split(voters[0], thirds[0], thirds[1:]...)[1]
+		w.Split(voters[2], thirds[0], thirds[1:]...)
+		keeper := w.Split(voters[1], firstHalf, secondHalf)[0]
+		w.Run(time.Second)
+		crashAll(voters[1], keeper)
+		w.Run(2 * time.Second)
+		voters[0].writeAndTrim()
+		w.restartOnly(w.Others(lost)...)
+		w.Await("the voters serve", 8*time.Second, func() bool { return all(voters, (*Node).Serving) })
+	})
+}

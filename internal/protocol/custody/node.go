@@ -122,8 +122,11 @@ func (n *Node) MayInstall(c *wire.Checkpoint) bool {
 
 // IsWorthWaiting reports whether a snapshot that fails MayInstall should be kept for a little longer.
 func (n *Node) IsWorthWaiting(now awake.Time, c *wire.Checkpoint) bool {
-	if c.Slot != n.snapshot || now > n.snapshotAt.Add(2*snapshotPatience) {
+	if c.Slot != n.snapshot {
 		n.snapshot, n.snapshotAt = c.Slot, now
 	}
-	return now < n.snapshotAt.Add(snapshotPatience)
+	if now >= n.snapshotAt.Add(snapshotPatience) {
+		n.snapshot = 0 // The next may be of the same slot, and must not be dropped as fast as it can be fetched.
+	}
+	return n.snapshot != 0
 }

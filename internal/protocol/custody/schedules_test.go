@@ -173,4 +173,7 @@ func TestASnapshotIsNotKeptWaitingForEver(t *testing.T) {
 	if !n.rules.IsWorthWaiting(awake.Start, c) || n.rules.IsWorthWaiting(awake.Start.Add(snapshotPatience), c) {
 		t.Error("it must wait, and then give up")
 	}
+	if !n.rules.IsWorthWaiting(awake.Start.Add(snapshotPatience+time.Second), c) {
+		t.Error("the next of that slot must wait too")
+	}
 }

@@ -1,6 +1,7 @@
 package feeding
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -48,4 +49,14 @@ func (f *Feeder) holder() *peers.Peer {
 		return nil
 	}
 	return p
+}
+
+// orVoterAhead returns a reader's choice of upstream, unless that itself waits for a snapshot. A voter with a share may
+// take one only once its keepers have caught up, and while there is no leader nothing else would lead them to the log.
+func (f *Feeder) orVoterAhead(best *peers.Peer) *peers.Peer {
+	if best == nil || !best.Report().KeepsLog || best.Is(wire.Current) || best.Is(wire.HasJoined) || best.Report().Chosen > f.log.Received() {
+		return best
+	}
+	isAhead := func(p *peers.Peer) bool { return p.IsVoter() && f.mayBeFed(p) && p.Report().Chosen > f.log.Received() }
+	return cmp.Or(f.peers.Nearest(isAhead), best)
 }

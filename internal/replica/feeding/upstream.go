@@ -82,7 +82,7 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 			best = p
 		}
 	}
-	return best
+	return f.orVoterAhead(best)
 }
 
 func (f *Feeder) pickAsVoter(v *View) *peers.Peer {

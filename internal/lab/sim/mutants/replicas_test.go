@@ -39,6 +39,7 @@ func init() {
 		{"the_store_keeps_what_is_needed", fullDisk, unitTest, patch{"store.Store.trimLog", `s.lastUnneeded()`, `noSlot`}},
 		{"a_start_trims_nothing", fullDisk, unitTest, patch{"store.Store.lastUnneeded", `!s.share.IsWhole()`, `false`}},
 		{"a_keeper_looks_for_the_log", search, noProgress, patch{"feeding.Feeder.OnTrimmed", `f.searchOn(from, slot)`, `false`}},
+		{"also_while_there_is_no_leader", "sim.TestR37AReplicaThatLagsBehindAllLogsCatchesUpForARestart", noProgress, patch{"feeding.Feeder.pick", `f.orVoterAhead(best)`, `best`}},
 		{"full_keepers_refuse_writes", "sim.TestR37FullKeepersRefuseWrites", wrongAnswer, patch{"peers.Table.ReplicaSaying", `p.member.Completes == voter.Node`, `false`}},
 
 		// Joins and snapshots.
