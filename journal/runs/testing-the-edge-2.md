@@ -29,7 +29,7 @@ The changed tests are as strict as before. `TestAConnectionLetsGoOfItsLargeBuffe
 
 ## Seen, and left
 
-- With no fault, reads of 100 KB between the writes of a long pipeline get `NOLEASE the read's node was lost`: 17 to 32% of 8,000, against 46 to 68% at a24aee12. The writes were all right. The cause was not traced, and the text misleads.
+- With no fault, reads of 100 KB between the writes of a long pipeline get `NOLEASE the read's node was lost`: 17 to 32% of 8,000, against 46 to 68% at a24aee12. The writes were all right. [The cause](../bugs/large-reads-between-writes-fail.md) was traced later.
 - A Unix socket holds less input than a port. So a pipeline of 1 MB with 2 GB of replies, which passes at a port, is ended there after 7,869 of its 20,000 writes, with an error.
 - In the first run with dropped packets, two connections got no reply for 60 s. That run also had clients straight at the node, which the rule may have hit, and did not record whose they were. Three runs without such clients had none.
 

@@ -32,11 +32,13 @@ func (r *Relay) keepIfBetween(c *Command) {
 	}
 }
 
+var replyNotKept = []byte("-NOLEASE there was no memory to keep the read's reply: put fewer large reads between writes\r\n")
+
 // replyOfKeptRead turns the ways in which a write fails into those of a read.
 func replyOfKeptRead(reply []byte) []byte {
 	switch o := outcome.Of(reply); {
 	case o == outcome.ReplyLost:
-		return replyTrapped
+		return replyNotKept
 	case o == outcome.Unknown, o.IsTooOld(), o.IsRefusal():
 		return replyNoNode
 	}
