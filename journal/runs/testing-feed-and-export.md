@@ -78,6 +78,16 @@ A jam is broken only while all else takes under a quarter of the memory. With a 
 - `TestAStoppedVoterAddsNoSkew` was an open bug's. Its successor has that case, and bounds the error on both sides.
 - The seeded test of exports caps a `ZADD` at 1,000 members, since more passed the limit on work. Its assertions are unchanged.
 
+## A second reading of these mends
+
+Another tester, who wrote none of them, found no wrong answer.
+
+- **Jams.** 100 clients read 5 MB each through 64 MiB of `--buffers`, beside four that popped. In two runs 2,724 and 2,752 reads passed and 3 failed, with the process at 281 and 284 MiB. With jams left unbroken, 898 passed and 220 failed, at 296 MiB. No element was lost in any.
+- **Groups.** At a node and an edge, a reader could not change another's group: plainly, with `FORCE`, under `ONCE`, in a transaction or in a script.
+- **Undo.** Nine keys with lapsed, removed, added and later TTLs came out as the manual says, and a second run changed nothing.
+- **The disks' tests.** Five of seven faults that were put in failed a test. Two did not: the room without the stream's own bytes, and the usual stream sized by the figure for groups. The old cluster test had read the usual size. Each now has a test.
+- **By reading, a filled disk is excused even while another voter is down.** Writes then stop where a trim might have made room. It is left so, since a trim is for good and a voter may be silent for a second.
+
 ## Left open, or not tried
 
 - An undo goes by values. A later write that left the same value is undone too, as the manual now says.

@@ -301,3 +301,17 @@ func TestATimeAmongEntriesOfALowerLevelIsRefused(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// Otherwise the stream would be cut for the room that it has taken itself, here and in a snapshot's copy.
+func TestWhatGroupsMayHoldDoesNotShrinkAsTheStreamGrows(t *testing.T) {
+	const room = 30 << 30
+	n := newNodeAt(t, version.Effects)
+	n.Retention.SpareDisk = func() (int64, int64) {
+		spare := room - 2*int64(n.stream.bytes())
+		return spare, spare
+	}
+	n.send("SET k " + strings.Repeat("v", 1000))
+	if held := n.streamLimits().held; n.stream.bytes() < 1000 || held != room/heldShare {
+		t.Errorf("with a stream of %d bytes, groups may hold %d", n.stream.bytes(), held)
+	}
+}
