@@ -21,6 +21,8 @@ type flow struct {
 	stopped  bool
 	requests []*Request
 
+	announced map[*Request]bool // the writes that were sent while the node gave notices
+
 	// responders are those for which its writes should wait, once the roster has settled.
 	responders []*Node
 }
@@ -30,6 +32,10 @@ type workload struct {
 	flows []*flow
 
 	reads, writes map[*Node]*flow // of the keys that all regions use
+
+	// isApart keeps reads from the keys that are written. A chance meeting brings stop times for 30 s, which no
+	// floor here allows for. TestR30RegionalWritesDoNotWaitForGlobalOnes has reads that meet writes.
+	isApart bool
 }
 
 func playWorkload(t *testing.T, geography string, script func(*workload)) {
@@ -56,12 +62,20 @@ func playWorkload(t *testing.T, geography string, script func(*workload)) {
 
 // start draws a number for each command.
 func (l *workload) start(n *Node, perSecond float64, command string) *flow {
-	f := &flow{node: n}
+	f := &flow{node: n, announced: map[*Request]bool{}}
 	l.flows = append(l.flows, f)
+	isWrite := strings.HasPrefix(command, "SET")
 	var next func()
 	next = func() {
 		if !f.stopped {
-			f.requests = append(f.requests, f.node.Send(fmt.Sprintf(command, l.rand.IntN(1_000_000))))
+			number := l.rand.IntN(1_000_000)
+			if l.isApart && isWrite == (number%2 == 0) {
+				number ^= 1
+			}
+			r := f.node.Send(fmt.Sprintf(command, number))
+			if f.requests = append(f.requests, r); isWrite {
+				f.announced[r] = f.node.Status().Announcing
+			}
 			l.After(time.Duration(l.rand.ExpFloat64()/perSecond*float64(time.Second)), next)
 		}
 	}
@@ -106,8 +120,18 @@ func (l *workload) nearFloor(writer *Node, f Figures) {
 	}
 }
 
+// announcedFloor is floor while writes have notices (R30). Their stop time is when the last region sees them
+// chosen, by its clock, and a node waits for that by its own.
+func (l *workload) announcedFloor(leader, at *Node) (floor time.Duration) {
+	for _, n := range l.Nodes() {
+		floor = max(floor, l.floor(leader, n, nil)+n.wallError-at.wallError)
+	}
+	return floor
+}
+
 // nearFloorInOrder gives each of a flow's writes since some time a floor of its own: the latest
 // of those of itself and of the writes that the leader ordered before it (R5).
+// Notices may raise those, but must not make a region's writes slower on average.
 func (l *workload) nearFloorInOrder(f *flow, from time.Duration) {
 	const jitter = 5 * ms // by which writes may change places on their ways to the leader
 	leader := l.AwaitLeader()
@@ -115,23 +139,33 @@ func (l *workload) nearFloorInOrder(f *flow, from time.Duration) {
 	writes := where(f.requests, func(r *Request) bool {
 		return time.Duration(r.Call) >= from && time.Duration(r.Call) < l.Now()-time.Second
 	})
-	due := make([]time.Duration, len(writes))
+	due, plainDue := make([]time.Duration, len(writes)), make([]time.Duration, len(writes))
 	for _, other := range l.flows {
 		floor := l.floor(leader, f.node, other.responders)
 		for _, earlier := range where(other.requests, func(r *Request) bool { return r.Path == Write }) {
-			at := orderedAt(earlier)
+			at, own := orderedAt(earlier), floor
+			if other.announced[earlier] {
+				own = max(floor, l.announcedFloor(leader, f.node))
+			}
 			for i, r := range writes {
 				if at <= orderedAt(r)+jitter {
-					due[i] = max(due[i], at+floor)
+					due[i], plainDue[i] = max(due[i], at+own), max(plainDue[i], at+floor)
 				}
 			}
 		}
 	}
 	var excess []time.Duration
+	var mean time.Duration
 	for i, r := range writes {
 		excess = append(excess, time.Duration(r.Return)-due[i])
+		mean += (time.Duration(r.Return) - plainDue[i]) / time.Duration(len(writes))
 	}
 	l.atMost(fmt.Sprintf("the p99 of the time by which writes from %s miss their floors", f.node), percentile(excess, 99), 20*ms)
+	l.atMost(fmt.Sprintf("the mean time by which writes from %s miss their floors without notices", f.node), mean, 12*ms)
+}
+
+func responds(n *Node, prefix string) bool {
+	return slices.ContainsFunc(n.Status().Roster, func(r wire.Range) bool { return r.Start == prefix && slices.Contains(r.Responders, n.Region) })
 }
 
 func respondsAlone(n *Node, prefix string) bool {
@@ -144,17 +178,32 @@ func TestNarrowWritesAreNearTheirFloor(t *testing.T) {
 	for name, key := range map[string]string{"region_first": "REGION/%d", "region_inside": "live.matchREGION%x"} {
 		t.Run(name, func(t *testing.T) {
 			playWorkload(t, "kestrel", func(l *workload) {
-				reads, writes, audits := map[*Node]*flow{}, map[*Node]*flow{}, map[*Node]*flow{}
+				l.isApart = true
+				reads, writes, audits, checks := map[*Node]*flow{}, map[*Node]*flow{}, map[*Node]*flow{}, map[*Node]*flow{}
 				for _, n := range l.Nodes() {
 					own := strings.Replace(key, "REGION", n.Region, 1)
 					reads[n], writes[n] = l.start(n, 25, "GET "+own), l.start(n, 10, "SET "+own+" v")
 					writes[n].responders = []*Node{n}
 					audits[n] = l.start(n, 10, "SET audit:%d v")
-					l.start(n, 0.02, "GET audit:%d")
+					checks[n] = l.start(n, 0.02, "GET audit:%d")
 				}
 				l.Run(35 * time.Second)
 				from := l.Now()
+				// A region whose rare reads have come in a bunch may not have been dropped yet.
+				kept := where(l.Nodes(), func(n *Node) bool {
+					isRecent := func(r *Request) bool { return time.Duration(r.Call) > from-planner.Careful.Window }
+					return responds(n, "audit:") && len(where(checks[n].requests, isRecent)) > 1
+				})
+				for _, f := range audits {
+					f.responders = kept
+				}
+				hadNotices := l.Counters().Announced > 0
 				during := l.watch(10 * time.Second)
+				if !hadNotices && l.Counters().Announced > 0 { // The first few writes with notices take up to 50 ms longer.
+					l.Run(time.Second)
+					from = l.Now()
+					l.Run(11 * time.Second)
+				}
 				for _, n := range l.Nodes() {
 					l.nearFloorInOrder(writes[n], from)
 					l.nearFloorInOrder(audits[n], from)
