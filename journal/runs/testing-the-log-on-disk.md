@@ -2,7 +2,7 @@
 
 Someone who wrote none of it tried [the zeros and the copies](../log-syncs.md), and the cuts in the applier's work, on real processes.
 
-**One kind of damage that a24aee12 noticed went unnoticed, and is mended. Two more still do. Each takes a power cut, a damaged log, and a third thing. No write was lost without damage, and no answer was wrong.**
+**One kind of damage that a24aee12 noticed went unnoticed, and is mended. Two more still do, for the writes of the half second before a power cut. Each takes a damaged log, and a third thing. No write was lost without damage, and no answer was wrong.**
 
 ## A sole voter's damaged folder
 The node ran on ext4 in a loop mount, and was stopped right after 300 acknowledged writes. For a power cut, only what had reached the device was kept. `SYNCED` then said 8, where a24aee12's said 315.
@@ -15,23 +15,24 @@ Each copy of the folder was damaged in one way, opened, and read.
 | lacks more, has a hole, or is missing | | refused | refused | refused |
 | lacks one batch, or nine | `SYNCED` is missing or old | **lost** | whole, refused | whole, refused |
 | the same | `log.mark` is missing or zeroed | refused | **lost** | whole, refused |
-| the same | `log.last` is missing, old or zeroed | | **lost** | **lost** |
-| lacks its end | a24aee12 is the next to open it | | **lost** | **lost** |
+| the same | `log.last` is missing, old or zeroed | | **lost** | **lost**, if under 0.5 s old |
+| lacks its end | a24aee12 is the next to open it | | **lost** | **lost**, if under 0.5 s old |
 
 Lost means that the node served without acknowledged writes, and said nothing. After `kill -9` the count is current, and the new build lost nothing in any row. `perch backup folder` agreed with the node in the second and third rows.
 
 **The fix.** A copy counted only with the last run's mark, which has no checksum. Now a copy beyond the count needs no mark, since a sole voter of an earlier release counts each of its own batches durably. `store.TestADamagedMarkHidesNoLostWrite` failed without that.
 To take such a copy only as evidence would be simpler. But a node could then refuse to start with no damage at all: after a torn batch, and a start of a24aee12 that wrote nothing.
+Its author then found that such a copy could make a cut log seem cut at the next start too, so a start now erases the copies.
 The price, by reading: if a24aee12 has served from a log that lost its end, and stops one or two batches short of the copies, they go in behind its own.
 
 **What is left.** The row with `log.last` takes two damaged files, as the row with `SYNCED` did before. For the last row, the changelog says to start the new release first.
-To sync the count in the background, a second after a write, would narrow both to that second. It was not built.
+The count is now also synced twice a second. With the power cut 1.2 s after the last write, none of the 37 cases lost anything unnoticed.
 
 ## What passed
 
 | trial | checked |
 |---|---|
-| 24 kills and power cuts under load, some during a start, with a24aee12 and the new build at random. Values were on both sides of 32 and 64 KiB. | 24,142 writes |
+| 24 kills and power cuts under load, some during a start, with a24aee12 and the new build at random. Values were on both sides of 32 and 64 KiB. | 24,142 writes; 16 more turns after the last fix |
 | A disk that another program fills, and a kill and a start while it is full, three times | 13,183 more |
 | One voter, two, three, two and one, with a power cut of the first after each step | 2,605 |
 | Random pipelines at three voters beside Valkey: strings of up to 300 kB, large collections, `COPY`, short and long scripts, wrong arguments | 158,760 replies, and 105,141 with one voter on a24aee12 |
@@ -48,6 +49,7 @@ This covers those changed since f1abfd6c, but for the feed's, exports' and impor
 |---|---|
 | `TestNoVoterGetsAShare`, two mutants, and a case each in `config` and `store` | **Lost, and given back.** Every test runs with voters' shares allowed, and no release does. They now call `roster.ShutGate`. |
 | `operate`'s backup from folders of shares | As strict. Shares that add up are now a backup, which it restores. Too few are still refused. |
+| `perch verify`'s `torn-tail` | **Too weak, and mended.** It cut the file that was written last, which is `SYNCED`. It now passes over files within one sector. |
 | `gather_test.go` | As strict. It compares the two fields that an audit had. |
 | Bull's large jobs | The old test was wrong about today's clients. Jobs of 30 kB from before format 6 keep the limit, and no test shows that now. |
 | The last write of a sole voter, and a log that is cut in half | As strict. Small batches have tests of their own. |

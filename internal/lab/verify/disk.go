@@ -18,11 +18,15 @@ func emptyDisk(dir string, _ *rand.Rand) (string, error) {
 	return "", errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
 }
 
-// tearTail cuts the end off the file that was written last.
+// tearTail cuts the end off the file that was written last. It passes over those within one sector, which cannot tear.
 func tearTail(dir string, random *rand.Rand) (string, error) {
 	files, err := filesIn(dir)
 	if err != nil {
 		return "", err
+	}
+	const sector = 512
+	if large := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.Size() <= sector }); len(large) > 0 {
+		files = large
 	}
 	file := slices.MaxFunc(files, func(a, b file) int { return a.ModTime().Compare(b.ModTime()) })
 	content, err := os.ReadFile(file.path)
