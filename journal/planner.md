@@ -127,5 +127,5 @@ A drop now needs 64 writes in the window, counted by weight, and the keys go bac
 | 100 | Two drops came 0.5 and 1 s later in `TestNarrowWritesAreNearTheirFloor`, with the same roster in the end, and its seed 1 then failed. |
 | 64 | Chosen. It is above that estimate, and both tests pass as they are. |
 
-That failure was chance. Without any floor the test fails 5 of 16 seeds, and with 100 it fails 6. Its floors leave out stop times, which one read that meets a write turns on for a range, and notices. The test is unchanged.
+That failure was chance. Without any floor the test fails 5 of 16 seeds, and with 100 it fails 6. Its floors leave out stop times, which one read that meets a write turns on for a range, and notices. The test has [since been mended](runs/testing-the-log-on-disk.md#two-tests-that-passed-by-luck).
 The floor does not help a wave of several bans a second that nobody abroad has read yet. Pin such a prefix.

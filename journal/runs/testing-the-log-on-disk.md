@@ -70,6 +70,8 @@ This covers those changed since f1abfd6c, but for the feed's, exports' and impor
 | A read meets a write by chance, which brings stop times. | 14 | Reads and writes have different keys. |
 | Three rare reads in 17 s keep a region as a responder. | 7 | A region with two or more in the planner's window counts in the floor. |
 
-Our first guess was that meetings caused all of it. With the keys apart, seeds 2 and 6 still had notices.
+Both forms pass 16 seeds of 16, with a p99 at most 12 ms over the floor. Our first guess was that meetings caused all of it. With the keys apart, seeds 2 and 6 still had notices.
 
 `TestAWrongInputIsNoticedWithoutAWholeVoter` failed 5 times of 10. Its authors have mended both causes: a value of `00`, and a keeper that took itself for the last copy.
+
+The other 178 new tests outside the simulator ran 10 times each on a busy machine, and those of `bubble/cluster` 20 times. None failed. That would seldom show a test that fails once in 50.
