@@ -324,3 +324,23 @@ func TestTheCountIsSyncedWhileANodeVotesAlone(t *testing.T) {
 	}
 	must(t, s.Close())
 }
+
+// The store has no chores here, and its buffer never fills. Either would sync a write that SaveLog had not.
+func TestASavedEntryOutlastsAPowerCutThatComesAtOnce(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	d := start(t, testOptions(disk))
+	d.fill(1, 10)
+	d.stop()
+	s, err := openIdle(testDir, testOptions(disk))
+	must(t, err)
+	for slot := wire.Slot(2); slot < 5; slot++ {
+		must(t, s.SaveLog([]*machine.Save{{Entries: []wire.Entry{entryAt(slot, []byte("command"))}}}))
+		after, err := Open(testDir, testOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+		must(t, err)
+		if len(after.Entries(slot, 1<<10)) != 1 {
+			t.Errorf("lost write: the log lacks slot %d", slot)
+		}
+		must(t, after.Close())
+	}
+	must(t, s.Close())
+}
