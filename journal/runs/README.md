@@ -65,6 +65,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing the deadline of pipelines, slow readers and an edge's successor](testing-pipeline-deadlines.md)
 - [Testing the witnesses and the proofs](testing-witnesses-and-proofs.md)
 - [Testing the write path](testing-the-write-path.md)
+- [Testing the applier's shortcuts](testing-the-applier.md)
 - [Testing the deadline of pipelines, and the shorter CI](testing-deadlines-and-the-ci.md)
 - [Testing putting back, and lost watches](testing-pops-and-watches.md)
 - [Testing closed time](testing-closed-time.md)
