@@ -64,6 +64,26 @@ The simulator's disks hold every key, so a loss would show in no answer. `checkC
 Reading the code found three more. A recovery's joins stated no share, so the log would have called every founder whole. The longest log need not reach back the farthest, so the plan names an *archive* and *lenders* of snapshots.
 And a keeper that met a trimmed upstream asked only for a snapshot, which no node may have: it now asks each voter for the log first.
 
+## On real processes
+
+`internal/lab/cases/replicas.sh` forms three voters with a24aee12, upgrades them, and runs each step under `perch verify`. Nine to eleven nodes shared four crowded cores, so it shows answers and not times.
+
+| step, with disks of 600 MB and 100 MB of data | result |
+|---|---|
+| Add six readers, and rebuild each voter with `1/3` | Promises 1 to 3 held. |
+| Kill a keeper and replace it; split a share | Held. |
+| Empty a region's disks; then kill every node | Held. |
+| Kill two keepers of one share, write until the disks are full, and empty the third | Writes were refused after 300 MB, and no node stopped. The two came back from the voters' logs, and writes went on. |
+| Kill every node, and `perch recover` without a region | Held. Every imported value was then read back at three nodes. |
+
+Those runs missed three faults that another tester's found, all with shares of different sizes or with spares:
+
+- A voter that waits for a snapshot still grants leases. So the others passed for ready, and waited for a logged cut that only it could let through. The simulator had assumed that a node with a lease can log.
+- `perch recover` wanted one lender with all of a voter's share. And with no leader, that voter's keeper never learnt that it was behind, so the voter dropped one snapshot after another.
+- Messages advised emptying a spare that had the last copy.
+
+An import of large values fell to 2 MB/s with shares, against 15 without. We suspected the window. It was the store, which waited for a count of sublevels that Pebble had no reason to lower: see `store/depth.go`.
+
 ## Founding
 
 A node with a share can begin only from a state whose keys are spread. With no whole node there is none to copy.
@@ -74,4 +94,4 @@ So each founder works that state out by itself, from the cluster's id, and stage
 - A dead keeper's place is not taken by a spare until an operator removes it.
 - A rebuild makes its replica bad for as long as the copy takes, also when it only narrows a share. To drop keys in place would avoid that.
 - With one or two voters no node of a replica can be rebuilt, since its data cannot be spared. Add its successor first.
-- Writes are not slowed for keepers that lag. The voters' logs grow instead.
+- Writes are not slowed for keepers that lag. The voters' logs grow instead, and a keeper with a slower disk than its voter's may never get its lease back under load.
