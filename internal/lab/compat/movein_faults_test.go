@@ -53,7 +53,7 @@ func TestAnImportThatFailsLeavesEachKeyWhole(t *testing.T) {
 	target.all(commandsIn("SADD owned old; RPUSH history old; EXPIRE history 9000")...)
 	old := target.storedKeys()
 
-	source.must("EVAL", `for i = 1, 7000 do redis.call('RPUSH', 'history', i) end redis.call('EXPIRE', 'history', 9000)`, "0")
+	source.must("EVAL", `for i = 1, 7000 do redis.call('RPUSH', 'history', string.rep('x', 150) .. i) end redis.call('EXPIRE', 'history', 9000)`, "0")
 	source.must("RPUSH", "history", strings.Repeat("x", 1<<20+1))
 	source.must("SADD", "owned", "new", strings.Repeat("x", 1<<20+1))
 	run(from, false, `"owned"`, `"history"`)
