@@ -141,11 +141,7 @@ func (s *Survey) checkLeftOut(plan *recovery.Plan) error {
 		isLonger := tail.Log.Through > plan.Last && recovery.Compare(tail.Log, kept) != recovery.Differ
 		isLater := tail.Log.Era > latest && recovery.WentOnFrom(tail.Log, kept)
 		if isLater || (isLonger && tail.Log.Era == latest) {
-			remedy := "mend the network"
-			if roster.CheckVoterShare(n.Share) != nil { // It is never a founder.
-				remedy = "since it has only a share, stop all nodes and restore what perch backup folder makes of their folders"
-			}
-			return pending("%s has writes that the others lack, and they cannot take them from it: %s or, to go on without those writes, stop it", n.Name, remedy)
+			return pending("%s has writes that the others lack, and they cannot take them from it: mend the network or, to go on without those writes, stop it", n.Name)
 		}
 	}
 	return nil

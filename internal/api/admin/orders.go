@@ -175,9 +175,6 @@ func (o order) founders() ([]wire.Member, error) {
 		if !m.Share.IsWhole() && !o.isSplit() {
 			return nil, fmt.Errorf("%s has a share, so it cannot be a founder", m.Name)
 		}
-		if err := roster.CheckVoterShare(m.Share); m.Voter && err != nil {
-			return nil, err
-		}
 		members = append(members, m.wire())
 	}
 	if !roster.New(0, members, roster.Default()).HasWholeReplicas() {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -55,12 +54,7 @@ func (c *Client) AddShares(ctx context.Context) error {
 
 // checkShare refuses the share that a file gives a node, if the cluster cannot have it.
 func (s *Survey) checkShare(n config.Node) error {
-	switch m, _ := s.member(n.Name); {
-	case n.Share.IsWhole():
-		return nil
-	case m.Voter && roster.CheckVoterShare(n.Share) != nil:
-		return fmt.Errorf("this file gives %s the share %q, but it votes, and %w: take the share out, and keep its folder", n.Name, n.Share, roster.ErrVotersAreWhole)
-	case !s.UsesShares:
+	if !n.Share.IsWhole() && !s.UsesShares {
 		return fmt.Errorf("this file gives %s a share, but %w", n.Name, errSharesAreOff)
 	}
 	return nil

@@ -6,14 +6,10 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"github.com/perchdb/perch/internal/data/backup"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A request asks for a snapshot. That of a whole node is just its backup.Place, as every release sends it.
@@ -55,9 +51,6 @@ func readRequest(in io.Reader) (r request, err error) {
 
 // sendShare answers a request if either node has a share: by files if both have the same, and otherwise by a walk.
 func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
-	if saved := s.view.Load().state.saved.Load(); saved != nil && roster.CheckVoterShare(r.Share) != nil && slices.Contains(roster.VotersOf(saved.Members), wire.NodeID(r.Node)) {
-		return s.decline(out, fmt.Errorf("%s is a voter, and %w: take its share out of the cluster file", r.Node, roster.ErrVotersAreWhole))
-	}
 	o, err := s.takeOffer(r.From, nil, r.Share)
 	if err != nil {
 		return s.decline(out, err)

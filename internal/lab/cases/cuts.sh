@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Backs up and restores a cluster in which no node has every key, under perch verify, while keepers are frozen, killed and emptied.
 #
-#	internal/lab/cases/cuts.sh PERCH     # built with -tags votershares
+#	internal/lab/cases/cuts.sh PERCH
 #
 # Each backup is restored with other shares, and so is the kept log up to the same position. Their keys are read with
 # SCAN and MGET, and must be equal. It needs Linux, redis-cli, and about 6 kB of disk for each key.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/wan"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -144,7 +143,6 @@ func (o *Options) fillDefaults() (err error) {
 	if o.Shares < 0 || o.Shares > share.MaxParts {
 		return fmt.Errorf("the number of shares must lie between 0 and %d", share.MaxParts)
 	}
-	o.WholeVoters = o.WholeVoters || roster.CheckVoterShare(share.None) != nil
 	o.ReadersPerRegion = max(o.ReadersPerRegion, o.wholeNodes()+o.Shares-1)
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {

@@ -21,10 +21,10 @@ import (
 // packages share one build. So does Programs, for tests that run themselves again in a child.
 const ProgramsVariable = "PERCH_TEST_PROGRAMS"
 
-// BuildCommand returns the command that puts perch and the examples in a folder. As in any test, voters may have shares.
+// BuildCommand returns the command that puts perch and the examples in a folder.
 func BuildCommand(dir string) []string {
 	const module = "github.com/perchdb/perch"
-	return []string{"go", "build", "-tags", "votershares", "-o", dir + string(filepath.Separator), module + "/cmd/perch", module + "/examples/..."}
+	return []string{"go", "build", "-o", dir + string(filepath.Separator), module + "/cmd/perch", module + "/examples/..."}
 }
 
 // ownBuild is the folder that this process made, if any.

@@ -81,10 +81,3 @@ func TestAJoinNamesTheKeepersThatItsReplicaNeeds(t *testing.T) {
 	v = joining(v, "a", share.Whole)
 	expect("a")
 }
-
-func TestTheGateRefusesAVotersShare(t *testing.T) {
-	ShutGate(t)
-	if CheckVoterShare(half) == nil || CheckVoterShare(share.None) == nil || CheckVoterShare(share.Whole) != nil {
-		t.Error("only a whole voter may pass")
-	}
-}

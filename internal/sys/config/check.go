@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -95,9 +94,6 @@ func (n Node) Validate() error {
 	}
 	if err := CheckName("region", n.Region); err != nil {
 		return err
-	}
-	if err := roster.CheckVoterShare(n.Share); n.Voter && err != nil {
-		return fmt.Errorf("share is %q, but %w: take the share out or, for a node that does not vote yet, add voter = false", n.Share, err)
 	}
 	for _, a := range n.addresses() {
 		if err := a.check(); err != nil {

@@ -76,8 +76,8 @@ type Node struct {
 	Admin  string // address for HTTP
 	Voter  bool
 
-	// Share has a reader store only some of the keys, so that a region's disks and memories add up. It is off because
-	// a key that a node lacks costs one more hop. Set it when the data outgrows the readers. A folder keeps the
+	// Share has a node store only some of the keys, so that a region's disks and memories add up. It is off because
+	// a key that a node lacks costs one more hop. Set it when the data outgrows one machine. A folder keeps the
 	// share with which it began. See journal/shares-operations.md.
 	Share share.Share
 

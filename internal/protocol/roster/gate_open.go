@@ -1,5 +1,0 @@
-//go:build votershares
-
-package roster
-
-func init() { votersMayShare = true }
