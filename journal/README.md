@@ -200,6 +200,7 @@ After [the design](../docs/design.md), in this order:
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
+| [No whole node](no-whole-node.md) | A lost or full share stops no other, and heavy writers leave the window time. |
 | [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |
 | [Cuts](cuts.md) | Keepers hold one slot, and one node merges their keys: for scans, backups and snapshots. |
 | [Packages](packages.md) | One Go program makes them all. |

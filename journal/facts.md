@@ -9,10 +9,10 @@ A model had lost answers without each of its guards, and a prototype had shown t
 
 | question | options | chosen, and why |
 |---|---|---|
-| Who waits for a keeper? | A loader, in a lane for each share; or nobody | Nobody. A fetch is a call on the [link](forwarded-reads.md) with a callback, so lanes only bound how many are open. A builder never waits either: a read whose facts do not fit in memory together is forwarded to a node that stores all its keys. |
+| Who waits for a keeper? | A loader, in a lane for each share; or nobody | Nobody. A fetch is a call on the [link](forwarded-reads.md) with a callback, so lanes only bound how many are open. Only a builder does, for a read whose facts do not fit in memory together. |
 | How long does a change stay pinned? | Until the window's start passes it; while any fetch is open; or for a short trail | A trail of 1 s, or a sixteenth of the table. **The design said the window, which is wrong:** that moves only with spread keys, so writes to common ones would fill the table for ever. Pins for open fetches give a keeper that is 2 ms behind no slack. |
 | Which keepers are too far behind? | Those unsure of their lease; or those before the asker's floor | The floor, which each question states. A fact from a keeper that is 300 ms behind is as good as any. |
-| What does a large value cost? | All of it, always; or only its head | Its head, from 64 KiB, unless a write needs the rest. At first `EXISTS` of 200 keys of 1 MB fetched 200 MB, and failed. A read that needs such a value is forwarded, so the asker's table never holds it. |
+| What does a large value cost? | All of it, always; or only its head | Its head, from 64 KiB, unless a write needs the rest. At first `EXISTS` of 200 keys of 1 MB fetched 200 MB, and failed. |
 | How does an asker wait for Low? | In the gate; or in the fetcher, after each step of the applier | The fetcher. The gate is unchanged. |
 
 ## Not waiting for Low
@@ -39,22 +39,9 @@ They waited for a snapshot which only that reader had, and which no voter can ta
 | tagged, which goes to a keeper of its first key | 0.8 to 1.0 | 2 |
 | in order, at any node | 2.2 to 2.4 | 3 |
 
-No fetch failed, and up to 1.2% of facts waited. **A larger cluster missed the aim:** nine such nodes, with 4 million keys and 5,000 writes a second, were 14 to 33 ms over `PING` for in-order clients. Whole nodes were 0.5 over.
+No fetch failed, and up to 1.2% of facts waited. **A larger cluster missed the aim:** nine such nodes, with 4 million keys and 5,000 writes a second, were 14 to 33 ms over `PING` for in-order clients. Whole nodes were 0.5 over. [The cause was the collector](runs/shares-growth.md#latency).
 
-## Large reads are still poor
+## Large reads
 
-Seven nodes of 256 MiB shared four busy cores, and held 200 values of 1 MB. These are single runs of 3 s, at readers with shares. No answer was wrong.
-
-| | a whole node | a reader with a share |
-|---|---|---|
-| `MGET` of 15, one client | | 10, none refused |
-| the same, two clients | | 6 of 12 refused |
-| the same, six clients | 37, none refused | 14 of 23 and 11 of 17 refused |
-| `EXISTS` of all 200, six clients | 10,627, in 4 s | 24 and 17 |
-
-A forwarded reply waits in the memory for slow clients, and is dropped if that is full. A large frame also makes its sender seem late, so other responders repeat the work, and nothing cancels that.
-A read does not use heads, so `EXISTS` is forwarded too. Why a responder is then so slow was not looked into.
-
-## For voters with shares
-
-Nothing here needs a whole node, apart from a read of large values, or of more than fits in memory, across shares. With no node that stores all its keys, that goes through the log, and may be refused.
+At first a read of a large value was forwarded to a node with all its keys, and half of six clients' `MGET`s of 15 MB were refused. A forwarded reply waits in the memory for slow clients, and is dropped if that is full.
+[A builder now fetches the values](no-whole-node.md#large-values).

@@ -83,7 +83,7 @@ The first of those runs had 63,720 "wrong" answers, all for `match:` keys. They 
 
 ## What they gain
 
-`internal/lab/cases/shares.sh` runs a voter and 1, 2 or 4 readers, with values of 300 bytes and data in proportion. Each figure is one run.
+`internal/lab/cases/shares.sh`, as of f1abfd6c, runs a voter and 1, 2 or 4 readers, with values of 300 bytes and data in proportion. Each figure is one run.
 
 | shares | 1 | 2 | 4 |
 |---|---|---|---|
@@ -113,7 +113,7 @@ The machine had 21 cores busy with shares, and 19 without, starts included.
 
 Three nodes on four crowded cores, with 6,000 reads and 5,000 writes a second, did not show it: `PING` took 3.4 ms with shares and 3.6 without, and reads 4.0 and 0.1 more. Both runs were void.
 There a reader took 0.68 of a core with a share, and 0.54 without. Comparing inputs with the disk took 0.03 of that, and flushes and garbage collection 0.02 more each. It collected 34 times against 20.
-Next, profile the nine nodes once they have run for a minute, and with more memory. That would tell the collector from the compactions that follow a load.
+Next, profile the nine nodes once they have run for a minute, and with more memory. That would tell the collector from the compactions that follow a load. [It was the collector](runs/shares-growth.md#latency).
 
 ## Routing
 

@@ -10,7 +10,7 @@ stayed 10,000 or more slots behind, without a lease, until the load stopped. No 
 **Cause.** The log's complaints about write buffers pointed at the disk, but a profile showed the garbage collector, with more than half of the node's processor time.
 The heap's limit was 55 MiB. The backlog of a node that was behind made 65 MiB live, so Go collected without pause, and the backlog grew.
 
-**Fix.** `leaveHeadroom` in `node/memory.go` keeps the limit about 40 MiB above what is live, and puts it back afterwards. It does nothing while the heap has that much room.
+**Fix.** `leaveHeadroom` in `node/memory.go` keeps the limit about 40 MiB above what is live, and puts it back afterwards. It does nothing while the heap has that much room. On many cores [that was too little](../runs/shares-growth.md#latency).
 
 **What was tried.** Each row is of runs that restart the smallest node again and again for 35 s or more, with all nodes and the load on two cores of a busy machine.
 A run fails if the node is not ready after about 15 s.
