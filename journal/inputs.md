@@ -90,6 +90,6 @@ Single runs on a busy machine:
 - **An origin that is far behind** still sends its writes, with inputs that are void. Only its costly ones wait, as they did before.
 - **The seed is no secret from clients,** since they need it to find a keeper.
 - **Gathered sets are sized by bytes, as before.** The window takes part of each, which is some of the rise in bytes written.
-- **One small member shrinks the window for all.** With 256 MiB its halves have about 14 MB. [Heavy writers are slowed](no-whole-node.md#the-windows-turnover-starved-far-writes) so that a half outlasts a write.
+- **One small member shrinks the window for all.** With 256 MiB its halves have about 8 MB. [Heavy writers are slowed](no-whole-node.md#the-windows-turnover-starved-far-writes) so that a half outlasts a write.
 - **A whole input is the whole record.** An `HSET` on a cold hash of 4 KiB logs 4 KiB.
 - **The window is saved besides the data,** so each small write is saved once more.

@@ -73,6 +73,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing slow readers and successors](testing-slow-readers-and-successors.md)
 - [Testing shares](testing-shares.md)
 - [Testing voters with shares](testing-voter-shares.md)
+- [Shares with no whole node: latency and growth](shares-growth.md)
 - [Testing the feed, exports and restores to a time](testing-feed-and-export.md)
 - [The clauses that nobody had tried](the-untried-clauses.md)
 - [The demonstrations of earlier bugs, and a second reading](testing-demonstrations-19.md)

@@ -389,7 +389,7 @@ func FuzzInputs(f *testing.F) {
 func TestTheWindowFollowsTheSmallestMembersMemory(t *testing.T) {
 	const half = 5 << 20
 	n := newSpreadNode(t, 0)
-	n.Retention.TokenMemory = func() int64 { return 4 * half }
+	n.Retention.TokenMemory = func() int64 { return windowReserve + 4*half }
 	n.log(n.nextTick())
 	n.crash()
 	most := 0

@@ -22,15 +22,16 @@ const (
 	switchSize = numberSize + 8
 )
 
-// A half of the window takes a quarter as much memory as tokens may, within these bounds. Each tick states that
+// A half of the window takes a quarter of what tokens may have beyond windowReserve, within these bounds. Each tick states that
 // memory for the smallest member. They decide results.
 const (
 	minWindowHalf = 4 << 20
 	maxWindowHalf = 256 << 20
+	windowReserve = 24 << 20 // Without it, the smallest node would pass its bound on memory.
 )
 
 func (m *Machine) windowRoom() int {
-	return int(min(max(m.ticks.memory/4, minWindowHalf), maxWindowHalf))
+	return int(min(max((m.ticks.memory-windowReserve)/4, minWindowHalf), maxWindowHalf))
 }
 
 // SpreadCommand returns the command that switches spreading on. The caller draws the seed at random. If spreading
