@@ -23,6 +23,8 @@ Each report now says where a majority's horizons stand at its sender. That is a 
 
 The other readers do not follow the first. Half of the region stays under the voter, so reads need only one of the two copies to be on time, and the first reader may be on a bad host too.
 
+**One seed forwarded for good.** A voter's clock was far off, and a reader could not count a second voter's horizons, which its neighbour could. Its log was in time, so plain grants cost nothing. A holder that has been outrun in that way for 2 s now asks for them.
+
 **A starved node still refused 7% of its reads** on 30 machines, beside healthy neighbours. Only five had failed on the link. Each then waited 2 s for the log, in which that node was seconds behind, and took its connection's pipeline with it.
 That node moved 4,000 calls in 24 s, and a call that had been moved three times could not outlast one refusal. Moves and refusals are now counted apart. That this was the cause is inferred.
 

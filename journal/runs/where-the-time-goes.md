@@ -203,3 +203,23 @@ With three shares and no whole node, 30 machines formed a cluster, loaded 10 mil
 
 ## Minutes, with no whole node
 **The question.** No run with voters' shares has had separate machines, more data than memory, or more than a minute. Do 100 million keys in three shares take 100,000 writes a second by way of edges for minutes, and through a frozen leader, a frozen reader and an emptied keeper?
+
+The build is 395ba24c, with the mend below. Each node had `--memory 2GiB`, and the page cache was not bounded. The hosts were crowded: the median node lost 1 to 1.8 cores, and the worst 5. Clients were `in-order`, by way of edges, with 150,000 reads a second. Each column is one run, and no answer was wrong.
+
+| writes offered a second | 25,000, for 60 s | with the three faults, 150 s | 100,000, for 30 s | 100,000, for 300 s |
+|---|---|---|---|---|
+| requests that failed | none | **none** | none | **70% of writes, 18% of reads** |
+| read p99: best; worst region | 33; 758 | 26; 287 | 149; 3,009 | ∞ |
+| `PING`'s p99 there | 36; 82 | 14; 75 | 46; 123 | |
+| write p99, worst region | 481 | 637 | 2,294 | ∞ |
+| longest write stall | 404 | 1,154 | 1,407 | ∞ |
+| changes of leader | 0 | 2 | 0 | 19 |
+
+The emptied keeper had its 4.5 GiB after 101 s, and its lease 21 s later.
+
+**Loading took 23 minutes, and nearly stopped.** At 89 million keys it fell to a trickle on idle machines, since two stores said that they were behind. Keys that come nearly in order make each file overlap the one before. Pebble counted 28 sublevels, and rightly compacted nothing, as only a few files overlapped at any key. The store now counts those.
+
+**At 100,000 it collapsed within a minute.** Two voters' collectors went from 1 or 2 runs a second to 17 to 25, with 900 MB of heap at a limit of 1,000. They took 3.4 to 4.4 cores, and leaders were replaced in turn.
+The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile was taken, so what filled it is a guess: minutes of tokens may take half, beside the window and the backlogs. Not mended.
+
+**In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved.

@@ -80,6 +80,7 @@ type Chooser struct {
 	condition    condition  // from then on
 	holdsReads   bool       // likewise
 	laggingSince awake.Time // by a small lag
+	shortSince   awake.Time // of horizons, though it has the log in time
 
 	clients clients
 
@@ -144,12 +145,15 @@ func (c *Chooser) judge(v View) condition {
 	if !v.IsLeased || v.Lead > 0 || v.Lead < -smallLag {
 		c.laggingSince = v.Now
 	}
+	if !v.IsLeased || v.Lead > 0 || v.LogIsLate {
+		c.shortSince = v.Now
+	}
 	switch {
 	case !v.CanBeTimed:
 		return unknown
 	case v.HasLead && v.Lead > 0:
 		return ahead
-	case v.IsOutrun:
+	case v.IsOutrun && v.Now < c.shortSince.Add(steadyLag): // Beyond that, it cannot count some voter's horizons at all.
 		return outrun
 	case !v.IsLeased:
 		return absent

@@ -98,6 +98,14 @@ func TestAHolderThatIsOutrunGivesUpItsPlainGrants(t *testing.T) {
 	h.expect("once it has caught up", healthy, time.Second, 0)
 }
 
+// Its reads would otherwise go to a neighbour for good.
+func TestAHolderThatIsOutrunThoughItsLogIsInTimeGoesPlain(t *testing.T) {
+	h, v := timedHolder(t), shortOfVote
+	v.IsOutrun = true
+	h.expect("at first", v, steadyLag+maxExcess, 0)
+	h.expect("and then", v, time.Minute, time.Minute)
+}
+
 func TestALateLogBringsNoPlainGrantsToAFewSharedConnections(t *testing.T) {
 	h := timedHolder(t)
 	h.meetsEvery, h.waiting = 100*ms, 8
