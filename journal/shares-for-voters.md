@@ -76,6 +76,8 @@ And a keeper that met a trimmed upstream asked only for a snapshot, which no nod
 | Kill two keepers of one share, write until the disks are full, and empty the third | Writes were refused after 300 MB, and no node stopped. The two came back from the voters' logs, and writes went on. |
 | Kill every node, and `perch recover` without a region | Held. Every imported value was then read back at three nodes. |
 
+The first three steps also passed with 1,577 MiB of values on disks of 1,500 MiB, and every value was read back at one node. Each of these is one run.
+
 Those runs missed three faults that another tester's found, all with shares of different sizes or with spares:
 
 - A voter that waits for a snapshot still grants leases. So the others passed for ready, and waited for a logged cut that only it could let through. The simulator had assumed that a node with a lease can log.
