@@ -220,6 +220,7 @@ The emptied keeper had its 4.5 GiB after 101 s, and its lease 21 s later.
 **Loading took 23 minutes, and nearly stopped.** At 89 million keys it fell to a trickle on idle machines, since two stores said that they were behind. Keys that come nearly in order make each file overlap the one before. Pebble counted 28 sublevels, and rightly compacted nothing, as only a few files overlapped at any key. The store now counts those.
 
 **At 100,000 it collapsed within a minute.** Two voters' collectors went from 1 or 2 runs a second to 17 to 25, with 900 MB of heap at a limit of 1,000. They took 3.4 to 4.4 cores, and leaders were replaced in turn.
-The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile was taken, so what filled it is a guess: minutes of tokens may take half, beside the window and the backlogs. Not mended.
+The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile was taken there. One from a node of 1 GiB, at 40,000 writes a second on one machine, had 312 MB live under a limit of 444: tokens 123, the window 61, the log's entries 25, and probably their compressed forms 22.
+The parts' bounds add up to more than the heap, and the compressed forms are in none of them. A backlog on top of that would reach the limit. Not mended.
 
 **In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved.
