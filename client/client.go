@@ -56,7 +56,7 @@ type Options struct {
 	Username, Password string
 	// SendPassword sends the password to the nodes under TLS, as a stock client does. It is off because a removed node
 	// keeps a valid certificate, so the client only proves that it has the password. That takes one or two more round
-	// trips for each connection. Set it while some node runs a24aee12 or earlier, or if a proxy or an edge ends
+	// trips for each connection. Set it while some node runs 0.10 or earlier, or if a proxy or an edge ends
 	// the TLS connections (journal/proved-passwords.md).
 	SendPassword bool
 	// TLS needs RootCAs, with the cluster's ca.crt in them. It is off because a cluster has no TLS unless its file has

@@ -1,6 +1,6 @@
 // Command packaging makes Perch's packages for Linux: an archive, a .deb, a container image and a Helm chart.
 //
-//	go -C packaging run . -version 1.2.3
+//	go -C packaging run .
 //
 // It needs a C compiler, since the storage engine keeps its cache outside Go's heap.
 // For another kind of processor, give -arch, and -cc a cross compiler.
@@ -18,6 +18,8 @@ import (
 	"strings"
 
 	"github.com/Masterminds/semver/v3"
+
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 const (
@@ -39,7 +41,7 @@ type release struct {
 func main() {
 	log.SetFlags(0)
 	var r release
-	flag.StringVar(&r.version, "version", "", "the release's `number`, such as 1.2.3")
+	flag.StringVar(&r.version, "version", version.Release, "another `number` for the release, as for a fork or a candidate")
 	flag.StringVar(&r.out, "out", filepath.Join(checkout, "dist"), "the `folder` for the packages")
 	flag.StringVar(&r.arch, "arch", runtime.GOARCH, "the `kind` of processor, as in GOARCH")
 	flag.StringVar(&r.compiler, "cc", os.Getenv("CC"), "the C `compiler` for that kind (default: Go's choice)")
@@ -88,8 +90,8 @@ func (r release) path(ending string) string {
 
 // build links statically, so that one binary runs on any distribution, and in an image with nothing else.
 func (r release) build() error {
-	flags := "-s -linkmode=external -extldflags=-static -X github.com/perchdb/perch/internal/api/admin.release=v" + r.version
-	cmd := exec.Command("go", "-C", checkout, "build", "-trimpath", "-tags=netgo,osusergo", "-ldflags="+flags, "-o", r.binary, "./cmd/perch")
+	flags := "-s -linkmode=external -extldflags=-static -X github.com/perchdb/perch/internal/protocol/version.Release=" + r.version
+	cmd := exec.Command("go", "-C", checkout, "build", "-trimpath", "-buildvcs=false", "-tags=netgo,osusergo", "-ldflags="+flags, "-o", r.binary, "./cmd/perch")
 	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH="+r.arch, "CC="+r.compiler, "CGO_ENABLED=1")
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("build perch: %w\n%s", err, output)

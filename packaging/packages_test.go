@@ -16,12 +16,12 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/lab/tool"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
-const (
-	testVersion = "0.1.2"
-	password    = "long-enough-for-a-test"
-)
+const password = "long-enough-for-a-test"
+
+var testVersion = version.Release
 
 var archivePath, debianPath, imagePath, chartPath string
 
@@ -75,8 +75,8 @@ func newSite(t *testing.T, perch, dir string) site {
 	user := run(t, dir, perch, "user", "default", "--admin", "", "--password-stdin")
 	check(t, os.WriteFile(s.config, fmt.Appendf(nil, form, s.client, s.peer, s.admin, user), 0o640))
 	run(t, dir, perch, "certs", "--config", s.config)
-	if version := run(t, dir, perch, "version"); !strings.HasPrefix(version, "perch v"+testVersion+" ") {
-		t.Errorf("it is %s", version)
+	if said := run(t, dir, perch, "version"); !strings.HasPrefix(said, "perch "+testVersion+" ") {
+		t.Errorf("it is %s", said)
 	}
 	return s
 }
@@ -180,9 +180,9 @@ func TestGoInstall(t *testing.T) {
 
 func TestABadVersionMakesNothing(t *testing.T) {
 	out := filepath.Join(t.TempDir(), "dist")
-	for _, version := range []string{"", "latest", "1.2", "1.2.3+local"} {
-		if _, err := (release{version: version, out: out}).makeAll(); err == nil || !strings.Contains(err.Error(), "is no version") {
-			t.Errorf("%q: %v", version, err)
+	for _, number := range []string{"", "latest", "1.2", "1.2.3+local"} {
+		if _, err := (release{version: number, out: out}).makeAll(); err == nil || !strings.Contains(err.Error(), "is no version") {
+			t.Errorf("%q: %v", number, err)
 		}
 	}
 	if _, err := os.Stat(out); err == nil {

@@ -69,7 +69,7 @@ func declareLogin(root *cobra.Command) {
 	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else \"default\")")
 	root.PersistentFlags().String("password-file", "", "a `file` that holds the password (default: the password is $PERCH_PASSWORD)")
 	// For when to use it, see client.Options.SendPassword.
-	root.PersistentFlags().Bool("send-password", false, "send passwords to the nodes, in place of a proof: only while some run an earlier release")
+	root.PersistentFlags().Bool("send-password", false, "send passwords to the nodes, in place of a proof: only while some run 0.10 or earlier")
 }
 
 func sendsPassword(cmd *cobra.Command) bool {

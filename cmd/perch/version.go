@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/peer/transport"
@@ -19,7 +18,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return announce(cmd, nil, "perch %s (%v, peer format %d, disk format %d, backup format %d, %s, %s/%s)",
-				admin.Version(), version.Build, transport.Version, store.Format, backup.Format, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				version.Name(), version.Build, transport.Version, store.Format, backup.Format, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

@@ -100,7 +100,7 @@ A start also loads every `ONCE` token first: [about 5 s for 35 million](../token
 
 A change to the cluster file, other than of users, takes effect at each node when that restarts. Only [adding and removing nodes](#replace-a-node) needs no restart.
 
-**To upgrade,** follow [CHANGELOG.md](../../CHANGELOG.md#upgrading-from-4277865-or-earlier). `perch version` prints the versions of the formats. A node refuses a data folder or a backup that is newer than it knows, and
+**To upgrade,** follow [CHANGELOG.md](../../CHANGELOG.md#upgrade-from-05-or-earlier). `perch version` prints the versions of the formats. A node refuses a data folder or a backup that is newer than it knows, and
 leaves it untouched. Nodes with no peer format in common refuse each other, which is why the upgrade from 4277865 stops the whole cluster. [Later upgrades roll](../../docs/operations.md#restart-and-upgrade).
 Of a node left on the other format, `perch status` says only that it hears too few voters. Its log says which node to upgrade.
 

@@ -97,7 +97,7 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 	s.FileWarnings = fileWarnings(nodes, c.link.Now())
 	if names := usersWithOldHashes(c.cluster); names != "" {
 		s.FileWarnings = append(s.FileWarnings, "a removed node could still be sent the password of "+names+
-			", whose hash is of an earlier release: once all nodes are upgraded, rotate it with perch user --second-password")
+			", whose hash is of 0.10 or earlier: once all nodes are upgraded, rotate it with perch user --second-password")
 	}
 	return s
 }

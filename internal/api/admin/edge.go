@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 // NewEdgeServer returns the server of an edge's admin port, which has /healthz, /readyz and /metrics.
@@ -33,7 +34,7 @@ func (edgeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (status edgeCollector) Collect(out chan<- prometheus.Metric) {
 	e, s := status(context.Background()), scrape(out)
-	s.gauge("edge_build_info", "Always 1.", 1, "version", Version())
+	s.gauge("edge_build_info", "Always 1.", 1, "version", version.Name())
 	s.gauge("edge_ready", "Whether /readyz answers 200.", bit(e.Waiting == ""))
 	s.gauge("edge_has_seed", "Whether a node of --nodes answers, so that the edge could start again.", bit(e.HasSeed))
 	for region, isLocal := range map[string]bool{"own": true, "other": false} {

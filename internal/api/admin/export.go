@@ -204,7 +204,7 @@ func (c *Client) askForExport(ctx context.Context, n config.Node, query url.Valu
 	defer patience.Stop()
 	body, err := c.open(ctx, http.MethodGet, n, "/export?"+query.Encode(), nil)
 	if err != nil && err.Error() == "404 page not found" {
-		return nil, errors.New("it runs a release without exports: upgrade it, or run perch backup and give the file to --from")
+		return nil, errors.New("it runs 0.10 or earlier, which has no exports: upgrade it, or run perch backup and give the file to --from")
 	}
 	return body, err
 }

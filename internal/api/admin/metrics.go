@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -53,7 +54,7 @@ type scrape chan<- prometheus.Metric
 
 func (s scrape) protocol(v View) {
 	r := v.Replica
-	s.gauge("build_info", "Always 1.", 1, "version", Version())
+	s.gauge("build_info", "Always 1.", 1, "version", version.Name())
 	s.gauge("feature_level", "The cluster's feature level.", float64(r.Level))
 	s.gauge("build_feature_level", "The newest feature level that this node's build has.", float64(r.Build.Newest))
 	s.gauge("ready", "Whether it plays its full part, as /readyz?drained=ok says.", bit(v.waiting() == ""))

@@ -22,7 +22,7 @@ func (c *Client) EnableShares(ctx context.Context) error {
 		case s.UsesShares:
 			return nil
 		case s.Level < version.Shares:
-			return fmt.Errorf("shares need feature level %d, and the cluster is at %d: start this release on every node, and run perch upgrade", version.Shares, s.Level)
+			return fmt.Errorf("shares need feature level %d, and the cluster is at %d: start 0.11 or later on every node, and run perch upgrade", version.Shares, s.Level)
 		}
 		if err := c.send(ctx, s.Leader, verbSpread, order{}); err != nil {
 			return err

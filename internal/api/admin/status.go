@@ -216,7 +216,7 @@ func (v View) waiting() string {
 func describe(v View) NodeStatus {
 	r := v.Replica
 	s := NodeStatus{
-		Name: string(r.Node), Region: v.Region, Cluster: v.Cluster, ClusterID: r.Cluster, Version: Version(),
+		Name: string(r.Node), Region: v.Region, Cluster: v.Cluster, ClusterID: r.Cluster, Version: version.Name(),
 		Leader: string(r.Leader), Ballot: r.Lead.Ballot.String(), Backups: r.Backups,
 		Lease: v.Leased, Ready: v.waiting() == "", Waiting: v.waiting(),
 		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),

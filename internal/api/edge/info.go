@@ -12,6 +12,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -66,6 +67,7 @@ func (e *Edge) addOwnSection(reply []byte, v resp.Version) []byte {
 	add("cache_bytes", e.cachedBytes())
 	add("cache_parents", s.Parents)
 	add("cache_idle", s.WhyIdle)
+	add("edge_version", version.Name())
 	return v.AppendText(nil, text)
 }
 

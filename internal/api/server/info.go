@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/policy/contacts"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -73,6 +74,7 @@ func (s *Server) infoSections(port Port, v viewer, holdings *Holdings, isWanted 
 	sections := []infoSection{
 		{"Server", []infoField{
 			{"redis_version", resp.RedisVersion},
+			{"perch_version", version.Name()},
 			{"redis_mode", port.mode()},
 			{"process_id", os.Getpid()},
 			{"uptime_in_seconds", int64((now.Mono - s.started.Mono) / time.Second)},

@@ -18,7 +18,7 @@ import (
 )
 
 // ErrNotTaken is for an Exchange to return, if the other end does not know the first step.
-var ErrNotTaken = errors.New("it takes no proof of a password, as a node of an earlier release or an edge would not, and it is sent no password: " +
+var ErrNotTaken = errors.New("it takes no proof of a password, as an edge or a node of 0.10 or earlier would not, and it is sent no password: " +
 	"until all nodes are upgraded, pass --send-password, or set Options.SendPassword")
 
 var errImpostor = errors.New("it has not proved that it knows the user's password_hash, so it is no node of the cluster, and is not used")
