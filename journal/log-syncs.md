@@ -38,10 +38,20 @@ Zeros double the bytes, so a file gets them only while its syncs average under 3
 With a copy there is nothing to tell apart. If the log lacks a batch that the copy has whole, it goes back in, whatever took it. If neither has it, it was never acknowledged, or two files are damaged. The count had that limit too.
 
 - There are two places, used in turn. With one, a power cut during the next copy would leave no evidence of the last batch.
-- Up to the count, a copy needs the last run's mark. An earlier release knows no copies, and may have given its number to another batch. Beyond the count it [needs none](runs/testing-the-log-on-disk.md).
 - A start writes what the copies show into the count, and erases them. So a start that is refused hides nothing, and no copy outlives its number.
-- The count is synced twice a second, and at a stop. Without that, a power cut left it hundreds of batches behind, and damage then went unnoticed by an earlier release, or if the copies were damaged too. That is still so for the last half second.
+- Each copy's sync covers the count of the batch before. The last count is synced within half a second, and at a stop.
 - A batch of over 64 KiB gets no copy, and has its count synced as before. It is worth two syncs.
+
+## The first form was weaker than the count
+The copies had a file of their own, `log.last`, and the count was synced only twice a second. So after a power cut, [two cases](runs/testing-the-log-on-disk.md) lost half a second of writes without a word, where a24aee12 refused to start.
+
+| a damaged log, and | now |
+|---|---|
+| a damaged `log.last` | There is no such file. The copies lie in `SYNCED`, behind the count. So it takes the same two files to hide a loss as in a24aee12, which takes any damage to `SYNCED` for a count of zero. `TestCopiesHideNoLossThatTheCountAloneShows` harms each file in turn, with copies and without. |
+| a24aee12 starts next | Copies begin only once a checkpoint of level 4 is synced, and a24aee12 refuses such a folder. Until then the file and its syncs are those of a24aee12. A copy therefore needs no mark any more. |
+
+One round of syncs can do no better. Nothing on the disk then says that the round ended, so damage to both a batch and its copy looks like a power cut that tore both.
+To refuse that start would take an operator after an ordinary power cut. A count that runs ahead would keep a24aee12 out too, but also after a plain crash, while the way back must be open.
 
 ## Figures
 One node on three cores of an otherwise idle virtual machine, with `valkey-benchmark` on a fourth, in turn with f1abfd6c. Valkey has `appendfsync always`. Runs took 2 to 3 s.

@@ -20,12 +20,12 @@ Each copy of the folder was damaged in one way, opened, and read.
 
 Lost means that the node served without acknowledged writes, and said nothing. After `kill -9` the count is current, and the new build lost nothing in any row. `perch backup folder` agreed with the node in the second and third rows.
 
-**The fix.** A copy counted only with the last run's mark, which has no checksum. Now a copy beyond the count needs no mark, since a sole voter of an earlier release counts each of its own batches durably. `store.TestADamagedMarkHidesNoLostWrite` failed without that.
+**The fix.** A copy counted only with the last run's mark, which has no checksum. Now a copy beyond the count needs no mark, since a sole voter of an earlier release counts each of its own batches durably. `store.TestADamagedMarkOrCountHidesNoLostWrite` failed without that.
 To take such a copy only as evidence would be simpler. But a node could then refuse to start with no damage at all: after a torn batch, and a start of a24aee12 that wrote nothing.
 Its author then found that such a copy could make a cut log seem cut at the next start too, so a start now erases the copies.
 The price, by reading: if a24aee12 has served from a log that lost its end, and stops one or two batches short of the copies, they go in behind its own.
 
-**What is left.** The row with `log.last` takes two damaged files, as the row with `SYNCED` did before. For the last row, the changelog says to start the new release first.
+**What was left,** and [has since been mended](../log-syncs.md#the-first-form-was-weaker-than-the-count). The row with `log.last` takes two damaged files, as the row with `SYNCED` did before. For the last row, the changelog says to start the new release first.
 The count is now also synced twice a second. With the power cut 1.2 s after the last write, none of the 37 cases lost anything unnoticed.
 
 ## What passed

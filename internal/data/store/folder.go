@@ -66,9 +66,8 @@ const (
 //	data/FINDINGS   a wire.Findings, then a line with its checksum
 //	data/DISPLACED  writes that a forced recovery pushed out of the log; only operators read it
 //	data/CONTRADICTED  inputs that differed from this node's copies; likewise
-//	data/SYNCED     how many batches the log has synced, then a line with its checksum
+//	data/SYNCED     how many batches the log has synced, a line with its checksum, and a sole voter's copies of the last two
 //	data/log/       the vote, the entries, and which N is the state
-//	data/log.last   a sole voter's copies of the last two batches of the log
 //	data/log.mark   random bytes that begin each batch of the log since the last start
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter
 //	data/image-N/   links to the files of a snapshot or a backup that is being sent

@@ -70,19 +70,18 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.folder.openReceipt()
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	receipt.isDurable.Store(s.options.Irreplaceable)
 	// Until a save has looked, any slot may be taken.
-	l := &logDB{chain: chain{db: db, indexed: true}, receipt: receipt, highest: math.MaxUint64}
+	l := &logDB{chain: chain{db: db, indexed: true}, highest: math.MaxUint64}
 	if err = l.putBackCopies(s.folder, s.options.Log); err == nil {
 		l.mark, err = s.folder.drawMark()
 	}
-	if err != nil {
-		return nil, errors.Join(err, l.close())
+	if err == nil {
+		l.receipt, err = s.folder.openReceipt()
 	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	l.receipt.isDurable.Store(s.options.Irreplaceable)
 	return l, nil
 }
 

@@ -111,7 +111,7 @@ func (f folder) copyFrom(source string, skipLog bool, generations []uint64) erro
 			}
 		}
 	}
-	for _, name := range []string{markName, syncedName, copiesName, findingsName} {
+	for _, name := range []string{markName, syncedName, findingsName} {
 		if content, err := os.ReadFile(filepath.Join(source, name)); err == nil && !skipLog {
 			if err := f.write(name, content); err != nil {
 				return err

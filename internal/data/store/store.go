@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/cushion"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -382,6 +383,9 @@ func (s *Store) SaveLog(saves []*machine.Save) error {
 	state := s.view.Load().state
 	if state.saved.Load() != nil {
 		s.log.note = founded
+	}
+	if synced := state.synced.Load(); synced != nil && synced.Levels.Active >= version.LogCopies {
+		s.log.receipt.mayCopy.Store(true)
 	}
 	if err := s.keepDisplaced(saves); err != nil {
 		return fmt.Errorf("keep the writes that a recovery displaced in %s: %w", s.folder.dir, err)

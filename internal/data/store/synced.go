@@ -22,13 +22,17 @@ import (
 // A count of the synced batches does, but it can only be written after the log's sync. A sole voter must sync that
 // evidence too, and would wait for two syncs in a row. So it keeps a copy of a small batch, and syncs both at once. If the log then
 // lacks the batch, it does not matter whether a crash or damage took it: the copy goes back in.
+//
+// The count and the copies share one file. So a loss goes unnoticed only if that file is damaged as well as the log, with
+// copies or without. A copy's sync also covers the count of the batch before it.
 const (
 	syncedName = "SYNCED"
-	copiesName = logName + ".last"
+	countSize  = len("00000000000000000000\nchecksum\n")
 
-	// Batches take turns at two places in that file, so a power cut in one's copy leaves the one before.
+	// Batches take turns at two places behind the count's page, so a power cut in one's copy leaves the one before.
 	//
-	//	checksum:32 | size:32 | the batch's number:64 | the batch, which has its mark
+	//	checksum:32 | size:32 | the batch's number:64 | the batch
+	copiesOffset   = 4 << 10
 	copyPlaces     = 2
 	copyPlaceSize  = 64 << 10
 	copyHeaderSize = 4 + 4 + 8
@@ -36,44 +40,44 @@ const (
 
 // A receipt is that evidence.
 type receipt struct {
-	count, copies vfs.File
+	file vfs.File
 
 	// isDurable is set on a sole voter. Elsewhere a power cut may set the count back, and other voters have what the log lacks.
 	isDurable atomic.Bool
 
-	countLags atomic.Bool // only the copies on disk show the latest batches
+	// mayCopy is set once the folder shuts out the releases that know no copies: see version.LogCopies.
+	mayCopy atomic.Bool
+
+	countLags atomic.Bool // only a copy on disk shows the latest batch
 
 	scratch []byte
 }
 
-func (f folder) openReceipt() (r *receipt, err error) {
-	r = new(receipt)
-	if r.count, err = f.fs.OpenReadWrite(f.path(syncedName), vfs.WriteCategoryUnspecified); err != nil {
+func (f folder) openReceipt() (*receipt, error) {
+	file, err := f.fs.OpenReadWrite(f.path(syncedName), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
-	if r.copies, err = f.fs.OpenReadWrite(f.path(copiesName), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, errors.Join(err, r.count.Close())
-	}
 	if err := syncDir(f.fs, f.path()); err != nil {
-		return nil, errors.Join(err, r.close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return r, nil
+	return &receipt{file: file}, nil
 }
 
-func (r *receipt) close() error { return errors.Join(r.syncCount(), r.count.Close(), r.copies.Close()) }
+func (r *receipt) close() error { return errors.Join(r.syncCount(), r.file.Close()) }
 
-// syncCount is a chore, and may run beside commit. Earlier releases know only the count, and the copies may be damaged.
+// syncCount is a chore, and may run beside commit. The count then shows the last batch even if its copy is damaged.
 func (r *receipt) syncCount() error {
 	if !r.countLags.Swap(false) {
 		return nil
 	}
-	return r.count.SyncData()
+	return r.file.SyncData()
 }
 
 // commit syncs a batch of the log, and the evidence of it.
 func (r *receipt) commit(db *pebble.DB, batch *pebble.Batch, number uint64) error {
 	isDurable := r.isDurable.Load()
-	if !isDurable || copyHeaderSize+batch.Len() > copyPlaceSize {
+	if !isDurable || !r.mayCopy.Load() || copyHeaderSize+batch.Len() > copyPlaceSize {
 		if err := batch.Commit(pebble.Sync); err != nil {
 			return err
 		}
@@ -83,9 +87,9 @@ func (r *receipt) commit(db *pebble.DB, batch *pebble.Batch, number uint64) erro
 	if err := db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
 		return err
 	}
-	_, err := r.copies.WriteAt(r.scratch, int64(number%copyPlaces*copyPlaceSize))
+	_, err := r.file.WriteAt(r.scratch, int64(copiesOffset+number%copyPlaces*copyPlaceSize))
 	if err == nil {
-		err = r.copies.SyncData()
+		err = r.file.SyncData()
 	}
 	if err = errors.Join(err, batch.SyncWait()); err != nil {
 		return err
@@ -96,11 +100,13 @@ func (r *receipt) commit(db *pebble.DB, batch *pebble.Batch, number uint64) erro
 
 // setCount writes over the last count. All counts have one length, and lie within one sector.
 func (r *receipt) setCount(batches uint64, isDurable bool) error {
-	if _, err := r.count.WriteAt(withChecksum(fmt.Appendf(nil, "%020d", batches)), 0); err != nil || !isDurable {
+	if _, err := r.file.WriteAt(encodeCount(batches), 0); err != nil || !isDurable {
 		return err
 	}
-	return r.count.SyncData()
+	return r.file.SyncData()
 }
+
+func encodeCount(batches uint64) []byte { return withChecksum(fmt.Appendf(nil, "%020d", batches)) }
 
 func appendCopy(dst []byte, number uint64, batch []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(append(dst, 0, 0, 0, 0), uint32(len(batch)))
@@ -109,27 +115,20 @@ func appendCopy(dst []byte, number uint64, batch []byte) []byte {
 	return dst
 }
 
-// copiedBatches returns the whole copies by their numbers. An earlier release may have run meanwhile, and given a number
-// to another batch, which it then counted as synced. So up to that count, a copy needs the last run's mark.
-// Beyond it, a copy is the only evidence, and must not hang on a mark that may be damaged too.
-func (f folder) copiedBatches(synced uint64) (map[uint64][]byte, error) {
-	file, err := f.read(copiesName)
-	if err != nil {
-		return nil, err
-	}
-	mark, err := f.read(markName)
+// copiedBatches returns the whole copies by their numbers.
+func (f folder) copiedBatches() (map[uint64][]byte, error) {
+	file, err := f.read(syncedName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	batches := map[uint64][]byte{}
-	for place := range slices.Chunk(file, copyPlaceSize) {
+	for place := range slices.Chunk(file[min(copiesOffset, len(file)):], copyPlaceSize) {
 		if len(place) < copyHeaderSize {
 			break
 		}
 		size, number := int(binary.LittleEndian.Uint32(place[4:])), binary.LittleEndian.Uint64(place[8:])
 		batch := place[copyHeaderSize:][:min(size, len(place)-copyHeaderSize)]
-		isOfLastRun := len(batch) >= markOffset+markSize && bytes.Equal(batch[markOffset:][:markSize], mark)
-		if (isOfLastRun || number > synced) && bytes.HasPrefix(place, appendCopy(nil, number, batch)) {
+		if bytes.HasPrefix(place, appendCopy(nil, number, batch)) {
 			batches[number] = slices.Clone(batch)
 		}
 	}
@@ -143,7 +142,7 @@ func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	copies, err := f.copiedBatches(synced)
+	copies, err := f.copiedBatches()
 	if err != nil || len(copies) == 0 {
 		return err
 	}
@@ -163,19 +162,7 @@ func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
 	for number := range copies {
 		synced = max(synced, number)
 	}
-	if err := l.receipt.setCount(synced, true); err != nil {
-		return err
-	}
-	return l.receipt.eraseCopies()
-}
-
-func (r *receipt) eraseCopies() error {
-	for place := range int64(copyPlaces) {
-		if _, err := r.copies.WriteAt(zeros[:copyHeaderSize], place*copyPlaceSize); err != nil {
-			return err
-		}
-	}
-	return r.copies.SyncData()
+	return f.write(syncedName, encodeCount(synced))
 }
 
 // syncedBatches returns how many batches the log must have. A count that is damaged, or that
@@ -185,6 +172,7 @@ func (f folder) syncedBatches() (uint64, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
+	text = text[:min(countSize, len(text))]
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	if !bytes.Equal(text, withChecksum(line)) {
 		return 0, nil

@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -29,7 +32,8 @@ func TestASoleVoterTellsADamagedLastWriteFromATornOne(t *testing.T) {
 	options := testOptions(disk)
 	options.Irreplaceable = true
 	d := start(t, options)
-	d.fill(1, 10)
+	d.foundAt(version.LogCopies)
+	d = d.restart()
 	name, _, err := d.folder.newestWAL(logName)
 	must(t, err)
 	before, err := d.folder.read(name)
@@ -72,8 +76,18 @@ type soleVoter struct {
 }
 
 func startSoleVoter(t *testing.T, disk vfs.FS) *soleVoter {
+	return startSoleVoterAt(t, disk, version.LogCopies)
+}
+
+func (d *driver) foundAt(level wire.Level) {
+	d.put(keyOf(0), randomValue(10))
+	d.queued.Checkpoint.Levels.Active = level
+	d.save()
+}
+
+func startSoleVoterAt(t *testing.T, disk vfs.FS, level wire.Level) *soleVoter {
 	v := &soleVoter{driver: start(t, soleOptions(disk)), starts: map[wire.Slot]int{}}
-	v.fill(1, 10)
+	v.foundAt(level)
 	v.driver = v.restart()
 	var err error
 	v.wal, _, err = v.folder.newestWAL(logName)
@@ -140,34 +154,91 @@ func TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther(t *testing.T) {
 	}
 }
 
-// An earlier release knows no copies. It may give a torn batch's number to another, and it draws a mark of its own.
-func TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack(t *testing.T) {
+func TestADamagedCopyIsNotPutBack(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	v := startSoleVoter(t, disk)
-	for how, spoil := range map[string]func(folder){
-		"of an earlier run": func(f folder) { _, _ = f.drawMark() },
-		"damaged": func(f folder) {
-			copies, _ := f.read(copiesName)
-			must(t, f.write(copiesName, bytes.ReplaceAll(copies, []byte("vvv"), []byte("www"))))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[79])
+	spoilWAL(t, crashed, syncedName, func(file []byte, _ int) []byte { return bytes.ReplaceAll(file, []byte("vvv"), []byte("www")) }, 0)
+	if last, err := lastEntry(t, crashed); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the log ends at %d: %v", last, err)
+	}
+}
+
+// An earlier release knows no copies, and takes a longer file for a damaged one. It may start on any folder below
+// version.LogCopies, and on one whose rise to that level a power cut has undone.
+func TestWhileAnEarlierReleaseMayStartTheCountAloneShowsEveryBatch(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoterAt(t, disk, version.LogCopies-1)
+	v.stop()
+	s, err := openIdle(testDir, soleOptions(disk))
+	must(t, err)
+	raised := &wire.Checkpoint{Slot: 2, Levels: wire.Levels{Active: version.LogCopies}}
+	must(t, s.SaveState([]*machine.Save{{Checkpoint: raised}}))
+	for _, slot := range []wire.Slot{80, 81} {
+		must(t, s.SaveLog([]*machine.Save{{Entries: []wire.Entry{entryAt(slot, []byte("acknowledged"))}}}))
+	}
+	file, err := folder{disk.CrashClone(vfs.CrashCloneCfg{}), testDir}.read(syncedName)
+	if want := withChecksum(fmt.Appendf(nil, "%020d", s.log.last.Load())); !bytes.Equal(file, want) {
+		t.Errorf("after a power cut the file has %.40q, and not %q: %v", file, want, err)
+	}
+	must(t, s.Close())
+}
+
+// Each case is a power cut, a log that has lost its end, and damage to one more file. Without copies the store
+// syncs its count after each batch, as earlier releases do.
+func TestCopiesHideNoLossThatTheCountAloneShows(t *testing.T) {
+	harms := map[string]func(f folder, name string){
+		"missing": func(f folder, name string) { _ = f.fs.Remove(f.path(name)) },
+		"zeroed": func(f folder, name string) {
+			file, _ := f.read(name)
+			must(t, f.write(name, make([]byte, len(file))))
 		},
-	} {
-		crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-		spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[79])
-		spoil(folder{crashed, testDir})
-		if last, err := lastEntry(t, crashed); !errors.Is(err, ErrDamaged) {
-			t.Errorf("with a copy that is %s, the log ends at %d: %v", how, last, err)
+		"cut": func(f folder, name string) {
+			file, _ := f.read(name)
+			must(t, f.write(name, file[:min(len(file)/2, sectorSize)]))
+		},
+	}
+	var disks [2]*vfs.MemFS
+	var voters [2]*soleVoter
+	for i, level := range []wire.Level{version.LogCopies - 1, version.LogCopies} {
+		disks[i] = vfs.NewCrashableMem()
+		voters[i] = startSoleVoterAt(t, disks[i], level)
+		disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
+	}
+	const withoutCopies, withCopies = 0, 1
+	isSilent := func(i int, from wire.Slot, name, harm string) bool {
+		crashed := disks[i].CrashClone(vfs.CrashCloneCfg{})
+		spoilWAL(t, crashed, voters[i].wal, spoilings["zeros"], voters[i].starts[from])
+		harms[harm](folder{crashed, testDir}, name)
+		last, err := lastEntry(t, crashed)
+		return err == nil && last < 79
+	}
+	names, err := disks[withCopies].List(voters[withCopies].folder.path())
+	must(t, err)
+	for _, name := range names {
+		if name == logName || strings.HasPrefix(name, statePrefix) {
+			continue
+		}
+		for harm := range harms {
+			for _, from := range []wire.Slot{70, 79} {
+				if isSilent(withCopies, from, name, harm) && (name != syncedName || !isSilent(withoutCopies, from, name, harm)) {
+					t.Errorf("with %s %s, the writes from slot %d of 79 are lost unnoticed", name, harm, from)
+				}
+			}
 		}
 	}
 }
 
-// The power cut sets the count back, so only the copies show the loss.
-func TestADamagedMarkHidesNoLostWrite(t *testing.T) {
+// Only the copies show the loss.
+func TestADamagedMarkOrCountHidesNoLostWrite(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	v := startSoleVoter(t, disk)
 	for _, from := range []wire.Slot{70, 79} {
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 		spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[from])
 		spoilWAL(t, crashed, markName, spoilings["zeros"], 0)
+		spoilWAL(t, crashed, syncedName, func(file []byte, _ int) []byte { clear(file[:sectorSize]); return file }, 0)
 		if last, err := lastEntry(t, crashed); from == 79 && last != 79 || from < 79 && !errors.Is(err, ErrDamaged) {
 			t.Errorf("with zeros from slot %d of 79, the log ends at %d: %v", from, last, err)
 		}
@@ -213,7 +284,7 @@ func TestATornCopyLeavesTheOneBefore(t *testing.T) {
 	v.saveEntry(t, 80, 1000)
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[79])
-	spoilWAL(t, crashed, copiesName, func(copies []byte, _ int) []byte {
+	spoilWAL(t, crashed, syncedName, func(copies []byte, _ int) []byte {
 		return bytes.Replace(copies, ofSize(sectorSize)(0), make([]byte, sectorSize), 1)
 	}, 0)
 	if last, err := lastEntry(t, crashed); last != 79 {
@@ -271,7 +342,8 @@ func TestAPowerCutWhileACopyIsPutBackLosesNothing(t *testing.T) {
 func TestACopyOfAFolderHasASoleVotersLastWrite(t *testing.T) {
 	dir := t.TempDir()
 	s := startIn(t, dir, soleOptions(vfs.Default))
-	s.fill(1, 10)
+	s.foundAt(version.LogCopies)
+	must(t, s.chores(time.Now()))
 	name, _, err := s.folder.newestWAL(logName)
 	must(t, err)
 	before, err := s.folder.read(name)

@@ -86,6 +86,9 @@ const SteadyHeads = unreleased
 // Addresses has every node tell the others its client address. An earlier build would take that for a Sentinel's listing.
 const Addresses = unreleased
 
+// LogCopies lets a copy stand in for the count of a sole voter's last batch. An earlier build would overlook that batch's loss.
+const LogCopies = unreleased
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: unreleased}
 

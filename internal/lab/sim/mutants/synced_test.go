@@ -10,27 +10,27 @@ func init() {
 			{"store.receipt.commit", `r.setCount(number, isDurable)`, `r.setCount(number, false)`},
 		}},
 		{"disk/a_copy_outlasts_a_power_cut", "store.TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther", unitTest, []patch{
-			{"store.receipt.commit", `err = r.copies.SyncData()`, ``},
+			{"store.receipt.commit", `err = r.file.SyncData()`, ``},
 		}},
 		{"disk/a_copy_spares_the_one_before", "store.TestATornCopyLeavesTheOneBefore", unitTest, []patch{
 			{"store.receipt.commit", `number%copyPlaces*copyPlaceSize`, `0`},
 		}},
-		{"disk/copies_count_as_synced", "store.TestASoleVoterGetsItsLastTwoWritesBackAndMissesNoOther", unitTest, []patch{
+		{"disk/copies_count_as_synced", "store.TestADamagedMarkOrCountHidesNoLostWrite", unitTest, []patch{
 			{"store.logDB.putBackCopies", `max(synced, number)`, `max(synced, number*0)`},
 		}},
-		{"disk/a_copy_is_of_the_last_run", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
-			{"store.folder.copiedBatches", `number > synced`, `number > synced*0`},
+		{"disk/copies_wait_for_their_level", "store.TestWhileAnEarlierReleaseMayStartTheCountAloneShowsEveryBatch", unitTest, []patch{
+			{"store.Store.SaveLog", `synced.Levels.Active >= version.LogCopies`, `synced.Levels.Active >= version.LogCopies-1`},
 		}},
-		{"disk/a_damaged_mark_hides_no_loss", "store.TestADamagedMarkHidesNoLostWrite", unitTest, []patch{
-			{"store.folder.copiedBatches", `number > synced`, `number > synced && false`},
+		{"disk/copies_wait_for_a_synced_level", "store.TestWhileAnEarlierReleaseMayStartTheCountAloneShowsEveryBatch", unitTest, []patch{
+			{"store.Store.SaveLog", `state.synced.Load()`, `state.latest.Load()`},
 		}},
 		{"disk/the_count_catches_up", "store.TestTheCountSoonShowsWhatTheCopiesDo", unitTest, []patch{
 			{"store.receipt.commit", `countLags.Store(true)`, `countLags.Store(false)`},
 		}},
 		{"disk/a_start_erases_the_copies", "store.TestACopyDoesNotOutliveTheLogsLoss", unitTest, []patch{
-			{"store.logDB.putBackCopies", `l.receipt.eraseCopies()`, `nil`},
+			{"store.logDB.putBackCopies", `encodeCount(synced)`, `func() []byte { file, _ := f.read(syncedName); copy(file, encodeCount(synced)); return file }()`},
 		}},
-		{"disk/a_copy_is_whole", "store.TestACopyFromAnEarlierRunOrADamagedOneIsNotPutBack", unitTest, []patch{
+		{"disk/a_copy_is_whole", "store.TestADamagedCopyIsNotPutBack", unitTest, []patch{
 			{"store.folder.copiedBatches", `appendCopy(nil, number, batch)`, `nil`},
 		}},
 	}...)
