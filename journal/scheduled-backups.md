@@ -112,6 +112,19 @@ Then it restores what the status claims, and both ends and a random point of eac
 
 Then 150 seeds passed.
 
+## Thresholds
+
+One voter does the work, and it is the leader only if no other can. If it stops, the next takes over after about 4 times `log_every`, with no gap, and begins any unfinished full backup again.
+A full backup is paced to 16 MiB a second, or to a quarter of `every` if that is faster. One that fails is tried again after 30 times `log_every`, by another voter if there is one.
+Every voter keeps the log that is not backed up yet, beyond `--log-retention`, while it has twice its [headroom](../docs/operations.md#when-disks-fill-up) free. `perch status` warns from four times that. If no voter has the log any more, the kept log has a gap, and a full backup follows.
+
+Each object is followed by a small *receipt*, with its size and checksum. Copy or delete them together. The voter on duty lists the location after 5 times `log_every`, and once more `log_every` for each 500 objects: about 20 minutes for a week at the defaults.
+It reads back each new object, any that has changed, and the others in turn. Each check rereads 8 MiB of small objects. Large ones get as much again, or two full backups' worth in each `every` if that is more.
+Half of those turns go to what a restore to the end needs.
+An object that cannot be read in three checks in a row, while others can, counts as damaged.
+A mended copy of over 8 MiB that keeps its old date is noticed at once only after a `touch`. A request fails after a minute without progress, and an upload after up to ten.
+A `restore` or `extract` writes a small `*-hold-*` object, which keeps what it reads from being pruned. One that is killed may leave a folder `perch-scratch-*`, which nobody can decrypt.
+
 ## Open
 
 - A full backup begins again if its upload or its node fails.

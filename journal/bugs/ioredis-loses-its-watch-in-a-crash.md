@@ -30,4 +30,4 @@ The cluster's whole past is the same too, so nothing that it remembers can tell 
 A watch may guard a transaction on any keys, and a client may come back at any time. So after one lost watch, a complete fix must refuse the first ordinary transaction of each of that user's later connections of these libraries.
 It would break programs that never watch, if they share a user with one that does.
 
-A connection [named `only-watched`](../../docs/clients.md#watched-transactions) says what the server cannot know, and has its transaction refused in all these cases.
+A connection [named `only-watched`](../../docs/sentinel.md#watched-transactions) says what the server cannot know, and has its transaction refused in all these cases.

@@ -9,7 +9,7 @@ Found by a tester of the clients, on real processes.
 **Cause.** If the connection fails or times out during a watched `EXEC`, redis-py raises `WatchError`, as it does for a conflict. `transaction()` takes that to mean that nothing ran, and starts again at the new master.
 Its `retry` setting does not reach that loop. The second try is a sound transaction with a watch of its own, so no server can refuse it. The settings of docs/clients.md were incomplete.
 
-**Fix.** That page now has [a function, `watching`](../../docs/clients.md#watching-with-redis-py-43), to use in place of `transaction()`. It starts again only after a conflict, and reports any other `WatchError` as an unknown outcome.
+**Fix.** That page now has [a function, `watching`](../../docs/sentinel.md#watching-with-redis-py-43), to use in place of `transaction()`. It starts again only after a conflict, and reports any other `WatchError` as an unknown outcome.
 An application that goes on using `transaction()` is as exposed as before, as it would be with Redis.
 The first version of `watching` [left a failed `WATCH` on its pooled connection](failed-watch-stays-in-a-pool.md).
 

@@ -6,16 +6,28 @@ The rare cases, thresholds and reasons behind [the manual's page](../../docs/cli
 
 The edge passes each command to a node that is well, and gives each write a number in a [`ONCE` session](commands.md#two-prefixes), so that it can send the write again.
 It needs no cluster file and no disk. Applications log in as they would to a node, in RESP2 or RESP3.
+It leaves a node that is silent for 12 ms beyond its round trip; the Go client does after `HedgeAfter`, which is 20 ms.
 To try it on `perch dev`, run `perch edge --nodes 127.0.0.1:6401,127.0.0.1:6402`.
 
-| flag | |
-|---|---|
-| `--nodes` | The client addresses of all the region's nodes, and of a few of the nearest others. Off loopback they need `--ca`. |
-| `--region` | The region to prefer. The default is that of the node which answers soonest at the start, so give it if the region may be down then. |
-| `--listen` | The TCP address for applications. Off loopback it needs `--cert` and `--key`, and every client must log in. |
-| `--max-connections`, `--buffers` | Its limits: 10,000 connections, and 256 MiB of commands and replies that wait. |
+It follows all members of its own region, and one that serves in each other region. Each key, or its `{tag}`, goes to the same node from every edge.
+Without TLS, a seed on loopback leads only to members on loopback, and any other seed only to others.
 
-On SIGTERM it closes each connection at a pause between pipelines, for which it waits 2 s at most. It answers what it owes, and exits.
+- **A blocking pop that may have taken an element waits for the outcome,** beyond its own time-out if need be. If its client leaves or gets `UNKNOWN`, the edge [puts the element back](../../docs/commands.md#a-pop-that-nobody-gets). In a pipeline, it gets `UNKNOWN` like any write [before its client's time-out](../../docs/clients.md#pipelines-and-time-outs). Before `perch upgrade`, a pop also gets `UNKNOWN` if it is pipelined behind a write in doubt that is forbidden or meets a recovery.
+- **An edge keeps to one cluster,** and logs any node that it does not use. It knows the cluster's name from `--cluster`, or from a `--ca` that `perch certs` made. It starts once most of its seeds answer as one cluster, or are in one node's cluster file. Failing that, the name will do, unless the cluster came from a restore.
+- **It uses no node that lacks writes which it knows of,** as one on an old disk does. It asks its nodes for their positions every second. A new connection waits until its node has reached the highest, and a node in use may lag by 2 s.
+- **It follows a restore only at SIGHUP,** since a drill and a cut look just the same. Send that once the restored cluster serves under the same name. The edge moves 2 s later, unless the old cluster still serves it. It follows `perch recover` by itself, and needs SIGHUP only if that has lost writes which it knows of.
+  Writes in flight then get `UNKNOWN`, except blocking pops after a recovery, and subscribers are closed. For any other new cluster, restart the edge.
+- **A clean stop takes 3 to 5 s** if clients have just written. Their last writes wait for 2.1 s, or get `TRYAGAIN`, as they always do from go-redis or on a connection that has pipelined. A pipeline that is still being sent gets up to 9.5 s. To upgrade an edge with no gap, [replace it](../../docs/operations.md#replace-an-edge).
+- **A client that is far behind with its replies** gets `NOLEASE` in place of the large replies to its reads, when memory is short or its connection is ending. It then still gets those to its writes. Nodes do the same.
+- **Replies over 64 KiB travel apart,** and delay no other connection's. The first such read of a key takes an extra trip to its node.
+- **Connections that a firewall has forgotten are replaced within a second.** If it forgets only a subscriber's, that takes 3 s.
+- **A client that reads nothing until it has sent all of a pipeline** loses the rest of it, with an error, if the replies outgrow `--buffers` first. A Unix socket holds less than a port, so that happens sooner there: 1 MB of commands with 2 GB of replies passes only at a port. Split such a pipeline.
+- redis-py 8 would resend a lone `BLMOVE` too, so it takes no element in the last second of its time-out, and gets `UNKNOWN` if an outage lasts until then. With go-redis, use `BLMove` and not `Do`, which the edge cannot tell apart.
+- The edge assumes that a pipeline's packets arrive within 250 ms, and that its client can read the last megabyte of replies in 500 ms.
+  One split escapes it: all but a last, blocking command has been answered before that command's first byte arrives. That looks like a call of its own.
+
+A node answers a pipeline before its client's time-out only if it has a blocking pop.
+A cache loses a node's keys when that node restarts, takes a snapshot or stops answering for a range from which this user has cached keys, and at `FLUSHALL` or `SCRIPT FLUSH`. It keeps no reply of over a 16th of its size. A node has `INFO lending`.
 
 **Give reads a client of their own** if your library shares one connection among callers, as ioredis, node-redis and rueidis do. Otherwise reads wait for the writes before them.
 
@@ -39,7 +51,7 @@ These things differ from a node:
 
 ## Settings
 
-The tests run [the manual's blocks](../../docs/clients.md#settings) exactly as they stand, and that of node-redis also without its `sendOnce`. Each takes these inputs:
+The tests run [the manual's blocks](../../docs/sentinel.md#settings) exactly as they stand, and that of node-redis also without its `sendOnce`. Each takes these inputs:
 
 - `region`: the region in which the application runs. It is the name of Sentinel's service.
 - `sentinels`: the sentinel ports of that region's nodes, and then those of one or two nodes in the nearest regions.
@@ -48,7 +60,7 @@ The tests run [the manual's blocks](../../docs/clients.md#settings) exactly as t
 **If you use `WATCH` with ioredis, node-redis or redis-py, see [Watched transactions](#watched-transactions).** Without the settings there, a crash can make the first two run a transaction without its watch, and redis-py run one twice.
 
 Keep the connection name `region=NAME` where a block has it. It tells a node that the connection is a Sentinel client's, and where it belongs.
-The region then comes home by itself after an outage, and no write applies twice however late the client hears of that. You may add parts of your own, as in `checkout,region=use`.
+The region then comes home by itself after an outage, and no write applies twice however late the client hears of that. If a go-redis or node-redis lacks it at the sentinels, `perch master home` also disconnects the plain clients of that library. You may add parts of your own, as in `checkout,region=use`.
 
 ### node-redis 6.4
 

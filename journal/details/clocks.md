@@ -97,3 +97,19 @@ by something other than chronyd, until chronyd has measured it.
 
 Such a clock can make a read miss a write that was acknowledged just before, by as much as the bound is exceeded, and never by more than 500 ms.
 Within that time, a read of several keys or a pipeline of reads may show one write and miss an earlier one. No write is lost or reordered. If you cannot keep the promise, leave it out.
+
+| the write | a read may miss it after another read has shown it | a read may miss it after it was acknowledged |
+|---|---|---|
+| has a [stop time](../../docs/design.md#stop-times), and the node has reported it | if one clock is wrong | if one clock is wrong |
+| has a stop time, and [horizons](../../docs/design.md#horizons) release it without that node | if one clock is wrong | only if two are wrong together, as a whole region's can be |
+| has none, and horizons release it without that node | if one clock is wrong | never |
+| has none otherwise | never | never |
+
+So no clock error hides an acknowledged write under horizons that would not also do so without them. The reply pays for that, and only while a node is stopped or late:
+
+| the stopped node and the write's origin | the reply waits, after the release | with round trips of up to 260 ms |
+|---|---|---|
+| each have a neighbour in their region, and the write has a stop time | about 5 ms, plus a tenth of the time from that node's last report to the release | up to 50 ms |
+| otherwise | up to the one-way trip between the two, plus a fifth of that time | up to 195 ms |
+
+It never waits beyond the end of that node's grants, which is what every write waits for without horizons.

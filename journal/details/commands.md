@@ -18,6 +18,8 @@ Clocks cannot be read at one instant, so one that has been mended counts as wron
 Where a slow link leaves more doubt about the time, the key ends late and not early: by up to one and a half round trips at that node, and as much at the leader.
 Such a node refuses a transaction that has both a lifetime and a stated deadline, with `TRYAGAIN`, but only while it cannot tell whether that deadline has passed.
 
+No later command at a node finds a key that is due by its `TIME`. After the clocks are set back, all nodes refuse writes that set a TTL until the keys that had ended are cleared away.
+
 The time is *in doubt* at a node in these cases, and `perch_time_in_doubt` in `/metrics` is then 1:
 
 - Some voters are out of reach, and the rest disagree, as when two of three are left and their clocks differ.
@@ -58,6 +60,24 @@ An array is the transaction's own reply, so it took effect. Null or `0` means th
 A connection remembers the tokens of its last 16 watched transactions. One of those that is sent again *on that connection* never runs without a watch: it gets
 the first reply, or null, or an error if the node cannot tell yet. On another connection nothing shows that the transaction was ever watched, and if the
 first copy has not reached the log, the second runs unconditionally.
+
+### A watch that loses its connection
+
+| the `EXEC` | is stopped |
+|---|---|
+| names a key of that watch, and has not watched that key itself | always |
+| is unwatched, and names only other keys | if the watch's connection has ended, or its node. But in 2 minutes, at most 8 such are stopped for a user and address, or 128 after a node's failure. |
+
+If the watch may still have its connection, the `EXEC` first waits up to 750 ms for it to end.
+A connection that begins with `UNWATCH` is never stopped. An `EXEC` with a bad token ends its transaction. After a `MULTI` with one, every command fails until `EXEC` or `DISCARD`.
+
+## Pops
+
+- The node, edge or Go client logs an `LPUSH`, `RPUSH`, `SADD` or `ZADD NX`, whose token begins with `putback:`. Until then others find the elements absent, and may pop those behind them. Those of several pops return in any order.
+- Nothing is put back if the key has since been deleted, replaced or flushed, or has expired. `LTRIM key 1 0`, and a `ZREMRANGE` of everything, count as deletions. `LREM`, `ZREM` and other trims do not. A key that the pop had emptied regains its TTL.
+- A pop that finds others waiting makes its first attempt in its turn, or at its time-out. So its null comes one write's time late.
+- Pipelined blocking pops run one after another, so use `BLMPOP` with `COUNT` for many elements. go-redis, and redis-py from version 6, would time out and resend such a pipeline. So for them, a pipelined pop gets `TRYAGAIN` in place of an element in the last 2 s of [their time-out](../../docs/clients.md#pipelines-and-time-outs), and so do the writes behind it. A pop that is sent by itself is not affected.
+- The cluster remembers pops for 2 minutes in which it runs, and at most the last 196,000. A node that needs a snapshot before a pop ends puts nothing back.
 
 ## Scripts
 
@@ -215,6 +235,8 @@ as behind a blocked `XREAD`. If a write times out while the node has no room to 
 | `REPLYLOST` | A repeat under `ONCE`: the write has run, but its long reply was [not kept](#the-memory-for-tokens). | Do not send it again under a new token. |
 | `OOM` | The user's share of the memory for tokens is full, or [the disks nearly are](operations.md#when-disks-fill-up). The write had no effect. | Send it again later. |
 
+Below feature level 2, a write that was more work than estimated gets `ERR the command's values grew…` or `ERR the script was more work…`, and has no effect.
+
 A node gives up on a write 3 to 3.2 s after reading it from the socket. The rest of the 4 s is for the ways in and out. A connection is not read while it has [too much unanswered](#limits),
 or while its pipeline [waits for room](guarantees.md#overload). So a client that outruns the cluster, or does not read its replies, [can wait longer](../bugs/late-answers.md). So can one
 with more than about 25 untagged commands unanswered, while the node's [memory for connections](#limits) is spent.
@@ -266,6 +288,11 @@ The cluster file says how much is kept. The leader's settings count, and trimmin
 log_max_size = "10GiB"   # by the disks unless set
 log_max_age  = "72h"     # older entries go too, but for the newest; no limit unless set
 ```
+
+The stream's *room* is what the fullest running node would have free without it, beyond a second copy of its data and twice its headroom. Beyond 1 GiB, the default `log_max_size` takes at most an eighth of the room, and groups at most a third.
+If another program fills one node's disk, groups keep what they hold for some hours. With five voters, that goes for two nodes. That holds even while another voter is down, when a full disk stops writes.
+A cluster may have 1,024 groups. Their commands make no entry, and are refused in `MULTI` and scripts. A quiet prefix gets a bookmark after 30 s of other writes.
+In effects, `SETRANGE` stands for a part of a string of over 1 KiB, and a list's element that came and went within the entry is called `perch:passing:…`.
 
 Less is kept only [when the disks are full](operations.md#when-disks-fill-up) and could never hold `log_max_size`.
 

@@ -37,6 +37,47 @@ The promises also assume these six things. In each, two histories look the same 
 
 6. **A clock that breaks its bound by under half a round trip may go unseen.** Good clocks on a lopsided link give the same exchanges. [Hot keys](clocks.md#what-cannot-be-noticed) has the effects.
 
+Three of the manual's cases have more to them:
+
+- **Wrong wall clocks.** After a jump, keys end at the pace of the leader's chore, and not all at once. A TTL that is set just as the clocks are put back may be too long by their error. So may one from a script whose text has no word about time, until the keys that had ended are cleared; such a script's stated deadline may end its key at once.
+- **A stolen key.** For 5 s after it is cut off, a node that has missed the removal still gives the key its data. It goes on doing so if the thief was a voter that completes its old majority, or forges the voters' answers as their relay, and whenever it reaches a majority that has no leader.
+- **A stalled pipeline.** Sending may go on for 5.2 s, or 9.5 s for writes. go-redis, node-redis and redis-py 6 must also be paused for 3 s. Replacing an edge allows a minute more.
+
+### What other systems do
+
+| Perch assumes | elsewhere |
+|---|---|
+| Most voters' disks are not rolled back together | After an [etcd restore][etcd-recovery], clients may see the revision go back. |
+| A node on an old disk has today's cluster file | etcd [strongly discourages][etcd-recovery] `--force-new-cluster`, since old members may be alive. |
+| No host hides a pause | CockroachDB can [read stale data after vMotion][crdb-clocks], and has [`--clock-device`][crdb-device] for that. |
+| Most voters' wall clocks are right | At Redis, keys end at once if its clock jumps. |
+| A region's links do not all lean one way | CockroachDB too [relies on its bound][crdb-clocks] for reads. |
+| Nobody alters a value on disk together with its checksums | etcd [compares hashes][etcd-corruption] at a start or periodically, if told to. |
+| A client that talks to a node directly does not resend a write | So it does at Redis 7: frozen for 6 s, it ran one `INCR` of go-redis twice. |
+| A pop's client, and its node or edge, live until the reply is read | So it is at Redis, whose `BLMOVE` exists for that. |
+| A library that loses a watch unnoticed returns within 2 minutes | At Redis it runs unwatched after any reconnect. |
+| A client that resends has the time-out that Perch takes it to have | Redis runs both copies of any pipeline that outlasts its client. |
+| A client reads the replies to its writes | Redis closes a client at its `client-output-buffer-limit`, if one is set. |
+| The backups' location returns before every voter's disk is full | PostgreSQL [stops][postgres-archive] in place of that. |
+| No other program fills a node's disk | CockroachDB [shuts down][crdb-ballast], and keeps a ballast file for the restart. |
+| No node goes back to an older release | CockroachDB [cannot go back][crdb-upgrade] once an upgrade is finalized. |
+| A stolen key meets no node that has missed its removal | etcd's peers [check a revocation list][etcd-crl], which each must be given. |
+| No user fills the disks | etcd's [quota][etcd-quota] also limits the whole cluster. |
+| A stock client's cache may lag | That is [Redis's own scheme][redis-tracking]. |
+| Nothing relies on the count that `PUBLISH` replies | Redis Cluster [counts one node][redis-publish] too. |
+
+[etcd-recovery]: https://etcd.io/docs/v3.5/op-guide/recovery/
+[etcd-corruption]: https://etcd.io/docs/v3.5/op-guide/data_corruption/
+[etcd-crl]: https://github.com/etcd-io/etcd/issues/8262
+[etcd-quota]: https://etcd.io/docs/v3.1/op-guide/maintenance/
+[crdb-clocks]: https://github.com/cockroachdb/docs/pull/20875/files
+[crdb-device]: https://github.com/cockroachdb/cockroach/pull/47379
+[crdb-ballast]: https://cockroachlabs.com/docs/stable/cockroach-debug-ballast
+[crdb-upgrade]: https://www.cockroachlabs.com/docs/cockroachcloud/upgrade-to-v20.1
+[postgres-archive]: https://postgrespro.com/list/id/AANLkTi=DHscwip3JhGOSPBA9H_VcqHHFjdJy5Bomj2Tv@mail.gmail.com
+[redis-tracking]: https://redis.io/docs/latest/develop/clients/client-side-caching
+[redis-publish]: https://redis.io/docs/latest/commands/publish
+
 ## The five promises
 
 | | Promise | It needs | Beyond that |
@@ -158,6 +199,8 @@ That ends when the forgetful voter first hears the real cluster, which shows it 
 The file is ignored where the old disks would have to be most of its voters, as when two voters are left and it still lists a third.
 Such a file gives no warning of later voters that it lacks, and the old disks of removed voters that it lists count among the bad ones.
 Old copies of most of the former voters are simply another cluster, so empty the folder of a node that you remove.
+
+A side goes on if it has removed every node that it meets, and none of its voters can check a signature that it made in the real cluster. It hears only what a removed node's key could forge.
 
 ## Forks
 

@@ -61,6 +61,8 @@ under an earlier number have no effect. So:
 To run unrelated imports side by side, or one while another is unfinished, give each a fence of its own with `--lane 1` to `--lane 255`, and repeat
 that flag when you run it again. Runs in different lanes know nothing of each other, so they should have no key in common.
 
+A copy from Redis builds large collections in spare keys under `\x00perch:import:`, which the next run deletes. It asks the source for about 1 MiB at a time, and less near its `maxmemory`. It looks for extra keys only in the prefixes that its user may write.
+
 ## Speed
 The import watches how long its writes take, and sends as fast as it can while they queue for no more than about
 `--queue` (30 ms) in all. Other writes wait that much longer meanwhile. On a cluster with no other work, `--queue 100ms` is faster, but may

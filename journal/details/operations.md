@@ -67,6 +67,14 @@ driftfile /var/lib/chrony/chrony.drift
 `INFO` has the same as `perch_clock_source`, `perch_clock_bound_us`, `perch_clock_read_wait_us` and `perch_clock_fault`. The metrics are `perch_clock_bounded`,
 `perch_clock_error_seconds` and `perch_clock_read_wait_seconds`.
 
+| to see | `perch status`, `INFO` and metrics |
+|---|---|
+| whether writes go on if this node stops | `held/timed` under `LEASE`; `perch_lease_timed` |
+| whether the leader offers them | `perch_horizon_us`, `perch_horizon_seconds`: zero if not |
+| how long this node can hear nothing before its reads wait | `perch_horizon_lead_us`, `perch_horizon_lead_seconds` |
+| how long they have waited | `perch_horizon_wait_us`, `perch_horizon_wait_seconds_total` |
+| how often that made it go back to a plain lease | `perch_horizon_fallbacks`, `perch_horizon_fallbacks_total`. If that rises, look at its links and at the voters. |
+
 ## Size
 
 Notifications take up to 128 MiB when used, and large writes on their way up to 32 MiB beyond `--memory`. `perch_table_bytes` and `perch_table_complete` show whether the data fits.
@@ -79,6 +87,9 @@ a node that is not ready waits.
 
 The page shows every node in the cluster file of the node that serves it. Its latencies run from a command's arrival to its reply, and
 leave out failures. Under `perch dev` it also has buttons that send traffic, and pause or cut off a node.
+
+Until the first login an edge cannot ask for a lease, so any node's answer makes its `/readyz` 200.
+`HOTKEYS` gives a key of 96 bytes or more as a `prefix`. `slowlog-log-writes-slower-than` sets the slow log's threshold for writes alone.
 
 Logs go to standard error, as `key=value` or, with `--log-format json`, as JSON. Each operator's order is logged with its user.
 A node never waits for its log's output. Once 1 MiB of lines is waiting, or if a write fails, it drops lines and counts them in `perch_log_lines_dropped_total`.
@@ -103,6 +114,9 @@ A change to the cluster file, other than of users, takes effect at each node whe
 **To upgrade,** follow [CHANGELOG.md](../../CHANGELOG.md#upgrade-from-05-or-earlier). `perch version` prints the versions of the formats. A node refuses a data folder or a backup that is newer than it knows, and
 leaves it untouched. Nodes with no peer format in common refuse each other, which is why the upgrade from 4277865 stops the whole cluster. [Later upgrades roll](../../docs/operations.md#restart-and-upgrade).
 Of a node left on the other format, `perch status` says only that it hears too few voters. Its log says which node to upgrade.
+
+A node that is added during a drain is not drained. An edge that reaches only drained nodes ends a blocking `XREAD` with `NOLEASE` after 3 s.
+An edge that is being replaced closes each connection that has been silent for 5 s, and its successor refuses a SIGUSR2 until it has exited.
 
 ### Send Sentinel clients home
 

@@ -4,7 +4,7 @@ The thresholds, rare cases and arguments behind [the numbered rules](../../docs/
 
 ## Words
 
-The [glossary](../../docs/design.md#glossary) has the main ones. While a grant lasts, its voter **owes** the holder a **debt**. A slot that is applied is **settled**. A standby is a **backup**.
+[The design](../../docs/design.md#glossary) defines the main ones. While a grant lasts, its voter **owes** the holder a **debt**. A slot that is applied is **settled**. A standby is a **backup**.
 A report goes to every other node when its sender receives or accepts more, and every 50 ms. From 20 nodes on, reports are [gathered by region](#large-clusters).
 
 The code uses four more words. A **view** is the members and the roster as of one slot. A write's **audience** is the voters and responders
@@ -64,7 +64,10 @@ Why that suffices: the read shows one prefix of the log. It takes effect at its 
   Once R5 holds, a node releases the write when it trusts its clock and that has passed the stop time plus the larger of the stamp's bound and its own,
   or when a peer has released it. A stamp takes effect at most 450 ms after receipt, and its wait ends at most 550 ms after R5 holds.
 
-Only this rule and R17 trust wall clocks, and a node whose file promises nothing never trusts its own. The operator promises that two clocks are within the
+If a trusted clock seems further behind than the bound, the write's origin keeps the reply until the stop time has passed there too. No read waits for that.
+A node whose own clock seems over 6 ms outside the bound against most voters allows for all of that error. If it seems slow, it holds reads that much earlier. If it seems fast, it releases that much later. R17 does likewise.
+
+Only this rule, R17 and R32 trust wall clocks, and a node whose file promises nothing never trusts its own. The operator promises that two clocks are within the
 larger of their two nodes' bounds. A releaser has waited that long for any responder that ignores the write, so the nodes' files may differ in any way.
 
 [When a clock is wrong](clocks.md#when-a-clock-is-wrong) says when a node trusts its clock, and what a **proof** against one is.
@@ -77,6 +80,30 @@ larger of their two nodes' bounds. A releaser has waited that long for any respo
 True time cannot be both before and after the stop time, so no read ignores a write that some node has released. The nodes need agree on nothing, and their errors may differ.
 Every report says how far true time has come by its sender's own interval. So a node with a poor clock releases one message's delay after its nearest good peer, and slows nobody else.
 The leader plans stamps for the voters' median error. The gate compares each stop time with the daemon's latest reading, [widened for its age](clocks.md#when-a-time-daemon-fails).
+
+## Horizons
+
+- **R32.** From level 4, a holder that trusts its clock may ask for *timed* grants, beside plain ones or in their place. Each kind is a debt of its own under R1 to R4.
+  - **The promise.** Each report of a voter states a *horizon*: a time, its clock bound, and the most slots that it has received, with their ballot. Neither the time nor the slots ever fall. The voter's own clock does not matter.
+  - **Counting it.** A holder counts a horizon once it has seen those slots chosen, or has received them at that ballot or a later one. It needs a live timed grant from the same incarnation, and a bound no larger than the voter's.
+  - **Reading.** A read needs a plain lease, or a majority's horizons beyond its arrival, in every set of voters of R15. If the lease is live and the horizons are behind, it waits, and then takes its ticket as of its arrival. If they are clearly further at a neighbour, it goes there instead (R36). A sub-lease (R25) ends with the horizons.
+  - **Releasing.** In R5, a voter's timed debts need no receipts once the first horizon that it gave with the slot has passed, as a stop time does in R9 or R17. That horizon's ballot is no lower than the one at which this node saw the slot chosen.
+    Any stop time must then pass too, since R9's limits count from receipts. A change of members always needs receipts.
+  - **Acknowledging.** The origin keeps the reply until each holder whose receipt is missing has provably passed both times, for this slot and all before it. Every report states the holder's clock, which never steps back, and the origin counts on from when it heard that.
+    For a slot with a stop time, it is enough that a second clock at each end agrees.
+  - **Steps.** A holder whose clock has stepped, or whose daemon has failed, goes on by its last trusted time for 750 ms, while it asks for plain grants. A voter goes on by that time for good.
+
+## Closed time
+
+- **R33.** A *closing* is a slot of the leader's own, with a time. It raises the state's *closed time*, and every key whose deadline is at or before that is absent to all commands.
+  - It is a write to all those keys. So it waits for every responder, its mark stands on any key that is due by its time, and it takes such keys back from caches. R7, R9, R17 and R25 apply.
+    It may have a notice (R30), which marks every key that is due by the notice's stop time.
+  - Its time is no later than its stop time. Without one, it is a time that has surely passed. It is never ordered again.
+  - A local read may not show a key that is due by a closing in effect at its arrival, by its node's clock at its arrival, or by the state's time after its look. It waits for that key's closing, and looks again.
+  - A write runs at the closed time or later, and first clears its own closed keys away. So does a `WATCH`. The leader's chore clears the rest, and marks nothing.
+  - The closed time goes back only with the voters' clocks, and only when no closed key is left. Until then, origins refuse writes that set a deadline.
+
+The leader closes time only when a deadline is within a write's time, and then about every 10 ms. After the clocks have jumped it closes nothing while a deadline is over 2 s past, so that a moment's error cannot end every key. Keys then end as [overdue keys](../overdue-keys.md) do.
 
 ## Caches
 
@@ -116,6 +143,14 @@ A refused write takes the rest of its pipeline with it, because some clients sen
 A read between two writes gets a number too, so the log keeps its reply. Any other read is sent again only if no write behind it may have run. Its connections to nodes are **strict**: such a connection takes no write behind one that was refused or answered `UNKNOWN`,
 and each of its `ONCE` writes that reaches the log uses up its token. A write in doubt that cannot be sent again, as after a recovery, is settled by `FORFEIT` under its token. `internal/protocol/relay` has the rest.
 
+## Forwarded reads
+
+- **R36.** A read that the gate refuses goes to a responder over the *link*, which passes neither node's loop. Within a region that is one more connection to each peer's port. Between regions it is datagrams with parity.
+  - Reads are spread over the nearest responders. The leader gets them only if no other is as near. They move to another responder when that promises an earlier answer.
+  - A connection's consecutive reads go as one *stream*. The responder takes their tickets on arrival, and looks in order. If they move, all are sent again, and the first responder's further replies are void.
+  - A read that no responder answers within 1.2 s goes through the log, and those behind it start again. They follow it together if one at a time would take 600 ms.
+  - Every reply names its node's cluster, era and log. It counts only if those are the asker's.
+
 ## Masters
 
 Some stock clients hang up when Sentinel names a new master, and resend their unanswered writes. So the old master must have answered all that it started before any client hears of the new one.
@@ -153,6 +188,16 @@ or once a write that waited unstarted through 2.1 s of silence has been answered
   A node that skips positions closes its subscribers and invalidates all cached keys. A key is tracked before its read begins, and an invalidation that passes a reply is repeated behind it.
   An edge passes on a command's messages only when their end is marked, and resumes elsewhere after that position.
 
+## Effects, overdue keys and deferred commands
+
+- **R39.** From level 4, a stream entry has notes of what its command did to each key. They come from the values that the command had in hand, never from another look, so every node saves the same.
+  A prefix's reader gets their net result on its own keys. A trim meets the consumers' *groups* at its own place in the log, and passes one only for the leader's cap or age.
+
+Two rules have no number:
+
+- **[Overdue keys](../overdue-keys.md),** from level 1. The state has one clock, which writes advance. A write first ends those of its keys that are due. A read that meets such a key, and can expect no closing (R33), goes through the log and ends it there.
+- **[Deferred commands](../deferred-commands.md),** from level 2. If an origin has misjudged a command's work or marks, it has no effect. Nor have its connection's later commands, until the origin sends them all again in order. From level 3, one without a date that meets a key which seems overdue is deferred too, and its origin refuses them all.
+
 ## Takeover
 
 There is no election timeout. The leader ranks the other voters as its **backups**, by distance. Those whose links have failed a test with padding come later, then those that hold no lease, and in a ballot's first 2 s, those that have lately had to be replaced
@@ -177,6 +222,8 @@ A leader that has made progress and then falls silent gets only the first patien
 Probes may be later where a new leader would do no better: while the log is heavy, the leader's link is full, a write of over 42 KiB is unchosen, or no majority is heard. None of that holds for a leader that hears no majority.
 Only over TCP does a full link also excuse silence, for 0.3 s. [The journal](../thresholds.md) lists these thresholds, and those of R11.
 
+The first backup keeps testing that its links could carry the log, which takes 2.5% of the log's rate.
+
 A leader that is stopping, or that is badly placed and has no large backlog, **hands over** within its ballot: it names a successor for all slots
 after its last. That needs no phase 1.
 
@@ -187,6 +234,7 @@ after its last. That needs no phase 1.
   So does a node whose applier is 1.5 s behind, unless most voters' appliers are.
   A node that freezes too seldom for that, but far more than most nodes, **sits out** of its own accord if the rest of its region
   can answer its reads: it hands back its lease, and neither leads nor feeds, until it has been well for as long as it was ill (70 s at most).
+  Where a quarter of the nodes have frozen in the last few minutes, a freeze of 300 ms bars no holder. Leases and patience are then up to 200 ms longer, as far as the geography leaves room in a takeover's second.
 - **R11.** No single link matters. When the direct way is silent, messages take a **detour** through a peer, or through two in a row if no single one reaches. The leader is the last choice of relay. A relay is a last resort unless both hops work both ways.
   A link that is silent one way is left both ways, since it brings no acknowledgements.
   Messages also take a detour when the link **trickles**: when in 2 s it brings neither part of what was waiting nor 512 KiB, while another voter returns that much padding.
@@ -194,6 +242,10 @@ after its last. That needs no phase 1.
 - **R12.** A reader whose feed is silent, or is not itself being fed, takes the log from another node. It prefers one that it hears directly. A leader that hears no majority counts as not being fed. While the region's voter
   is running, only one reader passes it by, and feeds the rest. When a reader turns to another feed, the old one goes on for a round trip if it is in the same region,
   or if it is much nearer and the ballot is new. A reader without a lease times the way to the reader that feeds it, and turns elsewhere if that is over 50 ms there and back.
+  In a region's tree a node feeds five, or two once the log brings 8 MiB a second.
+  A node that is far behind catches up from a neighbour, or if it votes from the nearest node that does not lead, at twice the log's rate or 64 MiB a second.
+  Under horizons, it leaves an upstream that has been quiet for 15 ms while it lacks slots, and voters send each other their last slots when the leader falls quiet. Both wait longer if they happen often, or have added a tenth to the bytes between regions.
+  From 1 MiB a second, only a region's first reader takes the log from another region. It passes by its own running voter only if most other voters keep up: when that one is behind, or has lately been too late for the horizons. The leader sends two copies of a heavy log to its own region at most.
 
 ## Between nodes
 
@@ -215,11 +267,13 @@ acceptor, which never restarts and so never forgets. A node's restart is a chang
 - **R14.** When too few voters are running for that, every voter must be up at one instant, and one more than a majority must have whole disks. That outvotes any
   minority of old ones: see [Restarting from disks](#restarting-from-disks). A disk that began empty is not whole. `perch recover` lets a bare majority go on,
   in a new **era** of the log: see [Forced recovery](#forced-recovery).
+  No voter takes part if the scheduled backups' heartbeat names a slot that the restart would lack.
 - **R15.** Voters change one at a time. A change is released like a write to all keys, and the next waits for that. A lease
   needs a majority of the applied membership and of every later one received. A node stops serving when it receives its own removal.
   A promotion waits while some voter's disk lacks both an earlier promotion and another voter's addition. So a cluster grows by one voter at most while another is down.
   **The log never adds a name that it has removed.** A node that has seen a removal released **shuts that name out**. It drops all that the name sends or passes on, except signatures (R21).
   It sends the name only answers to its reports, and the name's own signatures. A joined incarnation stops when such an answer shows later members, which a running majority has on disk.
+  A node gives out its log or a snapshot only in a recovery, or if a majority of voters has answered it in the last 5 s. A voter that has later members from a running leader does not count.
 
 The slots that a new leader must recover may themselves change the voters. So for each slot it needs promises from a majority of the
 voters as of that slot. Where it lacks them, it proposes the slots before, waits until those are chosen, and goes on.
@@ -261,7 +315,7 @@ The nodes that take part are the era's **founders**. `perch recover` begins each
    The founders must be a majority of every set of voters along the plan. It ends with a no-op and their `Join`s.
 3. **Stage.** Each founder fetches what it lacks, with no deadline. Chosen slots, or a snapshot, go into its log, and the rest into memory.
 4. **Commit.** Each founder enters the era and accepts the plan, in one synced batch. It keeps the clients' writes that this displaces in the file `DISPLACED`.
-5. **Start.** The plan is chosen. A founder also starts when it hears a peer that has. R4's wait covers old leases, and a node is a witness only once its disk knows that the era has started.
+5. **Start.** The plan is chosen. A founder also starts when it hears a peer that has. If no voter has saved that, a later attempt with the same voters and more drops the entries that the plan added, in favour of any writes that it finds there. R4's wait covers old leases, and a node is a witness only once its disk knows that the era has started.
 6. **A seal binds.** A sealed folder counts in no restart. Only the start of that era or a later one lifts the seal, or the chosen `Join` of a later process.
 7. **One crossing.** Nodes of different eras exchange reports, but no votes, grants or log. A node enters a higher era only if that has chosen a slot, its own chosen log is a prefix of that era's,
    and no joined majority runs in its own. Its unchosen entries are displaced as it catches up: from the first slot that differs they are **void**, and no phase 1 takes them.
@@ -310,6 +364,42 @@ A node that starts answers once a majority of sources agrees with it. Failing th
 
 A voter becomes its own source once a majority of sources, or every voter, agrees with it in an **audit**. It asks for one by an empty write. Every voter then hashes its outcome and all its keys and values as of that slot,
 and states the hash in its grants. Those hashes are compared like outcomes. A reader takes part until its copy is confirmed.
+
+## Shares
+
+- **R35.** A node may store only the common keys and its *share* of the bins. It still puts every change in its table, and pins that for a while. A miss outside its share goes to a *keeper* over the link (R36), readers first.
+  - The keeper reads *High*, its applied slot; then the value; then *Low*, its started slot. If the key has not changed since the asker's slot, that slot is both. It needs no lease, but gives no *fact* during an install or a dispute.
+  - The asker waits until it has applied Low. It takes the fact if that names its own log, the key has no entry, and High is no earlier than what its table has unpinned, or than the table itself. The read or write then starts again.
+  - Of a value over 64 KiB, a fact has only the type and deadline, unless the command needs more.
+
+So a table shows only its node's own prefix of the log, and R20 holds across shares.
+
+- A folder's share never changes. It begins with a snapshot or a backup that was made after keys were spread. A join states it, so the log names the share of each member's present incarnation.
+- In an audit, a voter sums a hash of the keys in each bin. So it can tell each reader what its share and the common keys should come to.
+- Each node compares the inputs (R34) with the keys that it has in memory, and two keepers of each key with their disks. One that finds a difference keeps both values, and asks for an audit.
+- A node with a share passes the barrier of a scan itself. A whole peer of the same log then lists the keys, once it has saved that slot. Without one, the scan reads a cut.
+- **R37.** A *replica* is a voter and the readers of its region that the log names as its keepers. Together they store every bin: a join or a change of members that would end that has no effect. A join with a new share names more keepers if it must.
+  - Each node saves how far its log is chosen, and reports that as *kept*. A slot is *safe* once, for every bin, a majority of the replicas have kept it on all their nodes with that bin.
+  - A voter with a share trims only safe slots, however full its disk. Its log gives way to a snapshot only once that is safe. A node that lacks a slot asks those voters before it takes a snapshot.
+  - A process has joined (R13) only once it has kept its join. With a new folder or another share, that slot must be safe too.
+  - A promotion or a removal waits until the change before it is safe among the running nodes that would remain. A keeper's successor is named by a change of its own.
+  - A node that is outvoted (R21) or left behind by an era stops with its data, unless running nodes store all its bins. A forced recovery needs, for each bin, a running node whose chosen log the plan's goes on from.
+- **R38.** A *cut* is all keys as of one slot, on several nodes. Its asker tells keepers of every wanted bin to expect a random id, and then puts that id in the log. Each holds its state as of exactly that slot until the asker hangs up.
+  - A keeper answers only if its slot and its hash of results (R21) are the asker's, and it is in no dispute. The asker merges their keys in order. Scans, backups, exports and snapshots all read cuts, and fail if any bin has no keeper left.
+  - If the log stands still, the majority may need the very snapshot that is asked for. The asker then uses the keepers that have saved exactly as much as it has.
+  - A voter with a share takes the other bins' sums of an audit from its own keepers. If any of that data is an unconfirmed copy, its word counts as no source.
+
+## Inputs
+
+A logged command switches *spreading* on, for good. Every key is then *spread*, except pages and the keys under `bull:` and `asynq:`. Every node runs every write without reading a spread key from its store, so it need not have one.
+
+- **R34.** Every node holds the newest value of each spread key that has changed since some slot, the window's *start*. The *window* is replicated state. When its newer half is full, the older is dropped.
+  - A write's origin reads the window's *mark*: its last slot, and a digest of all its changes. Then it reads as much of each key as the write needs, and logs those *inputs* with it. It gives none for a key that it cannot read.
+  - The applier takes a key from the window. Failing that it takes the input, if the mark is one of its own and not before the start. Otherwise the command is deferred, unless its token has a reply already.
+  - A `WATCH` keeps its keys' deadlines, so an `EXEC` reads only the keys that it names. A chore passes over the keys that it lacks, and none is logged for a share that has no keeper in reach.
+  - A read in the log has inputs only for deadlines. Its origin reads the values from its own table.
+
+A key that has changed since the mark is in the window. One that has not still has the value that the origin read. So each command sees what it would see without spreading, and a hot key needs no second try.
 
 ## Retries
 

@@ -80,7 +80,7 @@ the address that has the most. Connections that have sent a whole TLS hello are 
 | operators at the admin port | 1,024; beyond that, the user with the most loses its oldest | 1/64 |
 | strangers at the peer port | 1,024, for 10 s and 64 KiB each | 1/32 |
 
-The [replica and sentinel ports](../../docs/clients.md#sentinel-mode) count as the client port, here and below. The places begin to shrink at a `--memory` of about 2.3 GiB, and those of the client port at 2.1. The parts are of the limit less 256. The rest of the open files are the store's, so no flood can make it fail.
+The [replica and sentinel ports](../../docs/sentinel.md) count as the client port, here and below. The places begin to shrink at a `--memory` of about 2.3 GiB, and those of the client port at 2.1. The parts are of the limit less 256. The rest of the open files are the store's, so no flood can make it fail.
 
 The admin port keeps a connection open only after a report such as `/metrics` or `/status`, which waits its turn. It closes after any other request.
 

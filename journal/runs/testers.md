@@ -50,7 +50,7 @@ Most testers of a fix found something. These fixes had brought a fault of their 
 - With twenty nodes on six busy cores, a node had no lease for 54 s after a fault, and was sitting out when the run's patience ended ([B3](outside-check-7.md)).
 - A recovered bare majority with one disk that syncs in 300 ms changed its leader about every 1.3 s, though writes succeeded.
 - A node took 27 s to become ready after a stutter and a pause of the leader.
-- With twenty clients in one starved process, node-redis ran two transactions without their watch, on connections without the name `only-watched`. They probably took over the [3 s](../../docs/clients.md#watched-transactions) that a node waits.
+- With twenty clients in one starved process, node-redis ran two transactions without their watch, on connections without the name `only-watched`. They probably took over the [3 s](../../docs/sentinel.md#watched-transactions) that a node waits.
 - A bare majority with one disk that syncs in 0.5 to 1 s went through 35 to 55 ballots in a recovery, while `perch recover` said that there was nothing to recover.
 - With seven voters on shared cores, one node's writes resumed after 1,065 ms. Alone, the same seed took 456 ms ([C14](outside-check-10.md)).
 - Under a load average of over 130, ioredis's reads once stopped for 32 s, and node-redis took 14 to 32 s to leave a frozen node.

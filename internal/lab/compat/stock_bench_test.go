@@ -13,14 +13,14 @@ import (
 )
 
 var (
-	// -measure makes the figures in docs/clients.md and journal/sentinel.md. It gains no speed, and is off because it
+	// -measure makes the figures in docs/sentinel.md and journal/sentinel.md. It gains no speed, and is off because it
 	// is a measurement that other work on the machine disturbs. Pass it to renew those figures.
 	measure       = flag.Duration("measure", 0, "measure each stock client's reads for this long, on kestrel")
 	measureClocks = flag.Duration("clocks", time.Millisecond, "max_clock_offset for the measurement; with 0, held reads wait long")
 	measureRegion = flag.String("region", "apn", "where the measured clients run")
 )
 
-// TestMeasureStockClients gives the figures in docs/clients.md. Each client's reads are timed while
+// TestMeasureStockClients gives the figures in docs/sentinel.md. Each client's reads are timed while
 // it runs alone. Then all run together, through a stop and a freeze of their region's only node.
 func TestMeasureStockClients(t *testing.T) {
 	if *measure == 0 {

@@ -46,7 +46,7 @@ type job struct {
 	env     []string // more for the driver's process
 }
 
-// A driver is a process that uses one stock client, set up by the very text of docs/clients.md.
+// A driver is a process that uses one stock client, set up by the very text of docs/sentinel.md.
 //
 // It writes two keys in a transaction, reads both with MGET, and prints "ready" and their values.
 // Until its input ends, it then sends ten reads for each write, on a schedule that does not wait
@@ -76,7 +76,7 @@ type request struct {
 func settingsOf(t *testing.T, client string) string { return blockOf(t, settingsPage, client) }
 
 const (
-	settingsPage = "../../../docs/clients.md"
+	settingsPage = "../../../docs/sentinel.md"
 	defaultsPage = "testdata/stock/defaults.md"
 )
 

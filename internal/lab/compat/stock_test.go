@@ -115,7 +115,7 @@ func (s *stage) logIn(address string) session {
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
 //
-// That is a second fault, for which docs/clients.md allows reads to be refused. That the first never causes it is judged on
+// That is a second fault, for which docs/sentinel.md allows reads to be refused. That the first never causes it is judged on
 // simulated time, by cluster.TestAStopOrAFreezeCostsNoOtherNodeItsLease, sim.TestNoReadFailsWhileANodeStopsAndReturns
 // and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
 func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {

@@ -1,4 +1,4 @@
-// These are the Go clients that docs/clients.md has no settings for. All keep their default retries.
+// These are the Go clients that docs/sentinel.md has no settings for. All keep their default retries.
 package main
 
 import (
