@@ -5,26 +5,29 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestABacklogThatFillsTheHeapLeavesTheCollectorRoom(t *testing.T) {
 	runtime.GC()
-	limit := heapNeeded() + garbageRoom + 16<<20
+	limit := heapNeeded() + 16<<20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { leaveHeadroom(ctx, limit) })
+	var borrowed atomic.Int64
+	running.Go(func() { leaveHeadroom(ctx, limit, borrowed.Store) })
 
-	backlog := make([]byte, limit)
-	awaitCollecting(t, "there is room for garbage", func() bool {
-		return debug.SetMemoryLimit(-1) > int64(len(backlog))+garbageRoom/2
+	backlog := make([]byte, limit+1<<30) // untouched, so it takes no memory
+	awaitCollecting(t, "there is room for garbage, in proportion", func() bool {
+		return debug.SetMemoryLimit(-1) > int64(len(backlog))/8*9+16<<20
 	})
+	awaitCollecting(t, "the store gives up as much", func() bool { return limit+borrowed.Load() == debug.SetMemoryLimit(-1) })
 	runtime.KeepAlive(backlog)
-	awaitCollecting(t, "the limit is back", func() bool { return debug.SetMemoryLimit(-1) == limit })
+	awaitCollecting(t, "the limit is back", func() bool { return debug.SetMemoryLimit(-1) == limit && borrowed.Load() == 0 })
 }
 
 // Stacks stand in for what the runtime takes on a machine with many cores.
@@ -38,9 +41,9 @@ func TestWhatIsNotObjectsLeavesTheCollectorRoom(t *testing.T) {
 		running.Go(func() { <-ctx.Done() })
 	}
 	debug.SetMemoryLimit(1)
-	running.Go(func() { leaveHeadroom(ctx, 1) })
+	running.Go(func() { leaveHeadroom(ctx, 1, func(int64) {}) })
 	awaitCollecting(t, "there is room for garbage", func() bool {
-		return sumMetrics("/gc/heap/goal:bytes") > sumMetrics("/gc/heap/live:bytes")+garbageRoom/2
+		return sumMetrics("/gc/heap/goal:bytes") > sumMetrics("/gc/heap/live:bytes")+16<<20
 	})
 }
 

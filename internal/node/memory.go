@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/collector"
 )
 
 // MinMemory is the least within which a node stays. The executable alone takes about 50 MiB.
@@ -147,30 +148,31 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 	}
 }
 
-// garbageRoom is the least that the limit leaves for garbage. That is a few of the largest values, or some tenths of a second of heavy writes.
-const garbageRoom = 32 << 20
-
-// heapNeeded is what is live, and what the runtime takes beside the objects: stacks, tables and the unused parts of spans.
-// That grows with the cores, to 35 MiB with 32 of them.
+// heapNeeded is what is live, room for garbage, and what the runtime takes beside the objects: stacks, tables and the unused parts of spans.
+// The last grows with the cores, to 35 MiB with 32 of them.
 func heapNeeded() int64 {
 	others := sumMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	return sumMetrics("/gc/heap/live:bytes", "/memory/classes/total:bytes") - others
+	live := sumMetrics("/gc/heap/live:bytes")
+	return live + collector.Room(live, sumMetrics("/gc/scan/total:bytes")) + sumMetrics("/memory/classes/total:bytes") - others
 }
 
 // leaveHeadroom lifts the limit on Go's memory for as long as what is live comes close to it.
 //
-// Go would otherwise collect without pause, and free next to nothing. That traps a small node which
+// Go would otherwise collect without pause, and free next to nothing. That traps a node which
 // has fallen behind: its backlog fills the heap, the collector takes most of its processor, and the
 // backlog grows. With room to work it catches up, and takes less memory than it would in the trap.
-func leaveHeadroom(ctx context.Context, limit int64) {
+//
+// The heap's parts seldom fill together, so their bounds and the window (R34) add up to more than the heap.
+// What it takes beyond its limit it borrows from the store, so that the process keeps its bound.
+func leaveHeadroom(ctx context.Context, limit int64, borrow func(bytes int64)) {
 	const interval = 100 * time.Millisecond
 	const step = 4 << 20 // as each change stops the world for a moment
 	for present := limit; clock.Sleep(ctx, interval); {
-		needed := heapNeeded() + garbageRoom
-		if next := max(limit, needed/step*step); next != present {
+		if next := max(limit, heapNeeded()/step*step); next != present {
 			present = next
 			debug.SetMemoryLimit(present)
 		}
+		borrow(present - limit)
 	}
 }
 

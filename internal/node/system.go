@@ -50,7 +50,7 @@ func (ownProcess) tend(ctx context.Context, n *node) error {
 	}
 	go n.turnstile.watch(ctx, n.now, goRound)
 	go n.memory.heap.faultAhead(ctx)
-	go leaveHeadroom(ctx, n.memory.limit)
+	go leaveHeadroom(ctx, n.memory.limit, n.store.Lend)
 	go discountTokens(ctx, n.tokenBytes)
 	go widen(ctx, &n.disk.volume)
 	return nil

@@ -101,6 +101,9 @@ func (s *Store) PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) (re
 // AllInMemory reports whether no Get needs the disk.
 func (s *Store) AllInMemory() bool { return s.view.Load().complete() }
 
+// Lend keeps up to so many bytes of Options.Memory unused, by holding fewer keys in memory. Repeat it, as a snapshot ends the loan.
+func (s *Store) Lend(bytes int64) { s.view.Load().table.Lend(bytes) }
+
 // Put implements machine.State.
 func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
 	s.recent.Note(uint64(slot), hash)

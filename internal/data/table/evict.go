@@ -59,7 +59,7 @@ func (t *Table) evict(want int, slack int64) (freedAll bool) {
 	return want <= 0
 }
 
-func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize + t.ceded.Load() - t.limit }
+func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize - t.room() }
 
 // evict returns the bytes evicted.
 func (s *shard) evict(want, lineSize int, pins *pins, score *score) int {

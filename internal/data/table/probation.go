@@ -60,7 +60,7 @@ type newcomer struct {
 }
 
 func (t *Table) probationSize() int {
-	return int(min((t.limit-t.ceded.Load())/probationShare/int64(len(t.shards)), maxProbation))
+	return int(min(t.room()/probationShare/int64(len(t.shards)), maxProbation))
 }
 
 // push allocates only while the line grows. The garbage collector could make it help, with the shard locked.

@@ -224,6 +224,22 @@ func TestEvictionKeepsTheLimitAndSparesHotAndPinnedKeys(t *testing.T) {
 	checkStructure(t, table)
 }
 
+func TestATableLendsUpToHalfOfItsRoom(t *testing.T) {
+	const limit = 16 << 20
+	for lent, room := range map[int64]int64{0: limit, limit / 4: limit / 4 * 3, 2 * limit: limit / 2} {
+		table := open(t, limit, 2)
+		for i := range 40_000 {
+			if i == 20_000 { // It is full by then.
+				table.Lend(lent)
+			}
+			put(t, table, i, valueOf(i, 1000))
+		}
+		if used := table.arena.used.Load() * pageSize; used > room+limit/16 || used < room-limit/16 {
+			t.Errorf("with %d bytes lent it holds %d, want about %d", lent, used, room)
+		}
+	}
+}
+
 func TestEvictionKeepsTheLimitWhileStorageIsAlwaysBehind(t *testing.T) {
 	const limit, behind = 2 << 20, 2000
 	table := open(t, limit, 2)

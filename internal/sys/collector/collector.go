@@ -32,8 +32,8 @@ func Pace(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for last := int64(0); clock.Sleep(ctx, pacingInterval); {
 		metrics.Read(samples)
-		live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		limit := memoryLimit(max(int64(live), minGarbage), int64(scanned), int64(stacks))
+		live, scanned, stacks := max(int64(samples[0].Value.Uint64()), minGarbage), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
+		limit := runtimeSize + stacks + live + Room(live, scanned)
 		if change := max(limit-last, last-limit); change > minGarbage/8 { // Each change stops the world.
 			debug.SetMemoryLimit(limit)
 			last = limit
@@ -41,7 +41,6 @@ func Pace(ctx context.Context) {
 	}
 }
 
-// memoryLimit leaves room for garbage in proportion to a collection's work, so the collector never runs without pause.
-func memoryLimit(live, scanned, stacks int64) int64 {
-	return runtimeSize + stacks + live + live/8 + max(minGarbage, 2*scanned)
-}
+// Room is how much garbage a limit on memory must allow for, beside so many live bytes, of which some must be scanned.
+// It is in proportion to a collection's work, so the collector never runs without pause.
+func Room(live, scanned int64) int64 { return live/8 + max(minGarbage, 2*scanned) }
