@@ -144,6 +144,7 @@ These things differ from Redis:
 
 - `PUBLISH` is a write. It takes as long, works under `ONCE`, and is in `perch:log` and in backups. The replica port refuses it.
 - **Its reply counts only the subscribers of the node that took it,** and is 0 in a script.
+- `UNSUBSCRIBE` waits to deliver the messages that were acknowledged before it. After 3 s it gets `NOLEASE`, and the connection ends.
 - `PUBSUB` counts all nodes that answer within 1.5 s, and takes as long as two writes.
 - Subscriptions, `PUBSUB`, `CONFIG SET` and the commands for caching are refused inside `MULTI`. Subscriptions and the commands for caching cannot be `TAGGED`.
 - Tracking may invalidate keys that have not changed. After a script on `bull:` or `asynq:`, the next change there invalidates all keys. `perch:log` is not tracked. `REDIRECT` needs a connection of the same user, at the same node or edge.
@@ -320,6 +321,8 @@ If trimming overtakes a long reply, its remaining elements are errors. There is 
 | `perch_reads_local`, `_held`, `_forwarded`, `_refused` | Keys read: at once, after waiting for a write in flight, by way of another node or the log, or not at all. |
 
 `INFO notifications` has `perch_subscriptions`, `perch_listeners_dropped` and `tracking_total_keys`.
+
+If the data exceeds memory, the first `DBSIZE` walks the disk, at about 4 million keys a second. Later calls walk only what has changed, unless very much has.
 
 ## Differences from Redis
 

@@ -80,6 +80,9 @@ driftfile /var/lib/chrony/chrony.drift
 Notifications take up to 128 MiB when used, and large writes on their way up to 32 MiB beyond `--memory`. `perch_table_bytes` and `perch_table_complete` show whether the data fits.
 The disk needs three times the data because a node that takes a snapshot holds two copies while it compacts. Under eight cores, compaction can fall behind the heaviest writes.
 
+With shares, a write that is far from the leader and reads over 20 MiB may get `TRYAGAIN` first. Once one share's disks are full, writes to the others go on, slowly, until half of the full disks' headroom is gone.
+During a backup, two keepers of each key keep the values that are overwritten, and the second takes over if the first fails.
+
 ## Watch
 
 Each admin port serves the status page at `/`, for any user who may monitor. `perch status` prints the same, and says why
