@@ -28,6 +28,7 @@ After [the design](../docs/design.md), in this order:
 | [Contradictions](contradictions.md) | Where the manual disagreed with itself or the brief, and how each was settled. |
 | [Suspected faults](suspected.md) | What we tried to show, and could not. |
 | [Verdicts](verdicts.md) | What became of each known fault and lead of c38c3840. |
+| [A shorter manual](manual.md) | What the manual keeps, and where the rest went. |
 | [Work that did not land](unlanded-work.md) | What one failing test cost, and what was brought over. |
 | Details behind the manual | [benchmarks](details/benchmarks.md), [clients](details/clients.md), [clocks](details/clocks.md), [commands](details/commands.md), [guarantees](details/guarantees.md), [imports](details/imports.md), [operations](details/operations.md), [protocol](details/protocol.md), [roster](details/roster.md), [security](details/security.md) |
 
