@@ -28,7 +28,9 @@ may have any name, size and regions, and its log goes on from the backup's posit
 If it is interrupted, run it again with the same nodes and the same backup.
 
 The source is a backup file, or the folder or S3 location of scheduled backups.
-Those need --key, and can be restored to any --position or --time that they cover.`,
+Those need --key, and can be restored to any --position or --time that they cover.
+While a cluster still backs up there, the end moves, so a repeat may not finish an
+interrupted restore. A file from perch backup extract has no such trouble.`,
 		Example: "  perch restore --config new-cluster.toml monday.perch\n" +
 			"  perch restore --config new-cluster.toml s3://backups/perch --key backup.key --time 2027-01-08T14:30:00Z",
 		Args:             cobra.ExactArgs(1),
@@ -58,6 +60,10 @@ Those need --key, and can be restored to any --position or --time that they cove
 		r, err := c.RestoreFrom(cmd.Context(), source.open)
 		if errors.Is(err, errNoScratch) {
 			return fmt.Errorf("%w: name another folder with --scratch", err)
+		}
+		if source.vault != nil && errors.Is(err, admin.ErrUnfinished) {
+			return fmt.Errorf("%w\nThat cannot finish a restore whose end has moved, as it does while a cluster still backs up to %s. "+
+				"Then stop the new nodes, empty their data folders, and restore a file from perch backup extract", err, source.path)
 		}
 		if err == nil {
 			err = c.AddShares(cmd.Context())

@@ -27,17 +27,13 @@ func (c *cluster) request(method, name, path string, body []byte) {
 	}
 }
 
-func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
-	old := formed(t, "solo")
-	old.agree("first", "solo")
-	old.must("backup", old.path("monday"))
-	old.must("backup", old.path("tuesday"))
-
+// halfRestored returns three nodes, of which an interrupted restore has taken one.
+func halfRestored(t *testing.T, path string) *cluster {
 	c := emptyCluster(t, "a", "b", "c")
 	c.start(c.names()...)
 	c.await(running, c.names()...)
-	founding := c.stagingOrder(old.path("monday"))
-	content, err := os.ReadFile(old.path("monday"))
+	founding := c.stagingOrder(path)
+	content, err := os.ReadFile(path)
 	c.check(err)
 	staging := append([]byte(founding+"\n"), content...)
 	c.request(http.MethodPut, "a", "/restore", staging)
@@ -46,12 +42,31 @@ func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
 	c.kill("a")
 	c.start("a")
 	c.await(func(n admin.NodeStatus) bool { return n.ClusterID != 0 }, "a")
+	return c
+}
 
+func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
+	old := formed(t, "solo")
+	old.agree("first", "solo")
+	old.must("backup", old.path("monday"))
+	old.must("backup", old.path("tuesday"))
+
+	c := halfRestored(t, old.path("monday"))
 	c.refuses("another cluster file or backup", "init")
 	c.refuses("another cluster file or backup", "restore", old.path("tuesday"))
 	c.must("restore", old.path("monday"))
 	c.recall("first", c.names()...)
 	c.refuses("already exists", "restore", old.path("monday"))
+}
+
+func TestARepeatedRestoreSaysThatTheEndOfItsLocationMayHaveMoved(t *testing.T) {
+	old, location := newCluster(t, "solo"), t.TempDir()
+	from := []string{"--unsigned", "--key", old.formWithBackups(location)}
+	old.mustOffline(append([]string{"backup", "extract", location, old.path("end")}, from...)...)
+	c := halfRestored(t, old.path("end"))
+	old.agree("later", "solo")
+	old.awaitBackups()
+	c.refuses("restore a file from perch backup extract", append([]string{"restore", location, "--scratch", c.dir}, from...)...)
 }
 
 func TestARemovedNameIsRefusedAndItsMachineReturnsUnderAnother(t *testing.T) {

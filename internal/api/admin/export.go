@@ -24,13 +24,15 @@ import (
 
 // GET /export?cluster=C&prefix=P answers with an export, compressed with S2. It needs only the right to read
 // that prefix. Such a user may not see the nodes' status, so it asks each node in turn, and the node says if it is unfit.
-// With &picky, the leader is unfit too.
+// With &picky, the leader is unfit too. An export that fails midway ends with the reason, in a block of the kind failureBlock.
 
 const (
 	// maxExports bounds the processors that exports take from a node, and the old states that they keep on its disk.
 	maxExports = 2
 
 	exportPatience = 15 * time.Second
+
+	failureBlock = 0x80 // S2 leaves this kind of block to its users.
 )
 
 func toRead(prefix string) need {
@@ -79,8 +81,12 @@ func (h handlers) export(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		sent, err = file.Finish()
 	}
+	if err != nil {
+		_ = packer.AddSkippableBlock(failureBlock, []byte(err.Error())) // The caller may have gone.
+	}
 	if err = cmp.Or(err, packer.Close()); err != nil {
 		h.log.Warn("could not send an export", "prefix", prefix, "to", r.RemoteAddr, "error", err)
+		_ = conn.control.Flush()
 		panic(http.ErrAbortHandler)
 	}
 	h.log.Info("sent an export", "prefix", prefix, "keys", sent.Keys, "position", sent.Position, "user", h.userOf(r), "to", r.RemoteAddr)
@@ -123,7 +129,7 @@ func (c *Client) Export(ctx context.Context, o ExportOrder) (export.Summary, err
 		case ctx.Err() != nil:
 			return s, ctx.Err()
 		}
-		err = fmt.Errorf("the transfer from %s broke, and its log may say why: %w", nodes[asked].Name, err)
+		err = fmt.Errorf("the transfer from %s broke: %w", nodes[asked].Name, err)
 		if o.Rewind == nil || try == maxFruitlessTries {
 			return s, err
 		}
@@ -167,10 +173,19 @@ func (c *Client) tryExport(ctx context.Context, nodes []config.Node, o ExportOrd
 	defer func() { _ = body.Close() }()
 	bar := progress.NewBytes(c.notes, "exporting", 0)
 	defer bar.Finish()
-	if s, err = export.Copy(o.Out, bar.Follow(s2.NewReader(io.TeeReader(body, watchdog)))); err != nil {
+	s, err = export.Copy(o.Out, bar.Follow(s2.NewReader(io.TeeReader(body, watchdog), s2.ReaderSkippableCB(failureBlock, readFailure))))
+	if errors.Is(err, s2.ErrCorrupt) { // That is also S2's word for a stream that is cut short.
+		err = errors.New("the connection ended early, and the node's log may say why")
+	}
+	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return asked, s, err
+}
+
+func readFailure(block io.Reader) error {
+	reason, err := io.ReadAll(block)
+	return cmp.Or(err, errors.New(string(reason)))
 }
 
 // findExporter goes round the nodes until one begins to send.

@@ -23,6 +23,9 @@ const (
 	patience = 30 * time.Second
 )
 
+// ErrUnfinished marks a failure after which nodes may be taken for a cluster that has not started.
+var ErrUnfinished = errors.New("run the unfinished command again, as it was")
+
 // Init forms a new cluster out of all the nodes in the file, and returns when it
 // takes writes. It finishes an earlier Init with the same nodes that was interrupted.
 func (c *Client) Init(ctx context.Context) error {
@@ -105,7 +108,7 @@ func (s *Survey) foundingID(want charter) (uint64, error) {
 		}
 		if !want.isNamedBy(n.ClusterID) {
 			return 0, fmt.Errorf("an unfinished perch init or restore, with another cluster file or backup, has taken %s for a cluster of %s. "+
-				"Run that command again as it was. If that cluster is not wanted, stop its nodes, empty their data folders and start again", n.Name, describeMembers(n.Members))
+				"If that cluster is not wanted, stop its nodes, empty their data folders and start again. Otherwise, %w", n.Name, describeMembers(n.Members), ErrUnfinished)
 		}
 		if id != 0 && n.ClusterID != id {
 			return 0, errors.New("two attempts to form the cluster have divided its nodes: stop them all, empty their data folders and start again")
@@ -181,7 +184,7 @@ func (c *Client) form(ctx context.Context, found order) error {
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w\nsee perch status, and run the same command again to finish", err)
+		return fmt.Errorf("%w\nsee perch status, and %w", err, ErrUnfinished)
 	}
 	return err
 }

@@ -112,7 +112,7 @@ func (c *Client) restoreShare(ctx context.Context, path string, nodes []config.N
 		err = c.pursue(ctx, patience, func(*Survey) error { return c.found(ctx, nodes[i].Name, found) })
 	}
 	if err != nil {
-		return fmt.Errorf("share %v: %w\nrun the same command again to finish", nodes[0].Share, err)
+		return fmt.Errorf("share %v: %w\n%w", nodes[0].Share, err, ErrUnfinished)
 	}
 	return nil
 }

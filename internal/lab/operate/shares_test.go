@@ -110,7 +110,7 @@ func TestARunningClusterTurnsSharesOnAndSplitsOne(t *testing.T) {
 	}
 	backup := filepath.Join(c.dir, "backup")
 	out, _ = runAlone("backup", "folder", c.path(3, ""), c.path(4, ""), backup)
-	mustContain(t, out, "name the folder of a voter too")
+	mustContain(t, out, "name the folder of a node that stores those too")
 	for i, folders := range [][]int{{3, 0, 1}, {3, 4, 5}} { // with a whole node, and of shares that add up
 		backup := fmt.Sprint(backup, i)
 		if out, err := runAlone("backup", "folder", c.path(folders[0], ""), c.path(folders[1], ""), c.path(folders[2], ""), backup); err != nil {

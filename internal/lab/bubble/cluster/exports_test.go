@@ -458,9 +458,27 @@ func TestAnExportThatBreaksBeginsAgainOrFails(t *testing.T) {
 			if rewinds && (err != nil || c.checked(out.Bytes()).Keys != keys) || !rewinds && (err == nil || errors.Is(err, context.Canceled)) {
 				t.Fatalf("the export that may rewind (%v) gave %v", rewinds, err)
 			}
+			if !rewinds {
+				c.expectFailure(err, "the connection ended early")
+			}
 			sender.Start()
 			c.AwaitHealth()
 		}
+	})
+}
+
+func TestAnExportNamesTheShareThatItLacks(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := startSplit(t)
+		c.moveLeader(c.Nodes[2])
+		c.fillLarge()
+		out := &breakingFile{trip: sync.OnceFunc(func() {
+			for _, keeper := range c.Nodes[3:] {
+				keeper.Crash()
+			}
+		})}
+		_, err := c.Operator.Export(t.Context(), admin.ExportOrder{Nodes: c.File.Nodes[:1], Out: out})
+		c.expectFailure(err, "no node that stores bins 32768 to 65535 answers")
 	})
 }
 
