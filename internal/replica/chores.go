@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -32,9 +31,7 @@ func (r *Replica) doChores() {
 			return append(r.cfg.Machine.ExpiryChores(passed), r.cfg.Machine.Chores(date)...)
 		}
 	}
-	r.bounds.tokenMemory.Store(leastTokenMemory(r))
-	r.bounds.spareDisks.Store(new(r.peers.WeighDisks(r.cfg.disk(), choreInterval)))
-	r.bounds.disksAreFull.Store(r.intake.DisksAreFull())
+	r.bounds.Update(r.peers, r.cfg.TokenMemory, r.cfg.disk(), r.intake.DisksAreFull(), choreInterval)
 	askForChores(r, find, date)
 }
 
@@ -109,35 +106,5 @@ func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
 	return true
 }
 
-// Bounds are what chores must know of the other members. Any goroutine may use them.
-type Bounds struct {
-	tokenMemory  atomic.Int64
-	spareDisks   atomic.Pointer[peers.SpareDisks]
-	disksAreFull atomic.Bool
-}
-
 // Bounds returns the replica's own, which it keeps up to date.
-func (r *Replica) Bounds() *Bounds { return &r.bounds }
-
-// TokenMemory returns the smallest Config.TokenMemory among the members that this node
-// has heard from. Every node keeps every token, so the leader's ticks state that as the limit.
-func (b *Bounds) TokenMemory() int64 { return b.tokenMemory.Load() }
-
-// SpareDisk returns the fields of peers.SpareDisks.
-func (b *Bounds) SpareDisk() (now, forGroups int64) {
-	spare := cmp.Or(b.spareDisks.Load(), new(peers.SpareDisks))
-	return spare.Now, spare.ForGroups
-}
-
-// DisksAreFull reports whether writes are refused for want of space.
-func (b *Bounds) DisksAreFull() bool { return b.disksAreFull.Load() }
-
-func leastTokenMemory(r *Replica) int64 {
-	least := r.cfg.TokenMemory
-	for _, p := range r.peers.Others() {
-		if p.IsMember() && p.Survey().TokenMemory > 0 {
-			least = min(least, p.Survey().TokenMemory)
-		}
-	}
-	return least
-}
+func (r *Replica) Bounds() *peers.Bounds { return &r.bounds }

@@ -70,7 +70,7 @@ func reasonToSetAside(r *Replica, reason error, isOtherLog bool) error {
 		if hasForked(p) {
 			report = p.Fork.Report()
 		}
-		if !p.IsSilent() && hasParted(p) == isOtherLog && report.Flags.Has(wire.HasJoined) {
+		if !p.IsSilent() && p.HasParted() == isOtherLog && report.Flags.Has(wire.HasJoined) {
 			others = append(others, report.Share)
 		}
 	}

@@ -60,7 +60,7 @@ func (r *Replica) isForked(from *peers.Peer, m *wire.Message) bool {
 // to it. But only a report of its own brings it its signature.
 func (r *Replica) answerDetour(from *peers.Peer, m *wire.Message) {
 	_, isReport := m.Body.(*wire.Report)
-	if isReport && m.Via != "" && hasParted(from) && r.detourAnswers.Of(from).Due(r.awake, beat) {
+	if isReport && m.Via != "" && from.HasParted() && r.detourAnswers.Of(from).Due(r.awake, beat) {
 		r.answer(m, new(r.reports.toInner.report))
 	}
 }

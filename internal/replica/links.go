@@ -1,8 +1,11 @@
 package replica
 
-import "github.com/perchdb/perch/internal/replica/linking"
+import (
+	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/replica/linking"
+)
 
-// This file joins package linking to the replica.
+// This file joins packages linking and nearby to the replica.
 
 func (r *Replica) linkView() linking.View {
 	o := &r.origin
@@ -20,4 +23,13 @@ func (r *Replica) linkView() linking.View {
 		v.Writes.OldestAge = r.now.Mono - o.unchosen[0].since
 	}
 	return v
+}
+
+func (r *Replica) publishView() {
+	v := link.View{
+		Cluster: r.cluster, Era: r.lead.Ballot.Era, Lineage: r.chosen.lineage, MayTell: r.answers(),
+		Roster: r.chosen.view, ShutOut: r.door.ShutOut(),
+	}
+	hasLeft := r.life.leftAt != 0 && r.awake >= r.life.leftAt
+	r.nearby.Publish(r.awake, v, r.lead.Leader.Node, !r.phase.IsStopped() && !hasLeft)
 }

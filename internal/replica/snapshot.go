@@ -96,7 +96,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	}
 	r.applier.Drain()
 	r.cfg.Gate.Close()
-	withdrawView(r, c.Slot)
+	r.nearby.Withdraw(c.Slot)
 	r.cfg.Lender.Permit(0, nil)
 	if err := install(); err != nil {
 		return false, err

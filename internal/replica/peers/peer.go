@@ -130,3 +130,6 @@ func (p *Peer) AliveAt() time.Duration { return p.aliveAt }
 
 // MembersVersion returns the newest version of the membership that the node knew of in its last answer.
 func (p *Peer) MembersVersion() uint64 { return p.membersVersion }
+
+// HasParted reports whether the peer is in another era, or has chosen another log in this one.
+func (p *Peer) HasParted() bool { return p.Apart != nil || p.Fork != nil }

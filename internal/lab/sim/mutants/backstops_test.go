@@ -20,7 +20,7 @@ func init() {
 			{"pressure.Gauge.LeaseStretch", `maxStretch-table.Farthest()`, `maxStretch`},
 		}},
 		{"backstops/parted_peer_is_answered", "replica.TestOnlyAPeerThatHasPartedIsAnsweredThroughItsRelay", unitTest, []patch{
-			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
+			{"replica.Replica.answerDetour", `from.HasParted()`, `false`},
 		}},
 		{"backstops/relay_goes_round", "route.TestNoDetourUsesALinkThatItsRelayGoesRound", unitTest, []patch{
 			{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},

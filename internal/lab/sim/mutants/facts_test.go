@@ -40,10 +40,10 @@ func init() {
 			{"facts.fetch.End", `!t.fetcher.await(t)`, `true`},
 			{"facts.fetch.fill", ` && fact.low.Slot <= applied`, ``},
 		}},
-		{"R35/no_fact_during_an_install", install, wrongAnswer, []patch{{"replica.withdrawView", `r.cfg.Views.Store(&link.View{})`, ``}}},
-		{"R35/low_counts_a_snapshot", install, wrongAnswer, []patch{{"replica.withdrawView", `r.cfg.Gate.Start(snapshot)`, ``}}},
+		{"R35/no_fact_during_an_install", install, wrongAnswer, []patch{{"nearby.Publisher.Withdraw", `p.Views.Store(&link.View{})`, ``}}},
+		{"R35/low_counts_a_snapshot", install, wrongAnswer, []patch{{"nearby.Publisher.Withdraw", `p.Gate.Start(snapshot)`, ``}}},
 		{"R35/no_fact_in_a_dispute", "sim.TestR35NoNodeInADisputeGivesAFact", wrongAnswer, []patch{
-			{"replica.publishView", `MayTell: r.answers()`, `MayTell: true`},
+			{"replica.Replica.publishView", `MayTell: r.answers()`, `MayTell: true`},
 		}},
 		{"R35/a_restart_waits_for_no_share", "sim.TestR35VotersRestartThoughAReaderWithAShareIsAhead", noProgress, []patch{
 			{"restart.Judge.mayRestart", ` && v.canLearnFrom(p)`, ``},

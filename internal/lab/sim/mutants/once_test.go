@@ -78,7 +78,7 @@ var onceMutants = []mutant{
 		{"dedup.Store.replay", `s.quotas.charge(r.Owner, r.charges, s.tick)`, ``},
 	}},
 	{"tokens/limit_is_the_smallest_nodes", "sim.TestTokensFitTheSmallestNode", unbounded, []patch{
-		{"replica.leastTokenMemory", `min(least,`, `max(least,`},
+		{"peers.Bounds.Update", `min(tokenMemory,`, `max(tokenMemory,`},
 	}},
 	{"tokens/room_is_left_for_others", "kv.TestOneUserCannotFillTheMemoryForTokens", unitTest, []patch{
 		{"dedup.quota.allows", `owner == 0`, `true`},

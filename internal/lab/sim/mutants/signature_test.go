@@ -116,7 +116,7 @@ func init() {
 		}},
 		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
 			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`}, // a second guard
-			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
+			{"replica.Replica.answerDetour", `from.HasParted()`, `false`},
 		}},
 		{"R21/incomparable_log_is_not_followed", "sim.TestR21AnOldSideBeyondComparisonIsNotFollowed", wrongAnswer, []patch{
 			{"lineage.IsBeyondComparison", `through > 0`, `false`},
