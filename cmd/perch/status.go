@@ -16,7 +16,8 @@ func newStatusCommand() *cobra.Command {
 command fails only if no node answers.
 
 With --can-stop, it exits 0 only if a majority of the voters would go on without
-that node or region. A voter counts once it has caught up after its own restart.
+that node or region. A voter counts once it has caught up after its own restart,
+and a link between voters once it has passed a few large packets.
 The answer reserves nothing, so stop one target at a time.`,
 		Example: "  until perch status --config cluster.toml --can-stop use-1; do sleep 1; done",
 		Args:    cobra.NoArgs,
@@ -27,10 +28,10 @@ The answer reserves nothing, so stop one target at a time.`,
 	cmd.MarkFlagsMutuallyExclusive("json", "can-stop")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("can-stop", completeNode))
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
-		survey := c.Survey(cmd.Context())
 		if cmd.Flags().Changed("can-stop") { // An empty name, as from a script's unset variable, must not pass.
-			return announce(cmd, survey.CanStop(*target), "%s can stop.", *target)
+			return announce(cmd, c.CanStop(cmd.Context(), *target), "%s can stop.", *target)
 		}
+		survey := c.Survey(cmd.Context())
 		if !*asJSON {
 			return errors.Join(survey.Print(cmd.OutOrStdout()), survey.Unreachable())
 		}

@@ -33,3 +33,6 @@ func (r *Replica) publishView() {
 	hasLeft := r.life.leftAt != 0 && r.awake >= r.life.leftAt
 	r.nearby.Publish(r.awake, v, r.lead.Leader.Node, !r.phase.IsStopped() && !hasLeft)
 }
+
+// TryLinks finds out which links pass large packets: see PeerStatus.OnTrial.
+func (r *Replica) TryLinks() { r.links.Router().TryLinks(r.awake) }

@@ -272,3 +272,6 @@ func (c *Client) pursue(ctx context.Context, patience time.Duration, step func(*
 		}
 	}
 }
+
+// isUnknownPath reports whether a request failed because the node is of a release that lacks it.
+func isUnknownPath(err error) bool { return err != nil && err.Error() == "404 page not found" }

@@ -218,7 +218,7 @@ func (c *Client) askForExport(ctx context.Context, n config.Node, query url.Valu
 	patience := time.AfterFunc(orderTimeout+provedSurveyTimeout, func() { giveUp(context.DeadlineExceeded) })
 	defer patience.Stop()
 	body, err := c.open(ctx, http.MethodGet, n, "/export?"+query.Encode(), nil)
-	if err != nil && err.Error() == "404 page not found" {
+	if isUnknownPath(err) {
 		return nil, errors.New("it runs 0.10 or earlier, which has no exports: upgrade it, or run perch backup and give the file to --from")
 	}
 	return body, err

@@ -187,6 +187,9 @@ type Peer struct {
 	Way        string `json:"way,omitempty"`
 	UDPBlocked bool   `json:"udp_blocked,omitempty"`
 
+	// OnTrial says that the large packets which --can-stop last had sent to the peer have not come back.
+	OnTrial bool `json:"on_trial,omitempty"`
+
 	// Loss is the share of datagrams to the peer that were lately lost, before repair.
 	Loss float64 `json:"loss,omitempty"`
 
@@ -263,7 +266,7 @@ func describe(v View) NodeStatus {
 			Name: string(p.Node), Connected: traffic.Connected, Silent: p.Silent, Via: string(p.Via), Then: string(p.Then),
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
 			Address: traffic.Address, Way: describeWay(traffic), UDPBlocked: traffic.Fallback, Loss: traffic.Loss,
-			Differs: p.Differs,
+			Differs: p.Differs, OnTrial: p.OnTrial,
 		})
 	}
 	return s

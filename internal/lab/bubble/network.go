@@ -25,6 +25,7 @@ type Network struct {
 	hosts     map[netip.Addr]*Host
 	delays    map[[2]string]time.Duration
 	cuts      map[[2]netip.Addr]bool // from, to
+	limits    map[[2]netip.Addr]int  // of the size of packets, likewise
 	listeners map[netip.AddrPort]*listener
 	mailboxes map[netip.AddrPort]*mailbox
 	conns     []*Conn
@@ -34,7 +35,7 @@ type Network struct {
 func newNetwork() *Network {
 	n := &Network{
 		began: time.Now(), hosts: map[netip.Addr]*Host{}, delays: map[[2]string]time.Duration{}, cuts: map[[2]netip.Addr]bool{},
-		listeners: map[netip.AddrPort]*listener{}, mailboxes: map[netip.AddrPort]*mailbox{},
+		limits: map[[2]netip.Addr]int{}, listeners: map[netip.AddrPort]*listener{}, mailboxes: map[netip.AddrPort]*mailbox{},
 	}
 	n.changed.L = &n.mu
 	n.Local = n.NewHost("")
@@ -67,6 +68,16 @@ func (n *Network) CutOneWay(from, to *Host) {
 	n.change(func() { n.cuts[[2]netip.Addr{from.ip, to.ip}] = true })
 }
 
+// DropLarge is Cut for the packets of over so many bytes. What a connection sends at one instant is one packet.
+func (n *Network) DropLarge(a, b *Host, bytes int) {
+	n.change(func() { n.limits[[2]netip.Addr{a.ip, b.ip}], n.limits[[2]netip.Addr{b.ip, a.ip}] = bytes, bytes })
+}
+
+func (n *Network) fits(from, to netip.Addr, bytes int) bool {
+	limit, isLimited := n.limits[[2]netip.Addr{from, to}]
+	return !isLimited || bytes <= limit
+}
+
 // Isolate cuts some machines off from all others, but not from Local.
 func (n *Network) Isolate(side ...*Host) {
 	n.change(func() {
@@ -82,7 +93,7 @@ func (n *Network) Isolate(side ...*Host) {
 }
 
 // Heal ends all cuts.
-func (n *Network) Heal() { n.change(func() { clear(n.cuts) }) }
+func (n *Network) Heal() { n.change(func() { clear(n.cuts); clear(n.limits) }) }
 
 // AllowLeaks lets goroutines outlive the test. It is for a program that has failed, and expects its process to exit.
 func (n *Network) AllowLeaks() { n.mayLeak.Store(true) }

@@ -181,7 +181,11 @@ func (w *wire) next() *packet {
 
 func (w *wire) delay() time.Duration { return w.from.host.network.delay(w.from.host, w.from.peer.host) }
 
-func (w *wire) isOpen() bool { return w.from.host.network.passes(w.from.host.ip, w.from.peer.host.ip) }
+// isOpen reports whether the first packet can pass.
+func (w *wire) isOpen() bool {
+	n, from, to := w.from.host.network, w.from.host.ip, w.from.peer.host.ip
+	return n.passes(from, to) && n.fits(from, to, len(w.packets[0].data))
+}
 
 func (w *wire) deliver() {
 	w.from.changed.L.Lock()

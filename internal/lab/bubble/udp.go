@@ -59,7 +59,7 @@ func (m *mailbox) Send(runs []udp.Run) {
 		}
 		var datagrams [][]byte
 		for _, size := range run.Sizes {
-			if size <= maxDatagram {
+			if size <= maxDatagram && n.fits(m.host.ip, run.To.Addr(), size) {
 				datagrams = append(datagrams, bytes.Clone(run.Data[:size]))
 			}
 			run.Data = run.Data[size:]

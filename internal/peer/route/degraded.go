@@ -138,6 +138,9 @@ func (r *Router) OnProbe(now awake.Time, from *Node, m *wire.Sounding, load Load
 		r.Send(from.Name, Detour{}, &wire.Sounding{Sent: m.Sent, Ballast: m.Ballast, Returned: true})
 		return
 	}
+	if from.trial.end(m.Sent, len(m.Ballast)) {
+		return
+	}
 	if len(m.Ballast) == 0 {
 		r.onAudition(now, from, m)
 		return

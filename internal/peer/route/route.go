@@ -14,6 +14,7 @@
 //	compare.go    whether another leader's link would be wider
 //	standby.go    which quiet TCP connections a failure would need
 //	audition.go   whether this voter's links could carry the log, if it led
+//	trial.go      whether a quiet link passes large packets, when an operator asks
 //
 // A mistake here costs time, never a right answer. The package has no goroutines, sockets or
 // clocks, so real nodes and the simulator run the same code.
@@ -68,6 +69,7 @@ type Node struct {
 
 	degraded bool
 	probe    probe
+	trial    trial
 }
 
 // Way returns the way to n for one lane.

@@ -18,6 +18,9 @@ func init() {
 		{"can-stop/the_target_is_no_second_relay", "cluster.TestTheSecondRelayOfADetourCannotStop", unitTest, []patch{
 			{"admin.NodeStatus.hearsWithout", ` && !slices.Contains(relays, p.Then)`, ``},
 		}},
+		{"can-stop/links_pass_large_packets", "cluster.TestALeaderCannotStopIfItsFollowersLinkDropsLargePackets", unitTest, []patch{
+			{"admin.NodeStatus.unprovedHop", `hop.OnTrial`, `false`},
+		}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.checkMajorityWithout", `s.ReplicaIsUp(voter, isReliable)`, `isReliable(voter)`},
 		}},
