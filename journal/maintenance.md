@@ -85,3 +85,19 @@ Against the API server and controllers of 1.34, with three regions and pods mark
 `HOTKEYS` counts the samples that the planner has taken in the last 10 s. A read does what it did before: one roll and one load, which took 5.2 to 6.6 ns in `BenchmarkNote` before, and 6.1 to 6.6 after, in four runs of each. A sketch would have been exact about more keys, but is written by every read.
 A cache's hits are sampled as random keys that it holds, which suits prefixes but would name wrong keys, so they are left out. A key needs three draws, or even traffic would list the lucky ones.
 For 60,000 reads of one key it said 61,489.
+
+## A link that drops only large packets
+
+Two followers exchange only reports, which are small. [A tester](runs/outside-check-21.md#what-failed) dropped packets of over 900 bytes between them, `--can-stop` allowed the leader to stop, and writes stopped, in 8 of 13 tries.
+
+| option | |
+|---|---|
+| Send padding between voters all the time | It would also warn in `perch status`. But it adds to an idle node's cost, and changes every simulated run. Not built. |
+| Test a TCP connection of its own | The log goes by UDP where it can, so that would refuse links which lack only TCP, and pass some that fail only by UDP. Not built. |
+| The router's probe of 512 KiB | A sound link of under 2 Mbit/s would fail it for ever. Not built. |
+| **10 KiB on the log's lane, when the command asks** | Chosen. Earlier releases return such padding already. |
+
+The command asks each voter to try its links, and then waits up to 2 s for the padding that the answer depends on. A link counts only if both ends have theirs back. On a detour, each end tries its first hop.
+
+What is left: a voter of 0.10 or earlier cannot try its links, so a link between two of those is trusted. The middle hop of a detour with two relays is not tried, nor are the links to keepers.
+The command also refuses where a reader would have carried the log round the bad link, once the nodes had noticed.

@@ -36,6 +36,8 @@ Without TLS, an address counts only if it is on loopback exactly when the teller
 
 Left: an edge has no disk, so it needs a live seed at each start, and at SIGUSR2. It logs that, and `PerchEdgeSeedsGone` fires.
 With passwords, it learns nothing until the first login, and keeps one login from then on. To tell strangers the members would mend that, and give them a map of the cluster.
+So an edge takes a login of its own, by `--user`, for a user with no rights. It is not the default, since only an operator can make a user. Without it, an idle edge is as badly off as one that restarts.
+`TestAnIdleEdgeWithALoginOfItsOwnOutlastsItsSeeds` replaces every node under two idle edges, of which one began while its seed was down.
 
 ## Shown
 

@@ -83,19 +83,22 @@ func logIn(cmd *cobra.Command, cluster *config.Cluster) (login access.Login, err
 		return login, err
 	}
 	login.SendPassword = sendsPassword(cmd)
-	name, _ := cmd.Flags().GetString("user")
-	login.User, login.Password = cmp.Or(name, os.Getenv("PERCH_USER"), access.DefaultUser), os.Getenv("PERCH_PASSWORD")
-	if path, _ := cmd.Flags().GetString("password-file"); path != "" {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return login, err
-		}
-		login.Password = strings.TrimRight(string(text), "\r\n")
+	if login.User, login.Password, err = credentials(cmd); err == nil && login.Password == "" {
+		err = fmt.Errorf("cluster %s needs a password: give --user, and set PERCH_PASSWORD or give --password-file", cluster.Name)
 	}
-	if login.Password == "" {
-		return login, fmt.Errorf("cluster %s needs a password: give --user, and set PERCH_PASSWORD or give --password-file", cluster.Name)
+	return login, err
+}
+
+// credentials returns an empty password if none was given.
+func credentials(cmd *cobra.Command) (user, password string, err error) {
+	user, _ = cmd.Flags().GetString("user")
+	user = cmp.Or(user, os.Getenv("PERCH_USER"), access.DefaultUser)
+	path, _ := cmd.Flags().GetString("password-file")
+	if path == "" {
+		return user, os.Getenv("PERCH_PASSWORD"), nil
 	}
-	return login, nil
+	text, err := os.ReadFile(path)
+	return user, strings.TrimRight(string(text), "\r\n"), err
 }
 
 // completeNode has the shell offer the nodes of the cluster file, once that is given.

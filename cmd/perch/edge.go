@@ -51,7 +51,9 @@ are linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
 --nodes are seeds: the edge learns the cluster's members from them, and follows those.
-Name two or three, by host names that will outlast the machines.
+Name two or three, by host names that will outlast the machines. If the nodes want
+passwords, it learns the members at the first login. For an edge that may stand idle,
+give --user and --password-file of a user that needs no rights.
 On SIGUSR2 it starts a new edge, which takes over the ports, and then finishes its own
 connections. On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 --ca, --cert and --key. After a restore, it also moves the edge to the restored
@@ -97,7 +99,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 		e.RequirePassword = slices.ContainsFunc(e.listen, isOnNetwork)
 	}
 	e.SendPassword = sendsPassword(cmd)
-	if err := e.load(); err != nil {
+	if err := errors.Join(e.loadLogin(cmd), e.load()); err != nil {
 		return err
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
@@ -165,6 +167,17 @@ func (e *edgeFlags) checkSecurity() error {
 		return errors.New("--nodes has addresses other than loopback: give the cluster's --ca, or pass --insecure if you trust that network")
 	}
 	return nil
+}
+
+// loadLogin takes none from the environment alone, which may be an operator's shell.
+func (e *edgeFlags) loadLogin(cmd *cobra.Command) (err error) {
+	if !cmd.Flags().Changed("user") && !cmd.Flags().Changed("password-file") {
+		return nil
+	}
+	if e.User, e.Password, err = credentials(cmd); err == nil && e.Password == "" {
+		return errors.New("the edge's own login has no password: set PERCH_PASSWORD, or give --password-file")
+	}
+	return err
 }
 
 // load completes the options.

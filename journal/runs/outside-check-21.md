@@ -10,8 +10,8 @@ Someone who wrote none of them attacked seeds, drains, `--can-stop`, `perch relo
 |---|---|---|
 | An edge that started while its only seed was drained learned no members, and went dark when that node stopped. | 1 of 1 | Mended in 697e7979 |
 | `--can-stop` allowed a node that was the second relay of a detour. Writes then stopped. | 1 of about 55 random sets of cuts, on simulated time | Mended: `TestTheSecondRelayOfADetourCannotStop` |
-| `--can-stop` allowed a stop although the link between the other two voters dropped packets of over 900 bytes. Writes then stopped. No node had yet noticed that link. | 8 of 13 | **Open.** The manual says so. The command would have to have the links tested with padding. |
-| With passwords, an edge that has had no login learns no members. If its seeds are replaced first, it is dark. | 2 of 2 | **Open.** The manual says so. |
+| `--can-stop` allowed a stop although the link between the other two voters dropped packets of over 900 bytes. Writes then stopped. No node had yet noticed that link. | 8 of 13 | Mended later: [the command has the links tried](../maintenance.md#a-link-that-drops-only-large-packets). |
+| With passwords, an edge that has had no login learns no members. If its seeds are replaced first, it is dark. | 2 of 2 | Mended later for an edge with [a login of its own](../seeds.md). Otherwise **open**, as the manual says. |
 | An edge that reaches only drained nodes ends a blocking `XREAD` with `NOLEASE`. The node itself serves it. | 2 of 2 | **Open.** The manual says so. The edge cannot tell such a node from one that is cut off. |
 | While all six nodes were replaced, edges refused commands in pipelines and on shared connections, nearly all after 2.75 s. No lone read failed. | 857, 491, 111, 0 and 166 in five runs; 2 in one with no change | **Open.** See below. |
 

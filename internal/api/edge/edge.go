@@ -71,6 +71,11 @@ type Options struct {
 	NodeTLS func() *tls.Config // nil if the nodes have none
 	Dial    tcp.DialFunc       // reaches the nodes; nil means the system's sockets
 
+	// User and Password are the edge's own login, with which it learns the members and the tick until an application
+	// has logged in. It needs no rights, and gives applications none. There is none by default, since only an operator
+	// can make one. Give one to an edge that may stand idle while its seeds are replaced (journal/seeds.md).
+	User, Password string
+
 	// DisableDiscovery is as in client.Options.
 	DisableDiscovery bool
 
@@ -159,6 +164,7 @@ func (e *Edge) Serve(ctx context.Context, ports ...poll.Listener) (err error) {
 	})
 	running.Go(func() { e.watchCache(ctx, ports[0].Addr()) })
 	running.Go(func() { e.watchNodes(ctx) })
+	running.Go(func() { e.upstreams.pursueOwnLogin(ctx) })
 	ended := make(chan error)
 	for _, port := range ports {
 		go func() { ended <- e.accept(ctx, port, &running) }()

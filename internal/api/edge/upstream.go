@@ -28,6 +28,9 @@ const (
 	// A client that has lost all its nodes is checked so often for a login that they no longer accept.
 	loginCheckInterval = time.Second
 
+	// The edge's own login is tried again so often. Each try may count as a guess at the nodes.
+	ownLoginRest = 10 * time.Second
+
 	// For this long, the edge remembers that the nodes want a password.
 	refusalLinger = time.Second
 )
@@ -104,13 +107,36 @@ func newUpstreams(o *Options) *upstreams {
 	return all
 }
 
-// warmUp learns the region and the tick before the first client comes, if the nodes want no password.
+// warmUp learns the region and the tick before the first client comes, if the nodes want no password or the edge has one.
 func (all *upstreams) warmUp() (hasReachedANode bool) {
 	err := all.reach(all.life)
 	if err != nil && !isFromNode(err) {
 		all.options.Log.Warn("cannot reach any node yet; check --nodes", "error", err)
 	}
+	if isFromNode(err) {
+		all.tryOwnLogin(all.life)
+	}
 	return err == nil || isFromNode(err)
+}
+
+// pursueOwnLogin is for an edge that could not log in at its start.
+func (all *upstreams) pursueOwnLogin(ctx context.Context) {
+	for all.options.Password != "" && len(all.nodes()) == 0 && clock.Sleep(ctx, ownLoginRest) {
+		all.tryOwnLogin(ctx)
+	}
+}
+
+// tryOwnLogin leaves a client that stays for as long as it is the last: see closeIfUnused.
+func (all *upstreams) tryOwnLogin(ctx context.Context) {
+	if all.options.Password == "" {
+		return
+	}
+	switch u, err := all.acquireOnce(ctx, login{user: all.options.User, password: all.options.Password, version: resp.V2}); {
+	case err == nil:
+		all.release(u)
+	case isFromNode(err):
+		all.options.Log.Warn("the nodes refuse the edge's own login; check --user", "error", err)
+	}
 }
 
 // reach connects without a password.

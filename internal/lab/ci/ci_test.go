@@ -20,13 +20,13 @@ func inScratch(t *testing.T) {
 }
 
 func script(lane, name, text string) *job {
-	return &job{lane: lane, name: name, cores: 1, command: []string{"sh", "-c", text}}
+	return &job{lane: lane, name: name, cores: 1, command: []string{"/bin/sh", "-c", text}}
 }
 
 func TestTheReportShowsOnlyWhatFailed(t *testing.T) {
 	inScratch(t)
 	jobs := []*job{
-		script("tests", "mixed", `cat <<-END; exit 1
+		script("tests", "mixed", `while read -r line; do printf '%s\n' "$line"; done <<-END; exit 1
 			{"Action":"output","Test":"TestGood","Output":"chatter\n"}
 			{"Action":"pass","Test":"TestGood"}
 			{"Action":"output","Test":"TestBad","Output":"got 1, want 2\n"}

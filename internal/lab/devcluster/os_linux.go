@@ -39,7 +39,7 @@ func starve(ctx context.Context, p *process) (sustain func(), err error) {
 	}
 	for err == nil && len(crowd) < spinners {
 		var s *process
-		if s, err = spawn(exec.Command("sh", "-c", "while :; do :; done"), nil, nil); err == nil {
+		if s, err = spawn(exec.Command("/bin/sh", "-c", "while :; do :; done"), nil, nil); err == nil {
 			crowd = append(crowd, s)
 			err = confine(s, &core)
 		}

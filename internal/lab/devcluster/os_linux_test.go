@@ -68,7 +68,7 @@ func TestAPortIsFreeAfterItsCheckWhileProcessesStart(t *testing.T) {
 	for range 4 {
 		starters.Go(func() error {
 			for range 25 {
-				if err := exec.Command("true").Run(); err != nil {
+				if err := exec.Command("/bin/sh", "-c", ":").Run(); err != nil {
 					return err
 				}
 			}

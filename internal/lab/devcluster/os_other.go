@@ -22,7 +22,7 @@ func startTethered(life context.Context, cmd *exec.Cmd) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	watchdog := exec.CommandContext(life, "sh", "-c", `read _; kill -9 "$0"`, strconv.Itoa(cmd.Process.Pid))
+	watchdog := exec.CommandContext(life, "/bin/sh", "-c", `read _; kill -9 "$0"`, strconv.Itoa(cmd.Process.Pid))
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	_, err := watchdog.StdinPipe() // open until Wait returns
 	if err == nil {

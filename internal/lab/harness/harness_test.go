@@ -28,7 +28,7 @@ func TestAnAddressIsGivenOnceAndIsFreeForBothProtocols(t *testing.T) {
 func TestARestartedProcessAppendsToItsLog(t *testing.T) {
 	log := filepath.Join(t.TempDir(), "log")
 	for range 2 {
-		p, err := Start(exec.Command("sh", "-c", "echo started >&2; exit 3"), log)
+		p, err := Start(exec.Command("/bin/sh", "-c", "echo started >&2; exit 3"), log)
 		must(err)
 		if p.Wait() == nil || p.ProcessState.ExitCode() != 3 {
 			t.Errorf("it ended with %v, want status 3", p.Err)

@@ -164,7 +164,7 @@ func TestFailureToBootIsReported(t *testing.T) {
 
 // Where the tests run as root, all the others do without a user namespace.
 func TestMachineBootsInAUserNamespace(t *testing.T) {
-	cmd := exec.Command("true")
+	cmd := exec.Command("/bin/sh", "-c", ":")
 	cmd.SysProcAttr = new(syscall.SysProcAttr)
 	addUserNamespace(cmd.SysProcAttr)
 	if err := errors.Join(CheckPackets(), cmd.Run()); err != nil {

@@ -21,6 +21,8 @@ import (
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // An audience is subscribers of "news", each of which must hear 1, 2, 3 and so on, and never be closed.
@@ -109,6 +111,46 @@ func expectCount(round int64, results ...interface{ Int64() (int64, error) }) er
 	return nil
 }
 
+func (c *Cluster) replaceEveryNode() {
+	for _, old := range slices.Clone(c.Nodes) {
+		c.check(c.Operator.Remove(c.t.Context(), old.Name))
+		_ = old.Wait() // It says that it was removed.
+		fresh := c.Provision(old.Region+"-new", old.Region, true, old.Name)
+		fresh.Start()
+		c.check(c.Operator.Add(c.t.Context(), fresh.Name))
+		c.AwaitHealth()
+	}
+}
+
+// One edge starts while its seed is out of reach.
+func TestAnIdleEdgeWithALoginOfItsOwnOutlastsItsSeeds(t *testing.T) {
+	password, hash, err := access.DrawPassword()
+	if err != nil {
+		t.Fatal(err)
+	}
+	inBubble(t, func(t *testing.T) {
+		c := Start(t, Options{Login: access.Login{User: "default", Password: password}, File: func(file *config.Cluster) {
+			file.Users = []access.User{{Name: "default", PasswordHash: hash, Admin: []string{""}}, {Name: "edge", PasswordHash: hash}}
+		}})
+		options := edge.Options{Nodes: []string{c.Nodes[0].Client}, User: "edge", Password: password, Cache: client.NewCache(1 << 20)}
+		c.Nodes[0].Stop()
+		late := c.StartEdge("a", options)
+		time.Sleep(5 * time.Second)
+		c.Nodes[0].Start()
+		c.AwaitHealth()
+		time.Sleep(10 * time.Second)
+		prompt := c.StartEdge("a", options)
+		c.replaceEveryNode()
+		for _, e := range []*Edge{prompt, late} {
+			c.refuses(c.RedisOn(e.Host, &redis.Options{Addr: e.Address}).Get(t.Context(), "k").Err(), "NOAUTH")
+			c.check(c.RedisOn(e.Host, &redis.Options{Addr: e.Address, Password: password}).Incr(t.Context(), "k").Err())
+		}
+		if strings.Contains(c.LogText(), "reads are not cached") {
+			t.Error("an edge has warned that its own login may cache nothing")
+		}
+	})
+}
+
 // The running nodes never get the new file, so the edge can know the new addresses only from the new nodes' own word.
 func TestEveryNodeIsReplacedUnderAnEdge(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
@@ -133,14 +175,7 @@ func TestEveryNodeIsReplacedUnderAnEdge(t *testing.T) {
 			},
 			func(int64) error { news.publish(); time.Sleep(500 * time.Millisecond); return nil },
 		)
-		for _, old := range slices.Clone(c.Nodes) {
-			c.check(c.Operator.Remove(ctx, old.Name))
-			_ = old.Wait() // It says that it was removed.
-			fresh := c.Provision(old.Region+"-new", old.Region, true, old.Name)
-			fresh.Start()
-			c.check(c.Operator.Add(ctx, fresh.Name))
-			c.AwaitHealth()
-		}
+		c.replaceEveryNode()
 		time.Sleep(3 * time.Second)
 		stop()
 		news.expectAllWithin(time.Second)

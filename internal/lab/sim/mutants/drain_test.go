@@ -5,6 +5,7 @@ func init() {
 	const (
 		minority = "cluster.TestOnlyAMinorityOfTheVotersCanBeDrained"
 		starts   = "cluster.TestAStartEndsWhenTheNodeVotesOrWaitsForAnOperator"
+		ownLogin = "cluster.TestAnIdleEdgeWithALoginOfItsOwnOutlastsItsSeeds"
 		inTheWay = "cluster.TestCanStopSaysWhatStandsInTheWay"
 	)
 	table = append(table, []mutant{
@@ -21,6 +22,8 @@ func init() {
 		{"can-stop/links_pass_large_packets", "cluster.TestALeaderCannotStopIfItsFollowersLinkDropsLargePackets", unitTest, []patch{
 			{"admin.NodeStatus.unprovedHop", `hop.OnTrial`, `false`},
 		}},
+		{"edge/logs_in_at_its_start", ownLogin, unitTest, []patch{{"edge.upstreams.warmUp", `all.tryOwnLogin(all.life)`, ``}}},
+		{"edge/logs_in_after_an_outage", ownLogin, unitTest, []patch{{"edge.upstreams.pursueOwnLogin", `all.tryOwnLogin(ctx)`, ``}}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.checkMajorityWithout", `s.ReplicaIsUp(voter, isReliable)`, `isReliable(voter)`},
 		}},
