@@ -189,7 +189,7 @@ func TestWritesDoNotWaitForADrainedVoterWhichStillVotes(t *testing.T) {
 			t.Errorf("a client that stays got %v", got)
 		}
 
-		c.check(c.Operator.CanStop(ctx, c.Nodes[1].Name))
+		c.check(c.Operator.Survey(ctx).CanStop(c.Nodes[1].Name))
 		c.Nodes[1].Crash()
 		write()
 		if c.Leader() == far {
@@ -242,7 +242,7 @@ func TestStoppingWhateverCanStopKeepsTheMajority(t *testing.T) {
 				c.check(c.sentinelClient("a", false).Ping(t.Context()).Err()) // A stop now takes seconds.
 				var restarts sync.WaitGroup
 				for i, n := range c.Nodes {
-					for c.Operator.CanStop(t.Context(), n.Name) != nil {
+					for c.Operator.Survey(t.Context()).CanStop(n.Name) != nil {
 						time.Sleep(10 * time.Millisecond)
 					}
 					restarts.Go(func() {
@@ -317,7 +317,7 @@ func TestTheSecondRelayOfADetourCannotStop(t *testing.T) {
 		c.Network.Cut(c.Node("a-4").Host, c.Node("c-3").Host)
 		c.Network.Cut(c.Node("a-4").Host, c.Node("b-2").Host)
 		time.Sleep(6 * time.Second)
-		c.refuses(c.Operator.CanStop(t.Context(), "b-2"), "would reach each other")
+		c.refuses(c.Operator.Survey(t.Context()).CanStop("b-2"), "would reach each other")
 	})
 }
 
@@ -327,7 +327,7 @@ func TestAKeeperCanStopOnlyWhenItsVoterCould(t *testing.T) {
 		voter, keeper, spare := c.Nodes[0], c.Nodes[3], c.Nodes[4]
 		c.rebuild(voter, "1/2")
 		c.AwaitHealth()
-		canStop := func(n *Node) error { return c.Operator.CanStop(t.Context(), n.Name) }
+		canStop := func(n *Node) error { return c.Operator.Survey(t.Context()).CanStop(n.Name) }
 		c.Await("the keeper can stop", func() bool { return canStop(keeper) == nil })
 
 		app := c.Redis(c.StartEdge("a", edge.Options{}).Address)
