@@ -48,7 +48,7 @@ func (m *Machine) beginBatch(slot wire.Slot) {
 // endBatch comes after the last command of every slot, and appends what is saved once for all of them.
 // No checkpoint falls between beginBatch and endBatch.
 func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
-	changes = m.sealStream(changes)
+	changes = m.sealStream(m.storeSlotPages(changes))
 	if m.window.IsOn() {
 		changes = m.window.Seal(changes, m.batch.slot, m.windowRoom(), m.spare.take)
 	}

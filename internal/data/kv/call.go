@@ -53,6 +53,7 @@ type call struct {
 	outermost *Command
 
 	scratch []byte
+	buffers []byte   // see buffer
 	starts  []uint32 // for an index of a collection
 
 	takesNotes bool
@@ -69,6 +70,7 @@ func (c *call) run(dst []byte, command *Command) []byte {
 	c.out = dst
 	c.start = len(dst)
 	c.cramped = false
+	c.buffers = c.buffers[:0]
 	if err := c.step(command); err != nil {
 		c.fail(c.start, err)
 	}

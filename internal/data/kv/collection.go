@@ -185,7 +185,7 @@ func (c *call) collect(kind byte, words [][]byte) collection {
 		prefix uint64
 		index  int
 	}
-	places := make([]place, 0, len(words)/width)
+	places := slices.Grow(make([]place, 0, 16), len(words)/width)
 	for i := 0; i < len(words); i += width {
 		var prefix [8]byte
 		copy(prefix[:], words[i])
@@ -197,7 +197,7 @@ func (c *call) collect(kind byte, words [][]byte) collection {
 		}
 		return cmp.Or(bytes.Compare(words[a.index], words[b.index]), a.index-b.index)
 	})
-	s.payload = make([]byte, 0, size)
+	s.payload = c.buffer(size)
 	for i, p := range places {
 		if i+1 < len(places) && bytes.Equal(words[p.index], words[places[i+1].index]) {
 			continue
@@ -207,6 +207,17 @@ func (c *call) collect(kind byte, words [][]byte) collection {
 		}
 	}
 	return s
+}
+
+// buffer returns an empty one for items, which lasts until the call's next run. The applier's first few make no garbage.
+func (c *call) buffer(size int) []byte {
+	const reused = 4 * tree.SmallSize
+	start := len(c.buffers)
+	if !c.isLogged() || start+size > reused {
+		return make([]byte, 0, size)
+	}
+	c.buffers = slices.Grow(c.buffers, reused-start)[:start+size]
+	return c.buffers[start : start : start+size]
 }
 
 func sortWork(items, size int) int { return workPerComparison*items*bits.Len(uint(items)) + size }
@@ -231,7 +242,7 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 	if !c.afford(len(first) + len(second)) {
 		return 0
 	}
-	merged := make([]byte, 0, len(first)+len(second))
+	merged := c.buffer(len(first) + len(second))
 	for len(first) > 0 && len(second) > 0 {
 		c.work += workPerComparison
 		b, afterB := cutItem(second, other.kind)

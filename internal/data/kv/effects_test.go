@@ -60,7 +60,7 @@ func TestEffectsAloneKeepAMirror(t *testing.T) {
 		states := map[uint64]shown{}
 		d.afterEach = func() {
 			if _, isKnown := states[d.Position()]; !isKnown {
-				states[d.Position()] = readAll(d.Machine, d.state, d.keysInUse())
+				states[d.Position()] = readAll(d.Machine, midSlot{d.state, d.Machine}, d.keysInUse())
 			}
 		}
 		for switchAt := d.random.IntN(150); d.commands < 400; d.step() {

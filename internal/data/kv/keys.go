@@ -123,6 +123,7 @@ func flushAll(c *call) error {
 	o.machine.window.Flush(o.machine.batch.slot)
 	o.machine.deadlines.keys.clear()
 	o.machine.largeHeaders.clear()
+	o.machine.slotPages.drop()
 	o.machine.watches.clear()
 	o.others = o.machine.flushPops(o.machine.watchTable.noteFlush(o.others, o.number))
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))

@@ -108,6 +108,7 @@ type Machine struct {
 	// These belong to the applier.
 	_         cpu.CacheLinePad
 	batch     runningBatch
+	slotPages slotPages
 	ticks     ticks
 	horizon   wire.Slot // tokens and watches through this slot are forgotten
 	retries   *dedup.Store
@@ -223,6 +224,7 @@ func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 func (m *Machine) Reload() {
 	m.ReuseSaved(m.spare.saved)
 	m.batch = loadBatch(m.state)
+	m.slotPages.drop()
 	m.loadRetries(m.loadTicks())
 	m.watches = loadWatches(m.state, m.horizon)
 	m.watchTable = loadWatchTable(m.state)

@@ -67,35 +67,10 @@ type paging struct {
 	isRehearsal bool
 	metDamage   bool // A rehearsal does if a write changes its pages meanwhile.
 
-	writes  []pageWrite
+	writes  pageSet
 	records []machine.Mutation
 
-	// places finds each page among the first few writes. The others are indexed when a page is next read.
-	places  map[pageName]int
-	indexed int
-
 	key [pageKeySize]byte // scratch
-}
-
-// A pageWrite without data deletes its page.
-type pageWrite struct {
-	name pageName
-	data []byte
-}
-
-// written returns what the call itself has made of a page.
-func (p *paging) written(name pageName) (data []byte, found bool) {
-	if len(p.writes) == 0 {
-		return nil, false
-	}
-	if p.places == nil {
-		p.places = map[pageName]int{}
-	}
-	for ; p.indexed < len(p.writes); p.indexed++ {
-		p.places[p.writes[p.indexed].name] = p.indexed
-	}
-	i, found := p.places[name]
-	return p.writes[i].data, found
 }
 
 // appendPage is the one place where a command reads a page. It appends nothing if there is none.
@@ -104,7 +79,11 @@ func (c *call) appendPage(dst []byte, name pageName) []byte {
 		return dst
 	}
 	start, limit := len(dst), c.roomLeft()
-	if data, found := c.paging.written(name); found {
+	data, found := c.paging.writes.find(name)
+	if !found && c.isLogged() {
+		data, found = c.op.machine.slotPages.find(name)
+	}
+	if found {
 		dst = append(dst, data...)
 	} else {
 		key := name.appendKey(c.paging.key[:0])
@@ -127,34 +106,24 @@ func (c *call) writePage(name pageName, data []byte) {
 	if !c.afford(workPerStore + workPerPageByte*len(data)) {
 		return
 	}
-	p := &c.paging
 	write := pageWrite{name: name}
 	if len(data) > 0 {
-		write.data = append(c.op.machine.spare.take(len(data)), data...)
+		write.data = append(c.op.machine.pageBuffer(len(data)), data...)
 	}
-	if i, found := p.places[name]; found {
-		p.writes[i] = write
-	} else {
-		p.writes = append(p.writes, write)
-	}
+	c.paging.writes.put(write)
 }
 
-// endPaging follows a call that has written pages. If it is to take effect, they become visible, and go to the disk with its op.
+// endPaging follows a call that has written pages. If it is to take effect, later commands see them, and they go to the disk with its slot.
 func (c *call) endPaging(takesEffect bool) {
 	p, o := &c.paging, c.op
 	if takesEffect {
-		for _, write := range p.writes {
-			key := write.name.appendKey(o.machine.spare.take(pageKeySize))
-			c.state.Put(o.machine.batch.slot, key, gate.Hash(key), write.data)
-			o.others = append(o.others, machine.Mutation{Space: machine.Data, Key: key, Value: write.data})
-		}
-		o.others = append(o.others, p.records...)
+		o.others = append(o.machine.takePages(o.others, p.writes.list), p.records...)
 	}
-	clear(p.writes)
-	*p = paging{open: p.open, writes: p.writes[:0]}
+	p.writes.clear()
+	p.records = nil
 }
 
-func (p *paging) hasWritten() bool { return len(p.writes)+len(p.records) > 0 }
+func (p *paging) hasWritten() bool { return len(p.writes.list)+len(p.records) > 0 }
 
 // A forest is the trees of one collection, while one step of a call uses them. It implements tree.Source.
 type forest struct {

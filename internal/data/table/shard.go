@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 )
 
@@ -77,15 +78,24 @@ func (s *shard) appendPart(dst []byte, r record, from, limit int) []byte {
 	dst = slices.Grow(dst, to-from)
 	first := uint32(from / pieceSize)
 	end := min(uint32((to+pieceSize-1)/pieceSize), p.count)
-	for i := first; i < end; i++ {
-		if (i-first)%piecesTogether == 0 && end-i > 1 {
-			s.prefetchPieces(p, i, min(i+piecesTogether, end))
-		}
-		start := int(i) * pieceSize
-		piece := s.record(s.piece(p, i).slot().address()).body()
+	for start, piece := range s.eachPiece(p, first, end) {
 		dst = append(dst, piece[max(from-start, 0):min(to-start, pieceSize)]...)
 	}
 	return append(dst, rest[max(from-inPieces, 0):max(to-inPieces, 0)]...)
+}
+
+// eachPiece visits the pieces in [first, end), each with its offset in the value.
+func (s *shard) eachPiece(p pieces, first, end uint32) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for i := first; i < end; i++ {
+			if (i-first)%piecesTogether == 0 && end-i > 1 {
+				s.prefetchPieces(p, i, min(i+piecesTogether, end))
+			}
+			if !yield(int(i)*pieceSize, s.record(s.piece(p, i).slot().address()).body()) {
+				return
+			}
+		}
+	}
 }
 
 // put stores an entry. If it fails, nothing has changed.
@@ -99,6 +109,13 @@ func (s *shard) put(f fingerprint, key, value []byte, flags header) error {
 	if s.slabs == nil {
 		s.slabs = newSlabs()
 	}
+	if len(value) > pieceSize {
+		if c, ok := s.lookup(f, key, 0); ok {
+			if old, _ := s.record(c.slot().address()).value(); int(old.count) >= piecesIn(value) {
+				return s.overwrite(c, old.first, key, value, flags)
+			}
+		}
+	}
 	d := draft{flags: flags, key: key, pieces: pieces{first: s.serial}, rest: value}
 	err := s.cutPieces(&d)
 	if err == nil {
@@ -108,6 +125,20 @@ func (s *shard) put(f fingerprint, key, value []byte, flags header) error {
 		s.removePieces(d.pieces)
 	}
 	return err
+}
+
+func piecesIn(value []byte) int { return (len(value) - 1) / pieceSize }
+
+// overwrite is put for a large value, in the first pieces of the one that it replaces.
+func (s *shard) overwrite(c cursor, first uint64, key, value []byte, flags header) error {
+	p := pieces{first, uint32(piecesIn(value))}
+	if err := s.replace(c, &draft{flags: flags, key: key, pieces: p, rest: value[int(p.count)*pieceSize:]}); err != nil {
+		return err
+	}
+	for start, piece := range s.eachPiece(p, 0, p.count) {
+		copy(piece, value[start:])
+	}
+	return nil
 }
 
 // cutPieces moves the front of a large value into pieces.
@@ -156,6 +187,9 @@ func (s *shard) replace(c cursor, d *draft) error {
 	at := c.slot().address()
 	old := s.record(at)
 	oldPieces, _ := old.value()
+	if oldPieces.count > 0 && oldPieces.first == d.pieces.first { // see overwrite
+		oldPieces = pieces{oldPieces.first + uint64(d.pieces.count), oldPieces.count - d.pieces.count}
+	}
 	gain := valuesIn(d.flags) - valuesIn(old.header())
 	d.flags |= old.header() & flagReferenced
 	if slab, oldSlab := s.slabFor(d.header()), s.slabFor(old.header()); slab == oldSlab {

@@ -59,12 +59,13 @@ type Forest struct {
 	nextID  uint64 // An id is never used twice.
 	widest  int    // the size of the largest item that there has been
 	broken  bool
-	byID    map[uint64]*page
-	changed []*page // in the order of their first changes
+	byID    map[uint64]*page // the pages that were met after the first keptPages
+	changed []*page          // in the order of their first changes
 
 	// Room that is kept from one use to the next.
 	pages    []*page
 	used     int
+	firstIDs [keptPages]uint64 // of pages; most commands meet too few to repay a map
 	item     []byte
 	children []child
 }
@@ -82,11 +83,8 @@ const keptPages = 32
 
 // Reset makes both trees empty. The items of Names have values if valued is set. Those of Order never do.
 func (f *Forest) Reset(source Source, valued bool) {
-	if f.used > keptPages || f.widest > SmallSize || f.byID == nil {
-		*f = Forest{byID: map[uint64]*page{}}
-	}
-	if f.used > 0 {
-		clear(f.byID)
+	if f.used > keptPages || f.widest > SmallSize {
+		*f = Forest{}
 	}
 	f.source = source
 	f.nextID = 1
@@ -174,13 +172,33 @@ func (f *Forest) blank(id uint64) *page {
 	p := f.pages[f.used]
 	f.used++
 	*p = page{id: id, data: p.data[:0]}
+	if f.used <= keptPages {
+		f.firstIDs[f.used-1] = id
+		return p
+	}
+	if f.byID == nil {
+		f.byID = map[uint64]*page{}
+	}
 	f.byID[id] = p
 	return p
 }
 
+// met returns a page that has been read, created or dropped, or nil.
+func (f *Forest) met(id uint64) *page {
+	if p := f.byID[id]; p != nil {
+		return p
+	}
+	for i := min(f.used, keptPages) - 1; i >= 0; i-- {
+		if f.firstIDs[i] == id {
+			return f.pages[i]
+		}
+	}
+	return nil
+}
+
 // read returns a page of some level, of which a leaf's is zero. It returns nil if that breaks the forest.
 func (f *Forest) read(id uint64, level int) *page {
-	p := f.byID[id]
+	p := f.met(id)
 	if p == nil {
 		p = f.blank(id)
 		p.data = f.source.AppendPage(p.data, id)
@@ -211,7 +229,7 @@ func (f *Forest) touch(p *page) {
 
 // drop deletes one page, without reading it.
 func (f *Forest) drop(id uint64) {
-	p := f.byID[id]
+	p := f.met(id)
 	if p == nil {
 		p = f.blank(id)
 	}

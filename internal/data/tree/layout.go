@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 )
 
 // A leaf is its items in order. Each is a key, and in some trees a value:
@@ -32,6 +33,30 @@ func cutLongPart(b []byte) (part, rest []byte) {
 	}
 	end := n + int(size)
 	return b[n:end:end], b[end:]
+}
+
+// partEnd returns where the part at an offset within b ends. That may be beyond b if the bytes make no sense.
+// It decodes the size itself, so that it is inlined.
+func partEnd(b []byte, at int) int {
+	size := uint32(b[at])
+	for shift := 7; b[at] >= 0x80 && at+1 < len(b); shift += 7 {
+		at++
+		size += (uint32(b[at]) - 1) << shift // The one cancels the flag of the byte before.
+	}
+	return at + 1 + int(size)
+}
+
+// firstWord returns the first eight bytes of a key as a number, with zeros for those that it lacks.
+func firstWord(key []byte) uint64 {
+	var word [8]byte
+	copy(word[:], key)
+	return binary.BigEndian.Uint64(word[:])
+}
+
+// isSurelyBelow reports whether one comparison shows the part at an offset to be below a key, given that key's
+// firstWord. If the part is short, the bytes behind it can only make it seem higher.
+func isSurelyBelow(b []byte, at int, word uint64) bool {
+	return at+9 <= len(b) && b[at] < 0x80 && binary.BigEndian.Uint64(b[at+1:]) < word
 }
 
 // An inner page has a row for each of its children, and then their bounds:
@@ -75,15 +100,17 @@ func (p inner) bound(i int) []byte {
 	if i == 0 {
 		return nil
 	}
-	bounds := p[innerHeader+rowSize*p.len():]
+	bounds := p.bounds()
 	end := min(p.end(i), len(bounds))
 	return bounds[min(p.end(i-1), end):end]
 }
 
+func (p inner) bounds() []byte { return p[innerHeader+rowSize*p.len():] }
+
 // itemsBefore counts the items under the first n children.
 func (p inner) itemsBefore(n int) (items int) {
-	for i := range n {
-		items += p.items(i)
+	for rows := p[innerHeader : innerHeader+rowSize*n]; len(rows) >= rowSize; rows = rows[rowSize:] {
+		items += int(binary.LittleEndian.Uint32(rows[8:]))
 	}
 	return items
 }
@@ -91,9 +118,17 @@ func (p inner) itemsBefore(n int) (items int) {
 // childFor returns the child whose range has a key.
 func (p inner) childFor(key []byte) int {
 	low, high := 0, p.len()
+	bounds, word := p.bounds(), firstWord(key)
 	for high-low > 1 {
 		middle := (low + high) / 2
-		if bytes.Compare(p.bound(middle), key) <= 0 {
+		start, end := p.end(middle-1), p.end(middle)
+		var isAtMost bool
+		if size := uint(end - start); size < 8 && int(size) <= len(key) && start+8 <= len(bounds) { // as most bounds are short
+			isAtMost = binary.BigEndian.Uint64(bounds[start:])&^(math.MaxUint64>>(8*size)) <= word
+		} else {
+			isAtMost = bytes.Compare(p.bound(middle), key) <= 0
+		}
+		if isAtMost {
 			low = middle
 		} else {
 			high = middle

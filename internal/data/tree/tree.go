@@ -75,11 +75,28 @@ func (t *Tree) cut(items []byte) (key, value, rest []byte) {
 
 // skip passes over at most n items, and returns their size and number.
 func (t *Tree) skip(items []byte, n int) (size, skipped int) {
-	rest := items
-	for ; skipped < n && len(rest) > 0; skipped++ {
-		_, _, rest = t.cut(rest)
+	for ; skipped < n && size < len(items); skipped++ {
+		if size = partEnd(items, size); t.valued && size < len(items) {
+			size = partEnd(items, size)
+		}
 	}
-	return len(items) - len(rest), skipped
+	return min(size, len(items)), skipped
+}
+
+// search returns the offset and the index of the first item whose key is not below the given one.
+func (t *Tree) search(items, key []byte) (offset, index int, found bool) {
+	for word := firstWord(key); offset < len(items); index++ {
+		if !isSurelyBelow(items, offset, word) {
+			other, _ := CutPart(items[offset:])
+			if order := bytes.Compare(other, key); order >= 0 {
+				return offset, index, order == 0
+			}
+		}
+		if offset = partEnd(items, offset); t.valued && offset < len(items) {
+			offset = partEnd(items, offset)
+		}
+	}
+	return len(items), index, false
 }
 
 // begin starts a search. It returns the root, or nil if the forest is broken.
@@ -119,16 +136,8 @@ func (t *Tree) seek(key []byte) (_ place, index int, found bool) {
 	if p == nil {
 		return place{}, 0, false
 	}
-	rest := p.data
-	for ; len(rest) > 0; index++ {
-		other, _, after := t.cut(rest)
-		if order := bytes.Compare(other, key); order >= 0 {
-			found = order == 0
-			break
-		}
-		rest = after
-	}
-	return place{p, len(p.data) - len(rest)}, index, found
+	offset, index, found := t.search(p.data, key)
+	return place{p, offset}, index, found
 }
 
 // seekRank finds an item, or the end if rank is Len.

@@ -83,6 +83,9 @@ const Effects = unreleased
 // SteadyHeads leaves a large collection's head unwritten if a command has not changed it.
 const SteadyHeads = unreleased
 
+// SlotPages stores each page of a large collection once for a slot, however many of its commands change it.
+const SlotPages = unreleased
+
 // Addresses has every node tell the others its client address. An earlier build would take that for a Sentinel's listing.
 const Addresses = unreleased
 

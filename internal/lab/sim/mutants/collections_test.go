@@ -16,7 +16,19 @@ func init() {
 			{"kv.orphanSearch.appendPatrolled", `kind != typeNone ||`, `kind != typeNone && false ||`},
 		}},
 		{"R31/a_step_sees_earlier_steps_pages", "sim.TestCollectionSeeds", wrongAnswer, []patch{
-			{"kv.paging.written", `len(p.writes) == 0`, `true`},
+			{"kv.pageSet.find", `len(s.list) == 0`, `true`},
+		}},
+		{"R31/a_command_sees_its_slots_pages", "kv.TestPagesThatWaitForTheEndOfTheirSlotChangeNoResult", unitTest, []patch{
+			{"kv.call.appendPage", `c.isLogged()`, `false`},
+		}},
+		{"R31/a_flush_drops_its_slots_pages", "kv.TestPagesThatWaitForTheEndOfTheirSlotChangeNoResult", unitTest, []patch{
+			{"kv.flushAll", `o.machine.slotPages.drop()`, ``},
+		}},
+		{"R31/a_reload_drops_its_slots_pages", "kv.TestAReloadDropsThePagesOfAnUnfinishedSlot", unitTest, []patch{
+			{"kv.Machine.Reload", `m.slotPages.drop()`, ``},
+		}},
+		{"R29/every_page_is_stored_below_its_level", "kv.TestASlotStoresEachPageOnce", unitTest, []patch{
+			{"kv.Machine.takePages", `< version.SlotPages`, `< version.SlotPages*0`},
 		}},
 		{"R31/a_stopped_command_changes_no_page", "kv.TestACommandThatIsTooMuchWorkLeavesEveryPageAlone", unitTest, []patch{
 			{"kv.op.call", `len(o.changes) > 0`, `true`},
