@@ -224,3 +224,7 @@ The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile w
 The parts' bounds add up to more than the heap, and the compressed forms are in none of them. A backlog on top of that would reach the limit. Not mended.
 
 **In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved.
+
+## With room for the collector
+**The questions.** Does the run above hold once the collector has room? What is the highest rate of writes that 30 machines then carry for minutes, with their page caches bounded too, and what gives way next?
+Six nodes on one machine could not say: at a rate that fills the heap, they also fill its cores.
