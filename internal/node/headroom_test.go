@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/collector"
 )
 
 func TestABacklogThatFillsTheHeapLeavesTheCollectorRoom(t *testing.T) {
 	runtime.GC()
-	limit := heapNeeded() + 16<<20
+	limit := heapNeeded(new(collector.Meter)) + 16<<20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

@@ -150,10 +150,10 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 
 // heapNeeded is what is live, room for garbage, and what the runtime takes beside the objects: stacks, tables and the unused parts of spans.
 // The last grows with the cores, to 35 MiB with 32 of them.
-func heapNeeded() int64 {
+func heapNeeded(meter *collector.Meter) int64 {
 	others := sumMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	live := sumMetrics("/gc/heap/live:bytes")
-	return live + collector.Room(live, sumMetrics("/gc/scan/total:bytes")) + sumMetrics("/memory/classes/total:bytes") - others
+	live, room := meter.Read()
+	return live + room + sumMetrics("/memory/classes/total:bytes") - others
 }
 
 // leaveHeadroom lifts the limit on Go's memory for as long as what is live comes close to it.
@@ -167,8 +167,9 @@ func heapNeeded() int64 {
 func leaveHeadroom(ctx context.Context, limit int64, borrow func(bytes int64)) {
 	const interval = 100 * time.Millisecond
 	const step = 4 << 20 // as each change stops the world for a moment
+	var meter collector.Meter
 	for present := limit; clock.Sleep(ctx, interval); {
-		if next := max(limit, heapNeeded()/step*step); next != present {
+		if next := max(limit, heapNeeded(&meter)/step*step); next != present {
 			present = next
 			debug.SetMemoryLimit(present)
 		}

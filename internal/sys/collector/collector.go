@@ -29,11 +29,12 @@ const (
 func Pace(ctx context.Context) {
 	ballast := make([]byte, minGarbage) // It is never touched, and so takes no memory.
 	defer runtime.KeepAlive(ballast)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	var meter Meter
+	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
 	for last := int64(0); clock.Sleep(ctx, pacingInterval); {
-		metrics.Read(samples)
-		live, scanned, stacks := max(int64(samples[0].Value.Uint64()), minGarbage), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
-		limit := runtimeSize + stacks + live + Room(live, scanned)
+		metrics.Read(stacks)
+		live, room := meter.Read()
+		limit := runtimeSize + int64(stacks[0].Value.Uint64()) + max(live, minGarbage) + room
 		if change := max(limit-last, last-limit); change > minGarbage/8 { // Each change stops the world.
 			debug.SetMemoryLimit(limit)
 			last = limit
@@ -41,6 +42,21 @@ func Pace(ctx context.Context) {
 	}
 }
 
-// Room is how much garbage a limit on memory must allow for, beside so many live bytes, of which some must be scanned.
-// It is in proportion to a collection's work, so the collector never runs without pause.
-func Room(live, scanned int64) int64 { return live/8 + max(minGarbage, 2*scanned) }
+// A Meter follows the heap from one collection to the next. Read it several times a second.
+type Meter struct {
+	cycles  uint64
+	scanned int64
+}
+
+// Read returns the live bytes, and the room for garbage that a limit on memory must leave beside them.
+// The room is in proportion to a collection's work, so the collector never runs without pause.
+func (m *Meter) Read() (live, room int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	// Between collections, what there is to scan grows with the garbage. A limit that followed it would never be reached.
+	if cycles := samples[1].Value.Uint64(); cycles != m.cycles {
+		m.cycles, m.scanned = cycles, int64(samples[2].Value.Uint64())
+	}
+	live = int64(samples[0].Value.Uint64())
+	return live, live/8 + max(minGarbage, 2*min(m.scanned, live))
+}

@@ -1,0 +1,26 @@
+package collector
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+func TestRoomFollowsWhatLivesAndNotTheGarbage(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var meter Meter
+	bytes := make([]byte, 256<<20)
+	runtime.GC()
+	_, before := meter.Read()
+
+	pointers := make([]*byte, 8<<20)
+	if _, room := meter.Read(); room != before {
+		t.Errorf("the room went from %d to %d with no collection", before, room)
+	}
+	runtime.GC()
+	if _, room := meter.Read(); room < before+64<<20 {
+		t.Errorf("the room went only from %d to %d, with 64 MiB more to scan", before, room)
+	}
+	runtime.KeepAlive(bytes)
+	runtime.KeepAlive(pointers)
+}
