@@ -57,6 +57,7 @@ func (in *Intake) WatchDisks(now awake.Time) {
 	if in.outrunsADisk(now) {
 		in.flood.until = now.Add(pressure.Memory)
 	}
+	in.watchKeepers(now)
 }
 
 // reviewWriters keeps isShared up to date. Among users of about the same load nobody is light. To
@@ -77,6 +78,11 @@ func (in *Intake) noteSaves(now awake.Time, p *peers.Peer) {
 	if disk := in.flood.disks.Of(p); p.Report().Accepted != disk.saved {
 		*disk = progress{saved: p.Report().Accepted, savedAt: now}
 	}
+}
+
+// isSaving reports whether a node is heard, and its disk does not hang.
+func (in *Intake) isSaving(now awake.Time, p *peers.Peer) bool {
+	return !p.IsSilent() && now <= in.flood.disks.Of(p).savedAt.Add(diskHang)
 }
 
 // feedsFlood reports whether a write must wait for some holder's disk.
@@ -106,7 +112,7 @@ func (in *Intake) outrunsADisk(now awake.Time) bool {
 			return false
 		case isFlood && p.Is(wire.Leased):
 			return true
-		case !isSharedFlood || now > in.flood.disks.Of(p).savedAt.Add(diskHang):
+		case !isSharedFlood || !in.isSaving(now, p):
 			return false
 		}
 		// A node may have handed back its lease because of that disk, and still take its clients' writes.

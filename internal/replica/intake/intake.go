@@ -19,6 +19,7 @@
 //	inputs.go     waiting for the old values that a write carries into the log
 //	turnover.go   slowing the writes that would make those too old
 //	flood.go      waiting for a holder's disk that falls behind
+//	keepers.go    slowing writes for the keepers that a majority of replicas needs
 //	room.go       refusing and pacing writes as the disks fill
 //	deferred.go   commands that the log has sent back
 //
@@ -105,8 +106,9 @@ type Intake struct {
 	queues     []*Queue // after Advance, none is empty unless it is suspended
 	all, reads pressure.Flight
 
-	flood flood
-	room  room
+	flood   flood
+	keepers keeperPace
+	room    room
 
 	turnover   turnover
 	windowUse  windowUse
@@ -171,7 +173,7 @@ func (in *Intake) CheckWrite(now awake.Time, stuck *wire.Write, quote machine.Qu
 
 // IsFull reports whether this node takes writes from light users only.
 func (in *Intake) IsFull(now awake.Time, stuck *wire.Write) bool {
-	return in.sparesPeer(now) || !in.hasWindow(now, stuck)
+	return in.sparesPeer(now) || in.keepers.holdsBack(now) || !in.hasWindow(now, stuck)
 }
 
 func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {

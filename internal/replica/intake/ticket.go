@@ -119,6 +119,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	t.Late = estimate.Late
 	t.keys = estimate.Keys
 	t.account = in.accounts.Open(user, t.Size)
+	in.keepers.spend(t.Size)
 	in.ExpectWide(user, t.keys, v.Now.Add(pressure.WideMemory))
 
 	if preloader := in.cfg.Preloader; preloader.IsNeeded() {

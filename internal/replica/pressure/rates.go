@@ -48,12 +48,19 @@ func (v volume) windows() float64 { return max(v.writes/minWindowWrites, v.bytes
 // rates measure the log as it reaches this node.
 type rates struct {
 	received   volume  // over a second
+	total      float64 // bytes ever received
 	best       float64 // of received, in windows
 	fromLeader volume  // all entries that the leader has sent, old copies included, over linkMemory
 }
 
 // NoteReceived counts a slot of the log.
-func (r *rates) NoteReceived(w *wire.Write) { r.received.add(w) }
+func (r *rates) NoteReceived(w *wire.Write) {
+	r.received.add(w)
+	r.total += float64(w.Size())
+}
+
+// LogVolume returns the bytes of all those slots.
+func (r *rates) LogVolume() float64 { return r.total }
 
 // NoteFromLeader counts an entry that has come over the link from the leader, whether or not it is news.
 func (r *rates) NoteFromLeader(w *wire.Write) { r.fromLeader.add(w) }

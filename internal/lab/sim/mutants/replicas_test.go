@@ -59,6 +59,12 @@ func init() {
 		{"a_keeper_is_named_before_it_is_needed", successor, unitTest, patch{"custody.Without", `!removed.Voter && !slices.Equal(members, rest)`, `false`}},
 		{"a_promotion_waits", "custody.TestVotersAreAddedOnlyAsFastAsTheirKeepersFollow", unitTest, patch{"custody.CheckChange", ` && len(next.Voters) == len(view.Voters)`, ``}},
 
+		// Slow keepers.
+		{"writes_follow_needed_keepers", "sim.TestWritesFollowTheKeepersThatAMajorityNeeds", timing, patch{"intake.Intake.IsFull", `in.keepers.holdsBack(now) || `, ``}},
+		{"and_no_others", "sim.TestNoWriteWaitsForAKeeperThatIsNotNeeded", timing, patch{"intake.Intake.watchKeepers", `in.neededOf(now, outrun)`, `outrun`}},
+		{"nor_those_that_save_nothing", "sim.TestWritesOutlastKeepersThatSaveNothing", timing, patch{"intake.Intake.watchKeepers", ` && in.isSaving(now, p)`, ``}},
+		{"writes_go_on_while_a_keeper_catches_up", "sim.TestSlowKeepersCatchUpWhileWritesGoOn", timing, patch{"intake.Intake.watchKeepers", ` && k.log.rate > catchUpShare*disk.rate`, ``}},
+
 		// Last copies, and recoveries.
 		{"an_outvoted_last_copy_stays", "sim.TestR37AnOutvotedKeeperKeepsALastCopy", wrongAnswer, patch{"replica.reasonToSetAside", `fewest > 0`, `fewest >= 0`}},
 		{"so_does_one_that_is_left_behind", "sim.TestR37AKeeperThatAnEraLeavesBehindKeepsALastCopy", wrongAnswer, patch{"replica.Replica.meet", `reasonToSetAside(r, ErrDiverged, true)`, `ErrDiverged`}},

@@ -44,7 +44,7 @@ func init() {
 			{"intake.Intake.Charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
-			{"intake.Intake.outrunsADisk", `now > in.flood.disks.Of(p).savedAt.Add(diskHang)`, `false`},
+			{"intake.Intake.outrunsADisk", `!in.isSaving(now, p)`, `false`},
 		}},
 		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
 			{"pressure.Gauge.LeaseStretch", `now < g.stretch.wideUntil`, `false`},
