@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 // This file has the reads whose keys are only on the disk, or at a keeper (R35).
@@ -142,6 +143,21 @@ func (c *conn) fetch(p *pending) {
 		c.refuseColdRead(p, errDiskIsBusy)
 	case !p.tagged:
 		c.fetching += len(p.keys)
+	}
+}
+
+// fetchAhead follows a read that has missed only when its turn came. Those behind it would probably do the same, one
+// after another: they too arrived while this node was leaving its reads to others, or their keys have left memory since.
+func (c *conn) fetchAhead() {
+	o, keys := &c.server.options, 0
+	for p := range c.order.Waiting() {
+		if keys += max(len(p.keys), 1); keys > maxFetching {
+			return
+		}
+		if p.Kind == sequence.Read && !p.Unready && !p.isFetchedAhead {
+			p.isFetchedAhead = true
+			o.Loaders.StartRead(machine.Load{User: p.owner.User(), Keys: p.keys, Hashes: p.hashes}, c.now().Mono, untaggedPatience, func(bool) {})
+		}
 	}
 }
 

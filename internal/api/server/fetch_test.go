@@ -66,6 +66,22 @@ func TestUntaggedReadsGoToTheDiskSideBySide(t *testing.T) {
 	})
 }
 
+func TestReadsThatArrivedWithoutALeaseGoToTheDiskSideBySide(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		n.manual.Store(true)
+		c := n.dial()
+		n.gate.Close()
+		c.send("SET a 1; GET cold1; GET cold2; GET cold3").sync()
+		n.gate.Open(time.Hour, roster.Keys{{}})
+		before := n.state.reads.Load()
+		resume := n.stopDisk(func() { n.nextCall().done([]byte("+OK\r\n"), nil) })
+		n.eventually("all three keys were asked for", func() bool { return n.state.reads.Load() == before+3 })
+		resume()
+		c.expect("+OK", "$-1", "$-1", "$-1")
+	})
+}
+
 func TestAWriteDoesNotPassAReadThatWaitsForTheDisk(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := startNode(t, Options{})

@@ -75,6 +75,7 @@ func (p *pending) Answer() bool {
 	if !p.conn.answer(&p.request) {
 		if p.cold {
 			p.conn.fetch(p)
+			p.conn.fetchAhead()
 		}
 		p.HasLapsed = p.verdict == gate.Lapsed
 		return false

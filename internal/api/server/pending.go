@@ -110,6 +110,7 @@ type pending struct {
 	failure error  // from the backend
 
 	awaitsVouching bool // see overdue.go
+	isFetchedAhead bool // see fetchAhead
 	isUnloaded     bool // its keys could not be fetched
 	isProbed       bool // a probe has its reply
 	hasBlocked     bool // it has waited for a later write

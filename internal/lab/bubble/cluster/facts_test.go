@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/node"
 )
 
@@ -157,6 +158,38 @@ func TestLargeValuesStayAtTheirKeepers(t *testing.T) {
 		}
 		if received := c.receivedBy(c.Nodes[3]); received > count<<20/2 {
 			t.Errorf("the node has received %.0f bytes", received)
+		}
+	})
+}
+
+// One after another, the reads' facts would take some sixty hops.
+func TestReadsBehindAWaitingOneAskForTheirFactsAtOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const hop, reads = 4 * time.Millisecond, 100
+		options := withShares("1/3", "2/3", "3/3")
+		options.Readers = []string{"d", "d", "d"}
+		c, ctx := Start(t, options), t.Context()
+		c.Network.SetRoundTrip("d", "d", hop)
+		c.fill(4 * reads)
+		c.forget(c.Nodes[3:]...)
+		next := 0
+		read := func(app *redis.Client) time.Duration {
+			pipe := app.Pipeline()
+			for range reads {
+				pipe.Get(ctx, fmt.Sprint("key:", next))
+				next++
+			}
+			began := time.Now()
+			_, err := pipe.Exec(ctx)
+			c.check(err)
+			return time.Since(began)
+		}
+		e := c.StartEdge("d", edge.Options{Nodes: []string{c.Nodes[3].Client}, Region: "d"})
+		for hops, app := range map[time.Duration]*redis.Client{2: c.appAt(c.Nodes[3]), 3: c.appOf(e)} {
+			read(app) // to connect
+			if took := read(app); took > hops*hop {
+				t.Errorf("a pipeline took %v, and not %d hops", took, hops)
+			}
 		}
 	})
 }
