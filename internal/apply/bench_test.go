@@ -2,14 +2,17 @@ package apply_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/pprof"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -81,7 +84,7 @@ func (f *follower) takeFlight(b *testing.B, next func() string) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			builder.Add(kv.Owner(0).Meter(command))
+			builder.Add(f.machine.GatherInputs(kv.Owner(0).Meter(command), machine.Glance).Command)
 		}
 		slots = append(slots, builder.Seal())
 	}
@@ -90,7 +93,6 @@ func (f *follower) takeFlight(b *testing.B, next func() string) {
 
 // BenchmarkFollower reports what a write costs on receipt and in the applier, among three million keys or members.
 func BenchmarkFollower(b *testing.B) {
-	const keys = 3_000_000
 	sequence := 0
 	for name, write := range map[string]func(key int) string{
 		"set": func(key int) string { return fmt.Sprintf("SET ent:%016d %064d", key, key) },
@@ -108,24 +110,38 @@ func BenchmarkFollower(b *testing.B) {
 		},
 		"leaderboard": func(key int) string { return fmt.Sprintf("ZINCRBY board %d player:%d", rand.N(10_000), key) },
 	} {
-		b.Run(name, func(b *testing.B) {
+		b.Run(name, func(b *testing.B) { newFollower(b).measure(b, write) })
+		b.Run(name+"-shares", func(b *testing.B) {
 			f := newFollower(b)
-			for key := 0; key < keys; {
-				f.takeFlight(b, func() string {
-					key++
-					return write(key)
-				})
+			spread, err := f.machine.SpreadCommand(1, 0)
+			if err != nil {
+				b.Fatal(err)
 			}
-			f.receiving = 0
-			f.applying = 0
-			first := f.machine.Position()
-			for b.Loop() {
-				f.takeFlight(b, func() string { return write(rand.N(keys)) })
-			}
-			writes := float64(f.machine.Position() - first)
-			b.ReportMetric(float64(f.receiving)/writes, "receipt-ns/write")
-			b.ReportMetric(float64(f.applying)/writes, "applier-ns/write")
-			b.ReportMetric(0, "ns/op")
+			f.take([][]byte{spread})
+			f.measure(b, write)
 		})
 	}
+}
+
+const keys = 3_000_000
+
+func (f *follower) measure(b *testing.B, write func(key int) string) {
+	for key := 0; key < keys; {
+		f.takeFlight(b, func() string {
+			key++
+			return write(key)
+		})
+	}
+	f.receiving = 0
+	f.applying = 0
+	first := f.machine.Position()
+	pprof.Do(b.Context(), pprof.Labels("phase", "timed"), func(context.Context) {
+		for b.Loop() {
+			f.takeFlight(b, func() string { return write(rand.N(keys)) })
+		}
+	})
+	writes := float64(f.machine.Position() - first)
+	b.ReportMetric(float64(f.receiving)/writes, "receipt-ns/write")
+	b.ReportMetric(float64(f.applying)/writes, "applier-ns/write")
+	b.ReportMetric(0, "ns/op")
 }
