@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -42,9 +43,20 @@ type Write struct {
 	Done    machine.Done
 
 	// Offer copies these, so that the loop need not fetch them.
-	user machine.User
-	size int
-	veto sequence.Veto
+	user    machine.User
+	size    int
+	veto    sequence.Veto
+	command []byte
+	warmer  machine.Warmer // may be nil
+}
+
+// warm asks for what the connection has written, which lies in another core's cache.
+func (w *Write) warm() {
+	const enough = 256
+	if w.warmer != nil {
+		w.warmer.Warm()
+		cpucache.FetchToWrite(w.command[:min(len(w.command), enough)])
+	}
 }
 
 // line says with whose commands a write waits. A connection keeps one line whoever logs in on it, and so keeps its order.
@@ -121,7 +133,9 @@ type Inbox struct {
 
 // New returns an inbox in which one user may have so many bytes. It rings the bell when Drain has work.
 func New(limit int, bell queue.Bell) *Inbox {
-	return &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell), crowd: limit / 8}
+	in := &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell), crowd: limit / 8}
+	in.lines.Warm = (*Write).warm
+	return in
 }
 
 // Offer takes some writes of one connection. If their line is full, it refuses the rest.
@@ -131,6 +145,9 @@ func (in *Inbox) Offer(writes ...Write) {
 		w.user = w.Quote.User()
 		w.size = overhead + w.Quote.Size()
 		w.veto = w.Place.Veto()
+		if w.warmer, _ = w.Quote.(machine.Warmer); w.warmer != nil {
+			w.command = w.Quote.Bytes()
+		}
 		if w.Place != nil && w.Place.Refusal != nil {
 			w.Quote = &refusable{w.Quote, w.Place}
 		}

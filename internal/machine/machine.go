@@ -94,9 +94,9 @@ type Op interface {
 	Apply(slot wire.Slot, wantReply bool, changes []Mutation) (Result, []Mutation)
 }
 
-// A Warmer is an Op whose commands need memory besides their keys'.
+// A Warmer is an Op whose commands need memory besides their keys', or a Quote.
 type Warmer interface {
-	// Warm starts to fetch that. The applier may call it shortly before Apply, between any two commands.
+	// Warm starts to fetch that. The applier may call it shortly before Apply, between any two commands, and the loop before Submit.
 	Warm()
 }
 
@@ -210,6 +210,8 @@ type Quote interface {
 	// the user's commands from this node, this one included. Later estimates allow for what
 	// the command may add to its keys, until Close.
 	Commit(inFlight int) []byte
+
+	// Close follows Commit, and is the quote's last use. It may come at once, unless the estimate or the inputs say NeedsClose.
 	Close()
 }
 

@@ -70,6 +70,7 @@ func (c *conn) accept(p *pending) {
 	if p.tagged {
 		c.sendReply(p)
 		c.discard(p)
+		p.recycle()
 		return
 	}
 	if p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown) && c.mustWait() {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -88,6 +89,9 @@ func (m *mailbox) collect(accept func(*pending)) {
 	m.mu.Unlock()
 	for i, p := range done {
 		done[i] = nil
+		if i+1 < len(done) {
+			cpucache.FetchValueToWrite(done[i+1])
+		}
 		accept(p)
 	}
 	m.spare = nil

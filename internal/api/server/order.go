@@ -113,6 +113,7 @@ func (p *pending) Reply() {
 	}
 	p.conn.sendReply(p)
 	p.conn.discard(p)
+	p.recycle()
 }
 
 // Alive implements sequence.Connection.

@@ -1,13 +1,12 @@
 package server
 
 import (
-	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/stock"
 )
 
 // This file makes a pipeline of writes cheap. It runs under the connection's lock.
@@ -27,27 +26,11 @@ type Submission struct {
 // A write stays here only while the connection takes the next, which it has already parsed.
 type outbox struct {
 	submissions []Submission
+	pendings    stock.Stock[pending]
 	isGathering bool
-	billed      int // of the connection's pendingBytes, to its share
-	room        []byte
+	billed      int           // of the connection's pendingBytes, to its share
+	head        [64]byte      // room for a kv.Draft
 	age         time.Duration // see ageOfRun
-}
-
-// encodingRooms has the buffers in which commands are encoded, before Meter gives each memory of its own.
-// They are kept apart by size, so that small commands keep no large one alive.
-var encodingRooms [8]sync.Pool
-
-// takeRoom returns no pool for a small command, which gets the connection's own room.
-func (o *outbox) takeRoom(words [][]byte) (room *[]byte, from *sync.Pool) {
-	class := bits.Len(uint(kv.WordsSize(words))) / 4
-	if class < 2 {
-		return &o.room, nil
-	}
-	from = &encodingRooms[class]
-	if room, _ = from.Get().(*[]byte); room == nil {
-		room = new([]byte)
-	}
-	return room, from
 }
 
 // ageOfRun is age, with one look at the clock for the writes that go together.
@@ -87,6 +70,7 @@ func (c *conn) addToOutbox(s Submission) {
 func (c *conn) handOver() {
 	o := &c.outbox
 	o.age = 0
+	o.pendings.Return(&sparePendings)
 	if o.billed != c.pendingBytes {
 		c.share.buffered.add(c.pendingBytes - o.billed)
 		o.billed = c.pendingBytes

@@ -17,6 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/stock"
 )
 
 const (
@@ -66,7 +67,6 @@ type backlog struct {
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
-// Each write allocates one, which takes 896 bytes while this has at most 888, and otherwise 1,024.
 type pending struct {
 	request
 	sequence.Place // unless it is tagged
@@ -105,6 +105,9 @@ type pending struct {
 	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
 	ended  atomic.Bool   // see doneOnce
 
+	backendsDone machine.Done // doneOnce, kept from one use to the next
+	hasTimer     bool         // see doneWithin
+
 	// The outcome is set by whoever has the command, and read once it is back.
 	reply   []byte // in RESP3
 	failure error  // from the backend
@@ -114,6 +117,20 @@ type pending struct {
 	isUnloaded     bool // its keys could not be fetched
 	isProbed       bool // a probe has its reply
 	hasBlocked     bool // it has waited for a later write
+}
+
+// sparePendings would otherwise be over half of a write's garbage.
+var sparePendings stock.Depot[pending]
+
+// recycle is the last use of a pending. The backend calls done exactly once, so it has let go of a write that has
+// its reply. Timers, watches and pops may still refer to theirs.
+func (p *pending) recycle() {
+	if p.is(kv.Write) && p.reply != nil && !p.hasTimer && !p.takesData && p.pop == nil && !p.command.IsTransaction() {
+		c, done := p.conn, p.backendsDone
+		*p = pending{}
+		p.backendsDone = done
+		c.outbox.pendings.Give(&sparePendings, p)
+	}
 }
 
 // postpone copies a request, and starts it or puts it in the queue.
@@ -171,18 +188,15 @@ func (c *conn) postpone(r *request) {
 }
 
 func (c *conn) keep(r *request) *pending {
-	p := &pending{conn: c, owner: c.owner, request: request{
-		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
-		status: r.status, watches: r.watches, unwatched: r.unwatched, mayInherit: r.mayInherit, heldMulti: r.heldMulti,
-	}}
-	p.user = r.user
-	p.warrant = warrant{c.pass, c.user}
-	p.locals = r.locals
+	p := c.outbox.pendings.Take(&sparePendings)
+	p.conn, p.owner, p.warrant = c, c.owner, warrant{c.pass, c.user}
+	p.request = *r
+	p.tag = bytes.Clone(r.tag)
+	p.all, p.args, p.keys, p.hashes = nil, nil, nil, nil // They point into the input.
+	p.sampled, p.cold, p.isLarge = false, false, false
 	if r.isTime() {
 		p.date.toTell = c.server.options.timeToTell(c.now())
 	}
-	p.borrows = r.borrows
-	p.account = r.account
 	p.flight = c.listening.depart()
 	p.Line = uint32(c.firstOwner.User())
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
@@ -243,41 +257,35 @@ func (c *conn) encode(p *pending, r *request) {
 			p.steps = p.locals.others
 		}
 	}
-	room, rooms := c.outbox.takeRoom(r.all)
-	if rooms != nil {
-		defer rooms.Put(room)
+	d, m := kv.Draft{Head: c.outbox.head[:0]}, c.server.options.Machine
+	if p.err = d.Begin(r.all, p.command, tie, date); p.err != nil {
+		return
 	}
-	if p.encoded, p.date.place, p.err = kv.AppendDated((*room)[:0], r.all, tie, date); p.err == nil {
-		*room = p.encoded
-	}
+	bodySize := d.BodySize()
+	p.date.place = kv.DatePlace(bodySize)
 	p.date.note(date, dating, now)
-	if p.once && p.is(kv.Write) {
-		p.encoded = c.claimOnce(p.encoded, r.all[1], p.isFinal())
+	switch {
+	case !p.is(kv.Write):
+	case p.once:
+		d.Head = c.claimOnce(d.Head, r.all[1], p.isFinal())
+	case p.command.UsesFence():
+		d.Head = c.owner.Claim(d.Head)
 	}
-	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
-		p.encoded = c.owner.Claim(p.encoded)
-	}
-	switch doubt := c.server.options.Machine.Doubt(date, dating, now); {
-	case p.err != nil:
+	switch doubt := m.Doubt(date, dating, now); {
 	case p.command.RunsScript(r.args):
-		p.encoded = kv.ForScripts(p.encoded, p.user, doubt)
+		d.Head = kv.ForScripts(d.Head, p.user, doubt)
 	case p.is(kv.Write), p.is(kv.Read):
-		p.encoded = kv.ForScripts(p.encoded, nil, doubt)
+		d.Head = kv.ForScripts(d.Head, nil, doubt)
 	case p.is(kv.Watch):
-		p.encoded = c.server.options.Machine.DateWatch(p.encoded, doubt)
+		d.Head = p.watches.From(c.watchSource(), p.watches.Watch(c.owner, m.DateWatch(d.Head, doubt)))
 	}
 	if p.is(kv.Write) {
-		p.encoded = c.server.options.Machine.WithSkew(p.encoded, date, &dating, now)
-		p.date.skewPlace = len(p.encoded)
-		p.encoded = c.forListeners(p.encoded, r)
-		p.encoded = c.server.options.Machine.WithUserName(p.encoded, p.owner, c.user)
+		d.Head = m.WithSkew(d.Head, date, &dating, now)
+		p.date.skewPlace = len(d.Head) + bodySize
+		d.Head = m.WithUserName(c.forListeners(d.Head, r), p.owner, c.user)
 	}
-	if p.is(kv.Watch) {
-		p.encoded = p.watches.From(c.watchSource(), p.watches.Watch(c.owner, p.encoded))
-	}
+	p.metered, p.encoded = d.Meter(p.owner, bodySize)
 	p.size += len(p.encoded)
-	p.metered = p.owner.Meter(p.encoded)
-	p.encoded = p.metered[len(p.metered)-len(p.encoded):]
 }
 
 func (p *pending) copyArgs(args [][]byte) {
@@ -376,8 +384,11 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	}
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
+	if p.backendsDone == nil {
+		p.backendsDone = p.doneOnce
+	}
 	if waited < briefWait {
-		c.addToOutbox(Submission{command, &p.Place, p.doneOnce})
+		c.addToOutbox(Submission{command, &p.Place, p.backendsDone})
 	} else {
 		c.addToOutbox(Submission{command, &p.Place, p.doneWithin(limit - waited)})
 	}
@@ -420,6 +431,7 @@ func (c *conn) timeForNextWrite() (limit time.Duration, found bool) {
 
 // doneWithin returns a done that calls itself with errTimeIsUp, unless it is called in time.
 func (p *pending) doneWithin(limit time.Duration) machine.Done {
+	p.hasTimer = true
 	timer := time.AfterFunc(limit, func() { p.doneOnce(nil, errTimeIsUp) })
 	return func(reply []byte, err error) {
 		timer.Stop()

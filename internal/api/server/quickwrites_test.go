@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -66,4 +67,23 @@ func TestAWorkerLeavesAWriteThatMustWaitForTheInbox(t *testing.T) {
 	level.Store(uint32(inbox.Clear))
 	n.carryOut(first)
 	client.expect("+OK")
+}
+
+// The INCR has waited for its turn, so the server's time is up before the backend's.
+func TestTheLateReplyToAWriteThatWasGivenUpAnswersNoOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := n.dial()
+		watch := n.beginOutage(c, "WATCH k; INCR a")
+		c.sync()
+		n.mono.Add(int64(longestWait))
+		n.carryOut(watch)
+		late := n.nextCall()
+		c.expect("+OK", "-UNKNOWN...")
+		c.send("INCRBY b 5")
+		next := n.nextCall()
+		n.carryOut(late)
+		n.carryOut(next)
+		c.expect(":5")
+	})
 }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
@@ -58,7 +57,7 @@ func CountKeys(count func(space machine.Space, from, to []byte) int64) (keys, ex
 // WordsSize returns the bytes that a command's words take in the log. They come last there, whatever forms are put before them.
 func WordsSize(args [][]byte) (size int) {
 	for _, arg := range args {
-		size += (bits.Len(uint(len(arg))|1)+6)/7 + len(arg)
+		size += fieldSize(len(arg))
 	}
 	return size
 }

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -77,13 +77,17 @@ var errUnreadable = errors.New("ERR unreadable command")
 // effect in their order. The time of its arrival is written in, so that all nodes
 // work out the same deadlines from it. An error's text is the reply for the client.
 func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
-	return AppendEncoded(nil, args, conn, now)
+	command, err := AppendEncoded(nil, args, conn, now)
+	return slices.Clip(command), err
 }
 
 // AppendEncoded is Encode into a buffer.
 func AppendEncoded(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
-	dst, _, err := AppendDated(dst, args, conn, now)
-	return dst, err
+	d := Draft{Head: dst}
+	if err := d.Begin(args, nil, conn, now); err != nil {
+		return nil, err
+	}
+	return d.appendBody(slices.Grow(d.Head, d.BodySize())), nil
 }
 
 // A DatePlace says where a command has its date, whatever is later put before it. It is zero if there is none.
@@ -96,46 +100,6 @@ func (p DatePlace) Redate(command []byte, date time.Duration) []byte {
 	return slices.Concat(command[:at], binary.AppendUvarint(nil, uint64(date.Milliseconds())), command[at+size:])
 }
 
-// AppendDated is AppendEncoded for a command that may have to be dated again.
-func AppendDated(dst []byte, args [][]byte, conn uint64, now wire.Time) ([]byte, DatePlace, error) {
-	all := args
-	token, args, err := CutOnce(all)
-	if err != nil {
-		return nil, 0, err
-	}
-	prefix := all[:len(all)-len(args)]
-	command, err := Resolve(args)
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case command.run == nil:
-		return append(dst, formBarrier), 0, nil
-	case command.IsKeptRead(prefix):
-	case command.Kind != Write:
-		token = nil
-	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
-		return nil, 0, errTooManyKeys
-	}
-	if token != nil {
-		token = once.AppendToken(make([]byte, 0, MaxTokenSize), prefix)
-	}
-	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
-	for _, arg := range args {
-		size += 3 + len(arg)
-	}
-	dst = slices.Grow(dst, size)
-	if token != nil {
-		dst = appendTick(dst, prefix)
-	}
-	if conn != 0 {
-		dst = appendNumber(dst, formTied, conn)
-	} else {
-		dst = append(dst, formClient)
-	}
-	whole := appendBody(dst, token, now.Wall.Milliseconds(), command.Name, args[1:])
-	return whole, DatePlace(len(whole) - len(dst)), nil
-}
-
 func appendBody(dst, token []byte, time int64, name string, operands [][]byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(max(time, 0)))
 	dst = appendField(appendField(dst, token), name)
@@ -144,6 +108,9 @@ func appendBody(dst, token []byte, time int64, name string, operands [][]byte) [
 	}
 	return dst
 }
+
+// prepend puts a form before a command or a Draft's Head, within its buffer if there is room.
+func prepend(command []byte, form ...byte) []byte { return slices.Insert(command, 0, form...) }
 
 // appendNumber is big-endian, so that keys made by it sort by their number.
 func appendNumber(dst []byte, prefix byte, n uint64) []byte {
@@ -157,6 +124,10 @@ func numberOf(b []byte) uint64 { return binary.BigEndian.Uint64(b[1:]) }
 func appendField[T string | []byte](dst []byte, field T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
 }
+
+func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+func fieldSize(length int) int { return varintSize(uint64(length)) + length }
 
 func cutField(b []byte) (field, rest []byte, ok bool) {
 	if len(b) > 0 && int(b[0]) < min(len(b), 0x80) { // as for most fields

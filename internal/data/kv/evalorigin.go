@@ -135,9 +135,8 @@ func ForScripts(command []byte, user *access.User, doubt time.Duration) []byte {
 
 func withScripting(command []byte, user *access.User, doubt time.Duration) []byte {
 	millis := (max(doubt, 0) + time.Millisecond - 1).Milliseconds()
-	longer := append(make([]byte, 0, 32+len(command)), formScripting)
-	longer = binary.AppendUvarint(longer, uint64(millis))
-	return append(appendField(longer, encodeRights(user)), command...)
+	form := binary.AppendUvarint(append(make([]byte, 0, 32), formScripting), uint64(millis))
+	return prepend(command, appendField(form, encodeRights(user))...)
 }
 
 // encodeRights begins with a right that no key can use, so that a user's rights are never empty.

@@ -24,10 +24,7 @@ var (
 // A final write uses its token even if it outgrows its allowance, unless it is deferred with all behind it. Its owner's
 // quota is judged by its origin, which can still refuse the writes behind it. So a quota can be overdrawn by the
 // writes that are in flight.
-func MakeFinal(command []byte) []byte {
-	final := make([]byte, 0, 1+len(command))
-	return append(append(final, formFinal), command...)
-}
+func MakeFinal(command []byte) []byte { return prepend(command, formFinal) }
 
 // cutFinal undoes MakeFinal. Neither the command nor what is left of it is empty.
 func cutFinal(command []byte) (final bool, rest []byte) {

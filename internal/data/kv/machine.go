@@ -25,6 +25,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/flat"
+	"github.com/perchdb/perch/internal/sys/stock"
 )
 
 // The first byte of a key in replica.Records.
@@ -142,6 +143,7 @@ type Machine struct {
 	// These belong to the loop.
 	_          cpu.CacheLinePad
 	loopParser parser
+	quotes     stock.Stock[quote]
 	growth     flat.Map[int] // what this node's writes in flight may add to each key
 	carried    flat.Map[int] // the sizes of the bulky inputs that those writes bring
 	peeked     []byte        // scratch

@@ -21,7 +21,7 @@ func (o Owner) Claim(command []byte) []byte {
 	if o == 0 {
 		return command
 	}
-	return append(appendNumber(make([]byte, 0, numberSize+len(command)), formOwned, uint64(o)), command...)
+	return prepend(command, appendNumber(make([]byte, 0, numberSize), formOwned, uint64(o))...)
 }
 
 // cutOwner undoes Claim. Neither the command nor what is left of it is empty.

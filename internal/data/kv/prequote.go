@@ -17,17 +17,16 @@ var blanks = sync.Pool{New: func() any {
 const maxEarlySize = 4 << 10
 
 // estimateEarly spares the loop the estimate of a command such as a plain SET, whose cost no state can change.
-func (q *quote) estimateEarly() {
+func (q *quote) estimateEarly(blank *Machine) {
 	if len(q.command) > maxEarlySize {
 		return
 	}
 	own := q.machine
-	q.machine = blanks.Get().(*Machine)
+	q.machine = blank
 	if q.parse(); q.op != nil && q.op.costsTheSameInAnyState() && !own.looksForOverdueKeys(q.op) {
 		q.early = q.Estimate(machine.Glance)
 	}
 	q.Shelve()
-	blanks.Put(q.machine)
 	q.machine = own
 }
 

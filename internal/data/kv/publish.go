@@ -70,8 +70,7 @@ func ForListeners(encoded []byte, command *Command, args [][]byte, writer uint64
 	if writer == 0 && counts == nil {
 		return encoded
 	}
-	longer := make([]byte, 0, numberSize+binary.MaxVarintLen32+len(counts)+len(encoded))
-	return append(appendField(appendNumber(longer, formNotifying, writer), counts), encoded...)
+	return prepend(encoded, appendField(appendNumber(make([]byte, 0, 32), formNotifying, writer), counts)...)
 }
 
 // cutNotifying undoes ForListeners. What is left of the command is empty only if it is unreadable.

@@ -10,7 +10,9 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/contention"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/flat"
+	"github.com/perchdb/perch/internal/sys/stock"
 )
 
 // A client's command in the log begins with
@@ -45,10 +47,12 @@ func (o Owner) User() admission.User { return admission.User(o) }
 func (o Owner) Meter(command []byte) []byte { return meterFor(o.User(), command) }
 
 func meterFor(user admission.User, command []byte) []byte {
-	metered := append(make([]byte, 0, meterSize+len(command)), formMetered)
-	metered = binary.BigEndian.AppendUint32(metered, uint32(user))
-	metered = binary.BigEndian.AppendUint16(metered, math.MaxUint16)
-	return append(metered, command...)
+	return append(appendMeter(make([]byte, 0, meterSize+len(command)), user), command...)
+}
+
+func appendMeter(dst []byte, user admission.User) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, formMetered), uint32(user))
+	return binary.BigEndian.AppendUint16(dst, math.MaxUint16)
 }
 
 func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
@@ -155,15 +159,23 @@ type growth struct {
 	bytes int
 }
 
+var spareQuotes stock.Depot[quote]
+
 // Quote implements machine.Machine. A command that has not been through Meter is user zero's.
 func (m *Machine) Quote(command []byte) machine.Quote {
 	if !isMetered(command) {
 		command = Owner(0).Meter(command)
 	}
-	q := &quote{machine: m, command: command, wantsAll: binary.BigEndian.Uint16(command[5:]) == 0}
-	q.estimateEarly()
+	blank := blanks.Get().(*Machine)
+	q := blank.quotes.Take(&spareQuotes)
+	q.machine, q.command, q.wantsAll = m, command, binary.BigEndian.Uint16(command[5:]) == 0
+	q.estimateEarly(blank)
+	blanks.Put(blank)
 	return q
 }
+
+// Warm implements machine.Warmer.
+func (q *quote) Warm() { cpucache.FetchValueToWrite(q) }
 
 func (q *quote) User() admission.User { return meteredUser(q.command) }
 
@@ -266,6 +278,12 @@ func (q *quote) Close() {
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, -g.bytes)
 	}
+	m, growth := q.machine, q.growth
+	*q = quote{}
+	if cap(growth) <= maxSharingKeys {
+		q.growth = growth[:0]
+	}
+	m.quotes.Give(&spareQuotes, q)
 }
 
 func addGrowth(byHash *flat.Map[int], hash uint64, bytes int) {

@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
@@ -28,7 +27,7 @@ func (s statedSkew) duration() calendar.Skew {
 
 func (m *Machine) statesSkew() bool { return m.Level() >= version.StatedSkew }
 
-// WithSkew adds to a write after ForScripts, within its buffer if there is room. Any goroutine may call it.
+// WithSkew adds to a write after ForScripts. Any goroutine may call it.
 func (m *Machine) WithSkew(command []byte, date wire.Time, dating *calendar.Dating, now wire.Time) []byte {
 	if date.Wall == 0 || len(command) == 0 || !m.statesSkew() {
 		return command
@@ -41,7 +40,7 @@ func (m *Machine) WithSkew(command []byte, date wire.Time, dating *calendar.Dati
 	for _, side := range []time.Duration{skew.Ahead, skew.Behind} {
 		stated = binary.BigEndian.AppendUint16(stated, uint16(min(side.Milliseconds(), math.MaxUint16)))
 	}
-	return slices.Insert(command, 0, stated...)
+	return prepend(command, stated...)
 }
 
 // cutSkew undoes WithSkew. What is left is empty if the command is unreadable.

@@ -43,7 +43,7 @@ func (m *Machine) WithUserName(command []byte, owner Owner, user *access.User) [
 	if _, found := m.UserName(owner.User()); found {
 		return command
 	}
-	return append(appendField([]byte{formNamed}, user.Name), command...)
+	return prepend(command, appendField([]byte{formNamed}, user.Name)...)
 }
 
 // cutUserName undoes WithUserName. The command is not empty, and what is left of it is empty only if it is unreadable.

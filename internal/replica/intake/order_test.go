@@ -32,6 +32,7 @@ func (*quote) User() machine.User           { return 0 }
 func (*quote) AwaitsExpiry(bool) bool       { return false }
 func (*quote) Footprint() machine.Footprint { return machine.Footprint{} }
 func (*quote) Commit(int) []byte            { return nil }
+func (*quote) Close()                       {}
 func (*quote) FitTo(machine.Room)           {}
 func (*quote) Shelve()                      {}
 

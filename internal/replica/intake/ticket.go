@@ -71,7 +71,11 @@ type Step struct {
 
 // Commit returns the command with its allowance. The caller releases the Claim once the command has run, or has been refused.
 func (s *Step) Commit() (command []byte, claim Claim) {
-	return s.Quote.Commit(s.claim.account.Reserve(s.claim.reserved)), s.claim
+	command = s.Quote.Commit(s.claim.account.Reserve(s.claim.reserved))
+	if s.claim.quote == nil && !s.IsRead {
+		s.Quote.Close() // while the processor's cache still has it
+	}
+	return command, s.claim
 }
 
 // DoneElsewhere returns what must be called with the answer to a read that is committed. No slot may bill its work, so that does.

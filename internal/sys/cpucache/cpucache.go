@@ -24,6 +24,14 @@ func FetchToWrite[T any](s []T) {
 // FetchValueToWrite is FetchToWrite for one value.
 func FetchValueToWrite[T any](p *T) { fetchToWrite(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// FetchNextAllocation is for a small slice that has just been made. The next of its size usually lies right behind it.
+func FetchNextAllocation(s []byte) {
+	const small = 512
+	if cap(s) > 0 && cap(s) <= small {
+		fetchToWrite(unsafe.Pointer(unsafe.SliceData(s)), 3*uintptr(cap(s)))
+	}
+}
+
 const lineSize = 64
 
 // A Burst gathers memory that will change, to ask for all of it at once. The zero Burst is empty.

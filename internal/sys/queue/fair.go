@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // Fair is like Queue, for producers that may crowd each other out. It has a line for each
@@ -12,6 +14,9 @@ import (
 // A key may hold as much as is left free of twice the limit. So one key can have the limit,
 // a second then has room for half of it, and a key that holds little is refused last.
 type Fair[K comparable, T any] struct {
+	// Warm, if set, gets a value shortly before Serve offers it, to fetch the memory that it points to.
+	Warm func(*T)
+
 	limit int
 	bell  Bell
 
@@ -93,7 +98,7 @@ func (q *Fair[K, T]) Serve(budget int, take func(*T) (taken bool)) (size int) {
 		l := q.turns[stopped]
 		items := l.items[l.head:] // Producers only append.
 		q.mu.Unlock()
-		count, taken := serve(items, min(part, budget-size), take)
+		count, taken := serve(items, min(part, budget-size), q.Warm, take)
 		q.mu.Lock()
 		if count == 0 {
 			stopped++
@@ -110,8 +115,17 @@ func (q *Fair[K, T]) Serve(budget int, take func(*T) (taken bool)) (size int) {
 	return size
 }
 
-func serve[T any](items []item[T], budget int, take func(*T) bool) (count, size int) {
-	for count < len(items) && size < budget && take(&items[count].value) {
+const warmAhead = 2
+
+func serve[T any](items []item[T], budget int, warm func(*T), take func(*T) bool) (count, size int) {
+	for count < len(items) && size < budget {
+		if next := count + warmAhead; warm != nil && next < len(items) {
+			cpucache.Fetch(items[next+1 : min(next+2, len(items))])
+			warm(&items[next].value)
+		}
+		if !take(&items[count].value) {
+			break
+		}
 		size += items[count].size
 		count++
 	}

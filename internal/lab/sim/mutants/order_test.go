@@ -41,6 +41,9 @@ func init() {
 		{"transaction/held_multi_never_fails", "server.TestAHeldMultiIsAnsweredWithOK", unitTest, []patch{
 			{"server.pending.Reply", `p.failure = nil`, ``},
 		}},
+		{"order/a_write_that_was_given_up_keeps_its_pending", "server.TestTheLateReplyToAWriteThatWasGivenUpAnswersNoOther", unitTest, []patch{
+			{"server.pending.recycle", `p.reply != nil && !p.hasTimer`, `true`},
+		}},
 		{"transaction/only_watched_exec", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
 			{"server.conn.exec", `r.unwatched = guard == redisconn.Unwatched`, `r.unwatched = guard == redisconn.Unwatched; defer func() { r.unwatched = false }()`},
 		}},
