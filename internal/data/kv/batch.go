@@ -70,6 +70,7 @@ type batchOp struct {
 	machine   *Machine
 	footprint machine.Footprint
 	tokens    batchTokens
+	window    windowWarmth
 
 	rest  batch.Cursor
 	begun bool
@@ -81,11 +82,15 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	b := &batchOp{machine: m, rest: commands}
 	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count), Quick: true}
 	b.footprint.Sizes = make([]uint16, 0, count)
+	isSpreading := m.window.View() != nil
 	for commands.More() {
 		parsed := m.parse(commands.Next())
 		b.hasUnreadable = b.hasUnreadable || opOf(parsed) == nil
 		b.include(parsed)
 		b.tokens.note(parsed, count)
+		if isSpreading {
+			b.window.note(opOf(parsed))
+		}
 		m.loopParser.recycle(parsed)
 	}
 	return b
@@ -119,7 +124,10 @@ func guessRecordSize(o *op) uint16 {
 
 func (b *batchOp) Footprint() machine.Footprint { return b.footprint }
 
-func (b *batchOp) Warm() { b.machine.retries.Warm(b.tokens.all) }
+func (b *batchOp) Warm() {
+	b.machine.retries.Warm(b.tokens.all)
+	b.window.begin(&b.machine.window, b.footprint.Hashes)
+}
 
 // AppendLoads lets the op of a command that has loads go with them, since they point into it.
 func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
@@ -140,10 +148,10 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 	} else {
 		m.beginBatch(slot)
 		m.batch.isShared = true
-		if m.window.IsOn() {
-			m.window.Warm(b.footprint.Hashes)
-		}
 		b.begun = true
+	}
+	if m.window.IsOn() {
+		b.window.advance(&m.window, b.footprint.Hashes)
 	}
 	m.applierParser.isChecked = !b.hasUnreadable
 	next := m.applierParser.parseSingle(b.rest.Next())
@@ -151,6 +159,7 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 	b.tokens.attach(next.staged)
 	changes = next.apply(&result, wantReply, changes)
 	m.applierParser.recycle(next.staged)
+	b.window.used += result.Keys
 	result.More = b.rest.More()
 	if !result.More {
 		changes = m.endBatch(changes)

@@ -3,10 +3,12 @@ package window
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/flat"
 )
 
@@ -46,6 +48,36 @@ type half struct {
 	index  [1 << shardBits]flat.Map[int] // by hash, the place of the last entry
 	twins  map[string]int                // likewise, for keys whose hash another has taken since
 	bulky  map[string][]byte             // Its records never change.
+
+	spareBlocks [][]byte
+}
+
+// successor returns an empty half with the memory of one that is dropped, if it will probably reach about the same size.
+// To grow each half anew would rehash every key twice, and leave 250 bytes of garbage for each write.
+func (h *half) successor(likelySize int) *half {
+	next := new(half)
+	if h.size > 2*likelySize {
+		return next
+	}
+	next.index, next.marks = h.index, h.marks[:0]
+	for i := range next.index {
+		next.index[i].Clear()
+	}
+	next.spareBlocks = slices.DeleteFunc(h.blocks, func(block []byte) bool { return cap(block) < 1<<blockBits })
+	return next
+}
+
+// memory is about what the half keeps alive.
+func (h *half) memory() int { return h.size + len(h.spareBlocks)<<blockBits }
+
+func (h *half) nextBlock() []byte {
+	last := len(h.spareBlocks) - 1
+	if last < 0 {
+		return make([]byte, 0, min(4*h.size, 1<<blockBits))
+	}
+	block := h.spareBlocks[last]
+	h.spareBlocks[last], h.spareBlocks = nil, h.spareBlocks[:last]
+	return block[:0]
 }
 
 func appendEntry(dst, key, record []byte) []byte {
@@ -101,11 +133,15 @@ func (h *half) find(key []byte, hash uint64) (record []byte, found bool) {
 func (h *half) add(entry []byte, hash uint64) {
 	h.size += costOfEntry + len(entry)
 	if n := len(h.blocks); n == 0 || len(entry) > cap(h.blocks[n-1])-len(h.blocks[n-1]) {
-		h.blocks = append(h.blocks, make([]byte, 0, min(4*h.size, 1<<blockBits)))
+		h.blocks = append(h.blocks, h.nextBlock())
 	}
 	block := &h.blocks[len(h.blocks)-1]
 	place := len(h.blocks)<<blockBits | len(*block)
 	*block = append(*block, entry...)
+	const ahead = 512
+	if end := len(*block) + ahead; end <= cap(*block) {
+		cpucache.FetchToWrite((*block)[max(end-len(entry), 0):end])
+	}
 	if old := h.indexOf(hash).Put(hash, place); old != 0 && !bytes.Equal(h.keyAt(old), h.keyAt(place)) {
 		if h.twins == nil {
 			h.twins = map[string]int{}

@@ -24,7 +24,7 @@ type View struct {
 func (w *Window) View() *View { return w.view.Load() }
 
 func (w *Window) publish(slot wire.Slot, room int) {
-	w.view.Store(&View{w.Spreading, Mark{slot, uint32(w.digest)}, w.halfSize(room), w.older.size + w.newer.size, w.hints, w.salt()})
+	w.view.Store(&View{w.Spreading, Mark{slot, uint32(w.digest)}, w.halfSize(room), w.older.memory() + w.newer.memory(), w.hints, w.salt()})
 }
 
 // Holds guesses whether the newer half has a key whose record is worth leaving out of the log, and that record's size.

@@ -29,6 +29,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 // A Mark names the spread keys' values after a slot that changed the window. Its digest covers every change since the
@@ -50,6 +51,7 @@ type Window struct {
 	isRestated bool     // it has changed the header
 	dropsFrom  uint64   // the first half that it has dropped, or zero
 
+	burst cpucache.Burst
 	hints *hints
 	view  atomic.Pointer[View]
 }
@@ -113,12 +115,27 @@ func (w *Window) Covers(mark Mark) bool {
 	return h.lastFound < len(h.marks) && h.marks[h.lastFound] == mark
 }
 
-// Warm starts to fetch the memory that a Find or a Put of some keys will touch.
-func (w *Window) Warm(hashes []uint64) {
-	for _, hash := range hashes {
-		w.newer.indexOf(hash).Warm(hash)
-		w.older.indexOf(hash).Warm(hash)
+// WarmIndex starts to fetch what a Put of some keys touches first, and a Find of some others.
+func (w *Window) WarmIndex(written, read []uint64) {
+	for _, hash := range written {
+		w.newer.indexOf(hash).Warm(&w.burst, hash)
 	}
+	for _, hash := range read {
+		w.older.indexOf(hash).Warm(&w.burst, hash)
+	}
+	w.burst.Fetch()
+}
+
+// WarmEntries comes a while later, and asks for the entries that those Puts will replace.
+func (w *Window) WarmEntries(written []uint64) {
+	const usualKey = 32
+	for _, hash := range written {
+		if place := w.newer.indexOf(hash).Get(hash); place != 0 {
+			entry := w.newer.at(place)
+			cpucache.Add(&w.burst, entry[:min(len(entry), usualKey)])
+		}
+	}
+	w.burst.Fetch()
 }
 
 // Put copies a key's new record, which is empty if the key was deleted.
@@ -154,7 +171,7 @@ func (w *Window) Seal(changes []machine.Mutation, slot wire.Slot, room int, buff
 		w.dropsFrom, w.isRestated = cmp.Or(w.dropsFrom, w.Number-1), true
 		w.Start, w.Boundary = w.Boundary, uint64(slot)
 		w.Number++
-		w.older, w.newer = w.newer, new(half)
+		w.older, w.newer = w.newer, w.older.successor(w.newer.size)
 	}
 	w.publish(slot, room)
 	return w.saveHeader(changes)

@@ -5,7 +5,8 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
-	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 const minCells = 8
@@ -51,11 +52,21 @@ func (m *Map[V]) find(key uint64) int {
 	return i
 }
 
-// Warm starts to fetch a key's memory. Call it for many keys, and then use them.
-func (m *Map[V]) Warm(key uint64) {
-	if m.count > 0 {
-		atomic.LoadUint64(&m.cells[m.home(key)].key) // a plain load would be optimized away
+// Warm adds a key's memory to a burst. Call it for many keys, fetch that, and use them later.
+func (m *Map[V]) Warm(burst *cpucache.Burst, key uint64) {
+	if len(m.cells) > 0 {
+		home := m.home(key)
+		cpucache.Add(burst, m.cells[home:min(home+2, len(m.cells))])
 	}
+}
+
+// Clear empties the map. It keeps its memory if most of that was needed.
+func (m *Map[V]) Clear() {
+	if m.count < len(m.cells)/8 {
+		m.cells = nil
+	}
+	clear(m.cells)
+	m.count = 0
 }
 
 // Get returns the value of a key.

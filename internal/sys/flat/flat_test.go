@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 func TestAgainstGoMap(t *testing.T) {
@@ -13,7 +15,7 @@ func TestAgainstGoMap(t *testing.T) {
 	for _, putsInHundred := range []int{90, 0, 50, 1} { // it grows and shrinks
 		for range 200_000 {
 			key, value := rng.Uint64N(5000), 1+rng.IntN(2)
-			m.Warm(key)
+			m.Warm(new(cpucache.Burst), key)
 			want := model[key]
 			if rng.IntN(100) < putsInHundred {
 				if model[key] = value; m.Put(key, value) != want {
