@@ -17,6 +17,9 @@ func (c *Client) Recall(dst []byte, words [][]byte) (_ []byte, isHit bool) {
 	return c.cache.Answer(dst, c.version(), words)
 }
 
+// SkipCache is for a command that Recall has just missed. It goes to a node, whose reply may still fill the cache.
+func (c *Command) SkipCache() { c.hasMissed = true }
+
 // A Foresight is what the cache expects of a read whose turn has not come.
 // Either Recall or Forgo must follow, so that the read is counted once, as a hit or a miss.
 type Foresight struct {

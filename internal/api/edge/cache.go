@@ -27,7 +27,7 @@ func (c *conn) takeHit(w *words) bool {
 		return false
 	}
 	hits, isHit := c.upstream.Recall(c.hits, w.args)
-	if !isHit {
+	if w.hasMissed = !isHit; !isHit {
 		return false
 	}
 	if size := len(hits) - len(c.hits); size > allowance && !c.edge.memory.hasRoom(size) {
@@ -72,14 +72,13 @@ func (c *conn) sendHits() {
 type cachedRead request
 
 func (r *cachedRead) Foresee() relay.Outlook {
-	foresight := r.upstream.Foresee(client.Spelled(r.relayed.Wire, true))
-	if !foresight.IsCached && !foresight.IsFetchable {
-		return relay.Uncached
-	}
-	if r.foresight = new(foresight); foresight.IsCached {
+	switch r.foresight = r.upstream.Foresee(client.Spelled(r.relayed.Wire, true)); {
+	case r.foresight.IsCached:
 		return relay.Cached
+	case r.foresight.IsFetchable:
+		return relay.Fetchable
 	}
-	return relay.Fetchable
+	return relay.Uncached
 }
 
 func (r *cachedRead) Fetch() {
@@ -104,11 +103,7 @@ func (r *cachedRead) Recall() []byte {
 	return reply
 }
 
-func (r *cachedRead) Forgo() {
-	if r.foresight != nil {
-		r.foresight.Forgo()
-	}
-}
+func (r *cachedRead) Forgo() { r.foresight.Forgo() }
 
 // leave hands a request to the Go client.
 func (r *request) leave() {
@@ -118,10 +113,13 @@ func (r *request) leave() {
 	switch alive := r.conn.alive; {
 	case r.isFetched:
 		r.foresight.Fetch(alive, (*cachedRead)(r))
-	case r.foresight != nil:
+	case r.foresight.IsFetchable:
 		r.foresight.Fetch(r.limitIfDelayed(alive), r)
 	default:
 		command := client.Spelled(r.relayed.Wire, !r.writes)
+		if r.hasMissed {
+			command.SkipCache()
+		}
 		r.upstream.Queue(r.limitIfDelayed(alive), &command, r)
 	}
 }

@@ -33,6 +33,9 @@ const (
 	// The goroutine that has a command or a reply also sends it, while fewer reads than this are with the nodes.
 	// So many take about as long to send as another thread takes to wake. More share packets, and are spread over the cores.
 	fewReads = 4
+
+	// A read's reply shares no packet, so it is left to another goroutine only where the replies behind it would wait for 0.2 ms.
+	manyReads = 64
 )
 
 // A conn is one application's connection.
@@ -110,6 +113,7 @@ type conn struct {
 	// These wait for mu to be let go.
 	hits      []byte           // replies from the cache, for the outbox
 	unqueued  *request         // for the Go client; a list, newest first
+	spent     *request         // to be used again; a list
 	unflushed []*outbox.Outbox // of lines
 }
 
@@ -208,14 +212,17 @@ func (c *conn) renewInput() {
 }
 
 // visit does some work under the lock, unless the connection has ended. It waits for no socket.
-func (c *conn) visit(work func()) {
+func (c *conn) visit(work func()) { c.visitAndSend(fewReads, work) }
+
+// visitAndSend is visit. It sends the client's last reply itself while fewer than so many reads are with the nodes.
+func (c *conn) visitAndSend(reads int64, work func()) {
 	c.mu.Lock()
 	if c.Alive() {
 		work()
 	}
 	d := c.leave()
 	d.sendToNodesAside()
-	if d.isLast && d.isCalm {
+	if d.isLast && d.readsAway < reads {
 		c.out.FlushAtOnce()
 	} else {
 		c.out.FlushAside()
@@ -267,8 +274,8 @@ func (c *conn) mayRunAhead() bool { return c.out.Size() < maxUnsent && c.edge.me
 type departure struct {
 	upstreams [2]*upstream // either may be nil
 	lines     []*outbox.Outbox
-	isCalm    bool // see fewReads
-	isLast    bool // the client is owed no more replies, so none could join those in its outbox
+	readsAway int64 // see fewReads
+	isLast    bool  // the client is owed no more replies, so none could join those in its outbox
 }
 
 // leave lets go of the lock.
@@ -282,10 +289,14 @@ func (c *conn) leave() departure {
 	}
 	clear(c.borrowers)
 	c.lent, c.borrowers = nil, c.borrowers[:0]
+	for c.spent != nil {
+		r := c.spent
+		c.spent = r.next
+		r.recycle()
+	}
 	c.bill()
 	c.lane.publish()
-	d := departure{lines: c.unflushed, isLast: c.pending == 0}
-	d.isCalm = c.edge.readsAway.Load() < fewReads
+	d := departure{lines: c.unflushed, isLast: c.pending == 0, readsAway: c.edge.readsAway.Load()}
 	unqueued := c.unqueued
 	if unqueued != nil {
 		d.upstreams = [2]*upstream{c.upstream, c.tagging}
@@ -296,7 +307,9 @@ func (c *conn) leave() departure {
 	c.changed.Signal()
 	c.mu.Unlock()
 
-	for r := reverse(unqueued); r != nil; r = r.next {
+	for next := reverse(unqueued); next != nil; {
+		r := next
+		next = r.next // Its reply may come at once, and another command then has it.
 		r.leave()
 	}
 	return d
@@ -322,7 +335,7 @@ func (d departure) flushUpstreams() {
 	for _, u := range d.upstreams {
 		switch {
 		case u == nil:
-		case d.isCalm:
+		case d.readsAway < fewReads:
 			u.FlushHere()
 		default:
 			u.Flush()

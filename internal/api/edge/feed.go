@@ -17,6 +17,9 @@ import (
 // A feed sends names to a node so many at a time, which keeps each request within a node's limits.
 const namesPerRequest = 512
 
+// A feed keeps room for so many messages.
+const keptPushes = 32
+
 // maxUnmarked bounds the messages of one command, each of which comes once for every pattern that it matches.
 const maxUnmarked = notify.MaxQueued
 
@@ -371,7 +374,10 @@ func (f *feed) hold(p notify.Push) bool {
 func (f *feed) dropUnmarked() {
 	f.conn.edge.unmarked.Add(-int64(f.held))
 	f.held = 0
-	f.unmarked = nil
+	clear(f.unmarked)
+	if f.unmarked = f.unmarked[:0]; cap(f.unmarked) > keptPushes {
+		f.unmarked = nil
+	}
 }
 
 func (f *feed) mark(position uint64) {

@@ -114,7 +114,7 @@ func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket ne
 			if u.LogChanges() != ln.LogChanges() {
 				return errOtherLog
 			}
-			words = nil // They would keep a large buffer after its refund.
+			clear(words[:cap(words)]) // They would keep a large buffer after its refund.
 			err = readMore(ctx, in, socket)
 		}
 		if err != nil {

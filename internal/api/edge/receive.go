@@ -195,7 +195,6 @@ func (g guest) Receive() bool {
 func (g guest) Send() {
 	g.guestly.sendToNodesAside()
 	g.out.FlushHurried(g.lender)
-	g.out.FlushAside() // whatever came meanwhile
 }
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who does not read.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -42,7 +44,7 @@ type request struct {
 	conn     *conn
 	upstream *upstream
 	lane     *lane    // nil if it needs no relay
-	next     *request // see conn.unqueued
+	next     *request // in conn.unqueued or conn.spent
 	header   []byte   // of its reply, if it is tagged
 	size     int      // as charged
 
@@ -55,6 +57,8 @@ type request struct {
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
 
+	isPlain   bool // only its relay and its sequence.Queue keep it
+	hasMissed bool // in the cache
 	isDelayed bool // it has waited for its Go client, or for memory
 
 	mayBeRetried bool // a stop has refused it, and will run no later write of its connection
@@ -62,7 +66,7 @@ type request struct {
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
 	held   []byte
 
-	foresight *client.Foresight // nil unless its relay expects something of the cache
+	foresight client.Foresight // zero unless its relay has asked
 	isFetched bool
 
 	pop        *blockedPop // nil unless it may take several attempts
@@ -77,8 +81,23 @@ type request struct {
 	flight *notify.Flight // nil unless its keys are tracked
 }
 
+// spareRequests are zero, but for the room of their Wire. A fresh one costs a dozen cache misses, and its share of a collection.
+var spareRequests = sync.Pool{New: func() any { return new(request) }}
+
+// recycle is for a request that nothing can reach any more.
+func (r *request) recycle() {
+	wire := r.relayed.Wire[:0]
+	if kind := r.relayed.Kind; kind == relay.Multi || kind == relay.Step || cap(wire) > smallReply {
+		wire = nil
+	}
+	*r = request{}
+	r.relayed.Wire = wire
+	spareRequests.Put(r)
+}
+
 func (c *conn) newRequest(w *words) *request {
-	r := &request{conn: c, upstream: c.upstream, arrivedAt: c.arrivedAt, flight: c.listening.depart()}
+	r := spareRequests.Get().(*request)
+	r.conn, r.upstream, r.arrivedAt, r.flight = c, c.upstream, c.arrivedAt, c.listening.depart()
 	if w.tag != nil {
 		r.header = resp.AppendBulk(resp.AppendArray(nil, 2), w.tag)
 		c.tagged++
@@ -93,7 +112,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r := c.newRequest(w)
 	c.listening.noteRelayed()
 	r.writes = command.Kind.Writes()
-	r.hasToken = len(w.once) > 0
+	r.hasToken, r.hasMissed = len(w.once) > 0, w.hasMissed
 	r.isScan = command.Slow && w.is("SCAN")
 	r.isTime = w.is("TIME")
 	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
@@ -106,7 +125,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	if command.Kind == relay.Read && command.Taggable && !r.isTime && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)
 	}
-	command.Wire, command.Number = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
+	command.Wire, command.Number = c.spell(slices.Grow(r.relayed.Wire, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
 	if command.Kind == relay.Write {
 		c.notePop(r, w)
@@ -164,7 +183,9 @@ func (r *request) Abort(sequence.Cause) {
 
 // Handle takes the Go client's outcome for a command that went alone, or is tagged.
 func (r *request) Handle(reply client.Reply, err error) {
+	reads := int64(fewReads)
 	if !r.writes {
+		reads = manyReads
 		r.conn.edge.readsAway.Add(-1)
 	}
 	if r.header != nil && r.isPopInDoubt(err) {
@@ -174,7 +195,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 	if r.header != nil {
 		defer r.releaseNumber(r.relayed.Number, err)
 	}
-	r.conn.visit(func() {
+	r.conn.visitAndSend(reads, func() {
 		if err == nil && r.waitsForRoom(len(reply.Raw)) {
 			return
 		}
@@ -376,6 +397,9 @@ func (r *request) Reply() {
 	if c.blockedBy == r {
 		c.blockedBy = nil
 		c.pipeline.endWaits()
+	}
+	if r.isPlain && r.relayed.IsOver() {
+		r.next, c.spent = c.spent, r
 	}
 	if r.header == nil {
 		return

@@ -68,8 +68,9 @@ type words struct {
 	once [][]byte // the words from ONCE up to the command; may be empty
 	args [][]byte // without either prefix
 
-	route route
-	err   error // why it is rejected; args is then whatever could be read, and may be empty
+	route     route
+	hasMissed bool  // in the cache
+	err       error // why it is rejected; args is then whatever could be read, and may be empty
 }
 
 // split takes a command, or the start of one that could not be parsed.

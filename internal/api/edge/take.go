@@ -93,6 +93,7 @@ func (c *conn) describe(w *words) relay.Command {
 func (c *conn) addInOrder(r *request) {
 	action := c.admit(r)
 	r.relayed.IsHeld = action != drain.Start
+	r.isPlain = !r.isHeld && r.pop == nil && r.undo == nil
 	r.lane = c.lane
 	r.Kind = sequence.Relayed
 	if r.writes {

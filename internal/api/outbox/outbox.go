@@ -20,6 +20,9 @@ const Allowance = 16 << 10
 // chunkSize is how much is written at a time, so that a slow reader can be told from one that does not read.
 const chunkSize = 128 << 10
 
+// Memory is counted in whole units of this size. All cores share the count, and most packets then leave it alone.
+const countedUnit = 4 << 10
+
 // An Outbox is what is yet to be written to a socket.
 //
 // It has no goroutine. Whoever has added to it flushes it, unless another is doing so
@@ -41,6 +44,7 @@ type Outbox struct {
 	isUrged      bool      // see FlushUnlessUrged
 	held         []byte    // comes behind data, but must wait; nil unless Hold has been called
 
+	counted  int       // see recount
 	finished int       // bytes, ever, whose writing has ended
 	receipts []receipt // in the order of their bytes
 }
@@ -78,7 +82,7 @@ func (o *Outbox) AddParcel(p Parcel, parts ...[]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.add(parts)
-	o.receipts = append(o.receipts, receipt{p, o.finished + o.inFlight + o.unsent() + len(o.held)})
+	o.receipts = append(o.receipts, receipt{p, o.finished + o.size()})
 }
 
 // AbandonParcels gives up those that have not been delivered. It must come after Seal.
@@ -121,7 +125,15 @@ func (o *Outbox) add(parts [][]byte) {
 	for _, part := range parts {
 		*to = append(*to, part...)
 	}
-	o.count(size)
+	o.recount()
+}
+
+// recount follows each change of the size.
+func (o *Outbox) recount() {
+	if bytes := o.size() / countedUnit * countedUnit; bytes != o.counted {
+		o.count(bytes - o.counted)
+		o.counted = bytes
+	}
 }
 
 // Hold keeps what is added from now on from the socket, until Resume or DropHeld.
@@ -142,8 +154,8 @@ func (o *Outbox) Resume() {
 func (o *Outbox) DropHeld() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.count(-len(o.held))
 	o.held = nil
+	o.recount()
 }
 
 // AddRead is Add for a large reply to a read. If nothing waits, what the socket has room for goes there uncopied.
@@ -162,7 +174,7 @@ func (o *Outbox) AddRead(header, reply []byte) {
 	o.backlog.Add(append(o.data, header...))
 	o.backlog.AddRead(bytes.Clone(reply))
 	o.data = nil
-	o.count(len(header) + len(reply))
+	o.recount()
 }
 
 // Shorten puts an error in place of the large replies to reads that have not begun to leave. It reports whether there were any.
@@ -176,7 +188,7 @@ func (o *Outbox) Shorten(failure []byte) bool {
 			}
 		}
 	})
-	o.count(-saved)
+	o.recount()
 	o.written.Broadcast()
 	return saved > 0
 }
@@ -184,11 +196,13 @@ func (o *Outbox) Shorten(failure []byte) bool {
 // unsent is for a holder of the lock. It leaves out what is being written.
 func (o *Outbox) unsent() int { return o.backlog.Len() + len(o.data) }
 
+func (o *Outbox) size() int { return len(o.held) + o.unsent() + o.inFlight }
+
 // Size returns how many bytes are yet to be written.
 func (o *Outbox) Size() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.held) + o.unsent() + o.inFlight
+	return o.size()
 }
 
 // HasDelivered reports whether the socket has taken all that was added, and that was at least so many bytes.
@@ -206,7 +220,7 @@ func (o *Outbox) Flush() {
 	for o.inFlight > 0 && o.unsent() > Allowance {
 		o.written.Wait()
 	}
-	for o.inFlight == 0 && o.unsent() > 0 {
+	for o.needsWriter() {
 		o.write()
 	}
 }
@@ -215,35 +229,43 @@ func (o *Outbox) Flush() {
 func (o *Outbox) FlushAside() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && o.unsent() > 0 {
+	o.flushAside()
+}
+
+func (o *Outbox) flushAside() {
+	if o.needsWriter() {
 		go o.Flush()
 	}
 }
+
+func (o *Outbox) needsWriter() bool { return o.inFlight == 0 && o.unsent() > 0 }
 
 // FlushAtOnce is FlushAside, but itself writes what the socket has room for.
 func (o *Outbox) FlushAtOnce() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight > 0 || o.unsent() == 0 {
+	o.tryWrite()
+	o.flushAside()
+}
+
+// tryWrite keeps the lock, and never waits.
+func (o *Outbox) tryWrite() {
+	if !o.needsWriter() || o.backlog.Len() > 0 {
 		return
 	}
-	if o.backlog.Len() > 0 {
-		go o.Flush()
+	n := poll.TryWrite(o.socket, o.data)
+	if n == 0 {
 		return
 	}
-	if n := poll.TryWrite(o.socket, o.data); n > 0 {
-		o.count(-n)
-		o.noteWritten(o.finished, n)
-		o.finished += n
-		o.data = slices.Delete(o.data, 0, n)
-		o.written.Broadcast()
-	}
-	if len(o.data) > 0 {
-		go o.Flush()
-	} else if cap(o.data) > Allowance {
+	o.noteWritten(o.finished, n)
+	o.finished += n
+	o.data = o.data[:copy(o.data, o.data[n:])]
+	if len(o.data) == 0 && cap(o.data) > Allowance {
 		spare.Put(o.data)
 		o.data = nil
 	}
+	o.recount()
+	o.written.Broadcast()
 }
 
 // FlushUnlessUrged is Flush, but it does not wait while the outbox is urged.
@@ -267,16 +289,18 @@ func (o *Outbox) Urge(isUrged bool) {
 	o.written.Broadcast()
 }
 
-// FlushHurried is for a guest. It writes once, and leaves to the socket what does not fit.
+// FlushHurried is FlushAtOnce for a guest, which may also write through TLS, and leave to the socket what does not fit.
 // No budget counts those bytes, and nothing tells their fate. So it leaves a large batch alone, and one with a Parcel.
 func (o *Outbox) FlushHurried(socket poll.Lender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.inFlight == 0 && o.unsent() > 0 && o.unsent() <= 2*Allowance && len(o.receipts) == 0 {
+	o.tryWrite()
+	if o.needsWriter() && o.unsent() <= 2*Allowance && len(o.receipts) == 0 {
 		socket.HurryWrites(true)
 		o.write()
 		socket.HurryWrites(false)
 	}
+	o.flushAside()
 }
 
 // Drain returns when all is written, or has failed to be.
@@ -334,8 +358,8 @@ func (o *Outbox) write() {
 		o.noteWritten(from, n)
 		from += len(chunk)
 	}
-	o.count(-len(batch))
 	o.inFlight, o.finished = 0, from
+	o.recount()
 	if o.backlog.Len() == 0 {
 		o.behindSince = time.Time{}
 	}

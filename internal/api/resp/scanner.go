@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"bytes"
-	"errors"
-)
+import "errors"
 
 // ErrNotAReply means that a server's output cannot be split into replies.
 var ErrNotAReply = errors.New("malformed reply")
@@ -25,7 +22,7 @@ func (s *Scanner) Scan(input []byte) (length int, err error) {
 			s.checked = 0
 			return length, nil
 		}
-		line, _, whole := bytes.Cut(input[s.checked:], []byte("\r\n"))
+		line, _, whole := cutLine(input[s.checked:])
 		if !whole {
 			break
 		}
@@ -34,6 +31,16 @@ func (s *Scanner) Scan(input []byte) (length int, err error) {
 		}
 	}
 	return 0, ErrIncomplete
+}
+
+// cutLine looks at each byte itself. Most lines are over before a vector search has begun.
+func cutLine(input []byte) (line, rest []byte, whole bool) {
+	for i := 1; i < len(input); i++ {
+		if input[i] == '\n' && input[i-1] == '\r' {
+			return input[:i-1], input[i+1:], true
+		}
+	}
+	return input, nil, false
 }
 
 // pass takes the first line of a value.
@@ -75,7 +82,7 @@ func CutArray(reply []byte) (count int, elements []byte) {
 	if len(reply) == 0 || reply[0] != '*' {
 		return -1, nil
 	}
-	digits, elements, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+	digits, elements, _ := cutLine(reply[1:])
 	n, _ := ParseInt(digits)
 	return int(n), elements
 }

@@ -15,6 +15,7 @@ package cache
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/sublease"
@@ -31,6 +32,8 @@ type Cache struct {
 	owner  uint32
 	salt   label // so that all users' entries for a popular key do not crowd the same buckets
 	child  *sublease.Child
+
+	isUsed atomic.Bool // Until something is lent, as in a cluster of one region, no look is worth its hashes.
 	thrift
 }
 
@@ -90,6 +93,9 @@ func (c *Cache) Peek(dst []byte, v resp.Version, args [][]byte) (_ []byte, isHit
 
 // Has reports whether a command would probably hit. It copies nothing, and no answer may rest on it.
 func (c *Cache) Has(args [][]byte) bool {
+	if !c.isUsed.Load() {
+		return false
+	}
 	q, read := questionOf(args), c.child.Begin()
 	for _, key := range q.keys {
 		var e entry
@@ -107,6 +113,9 @@ func (c *Cache) Has(args [][]byte) bool {
 
 // look returns no keys for a miss. The parent is the one that lent the first.
 func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys [][]byte, parent int) {
+	if !c.isUsed.Load() {
+		return nil, nil, 0
+	}
 	q := questionOf(args)
 	var room [maxWarmed]label
 	labels := c.appendLabels(room[:0], q.keys)
@@ -193,6 +202,9 @@ func (c *Cache) Fill(parent int, loan sublease.Position, args [][]byte, reply []
 		return
 	}
 	c.child.Keep(parent, loan, func(epoch sublease.Epoch) {
+		if !c.isUsed.Load() { // A store would take its line from every core that has hits.
+			c.isUsed.Store(true)
+		}
 		c.parents[parent].growth.Add(1)
 		c.memory.mu.Lock()
 		defer c.memory.mu.Unlock()

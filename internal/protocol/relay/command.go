@@ -94,7 +94,12 @@ type Command struct {
 	isForbidden   bool // by a node, while it was in doubt
 	inDoubt       bool // a copy of this write may take effect, or has
 	done          bool // Done has been called
+	isAnswered    bool
 }
+
+// IsOver reports whether its reply came from a node or the cache, and it has no fetch on its way.
+// The Relay then keeps nothing of it, but the Wire of a Multi or a Step.
+func (c *Command) IsOver() bool { return c.isAnswered && !c.isFetching }
 
 func (c *Command) finish(reply []byte, refused bool) {
 	if c.done {

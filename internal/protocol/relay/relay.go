@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/sys/spare"
 )
 
 // A Host has the sockets. It makes one call of its Relay at a time, and none from within these.
@@ -142,6 +143,7 @@ type Relay struct {
 
 	// queue has the commands that no node has answered, oldest first. Some may be done.
 	queue       []*Command
+	room        spare.Room[*Command]
 	alone       bool // the first is under TAGGED, and none is on the line
 	aloneSince  time.Time
 	pipelinedAt time.Time
@@ -404,12 +406,8 @@ func (r *Relay) Opened() {
 // A write that is overdue stays until a node answers it, and so keeps its number too.
 func (r *Relay) dequeue(reply []byte) *Command {
 	c := r.queue[0]
-	r.queue[0] = nil
-	if len(r.queue) == 1 {
-		r.queue = r.queue[:0] // so that a pool's connection keeps its one cell
-	} else {
-		r.queue = r.queue[1:]
-	}
+	r.queue = r.room.Pop(r.queue)
+	c.isAnswered = reply != nil && !c.done
 	r.transaction.note(c, reply)
 	if outcome.Of(reply) == outcome.BelowFloor { // Another client of this user has raised the floor.
 		c.Number.Abandon()

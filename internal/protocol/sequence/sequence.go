@@ -20,6 +20,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/spare"
 )
 
 // Kind is what a Queue needs to know of a command.
@@ -188,6 +189,7 @@ type Queue[C Command] struct {
 	clock      func() wire.Time
 
 	commands []C
+	room     spare.Room[C]
 	added    uint64
 	started  int  // how many of commands
 	writes   int  // in commands, and not started
@@ -359,9 +361,7 @@ func (q *Queue[C]) abort(c C, cause Cause) {
 }
 
 func (q *Queue[C]) dequeue() {
-	var none C
-	q.commands[0] = none
-	q.commands = q.commands[1:]
+	q.commands = q.room.Pop(q.commands)
 	q.reads.ticketed = max(q.reads.ticketed-1, 0)
 }
 

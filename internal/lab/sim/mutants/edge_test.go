@@ -21,5 +21,18 @@ func init() {
 		{"edge/a_feed_takes_a_new_password", "edge.TestAFeedTakesItsConnectionsNewPassword", unitTest, []patch{
 			{"edge.feed.logIn", `f.login = l`, `_ = l`},
 		}},
+		{"edge/a_step_keeps_its_bytes", "edge.TestAnotherNodeGetsTheStepsThatTheFirstHadAnswered", unitTest, []patch{
+			{"edge.request.recycle", ` || kind == relay.Step`, ``},
+		}},
 	}...)
+	const reuse = "edge.TestARequestIsUsedAgainOnlyIfNothingKeepsIt/"
+	for test, p := range map[string]patch{
+		"an_overdue_write": {"relay.Command.IsOver", `c.isAnswered && `, ``},
+		"a_fetched_read":   {"relay.Command.IsOver", ` && !c.isFetching`, ``},
+		"a_pop":            {"edge.conn.addInOrder", ` && r.undo == nil`, ``},
+		"a_blocking_move":  {"edge.conn.addInOrder", ` && r.pop == nil`, ``},
+		"an_own_step":      {"edge.conn.addInOrder", `!r.isHeld && `, ``},
+	} {
+		table = append(table, mutant{"edge/no_reuse_of_" + test, reuse + test, failure{"failed assertion or crash", `used again: true|nil pointer`}, []patch{p}})
+	}
 }
