@@ -443,8 +443,11 @@ func TestANodeCatchesUpFromAnotherThanTheLeader(t *testing.T) {
 				})
 				counts := c.countLog()
 				absent.Start()
-				if c.Run(500 * ms); counts.over(absent.Inbound()) > 80<<20 {
-					c.Failf("too soon: it was sent %.0f MiB in half a second", counts.over(absent.Inbound())/(1<<20))
+				c.Run(500 * ms)
+				if sent := counts.over(absent.Inbound()) / (1 << 20); sent > 80 {
+					c.Failf("too soon: it was sent %.0f MiB in half a second", sent)
+				} else if sent < 24 { // The pace is 64 MiB a second.
+					c.Failf("too slow: it was sent %.0f MiB in half a second", sent)
 				}
 				c.Await("it serves again", 5*time.Second, absent.Serving)
 				if resent > 34<<20 {

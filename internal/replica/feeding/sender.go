@@ -37,6 +37,7 @@ type subscription struct {
 	beats      awake.Timer
 	spokeAt    awake.Time
 	pacedUntil awake.Time // while the peer is far behind
+	isTrimmed  bool       // the disk lacked what follows sent
 
 	inFlight []shipment
 	bytes    int
@@ -152,7 +153,7 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 	heartbeat := s.beats.Due(v.Now, peers.Beat)
 	window := min(max(int(v.ByteRate), minWindow), maxWindow)
 	for n := 0; mayGive && n < batchesPerFlush && s.sent < f.log.Received() && s.bytes < window; n++ {
-		if s.sent < f.log.Base() && (p.IsSilent() || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
+		if s.sent < f.log.Base() && (p.IsSilent() || (s.isTrimmed && !heartbeat)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
 		}
 		if v.Now < s.pacedUntil {
@@ -162,6 +163,7 @@ func (f *Feeder) feedPeer(v *View, p *peers.Peer, mayGive bool) {
 		a := f.nextAppend(v, s)
 		a.Entries = f.entriesAfter(s.sent)
 		a.Trimmed = len(a.Entries) == 0
+		s.isTrimmed = a.Trimmed
 		f.deliveries = append(f.deliveries, Delivery{p, a})
 		if heartbeat = false; a.Trimmed {
 			return

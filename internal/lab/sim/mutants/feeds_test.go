@@ -42,6 +42,9 @@ func init() {
 		{"feeds/catch_up_is_paced", "sim.TestANodeCatchesUpFromAnotherThanTheLeader/use-2", timing, []patch{
 			{"feeding.Feeder.feedPeer", `v.Now < s.pacedUntil`, `false`},
 		}},
+		{"feeds/catch_up_waits_for_no_beat", "sim.TestANodeCatchesUpFromAnotherThanTheLeader/use-2", stall, []patch{
+			{"feeding.Feeder.feedPeer", `s.isTrimmed && !heartbeat`, `n == 0 && len(s.inFlight) == 0 && !heartbeat`},
+		}},
 		{"feeds/one_reader_goes_afar", "sim.TestALateLogBringsNoStampedeOnTheLeader", stall, []patch{
 			{"feeding.Feeder.mayLookAfar", `v.ByteRate >= costlyRate`, `false`},
 		}},
