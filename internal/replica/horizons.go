@@ -62,8 +62,11 @@ func recordOf(r *Replica, process wire.Peer) *horizon.Record {
 	if p := r.peers.Get(process.Node); p != nil && p.Evidence.From() == process.Incarnation {
 		return &p.Evidence.Horizons
 	}
-	return new(horizon.Record)
+	return &nothingHeard
 }
+
+// nothingHeard never changes: only a Peer's own Record hears reports.
+var nothingHeard horizon.Record
 
 // handBack disowns this node's grants of both kinds. The caller must then update the permit.
 func handBack(r *Replica) {

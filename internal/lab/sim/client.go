@@ -293,6 +293,6 @@ func (p *process) peek(words ...string) string {
 	if !p.store.disk.share.IsWhole() {
 		state = p.store.State
 	}
-	reader := new(kv.Machine).NewReader(state, p.clock) // At level 0, it shows overdue keys too.
+	reader := p.world.blankMachine.NewReader(state, p.clock) // At level 0, it shows overdue keys too.
 	return string(reader.Read(nil, resp.V2, command, args, hashesOf(command.Keys.Of(args))))
 }

@@ -161,23 +161,17 @@ func (p *process) sendAfterWork(out *replica.Output) {
 	w, n, owed := p.world, p.node, p.owed
 	p.owed = 0
 	p.backlogged = out.Backlogged
-	messages := out.Messages
-	send := func() {
-		for _, m := range messages {
-			n.Link(w.Node(m.Hop(n.Name))).send(m)
-		}
-	}
 	if owed <= flushGap || out.Halt != nil || p.leaving {
-		send()
+		n.transmit(out.Messages)
 		return
 	}
 	w.longestWork = max(w.longestWork, owed)
-	messages = slices.Clone(messages)
+	messages := slices.Clone(out.Messages)
 	p.working = true
 	p.slow = n.WorkTime > usualHardware.WorkTime
 	p.workBegan = w.now
 	p.after(owed, func() {
-		send()
+		n.transmit(messages)
 		p.worked = p.excusedTime()
 		p.working = false
 		waiting := p.waiting
@@ -188,6 +182,12 @@ func (p *process) sendAfterWork(out *replica.Output) {
 			p.backlog = append(waiting, p.backlog...)
 		}
 	})
+}
+
+func (n *Node) transmit(messages []*wire.Message) {
+	for _, m := range messages {
+		n.Link(n.world.Node(m.Hop(n.Name))).send(m)
+	}
 }
 
 // excusedTime is how long the loop has spent on commands while its processor was slowed. One command

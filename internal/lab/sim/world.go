@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -134,6 +135,8 @@ type World struct {
 	byName  map[wire.NodeID]*Node
 	filters []*Filter
 	spare   []*delivery // for use again
+
+	blankMachine kv.Machine // for peek
 
 	connections  []*Connection
 	children     []*Child

@@ -46,7 +46,7 @@ func (s sample) maxLean() time.Duration { return s.roundTrip / 20 }
 
 // Sightings returns what this voter tells in a grant: how far ahead each other voter's clock now seems.
 func (j *Judge) Sightings() []wire.Link {
-	var links []wire.Link
+	links := make([]wire.Link, 0, len(j.comparisons))
 	for voter, c := range j.comparisons {
 		if s, ok := c.current(j.steps.last.Mono); ok {
 			links = append(links, wire.Link{To: voter, Offset: s.offset})
@@ -83,7 +83,7 @@ func (j *Judge) closeCircles(witness wire.NodeID, answer *wire.Grant) {
 
 // current returns the best exchange, if it is recent and the link is steady.
 func (c *comparison) current(now time.Duration) (_ sample, ok bool) {
-	best := c.best()
+	best := c.best
 	return best, c.steady() && now <= best.at+circleAge
 }
 
@@ -158,6 +158,6 @@ func (c *comparison) allowForLeans(best sample, bound time.Duration) sample {
 
 // mayLean reports whether a witness that has yet to be heard could make the clocks seem close.
 func (c *comparison) mayLean(bound time.Duration) bool {
-	best := c.best()
+	best := c.best
 	return !c.proof.stands() && best.seemsWithin(bound+best.maxLean())
 }

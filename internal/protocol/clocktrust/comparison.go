@@ -26,6 +26,7 @@ const (
 type comparison struct {
 	samples [window]sample
 	count   int
+	best    sample        // the quickest of those that are recent
 	bound   time.Duration // as of the latest
 
 	// The clocks are close if they seem so now. They are apart once that has been proved, or
@@ -101,7 +102,8 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.samples[c.count%window] = latest
 	c.count++
 
-	best := c.best()
+	best := c.findBest()
+	c.best = best
 	c.proof.weigh(latest, best, bound)
 	if c.defends && best.proves(bound) {
 		c.disputed++
@@ -149,13 +151,13 @@ func (c *comparison) offset() time.Duration {
 	if c.proof.stands() {
 		return c.proof.exchange.offset
 	}
-	return c.best().offset
+	return c.best.offset
 }
 
 func (c *comparison) recent() []sample { return c.samples[:min(c.count, window)] }
 
-// best returns the quickest recent exchange. Queues only ever add to a round trip.
-func (c *comparison) best() sample {
+// findBest returns the quickest recent exchange. Queues only ever add to a round trip.
+func (c *comparison) findBest() sample {
 	best := c.samples[0]
 	for _, s := range c.recent() {
 		if s.roundTrip < best.roundTrip {
@@ -168,7 +170,7 @@ func (c *comparison) best() sample {
 // steady reports whether most of a window of exchanges were quick. If not, one way may have
 // been held up in all of them.
 func (c *comparison) steady() bool {
-	limit := c.best().roundTrip + quickWithin
+	limit := c.best.roundTrip + quickWithin
 	quick := 0
 	for _, s := range c.recent() {
 		if s.roundTrip <= limit {

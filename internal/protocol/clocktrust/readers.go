@@ -68,5 +68,5 @@ func wider(a, b time.Duration) time.Duration {
 // givesWayToReader reports whether this voter finds the node too far from another reader, and the
 // node may be the one at fault.
 func (c *comparison) givesWayToReader(promised time.Duration) bool {
-	return c.readerGap != 0 && c.best().offset.Abs() > promised/2
+	return c.readerGap != 0 && c.best.offset.Abs() > promised/2
 }

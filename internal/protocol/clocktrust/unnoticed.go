@@ -46,7 +46,7 @@ func (j *Judge) Slowest() (_ time.Duration, ok bool) {
 	}
 	for _, c := range j.comparisons {
 		if c.count > 0 && (c.relies || !c.apart) {
-			best := c.best()
+			best := c.best
 			slowest = min(slowest, own.Middle+AtWorst(best.offset, c.bound+best.errors)+best.errors-own.Error)
 		}
 	}

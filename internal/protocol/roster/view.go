@@ -99,9 +99,7 @@ func (v *View) Member(node wire.NodeID) (wire.Member, bool) {
 }
 
 func (v *View) index(node wire.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(v.Members, node, func(m wire.Member, node wire.NodeID) int {
-		return cmp.Compare(m.Node, node)
-	})
+	return sort.Find(len(v.Members), func(i int) int { return strings.Compare(string(node), string(v.Members[i].Node)) })
 }
 
 // Majority returns the number of voters that make one.

@@ -63,7 +63,7 @@ func (t *Table) IsLarge() bool { return len(t.view.Members) >= t.largeCluster }
 func (t *Table) DrawCircles(upstream wire.NodeID, ballot wire.Ballot) {
 	isLarge := t.IsLarge()
 	aggregates := isLarge && t.isAggregator(t.self)
-	aggregator := t.aggregatorFrom(t.byName[upstream])
+	aggregator := t.aggregatorFrom(t.Get(upstream))
 	g := gathering{regionSize: 1}
 	for _, p := range t.others {
 		isNeighbour := t.IsNeighbour(p)
@@ -148,7 +148,7 @@ func (t *Table) Gathered() []wire.Peer { return t.gathering.readers }
 func (t *Table) GatheredThrough(ballot wire.Ballot) wire.Slot {
 	var through wire.Slot
 	for i, reader := range t.gathering.readers {
-		p := t.byName[reader.Node]
+		p := t.Get(reader.Node)
 		if p == nil {
 			return 0
 		}
@@ -163,7 +163,7 @@ func (t *Table) GatheredThrough(ballot wire.Ballot) wire.Slot {
 // CreditGathered takes an aggregator's word for its readers' receipts.
 func (t *Table) CreditGathered(report *wire.Report) {
 	for _, reader := range report.Gathered {
-		if p := t.byName[reader.Node]; p != nil && p != t.self {
+		if p := t.Get(reader.Node); p != nil && p != t.self {
 			p.Evidence.CreditReceipt(reader.Incarnation, report.Lead.Ballot, report.GatheredThrough)
 		}
 	}

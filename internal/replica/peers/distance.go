@@ -37,7 +37,7 @@ func (t *Table) RoundTrip(a, b *Peer) time.Duration {
 		return time.Millisecond
 	}
 	for _, link := range a.survey.Links {
-		if p := t.byName[link.To]; p != nil && p.member.Region == b.member.Region {
+		if p := t.Get(link.To); p != nil && p.member.Region == b.member.Region {
 			return link.RoundTrip
 		}
 	}
@@ -49,7 +49,7 @@ func (t *Table) RoundTripTo(p *Peer) time.Duration { return t.RoundTrip(t.self, 
 
 // Distance is half of RoundTrip. It is a health.Distances.
 func (t *Table) Distance(a, b wire.NodeID) time.Duration {
-	return t.RoundTrip(t.byName[a], t.byName[b]) / 2
+	return t.RoundTrip(t.Get(a), t.Get(b)) / 2
 }
 
 // Measured returns the round trip that one node has measured to another, if it has.
@@ -64,9 +64,10 @@ func (t *Table) Measured(from, to *Peer) (time.Duration, bool) {
 
 // LinkTo returns what p's survey says of its link with a node.
 func (p *Peer) LinkTo(node wire.NodeID) (wire.Link, bool) {
-	for _, link := range p.survey.Links {
-		if link.To == node {
-			return link, true
+	wanted := markOf(node)
+	for i, m := range p.linked {
+		if m == wanted && p.survey.Links[i].To == node {
+			return p.survey.Links[i], true
 		}
 	}
 	return wire.Link{}, false
@@ -108,8 +109,11 @@ func (t *Table) Nearest(meets func(*Peer) bool) (best *Peer) {
 // Farthest returns the longest round trip to a voter that is neither silent nor too far.
 func (t *Table) Farthest() (longest time.Duration) {
 	for _, p := range t.others {
-		if p.IsVoter() && !p.silent && !t.IsTooFar(p) {
-			longest = max(longest, t.RoundTripTo(p))
+		if !p.IsVoter() || p.silent {
+			continue
+		}
+		if trip := t.RoundTripTo(p); trip > longest && !t.IsTooFar(p) {
+			longest = trip
 		}
 	}
 	return longest

@@ -38,7 +38,7 @@ type Hearing struct {
 
 // Hear notes that a message has come.
 func (t *Table) Hear(m *wire.Message, now awake.Time, mono time.Duration) Hearing {
-	if len(t.others) >= Max && t.byName[m.From.Node] == nil {
+	if len(t.others) >= Max && t.Get(m.From.Node) == nil {
 		return Hearing{}
 	}
 	p := t.GetOrAdd(m.From.Node)

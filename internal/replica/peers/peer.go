@@ -32,6 +32,7 @@ type Peer struct {
 	place   int
 	cluster uint64
 	survey  wire.Survey
+	linked  []mark // of the survey's links, in their order
 	listing *wire.Listing
 	circle  Circle
 	sharing sharing
@@ -81,7 +82,12 @@ func (p *Peer) Is(flags wire.Flags) bool { return p.Report().Flags.Has(flags) }
 func (p *Peer) Survey() *wire.Survey { return &p.survey }
 
 // SetSurvey takes a survey that is no older than the last.
-func (p *Peer) SetSurvey(s *wire.Survey) { p.survey = *s }
+func (p *Peer) SetSurvey(s *wire.Survey) {
+	p.survey, p.linked = *s, p.linked[:0]
+	for i := range s.Links {
+		p.linked = append(p.linked, markOf(s.Links[i].To))
+	}
+}
 
 // Listing returns what the node's process has told the sentinels, or nil.
 func (p *Peer) Listing() *wire.Listing {

@@ -3,6 +3,7 @@
 //
 //	table.go      the nodes, and counts of the voters among them
 //	peer.go       one node
+//	names.go      quick ways to find a name
 //	hearing.go    which process a message is from (R3), and which nodes are silent
 //	distance.go   round trips between any two nodes
 //	circles.go    who reports to whom in a large cluster
@@ -35,7 +36,7 @@ const (
 type Table struct {
 	self    *Peer
 	others  []*Peer // sorted by name; replaced and never changed, since a caller may be walking it
-	byName  map[wire.NodeID]*Peer
+	byName  names
 	voters  []*Peer // those of view, in its order
 	keepers []*Peer // of those voters
 
@@ -63,7 +64,8 @@ func New(self wire.Peer, largeCluster int) *Table {
 		largeCluster: cmp.Or(largeCluster, defaultLargeCluster),
 	}
 	t.self.Evidence.Meet(self.Incarnation)
-	t.byName = map[wire.NodeID]*Peer{self.Node: t.self}
+	t.byName.all = map[wire.NodeID]*Peer{}
+	t.byName.add(t.self)
 	return t
 }
 
@@ -77,14 +79,14 @@ func (t *Table) Others() []*Peer { return t.others }
 func (t *Table) View() *roster.View { return t.view }
 
 // Get returns the node with a name, or nil. It is never nil for a member.
-func (t *Table) Get(node wire.NodeID) *Peer { return t.byName[node] }
+func (t *Table) Get(node wire.NodeID) *Peer { return t.byName.get(node) }
 
 // GetOrAdd is Get, but adds a silent node if there is none.
 func (t *Table) GetOrAdd(node wire.NodeID) *Peer {
-	p := t.byName[node]
+	p := t.Get(node)
 	if p == nil {
 		p = &Peer{Peer: wire.Peer{Node: node}, silent: true, index: t.takeIndex()}
-		t.byName[node] = p
+		t.byName.add(p)
 		t.others = append(slices.Clone(t.others), p)
 		slices.SortFunc(t.others, func(a, b *Peer) int { return cmp.Compare(a.Node, b.Node) })
 	}
@@ -103,7 +105,7 @@ func (t *Table) SetView(cluster uint64, view *roster.View) {
 	t.self.member, _ = view.Member(t.self.Node)
 	t.keepers = nil
 	for _, m := range view.Members {
-		p := t.byName[m.Node]
+		p := t.Get(m.Node)
 		if m.Completes != "" {
 			t.keepers = append(t.keepers, p)
 		}
@@ -116,7 +118,7 @@ func (t *Table) SetView(cluster uint64, view *roster.View) {
 	}
 	t.voters = make([]*Peer, len(view.Voters))
 	for i, v := range view.Voters {
-		t.voters[i] = t.byName[v.Node]
+		t.voters[i] = t.Get(v.Node)
 	}
 }
 
@@ -125,7 +127,7 @@ func (t *Table) ForgetStrangers(now awake.Time) (forgotten []wire.NodeID) {
 	for _, p := range t.others {
 		if !p.IsMember() && now > p.heardAt.Add(strangerMemory) {
 			forgotten = append(forgotten, p.Node)
-			delete(t.byName, p.Node)
+			t.byName.remove(p)
 			t.freeIndexes = append(t.freeIndexes, p.index)
 			p.index = noIndex
 		}
@@ -179,7 +181,7 @@ func (t *Table) Voters(meets func(*Peer) bool) (names []wire.NodeID) {
 // HeardMembers returns the names of the members that are not silent.
 func (t *Table) HeardMembers() (names []wire.NodeID) {
 	for _, m := range t.view.Members {
-		if !t.byName[m.Node].silent {
+		if !t.Get(m.Node).silent {
 			names = append(names, m.Node)
 		}
 	}
@@ -210,11 +212,11 @@ func (t *Table) IsNeighbour(p *Peer) bool {
 }
 
 // UpstreamOf returns the node from which p says that it takes the log, or nil.
-func (t *Table) UpstreamOf(p *Peer) *Peer { return t.byName[p.Report().Feed] }
+func (t *Table) UpstreamOf(p *Peer) *Peer { return t.Get(p.Report().Feed) }
 
 // ReportOf returns a node's report and the process that made it, for release.Evidence. Both may be blank.
 func (t *Table) ReportOf(node wire.NodeID) (wire.Incarnation, *wire.Report) {
-	if p := t.byName[node]; p != nil {
+	if p := t.Get(node); p != nil {
 		return p.Evidence.From(), p.Report()
 	}
 	return 0, &wire.Report{}
