@@ -1,12 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/tidwall/btree"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -37,12 +37,12 @@ const (
 // set is written, and are then sorted in the rest of the block. Records are in no table, and scans
 // must see them, so they are kept in order all along.
 type changeSet struct {
+	room    []byte // all of the block; scans may use it at any time
 	block   []byte // its length is what the changes take
 	size    int    // with their overheads; never more than the block's capacity
 	keys    int    // how many changes are to Data
 	ranges  int
 	records layer
-	hints   [64]btree.PathHint
 
 	checkpoint *wire.Checkpoint // of the last save
 	logBatches uint64           // see stateDB.chain
@@ -53,8 +53,8 @@ type changeSet struct {
 }
 
 func newChangeSet(block []byte) *changeSet {
-	set := &changeSet{block: block[:0]}
-	set.records = newLayer(set)
+	set := &changeSet{room: block[:cap(block)], block: block[:0]}
+	set.records.set = set
 	return set
 }
 
@@ -98,31 +98,28 @@ func (s *changeSet) hasRoomFor(l load) bool {
 
 // add takes a save that the set has room for.
 func (s *changeSet) add(save *machine.Save, l load, logBatches uint64) {
+	var records run
 	for i := range save.Mutations {
 		switch m := &save.Mutations[i]; {
 		case m.Ranged:
-			s.records.drop(bounds(m.Space, m.Key, m.End))
+			if lower, upper := bounds(m.Space, m.Key, m.End); bytes.Compare(lower, upper) < 0 {
+				s.records.add(records)
+				records = run{dropped: []pebble.KeyRange{{Start: lower, End: upper}}}
+			}
 		case m.Space == machine.Data:
 			s.copyIn(m)
 			s.keys++
 		default:
-			s.records.changes.SetHint(changeAt(s.block[:cap(s.block)], s.copyIn(m)), s.hintFor(m.Key))
+			records.places = append(records.places, placeOf(s.room, s.copyIn(m)))
 		}
 	}
+	s.records.add(records)
 	s.size += l.size
 	s.ranges += l.ranges
 	s.checkpoint = save.Checkpoint
 	s.logBatches = logBatches
 	s.garbage.note(save)
 	s.mayFreeSpace = s.mayFreeSpace || mayFreeSpace(save)
-}
-
-// hintFor keeps the place of the last record of each kind, since most come in order.
-func (s *changeSet) hintFor(key []byte) *btree.PathHint {
-	if len(key) == 0 {
-		return nil
-	}
-	return &s.hints[int(key[0])%len(s.hints)]
 }
 
 // copyIn returns where in the block the change begins.

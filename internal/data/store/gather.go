@@ -91,7 +91,7 @@ func (g *gatherer) save(saves []*machine.Save, logBatches uint64) error {
 			return err
 		}
 		g.open.add(save, l, logBatches)
-		g.show(g.open, g.open.records.frozen())
+		g.show(g.open, g.open.records)
 		g.state.latest.Store(save.Checkpoint)
 	}
 	return nil

@@ -30,10 +30,10 @@ func init() {
 			{"store.Store.Close", `s.flush(), `, ``},
 		}},
 		{"gather/range_hides_saved_records", reads, unitTest, []patch{
-			{"store.layer.over", ` && !l.drops(key)`, ``},
+			{"store.run.over", ` && !r.drops(key)`, ``},
 		}},
 		{"gather/range_drops_gathered_records", reads, unitTest, []patch{
-			{"store.layer.drop", `l.changes.Delete(c)`, `_ = c`},
+			{"store.run.outside", `from < to`, `from > to`},
 		}},
 		{"gather/scan_keeps_its_block", "store.TestAScanKeepsTheMemoryOfASetThatIsWrittenMeanwhile", unitTest, []patch{
 			{"store.blocks.putBack", `set.readers.TryLock()`, `true`},
