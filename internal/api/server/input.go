@@ -5,6 +5,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/sys/spare"
 )
 
 const (
@@ -79,8 +80,14 @@ func (in *input) grow() bool {
 	if !in.budget.take(size - len(in.buffer)) {
 		return false
 	}
-	in.moveTo(make([]byte, size))
+	in.replace(spare.Get(size)[:size])
 	return true
+}
+
+// replace is for a buffer that no arguments point into.
+func (in *input) replace(buffer []byte) {
+	defer spare.Put(in.buffer)
+	in.moveTo(buffer)
 }
 
 func (in *input) moveTo(buffer []byte) {
@@ -92,7 +99,7 @@ func (in *input) tidy() (shrunk bool) {
 	switch {
 	case in.grown() && in.end-in.start < inputSize:
 		in.release()
-		in.moveTo(make([]byte, inputSize))
+		in.replace(make([]byte, inputSize))
 		return true
 	case in.start > 0:
 		in.moveTo(in.buffer)

@@ -34,7 +34,7 @@ type call struct {
 	clock func() wire.Time
 
 	// staged lets a command see its own changes: see stage. It is usually nil.
-	staged map[string]change
+	staged, spareStaged map[string]change
 
 	// The reply is out[start:].
 	out   []byte
@@ -285,8 +285,10 @@ func (c *call) stage(run func(*call) error) error {
 		return run(c)
 	}
 	keys := c.keys
-	c.staged = map[string]change{}
-	defer func() { c.staged = nil }()
+	if c.staged, c.spareStaged = c.spareStaged, nil; c.staged == nil {
+		c.staged = map[string]change{}
+	}
+	defer c.endStaging(c.stores)
 	if err := run(c); err != nil {
 		return err
 	}
@@ -295,6 +297,15 @@ func (c *call) stage(run func(*call) error) error {
 		c.unstage(c.op.undeclared)
 	}
 	return nil
+}
+
+// endStaging keeps the map for the next command, unless it may have grown.
+func (c *call) endStaging(storesBefore int) {
+	if c.stores-storesBefore <= fewKeys {
+		clear(c.staged)
+		c.spareStaged = c.staged
+	}
+	c.staged = nil
 }
 
 func (c *call) unstage(keys [][]byte) {

@@ -166,10 +166,13 @@ func (o *op) findScripts(forScripts scripting) {
 
 // steps visits those of a transaction, or else the command itself.
 func (o *op) steps() iter.Seq2[*Command, [][]byte] {
-	if o.command.IsTransaction() {
-		return steps(o.args)
+	return func(yield func(*Command, [][]byte) bool) { // One function, so that it is inlined and allocates nothing.
+		if o.command.IsTransaction() {
+			steps(o.args)(yield)
+		} else {
+			yield(o.command, o.args)
+		}
 	}
-	return func(yield func(*Command, [][]byte) bool) { yield(o.command, o.args) }
 }
 
 // evalRow makes a row of the table.
@@ -317,6 +320,9 @@ func (c *call) runNoting(command *Command) error {
 
 // noteEffect records a command that has changed a key, for the stream.
 func (c *call) noteEffect(args [][]byte) {
+	if c.effects == nil {
+		c.effects = c.buffer(512)
+	}
 	size := len(c.effects)
 	c.effects = resp.AppendCommand(c.effects, args...)
 	c.work += workPerStoredByte * (len(c.effects) - size)

@@ -58,6 +58,8 @@ type scriptCache struct {
 	clock   uint64 // counts the bytes put on shelves; it is the newest script's stamp
 
 	unsaved []*cachedScript // those that the running slot has added, moved or evicted, in order
+
+	lastName scriptName // see nameOf
 }
 
 type scriptName = [40]byte
@@ -119,6 +121,14 @@ func (c *scriptCache) load(state machine.Scanner) {
 	for _, s := range saved {
 		c.shelve(s)
 	}
+}
+
+// nameOf is script.SHA for the applier, which asks twice for each EVAL, and often for one source again and again.
+func (c *scriptCache) nameOf(source []byte) scriptName {
+	if copies := c.copies[c.lastName]; len(copies) == 0 || copies[0].source != string(source) {
+		c.lastName = script.SHA(source)
+	}
+	return c.lastName
 }
 
 // parseScriptName takes a SHA in either case.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
-	"github.com/perchdb/perch/internal/data/script"
 )
 
 // This file has what an op's EVALs and SCRIPTs do with the scriptCache.
@@ -104,7 +103,7 @@ func (c cacheChange) use(sha []byte) cacheResult {
 }
 
 func (c cacheChange) add(source []byte, shelf shelfName) (_ cacheResult, isNew bool) {
-	name := script.SHA(source)
+	name := c.cache.nameOf(source)
 	copies := c.cache.copies[name]
 	suffices := func(s *cachedScript) bool { return s.shelf.user == shelf.user && s.shelf.loaded >= shelf.loaded }
 	var text string
@@ -146,7 +145,7 @@ func (p *cachePreview) use(sha []byte) cacheResult {
 }
 
 func (p *cachePreview) add(source []byte, _ shelfName) (_ cacheResult, isNew bool) {
-	name := script.SHA(source)
+	name := p.cache.nameOf(source)
 	known := p.use(name[:])
 	if known.found && known.source == string(source) {
 		return known, false
