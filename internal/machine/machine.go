@@ -226,7 +226,7 @@ const (
 	Thorough
 )
 
-// An Estimate is the most that a command should cost.
+// An Estimate is the most that a command should cost. Work that only one of several in flight can do is shared out among them.
 type Estimate struct {
 	Work   int
 	Keys   int  // how many it names

@@ -234,7 +234,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	}
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
 	e.NeedsClose = len(q.growth) > 0 || q.lifetimes.weight > 0
-	q.work = e.Work
+	q.work = min(e.Work+e.unreserved, maxWork)
 	return e.Estimate
 }
 
@@ -304,6 +304,8 @@ type estimator struct {
 	keysRead, bytesRead, diskReads int
 	needsRehearsal                 bool
 
+	unreserved int // is part of the allowance, but not of Work: see addConversion
+
 	// earlier is what the transaction's steps so far may have added to each key.
 	earlier *flat.Map[int]
 }
@@ -352,6 +354,9 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 			}
 		}
 		e.Work += t.perByte * (stored + t.reach)
+		if command.IsEval() { // Its forecast has what it usually does with a small collection.
+			e.Unlikely += t.perByte * min(stored, tree.SmallSize)
+		}
 	}
 	for i, hash := range hashes {
 		switch t.grows {

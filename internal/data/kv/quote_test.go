@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -196,5 +197,53 @@ func TestTheHeadersOfLargeValuesAreRememberedUntilTheyChange(t *testing.T) {
 		if reply := string(op.Run(true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
 			t.Errorf("after %s: got %q, with %d reads", between, reply, disk.reads)
 		}
+	}
+}
+
+// A busy key has more bytes in flight than a small collection holds, so each write might be the one to make it large.
+func TestWritesToABusySmallCollectionShareSlotsAndReserveOneConversion(t *testing.T) {
+	const inFlight, likely, conversion = 1000, 64 << 10, workPerConvertedByte * tree.SmallSize
+	for fill, write := range map[string]string{
+		"HSET c" + numbered(" field# 1", 0, 10):                        "HINCRBY c field7 1",
+		"HSET c" + numbered(" f# "+strings.Repeat("v", 64), 0, 40):     "HSET c f7 " + strings.Repeat("w", 64),
+		"ZADD c" + numbered(" # player:00000000#", 0, 100):             "ZINCRBY c 1 player:000000007",
+		"SADD c" + numbered(" member:00000000#", 0, 100):               "SADD c member:000000007",
+		"RPUSH c" + numbered(" job:#:"+strings.Repeat("j", 64), 0, 30): "LPUSH c " + strings.Repeat("j", 64),
+	} {
+		n := newNode(t)
+		n.do(fill)
+		alone, reserved := 0, 0
+		for range inFlight {
+			quote := n.Quote(encode(t, write))
+			estimate := quote.Estimate(machine.Glance)
+			quote.Commit(1)
+			if reserved += estimate.Work; estimate.Work-estimate.Unlikely > likely {
+				alone++
+			}
+		}
+		if alone > 1 || reserved > inFlight*conversion/2 {
+			t.Errorf("%.30s: %d writes are too costly to share a slot, and each reserves %d", write, alone, reserved/inFlight)
+		}
+	}
+}
+
+func TestAWriteThatReservesAPartOfAConversionIsAllowedTheWhole(t *testing.T) {
+	n := newNode(t)
+	var members []string
+	for i := range 1400 {
+		members = append(members, string([]byte{'0' + byte(i/64), '0' + byte(i%64)}))
+	}
+	n.do("SADD c " + strings.Join(members[:1300], " "))
+	var pipeline [][]byte
+	for _, member := range members[1200:] { // The first hundred add nothing.
+		pipeline = append(pipeline, n.admit("SADD c "+member, maxWork))
+	}
+	for i, command := range pipeline {
+		if reply := n.apply(command); reply[0] != ':' {
+			t.Fatalf("command %d got %q", i, reply)
+		}
+	}
+	if n.savedPages() == 0 {
+		t.Error("the set is still small")
 	}
 }

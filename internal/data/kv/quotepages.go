@@ -129,9 +129,16 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 		case isLarge:
 			e.Work += large.seekWork(command, items)
 		default:
-			e.Work += smallWork(command, t, small, items)
+			work := smallWork(command, t.perByte, small, items)
 			if grown > tree.SmallSize/2 { // A sorted set's items are larger than their arguments.
-				e.Work += justLarge.seekWork(command, items)
+				work += justLarge.seekWork(command, items)
+			}
+			e.Work += work
+			if items > 0 { // The tariff is for the shortest items that there can be.
+				e.Unlikely += max(work-smallWork(command, workPerStringByte, small, items), 0)
+			}
+			if command.Kind == Write && command.collectionType() != typeList && small > tree.SmallSize {
+				e.addConversion(workPerConvertedByte*small, tree.SmallSize-sizeMargin-size, growth, argBytes+t.reach)
 			}
 		}
 	}
@@ -184,17 +191,29 @@ func (c *Command) collectionType() byte {
 	return typeList
 }
 
-// smallWork bounds what a command does with a collection of one record, which may include making it large.
-func smallWork(command *Command, t tariff, size, items int) int {
-	work := t.perByte * size
-	kind := command.collectionType()
-	if isOrdered(kind) {
+// smallWork is what a command does with a collection of one record, short of making it large.
+func smallWork(command *Command, perByte, size, items int) int {
+	work := perByte * size
+	if isOrdered(command.collectionType()) {
 		work += items * (tree.WorkPerSearch + workPerSmallSeek*size)
 	}
-	if command.Kind == Write && kind != typeList && size > tree.SmallSize {
-		work += workPerConvertedByte * size
-	}
 	return work
+}
+
+// addConversion is for a write that may make a collection large. That has room for so many more bytes, the
+// writes before it may add some, and it may add its own.
+//
+// Each such write is allowed the whole work, but only one of them can do it. So if those before it may already have
+// filled the room, it reserves a part, in proportion to its own bytes. Writes that fill the room reserve the whole
+// together. Otherwise a user could have only 500 writes in flight to a busy hash of counters.
+func (e *estimator) addConversion(work, room, before, own int) {
+	reserved := work
+	if before > room && own < room {
+		reserved = work * own / room
+		e.Unlikely += reserved
+	}
+	e.Work += reserved
+	e.unreserved += work - reserved
 }
 
 // seekWork bounds the work on pages, for a command that seeks so many items.

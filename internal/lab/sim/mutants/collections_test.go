@@ -30,6 +30,9 @@ func init() {
 		{"R29/every_page_is_stored_below_its_level", "kv.TestASlotStoresEachPageOnce", unitTest, []patch{
 			{"kv.Machine.takePages", `< version.SlotPages`, `< version.SlotPages*0`},
 		}},
+		{"R31/any_write_is_allowed_a_conversion", "kv.TestAWriteThatReservesAPartOfAConversionIsAllowedTheWhole", unitTest, []patch{
+			{"kv.estimator.addConversion", `work - reserved`, `0`},
+		}},
 		{"R31/a_stopped_command_changes_no_page", "kv.TestACommandThatIsTooMuchWorkLeavesEveryPageAlone", unitTest, []patch{
 			{"kv.op.call", `len(o.changes) > 0`, `true`},
 		}},
