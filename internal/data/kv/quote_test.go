@@ -227,6 +227,21 @@ func TestWritesToABusySmallCollectionShareSlotsAndReserveOneConversion(t *testin
 	}
 }
 
+func TestCappedListsAndSlidingWindowsShareSlots(t *testing.T) {
+	n := newNode(t)
+	n.do("RPUSH l" + numbered(" event#", 0, 1000))
+	n.do("ZADD z" + numbered(" # request#", 0, 50))
+	for line, isQuick := range map[string]bool{
+		"LTRIM l 0 998": true,
+		execOf("ZREMRANGEBYSCORE z 0 1", "ZADD z 99 request99", "ZCARD z"): true,
+		"COPY l other": false,
+	} {
+		if e := n.Quote(encode(t, line)).Estimate(machine.Thorough); e.Work-e.Unlikely <= 64<<10 != isQuick {
+			t.Errorf("%s is likely to cost %d", line, e.Work-e.Unlikely)
+		}
+	}
+}
+
 func TestAWriteThatReservesAPartOfAConversionIsAllowedTheWhole(t *testing.T) {
 	n := newNode(t)
 	var members []string

@@ -235,12 +235,12 @@ func (s summary) seekWork(command *Command, items int) int {
 
 func (e *estimator) needRehearsal(command *Command, growth int) {
 	e.needsRehearsal = true
-	e.Work += rehearsalMargin
+	margin := rehearsalMargin + workPerByteInFlight*growth
 	if command.Name == "LTRIM" {
-		e.Work += workPerTrimmableByte * growth
-	} else {
-		e.Work += workPerByteInFlight * growth
+		margin = rehearsalMargin + workPerTrimmableByte*growth
 	}
+	e.Work += margin
+	e.Unlikely += min(margin, thoroughRehearsal)
 }
 
 // addRehearsal comes after all steps.
@@ -258,6 +258,7 @@ func (e *estimator) addRehearsal() {
 	work, finished := o.rehearse(disk, allowance)
 	e.Effort += work + workPerDiskRead*(reads-disk.reads)
 	e.Work += 2 * work
+	e.Unlikely += work
 	if !finished {
 		e.Work = maxWork
 		e.Known = e.depth == machine.Thorough
