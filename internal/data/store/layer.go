@@ -30,7 +30,7 @@ type layer struct {
 // A run drops some ranges, and then makes its changes.
 type run struct {
 	dropped []pebble.KeyRange // in order and apart
-	places []place           // in the order of their keys, which differ
+	places  []place           // in the order of their keys, which differ
 }
 
 // A place is that of a change in a block. Most comparisons need only the start of its key, which saves them a cache miss.
