@@ -67,6 +67,25 @@ Three traps each have a case in `TestAnUndoKeepsWhatWasWrittenSince`: a field mu
 
 **Not done.** Good writes within the span are undone too. Telling them apart needs each write's user, from the log. Counters are not merged, since nothing says that a number is a sum.
 
+### A later write of the same value
+
+A player buys the very item that the deploy had granted. The field then has what the later export has, and the undo took it away without a word.
+
+| option | verdict |
+|---|---|
+| Keep each member's last position in the store | Costs every write, for a rare command. |
+| Read the whole log's commands | It would show an `SADD` that changed nothing too. But it needs the right to read all keys, and a second reading of every command's arguments. |
+| `WATCH` each script's keys while the stream is read | It would close the race below, but starves on the keys of active players. |
+| **Read the prefix's effects since the later export** | Chosen. What has had a put since is left and named. |
+
+Removals need no reading, since a unit that was absent and is again has had a put. The undo's own puts do no harm to a second run: those units have their old values, which is checked first.
+A client may write between that reading and a script. So the stream is read on afterwards, and a put of a value that this run has undone is named. That one may have been set back.
+
+**What failed.** A second run named strings whose deadlines the first had set back: the effect of `PEXPIREAT` on a string is a whole `SET`. A client's `EXPIRE` would have kept a damaged value in the same way, so lone commands that only set a deadline are passed over.
+
+**What is left.** An `SADD`, `ZADD` or `SET NX` that changed nothing is not in the prefix's stream, and counts as a read. A removal, or a change of a list, that repeats the deploy's while the undo runs is not named.
+The command holds a hash of each unit that was written since, and of each that it undoes. If the log is trimmed or has no effects, it warns and goes on, since the default may keep only minutes.
+
 ## Text
 
 `bulk` watched the raw bytes of UTF-16 for half a pair, beside the decoder. Now the decoder stands alone, and U+FFFD in tab-separated text is a doubt, as it was in the other formats. So `--literal` loads such a file, with U+FFFD for the half.

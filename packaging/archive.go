@@ -18,7 +18,7 @@ func (r release) archive() (string, error) {
 	folder := "perch-" + r.version
 	files := tree{}
 	err := files.add(path.Join(folder, "perch"), r.binary, 0o755)
-	for _, pattern := range []string{"*.md", "docs/*.*", "deploy/*.*"} {
+	for _, pattern := range []string{"*.md", "docs/*.*", "docs/*/*", "deploy/*.*"} {
 		names, _ := fs.Glob(os.DirFS(checkout), pattern) // Only a bad pattern fails.
 		for _, name := range names {
 			err = errors.Join(err, files.add(path.Join(folder, name), path.Join(checkout, name), 0o644))

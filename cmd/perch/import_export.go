@@ -113,6 +113,9 @@ func (e *exportImport) run(target movein.Target, region string) error {
 }
 
 func (e *exportImport) concludeUndo(done movein.Undone, err error) error {
+	if done.Gap != nil {
+		e.cmd.PrintErrf("Warning: a later write of the same value may have been undone too, since not all writes after position %d could be read: %v\n", e.later.Position, done.Gap)
+	}
 	switch {
 	case err != nil && done.Undone == 0:
 		return err

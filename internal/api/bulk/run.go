@@ -60,6 +60,15 @@ func (r *Run) Eval(ctx context.Context, script string, keys, args []string) (cli
 	return do(ctx, r.fence.link, "EVAL", slices.Concat([]string{script, strconv.Itoa(len(keys))}, keys, args)...)
 }
 
+// Follow returns the next entries of a stream after an id. Each has its own id, and then its fields.
+func (r *Run) Follow(ctx context.Context, stream, id string) ([]client.Reply, error) {
+	reply, err := do(ctx, r.fence.link, "XREAD", "COUNT", "10000", "STREAMS", stream, id)
+	if err != nil || len(reply.Elems) == 0 {
+		return nil, err
+	}
+	return reply.Elems[0].Elems[1].Elems, nil
+}
+
 // Date returns the time from which the cluster counts lifetimes, in Unix milliseconds, as of some moment during the
 // call. It needs a spare key, and leaves that absent. TIME would not do, since it answers even while the clocks are in doubt.
 func (r *Run) Date(ctx context.Context, spare string) (int64, error) {

@@ -16,6 +16,7 @@ import (
 // Its unit is a string, a list, a field of a hash, a member of a set or a sorted set, or a key's deadline. A script sets each
 // to what the earlier export has, but only if the cluster still has what the later one has. So clients may write meanwhile,
 // a write that arrives late harms no newer value, and a second run does only what the first has left.
+// rewrites.go deals with later writes of the same value.
 
 //go:embed undo.lua
 var undoScript string
@@ -37,6 +38,7 @@ type change struct {
 	name          string // the field or member; with a deadline, the members that the key must have, if any
 	after, before *string
 	needsKey      bool // it is left if the key has been deleted since
+	isRewritten   bool // it has been written since, so it is left even if it has the same value
 	weight        int
 
 	newKeysDeadline string // for a key that this change makes
@@ -51,7 +53,12 @@ type undoneKey struct {
 }
 
 // Undone counts keys. One that is undone in part counts as left too.
-type Undone struct{ Undone, Left int64 }
+type Undone struct {
+	Undone, Left int64
+
+	// Gap says why some later writes of the same value may have been undone unnoticed, or is nil.
+	Gap error
+}
 
 type undoer struct {
 	*copier
@@ -63,8 +70,11 @@ type undoer struct {
 	lastSent     *undoneKey // that of the last change in any script so far
 	inTurn       *undoneKey // that of the last change in the next script which was added in turn
 
+	rewritten map[uint64]struct{} // units
+
 	mu     sync.Mutex
 	counts Undone
+	undone map[uint64]struct{} // outcomes of the puts that would bring back what it has undone
 }
 
 // Undo names the keys of which it leaves some part in the report.
@@ -77,22 +87,56 @@ func Undo(ctx context.Context, before, after *File, target Target, report *Repor
 	case before.Position > after.Position:
 		return Undone{}, fmt.Errorf("--undo takes the later export, but that has position %d and the other %d: swap them", after.Position, before.Position)
 	}
-	u := &undoer{}
+	u := &undoer{rewritten: map[uint64]struct{}{}, undone: map[uint64]struct{}{}}
 	_, err := runCopier(ctx, target, report, func(ctx context.Context, c *copier) error {
 		u.copier = c
 		if err := c.dateFiles(ctx, before, after); err != nil {
+			return err
+		}
+		log := newFollower(c.run, after)
+		if err := log.catchUp(ctx, func(p put) { u.rewritten[p.unit()] = struct{}{} }); err != nil {
 			return err
 		}
 		u.before, u.after = before.newCursor(), after.newCursor()
 		if err := u.compare(ctx); err != nil {
 			return err
 		}
-		return u.send(ctx)
+		if err := u.send(ctx); err != nil {
+			return err
+		}
+		u.scripts.Wait()
+		err := log.catchUp(ctx, u.nameIfUndone())
+		u.counts.Gap = log.gap
+		return err
 	})
 	return u.counts, err
 }
 
+// nameIfUndone returns a visitor of the puts that came during the run. No script may be running.
+func (u *undoer) nameIfUndone() func(put) {
+	named := map[string]*undoneKey{}
+	return func(p put) {
+		if _, wasUndone := u.undone[p.outcome()]; !wasUndone || p.value == nil {
+			return
+		}
+		delete(u.undone, p.outcome())
+		if named[p.key] == nil {
+			named[p.key] = &undoneKey{name: p.key}
+		}
+		u.leave(named[p.key], (&change{kind: p.kind, name: p.name}).explain(errWrittenMeanwhile))
+	}
+}
+
+// asPut returns a write that would repeat what the change takes back. A SET gives a string its deadline too.
+func (c *change) asPut() put {
+	if c.kind == "deadline" {
+		return put{kind: "string", key: c.key.name}
+	}
+	return put{c.kind, c.key.name, c.name, c.after}
+}
+
 func (u *undoer) add(ctx context.Context, c change) error {
+	_, c.isRewritten = u.rewritten[c.asPut().unit()]
 	size := keyOverhead + len(c.key.name) + len(c.name) + len(orEmpty(c.after)) + len(orEmpty(c.before))
 	if u.weight+c.weight >= changesPerScript || u.size+size > writeSize {
 		if err := u.send(ctx); err != nil {
@@ -155,13 +199,15 @@ func (u *undoer) runScript(ctx context.Context, changes []change) error {
 	reply, err := u.run.Eval(ctx, undoScript, keys, args)
 	switch {
 	case err == nil && len(reply.Elems) == len(changes):
-		const undone, left = 1, 2
+		const undone, left, rewritten = 1, 2, 3
 		for i, outcome := range reply.Elems {
 			switch outcome.Int {
 			case left:
 				u.leave(changes[i].key, changes[i].explain(errChangedSince))
+			case rewritten:
+				u.leave(changes[i].key, changes[i].explain(errWrittenSince))
 			case undone:
-				u.noteUndone(changes[i].key)
+				u.noteUndone(&changes[i])
 			}
 		}
 	case err == nil:
@@ -188,7 +234,7 @@ func (u *undoer) isDeadlineOfLeftKey(c change) bool {
 
 func (c *change) flags() string {
 	flags := 0
-	for bit, isSet := range []bool{c.after != nil, c.before != nil, c.needsKey} {
+	for bit, isSet := range []bool{c.after != nil, c.before != nil, c.needsKey, c.isRewritten} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -213,10 +259,13 @@ func orEmpty(word *string) string {
 	return *word
 }
 
-func (u *undoer) noteUndone(key *undoneKey) {
+func (u *undoer) noteUndone(c *change) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !key.isUndone {
+	if p := c.asPut(); p.value != nil {
+		u.undone[p.outcome()] = struct{}{}
+	}
+	if key := c.key; !key.isUndone {
 		key.isUndone = true
 		u.counts.Undone++
 		u.report.add(1)

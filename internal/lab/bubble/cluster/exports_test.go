@@ -315,6 +315,15 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 		"a list":             {"RPUSH K a b", "LPOP K", "RPUSH K c", "RPUSH K b c", true},
 		"given a short life": {"HSET K a 1", "PEXPIRE K 5000", "", "HSET K a 1", false},
 		"ended by itself":    {"SET K 1 PX 5000", "DEL K", "SET K 2", "SET K 2", false},
+		"the same value":     {"", "SET K 1", "SET K 1", "SET K 1", true},
+		"the same item":      {"HSET K a 1", "HSET K a bad sword 1", "HSET K sword 1", "HSET K a 1 sword 1", true},
+		"used and bought":    {"SADD K a", "SADD K sword", "SREM K sword; SADD K sword", "SADD K a sword", true},
+		"the same score":     {"ZADD K 1 a", "ZADD K 2 a", "ZINCRBY K 1 a; ZADD K 2 a", "ZADD K 2 a", true},
+		"the same list":      {"RPUSH K a", "RPUSH K b", "RPOP K; RPUSH K b", "RPUSH K a b", true},
+		"deleted again":      {"SET K 1", "DEL K", "SET K 2; DEL K", "", true},
+		"kept for good":      {"SET K 1 PXAT" + later, "PERSIST K", "SET K 1", "SET K 1", true},
+		"only renewed":       {"SET K 1", "SET K 2", "PEXPIREAT K" + later, "SET K 1 PXAT" + later, false},
+		"mended by hand":     {"SET K 1", "SET K 2", "SET K 1", "SET K 1", false},
 		"renewed since":      {"SET K 1", "PEXPIREAT K" + later, "PEXPIREAT K 2000000000001", "SET K 1 PXAT 2000000000001", true},
 	}
 	bubble.Test(t, func(t *testing.T) {
@@ -340,6 +349,64 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 		}
 		c.expectSame("the cluster", c.contents(app, ""), c.contents(model, ""))
 	})
+}
+
+// A hookedLink calls a function before each command.
+type hookedLink struct {
+	bulk.Link
+	before func(command []byte)
+}
+
+func (l hookedLink) Send(ctx context.Context, command *client.Command, handler client.Handler) {
+	l.before(command.AppendTo(nil))
+	l.Link.Send(ctx, command, handler)
+}
+
+func TestAnUndoNamesWhatWasWrittenAgainWhileItRan(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, app := startAlone(t, "undo")
+		before := c.export("")
+		c.run(app, "SET s 1; HSET h f 1; SADD m a; ZADD z 1e300 a; SET other 1")
+		after := c.export("")
+		target, report, named := c.importer()
+		target.Link = hookedLink{target.Link, func(command []byte) {
+			if bytes.Contains(command, []byte("EVAL")) {
+				c.run(app, "SET s 1; HSET h f 1; DEL m z; SADD m a; ZADD z 1e300 a")
+			}
+		}}
+		done, err := movein.Undo(t.Context(), before, after, target, report)
+		if c.check(err); done != (movein.Undone{Undone: 5, Left: 4}) || !slices.Equal(*named, []string{"s", "h", "m", "z"}) {
+			t.Errorf("it did %+v, and named %q", done, *named)
+		}
+	})
+}
+
+func TestAnUndoSaysIfTheLogLacksLaterWrites(t *testing.T) {
+	for gap, options := range map[string]Options{
+		"has been trimmed": {Voters: []string{"a"}, File: func(file *config.Cluster) { file.LogMaxAge = time.Minute }},
+		"has no effects":   {Voters: []string{"a"}, SkipUpgrade: true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			c := Start(t, options)
+			app, before := c.Redis(c.Nodes[0].Client), c.export("")
+			c.run(app, "MSET unseen 1 seen 1")
+			after := c.export("")
+			c.run(app, "SET unseen 1")
+			for range 4 {
+				time.Sleep(time.Minute)
+				c.run(app, "INCR other")
+			}
+			if options.SkipUpgrade {
+				_, err := c.Operator.Upgrade(t.Context())
+				c.check(err)
+			}
+			c.run(app, "SET seen 1")
+			done, named := c.undo(before, after)
+			if c.expectFailure(done.Gap, gap); done.Undone != 1 || !slices.Equal(named, []string{"seen"}) {
+				t.Errorf("it did %+v, and named %q", done, named)
+			}
+		})
+	}
 }
 
 // Keys with one deadline vanish together, but are cleared away a few at a time.

@@ -8,6 +8,11 @@ func init() {
 		since   = "cluster.TestAnUndoKeepsWhatWasWrittenSince"
 	)
 	table = append(table, []mutant{
+		{"undo/a_rewritten_unit_is_left", since, unitTest, []patch{{"movein.change.flags", `c.isRewritten`, `false`}}},
+		{"undo/a_new_deadline_is_no_rewrite", since, unitTest, []patch{{"movein.follower.take", `onlyRedates(fields["command"])`, `false`}}},
+		{"undo/a_rewrite_during_the_run_is_named", "cluster.TestAnUndoNamesWhatWasWrittenAgainWhileItRan", unitTest, []patch{
+			{"movein.undoer.noteUndone", `p.value != nil`, `false`},
+		}},
 		{"export/it_needs_its_last_line", cut, unitTest, []patch{{"export.Copy", `json.Unmarshal(last, &s) != nil`, `json.Unmarshal(last, &s) != nil && false`}}},
 		{"export/its_checksum_counts", changed, unitTest, []patch{{"export.Reader.checkEnd", ` || r.line.checksum != r.tally.checksum()`, ``}}},
 		{"export/its_keys_are_in_order", changed, unitTest, []patch{{"export.Reader.checkPlace", `order >= 0`, `order > 0`}}},
