@@ -24,7 +24,7 @@ func (r release) debian() (string, error) {
 		{Source: path.Join(checkout, "deploy/30-perch.conf"), Destination: "/usr/lib/sysctl.d/30-perch.conf"},
 		{Source: path.Join(checkout, "deploy/{alerts.yml,*.json}"), Destination: "/usr/share/perch/"},
 		{Source: path.Join(checkout, "*.md"), Destination: "/usr/share/doc/perch/"},
-		{Source: path.Join(checkout, "docs"), Destination: "/usr/share/doc/perch/docs/"},
+		{Source: path.Join(checkout, "docs"), Destination: "/usr/share/doc/perch/docs", Type: files.TypeTree},
 		{Destination: "/etc/perch", Type: files.TypeDir},
 	}
 	file, err := os.Create(r.path(".deb"))
