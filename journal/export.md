@@ -81,10 +81,10 @@ A player buys the very item that the deploy had granted. The field then has what
 Removals need no reading, since a unit that was absent and is again has had a put. The undo's own puts do no harm to a second run: those units have their old values, which is checked first.
 A client may write between that reading and a script. So the stream is read on afterwards, and a put of a value that this run has undone is named. That one may have been set back.
 
-**What failed.** A second run named strings whose deadlines the first had set back: the effect of `PEXPIREAT` on a string is a whole `SET`. A client's `EXPIRE` would have kept a damaged value in the same way, so lone commands that only set a deadline are passed over.
+**What failed.** A second run named strings whose deadlines the first had set back: in a script, the effect of `PEXPIREAT` on a string is a whole `SET`. So the old value is checked first. I also passed over a client's lone `EXPIRE`, until a mutant survived: its effect is no `SET`. One in a script or a transaction does count as a write.
 
 **What is left.** An `SADD`, `ZADD` or `SET NX` that changed nothing is not in the prefix's stream, and counts as a read. A removal, or a change of a list, that repeats the deploy's while the undo runs is not named.
-The command holds a hash of each unit that was written since, and of each that it undoes. If the log is trimmed or has no effects, it warns and goes on, since the default may keep only minutes.
+Beside a sole voter on four shared cores, an undo read a million later `SET`s of new keys in 7.3 s, with a peak of 318 MB, in one run. It holds a hash of each unit that was written since, and of each that it undoes. If the log is trimmed or has no effects, it warns and goes on, since the default may keep only minutes.
 
 ## Text
 

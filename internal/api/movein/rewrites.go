@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -130,9 +129,6 @@ func (f *follower) take(entry client.Reply, visit func(put)) error {
 	if !hasEffects && len(fields) > 1 { // A bookmark has only "keys".
 		f.gap = errNoEffects
 	}
-	if onlyRedates(fields["command"]) {
-		return nil
-	}
 	for len(effects) > 0 {
 		effect, used, err := new(resp.Parser).Parse(effects, nil, len(effects))
 		if err != nil {
@@ -142,13 +138,6 @@ func (f *follower) take(entry client.Reply, visit func(put)) error {
 		effects = effects[used:]
 	}
 	return nil
-}
-
-// onlyRedates reports whether a command only sets a deadline. On a string, its effect is a SET all the same.
-func onlyRedates(command []byte) bool {
-	words, _, _ := new(resp.Parser).Parse(command, nil, len(command)) // A script or a transaction shows none.
-	is := func(name string) bool { return resp.Is(words[0], name) }
-	return len(words) > 0 && slices.ContainsFunc([]string{"EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST", "GETEX"}, is)
 }
 
 func positionOf(entry client.Reply) uint64 {

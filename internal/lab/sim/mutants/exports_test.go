@@ -9,7 +9,6 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"undo/a_rewritten_unit_is_left", since, unitTest, []patch{{"movein.change.flags", `c.isRewritten`, `false`}}},
-		{"undo/a_new_deadline_is_no_rewrite", since, unitTest, []patch{{"movein.follower.take", `onlyRedates(fields["command"])`, `false`}}},
 		{"undo/a_rewrite_during_the_run_is_named", "cluster.TestAnUndoNamesWhatWasWrittenAgainWhileItRan", unitTest, []patch{
 			{"movein.undoer.noteUndone", `p.value != nil`, `false`},
 		}},
