@@ -209,11 +209,11 @@ func (c *call) collect(kind byte, words [][]byte) collection {
 	return s
 }
 
-// buffer returns an empty one for items, which lasts until the call's next run. The applier's first few make no garbage.
+// buffer returns an empty one for items, which lasts until the call's next run. An op's first few make no garbage.
 func (c *call) buffer(size int) []byte {
 	const reused = 4 * tree.SmallSize
 	start := len(c.buffers)
-	if !c.isLogged() || start+size > reused {
+	if c.op == nil || start+size > reused {
 		return make([]byte, 0, size)
 	}
 	c.buffers = slices.Grow(c.buffers, reused-start)[:start+size]

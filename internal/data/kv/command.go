@@ -134,7 +134,7 @@ func Lookup(name []byte) *Command {
 		return nil
 	}
 	for _, command := range commandsByName[nameBucket(name)] {
-		if resp.Is(name, command.Name) {
+		if string(name) == command.Name || resp.Is(name, command.Name) { // The log has names in capitals.
 			return command
 		}
 	}

@@ -304,7 +304,7 @@ type estimator struct {
 	keysRead, bytesRead, diskReads int
 	needsRehearsal                 bool
 
-	unreserved int // is part of the allowance, but not of Work: see addConversion
+	unreserved int // is part of the allowance, but not of Work: see addConversion and needRehearsal
 
 	// earlier is what the transaction's steps so far may have added to each key.
 	earlier *flat.Map[int]
@@ -335,6 +335,7 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 		}
 	}
 	e.Work += t.perArgByte * argBytes
+	e.Unlikely += t.unlikely
 	if command.IsEval() {
 		e.addScript(args)
 	}
@@ -446,6 +447,7 @@ func (e *estimator) grow(hash uint64, bytes int) {
 // A tariff bounds what a command can cost, given the sizes of its arguments and values.
 type tariff struct {
 	fixed         int
+	unlikely      int // of fixed
 	perArgByte    int
 	perByte       int // of the values that its keys hold; zero if it never reads a payload
 	onCollections bool
@@ -546,6 +548,7 @@ func collectionTariff(command *Command, args [][]byte) tariff {
 		t.fixed = scoreWork(args[len(args)-1])
 	case "HINCRBYFLOAT":
 		t.fixed = floatWork + workPerFloatDigit*2*maxFloatSize
+		t.unlikely = t.fixed - 2*workPerFloat // for numbers of thousands of digits
 		t.reach = maxPrintedFloat
 	case "HMGET": // it may ask for one large field many times
 		t.perByte += workPerReplyByte * len(args)

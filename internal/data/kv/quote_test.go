@@ -234,11 +234,30 @@ func TestCappedListsAndSlidingWindowsShareSlots(t *testing.T) {
 	for line, isQuick := range map[string]bool{
 		"LTRIM l 0 998": true,
 		execOf("ZREMRANGEBYSCORE z 0 1", "ZADD z 99 request99", "ZCARD z"): true,
-		"COPY l other": false,
+		"HINCRBYFLOAT h f 1.5": true,
+		"COPY l other":         false,
 	} {
 		if e := n.Quote(encode(t, line)).Estimate(machine.Thorough); e.Work-e.Unlikely <= 64<<10 != isQuick {
 			t.Errorf("%s is likely to cost %d", line, e.Work-e.Unlikely)
 		}
+	}
+}
+
+// Producers and a consumer share an origin, so each pop has every earlier push in flight.
+func TestPopsBehindPushesReserveAPartOfWhatTheyAreAllowed(t *testing.T) {
+	n := newNode(t)
+	var pipeline [][]byte
+	for range 400 {
+		pipeline = append(pipeline, n.admit("RPUSH l"+strings.Repeat(" jj", 50), maxWork))
+	}
+	pop := n.Quote(encode(t, "LREM l 0 jj"))
+	reserved := pop.Estimate(machine.Thorough).Work
+	for _, command := range pipeline {
+		n.apply(command)
+	}
+	op := n.order(pop.Commit(maxWork))
+	if reply := op.Run(true); string(reply) != ":20000\r\n" || op.Work() > scriptLeeway*reserved || reserved > 1<<20 {
+		t.Errorf("it reserved %d, cost %d, and got %q", reserved, op.Work(), reply)
 	}
 }
 

@@ -233,14 +233,21 @@ func (s summary) seekWork(command *Command, items int) int {
 	return work + (pages+splitOrJoined)*workPerPageWritten + (1+workPerPageByte)*s.headSize + items*2*workPerStringByte*s.widest
 }
 
+// needRehearsal allows for what the writes in flight may add to a key. Of several commands that remove members, only one
+// can remove each. So those reserve a part of that, as scripts do. It is not less, since a command that fails removes nothing.
 func (e *estimator) needRehearsal(command *Command, growth int) {
 	e.needsRehearsal = true
-	margin := rehearsalMargin + workPerByteInFlight*growth
+	work := workPerByteInFlight * growth
 	if command.Name == "LTRIM" {
-		margin = rehearsalMargin + workPerTrimmableByte*growth
+		work = workPerTrimmableByte * growth
 	}
-	e.Work += margin
-	e.Unlikely += min(margin, thoroughRehearsal)
+	reserved := work
+	if r, hasReach := reaches[command.Name]; hasReach && command.Kind == Write && r.grows == byNothing {
+		reserved /= scriptLeeway
+	}
+	e.Work += rehearsalMargin + reserved
+	e.Unlikely += rehearsalMargin + min(reserved, thoroughRehearsal)
+	e.unreserved += work - reserved
 }
 
 // addRehearsal comes after all steps.

@@ -47,11 +47,17 @@ func (o *op) disk(reads int) *rationedDisk {
 func (o *op) rehearse(disk *rationedDisk, allowance int) (work int, finished bool) {
 	blank := blanks.Get().(*Machine)
 	defer blanks.Put(blank)
-	c := &call{version: resp.V3, args: o.args, keys: o.keys, hashes: o.hashes, memory: disk}
+	c := &blank.call // Its buffers serve again.
+	c.version, c.args, c.keys, c.hashes, c.memory = resp.V3, o.args, o.keys, o.hashes, disk
 	c.op = &op{machine: blank, command: o.command, body: o.body, keepsResult: true}
-	c.allowance = allowance
+	c.account = account{allowance: allowance}
 	c.scripts = &o.machine.scripts
-	c.paging.isRehearsal = true
+	c.paging.isRehearsal, c.paging.metDamage = true, false
+	defer func() {
+		c.endPaging(false)
+		c.args, c.keys, c.memory, c.op, c.scripts = nil, nil, nil, nil, nil
+		blank.spare.block = blank.spare.block[:0]
+	}()
 	c.run(nil, o.command)
 	return c.work, c.work <= allowance && !c.cramped && !c.paging.metDamage
 }

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"errors"
 	"iter"
 	"strconv"
@@ -44,16 +43,22 @@ type Transaction struct {
 // Add copies a command that is Queueable and has passed Check.
 func (t *Transaction) Add(command *Command, args [][]byte) error {
 	if t.args == nil {
-		t.args, t.size = [][]byte{[]byte(writeTransaction.Name)}, len(writeTransaction.Name)
+		t.args, t.size = append(make([][]byte, 0, 16), []byte(writeTransaction.Name)), len(writeTransaction.Name)
 	}
-	start := len(t.args)
-	t.args = append(t.args, strconv.AppendInt(nil, int64(len(args)), 10), []byte(command.Name))
+	var digits [20]byte
+	count := strconv.AppendInt(digits[:0], int64(len(args)), 10)
+	size := len(count) + len(command.Name)
 	for _, arg := range args[1:] {
-		t.args = append(t.args, bytes.Clone(arg))
+		size += len(arg)
 	}
-	for _, arg := range t.args[start:] {
-		t.size += len(arg)
+	room := make([]byte, size) // for all the step's words
+	add := func(copied int) { t.args, room = append(t.args, room[:copied:copied]), room[copied:] }
+	add(copy(room, count))
+	add(copy(room, command.Name))
+	for _, arg := range args[1:] {
+		add(copy(room, arg))
 	}
+	t.size += size
 	t.count++
 	t.writes = t.writes || command.Kind == Write
 	return checkTotals(len(t.args), t.size)

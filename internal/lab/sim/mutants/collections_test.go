@@ -33,6 +33,9 @@ func init() {
 		{"R31/any_write_is_allowed_a_conversion", "kv.TestAWriteThatReservesAPartOfAConversionIsAllowedTheWhole", unitTest, []patch{
 			{"kv.estimator.addConversion", `work - reserved`, `0`},
 		}},
+		{"R31/a_removal_is_allowed_all_that_is_in_flight", "kv.TestPopsBehindPushesReserveAPartOfWhatTheyAreAllowed", unitTest, []patch{
+			{"kv.estimator.needRehearsal", `work - reserved`, `0`},
+		}},
 		{"R31/a_stopped_command_changes_no_page", "kv.TestACommandThatIsTooMuchWorkLeavesEveryPageAlone", unitTest, []patch{
 			{"kv.op.call", `len(o.changes) > 0`, `true`},
 		}},
