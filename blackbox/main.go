@@ -35,7 +35,7 @@ var (
 	timeline  = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see learnFaults in attach.go")
 	faultList = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds    = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
-	// The long faults outlast ONCE tokens: on b12bfda, long-cut alone ran 4 tokens twice (journal/runs/outside-check-2.md).
+	// The long faults outlast ONCE tokens: on 0.1, long-cut alone ran 4 tokens twice (journal/runs/outside-check-2.md).
 	// They are off in a single round because each takes minutes. Set -long after a change to ONCE or to anything that
 	// expires.
 	long      = flag.Duration("long", 0, "with -perch: the length of long-pause, long-cut and long-outage (default: 3m to 10m); without -faults, they run only if this is set or -rounds is over 1")

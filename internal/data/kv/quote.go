@@ -28,10 +28,10 @@ import (
 const (
 	formMetered byte = 0x22
 
-	// formMeteredMute is what 9c4e987 and 4277865 wrote: see op.keepsResult.
+	// formMeteredMute is what 0.3 to 0.5 wrote: see op.keepsResult.
 	formMeteredMute byte = 0x21
 
-	// formMeteredLax is what 580e070 wrote: see op.lax.
+	// formMeteredLax is what 0.2 wrote: see op.lax.
 	formMeteredLax byte = 0x20
 
 	meterSize     = 1 + 4 + 2

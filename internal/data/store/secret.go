@@ -12,7 +12,7 @@ import (
 
 const secretName = "SECRET"
 
-// firstFormatWithSecret is that of 6106633.
+// firstFormatWithSecret is that of 0.6.
 const firstFormatWithSecret = 6
 
 // secret returns the folder's secret, and makes one if there is none. A damaged one is replaced too. No answer rests

@@ -43,7 +43,7 @@ type Options struct {
 	Cluster Cluster
 	Perch   func(args ...string) error
 	// LongFaults, unless it is 0, adds a pause and a cut of that length after Duration. At 3m it found a ONCE write
-	// twice in the log of b12bfda (journal/runs/outside-check-2.md). It is off in short runs because it adds twice its
+	// twice in the log of 0.1 (journal/runs/outside-check-2.md). It is off in short runs because it adds twice its
 	// length. Set it after a change to ONCE or to anything that expires.
 	LongFaults time.Duration
 

@@ -16,7 +16,7 @@
 //     It stops for good and tells its peers, unless the other side is the one that must give way. But the folder may
 //     have been put back twice, and be on the true side again. Where that is possible, both sides stop: see package fork.
 //
-// A copy from 4277865 or earlier has no secret. So such a folder derives one from its node's private key, and its copies
+// A copy from 0.5 or earlier has no secret. So such a folder derives one from its node's private key, and its copies
 // derive the same. Every other folder signs with that secret too, and heeds only its own. That fails if the key was replaced
 // in between. But the copy is older than every signature, so it also takes the word of any peer that it does not shut out.
 package signature

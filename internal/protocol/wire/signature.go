@@ -17,7 +17,7 @@ func InheritedSecret(random []byte) (s Secret) {
 func (s Secret) IsInherited() bool { return string(s[:len(inheritedMark)]) == inheritedMark }
 
 // An Archive has the digests of the milestones that a log no longer lists in its messages. A name is added, promoted
-// and removed at most once, and names are bounded, so this is too. A node of 6106633 drops it, and it then begins anew.
+// and removed at most once, and names are bounded, so this is too. A node of 0.6 drops it, and it then begins anew.
 type Archive struct {
 	Since   Slot // of the first; zero if there is none
 	Digests []uint64
