@@ -198,6 +198,7 @@ After [the design](../docs/design.md), in this order:
 | [Moving in from Redis](moving-in.md) | Copy by `SCAN` and ordinary commands. |
 | [Exports](export.md) | A node walks one prefix in a snapshot. An undo compares and sets each member. |
 | [Rolling upgrades](rolling-upgrades.md) | New features stay off until the log turns them on. |
+| [Release numbers](release-numbers.md) | Where the number stands, and what installing 0.11 and opening old data showed. |
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
