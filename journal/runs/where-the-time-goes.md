@@ -221,10 +221,42 @@ The emptied keeper had its 4.5 GiB after 101 s, and its lease 21 s later.
 
 **At 100,000 it collapsed within a minute.** Two voters' collectors went from 1 or 2 runs a second to 17 to 25, with 900 MB of heap at a limit of 1,000. They took 3.4 to 4.4 cores, and leaders were replaced in turn.
 The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile was taken there. One from a node of 1 GiB, at 40,000 writes a second on one machine, had 312 MB live under a limit of 444: tokens 123, the window 61, the log's entries 25, and probably their compressed forms 22.
-The parts' bounds add up to more than the heap, and the compressed forms are in none of them. A backlog on top of that would reach the limit. Not mended.
+The parts' bounds add up to more than the heap, and the compressed forms are in none of them. A backlog on top of that would reach the limit. The next section mends it.
 
 **In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved.
 
 ## With room for the collector
 **The questions.** Does the run above hold once the collector has room? What is the highest rate of writes that 30 machines then carry for minutes, with their page caches bounded too, and what gives way next?
 Six nodes on one machine could not say: at a rate that fills the heap, they also fill its cores.
+
+**The rule.** A node's limit on its heap now leaves an eighth of what is live, and twice what must be scanned, as an edge's did. What that takes beyond the heap's share, the store's table gives up, to half of its room.
+Smaller bounds for the heap's parts were the other option. They would have cut the rate of tokens that a node allows, and the window's size decides results.
+
+**The first version killed three voters of five.** Each node had `--memory 1792MiB` in a control group of 2,100 MiB. The edge's rule read `/gc/scan/total:bytes`, which I took for the last collection's work. It grows with every allocation.
+So the limit rose twice as fast as the garbage, and no collection came: a voter with 540 MB live had a limit of 1,700 when the kernel ended it. The figure is now taken once after each collection. The edge had the same fault, which only Go's doubling had bounded.
+
+After that the limit stayed at 776 MiB, and collections came 0.5 to 2 times a second. No sample of three nodes passed 1,750 MiB. Loading 100 million keys took 7 minutes.
+These runs had no tokens of the clients' own, which a node of this size allows only 50,000 times a second, so they do not repeat the collapse's load exactly. The edges' sessions made each write run once.
+
+| `in-order` by edges, with 150,000 reads a second | 100,000 writes, just loaded | with the mend below, just restarted | 100,000, warm | 50,000, warm |
+|---|---|---|---|---|
+| seconds | 100 | 100 | 70 | 40 |
+| failed reads; writes | 127,725; 184,474 | 0; 19,665 | none | none |
+| read p99: best; worst region | 2,388; ∞ | 418; 2,226 | 37; 81 | 15; 38 |
+| `PING`'s p99 there | 21; 17 | 30; 13 | 10; 100 | 9; 19 |
+| write p99, worst region | ∞ | 4,997 | 397 | 361 |
+
+**A tenth of each node's processor time went to comparing inputs with its disk.** That asked Pebble, whose small cache had lost the filters, so each comparison read a whole filter. It also held up each save for up to 50 ms.
+It now goes by the catalog, as any read of one key does: 1.5 to 2.6 s in a profile of 6 s became 0.15 to 0.22.
+
+| a reader at 100,000 writes a second | cores |
+|---|---|
+| compaction | 0.5 to 0.8 |
+| the applier | 0.55 |
+| the loop | 0.37 |
+| loading cold keys; evicting | 0.17; 0.14 |
+| collecting garbage | 0.06 |
+| all of Perch; the machine's tunnel | 3.2; 0.7 |
+
+What is left: for 45 s after a restart of all nodes, their tables are cold, and they cannot keep up with 100,000 writes. The log has 7,000 to 8,700 slots a second, with 6 to 14 writes in each, so much of the cost is for each slot.
+Three in five `in-order` reads wait about 5 ms behind an `MGET` that needs other shares' keepers, which are 2 ms away here.

@@ -107,15 +107,15 @@ func (s *Store) judgeInput(checks *inputChecks, in input, own []byte) {
 }
 
 // checkInputs comes before each save of the state. An input waits only if its key had no entry in the table. So
-// Pebble had the key's newest change then, and has no later one until the save that follows this call.
-func (s *Store) checkInputs(state *stateDB) {
-	checks := &state.inputs
+// the files had the key's newest change then, and have no later one until the save that follows this call.
+func (s *Store) checkInputs(v *view) {
+	checks := &v.state.inputs
 	checks.mu.Lock()
 	waiting := checks.waiting
 	checks.waiting = nil
 	checks.mu.Unlock()
 	if len(waiting) > 0 {
-		s.compareWithDisk(state, waiting)
+		s.compareWithDisk(v, waiting)
 	}
 	checks.mu.Lock()
 	lines := checks.lines
@@ -138,7 +138,8 @@ func (s *Store) listContradicted(lines []byte) error {
 	return s.folder.write(contradictedName, append(earlier, lines...))
 }
 
-func (s *Store) compareWithDisk(state *stateDB, inputs []input) {
+func (s *Store) compareWithDisk(v *view, inputs []input) {
+	state := v.state
 	if state.seed.Load() == 0 {
 		state.seed.Store(uint64(s.seedIn(state.db)))
 	}
@@ -152,10 +153,10 @@ func (s *Store) compareWithDisk(state *stateDB, inputs []input) {
 				if i >= int64(len(inputs)) {
 					return
 				}
-				own, _, err := state.get(nil, inputs[i].key, inputs[i].limit)
-				s.must(err)
-				s.judgeInput(&state.inputs, inputs[i], own)
-				done.Add(1)
+				if own, answer := s.askFiles(v, nil, inputs[i].key, inputs[i].limit); answer.IsFinal() {
+					s.judgeInput(&state.inputs, inputs[i], own)
+					done.Add(1)
+				}
 			}
 		})
 	}

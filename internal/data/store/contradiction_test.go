@@ -57,6 +57,22 @@ func TestAnInputIsComparedWithWhatItsWriteReplaces(t *testing.T) {
 	eventually(t, "the file is forgotten", func() bool { return d.Contradicted() == "" })
 }
 
+// Pebble would read a whole filter for each, which took a tenth of a busy node's processor time.
+func TestAColdInputIsComparedByWayOfTheCatalog(t *testing.T) {
+	d := start(t, spreadOptions(t, vfs.NewMem(), "all"))
+	d.fillBeyondMemory()
+	cold := 0
+	for d.inMemory(keyOf(cold)) {
+		cold++
+	}
+	before := d.Stats()
+	d.overwrite(keyOf(cold), "altered")
+	d.save()
+	if after := d.Stats(); d.Contradictions() != 1 || after.UnindexedMisses != before.UnindexedMisses {
+		t.Errorf("%d contradictions, and %d reads through Pebble", d.Contradictions(), after.UnindexedMisses-before.UnindexedMisses)
+	}
+}
+
 func TestTwoKeepersOfEachKeyReadTheirDisks(t *testing.T) {
 	var state stateDB
 	state.seed.Store(uint64(testSeed))

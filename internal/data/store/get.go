@@ -38,19 +38,9 @@ func (s *Store) GetFromDisk(dst, key []byte, hash uint64, limit int) (value []by
 	}
 	ticket := v.table.Ticket()
 	read := max(limit, worthCaching)
-	value, answer := dst, catalog.Unknown
-	if files := s.catalogOf(v); files != nil {
-		var room keyRoom
-		var err error
-		defer files.Release()
-		value, answer, err = files.Get(dst, room.dataKey(key), read)
-		s.must(err)
-	}
+	value, answer := s.askFiles(v, dst, key, read)
 	if answer == catalog.Excluded {
 		return dst, false, true
-	}
-	if !answer.IsFinal() {
-		value, answer = s.askPebble(v, dst, key, read)
 	}
 	if !answer.IsFinal() {
 		return s.GetFromDisk(dst, key, hash, limit)
@@ -185,6 +175,19 @@ func (s *Store) catalogOf(v *view) *catalog.Catalog {
 		files = v.catalog.Load()
 	}
 	return files
+}
+
+// askFiles follows a miss in v's table, and waits for the disk. Its answer is final unless v has been replaced.
+func (s *Store) askFiles(v *view, dst, key []byte, limit int) ([]byte, catalog.Answer) {
+	if files := s.catalogOf(v); files != nil {
+		defer files.Release()
+		var room keyRoom
+		value, answer, err := files.Get(dst, room.dataKey(key), limit)
+		if s.must(err); answer.IsFinal() {
+			return value, answer
+		}
+	}
+	return s.askPebble(v, dst, key, limit)
 }
 
 // askPebble is for a key that the catalog cannot answer for. It too knows nothing if v has been replaced.

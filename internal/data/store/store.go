@@ -429,11 +429,12 @@ func (s *Store) SaveState(saves []*machine.Save) error {
 
 func (s *Store) saveState(saves []*machine.Save) error {
 	saves = slices.DeleteFunc(slices.Clone(saves), func(save *machine.Save) bool { return save.Checkpoint == nil })
-	state := s.view.Load().state
+	v := s.view.Load()
+	state := v.state
 	if len(saves) > 0 && state.part.share != s.share {
 		return errors.New("a node with a share can start only from a snapshot")
 	}
-	s.checkInputs(state)
+	s.checkInputs(v)
 	s.noteTrail(saves)
 	for i, save := range saves {
 		save = state.part.filter(save)

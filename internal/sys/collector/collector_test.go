@@ -13,7 +13,10 @@ func TestRoomFollowsWhatLivesAndNotTheGarbage(t *testing.T) {
 	runtime.GC()
 	_, before := meter.Read()
 
-	pointers := make([]*byte, 8<<20)
+	var pointers [8 << 10]*[1 << 10]*byte
+	for i := range pointers {
+		pointers[i] = new([1 << 10]*byte)
+	}
 	if _, room := meter.Read(); room != before {
 		t.Errorf("the room went from %d to %d with no collection", before, room)
 	}
@@ -22,5 +25,5 @@ func TestRoomFollowsWhatLivesAndNotTheGarbage(t *testing.T) {
 		t.Errorf("the room went only from %d to %d, with 64 MiB more to scan", before, room)
 	}
 	runtime.KeepAlive(bytes)
-	runtime.KeepAlive(pointers)
+	runtime.KeepAlive(&pointers)
 }

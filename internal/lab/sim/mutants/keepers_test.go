@@ -41,7 +41,7 @@ func init() {
 		}},
 		{"R35/common_keys_are_audited", "store.TestAnAuditOfAllKeysVouchesForEachShare", unitTest, []patch{{"store.binSums.of", `b.common +`, ``}}},
 		{"R35/a_voter_audits_each_share", outvoted, unitTest, []patch{{"replica.Replica.onRenew", `r.tally.AuditedFor(from.Member().Share)`, `r.tally.Audited()`}}},
-		{"R34/cold_inputs_are_compared", inputs, unitTest, []patch{{"store.Store.saveState", `s.checkInputs(state)`, `defer s.checkInputs(state)`}}},
+		{"R34/cold_inputs_are_compared", inputs, unitTest, []patch{{"store.Store.saveState", `s.checkInputs(v)`, `defer s.checkInputs(v)`}}},
 		{"R34/a_contradiction_brings_an_audit", outvoted, unitTest, []patch{{"replica.Replica.reviewResults", `r.cfg.Contradictions != nil`, `false`}}},
 	}...)
 }
