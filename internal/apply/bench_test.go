@@ -47,7 +47,7 @@ func newFollower(b *testing.B) *follower {
 		time.Sleep(time.Millisecond)
 	}
 	f := &follower{store: s, machine: kv.NewMachine(s), gate: gate.New(func() wire.Time { return wire.Time{} }, 1<<18)}
-	f.machine.ReuseSaved(func() wire.Slot { return f.saved })
+	f.machine.ReuseSaved(func() wire.Slot { return f.saved }, kv.MaxSpare)
 	f.applier = apply.New(apply.Config{Host: apply.Alone, Machine: f.machine, Gate: f.gate, Hints: s})
 	f.applier.StartFrom(new(wire.Checkpoint))
 	f.take([][]byte{f.machine.LevelCommand(version.Build.Newest)})

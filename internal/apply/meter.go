@@ -48,6 +48,9 @@ func (m *meter) end(user machine.User, work int, took time.Duration) int {
 	if waited < minWait {
 		waited = 0
 	}
+	if waited == 0 && !m.isRunning { // Only this goroutine changes that.
+		return 0
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.add(user, waited-m.taken)

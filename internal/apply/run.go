@@ -23,7 +23,8 @@ type runner struct {
 	changeHash uint64
 	warmth     warmth
 
-	command int // how many of the first slot's have run
+	command int           // how many of the first slot's have run
+	timed   time.Duration // the last look at the stopwatch, which ends one command and begins the next
 
 	// The last command of a slot is answered once the loop can take the slot. Otherwise
 	// its client's next command might find the last still counted against its user.
@@ -39,6 +40,9 @@ func (r *runner) advance(budget int) (work int, isFinished bool) {
 		r.start(s)
 	}
 	mayBlock := r.cfg.MayBlock()
+	if more && (mayBlock || !s.Footprint.Quick) {
+		r.timed = r.cfg.Stopwatch()
+	}
 	for more && work < budget {
 		var cost int
 		cost, more = r.execute(s, mayBlock)
@@ -73,18 +77,15 @@ func (o *Outcome) recycle() {
 // execute runs a slot's next command.
 func (r *runner) execute(s *Slot, mayBlock bool) (work int, more bool) {
 	r.warmth.prepare(r.slots, r.cfg.Hints)
-	isTimed := mayBlock || !s.Footprint.Quick
-	var began, took time.Duration
-	if isTimed {
-		began = r.cfg.Stopwatch()
-	}
 	if mayBlock && s.Commands == 1 {
-		r.meter.begin(s.Footprint.User, began)
+		r.meter.begin(s.Footprint.User, r.timed)
 	}
 	var result machine.Result
 	result, s.Changes = s.Op.Apply(s.Number, s.Callers != nil, s.Changes)
-	if isTimed {
-		took = r.cfg.Stopwatch() - began
+	var took time.Duration
+	if mayBlock || !s.Footprint.Quick {
+		took = r.cfg.Stopwatch() - r.timed
+		r.timed += took
 		s.Took += took
 	}
 	r.warmth.use(result.Keys)

@@ -10,8 +10,8 @@ import (
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
-// A smaller heap cannot spare the 16 MiB that the machine would keep for its mutations.
-const minHeapToReuse = 256 << 20
+// The machine may keep one part in so many of the heap for its mutations.
+const heapPerSpare = 16
 
 // An applier is the goroutine on which an apply.Applier runs.
 type applier struct {
@@ -21,9 +21,7 @@ type applier struct {
 }
 
 func (n *node) newApplier(m *kv.Machine) *applier {
-	if n.memory.heapSize >= minHeapToReuse {
-		m.ReuseSaved(func() wire.Slot { return n.disk.copied() })
-	}
+	m.ReuseSaved(func() wire.Slot { return n.disk.copied() }, int(min(n.memory.heapSize/heapPerSpare, kv.MaxSpare)))
 	a := &applier{bell: queue.NewBell(), courier: newCourier()}
 	started := time.Now()
 	host := apply.Host{

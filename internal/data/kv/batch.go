@@ -75,6 +75,9 @@ type batchOp struct {
 	rest  batch.Cursor
 	begun bool
 
+	// loadless has a bit for each command that had no key to load on receipt.
+	loadless [batch.MaxCommands / 64]uint64
+
 	hasUnreadable bool // or any other command that is no op
 }
 
@@ -83,8 +86,11 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count), Quick: true}
 	b.footprint.Sizes = make([]uint16, 0, count)
 	isSpreading := m.window.View() != nil
-	for commands.More() {
+	for i := 0; commands.More(); i++ {
 		parsed := m.parse(commands.Next())
+		if o, ok := parsed.(*op); ok && i < batch.MaxCommands && !o.isDated && o.needsNoRead() {
+			b.loadless[i/64] |= 1 << (i % 64)
+		}
 		b.hasUnreadable = b.hasUnreadable || opOf(parsed) == nil
 		b.include(parsed)
 		b.tokens.note(parsed, count)
@@ -131,8 +137,12 @@ func (b *batchOp) Warm() {
 
 // AppendLoads lets the op of a command that has loads go with them, since they point into it.
 func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
-	for commands := b.rest; commands.More(); {
-		parsed := b.machine.parse(commands.Next())
+	for i, commands := 0, b.rest; commands.More(); i++ {
+		command := commands.Next()
+		if i < batch.MaxCommands && b.loadless[i/64]&(1<<(i%64)) != 0 {
+			continue
+		}
+		parsed := b.machine.parse(command)
 		before := len(loads)
 		if loads = withoutSupplied(parsed.AppendLoads(loads), before); len(loads) == before {
 			b.machine.loopParser.recycle(parsed)

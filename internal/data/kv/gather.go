@@ -216,11 +216,12 @@ func (m *Machine) gather(s *supply, view *window.View, parsed staged, command []
 		g = &m.gathering
 		g.begin(view, parsed)
 	}
-	disk := rationedDisk{machine: m}
+	disk := &m.gatherersDisk
+	*disk = rationedDisk{machine: m}
 	if depth == machine.Thorough {
 		disk.reads = maxDiskReads
 	}
-	in.Lacking = g.look(m, parsed, &disk)
+	in.Lacking = g.look(m, parsed, disk)
 	in.Command, in.Size = g.wrap(command, &m.gathered)
 	in.Growth, in.Room, in.Start = in.Size, max(view.Half, minWindowHalf)/4, view.Start
 	*s = supply{command: in.Command}
@@ -259,11 +260,8 @@ func (q *quote) GatherInputs(depth machine.Depth) machine.Inputs {
 	if view == nil {
 		return machine.Inputs{Command: q.command}
 	}
-	if q.supply == nil {
-		q.supply = new(supply)
-	}
 	q.parse()
-	in := q.machine.gather(q.supply, view, q.staged, q.command, depth)
+	in := q.machine.gather(&q.supply, view, q.staged, q.command, depth)
 	in.HasToken = q.op != nil && q.op.once()
 	in.NeedsClose = len(q.supply.bulky) > 0
 	for _, g := range q.growth {
@@ -281,8 +279,8 @@ type supply struct {
 
 // commitInputs returns the command for the log. Its meter may have changed since it got its inputs.
 func (q *quote) commitInputs() []byte {
-	s := q.supply
-	if s == nil {
+	s := &q.supply
+	if s.command == nil {
 		return q.command
 	}
 	for _, b := range s.bulky {
@@ -295,9 +293,6 @@ func (q *quote) commitInputs() []byte {
 }
 
 func (q *quote) closeInputs() {
-	if q.supply == nil {
-		return
-	}
 	for _, b := range q.supply.bulky {
 		q.machine.carried.Remove(b.hash, b.bytes)
 	}

@@ -44,7 +44,7 @@ func benchmarkInputs(b *testing.B, value, options string, spreads bool) {
 	if command, _ := n.SpreadCommand(1, 0); spreads {
 		n.apply(command)
 	}
-	n.ReuseSaved(func() wire.Slot { return n.slot - 1 })
+	n.ReuseSaved(func() wire.Slot { return n.slot - 1 }, MaxSpare)
 	var changes []machine.Mutation
 	var atOrigin, everywhere time.Duration
 	var done, logged, saved int

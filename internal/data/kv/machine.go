@@ -141,14 +141,15 @@ type Machine struct {
 	header        [maxRecordHeader]byte // scratch
 
 	// These belong to the loop.
-	_          cpu.CacheLinePad
-	loopParser parser
-	quotes     stock.Stock[quote]
-	growth     flat.Map[int] // what this node's writes in flight may add to each key
-	carried    flat.Map[int] // the sizes of the bulky inputs that those writes bring
-	peeked     []byte        // scratch
-	gathering  gathering     // scratch
-	gathered   []byte        // scratch
+	_             cpu.CacheLinePad
+	loopParser    parser
+	quotes        stock.Stock[quote]
+	growth        flat.Map[int] // what this node's writes in flight may add to each key
+	carried       flat.Map[int] // the sizes of the bulky inputs that those writes bring
+	peeked        []byte        // scratch
+	gathering     gathering     // scratch
+	gatherersDisk rationedDisk  // scratch
+	gathered      []byte        // scratch
 
 	// These are for both, and have locks.
 	_            cpu.CacheLinePad
@@ -224,7 +225,7 @@ func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 
 // Reload implements machine.Machine.
 func (m *Machine) Reload() {
-	m.ReuseSaved(m.spare.saved)
+	m.ReuseSaved(m.spare.saved, m.spare.limit)
 	m.batch = loadBatch(m.state)
 	m.slotPages.drop()
 	m.loadRetries(m.loadTicks())

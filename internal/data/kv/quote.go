@@ -150,7 +150,7 @@ type quote struct {
 	turn *contention.Turn // see findTurn
 	date time.Duration
 
-	supply *supply // nil until it has inputs
+	supply supply
 }
 
 // A growth is how many bytes a write in flight may add to a key.

@@ -93,6 +93,13 @@ func (o *op) addWalk(load *machine.Load) {
 }
 
 func (o *op) guessPages() (pages int) {
+	if o.command.Name == "SET" { // which saves the search
+		return 0
+	}
+	return o.guessPagesOfSteps()
+}
+
+func (o *op) guessPagesOfSteps() (pages int) {
 	for command, args := range o.steps() {
 		r, hasReach := reaches[command.Name]
 		switch {

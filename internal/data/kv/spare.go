@@ -12,8 +12,8 @@ const (
 	// Blocks that are not used again are small, as most such machines write little.
 	loneBlock = 16 << 10
 
-	// maxSpareBlocks covers the time to save 50 ms of the heaviest writes.
-	maxSpareBlocks = 64
+	// MaxSpare covers the time to save 50 ms of the heaviest writes.
+	MaxSpare = 64 * spareBlock
 )
 
 // A spare hands out the buffers of mutations, many to a block.
@@ -23,6 +23,7 @@ const (
 // last slot that took from it is saved. Nothing else may keep such a buffer beyond its slot.
 type spare struct {
 	saved func() wire.Slot // nil unless blocks are used again
+	limit int              // on the bytes that are kept for that
 	slot  wire.Slot        // that is being applied
 
 	block []byte // its length is what has been taken
@@ -35,8 +36,10 @@ type fullBlock struct {
 }
 
 // ReuseSaved lets the machine write over the keys and values of its mutations, through the slot that saved
-// returns. The applier calls that. It must come before the machine is shared.
-func (m *Machine) ReuseSaved(saved func() wire.Slot) { m.spare = spare{saved: saved} }
+// returns. The applier calls that. The machine keeps up to limit bytes for it. It must come before the machine is shared.
+func (m *Machine) ReuseSaved(saved func() wire.Slot, limit int) {
+	m.spare = spare{saved: saved, limit: limit}
+}
 
 // take returns an empty buffer with room for size bytes.
 func (s *spare) take(size int) []byte {
@@ -63,7 +66,7 @@ func (s *spare) blockSize() int {
 }
 
 func (s *spare) nextBlock() []byte {
-	if s.saved != nil && s.block != nil && len(s.full) < maxSpareBlocks {
+	if s.saved != nil && s.block != nil && len(s.full) < s.limit/spareBlock {
 		s.full = append(s.full, fullBlock{s.block, s.slot})
 	}
 	if len(s.full) == 0 || s.full[0].last > s.saved() {

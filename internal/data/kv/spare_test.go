@@ -12,7 +12,7 @@ func TestABufferLastsUntilItsSlotIsSaved(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var saved wire.Slot
 	var m Machine
-	m.ReuseSaved(func() wire.Slot { return saved })
+	m.ReuseSaved(func() wire.Slot { return saved }, MaxSpare)
 	unsaved := map[wire.Slot][][]byte{}
 	blocks, taken := map[*byte]bool{}, 0
 	for slot := wire.Slot(1); slot <= 300; slot++ {

@@ -94,6 +94,7 @@ func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.P
 
 // PrefetchPuts implements machine.Hints.
 func (s *Store) PrefetchPuts(keys [][]byte, hashes []uint64, sizes []uint16) (ready int, more bool) {
+	s.recent.Warm(hashes)
 	v := s.view.Load()
 	return v.lookahead.Advance(v.table, hashes, keys, sizes)
 }

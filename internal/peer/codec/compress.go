@@ -62,15 +62,40 @@ func (c *Compressor) compress(w *pb.Write) {
 	known, isKnown := c.known.Load(placeOf(w))
 	data, _ := known.([]byte)
 	if !isKnown {
-		if data = s2.EncodeBetter(nil, w.Command); len(data) > size-size/leastSaving {
-			data = nil
-		}
-		data = bytes.Clone(data) // The encoder's buffer is larger than the command.
+		data = shrink(w.Command)
 		c.remember(w, data)
 	}
 	if data != nil {
 		w.Command, w.Compressed = nil, data
 	}
+}
+
+// maxPiece is the most for which s2 uses a table of 80 KiB. Beyond it, that is 576 KiB, which it clears for each
+// call. It also keeps both kinds in one pool, and so makes a new table whenever the size changes sides.
+const maxPiece = 16<<10 - 1
+
+type shrinkingRoom struct {
+	pieces [maxCompressed/maxPiece + 1][]byte
+	joined []byte
+}
+
+var shrinkingRooms = sync.Pool{New: func() any { return new(shrinkingRoom) }}
+
+// shrink returns one block in memory of its own, or nil if that would not be worth it.
+func shrink(command []byte) []byte {
+	room := shrinkingRooms.Get().(*shrinkingRoom)
+	defer shrinkingRooms.Put(room)
+	size := len(command)
+	pieces := room.pieces[:(size+maxPiece-1)/maxPiece]
+	for i := range pieces {
+		piece := command[i*size/len(pieces) : (i+1)*size/len(pieces)]
+		pieces[i] = s2.EncodeBetter(pieces[i][:cap(pieces[i])], piece)
+	}
+	var err error
+	if room.joined, err = s2.ConcatBlocks(room.joined[:0], pieces...); err != nil || len(room.joined) > size-size/leastSaving {
+		return nil
+	}
+	return bytes.Clone(room.joined)
 }
 
 // expand undoes compress for a whole message. c may be nil.

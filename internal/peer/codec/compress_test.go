@@ -98,6 +98,15 @@ func TestACompressorForgetsCommandsThatAreGone(t *testing.T) {
 	t.Error("it still holds them")
 }
 
+func TestCommandsAroundTheSizeOfAPieceArriveWhole(t *testing.T) {
+	batch := batchOf(rand.NewChaCha8([32]byte{}), 300)
+	for _, size := range []int{maxPiece, maxPiece + 1, 2 * maxPiece, 2*maxPiece + 1, maxCompressed, minCompressed * 2} {
+		if got, err := s2.Decode(nil, shrink(batch[:size])); err != nil || !bytes.Equal(got, batch[:size]) {
+			t.Errorf("a command of %d bytes came as another: %v", size, err)
+		}
+	}
+}
+
 // A parcel leaves out a command's end.
 func TestACommandIsNeverSentAsAnother(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
