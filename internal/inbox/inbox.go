@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/cpucache"
@@ -123,6 +125,8 @@ type Inbox struct {
 	lines               *queue.Fair[machine.User, Write]
 	crowd               int // bytes
 	crowded, overflowed atomic.Bool
+
+	_ cpu.CacheLinePad // Connections read the fields above for each write.
 
 	// These are of the last Drain.
 	held   []machine.User // whose writes it left waiting for room

@@ -26,7 +26,7 @@ func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine
 	r.noticePause()
 	r.sampleWrite(quote)
 	v := r.intakeView()
-	if err := r.intake.Refusal(&v); err != nil {
+	if err := r.intake.Refusal(v.Refusal); err != nil {
 		done(nil, err)
 		return
 	}
@@ -74,25 +74,29 @@ func (r *Replica) noticePause() {
 }
 
 func (r *Replica) intakeView() intake.View {
-	v := intake.View{Now: r.awake, Mono: r.now.Mono, IsLeaving: r.life.leaving, ApplierLag: applierLag(r), TimeOfDay: r.clocks.Dating().Suspect(r.now)}
+	return intake.View{
+		Now: r.awake, Mono: r.now.Mono, Refusal: whyNoProposal(r), IsLeaving: r.life.leaving,
+		ApplierLag: applierLag(r), TimeOfDay: r.clocks.Suspect(r.now),
+	}
+}
+
+// whyNoProposal is nil unless the node can propose nothing, however much room it has.
+func whyNoProposal(r *Replica) error {
 	switch {
 	case r.phase.Current() == phase.Frozen && r.phase.JoinSlot() != 0:
-		v.Refusal = errFrozen
+		return errFrozen
 	case !r.phase.MayPropose():
-		v.Refusal = fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
+		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
-		v.Refusal = intake.ErrLeaving
+		return intake.ErrLeaving
 	case r.monitor.IsCutOff():
-		v.Refusal = errCutOff
+		return errCutOff
 	}
-	return v
+	return nil
 }
 
 // refusal says why this node takes no write now, or is nil.
-func (r *Replica) refusal() error {
-	v := r.intakeView()
-	return r.intake.Refusal(&v)
-}
+func (r *Replica) refusal() error { return r.intake.Refusal(whyNoProposal(r)) }
 
 // takeStep does what the intake has asked for.
 func (r *Replica) takeStep(s *intake.Step) {

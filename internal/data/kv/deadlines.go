@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -117,8 +119,10 @@ func (d *deadlines) earliest() int64 { return min(d.from, d.passed.earliest) }
 //
 // The applier changes it, and the loop asks it too.
 type keyFilter struct {
+	_    cpu.CacheLinePad
 	bits atomic.Pointer[filterWords] // nil while it is empty
 	full atomic.Bool
+	_    cpu.CacheLinePad
 }
 
 type filterWords [filterBits / 64]atomic.Uint64

@@ -163,6 +163,7 @@ type Machine struct {
 
 	// Copies for other goroutines.
 	tip        tip
+	_          cpu.CacheLinePad // The tip changes with every write.
 	tokenBytes atomic.Int64
 	knownTick  atomic.Uint64
 	events     atomic.Uint32 // a notice.Classes

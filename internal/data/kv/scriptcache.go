@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/script"
 	"github.com/perchdb/perch/internal/machine"
@@ -34,8 +36,12 @@ type scripts struct {
 	readBudgets scriptBudgets // this node's own, for the reads in the log that only it runs
 	compiled    script.Cache
 	localRuns   atomic.Uint64
-	level       atomic.Uint32 // see Machine.Level; it says which commands a script may call
-	listingWork int           // maxListingWork, which tests lower
+	listingWork int // maxListingWork, which tests lower
+
+	// Every request reads the level, and must not take a cache line that the applier writes.
+	_     cpu.CacheLinePad
+	level atomic.Uint32 // see Machine.Level; it says which commands a script may call
+	_     cpu.CacheLinePad
 }
 
 // A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.

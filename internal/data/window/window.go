@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/cpu"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
@@ -53,7 +54,10 @@ type Window struct {
 
 	burst cpucache.Burst
 	hints *hints
-	view  atomic.Pointer[View]
+
+	_    cpu.CacheLinePad
+	view atomic.Pointer[View]
+	_    cpu.CacheLinePad
 }
 
 // A header is the part of the state that seldom changes.

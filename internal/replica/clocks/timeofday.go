@@ -14,6 +14,9 @@ const sureFor = 2 * time.Second
 // Dating returns what this node knows of the cluster's time.
 func (c *Clocks) Dating() calendar.Dating { return c.dating }
 
+// Suspect is that of Dating, without a copy of all that for each write.
+func (c *Clocks) Suspect(now wire.Time) wire.Time { return c.dating.Suspect(now) }
+
 // SetTimeOfDay takes that from the voters' clocks, once a beat.
 func (c *Clocks) SetTimeOfDay(now wire.Time) {
 	links := c.linksToVoters()

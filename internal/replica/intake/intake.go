@@ -152,12 +152,12 @@ func (in *Intake) ReserveFor(user admission.User) int {
 	return 1
 }
 
-// Refusal says why this node takes no write at all, not even a light user's, or is nil.
-func (in *Intake) Refusal(v *View) error {
-	if v.Refusal == nil && in.isAtCapacity(lightReserve) {
+// Refusal says why this node takes no write at all, not even a light user's, or is nil. own is a View's Refusal.
+func (in *Intake) Refusal(own error) error {
+	if own == nil && in.isAtCapacity(lightReserve) {
 		return ErrOverloaded
 	}
-	return v.Refusal
+	return own
 }
 
 // CheckWrite says why a write that Refusal allows must be refused all the same, or is nil. stuck is as for pressure.Gauge.Admits.

@@ -31,7 +31,7 @@ type LoadRequest struct {
 func (in *Intake) BeginLoads(v *View, user machine.User, command preload.Command) LoadWait {
 	local, wide := in.cfg.Preloader.Prepare(v.Mono, user, command)
 	w := LoadWait{local: local, until: v.Mono + preload.MaxWait}
-	if wide != nil && in.Refusal(v) == nil {
+	if wide != nil && in.Refusal(v.Refusal) == nil {
 		w.Request = &LoadRequest{Load: *wide}
 	}
 	return w

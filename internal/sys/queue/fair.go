@@ -78,6 +78,9 @@ func (q *Fair[K, T]) add(key K, value T, size, free int) bool {
 		q.turns = append(q.turns, l)
 	}
 	l.items = append(l.items, item[T]{value, size})
+	if next := len(l.items) + warmAhead; next < cap(l.items) { // Serve has cleared that on another core.
+		cpucache.FetchToWrite(l.items[next : next+1])
+	}
 	l.size += size
 	return true
 }

@@ -32,7 +32,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.renewLease", ` && !r.phase.IsFrozen()`, ``},
 	}},
 	{"R14/frozen_process_takes_no_writes", "sim.TestR14FrozenProcessTakesNoPartInItsEra/leader", wrongAnswer, []patch{
-		{"replica.Replica.intakeView", `r.phase.Current() == phase.Frozen`, `false`},
+		{"replica.whyNoProposal", `r.phase.Current() == phase.Frozen`, `false`},
 		{"phase.State.MayPropose", `s.Current()`, `s.reached`},
 	}},
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
