@@ -102,6 +102,8 @@ func (v Version) appendDigits(dst []byte, kind byte, digits []byte) []byte {
 // AppendReply appends a whole reply that was written for V3, and is no push.
 func (v Version) AppendReply(dst, reply []byte) []byte {
 	for v == V2 {
+		same := sameInBoth(reply)
+		dst, reply = append(dst, reply[:same]...), reply[same:]
 		end := bytes.IndexByte(reply, '\n') + 1
 		if end < len("_\r\n") {
 			break
@@ -131,6 +133,22 @@ func (v Version) AppendReply(dst, reply []byte) []byte {
 		reply = reply[end:]
 	}
 	return append(dst, reply...)
+}
+
+// sameInBoth returns the size of the short strings with which some replies begin. Most of a long reply is such strings.
+func sameInBoth(replies []byte) (size int) {
+	for len(replies) >= size+len("$10\r\n") && replies[size] == '$' {
+		line := replies[size:][:len("$10\r\n")]
+		switch first, second := int(line[1]-'0'), int(line[2]-'0'); {
+		case first <= 9 && string(line[2:4]) == "\r\n":
+			size += len("$1\r\n\r\n") + first
+		case first >= 1 && first <= 9 && second <= 9 && string(line[3:]) == "\r\n":
+			size += len("$10\r\n\r\n") + 10*first + second
+		default:
+			return size
+		}
+	}
+	return min(size, len(replies))
 }
 
 // AppendStatus appends a word such as OK.

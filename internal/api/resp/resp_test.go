@@ -115,6 +115,18 @@ func TestRepliesInBothVersions(t *testing.T) {
 	}
 }
 
+func TestAStringOfAnyLengthIsPassedOnWhateverItHolds(t *testing.T) {
+	for size := range 120 {
+		write := func(v Version) []byte {
+			text := bytes.Repeat([]byte("_\r\n$1\r\n"), size)[:size]
+			return AppendBulk(v.AppendNull(AppendBulk(AppendBulk(AppendArray(nil, 4), text), text)), text)
+		}
+		if got := V2.AppendReply(nil, write(V3)); !bytes.Equal(got, write(V2)) {
+			t.Errorf("with %d bytes it wrote %q", size, got)
+		}
+	}
+}
+
 func BenchmarkParse(b *testing.B) {
 	input := AppendCommand(nil, "GET", "entitlement:12345678")
 	var p Parser

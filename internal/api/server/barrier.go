@@ -146,8 +146,7 @@ func (p *pending) seekTimes(slot wire.Slot) (reply []byte, failure error) {
 	if failure := p.awaitSaved(slot); failure != nil {
 		return nil, failure
 	}
-	state := p.conn.slicedState()
-	state.onHang = func() { failure = errDiskHangs }
+	state := p.conn.slicedState(func() { failure = errDiskHangs })
 	if err := p.query.Seek(state); err != nil && failure == nil {
 		return p.failQuery(err), nil
 	}

@@ -131,8 +131,7 @@ func (c *conn) sendPages(p *pending) {
 
 func (c *conn) appendPage(p *pending, isFirst bool) (more bool) {
 	isHung := false
-	state := c.slicedState()
-	state.onHang = func() { isHung = true }
+	state := c.slicedState(func() { isHung = true })
 	page, more := p.query.Page(c.out, c.version, state)
 	switch {
 	case !isHung:

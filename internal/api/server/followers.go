@@ -33,7 +33,7 @@ func (s *Server) feedPrefixes(ctx context.Context) {
 		if o.Backend.WaitSaved(ctx, slot) != nil {
 			continue
 		}
-		kv.ScanChanges(slicedState{State: o.State, server: s}, s.prefixes.Through()+1, func(position uint64, keys [][]byte, every bool) bool {
+		kv.ScanChanges(s.slices.Of(o.State, "", nil), s.prefixes.Through()+1, func(position uint64, keys [][]byte, every bool) bool {
 			s.prefixes.Note(position, keys, every)
 			return ctx.Err() == nil
 		})
@@ -54,8 +54,7 @@ func (p *pending) followPrefixes(topics []*feed.Topic, slot wire.Slot) (reply []
 		return nil, failure
 	}
 	isHung := false
-	state := p.conn.slicedState()
-	state.onHang = func() { isHung = true }
+	state := p.conn.slicedState(func() { isHung = true })
 	var skips []func(uint64) uint64
 	for _, topic := range topics {
 		skips = append(skips, topic.Skip)
@@ -85,7 +84,7 @@ func (p *pending) followPrefixes(topics []*feed.Topic, slot wire.Slot) (reply []
 // ReportStream gives up if the disk hangs.
 func (s *Server) ReportStream() (_ kv.StreamReport, ok bool) {
 	ok = true
-	report := s.options.Machine.ReportStream(slicedState{State: s.options.State, server: s, onHang: func() { ok = false }})
+	report := s.options.Machine.ReportStream(s.slices.Of(s.options.State, "", func() { ok = false }))
 	return report, ok
 }
 

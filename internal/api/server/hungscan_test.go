@@ -15,7 +15,7 @@ type hangingState struct {
 	resume chan struct{}
 }
 
-func (s hangingState) Scan(space machine.Space, from, to []byte, visit visitor) {
+func (s hangingState) Scan(space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
 	select {
 	case <-s.resume:
 	default:

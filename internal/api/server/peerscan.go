@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/cut"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/sliced"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
@@ -78,14 +79,14 @@ func (s *Server) AnswerScan(ctx context.Context, asker wire.NodeID, held *store.
 	defer turn.End()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	state := slicedState{State: o.State, server: s, user: user, onHang: func() { cancel(errDiskHangs) }}
+	state := s.slices.Of(o.State, user, func() { cancel(errDiskHangs) })
 	switch {
 	case held == nil && scan == nil:
-		answer.Number = state.countKeys(ctx)
+		answer.Number = state.Count(ctx, o.CountKeys)
 	case held == nil:
 		answer.Found = scan.Collect(ctx, state, r.Order, r.Keys, 0)
 	case scan == nil:
-		answer.Number = state.countBy(ctx, func(visit visitor) int64 {
+		answer.Number = state.Count(ctx, func(visit sliced.Visitor) int64 {
 			keys, err := held.Count(r.Keys, visit)
 			if err != nil {
 				cancel(err)
@@ -107,7 +108,7 @@ type heldState struct {
 }
 
 // ScanAround implements machine.Skipper.
-func (h heldState) ScanAround(from []byte, gap machine.Gap, visit visitor) {
+func (h heldState) ScanAround(from []byte, gap machine.Gap, visit sliced.Visitor) {
 	err := h.held.View(func(state machine.Scanner) error {
 		machine.ScanAround(state, from, gap, visit)
 		return nil

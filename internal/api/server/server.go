@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/sliced"
 	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
@@ -184,7 +185,7 @@ type Server struct {
 	prefixes feed.Index
 
 	scans        scanTurns
-	scanSlices   *fair.Turns
+	slices       *sliced.Scans
 	peerEstimate peerEstimate
 	askings      scanTurns // of scans that wait for peers, which would never end if two nodes each held all the other's turns
 	scouts       scouts
@@ -262,7 +263,7 @@ func New(o Options) *Server {
 	s.scans, s.askings = newScanTurns(1), newScanTurns(1)
 	s.slowLog = diagnosis.NewSlowLog()
 	s.closedUsage = diagnosis.Usage{}
-	s.scanSlices = newScanSlices()
+	s.slices = sliced.New(sliced.Host{Yield: func() { s.options.Yield(o.Backend.Now()) }, DiskIsHung: o.DiskIsHung, Go: s.running.Go})
 	s.scouts = newScouts(s.options.Files)
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
