@@ -288,12 +288,14 @@ func (c *Cluster) run(app *redis.Client, commands string) {
 	}
 }
 
+type undoCase struct {
+	start, deploy, since, want string // K stands for the key
+	isLeft                     bool
+}
+
 func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 	const later = " 2000000000000"
-	cases := map[string]struct {
-		start, deploy, since, want string // K stands for the key
-		isLeft                     bool
-	}{
+	cases := map[string]undoCase{
 		"another field":      {"HSET K a 1 b 1", "HSET K a bad junk 1; HDEL K b", "HSET K bought 1", "HSET K a 1 b 1 bought 1", false},
 		"the same field":     {"HSET K a 1 b 1", "HSET K a bad b bad", "HSET K a 3", "HSET K a 3 b 1", true},
 		"not touched":        {"SET K 1", "", "SET K 2", "SET K 2", false},
@@ -315,19 +317,27 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 		"a list":             {"RPUSH K a b", "LPOP K", "RPUSH K c", "RPUSH K b c", true},
 		"given a short life": {"HSET K a 1", "PEXPIRE K 5000", "", "HSET K a 1", false},
 		"ended by itself":    {"SET K 1 PX 5000", "DEL K", "SET K 2", "SET K 2", false},
-		"the same value":     {"", "SET K 1", "SET K 1", "SET K 1", true},
-		"the same item":      {"HSET K a 1", "HSET K a bad sword 1", "HSET K sword 1", "HSET K a 1 sword 1", true},
-		"used and bought":    {"SADD K a", "SADD K sword", "SREM K sword; SADD K sword", "SADD K a sword", true},
-		"the same score":     {"ZADD K 1 a", "ZADD K 2 a", "ZINCRBY K 1 a; ZADD K 2 a", "ZADD K 2 a", true},
-		"the same list":      {"RPUSH K a", "RPUSH K b", "RPOP K; RPUSH K b", "RPUSH K a b", true},
-		"deleted again":      {"SET K 1", "DEL K", "SET K 2; DEL K", "", true},
-		"kept for good":      {"SET K 1 PXAT" + later, "PERSIST K", "SET K 1", "SET K 1", true},
-		"only renewed":       {"SET K 1", "SET K 2", "PEXPIREAT K" + later, "SET K 1 PXAT" + later, false},
-		"mended by hand":     {"SET K 1", "SET K 2", "SET K 1", "SET K 1", false},
 		"renewed since":      {"SET K 1", "PEXPIREAT K" + later, "PEXPIREAT K 2000000000001", "SET K 1 PXAT 2000000000001", true},
 	}
+	t.Run("without the log", func(t *testing.T) { playUndo(t, cases, false) })
+	maps.Copy(cases, map[string]undoCase{
+		"the same value":  {"", "SET K 1", "SET K 1", "SET K 1", true},
+		"the same item":   {"HSET K a 1", "HSET K a bad sword 1", "HSET K sword 1", "HSET K a 1 sword 1", true},
+		"used and bought": {"SADD K a", "SADD K sword", "SREM K sword; SADD K sword", "SADD K a sword", true},
+		"the same score":  {"ZADD K 1 a", "ZADD K 2 a", "ZINCRBY K 1 a; ZADD K 2 a", "ZADD K 2 a", true},
+		"the same list":   {"RPUSH K a", "RPUSH K b", "RPOP K; RPUSH K b", "RPUSH K a b", true},
+		"deleted again":   {"SET K 1", "DEL K", "SET K 2; DEL K", "", true},
+		"kept for good":   {"SET K 1 PXAT" + later, "PERSIST K", "SET K 1", "SET K 1", true},
+		"only renewed":    {"SET K 1", "SET K 2", "PEXPIREAT K" + later, "SET K 1 PXAT" + later, false},
+		"mended by hand":  {"SET K 1", "SET K 2", "SET K 1", "SET K 1", false},
+	})
+	t.Run("with the log", func(t *testing.T) { playUndo(t, cases, true) })
+}
+
+func playUndo(t *testing.T, cases map[string]undoCase, hasEffects bool) {
 	bubble.Test(t, func(t *testing.T) {
-		c, app := startAlone(t, "undo")
+		c := Start(t, Options{Name: "undo", Voters: []string{"a"}, SkipUpgrade: !hasEffects})
+		app := c.Redis(c.Nodes[0].Client)
 		_, model := startAlone(t, "model")
 		var files []*movein.File
 		var left []string
@@ -342,6 +352,10 @@ func TestAnUndoKeepsWhatWasWrittenSince(t *testing.T) {
 				}
 			}
 			files = append(files, c.export(""))
+		}
+		if !hasEffects {
+			_, err := c.Operator.Upgrade(t.Context())
+			c.check(err)
 		}
 		time.Sleep(6 * time.Second)
 		if _, troubles := c.undo(files[0], files[1]); !slices.Equal(troubles, slices.Sorted(slices.Values(left))) {
