@@ -39,6 +39,8 @@ func TestPythonAndNodeRepeatNoPipeline(t *testing.T) {
 		{"redis-py", "pipeline.py", "installed"},
 		{"redis-py", "pipeline.py", "7.0.0"},
 		{"redis-py", "pipeline.py", "8.1.0"},
+		{"redis-py", "pipeline.py", "7"},
+		{"redis-py", "pipeline.py", "7-timed"},
 	} {
 		for range *pipelineCount {
 			plan := pipelines.New(seed, profile.MaxDefaultTimeOut, 4000)
@@ -48,6 +50,9 @@ func TestPythonAndNodeRepeatNoPipeline(t *testing.T) {
 				if command == nil {
 					tool.Missing(t, c.client)
 					return
+				}
+				if c.version == "7" || c.version == "7-timed" {
+					command[0] = tool.Need(t, "python-with-redis7")
 				}
 				playPipeline(t, plan, judge, edges, command, c.version)
 			})

@@ -1,4 +1,4 @@
-# Sends the commands on its input as one pipeline, and prints what became of each. Arguments: a port, and a version.
+# Sends the commands on its input as one pipeline, and prints what became of each. Arguments: a port, and a way to set the client up.
 import json
 import sys
 
@@ -6,19 +6,21 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-port, version = sys.argv[1:]
+port, setup = sys.argv[1:]
 
 
 def greet(connection):
     connection.on_connect()
-    for attribute, value in ("LIB-NAME", "redis-py"), ("LIB-VER", version):
+    for attribute, value in ("LIB-NAME", "redis-py"), ("LIB-VER", setup):
         connection.send_command("CLIENT", "SETINFO", attribute, value)
         connection.read_response()
 
 
-# Debian's release is older than 6. These options give it the greeting and the habits of a later one.
+# Debian's release is older than 6. These options give it the greeting and the habits of a later one,
+# whose number is the setup. Release 7 itself runs as it comes, and with a time-out, after which it resends.
 later = dict(socket_timeout=5, retry=Retry(NoBackoff(), 10), retry_on_timeout=True, redis_connect_func=greet)
-client = redis.Redis(port=int(port), **({} if version == "installed" else later))
+options = {"installed": {}, "7": {}, "7-timed": dict(socket_timeout=5)}.get(setup, later)
+client = redis.Redis(port=int(port), **options)
 pipeline = client.pipeline(transaction=False)
 commands = json.load(sys.stdin)
 for name, *args in commands:
