@@ -31,7 +31,7 @@ The speeds are from three to five alternating runs on four cores of a very busy 
 Pipelines of 10,000 `INCR`s or 3,000 scripts took 0.3 to 0.9 s with either edge. A first version asked the kernel about each packet, and gave 7 to 20% fewer cached reads.
 
 The search (`lab/pipelines`) mixes writes, large reads, pops, scripts, scans and waits that end at the moments which matter. A proxy splits the packets, and half of the seeds freeze nodes.
-**redis-py from version 6 was not run.** The test gives 4.3 the later greeting, time-out and retries. The defaults of version 8 are from [its pull request 4082](https://github.com/redis/redis-py/pull/4082).
+redis-py 7.4 itself passed 60 seeds as it comes, and 60 with a time-out of 5 s. **Version 8 was not run.** The test gives 4.3 its greeting, time-out and retries. The defaults of version 8 are from [its pull request 4082](https://github.com/redis/redis-py/pull/4082).
 
 ## What the sketch lacked
 

@@ -1,0 +1,46 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/lab/tool"
+)
+
+// The only node of the edge's region freezes, at several points of the pipelines' progress.
+func TestAnEdgeFailsNoPipelineWhenItMustTurnToAFarRegion(t *testing.T) {
+	tool.SkipIfShort(t)
+	const ms = time.Millisecond
+	knownbug.Shows(t, "far-move-fails-an-edges-pipeline", "(UNKNOWN|NOLEASE) .* the edge.* in time", func(t *testing.T) {
+		for after := 150 * ms; after < 6*time.Second && !t.Failed(); after += 90 * ms {
+			t.Run(fmt.Sprint(after), func(t *testing.T) { freezeUnderPipelines(t, 4*time.Second+after) })
+		}
+	})
+}
+
+func freezeUnderPipelines(t *testing.T, after time.Duration) {
+	const ms = time.Millisecond
+	bubble.Test(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{RoundTrip: 300 * ms}), t.Context()
+		app := c.appOf(c.StartEdge("a", edge.Options{}))
+		for _, gap := range []time.Duration{70 * ms, 200 * ms, 380 * ms} {
+			defer c.repeat(gap, func(int64) error {
+				p := app.Pipeline()
+				for range 3 {
+					p.Incr(ctx, "count")
+					p.Get(ctx, "count")
+				}
+				_, err := p.Exec(ctx)
+				return err
+			})()
+		}
+		time.Sleep(after)
+		c.Nodes[0].Host.Freeze()
+		time.Sleep(5 * time.Second)
+		c.Nodes[0].Host.Thaw()
+	})
+}
