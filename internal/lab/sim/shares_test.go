@@ -123,7 +123,15 @@ func TestR35NoFactIsOfAnUnfinishedInstall(t *testing.T) {
 }
 
 // The reader has seen more chosen than any voter's checkpoint has, and has no log to show for it. Nor can a voter take its snapshot.
-func TestR35VotersRestartThoughAReaderWithAShareIsAhead(t *testing.T) {
+func TestR35VotersRestartThoughAReaderWithAShareIsAhead(t *testing.T) { restartBehindAShare(t, false) }
+
+// Their votes may have been synced later than their checkpoints, and say what was chosen (R37).
+func TestR37VotersThatNotedMoreAsChosenRestartBehindAReader(t *testing.T) {
+	takesLong(t)
+	restartBehindAShare(t, true)
+}
+
+func restartBehindAShare(t *testing.T, keepsChosen bool) {
 	scenario(t, newest(even(3, 6, lenient)), func(w *World) {
 		leader, _, keeper, _, key := castWithShares(w)
 		keeper.nominated = w.options.Seed%2 == 0 // The voters' files may call it a voter.
@@ -139,7 +147,9 @@ func TestR35VotersRestartThoughAReaderWithAShareIsAhead(t *testing.T) {
 		}
 		for _, n := range voters {
 			n.disk.steps = n.disk.steps[:min(len(n.disk.steps), steps[n])]
-			n.disk.vote.Chosen = min(n.disk.vote.Chosen, n.disk.checkpointSlot()) // Nor had it noted more as chosen (R37).
+			if !keepsChosen {
+				n.disk.vote.Chosen = min(n.disk.vote.Chosen, n.disk.checkpointSlot())
+			}
 			n.Start()
 		}
 		keeper.Start()
