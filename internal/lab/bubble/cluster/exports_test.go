@@ -396,6 +396,7 @@ func TestAnUndoNamesWhatWasWrittenAgainWhileItRan(t *testing.T) {
 }
 
 func TestAnUndoSaysIfTheLogLacksLaterWrites(t *testing.T) {
+	tool.SkipIfShort(t)
 	for gap, options := range map[string]Options{
 		"has been trimmed": {Voters: []string{"a"}, File: func(file *config.Cluster) { file.LogMaxAge = time.Minute }},
 		"has no effects":   {Voters: []string{"a"}, SkipUpgrade: true},
