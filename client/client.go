@@ -45,6 +45,9 @@ type Options struct {
 	// Dial, if set, opens the connections to nodes, as through a proxy or a network in memory. TLS goes on top.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
+	// Wrap, if set, replaces each socket that commands share, beneath any TLS. It is for `perch edge`, whose own workers read them.
+	Wrap func(net.Conn) net.Conn
+
 	// Cluster is the cluster's name. No node of another is used. By default it is the name in the
 	// ca.crt that `perch certs` made, if TLS has one. Without a name, a majority of Addrs must
 	// answer as one cluster before the client starts, or be spelled as in its cluster file.

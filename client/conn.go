@@ -117,7 +117,11 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 	defer writer.Wait()
 	defer cancel()
 
-	socket, err := cn.dial(ctx)
+	dialer := cn.dialer()
+	if wrap := cn.client.opts.Wrap; wrap != nil && cn.twin == nil { // Large replies would hold up those who read the socket.
+		dialer.Wrap = wrap
+	}
+	socket, err := cn.dial(ctx, dialer)
 	if err != nil {
 		return err
 	}
@@ -150,7 +154,7 @@ func (cn *conn) session(ready func(), refused func(error)) error {
 		defer cancel()
 		cn.write(ctx, socket)
 	})
-	return cn.read(g.replies)
+	return cn.read(g.replies, poll.LenderOf(socket))
 }
 
 // enqueue takes over one attempt of k, unless it returns an error.
@@ -257,27 +261,6 @@ func (cn *conn) writeRest(socket net.Conn) error {
 	n, err := socket.Write(cn.rest)
 	cn.rest = cn.rest[n:]
 	return err
-}
-
-func (cn *conn) read(replies *replyReader) error {
-	for {
-		reply, err := replies.next()
-		if err != nil {
-			return err
-		}
-		if len(reply.Elems) != 2 {
-			return fmt.Errorf("a reply without a tag: %q", reply.Bytes)
-		}
-		tag, err := strconv.ParseUint(string(reply.Elems[0].Bytes), 10, 64)
-		if err != nil {
-			return fmt.Errorf("a reply with a foreign tag: %w", err)
-		}
-		reply.Elems[1].Raw = replies.untagged()
-		if err := cn.noteIfAboutLease(tag, reply.Elems[1]); err != nil {
-			return err
-		}
-		cn.deliver(tag, reply.Elems[1])
-	}
 }
 
 // noteIfAboutLease returns an error if the node must no longer be used.

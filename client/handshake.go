@@ -37,12 +37,11 @@ func (cn *conn) dialer() tcp.Dialer {
 	return tcp.Dialer{Via: opts.Dial, Timeout: dialTimeout, TLS: opts.trust(), Wrap: poll.Dialed}
 }
 
-func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
+func (cn *conn) dial(ctx context.Context, dialer tcp.Dialer) (net.Conn, error) {
 	opts := &cn.client.opts
 	if opts.Dial == nil {
 		tcp.SystemNames.Prepare(ctx, cn.addr, cn.client.addrs())
 	}
-	dialer := cn.dialer()
 	began := time.Now()
 	socket, err := dialer.Dial(ctx, cn.addr)
 	if err == nil {

@@ -120,7 +120,7 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 }
 
 func (l *Line) dial(ctx context.Context) (net.Conn, error) {
-	socket, err := l.conn.dial(ctx)
+	socket, err := l.conn.dial(ctx, l.conn.dialer())
 	if err != nil {
 		return nil, err
 	}

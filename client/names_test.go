@@ -19,7 +19,7 @@ func TestAClientConnectsThroughSlowDNSAndReconnectsWithNone(t *testing.T) {
 	}
 	defer c.Close()
 	host.Delay(dnstest.Never)
-	socket, err := c.conns()[0].dial(t.Context())
+	socket, err := c.conns()[0].dial(t.Context(), c.conns()[0].dialer())
 	if err != nil {
 		t.Fatal(err)
 	}

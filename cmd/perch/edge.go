@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/collector"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
+	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/reload"
 )
 
@@ -105,9 +106,15 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		go collector.Pace(cmd.Context())
 	}
+	proxy, err := poll.NewProxy()
+	if err != nil {
+		return err
+	}
+	defer proxy.Close()
+	e.Wrap = proxy.Dialed
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := e.newEdge()
-	listeners, err := e.openPorts(cmd, server)
+	listeners, err := e.openPorts(cmd, server, proxy)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ import (
 
 // openPorts returns the applications' ports, which an earlier edge may have passed on, and serves the admin port. On SIGUSR2
 // the edge runs its command line again, with the program that is installed by then. It retires once that successor has the ports.
-func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge) ([]poll.Listener, error) {
+func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge, proxy poll.Proxy) ([]poll.Listener, error) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGUSR2)
 	upgrader, err := tableflip.New(tableflip.Options{})
@@ -38,17 +38,16 @@ func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge) ([]poll.Lis
 	if err != nil {
 		return nil, fmt.Errorf("%w; give another address with --admin", err)
 	}
-	var ports []poll.Port
+	var listeners []poll.Listener
 	var addresses []string
 	for _, address := range e.listen {
 		port, err := inherit(upgrader, address)
 		if err != nil {
 			return nil, fmt.Errorf("%w; give another address with --listen", err)
 		}
-		ports, addresses = append(ports, port), append(addresses, port.Addr().String())
+		listeners, addresses = append(listeners, proxy.Listen(port)), append(addresses, port.Addr().String())
 	}
-	listeners, err := poll.ListenAll(ports...)
-	if err := announce(cmd, err, "listening on %s", strings.Join(addresses, " and ")); err != nil {
+	if err := announce(cmd, nil, "listening on %s", strings.Join(addresses, " and ")); err != nil {
 		return nil, err
 	}
 	if err := e.reloads.Listen(e.control, upgrader.HasParent()); err != nil {

@@ -34,7 +34,8 @@ const (
 	// So many take about as long to send as another thread takes to wake. More share packets, and are spread over the cores.
 	fewReads = 4
 
-	// A read's reply shares no packet, so it is left to another goroutine only where the replies behind it would wait for 0.2 ms.
+	// This takes its place for a round of guests, which shares its packets anyway, and for a read's reply, which can share none.
+	// So many replies take about 0.2 ms to send.
 	manyReads = 64
 )
 
@@ -221,7 +222,7 @@ func (c *conn) visitAndSend(reads int64, work func()) {
 		work()
 	}
 	d := c.leave()
-	d.sendToNodesAside()
+	d.sendToNodesAside(fewReads)
 	if d.isLast && d.readsAway < reads {
 		c.out.FlushAtOnce()
 	} else {
@@ -233,7 +234,7 @@ func (c *conn) visitAndSend(reads int64, work func()) {
 func (c *conn) unlockAndFlush() {
 	usesTags := c.tagging != nil // Such a client reads while it sends, and its replies cannot be left at the nodes.
 	d := c.leave()
-	d.flushUpstreams()
+	d.flushUpstreams(fewReads)
 	if len(d.lines) > 0 && c.out.Size() > allowance { // A node may stop reading a line that has stopped for the client.
 		defer c.watchForOverflow()()
 	}
@@ -331,11 +332,11 @@ func reverse(list *request) (reversed *request) {
 	return reversed
 }
 
-func (d departure) flushUpstreams() {
+func (d departure) flushUpstreams(reads int64) {
 	for _, u := range d.upstreams {
 		switch {
 		case u == nil:
-		case d.readsAway < fewReads:
+		case d.readsAway < reads:
 			u.FlushHere()
 		default:
 			u.Flush()
@@ -344,8 +345,8 @@ func (d departure) flushUpstreams() {
 }
 
 // sendToNodesAside waits for no socket.
-func (d departure) sendToNodesAside() {
-	d.flushUpstreams()
+func (d departure) sendToNodesAside(reads int64) {
+	d.flushUpstreams(reads)
 	for _, line := range d.lines {
 		line.FlushAtOnce()
 	}

@@ -76,6 +76,9 @@ type Options struct {
 	// can make one. Give one to an edge that may stand idle while its seeds are replaced (journal/seeds.md).
 	User, Password string
 
+	// Wrap is as in client.Options.
+	Wrap func(net.Conn) net.Conn
+
 	// DisableDiscovery is as in client.Options.
 	DisableDiscovery bool
 

@@ -305,7 +305,7 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 	l.publish()
 	mustGoOn := l.relay.HasWrites() || c.hasInput
 	hasDeadline := c.wouldRepeat()
-	c.leave().sendToNodesAside()
+	c.leave().sendToNodesAside(fewReads)
 	if in.isGrown() && !c.edge.memory.hasRoom(0) {
 		in.shrink() // Its replies are in the outbox now, and the client may never read them.
 	}

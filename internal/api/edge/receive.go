@@ -193,7 +193,7 @@ func (g guest) Receive() bool {
 
 // Send implements poll.Guest.
 func (g guest) Send() {
-	g.guestly.sendToNodesAside()
+	g.guestly.sendToNodesAside(manyReads)
 	g.out.FlushHurried(g.lender)
 }
 

@@ -293,6 +293,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	return client.Options{
 		Addrs:            all.options.Nodes,
 		Dial:             all.options.Dial,
+		Wrap:             all.options.Wrap,
 		Cluster:          all.options.Cluster,
 		Bond:             &all.bond,
 		Region:           all.region,

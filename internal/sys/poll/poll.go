@@ -51,15 +51,25 @@ type stream interface {
 
 // Listen takes over a listener, unless it fails.
 func Listen(port Port) (Listener, error) {
-	listeners, err := ListenAll(port)
+	listeners, err := takeOver([]Port{port}, false)
 	if err != nil {
 		return nil, err
 	}
 	return listeners[0], nil
 }
 
-// ListenAll is Listen for ports that are to share their workers.
-func ListenAll(ports ...Port) ([]Listener, error) { return takeOver(ports, false) }
+// A Proxy's workers serve both its clients and its connections to servers. So a request and its reply pass
+// through one core's caches, and wake no second thread.
+type Proxy interface {
+	Listen(Port) Listener
+
+	// Dialed is the function of that name, but LenderOf finds a Lender in its result. The workers
+	// look at that socket every millisecond, however many clients are waiting for them.
+	Dialed(net.Conn) net.Conn
+
+	// Close lets the workers end with the last listener and socket.
+	Close()
+}
 
 // KeptProcessors is what the caller of ListenForReads should add to GOMAXPROCS.
 const KeptProcessors = 1

@@ -23,6 +23,15 @@ func takeOver(ports []Port, _ bool) (listeners []Listener, _ error) {
 	return listeners, nil
 }
 
+// NewProxy returns a Proxy without workers.
+func NewProxy() (Proxy, error) { return proxy{}, nil }
+
+type proxy struct{}
+
+func (proxy) Listen(port Port) Listener     { return &listener{Port: port} }
+func (proxy) Dialed(conn net.Conn) net.Conn { return conn }
+func (proxy) Close()                        {}
+
 // NewReactor fails.
 func NewReactor() (Reactor, error) { return nil, errors.ErrUnsupported }
 

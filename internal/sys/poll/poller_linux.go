@@ -46,7 +46,8 @@ const (
 // The last does not leave but waits.
 type poller struct {
 	events   *epoll
-	forReads bool // a worker may become dedicated
+	urgent   atomic.Pointer[epoll] // nil but for a Proxy; it has the dialled sockets a second time
+	forReads bool                  // a worker may become dedicated
 
 	socketTime atomic.Int64 // what a socket has lately taken in a round
 	dedicated  atomic.Bool  // one of the workers is
@@ -79,9 +80,14 @@ func takeOver(ports []Port, forReads bool) (listeners []Listener, _ error) {
 		return nil, err
 	}
 	for _, port := range ports {
-		listeners = append(listeners, &listener{Port: port, poller: p, release: sync.OnceFunc(p.release)})
+		listeners = append(listeners, p.newListener(port))
 	}
 	return listeners, nil
+}
+
+// newListener is for one of the poller's users.
+func (p *poller) newListener(port Port) *listener {
+	return &listener{Port: port, poller: p, release: sync.OnceFunc(p.release)}
 }
 
 type listener struct {
@@ -200,6 +206,7 @@ func (p *poller) workShift(r *round) (idle bool) {
 		}
 		p.serve(r, events, places)
 	}
+	p.serveUrgent(r, room[:places])
 	return false
 }
 
@@ -213,9 +220,12 @@ func (p *poller) roundSize(cores, places int) int {
 
 // serve makes a round of some events.
 func (p *poller) serve(r *round, events []unix.EpollEvent, places int) (took time.Duration) {
-	r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime)
-	took = time.Since(r.start)
-	p.noteRound(len(events), took)
+	sockets := p.claim(r.room[:0], events)
+	isTypical := !slices.ContainsFunc(sockets, func(s *socket) bool { return s.isUrgent.Load() }) // Such a socket brings many replies, and would make rounds small.
+	r.serve(sockets, time.Duration(places)*placeTime)
+	if took = time.Since(r.start); isTypical {
+		p.noteRound(len(events), took)
+	}
 	return took
 }
 
@@ -288,6 +298,9 @@ func (p *poller) rest(idle bool) (more bool) {
 	}
 	if p.workers--; p.workers == 0 {
 		_ = p.events.close() // nothing is left to hear of a failure
+		if urgent := p.urgent.Load(); urgent != nil {
+			_ = unix.Close(urgent.fd)
+		}
 	}
 	return false
 }

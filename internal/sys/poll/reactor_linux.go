@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +11,7 @@ import (
 
 // A reactor is a listener without a port, and with a timer among its events.
 type reactor struct {
-	listener
+	*listener
 	timer   int
 	yielded time.Time
 }
@@ -27,7 +26,7 @@ func NewReactor() (Reactor, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(timer))
 	}
-	r := &reactor{listener: listener{poller: p, release: sync.OnceFunc(p.release)}, timer: timer}
+	r := &reactor{listener: p.newListener(nil), timer: timer}
 	if err := p.events.watch(unix.EPOLL_CTL_ADD, timer, false); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

@@ -18,6 +18,9 @@ func beneath(conn net.Conn) net.Conn {
 
 // LenderOf returns nil if the connection has none.
 func LenderOf(conn net.Conn) Lender {
+	if d, ok := beneath(conn).(interface{ lender() Lender }); ok {
+		return d.lender()
+	}
 	lender, _ := beneath(conn).(Lender)
 	return lender
 }

@@ -29,6 +29,8 @@ type socket struct {
 	interest   sync.Mutex // held while its events change
 	awaitsRoom bool
 
+	isUrgent atomic.Bool // see serveUrgent
+
 	in, out waiter
 	meter   Meter
 

@@ -76,10 +76,8 @@ func Dialed(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	d := &dialed{Conn: conn, control: raw.Control}
-	d.in.init(raw.Read, dialedReceive)
-	d.out.init(raw.Write, dialedSend)
-	return d
+	in, out := newDirection(raw.Read, dialedReceive), newDirection(raw.Write, dialedSend)
+	return &dialed{Conn: conn, control: raw.Control, write: out.transfer, read: func(b []byte) (int, error) { return in.transfer(b, true) }}
 }
 
 // HasAllArrived reports whether the other machine is known to have acknowledged all that has left by a connection
@@ -99,7 +97,8 @@ var dialedReceive, dialedSend = receive, send
 
 type dialed struct {
 	net.Conn
-	in, out direction
+	read    func([]byte) (int, error)
+	write   func(b []byte, mayWait bool) (int, error)
 	control func(func(fd uintptr)) error
 
 	writing sync.Mutex
@@ -110,7 +109,12 @@ type dialed struct {
 	behind atomic.Bool // catchUp holds writing; it changes only under mu
 }
 
-func (d *dialed) Read(b []byte) (int, error) { return d.in.transfer(b, true) }
+func (d *dialed) Read(b []byte) (int, error) { return d.read(b) }
+
+func (d *dialed) lender() Lender {
+	lender, _ := d.Conn.(Lender)
+	return lender
+}
 
 func (d *dialed) Write(b []byte) (int, error) {
 	if d.hurried.Load() {
@@ -131,7 +135,7 @@ func (d *dialed) writeHurried(b []byte) {
 		return
 	}
 	d.writing.Lock()
-	n, _ := d.out.transfer(b, false)
+	n, _ := d.write(b, false)
 	if n == len(b) {
 		d.writing.Unlock()
 		return
@@ -160,7 +164,7 @@ func (d *dialed) takeUnsent() (rest []byte) {
 
 func (d *dialed) writeAll(b []byte) (sent int, err error) {
 	for n := 0; sent < len(b) && err == nil; sent += n {
-		n, err = d.out.transfer(b[sent:], true)
+		n, err = d.write(b[sent:], true)
 	}
 	return sent, err
 }
@@ -177,12 +181,13 @@ type direction struct {
 	err     error
 }
 
-func (d *direction) init(whenReady func(func(uintptr) bool) error, call func(uintptr, []byte) (int, error)) {
-	d.whenReady = whenReady
+func newDirection(whenReady func(func(uintptr) bool) error, call func(uintptr, []byte) (int, error)) *direction {
+	d := &direction{whenReady: whenReady}
 	d.step = func(fd uintptr) bool {
 		d.n, d.err = call(fd, d.bytes)
 		return d.err != ErrEmpty || !d.mayWait
 	}
+	return d
 }
 
 func (d *direction) transfer(b []byte, mayWait bool) (int, error) {

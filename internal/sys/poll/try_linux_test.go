@@ -8,18 +8,22 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 )
 
 func TestTryWriteNeverWaitsAndLosesNothing(t *testing.T) {
-	for _, kind := range []string{"accepted", "dialed", "dialed with TLS"} {
+	for _, kind := range []string{"accepted", "dialed", "dialed with TLS", "proxied", "proxied with TLS"} {
 		t.Run(kind, func(t *testing.T) {
 			from, to := dialedAndAccepted(t)
+			if strings.HasPrefix(kind, "proxied") {
+				from = throughProxy(t, from.(*dialed).Conn)
+			}
 			switch kind {
 			case "accepted":
 				from, to = to, from
-			case "dialed with TLS":
+			case "dialed with TLS", "proxied with TLS":
 				from, to = secureBoth(t, from, to)
 			}
 			var sent []byte

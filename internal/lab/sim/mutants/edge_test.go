@@ -21,6 +21,9 @@ func init() {
 		{"edge/a_feed_takes_a_new_password", "edge.TestAFeedTakesItsConnectionsNewPassword", unitTest, []patch{
 			{"edge.feed.logIn", `f.login = l`, `_ = l`},
 		}},
+		{"edge/a_flood_of_clients_silences_no_node", "poll.TestAServerIsHeardWhileClientsWaitAheadOfIt", unitTest, []patch{
+			{"poll.poller.workShift", `p.serveUrgent(r, room[:places])`, ``},
+		}},
 		{"edge/a_step_keeps_its_bytes", "edge.TestAnotherNodeGetsTheStepsThatTheFirstHadAnswered", unitTest, []patch{
 			{"edge.request.recycle", ` || kind == relay.Step`, ``},
 		}},
