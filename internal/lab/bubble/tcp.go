@@ -184,7 +184,7 @@ func (w *wire) delay() time.Duration { return w.from.host.network.delay(w.from.h
 // isOpen reports whether the first packet can pass.
 func (w *wire) isOpen() bool {
 	n, from, to := w.from.host.network, w.from.host.ip, w.from.peer.host.ip
-	return n.passes(from, to) && n.fits(from, to, len(w.packets[0].data))
+	return n.passes(from, to) && (len(w.packets) == 0 || n.fits(from, to, len(w.packets[0].data))) // A reset drops the held packets.
 }
 
 func (w *wire) deliver() {
