@@ -24,7 +24,7 @@ One cost was nearly missed. The Go client sent a plain `INFO` every 1,024 comman
 
 | one observation | one goroutine | three, on two cores |
 |---|---|---|
-| `server/latency.go` | 16 to 17 ns | 28 to 29 ns |
+| `diagnosis/latency.go` | 16 to 17 ns | 28 to 29 ns |
 | `client_golang` 1.25 | 31 to 33 ns | 158 to 208 ns |
 
 ## Other choices

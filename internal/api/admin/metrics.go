@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
-	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -197,13 +196,13 @@ func (s scrape) counter(name, help string, value uint64, label ...string) {
 }
 
 // histogram keeps two of the server's buckets in each doubling.
-func (s scrape) histogram(name, help string, l server.Latencies) {
+func (s scrape) histogram(name, help string, l diagnosis.Latencies) {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i, n := range l.Counts {
 		count += n
-		if i%(server.BucketsPerDoubling/2) == 0 && i < len(server.LatencyBounds) {
-			buckets[server.LatencyBounds[i].Seconds()] = count
+		if i%(diagnosis.BucketsPerDoubling/2) == 0 && i < len(diagnosis.LatencyBounds) {
+			buckets[diagnosis.LatencyBounds[i].Seconds()] = count
 		}
 	}
 	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("perch_"+name, help, nil, nil), count, l.Sum.Seconds(), buckets)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -142,7 +143,7 @@ func (p Page) describe() any {
 		nodes = append(nodes, memberOf(n))
 	}
 	var bounds []float64
-	for _, bound := range server.LatencyBounds {
+	for _, bound := range diagnosis.LatencyBounds {
 		bounds = append(bounds, milliseconds(bound))
 	}
 	return map[string]any{"name": p.Cluster.Name, "nodes": nodes, "bounds_ms": bounds, "controls": p.Act != nil}

@@ -182,9 +182,9 @@ func (c *conn) count(p *pending) {
 	switch took := c.now().Mono - p.arrived; {
 	case p.failure != nil: // a quick refusal is not a quick answer
 	case p.is(kv.Write):
-		c.server.writeTimes.add(took, 1)
+		c.server.writeTimes.Add(took, 1)
 	default:
-		c.server.readTimes.add(took, len(p.keys))
+		c.server.readTimes.Add(took, len(p.keys))
 	}
 	switch keys := uint64(len(p.keys)); {
 	case p.is(kv.Write) && p.failure == nil:

@@ -224,7 +224,7 @@ type Server struct {
 	builders  sync.Pool
 	lateRead  lateRead
 
-	readTimes, writeTimes histogram // of the commands that waited
+	readTimes, writeTimes diagnosis.Histogram // of the commands that waited
 
 	edges   edgeReports
 	waits   waits

@@ -20,7 +20,7 @@ type Stats struct {
 	Writes, WritesRefused, WritesUnknown uint64
 
 	// Of the keys that were read, and of the writes that were acknowledged.
-	ReadTimes, WriteTimes Latencies
+	ReadTimes, WriteTimes diagnosis.Latencies
 
 	FailedLogins uint64
 
@@ -55,7 +55,7 @@ func (s *Server) Stats() Stats {
 		c.counters.addTo(&stats)
 	}
 	stats.Connections, stats.Buffered = len(s.conns), s.bufferedBytes()
-	stats.ReadTimes, stats.WriteTimes = s.readTimes.read(), s.writeTimes.read()
+	stats.ReadTimes, stats.WriteTimes = s.readTimes.Read(), s.writeTimes.Read()
 	stats.ReadTimes.Counts[0] += stats.ReadsLocal
 	return stats
 }

@@ -1,4 +1,4 @@
-package server
+package diagnosis
 
 import (
 	"math"
@@ -26,20 +26,22 @@ type Latencies struct {
 	Sum    time.Duration
 }
 
-// A histogram counts all the keys of a read in one step. Prometheus's own takes a step for each, which
+// A Histogram counts all the keys of a read in one step. Prometheus's own takes a step for each, which
 // costs six times as much once two cores share it. See journal/diagnosis.md.
-type histogram struct {
+type Histogram struct {
 	counts [len(LatencyBounds) + 1]atomic.Uint64
 	sum    atomic.Int64
 }
 
-func (h *histogram) add(took time.Duration, times int) {
+// Add counts a time so many times. Any goroutine may call it.
+func (h *Histogram) Add(took time.Duration, times int) {
 	bucket, _ := slices.BinarySearch(LatencyBounds[:], took)
 	h.counts[bucket].Add(uint64(times))
 	h.sum.Add(int64(took) * int64(times))
 }
 
-func (h *histogram) read() (l Latencies) {
+// Read returns the counts so far.
+func (h *Histogram) Read() (l Latencies) {
 	for i := range h.counts {
 		l.Counts[i] = h.counts[i].Load()
 	}
