@@ -24,6 +24,7 @@ These ran on four cores of a very busy Xeon, where only garbage and shares of a 
 | They pass in bundles of 32, and the next is asked for ahead. So are the inbox's quotes, and the mailbox's replies. | 4.9 µs | 4.3 µs |
 | The window's index is asked for ahead, its older half only for commands that read, and a dropped half's memory is used again. | 13% of the applier | 9% |
 | The five costs above: the reader's garbage in 7 s | 1,123 MB | 551 MB |
+| A key that is new to a full table also has its branch, its leaf's count, the slots that it moves and its line's ends asked for ahead. A profile from 30 machines had those misses. `BenchmarkPutIntoAFullTable`, side by side on one core, ns | 636, 480, 594 | 566, 431, 535 |
 | The feature level, the window's view and the inbox's flag have cache lines of their own. Every request reads them, and they lay beside what each write changes. | | not timed apart |
 
 **A wrong guess.** We expected reuse to save time by itself. It saved none: a used value comes from another core's cache, which costs as much as fresh memory and its collection.
@@ -47,7 +48,7 @@ Ten nodes with shares and five edges on that one machine, under `perch bench --w
 HOT
 
 ## What failed, or was not built
-- *Asking for more of a token's cells, and of the table's slots,* gained nothing: 1,894 ns against 1,884, side by side on one core.
+- *Asking for more of a token's cells, and of the table's slots,* gained nothing while every key is in memory: 1,894 ns against 1,884, side by side on one core.
 - *One parse.* A `SET` is still parsed as RESP, for its estimate, on receipt and by the applier. Each of the last three is 2 to 3% of a node, and 9% of the applier.
   To keep the result from receipt would add about 100 bytes of garbage at every node, and a second list of an op's fields that must never differ from the first.
 - *One `pending` for a packet.* Refusals, drains, time-outs and deferrals all go by single commands. Reuse removes the same garbage, and keeps those rules in one place.

@@ -74,13 +74,22 @@ func (a *arena) prefetch(guesses []guess) {
 //
 //go:norace
 func (x *index) guess(f fingerprint) guess {
-	published := x.published.Load()
-	if published == nil || len(*published) == 0 {
+	at := x.peekBranch(f)
+	if at == nil {
 		return guess{}
 	}
-	depth := bits.TrailingZeros(uint(len(*published)))
-	b := (*published)[f>>(32-depth)]
+	b := *at
 	return guess{x.leaf(b.page), int32(home(f, b.depth)), f}
+}
+
+// peekBranch takes no lock, and returns nil if the index is empty.
+func (x *index) peekBranch(f fingerprint) *branch {
+	published := x.published.Load()
+	if published == nil || len(*published) == 0 {
+		return nil
+	}
+	depth := bits.TrailingZeros(uint(len(*published)))
+	return &(*published)[f>>(32-depth)]
 }
 
 // record returns the likeliest address of the key's record, or zero.

@@ -49,8 +49,8 @@ func (s slot) address() address { return address(s&(1<<addressBits-1)) * granule
 // search for an absent key stops as early as one for a present key, and there
 // are no tombstones. The last slot stays empty and ends every run.
 type leaf struct {
+	count int64 // It comes first, since Go checks a pointer to so large a type by reading its first byte.
 	slots [leafSlots]slot
-	count int64
 }
 
 func home(f fingerprint, depth uint8) int { return int(uint64(f<<depth) * leafHomes >> 32) }

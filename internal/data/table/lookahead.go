@@ -22,7 +22,9 @@ type forecast struct {
 // that it moves to. Each address comes from the memory before it.
 // So groups of keys take one step at a time, between which earlier writes run:
 //
-//	call n: the shard    n+1: the slot and the new slab    n+2: the record    n+3: the old slab and the new place
+//	call n: the shard and its branch    n+1: the slot and the new slab    n+2: the record    n+3: the old slab and the new place
+//
+// A new key has no record. It moves the slots behind its own, and joins a line of the probation.
 //
 // Like Prefetch it takes no lock, and at worst fetches the wrong memory.
 type Lookahead struct {
@@ -63,14 +65,24 @@ func (f *forecast) findShard(burst *cpucache.Burst, t *Table, hash uint64, key [
 		f.size = headerSize + len(key) + valueSize
 	}
 	cpucache.AddValue(burst, &f.shard.mu)
-	cpucache.AddValue(burst, &f.shard.published)
+	if b := f.shard.peekBranch(f.fingerprint); b != nil {
+		cpucache.AddValue(burst, b)
+	}
+}
+
+// A search usually ends within usualRun slots of its home. An insertion moves all as far as the next empty one.
+const usualRun, usualShift = 10, 26
+
+// slots returns some from the key's home on, without the read of the leaf that an index would take.
+func (f *forecast) slots(from, to uintptr) []slot {
+	first := unsafe.Offsetof(f.leaf.slots) + (uintptr(f.home)+from)*unsafe.Sizeof(slot(0))
+	return unsafe.Slice((*slot)(unsafe.Add(unsafe.Pointer(f.leaf), first)), to-from)
 }
 
 func (f *forecast) findSlot(burst *cpucache.Burst) {
-	const usualRun = 4
 	f.guess = f.shard.guess(f.fingerprint)
 	if f.leaf != nil {
-		cpucache.Add(burst, f.leaf.slots[f.home:][:usualRun])
+		cpucache.Add(burst, f.slots(0, usualRun))
 	}
 	if slab := f.shard.peekSlab(f.size); slab != nil {
 		cpucache.AddValue(burst, slab)
@@ -81,11 +93,18 @@ func (f *forecast) findRecord(burst *cpucache.Burst, a *arena) {
 	const usualSize = 96
 	if f.record = f.guess.record(); f.record != 0 {
 		cpucache.Add(burst, a.peek(f.record, usualSize))
+	} else if f.leaf != nil {
+		cpucache.AddValue(burst, (*int64)(unsafe.Pointer(f.leaf))) // its count
+		cpucache.Add(burst, f.slots(usualRun, usualShift))
+		cpucache.AddValue(burst, &f.shard.probation.written)
 	}
 }
 
 //go:norace
 func (f *forecast) findNewPlace(burst *cpucache.Burst, a *arena) {
+	if f.record == 0 {
+		cpucache.AddEnds(burst, f.shard.probation.written.newcomers)
+	}
 	to := f.shard.peekSlab(f.size)
 	if to == nil {
 		return

@@ -49,6 +49,15 @@ func Add[T any](b *Burst, s []T) {
 	b.add(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(element))
 }
 
+// AddEnds takes the first element of a queue, and the place behind its last. It reads neither, so the slice may be torn.
+func AddEnds[T any](b *Burst, s []T) {
+	var element T
+	if start := uintptr(unsafe.Pointer(unsafe.SliceData(s))); start != 0 {
+		b.add(start, 1)
+		b.add(start+uintptr(len(s))*unsafe.Sizeof(element), 1)
+	}
+}
+
 // AddValue is Add for one value.
 func AddValue[T any](b *Burst, p *T) { b.add(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
