@@ -205,6 +205,7 @@ After [the design](../docs/design.md), in this order:
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
 | [No whole node](no-whole-node.md) | A lost or full share stops no other, and heavy writers leave the window time. |
 | [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |
+| [Slow keepers](slow-keepers.md) | Origins pace their writes by the disks of the keepers that a majority of replicas needs. |
 | [Cuts](cuts.md) | Keepers hold one slot, and one node merges their keys: for scans, backups and snapshots. |
 | [Packages](packages.md) | One Go program makes them all. |
 | [Maintenance](maintenance.md) | Drains, whether a node can stop, and when a start has ended. |

@@ -96,4 +96,4 @@ So each founder works that state out by itself, from the cluster's id, and stage
 - A dead keeper's place is not taken by a spare until an operator removes it.
 - A rebuild makes its replica bad for as long as the copy takes, also when it only narrows a share. To drop keys in place would avoid that.
 - With one or two voters no node of a replica can be rebuilt, since its data cannot be spared. Add its successor first.
-- Writes are not slowed for keepers that lag. The voters' logs grow instead, and a keeper with a slower disk than its voter's may never get its lease back under load.
+- Writes [are slowed for keepers' disks](slow-keepers.md), and not for their processors or links.

@@ -41,7 +41,7 @@ The first showed only as a slow failover in a plain run. Reading its log gave th
 ## What is left
 
 - **Writes are not slowed for keepers that lag.** With the voters on tmpfs and the keepers on a busy disk, the keepers held no lease after 150 s of full load.
-  With all on tmpfs they had caught up, but on starved cores two still had none. Neither run compared the keys. A third, on quieter cores, passed.
+  With all on tmpfs they had caught up, but on starved cores two still had none. Neither run compared the keys. A third, on quieter cores, passed. [Since mended](../slow-keepers.md) for disks.
 - An export that loses all keepers of a share fails with "s2: corrupt input". Only the node's log has the reason. Since mended: the node sends its reason.
 - A restore from a location that is still being written cannot be repeated as its message says, since the end has moved. The half-formed cluster must be emptied. The message now says that, and advises a file from `perch backup extract`.
 - `perch backup folder` says to "name the folder of a voter too", also where that has only a share. Since mended.

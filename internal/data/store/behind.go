@@ -24,7 +24,7 @@ func (s *Store) watchBuffers() {
 func (s *Store) buffersAreFilling() bool {
 	state := s.acquireView().state
 	defer state.release()
-	return state.depth() > easyDepth ||
+	return state.depth() > s.options.easyDepth() ||
 		state.db.Metrics().MemTable.Size >= uint64(3*s.options.memtableSize()) ||
 		s.log.db.Metrics().MemTable.Size >= uint64(3*s.options.logMemtableSize())
 }

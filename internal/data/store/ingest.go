@@ -23,8 +23,7 @@ const (
 	incomingPrefix = "incoming"
 
 	// Pebble never makes an ingestion wait for compactions, and each one deepens the first level, which
-	// a read of the disk must go through. So beyond easyDepth, a set waits for each layer too many.
-	easyDepth          = 24
+	// a read of the disk must go through. So beyond the easy depth, a set waits for each layer too many.
 	waitPerLayerAndMiB = time.Millisecond
 )
 
@@ -41,7 +40,7 @@ func (s *Store) writeSet(d *stateDB, set *changeSet) error {
 		// Scans may cut sets short many times a second, and each would add a layer of files.
 		err = d.commit(pebble.NoSync, set.logBatches, func(batch *pebble.Batch) error { return fill(batchWriter{batch}) })
 	} else {
-		tooDeep := d.depth() - easyDepth
+		tooDeep := d.depth() - s.options.easyDepth()
 		clock.Sleep(s.ctx, time.Duration(tooDeep*(set.size>>20))*waitPerLayerAndMiB)
 		files := s.newFileWriter(d)
 		err = d.ingest(files, set.logBatches, fill)

@@ -31,7 +31,7 @@ func TestSortedKeysLeaveTheFirstLevelWithoutBeingCopied(t *testing.T) {
 func TestKeysThatComeNearlyInOrderDoNotPutTheStoreBehind(t *testing.T) {
 	d := start(t, testOptions(vfs.NewMem()))
 	state := d.view.Load().state
-	for i := range 2 * easyDepth {
+	for i := range 2 * d.options.easyDepth() {
 		batch := state.db.NewBatch()
 		for _, key := range []int{10 * i, 10*i + 15} {
 			must(t, batch.Set(fmt.Appendf(nil, "\x00key%04d", key), []byte("value"), nil))
@@ -39,7 +39,7 @@ func TestKeysThatComeNearlyInOrderDoNotPutTheStoreBehind(t *testing.T) {
 		must(t, batch.Commit(pebble.NoSync))
 		must(t, state.db.Flush())
 	}
-	if sublevels := state.db.Metrics().Levels[0].Sublevels; sublevels <= easyDepth {
+	if sublevels := state.db.Metrics().Levels[0].Sublevels; int(sublevels) <= d.options.easyDepth() {
 		t.Fatalf("the first level has only %d sublevels", sublevels)
 	}
 	if depth := state.depth(); depth != 2 || d.buffersAreFilling() {

@@ -276,3 +276,34 @@ func TestAnAuditOfAllKeysVouchesForEachShare(t *testing.T) {
 		}
 	}
 }
+
+// A layer of a node with a quarter has a quarter of the keys. Each compaction would rewrite the next level for so few.
+func TestANodeWithAShareCompactsMoreLayersTogether(t *testing.T) {
+	const keys, layers = 200, maxLayers - 4
+	if stateFiles() < maxLayers*filesPerLayer {
+		t.Skip("the limit on open files is too low")
+	}
+	disk := vfs.NewCrashableMem()
+	d := start(t, spreadOptions(t, disk, "1/4"))
+	d.catchUp(startWhole(t, keys))
+	db := d.state().db
+	for range layers {
+		for i := range keys {
+			d.put(keyOf(i), randomValue(100))
+		}
+		d.save()
+		must(t, db.Flush())
+	}
+	if depth := d.state().depth(); depth < layers || d.buffersAreFilling() {
+		t.Errorf("the store is behind, or only %d layers of %d are left", depth, layers)
+	}
+	afterPowerCut := start(t, spreadOptions(t, disk.CrashClone(vfs.CrashCloneCfg{}), "1/4"))
+	afterPowerCut.data = d.data
+	afterPowerCut.expectShare("1/4")
+
+	for range maxLayers - layers {
+		d.fill(keys, 100)
+		must(t, db.Flush())
+	}
+	eventually(t, "the layers to be compacted", func() bool { return d.state().depth() < minLayers })
+}

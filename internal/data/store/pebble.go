@@ -157,10 +157,8 @@ func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.refiled.Ring() }
 	o.EventListener.TableIngested = func(pebble.TableIngestInfo) { s.refiled.Ring() }
 	o.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { s.refiled.Ring() }
-	// Each compaction out of the first level rewrites all of the next, so eight write
-	// buffers go together. (Pebble starts at half of this.)
-	o.L0CompactionThreshold = 16
-	o.LBaseMaxBytes = 8 * s.options.layerSize()
+	o.L0CompactionThreshold = 2 * s.options.layers() // Pebble starts at half of this.
+	o.LBaseMaxBytes = minLayers * s.options.layerSize()
 	o.CompactionConcurrencyRange = func() (int, int) { return 1, s.maxCompactions() }
 	o.Experimental.L0CompactionConcurrency = 4 // one more for so many layers
 	o.Experimental.CompactionDebtConcurrency = uint64(2 * o.LBaseMaxBytes)

@@ -128,7 +128,7 @@ func (s *Store) reclaimCleared(state *stateDB) error {
 	for _, file := range slices.Concat(levels...) {
 		size += int64(file.Size)
 	}
-	if err != nil || size > 2*easyDepth*s.options.layerSize() {
+	if err != nil || size > 2*int64(s.options.easyDepth())*s.options.layerSize() {
 		return err
 	}
 	return s.compact(state.db, lower, upper)

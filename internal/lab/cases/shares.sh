@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures how a region grows: a voter and its keepers, one for each share, on disks of one size and speed. Run it with 1, 2 and 4.
-# It loads keys in proportion, and overwrites them evenly with the disks capped. With DURATION=0, it adds keys until the disks are full.
+# It loads keys in proportion, and overwrites them evenly with the disks capped. With DURATION=0, it adds keys until the disks are full, and then until they stay so.
 #
 #	internal/lab/cases/shares.sh PERCH SHARES
 #
@@ -60,6 +60,14 @@ if ((duration == 0)); then
 		if "$perch" status --config "$file" --json | grep '"disk_full": *true' >/dev/null; then break; fi
 	done
 	echo "$shares shares: the disks are full at $keys keys"
+	# One disk may have been full only for a moment, until its log was trimmed.
+	for ((calm = SECONDS, next = keys + 10000000; SECONDS < calm + 20; )); do
+		sleep 1
+		if "$perch" status --config "$file" --json | grep '"disk_full": *true' >/dev/null; then continue; fi
+		held=$((${held:-$keys} + $(keys=$next write 'keys + NR' 'NR > 10000')))
+		next=$((next + 10000)) calm=$SECONDS
+	done
+	echo "$shares shares: they stay full at ${held:-$keys} keys"
 	exit
 fi
 
