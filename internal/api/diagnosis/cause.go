@@ -10,7 +10,7 @@ const (
 	Lease               // another node, since this one held no lease
 	Roster              // another node, since this one does not respond for its keys
 	Log                 // a trip through the log
-	Disk                // a key that was not in memory
+	Disk                // a key that was not in memory, from the disk or a keeper
 	Work                // its own work, or its turn at that: a large reply, a long script or a scan
 
 	Causes // the number of them

@@ -72,6 +72,16 @@ func TestTheSlowLogSaysWhatAReadWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAReadThatFetchesBehindAnotherHasWaitedForTheDisk(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	resume := n.stopDisk(func() { c.send("GET cold1; GET cold2").sync() })
+	n.mono.Add(int64(20 * time.Millisecond))
+	resume()
+	c.expect("$-1", "$-1")
+	c.match("INFO waits", "perch_reads_waited_disk:calls=2,")
+}
+
 func TestTheSlowLogHasEachKindOfCommandInBrief(t *testing.T) {
 	n := startReloadable(t, Options{})
 	c := n.as("default")

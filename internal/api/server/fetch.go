@@ -132,6 +132,7 @@ func (c *conn) fetch(p *pending) {
 	c.nearby.reset()
 	p.cold = false
 	p.fetches++
+	p.trail.await(diagnosis.Disk, c.now().Mono)
 	patience := untaggedPatience
 	if p.tagged {
 		patience = taggedPatience

@@ -129,9 +129,6 @@ func (p *pending) beginTrail(r *request) {
 	p.tally = r.tally
 	p.trail = &p.ownTrail
 	*p.trail = trail{present: diagnosis.Turn, since: p.arrived, rejected: r.err != nil}
-	if r.cold {
-		p.trail.present = diagnosis.Disk
-	}
 	switch {
 	case p.pop != nil, p.is(kv.Await):
 		p.trail.blocks = true
