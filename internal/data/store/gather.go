@@ -110,6 +110,16 @@ func (g *gatherer) saveDirectly(saves []*machine.Save, logBatches uint64) error 
 	return g.state.save(saves, logBatches)
 }
 
+// noteForeign counts the changes to keys that others store. Each brings this node as much of the stream and the
+// window as one of its own. Without them, a node whose disk was the limit would seem at ease, and write all that twice.
+func (g *gatherer) noteForeign(count int) {
+	if count > 0 {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.noteChanges(count)
+	}
+}
+
 func (g *gatherer) noteChanges(count int) {
 	now := time.Now()
 	g.excess = max(g.excess-g.easyRate()*now.Sub(g.notedAt).Seconds(), 0)

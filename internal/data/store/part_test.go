@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -306,4 +307,17 @@ func TestANodeWithAShareCompactsMoreLayersTogether(t *testing.T) {
 		must(t, db.Flush())
 	}
 	eventually(t, "the layers to be compacted", func() bool { return d.state().depth() < minLayers })
+}
+
+func TestChangesOutsideTheShareCountTowardGathering(t *testing.T) {
+	d := startPartial(t, "none", startWhole(t, 1))
+	d.put(keyOf(0), []byte("value"))
+	d.queued.Mutations = slices.Repeat(d.queued.Mutations, maxExcess)
+	d.save()
+	g := &d.state().gatherer
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.isBusy {
+		t.Error("the store is at ease")
+	}
 }

@@ -437,9 +437,9 @@ func (s *Store) saveState(saves []*machine.Save) error {
 	s.checkInputs(v)
 	s.noteTrail(saves)
 	for i, save := range saves {
-		save = state.part.filter(save)
-		saves[i] = save
-		state.keyCount.changes.note(save, s.options.countMemory())
+		saves[i] = state.part.filter(save)
+		state.gatherer.noteForeign(len(save.Mutations) - len(saves[i].Mutations))
+		state.keyCount.changes.note(saves[i], s.options.countMemory())
 	}
 	if err := state.gatherer.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
