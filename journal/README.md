@@ -142,6 +142,7 @@ After [the design](../docs/design.md), in this order:
 | [The applier](applier.md) | Commands run on a goroutine of their own, and delay no lease. |
 | [What a node's commands cost](node-costs.md) | The applier's limit is instructions, spread evenly. The targets beside Valkey are missed. |
 | [A write's garbage](write-garbage.md) | Reuse saves time only with prefetching. A real reader has costs that the applier's benchmark lacks. |
+| [What collections cost](collection-costs.md) | Estimates held busy small collections back. Pages are stored once for a slot, and records kept in sorted runs. |
 | [Tails at 275,000 writes a second](write-tails.md) | The applier's lag holds reads, and spare threads made it worse. |
 | [The loop's naps](naps-and-write-p99.md) | Shorter naps, for a write's last ten milliseconds. |
 | [Real clocks, sockets and disks](running-a-node.md) | A cheap clock that runs through a suspend, and how often to flush. |

@@ -54,7 +54,7 @@ Entries of 25 and of 250 writes cost the same. An earlier trial of a plain file 
 
 ## Where the first design was changed
 
-**It had a waiting scan or deadline cut the set short, at most every 200 ms.** One follower of the stream, or steady expiry, would then have kept every set small. And they would have been 200 ms late. So a set keeps its records in a B-tree, and scans merge it with the disk. Only a scan of keys, an audit, a snapshot or a backup cuts a set short. A small set goes through the write buffer, already sorted, so that needs no limit. Under 250,000 writes a second, a blocked `XREAD` took at most 40 ms, a `SCAN` 170 ms, and a key ended at most 280 ms late.
+**It had a waiting scan or deadline cut the set short, at most every 200 ms.** One follower of the stream, or steady expiry, would then have kept every set small. And they would have been 200 ms late. So a set keeps its records in order ([at first in a B-tree](collection-costs.md)), and scans merge it with the disk. Only a scan of keys, an audit, a snapshot or a backup cuts a set short. A small set goes through the write buffer, already sorted, so that needs no limit. Under 250,000 writes a second, a blocked `XREAD` took at most 40 ms, a `SCAN` 170 ms, and a key ended at most 280 ms late.
 
 **It left lost sets to the protocol.** A restart would have held millions of entries in memory, and after a power cut everywhere it would have sent them between regions. Now each sync of the log notes the latest checkpoint, and a start redoes the slots up to it, 1 MiB at a time. The protocol sees a recent checkpoint, as before. At first only gathered checkpoints were noted. The test of crashes then found a start that trailed by a direct save, so all unsynced ones are noted now.
 
