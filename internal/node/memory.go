@@ -111,7 +111,7 @@ type heapBlock struct {
 // Go gives back only what it has used, so the lead is small, and a quiet node takes none.
 func (b heapBlock) faultAhead(ctx context.Context) {
 	const interval, busy, lead = 100 * time.Millisecond, 2 << 20, 96 << 20
-	for last := int64(0); b.size > 0 && clock.Sleep(ctx, interval); {
+	for last := int64(0); b.size > 0 && clock.Beat(ctx, interval); {
 		allocated := sumMetrics("/gc/heap/allocs:bytes")
 		if allocated-last >= busy {
 			used := sumMetrics("/memory/classes/heap/objects:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes")
@@ -168,7 +168,7 @@ func leaveHeadroom(ctx context.Context, limit int64, borrow func(bytes int64)) {
 	const interval = 100 * time.Millisecond
 	const step = 4 << 20 // as each change stops the world for a moment
 	var meter collector.Meter
-	for present := limit; clock.Sleep(ctx, interval); {
+	for present := limit; clock.Beat(ctx, interval); {
 		if next := max(limit, heapNeeded(&meter)/step*step); next != present {
 			present = next
 			debug.SetMemoryLimit(present)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 
 	// The processors are crowded once the canary has not had one for this long.
 	crowdedAfter = 25 * time.Millisecond
+
+	// Between its rounds the canary sleeps until so many clients have passed, or an idle node would wake 200 times a second for it.
+	passesToWake = 8
 )
 
 // A turnstile keeps clients from starving the protocol of processors.
@@ -40,13 +45,18 @@ type turnstile struct {
 
 	waiting  atomic.Int64
 	thronged atomic.Bool // the canary last found connections queueing here
+
+	freePasses atomic.Int64 // left until the canary is woken
+	alarm      queue.Bell
 }
 
-func newTurnstile() *turnstile { return &turnstile{turns: make(chan struct{}, runtime.GOMAXPROCS(0))} }
+func newTurnstile() *turnstile {
+	return &turnstile{turns: make(chan struct{}, runtime.GOMAXPROCS(0)), alarm: queue.NewBell()}
+}
 
 // watch is the canary.
 func (t *turnstile) watch(ctx context.Context, now func() wire.Time, goRound func()) {
-	for ; ctx.Err() == nil; time.Sleep(canaryInterval) {
+	for ctx.Err() == nil {
 		t.polling.Lock()
 		goRound()
 		t.polling.Unlock()
@@ -55,6 +65,18 @@ func (t *turnstile) watch(ctx context.Context, now func() wire.Time, goRound fun
 		if !thronged {
 			t.calmUntil.Store(int64(now().Mono + crowdedAfter))
 		}
+		if clock.Sleep(ctx, canaryInterval) && !thronged && t.waiting.Load() == 0 {
+			t.sleep(ctx)
+		}
+	}
+}
+
+func (t *turnstile) sleep(ctx context.Context) {
+	t.calmUntil.Store(0) // so that passes are counted
+	t.freePasses.Store(passesToWake)
+	select {
+	case <-t.alarm:
+	case <-ctx.Done():
 	}
 }
 
@@ -62,6 +84,13 @@ func (t *turnstile) watch(ctx context.Context, now func() wire.Time, goRound fun
 // may wait for the disk.
 func (t *turnstile) pass(now wire.Time) (waited bool) {
 	if int64(now.Mono) < t.calmUntil.Load() {
+		return false
+	}
+	if left := t.freePasses.Add(-1); left >= 0 {
+		if left == 0 {
+			t.calmUntil.Store(int64(now.Mono + crowdedAfter))
+			t.alarm.Ring()
+		}
 		return false
 	}
 	t.waiting.Add(1)

@@ -33,6 +33,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
@@ -157,13 +158,8 @@ func (s *Sentinel) Start(ctx context.Context, clients *server.Server, record Rec
 	s.server = clients
 	s.record = record
 	go func() {
-		for looks := time.Tick(lookInterval); ; {
-			select {
-			case <-looks:
-				s.look(time.Now())
-			case <-ctx.Done():
-				return
-			}
+		for clock.Beat(ctx, lookInterval) {
+			s.look(time.Now())
 		}
 	}()
 }

@@ -12,7 +12,7 @@ func (s *Store) Behind() bool { return s.behind.Load() }
 
 func (s *Store) watchBuffers() {
 	const interval = 100 * time.Millisecond
-	for batches := uint64(0); clock.Sleep(s.ctx, interval); {
+	for batches := uint64(0); clock.Beat(s.ctx, interval); {
 		if last := s.log.last.Load(); last != batches || s.behind.Load() {
 			batches = last
 			s.behind.Store(s.buffersAreFilling())

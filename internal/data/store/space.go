@@ -168,7 +168,7 @@ func (s *Store) measureSpace() (total int64) {
 }
 
 func (s *Store) watchSpace() {
-	for isOwning := true; clock.Sleep(s.ctx, s.measuringInterval()); {
+	for isOwning := true; clock.Beat(s.ctx, s.measuringInterval()); {
 		total := s.measureSpace()
 		s.must(s.limitBuffers())
 		if isOwning && total > 0 {

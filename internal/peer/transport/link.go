@@ -290,7 +290,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 			return
 		}
 		buf = reuse(buf)
-		if areCopies && !clock.Sleep(ctx, copyInterval) {
+		if areCopies && !clock.Beat(ctx, copyInterval) {
 			return
 		}
 	}

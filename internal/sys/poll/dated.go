@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 const (
@@ -91,7 +92,7 @@ func (d *dated) Accept() (net.Conn, error) {
 	d.watching.Do(func() { go d.watch() })
 	for {
 		d.lookAtQueue()
-		if err := d.SetDeadline(time.Now().Add(lookInterval)); err != nil {
+		if err := d.SetDeadline(time.Now().Add(clock.UntilBeat(lookInterval))); err != nil {
 			return nil, err
 		}
 		conn, err := d.Source.Accept()
@@ -144,15 +145,8 @@ func (l *listener) QueueIsEmpty() (empty bool) {
 
 // watch brings each new tick to the open connections.
 func (d *dated) watch() {
-	looks := time.NewTicker(lookInterval)
-	defer looks.Stop()
 	var noted once.Tick
-	for lookedAt := d.clocks.Mono(); ; {
-		select {
-		case <-d.life.Done():
-			return
-		case <-looks.C:
-		}
+	for lookedAt := d.clocks.Mono(); clock.Beat(d.life, lookInterval); {
 		known := d.clocks.Tick()
 		now := d.clocks.Mono()
 		switch {
