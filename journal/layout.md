@@ -35,6 +35,7 @@ So its parts became packages under `replica/`. None can import it. Each owns its
 | intake | `intake`, `pressure`, `shipping` | 336 | Each command that starts changes whether the next may. |
 | founding and restarts | `founding`, `restart` | 304 | Nothing: both only read the table. |
 | the clocks and the stamps | `clocks`, `stamping` | 277 | Closed time and other fixes had added 16 meanwhile. |
+| the link's view, the members' bounds and the samples | `nearby`, `peers`, `sampling` | 258 | Nothing. Others had brought it to 263. |
 
 Count them with `git grep -hE '^func .*\*Replica[,)]' -- 'internal/replica/*.go' ':!*_test.go' | wc -l`.
 

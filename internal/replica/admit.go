@@ -24,7 +24,7 @@ const easyBacklog = 16 << 10
 // in which they are submitted. The time that one has already waited counts against it.
 func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine.Done) {
 	r.noticePause()
-	r.sampleWrite(quote)
+	r.sampler.NoteWrite(quote)
 	v := r.intakeView()
 	if err := r.intake.Refusal(v.Refusal); err != nil {
 		done(nil, err)

@@ -6,7 +6,7 @@ func init() {
 	ignoreTicket := patch{"gate.Gate.redeem", `shown.last < awaited`, `false`}
 	skipCheck := patch{"gate.Gate.redeem", `g.overlapped(keys, shown)`, `0 * shown.last`}
 	// Only a barrier is as short as a command of one byte.
-	skipBarrier := patch{"replica.Replica.Submit", `r.sampleWrite(quote)`, `if m := r.cfg.Machine; quote.Size() == m.Quote([]byte{0}).Size() {
+	skipBarrier := patch{"replica.Replica.Submit", `r.sampler.NoteWrite(quote)`, `if m := r.cfg.Machine; quote.Size() == m.Quote([]byte{0}).Size() {
 		quote.Footprint()
 		done(quote.(interface{ Run(bool) []byte }).Run(true), nil)
 		return
