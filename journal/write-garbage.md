@@ -1,6 +1,6 @@
 # A write's garbage, and the applier with shares
 
-**A pipelined `SET` leaves about 0.5 KB of garbage at its node, where it left 1.7, and takes about a tenth less time. With shares the applier takes about 15% less.**
+**A pipelined `SET` leaves about 0.5 KB of garbage at its node, where it left 1.7, and its rate is about 8% higher. With shares the applier takes about 15% less. A cluster under uneven traffic showed only less garbage.**
 **The targets are still missed.** The rate is 1.0 to 1.1 of Valkey's, and not 2. The applier takes 1.5 to 2.5 µs, and not 1. This follows [What a node's commands cost](node-costs.md).
 
 ## The problem
@@ -45,11 +45,20 @@ On a 32-core EPYC virtual machine that ran nothing else, three runs each in turn
 | `session-shares` | 2,519, 2,244, 2,206 | 1,970, 1,779, 2,199 |
 
 Ten nodes with shares and five edges on that one machine, under `perch bench --workload hot` at 100,000 writes a second, were an overload for both builds. They took the same processor time, and no answer was wrong.
-HOT
+
+**`perch bench` shows no gain in processor time.** Two clusters of three nodes with shares ran side by side on four busy cores, each with 20,000 writes a second of `hot` through an edge. At that rate a slot has few writes, so a round's own cost probably hides theirs.
+
+| in 7 s, three runs | 9ca07fbdd | now |
+|---|---|---|
+| the nodes' processor seconds | 10.1, 9.8, 10.2 | 9.8, 10.3, 10.0 |
+| one reader's garbage, MB | 358, 244, 358 | 197, 246, 273 |
+| read p99, ms | 85, 15, 14 | 67, 17, 16 |
+
+At 25,000 a second on a busier machine both were overloaded. The old build failed 21,805 requests in one run and the new none, and a third run gave no result for either.
 
 ## What failed, or was not built
 - *Asking for more of a token's cells, and of the table's slots,* gained nothing while every key is in memory: 1,894 ns against 1,884, side by side on one core.
-- *One parse.* A `SET` is still parsed as RESP, for its estimate, on receipt and by the applier. Each of the last three is 2 to 3% of a node, and 9% of the applier.
+- *One parse.* A `SET` is still parsed as RESP, for its estimate, on receipt and by the applier. Each of the last three is 2 to 3% of a node. The last is 9% of the applier.
   To keep the result from receipt would add about 100 bytes of garbage at every node, and a second list of an op's fields that must never differ from the first.
 - *One `pending` for a packet.* Refusals, drains, time-outs and deferrals all go by single commands. Reuse removes the same garbage, and keeps those rules in one place.
 - *A second goroutine for the table* would take over a quarter to a third of the applier. But the window's view, the log's clock and the gate's seqlock all assume that the table is never behind the machine.
@@ -57,11 +66,11 @@ HOT
 - *No write of the count beside each copy* would save a sole voter 10 of 1,200 µs for each round of 50 writers. The count is evidence, so it stays.
 
 ## What stands in the way
-With shares the applier runs about 8,000 instructions for a write, by cachegrind. No function has 3% of its time.
+With shares the applier runs about 8,300 instructions for a write, by cachegrind. No function has over 3% of its time.
 
 | `kv`, of which parsing | table | tokens | hashes | window | copies | the rest |
 |---|---|---|---|---|---|---|
 | 3,800; 1,250 | 1,500 | 1,200 | 450 | 450 | 400 | 500 |
 
-So 1 µs needs the work split over cores, or less work for each write, and no further trimming will reach it.
+We reckon that trimming could save another 15%. So 1 µs needs the work split over cores.
 At one node a `SET` goes to its connection (34%), the applier (22%), the loop (19%) and the store (19%). Twice Valkey's rate on three cores would need about 3 µs in all, where it now takes 5.
