@@ -199,6 +199,7 @@ func (r *Replica) proposeResume(q *intake.Queue, connection uint64) {
 // weighPressure runs once a beat.
 func (r *Replica) weighPressure() {
 	delays := pressure.Delays{Explained: r.writeTime(), Grants: r.electorate().GeneralDelay()}
+	delays.Excused = r.monitor.OverloadExcuse(r.awake, r.leader != nil)
 	if waiting := r.origin.waiting; len(waiting) > 0 {
 		delays.Oldest = r.now.Mono - waiting[0].since
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +80,47 @@ func TestAnOverloadExcusesTheHiccupsThatAreUsual(t *testing.T) {
 			c.Failf("too soon: nodes saw %d changes of leader", changes)
 		}
 		return c.finish(c.Others(c.aResponder()))
+	})
+}
+
+// The appliers bound the rate here, so a write that follows a takeover waits while all that was in flight is applied.
+func TestTheLeaderPausesWhileAppliersAreSaturated(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	const gap, leastRate = 2 * ms, 260 // The appliers can run about 280 such writes a second.
+	value := strings.Repeat("v", 64<<10)
+	playHot(t, Options{Geography: "kestrel"}, 4, func(c *trial) Figures {
+		others := c.Others(c.leader)
+		origin := others[c.number%len(others)]
+		for _, n := range c.nodes {
+			c.Run(c.between(0, 40*ms))
+			n.Stutter(20*ms, 150*ms)
+			n.ApplierDelay, n.WorkTime = ms, 6*ms
+		}
+		carried := 0
+		offer := func(length time.Duration) {
+			for range length / gap {
+				origin.submit([]string{"SET", "flood", value}, func(_ []byte, err error) {
+					if err == nil {
+						carried++
+					}
+				})
+				c.Run(gap)
+			}
+		}
+		offer(5*time.Second + c.between(0, time.Second))
+		carried = 0
+		offer(2 * time.Second)
+		if carried < 2*leastRate || !origin.Status().Flags.Has(wire.Refusing) {
+			c.Failf("too slow, or no overload: %d writes were carried in 2 s", carried)
+		}
+		c.leader.Steady()
+		offer(26 * ms) // for its last stutter to end
+		c.mark()
+		c.leader.Pause()
+		offer(1500 * ms)
+		f := c.finish(c.Others(c.leader, origin))
+		c.atMost("resume", f.Resume, time.Second)
+		return f
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/leadership"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
+	"github.com/perchdb/perch/internal/sys/awake"
 )
 
 const (
@@ -70,7 +71,7 @@ func (m *Monitor) ExcuseLeader(v View, path route.Path) route.Path {
 		path.Queue = max(path.Queue, leaderQueueExcuse)
 	}
 	if v.IsOverloaded {
-		path.Stall = max(path.Stall, overloadExcuse(m.peers.Farthest(), m.freezes.hiccups.Longest(v.Now)))
+		path.Stall = max(path.Stall, m.OverloadExcuse(v.Now, true))
 	}
 	if leader := m.peers.Get(v.Lead.Leader.Node); leader != nil && m.excusesHiccups(leader) {
 		path.Stall = max(path.Stall, m.HiccupAllowance(leader.Node))
@@ -78,12 +79,17 @@ func (m *Monitor) ExcuseLeader(v View, path route.Path) route.Path {
 	return path
 }
 
-// overloadExcuse returns for how much longer than usual a leader may be silent in an overload.
+// OverloadExcuse returns for how much longer than usual a node may be silent in an overload, and keep its lease and its turn.
 //
-// A takeover then has the most work to do, so the excuse is only the time that distance leaves to spare. It
-// grows if voters have been silent for longer and have come back, since each such hiccup would cost a takeover.
-func overloadExcuse(farthest, longestHiccup time.Duration) time.Duration {
-	return min(max(maxOverloadExcuse-farthest, longestHiccup-peers.Beat), maxOverloadExcuse)
+// If the leader stops, no write is applied until it is replaced and its lease has run out. New writes then wait while all that was
+// in flight is applied, which takes a round trip besides the takeover's. So a leader gets only the time that those two leave.
+// That grows if voters have been silent for longer and have come back, since each such hiccup would cost a takeover.
+func (m *Monitor) OverloadExcuse(now awake.Time, leads bool) time.Duration {
+	if !leads {
+		return maxOverloadExcuse
+	}
+	spare := maxOverloadExcuse - 2*m.peers.Farthest()
+	return min(max(spare, m.freezes.hiccups.Longest(now)-peers.Beat, 0), maxOverloadExcuse)
 }
 
 // WantedLeader returns the standby whose turn it is, and how many rounds higher its ballot is.

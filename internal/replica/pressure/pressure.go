@@ -73,6 +73,9 @@ type Gauge struct {
 	bestWindow float64
 	isPrompt   bool
 
+	// took is the time of the last write that was answered. The oldest in flight is young after each lump of releases, however long the queue.
+	took time.Duration
+
 	weighedAt     awake.Time
 	windowUntil   awake.Time // this node's writes have lately been overdue, so the window applies
 	refusingUntil awake.Time // there has lately been no room for a write
@@ -89,6 +92,7 @@ func (g *Gauge) NoteApplied(commands, bytes int) {
 
 // NoteLatency is told how long a client's write took. It comes before NoteApplied.
 func (g *Gauge) NoteLatency(mono, took time.Duration) {
+	g.took = took
 	g.baseline.Observe(mono, took, g.released.windows() <= 1)
 }
 
@@ -106,6 +110,7 @@ type Delays struct {
 	Explained time.Duration // the longest that distance and clocks can make one of this node's writes take
 	Oldest    time.Duration // for how long its oldest write has waited for an answer
 	Grants    time.Duration // how overdue the answers of a majority of voters are
+	Excused   time.Duration // the freeze of this node that its lease should outlast in an overload
 }
 
 // Weigh runs once a beat.
@@ -120,7 +125,7 @@ func (g *Gauge) Weigh(now awake.Time, table *peers.Table, delays Delays) {
 		g.peakAt = now
 	}
 	g.bestWindow = max(g.released.windows(), g.bestWindow*float64(bestWindowMemory)/float64(bestWindowMemory+elapsed))
-	g.isPrompt = delays.Oldest < due-allowedQueue/2
+	g.isPrompt = max(delays.Oldest, g.took) < due-allowedQueue/2
 	g.released.fade(elapsed, due)
 	g.stretch.fade()
 	if g.IsQueuing(now) {
@@ -136,7 +141,7 @@ func (g *Gauge) Weigh(now awake.Time, table *peers.Table, delays Delays) {
 		g.lastSignAt = now
 	}
 	if g.IsOverloaded(now) {
-		g.stretch.noteDelay(maxStretch / 2)
+		g.stretch.noteDelay(delays.Excused / 2)
 	}
 }
 

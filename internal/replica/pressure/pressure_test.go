@@ -33,6 +33,9 @@ func newOrigin() *origin {
 func (o *origin) run(length time.Duration, released int, oldest time.Duration) {
 	for range length / peers.Beat {
 		o.now = o.now.Add(peers.Beat)
+		if released > 0 {
+			o.NoteLatency(0, oldest)
+		}
 		o.NoteApplied(released, 0)
 		o.Weigh(o.now, o.table, Delays{Explained: explained, Oldest: oldest})
 	}
@@ -57,5 +60,15 @@ func TestAWindowReopensAsSoonAsWritesArePrompt(t *testing.T) {
 	o.run(peers.Beat, perBeat, explained)
 	if w := o.window(); w < 1.3 {
 		t.Errorf("after the stall, the window is %.2f", w)
+	}
+}
+
+func TestALumpOfLateWritesDoesNotReopenTheWindow(t *testing.T) {
+	o := newOrigin()
+	o.run(time.Second, 0, time.Second)
+	o.run(peers.Beat, perBeat, time.Second)
+	o.run(peers.Beat, 0, peers.Beat) // Only young writes are left.
+	if w := o.window(); w > 0.5 {
+		t.Errorf("the window is %.2f", w)
 	}
 }
