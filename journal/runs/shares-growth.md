@@ -61,7 +61,59 @@ A first try had disks of 1.8 GiB and 2.4 million keys for each share. They were 
 | compaction | 1,075, or 13 for each byte of keys; a whole node had about 5 |
 
 So 1,390 bytes are the same for any number of shares. Compaction's ratio probably rises because keys are only a ninth of each set, and every eight sets rewrite the base level. That would be about 650 bytes more, again for any number.
-To write the log once, and to rebuild the window from the stream, would save 690. Larger sets, or a smaller base level, might save most of the 650. None was built.
+To write the log once, and to rebuild the window from the stream, would save 690. Larger sets, or a smaller base level, might save most of the 650.
+
+### What a keeper now saves
+
+**It compacts more layers together:** eight for each share that the region has, up to 32. This is the store alone, with 2 million keys and a quarter's part of each set, in its second 1.2 million overwrites. Each row is one run.
+
+| layers | base level, in sets | bytes compacted for each byte of keys | MiB on disk |
+|---|---|---|---|
+| 8, as before | 8 | 15.1 | 701 |
+| 8 | 2 | 9.2 | 754 |
+| 8, with levels that grow 5 times | 4 | 9.9 | 802 |
+| 20 | 8 | 8.5 | 709 |
+| 20 | 4 | 6.7 | 837 |
+| **32** | **8** | **6.4** | **722** |
+
+A miss passes up to 32 filters in memory, and a scan seeks in as many files. Neither cost was measured.
+
+**It gathers its saves by the rate of all writes.** It had counted only its own keys. So near 5,000 writes a second it seemed at ease, and wrote the stream and the window twice, which kept it that slow.
+We found that by reading, after the second and third runs below had fallen to that rate. It was not measured by itself.
+
+| ten minutes at 20 MB a second, one run each, on four crowded cores | writes a second | bytes to one disk for each |
+|---|---|---|
+| a24aee12, whole; this and the next two ran at the same time | 6,056 | 3,355 |
+| four shares, with neither change; short of CPU, so the disk took 16 MB a second | 5,182 | 3,149 |
+| with more layers; likewise 15 MB a second | 6,137 | 2,520 |
+| **with both,** later and with no other capped run | **8,672** | **2,300** |
+
+That is 1.27 times the best run of a24aee12, and 1.43 times this one. **Twice is still missed.** It would take 1,530 bytes, and the log, the stream, the window and the keys are 1,470 before any compaction.
+Of the rest, about 90 are files that a trim of the stream or the window cuts through, and about 200 are in no file of Pebble's: probably the file system's journal, and pages that are synced twice.
+
+We did not write the log once, which takes a log of our own in place of Pebble's. Nor did we derive the window from the stream, which has commands where the window has their results, and is trimmed by other rules. Each is a new format that a restart rests on.
+
+Five power cuts under load, of a sole voter and three keepers with half of the unsynced blocks lost, lost none of 501,176 acknowledged writes. That was `lab/powercut`, changed for one run to quarters, 512 MiB and pipelines.
+
+### When a disk is full
+
+The script stopped at the first moment that any disk was short of room. With four disks that is whichever first has a late trim: one log had 194 MB, and the others 110 to 122. So it now also goes on until the disks stay full.
+
+| keys, on disks of 1 GiB | whole | 4 shares | |
+|---|---|---|---|
+| at the first moment, two runs | 1,384,000; 1,394,000 | 4,394,000; 4,085,000 | 3.17 and 2.93 times |
+| once they stay full, one run | 1,394,000 | 4,923,000 | **3.53 times** |
+
+Nothing was changed in the nodes for this. So writes can be refused for a moment from about four fifths of what the disks hold.
+
+### In-order reads
+
+They already asked for their facts side by side. On simulated time, 100 pipelined reads at a node that lacks two thirds of their keys take one hop for all their facts, also by way of an edge. A connection waits for at most 128 keys at once.
+
+On 30 machines, a node fetched 3,144 facts a second, and 6,572 keys a second waited 3.5 ms for their *turn*, but only 52 for the disk. That name was wrong: a read that fetched behind another was counted as waiting for its turn. It now counts as waiting for the disk.
+
+One case was serial. Reads that arrived while their node left its reads to others, or had no lease, fetched nothing. If it served again by their turn, each missed by itself. The first such miss now fetches for those behind it.
+**The p99 of `PING` + 3.5 to 3.9 ms was not measured again,** and those runs had no such reads. By our reading it is the tail of one hop, which wakes five goroutines.
 
 ### Ten and forty billion keys
 

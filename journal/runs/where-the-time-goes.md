@@ -223,7 +223,7 @@ The emptied keeper had its 4.5 GiB after 101 s, and its lease 21 s later.
 The limit leaves 32 MiB for garbage, whatever the heap's size. No heap profile was taken there. One from a node of 1 GiB, at 40,000 writes a second on one machine, had 312 MB live under a limit of 444: tokens 123, the window 61, the log's entries 25, and probably their compressed forms 22.
 The parts' bounds add up to more than the heap, and the compressed forms are in none of them. A backlog on top of that would reach the limit. The next section mends it.
 
-**In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved.
+**In-order reads wait for facts.** Some 60% of reads waited behind another on their connection, for 12 to 14 ms on average. An `MGET` over three shares needs two other nodes, which were 2 ms or more away and often starved. [Most were waiting for facts of their own](shares-growth.md#in-order-reads).
 
 ## With room for the collector
 **The questions.** Does the run above hold once the collector has room? What is the highest rate of writes that 30 machines then carry for minutes, with their page caches bounded too, and what gives way next?
