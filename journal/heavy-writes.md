@@ -53,5 +53,7 @@ Five nodes on eight cores of a shared machine were offered 500,000 writes a seco
 | to its best | 846, 919, 1,010, 1,143 | 15, 16 |
 | not at all | 831, 847, 849, 855 | 42, 14 |
 
+[Later work](takeovers-in-an-overload.md#the-appliers-backlog) found the larger cause, in the leader's lease.
+
 The last row keeps promise 5, but may lose all that was gained under noise. It is one condition in `Gauge.Admits`. The real fault is that `Gauge.IsOverloaded` cannot tell spells of noise from a lasting overload.
 The new builds also carried 159,000 to 179,000 writes a second there, where a24aee12 carried 172,000 to 202,000. The third row ran later, on a busier machine, and carried less.

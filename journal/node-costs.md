@@ -77,4 +77,4 @@ A pipelined `SET` at one node costs 5.5, 6.4 and 6.9 µs at a24aee12; 6.0, 7.0 a
 | reads of large collections | 0.34 to 0.42 | Each takes four lookups or more. Copying the pages is an eighth of the read, and finding them a quarter, so they are still copied. |
 | `SCAN` | 0.20 | Pebble's iterator takes 230 ns a key, which is more than all of Valkey's. The barrier takes 200 µs. |
 | start-up | 0.18 | A million keys load in 0.9 s. The rest of 3.7 s is waits of the protocol. |
-| an idle node | 0.18 to 0.20 cores; a24aee12 took 0.16 | It gets 700 to 1,200 datagrams a second, and its loop runs 700 rounds. Those follow from the intervals that set the time of a takeover. `perch dev` no longer asks each node for all of `INFO` 40 times a second, which was a tenth. |
+| an idle node | 0.18 to 0.20 cores; a24aee12 took 0.16 | It gets 700 to 1,200 datagrams a second, and its loop runs 700 rounds. Those follow from the intervals that set the time of a takeover. `perch dev` no longer asks each node for all of `INFO` 40 times a second, which was a tenth. [Later work](idle.md) took a fifth off. |

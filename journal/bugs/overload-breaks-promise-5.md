@@ -25,6 +25,6 @@ We then removed it altogether, in the simulator. Every voter froze once in 700 m
 That helps between near regions, but does not keep the promise. And each freeze of a healthy leader would then cost a takeover, which `TestFreezesAreExcusedOnlyWhenAllAreOverloaded` forbids. It was not kept.
 
 **Why a second is out of reach.** A takeover on `far` takes 840 ms, and every lease holder must run during its last trip. So one freeze of 160 ms at the wrong time is too much.
-On the real processes the median write took 0.7 s before the pause, and the standby led 0.7 s after it. [A window that shrinks as writes are late](../heavy-writes.md#a-stricter-window-in-an-overload-was-not-kept) gained about 0.3 s, but refused writes on noisy machines. [A window that reopens](../heavy-writes.md#a-window-that-reopens-makes-takeovers-in-an-overload-slower), which those machines need, has since added up to 0.3 s.
+On the real processes the median write took 0.7 s before the pause, and the standby led 0.7 s after it. [A window that shrinks as writes are late](../heavy-writes.md#a-stricter-window-in-an-overload-was-not-kept) gained about 0.3 s, but refused writes on noisy machines. Where voters do not freeze, [a shorter lease for the leader](../takeovers-in-an-overload.md#the-appliers-backlog) leaves time for the backlog.
 
 **Test.** `sim.TestLeaderPausesWhileOverloadedVotersKeepFreezing` is expected to fail. The simulator's messages cost no processor time, so it shows only the first part.
