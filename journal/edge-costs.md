@@ -67,6 +67,65 @@ Of a hit, the kernel has 49%, Go's scheduler 12%, the cache 10% and the clock 6%
 Of a miss, the kernel has 39%, and no function of ours has over 2%: it passes `conn`, `sequence`, `relay` and the Go client, and three goroutines. A shorter path for lone reads would be a second copy of their rules.
 A `MULTI` has a line of its own, so the kernel's 43% is four system calls for each transaction. To share packets, a node would need a tagged form of it.
 
+## One core for a miss
+
+Profiles at dd46bdd5, over the Unix socket:
+
+| share of the edge's CPU | kernel | scheduler and new goroutines | allocation | cache | clock | the rest |
+|---|---|---|---|---|---|---|
+| a hit | 50% | 5% | 0 | 11% | 6% | 28% |
+| a miss | 39 to 42% | 12 to 18% | 4 to 9% | 3% | 3 to 4% | about 35% |
+
+No function of ours had over 2% of a miss. Yet `GOMAXPROCS=1` saved a fifth. **The dear part of a hand-off is that a request's memory changes cores,** which a profile spreads over all who touch it.
+
+Each step below is µs for a miss with its node: the median of 6 to 12 turns with 50 clients, on two shared cores. Rows were measured at different times, so compare only within one.
+
+| step | Valkey | before | after | |
+|---|---|---|---|---|
+| Requests and queues are used again, memory is counted in units of 4 KiB, and a miss looks in the cache once | 8.0 | 12.6 | 11.8 | kept; 3.2 to 2.8 with 16 in a packet |
+| A read's reply gets no goroutine while under 64 reads are away | 8.0 | 11.8 | 10.7 | kept |
+| Requests get none either, by itself | 9.6 | 15.5 | 16.0 | Packets shrink, and the node pays. |
+| With that, the applications' workers read the nodes' sockets | 9.0 | 14.5 | 13.8 | It gained as little in an earlier trial. |
+| And a round with such a socket does not count toward the size of rounds | 9.0 | 14.5 | 11.0 | kept |
+| In place of that, rounds have no bound in time | 9.0 | 14.5 | 10.6 | A few heavy clients would get one core. |
+| A worker that waits in the kernel, as at a node | 6.7 | 7.6 | 7.5 | nothing, nor for a hit |
+
+The wrong guess was that one loop gains nothing. A node's socket brings 25 replies, so it passed for a slow one. Rounds then shrank, and hired the second worker that the change was meant to spare.
+With cores oversubscribed threefold, the fourth row lost 9%. The kept form was not measured under such a load.
+We did not lower `GOMAXPROCS` for a calm edge: a TLS handshake or a collection would then hold up every read.
+
+A node's socket now waits in line with the applications'. So it is in a second `epoll` set too, which a worker reads after each millisecond without rest.
+With 5,000 clients on one core, and a median of 32 ms, the sub-lease held: 123 of 500,000 reads missed.
+
+These are Valkey's cost over that of the edge with its node, in three turns on a quiet machine. The node is the new one in both columns. A miss has the range of six runs.
+
+| over the Unix socket | dd46bdd5 | 4da3a747 |
+|---|---|---|
+| a hit | 1.35, 1.29, 1.46 | 1.52, 1.65, 1.50 |
+| a miss | 0.41 to 0.64 | 0.61 to 0.72 |
+| a miss over TCP | 0.33, 0.34, 0.37 | 0.42, 0.49, 0.47 |
+| 16 misses in a packet | 0.25, 0.19, 0.26 | 0.27, 0.24, 0.31 |
+| `MULTI` that reads | 0.16, 0.24, 0.18 | 0.19, 0.22, 0.19 |
+| 100 KB | 0.21, 0.21, 0.24 | 0.17, 0.27, 0.28 |
+| 1 MB | 0.21, 0.20, 0.17 | 0.21, 0.16, 0.25 |
+| a new connection | 0.29, 0.31, 0.28 | 0.27, 0.36, 0.30 |
+| `SET` | 0.34, 0.25, 0.30 | 0.30, 0.30, 0.31 |
+| 64 `SET`s in a packet | 0.13, 0.15, 0.18 | 0.13, 0.17, 0.18 |
+| `MULTI` that writes | 0.11, 0.14, 0.13 | 0.11, 0.13, 0.12 |
+| `PUBLISH` to 100 at a port | 0.13, 0.13, 0.15 | 0.15, 0.18, 0.21 |
+| `steady`, 120,000 keys a second, `edge:pool`: the edge's cores | 2.17, 2.18, 2.06 | 1.91, 1.76, 1.80 |
+| its read p99, ms | 4.8, 4.1, 3.2 | 4.0, 3.0, 3.5 |
+| `edge:in-order`: cores | 1.21, 1.16, 1.17 | 1.21, 1.12, 1.12 |
+| its read p99, ms | 1.29, 1.28, 1.27 | 1.45, 1.28, 1.23 |
+
+**The targets of 2, 1 and 0.3 are still missed.** What stands in the way:
+
+- A hit costs what Valkey's own `GET` does over a Unix socket, and over half of it is the kernel's. With no work of ours it would reach about 2.8.
+- A miss is a hit's two system calls, and its node alone takes a third of Valkey's cost.
+- Pipelines and transactions have a line each, whose goroutine reads on another core. Lines could be guests too, but their reader waits for slow clients and for memory.
+- For large values the node alone takes twice Valkey's cost, and for pipelined writes four times.
+- Each subscriber has a line, so a node sends a message 100 times, and the edge parses it as often. One line for a login would mend that, with new rules for resuming.
+
 ## Memory
 
 100 clients ask for 1 MB values and never read them, at an edge with `--cache 32MiB --buffers 64MiB`. Peak MiB:
@@ -79,6 +138,17 @@ A `MULTI` has a line of its own, so the kernel's 43% is four system calls for ea
 
 The last step shows no gain. About 115 MiB is now live, and the rest is garbage, the runtime and the program. The room for garbage is 32 MiB and an eighth of the heap, where it was the whole heap again.
 So by arithmetic the excess hardly grows with `--buffers`. We measured no larger size, and these small ones are still exceeded 2.4 times.
+
+Later runs had 100 clients and no cache. These are MiB beyond `--buffers`:
+
+| | of 64 MiB | of 256 MiB |
+|---|---|---|
+| replies of 1 MB that are never read | 113 to 166 | 40 |
+| pipelines of two replies of 5 MB | 169 to 207 | 29, 52 |
+| `SET`s of 1 MB | 162 to 179 | 206 |
+
+By the collector's log, up to 80 of those are live: readers' extra half of a small limit, overdrafts, spare buffers, and a write's third copy. The rest is garbage, the runtime and the program.
+An earlier run had 220. So the manual's 150 was wrong, and it now says 250. 9,900 idle connections took 212 MiB in all.
 
 ## A range that a node loses
 
