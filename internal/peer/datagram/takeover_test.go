@@ -81,16 +81,9 @@ func TestANewLeaderFillsANarrowLinkAtOnce(t *testing.T) {
 				w.run(5 * time.Second)
 				w.a.takeOver(int(rate))
 				w.measure(2 * time.Second)
-				isThin, overflows := rate < 1e6, queue <= 10*ms && rate < 4e6
 				limit := 300 * ms
-				if isThin { // Parity and reports take more of such a link.
-					limit += 50 * ms
-				}
-				if overflows { // A burst of parity can overflow the queue, and what is lost takes a round trip more.
+				if queue <= 10*ms && rate < 4e6 { // A burst can overflow the queue, and what is lost takes a round trip more.
 					limit += 2 * w.a.delay
-				}
-				if isThin && overflows {
-					limit += 150 * ms
 				}
 				w.atMost("the slowest message", w.a.flows[log].quantile(1), limit)
 			})
@@ -190,11 +183,7 @@ func TestALinkTooNarrowForWhatIsExpectedIsNotFloodedAndIsUsedOnceItWidens(t *tes
 			w.a.rate, w.a.queue = rate, queue
 			w.run(10 * time.Second)
 			w.measure(20 * time.Second)
-			most := 1.3
-			if queue <= 30*ms { // A queue this short overflows before it shows as delay.
-				most = 1.5
-			}
-			w.between("bytes sent for each that fits", float64(w.a.bytesSent)/20/rate, 0.7, most)
+			w.between("bytes sent for each that fits", float64(w.a.bytesSent)/20/rate, 0.7, 1.3)
 			w.atMost("reports p99", w.a.flows[control].quantile(0.99), 260*ms)
 			w.a.rate = 0
 			w.run(3 * time.Second)
