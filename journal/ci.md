@@ -183,6 +183,28 @@ With those two [on simulated time](bubble.md), and eight more tests left out, it
 
 At 6770d335 it passed in 4 min 43 s and 513 s of CPU, on two cores of a busy machine.
 
+### Lookups by name
+
+At dd46bdd5 a run took 13 min 15 s on an idle machine, and the simulator had 14,200 of its 21,500 s of CPU. We aimed at a quarter less, with the same digests, **and got about an eighth.**
+
+A profile of one seed in 32 put 59% in `Flush`. Across its steps, 14% was finding a peer or a link by its name, which the profile's flat top had hidden.
+
+| change | share of the profile before and after |
+|---|---|
+| Peers and their surveys' links are found by a mark of four bytes of the name (`peers/names.go`). | 14% and 9% |
+| `peek` made a whole state machine for each look, and `recordOf` a record for each voter that was not heard. | 27% of all bytes allocated, and none |
+| A clock's quickest exchange is kept, members are searched in place, and three closures or lists are not allocated. | under 1% each |
+
+Together, on 32 quiet cores and ten seeds of each sweep: 1,137, 1,106 and 974 s before, and 1,005, 943 and 912 s after. We did not time the changes apart. The digests of 69 runs are the same. Real nodes do the same lookups.
+
+| what did not help | |
+|---|---|
+| `GODEBUG=asyncpreemptoff=1` | The profile gave preemption 10%, but that was the crowded machine: 31.6 and 31.3 s. |
+| Filling the idle cores | Beside other tests, the simulator leaves 3.7 cores of 32 idle. That is 3.5 without `SCHED_IDLE`, and 2.4 as four processes. A higher `GOGC`, or none, left more idle. |
+
+**What stands in the way.** No function of ours now has over 2.1% of the profile, and allocation has 10%. With the digests fixed, so is the number of flushes, and each builds its report twice and its flags three times.
+Twelve minutes need about 900 s of CPU less than this leaves, by arithmetic.
+
 ### Twice as much work as cores
 
 At a0f0505d, the packages that use sockets, processes or timers ran in full, and `blackbox` too, on two cores with a spinning process on each. `node` took 547 s and `compat` 768, and both passed.

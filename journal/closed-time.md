@@ -79,7 +79,7 @@ The last run of each row had the machine's load at 100 to 215, on 32 cores.
 | and again | 18 to 24, `PING` 16 to 20; at one node 222, `PING` 37 | 0 | 450 | 10.4 s |
 
 One node took 100,000 writes with TTLs a second for ten minutes. It held 175,000 to 245,000 keys, and its folder stayed between 3.1 and 3.3 GB from the second minute. It refused 4.4% while its cores were shared.
-Three nodes on four cores could not carry that rate, so it is **not shown for a cluster**.
+Three nodes on four cores could not carry that rate then. [They have since](runs/testing-the-last-points.md#expiry).
 
 ### What writes pay
 A write is released only after the closings before it. These are simulated, on `kestrel`, with keys falling due all the time.
@@ -118,7 +118,7 @@ The first suspect was the date of a local read. That was wrong: it is the node's
 - Real processes, edges and Go clients ran under overlapping faults, with bounds of 50 ms, 2 ms and none, and their 2.0 million commands were replayed on Valkey.
   No read was stale, early or late, to a margin of 250 ms. Only a closing could explain 2,151 of them. The one failure had no TTL in it: seven blocking pops at edges, which wait for their outcome in an outage, went unanswered for 12 s.
 - So did a rolling upgrade from a24aee12, with the level raised amid the faults: 818,000 commands, and no failure.
-- So did a run with the keys beyond memory. Restores to three positions, to a time and to the end, one in the midst of clearing, had the log's hash and no due key. No test in the tree repeats that.
+- So did a run with the keys beyond memory. Restores to three positions, to a time and to the end, one in the midst of clearing, had the log's hash and no due key. `node.TestARestoreToAnyPointShowsNoKeyThatIsDue` repeats a part of that.
 - `blackbox` gives each end an instant of its own, between the key's `SET` and its `EXPIRED`.
 
 ## Wrong guesses

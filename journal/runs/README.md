@@ -78,6 +78,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [The clauses that nobody had tried](the-untried-clauses.md)
 - [The demonstrations of earlier bugs, and a second reading](testing-demonstrations-19.md)
 - [Testing compression, shared syncs and the drain, and reading the changed tests](testing-changed-tests-and-transport.md)
+- [The demonstrations once more, expiry at its limits, and the last changed tests](testing-the-last-points.md)
 - [Testing the log on disk, and the tests that were changed](testing-the-log-on-disk.md)
 
 ## Checks from outside

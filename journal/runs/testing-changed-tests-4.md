@@ -26,7 +26,7 @@ and that milestones can differ. Each now has a unit test and a mutant. That read
 - Twelve guards under `backstops/` are held alone only by unit tests, which show the rule and not its effect.
 - `mended/patience_outlasts_a_queue` removes four guards, and three of them have no mutant of their own.
 - About two dozen other mutants patch several places, some for one rule that is written twice. We tried each patch of 26 such mutants alone. In 13 the scenario caught at least one, and we narrowed three of those. We did not look for other tests of the rest.
-- On a link of 200 kB a second with a queue of 10 ms, a new leader's backlog takes up to 780 ms. A link that narrows, and has a queue of 30 ms, is sent up to 1.47 times what it carries. The tests allow both, and neither was mended.
+- On a link of 200 kB a second with a queue of 10 ms, a new leader's backlog takes up to 780 ms. A link that narrows, and has a queue of 30 ms, is sent up to 1.47 times what it carries. Both have [since shrunk](testing-the-last-points.md#strictness), and the tests with them.
 - The tests of poor UDP count what is given to TCP as delivered. They hold the choice of way, and not TCP's speed.
 - No test that is expected to fail shows [the takeover that a waking follower causes](../bugs/one-pause-stops-writes-for-minutes.md#what-is-still-open), since the simulator's narrow links lose nothing.
 - `work/pause_between_commands`, `R20/check_of_one_key_too` and `R14/stage_overwrites_nothing` are [as they were](testing-changed-tests-2.md#since-then). We did not try them.

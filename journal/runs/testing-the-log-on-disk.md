@@ -58,7 +58,7 @@ This covers those changed since f1abfd6c, but for the feed's, exports' and impor
 | `TestR32AHolderBehindABadLinkGoesPlainUntilItHeals`, 4 to 12 s | Right. The policy's shortest spell is 10 s, and it takes 9.9. No read may be slow, as before. |
 | `TestALeaderThatTookOverStampsAtOnceWithoutHorizons`, 20 to 300 ms | Right. Its seeds take 0 and 256 ms, and the fault that it is for would add 500. It has no mutant. |
 | `TestALightLogKeepsToSmallPackets`, 3.6 to 1.2 MB a second | Right. Large packets begin at 3 on purpose, and 3.6 has a test of its own. |
-| `TestANodeCatchesUpFromAnotherThanTheLeader`, 18 to 34 MiB | Left. Two windows of 16 are allowed by design, though six runs took 7 at most. **It passes by luck:** in seeds 2 and 4 the reader does not serve within 5 s. Seed 2 fails at f1abfd6c too. The cause was not traced. |
+| `TestANodeCatchesUpFromAnotherThanTheLeader`, 18 to 34 MiB | Left. Two windows of 16 are allowed by design, though six runs took 7 at most. **It passes by luck:** in seeds 2 and 4 the reader does not serve within 5 s. Seed 2 fails at f1abfd6c too. [The system was wrong](testing-the-last-points.md#a-test-that-passed-by-luck). |
 
 ## Two tests that passed by luck
 `TestNarrowWritesAreNearTheirFloor` was wrong, in four ways. Its limit of 20 ms stays, and in seed 1 none of the new allowances applies.
