@@ -16,6 +16,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
+- [A slow disk keeps a bare majority changing leaders](slow-disk-keeps-a-bare-majority-changing-leaders.md)
 - [An edge that must turn to a far region fails a pipeline](far-move-fails-an-edges-pipeline.md)
 - [At an edge, large reads between a pipeline's writes fail with no fault](large-reads-between-writes-fail.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)

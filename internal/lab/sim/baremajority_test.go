@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -72,29 +73,64 @@ func TestR11BareMajorityWithADetourSettles(t *testing.T) {
 	})
 }
 
-// Both other voters give up their links with the first, though each detour ends on such a link. So none hears a majority directly.
+// recoverOnNarrowLinks leaves three voters of five, of which the first has narrow links and a slow disk.
+// Both others give up their links with it, though each detour ends on such a link. So none hears a majority directly.
+func recoverOnNarrowLinks(w *World) []*Node {
+	voters := bareMajority(w)
+	voters[1].Crash()
+	w.Run(2 * time.Second)
+	for i := range 20 {
+		voters[0].send("SET", fmt.Sprint("missed", i), strings.Repeat("v", 50<<10))
+	}
+	w.Run(3 * time.Second)
+	for _, n := range w.Others(voters[1]) {
+		n.Crash()
+	}
+	w.narrowLinks(voters[0].Links(), 130<<10)
+	voters[0].SyncTime = 1500 * ms
+	for _, n := range voters {
+		n.Start()
+	}
+	w.Run(14 * time.Second)
+	w.PerchRecover()
+	return voters
+}
+
+var farApart = Options{Voters: 5, RoundTrip: 200 * ms}
+
+// Unless it leads, the first voter hands its lease back for as long as its disk is slow.
 func TestR11BareMajorityOnNarrowLinksSettles(t *testing.T) {
-	o := even(5, 0, replica.Tuning{})
-	o.RoundTrip = 200 * ms
-	playSeeds(t, 2, o, func(w *World) {
-		voters := bareMajority(w)
-		voters[1].Crash()
-		w.Run(2 * time.Second)
-		for i := range 20 {
-			voters[0].send("SET", fmt.Sprint("missed", i), strings.Repeat("v", 50<<10))
+	playSeeds(t, 2, farApart, func(w *World) {
+		voters := recoverOnNarrowLinks(w)
+		slow, end := voters[0], w.Now()+time.Minute
+		w.Await("all three serve, or the first has stepped aside", time.Minute, func() bool {
+			return allServe(voters[1:])() && (slow.Serving() || strings.Contains(slow.Status().Waiting, "its disk is slow"))
+		})
+		slow.SyncTime = voters[1].SyncTime
+		w.Await("all three serve", end-w.Now(), allServe(voters))
+	})
+}
+
+func TestABareMajorityWithASlowDiskKeepsALeader(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	knownbug.Shows(t, "slow-disk-keeps-a-bare-majority-changing-leaders", "until one leader has stayed", func(t *testing.T) {
+		for options := farApart; options.Seed < 60 && !t.Failed(); {
+			options.Seed++
+			result := Play(options, func(w *World) {
+				recoverOnNarrowLinks(w)
+				ballots, changedAt := w.Counters().Ballots, w.Now()
+				w.Await("one leader has stayed for 10 s", time.Minute, func() bool {
+					if now := w.Counters().Ballots; now != ballots || w.Leader() == nil {
+						ballots, changedAt = now, w.Now()
+					}
+					return w.Now() >= changedAt+10*time.Second
+				})
+			})
+			if result.Err != nil {
+				t.Errorf("seed %d: %v", options.Seed, result.Err)
+			}
 		}
-		w.Run(3 * time.Second)
-		for _, n := range w.Others(voters[1]) {
-			n.Crash()
-		}
-		w.narrowLinks(voters[0].Links(), 130<<10)
-		voters[0].SyncTime = 1500 * ms
-		for _, n := range voters {
-			n.Start()
-		}
-		w.Run(14 * time.Second)
-		w.PerchRecover()
-		w.Await("all three serve", time.Minute, allServe(voters))
 	})
 }
 

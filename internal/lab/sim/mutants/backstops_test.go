@@ -1,6 +1,6 @@
 package mutants
 
-// In a scenario, each of these guards is missed only together with others. Such a mutant
+// In a scenario, most of these guards are missed only together with others. Such a mutant
 // shows the symptom, and these show that each guard is held by itself.
 func init() {
 	table = append(table, []mutant{
@@ -14,6 +14,9 @@ func init() {
 			{"feeding.Feeder.compareFeeds", `f.self.Report().Hears(a.Node)`, `f.self.Report().Hears(b.Node)`},
 		}},
 		{"backstops/lost_promise", "replica.TestOnlyAProbeThatFollowedAPromiseHasItRepeated", unitTest, []patch{
+			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
+		}},
+		{"backstops/lost_promise_stops_a_restart", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/first_tail/0_to_1_in_1_ways", noProgress, []patch{
 			{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
 		}},
 		{"backstops/far_leases", "replica.TestAWideWriteLengthensLeasesOnlyByWhatDistanceLeaves", unitTest, []patch{

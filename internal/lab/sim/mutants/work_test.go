@@ -12,6 +12,9 @@ func init() {
 		{"work/pause_between_commands", "apply.TestASlotsChangesComeAtItsEnd", unitTest, []patch{
 			{"apply.runner.execute", `result.Work`, `0`},
 		}},
+		{"work/pause_lets_leases_shorten", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
+			{"apply.runner.execute", `result.Work`, `0`},
+		}},
 		{"work/flush_is_costly", "sim.TestPipelinedFlushesTakeNoLease", noProgress, []patch{
 			{"kv.tariffOf", `fixed: workPerFlush`, `fixed: 0`},
 		}},
