@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -109,4 +110,9 @@ func TestOnlyAStrictConnectionsNumberedReadsAreKept(t *testing.T) {
 	n.dial().send("SET k a; "+first+"GET k; SET k b; "+first+"GET k").expect("+OK", "a", "+OK", "b")
 	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; SET k c").expect("b", "+OK", "+QUEUED", "[b]", "+OK")
 	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; XLEN perch:log").expect("b", "+OK", "+QUEUED", "[b]", ":3")
+}
+
+func TestAKeptReadMayNameMoreKeysThanAWrite(t *testing.T) {
+	n := startNode(t, Options{})
+	n.dialStrict().send("ONCE s TICK 0 SEQ 1 FLOOR 1 EXISTS" + strings.Repeat(" k", kv.MaxWrittenKeys+1)).expect(":0")
 }

@@ -26,7 +26,8 @@ func (d *Draft) Begin(words [][]byte, known *Command, conn uint64, now wire.Time
 		return err
 	}
 	command, prefix := known, words[:len(words)-len(args)]
-	if known == nil || known.Kind != Write || known.Keys.Step == 0 { // The server rewrites transactions, scripts and some reads.
+	// The server rewrites transactions, scripts and some reads. A kept read looks like a write, but may name more keys.
+	if known == nil || known.Kind != Write || known.Keys.Step == 0 || len(args) > MaxWrittenKeys {
 		command, err = Resolve(args)
 	}
 	switch {
