@@ -80,7 +80,7 @@ const (
 // A line is what a relay knows of its connection to a node. It is zero while there is none.
 type line struct {
 	state lineState
-	fresh bool // it has had no command yet
+	fresh bool // it has had no command before this dispatch, so all that waited for it go together
 	rests bool // it has had none since the last call of Tidy
 
 	mayRefuse bool // a write or a step got an error, so its node may take no more writes
@@ -269,6 +269,7 @@ func (r *Relay) dispatch() {
 		r.dropSettled()
 		for r.line.sent < len(r.queue) && r.advance(r.queue[r.line.sent]) {
 		}
+		r.line.fresh = r.line.fresh && r.line.sent == 0
 	}
 	r.watch()
 }
@@ -301,7 +302,6 @@ func (r *Relay) send(c *Command) bool {
 		return false
 	}
 	r.refuseIfTooLate(r.line.sent)
-	r.line.fresh = false
 	r.line.rests = false
 	if r.line.owed() == 0 {
 		r.line.noteLife(r.host.Now())

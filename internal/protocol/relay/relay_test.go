@@ -32,7 +32,8 @@ type world struct {
 	stuck  bool // no node answers
 	outage bool // no node learns the outcome of any write
 
-	line *fakeLine // the relay's
+	line     *fakeLine // the relay's
+	isAstray bool      // every line is
 
 	pace         time.Duration // that a node takes for each command
 	replyDelay   time.Duration
@@ -118,7 +119,7 @@ func (w *world) run(d time.Duration) {
 
 func (w *world) Now() time.Time  { return w.now }
 func (w *world) Misplaced() bool { return w.chance(0.05) }
-func (w *world) Astray() bool    { return w.chance(0.01) }
+func (w *world) Astray() bool    { return w.isAstray || w.chance(0.01) }
 func (w *world) Close()          { w.line = nil }
 
 // HangUp lets the test go on. A stock client would send its unanswered writes again.

@@ -43,6 +43,9 @@ func init() {
 		{"relay/a_line_is_drained_before_it_is_left", test, unitTest, []patch{
 			{"relay.Relay.send", `r.line.owed() > 0`, `false`},
 		}},
+		{"relay/a_new_line_takes_all_that_waited", "relay.TestALineThatOpensAstrayTakesAllThatWaitedForIt", unitTest, []patch{
+			{"relay.Relay.send", `r.line.rests = false`, `r.line.rests, r.line.fresh = false, false`},
+		}},
 		{"relay/a_watch_is_not_lost", test, unitTest, []patch{
 			{"relay.transaction.replay", `t.watching`, `false`},
 		}},
