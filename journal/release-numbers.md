@@ -24,7 +24,7 @@ All of this ran on cores that other work shared, once each.
 | tried | result |
 |---|---|
 | `go run ./cmd/perch dev` and the example, with an empty home and only Go on the `PATH` | Worked. |
-| The README's tests in the same way, on two cores and with no network | 5 min 24 s, of which the simulator took 193 s. **Four tests failed,** since they looked for `sh` or `true` on the `PATH`. They now name `/bin/sh`. |
+| The README's tests in the same way, on two cores and with no network | 5 min 24 s, of which the simulator took 193 s. **Four tests failed,** since they looked for `sh` or `true` on the `PATH`. They now name `/bin/sh`. A later run passed, but took **7 min 57 s** while the machine's load was 75 to 140. Its CPU time had grown from 557 to 673 s, so the 6 minutes need a check on quiet cores. |
 | The `.deb`, by `apt` in a minimal Debian 12, as the manual says: three machines as network namespaces, with TLS, users and an edge | Worked. The units' commands ran as the user `perch`, **but not under systemd.** |
 | The archive, and `go install` in a clone of a local git URL, each outside the checkout | `perch bench` on five regions had no wrong answer and no failure. |
 | The manual in the packages | It lacked its charts. Mended. Its links to the journal and the source lead nowhere. |
@@ -43,6 +43,9 @@ It kept its own model, and compared every key, value and deadline with that at e
 | A backup file | all |
 | Scheduled backups, and the same after 0.11 had gone on with them | 0.7 and later |
 
-Everything agreed. The changelog's rolling upgrade also worked from each of 0.6 to 0.10, with TLS, a user and one writer, led by `--can-stop`. No acknowledged key was missing afterwards, or after a restore.
+Everything agreed, early in the work on 0.11 and again after its changes to the log and collections.
+One restore of the second pass was refused, for a gap. The script had copied a location that was still being written, and its copy lacked the last segment. The original had no gap. The script now pauses the nodes while it copies, and that release then passed.
+
+The changelog's rolling upgrade also worked from each of 0.6 to 0.10, with TLS, a user and one writer, led by `--can-stop`. No acknowledged key was missing afterwards, or after a restore.
 
 Not tried: old folders after a power cut, with more data than memory, or of readers; backups in S3; a TLS cluster of 0.5 or earlier.
