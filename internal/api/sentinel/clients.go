@@ -123,6 +123,8 @@ func (d *directory) isStray(c server.Client, cameWithGuests bool) bool {
 		return named.master.node != "" && named.master.node != d.self.node
 	case c.Port != server.ReplicaPort:
 		return false
+	case d.isAbandoned(): // Its lists are guesses, and have this node if no other was serving when it last heard.
+		return true
 	case named != nil:
 		return !named.hasReplica(d.self.node)
 	}

@@ -64,6 +64,27 @@ func TestASentinelThatIsCutOffNamesNoMaster(t *testing.T) {
 	})
 }
 
+// It lists itself, for want of a better node. go-redis would ask no other sentinel while its connections last.
+func TestANodeThatIsCutOffSendsItsReadersAwayThoughNoPeerWasServing(t *testing.T) {
+	onStage(t, "use-1", func(t *testing.T, s *stage) {
+		s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
+		_, named := s.dial(server.ReplicaPort, "CLIENT SETNAME region=use\r\n")
+		_, unnamed := s.dial(server.ReplicaPort, "PING\r\n")
+		s.edit(func() {
+			for _, p := range s.status.Peers {
+				p.Listing.Serving = false
+			}
+		})
+		s.cut(true)
+		time.Sleep(10 * time.Second)
+		for _, replies := range []<-chan string{named, unnamed} {
+			if text, open := readRest(replies); open {
+				t.Errorf("the reader that got %q is still connected", text)
+			}
+		}
+	})
+}
+
 func readRest(lines <-chan string) (text string, open bool) {
 	for {
 		select {
