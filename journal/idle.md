@@ -1,6 +1,6 @@
 # What an idle node costs
 
-**An idle node takes about a fifth less: 0.09 to 0.13 cores, or 0.12 to 0.16 in `perch dev`. The target of 0.05 is missed.**
+**An idle node took about a fifth less: 0.09 to 0.13 cores, or 0.12 to 0.16 in `perch dev`. The target of 0.05 is missed.** Those figures include resting paths, which were [then taken out](#what-was-not-kept).
 
 ## Where the time goes
 An execution trace of one of five idle nodes in `perch dev` showed 2,000 starts of a processor a second. A waking costs 70 to 90 µs, with cold caches.
@@ -18,7 +18,7 @@ An execution trace of one of five idle nodes in `perch dev` showed 2,000 starts 
 The profile is flat: Go's scheduler and its monitor 34%, the loop 18%, TCP 14%, receiving datagrams 11%, sending them 10%, and the edge's requests 5%.
 
 ## What changed
-- **A path rests** (`datagram/rest.go`) while it carries under 8 KB a second and has lost nothing for 30 s. Repeats and acknowledgements then ride with the next heartbeat.
+- **A path rested** (c6cda6a7) while it carried under 8 KB a second and had lost nothing for 30 s. Repeats and acknowledgements then rode with the next heartbeat.
   By itself that takes the datagrams from 625 a second to 375. The price: the first loss on such a path costs 30 ms in place of 7, and a control message then relies on its copy over TCP.
 - **The canary sleeps** until eight clients have passed.
 - **Chores share their wakings** (`clock.Beat`). This and the canary were not timed apart. The copies over TCP became a little more frequent: 305 segments a second, from 220, with no distance.
@@ -35,6 +35,8 @@ Five nodes ran on a 32-core virtual machine that ran nothing else, old and new i
 | with `GOMAXPROCS=1` | 4 | 0.099, 0.099, 0.097 | 0.092, 0.088, 0.084 | 1,840 to 1,380 |
 
 ## What was not kept
+- **Resting paths.** With them `TestABacklogSharesALinkWithTCP` failed at 300 ms. They were not the cause: that test [fails in half of its seeds](bugs/a-backlog-crowds-out-tcp-on-far-links.md) either way.
+  Nor did they slow a takeover that came with sudden loss or blocked UDP. They can return once that bug is mended.
 - **One thread while idle.** The last row is all that it could gain, and a first burst would wait for the others to return.
 - **Sending a report with the renewals,** if the last is half a beat old. In one trace each, the loop woke 229 times a second in place of 354.
   But it moves every event in the simulator, and four scenarios then failed, in a run that was stopped early: `TestARegionGetsRoundASlowVoter`, `TestLeaderPausesAmidABurstOfLargeValues` by 7 ms, `TestABurstOfLargeValuesIsAllWritten/far`,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
@@ -75,21 +76,34 @@ func (c *cubic) widen() {
 // 20% of a far one whose queue held 250.
 func TestABacklogSharesALinkWithTCP(t *testing.T) {
 	tool.SkipIfShort(t)
-	const rate = 50e6 / 8
 	for _, queue := range []time.Duration{10 * ms, 25 * ms, 60 * ms, 250 * ms} {
-		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) {
-			w.a.rate, w.a.queue = rate, queue
-			tcp := w.a.startTCP()
-			w.run(10 * time.Second)
-			w.a.flood(log)
-			w.run(15 * time.Second)
-			tcp.delivered = 0
-			w.measure(40 * time.Second)
-			ours, theirs := float64(w.a.bytesSent), float64(tcp.delivered)
-			w.between("its bytes for each of TCP's", ours/theirs, 1.0/4, 4)
-			w.between("the share of the link that they use", (ours+theirs)/40/rate, 0.85, 1.05)
-		})
+		scenario(t, fmt.Sprint("a queue of ", queue), func(w *world) { w.shareWithTCP(queue) })
 	}
+}
+
+func TestABacklogSharesAFarLinkWithAShortQueue(t *testing.T) {
+	tool.SkipIfShort(t)
+	knownbug.Shows(t, "a-backlog-crowds-out-tcp-on-far-links", "its bytes for each of TCP's is", func(t *testing.T) {
+		for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
+			w := newWorld(t, seed, 300*ms)
+			w.chatter()
+			w.shareWithTCP(10 * ms)
+		}
+	})
+}
+
+func (w *world) shareWithTCP(queue time.Duration) {
+	const rate = 50e6 / 8
+	w.a.rate, w.a.queue = rate, queue
+	tcp := w.a.startTCP()
+	w.run(10 * time.Second)
+	w.a.flood(log)
+	w.run(15 * time.Second)
+	tcp.delivered = 0
+	w.measure(40 * time.Second)
+	ours, theirs := float64(w.a.bytesSent), float64(tcp.delivered)
+	w.between("its bytes for each of TCP's", ours/theirs, 1.0/4, 4)
+	w.between("the share of the link that they use", (ours+theirs)/40/rate, 0.85, 1.05)
 }
 
 func TestABacklogDoesNotTakeRandomLossForARival(t *testing.T) {

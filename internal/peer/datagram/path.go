@@ -12,7 +12,7 @@
 //
 // Since those hide loss, congestion is recognised by growing delay: see limit.go. The
 // layout of a packet is in frame.go, and its encryption in seal.go. A busy lane gets larger
-// packets where the path takes them: see large.go. An idle path sends fewer: see rest.go.
+// packets where the path takes them: see large.go.
 //
 // The package has no goroutines, sockets or clocks. Datagrams and the time go in, and
 // Flush says what to send, so its tests run on simulated time.
@@ -225,7 +225,7 @@ func (p *Path) Receive(datagram []byte, arrived time.Duration) bool {
 	if p.in == nil {
 		return false
 	}
-	report, ok := p.in.receive(datagram, arrived, p.View().RoundTrip, p.out != nil && p.out.isResting(arrived))
+	report, ok := p.in.receive(datagram, arrived, p.View().RoundTrip)
 	if report != nil && p.out != nil {
 		p.out.acknowledge(report, arrived)
 	}

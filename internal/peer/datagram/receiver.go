@@ -34,7 +34,7 @@ func newReceiver(lanes []Lane, secret Secret) *receiver {
 }
 
 // receive returns the report in a datagram, unless a later one has overtaken it.
-func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration, isResting bool) (_ *report, ok bool) {
+func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_ *report, ok bool) {
 	if len(datagram) < headerSize+tagSize || len(datagram) > LargeSize {
 		return nil, false
 	}
@@ -65,18 +65,14 @@ func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration, is
 	if len(p.rest) > 0 && p.rest[0] == paddingFrame { // see sounder
 		r.ackDue = min(r.ackDue, arrived+trainAckDelay)
 	}
-	ackBy := arrived + ackDelay
-	if isResting && r.ackDue == Never && len(datagram) < MaxSize/2 {
-		ackBy = arrived + restingAckDelay
-	}
-	hasReport := r.takeFrames(&p, len(datagram), ackBy)
+	hasReport := r.takeFrames(&p, len(datagram), arrived)
 	if !hasReport || p.failed || number != r.arrivals.newest.number {
 		return nil, true
 	}
 	return &r.incoming, true
 }
 
-func (r *receiver) takeFrames(p *parser, size int, ackBy time.Duration) (hasReport bool) {
+func (r *receiver) takeFrames(p *parser, size int, arrived time.Duration) (hasReport bool) {
 	for len(p.rest) > 0 {
 		switch p.below(frameKinds) {
 		case paddingFrame:
@@ -101,7 +97,7 @@ func (r *receiver) takeFrames(p *parser, size int, ackBy time.Duration) (hasRepo
 		case parityFrame:
 			r.takeParity(p)
 		}
-		r.ackDue = min(r.ackDue, ackBy)
+		r.ackDue = min(r.ackDue, arrived+ackDelay)
 	}
 	return hasReport
 }

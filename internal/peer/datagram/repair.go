@@ -38,8 +38,6 @@ type repairer struct {
 	// long as behind a backlog, and small chunks join them unless they are urgent.
 	isTight bool
 
-	isResting bool // see rest.go
-
 	repeats []repair // in the order in which they are due
 
 	block    encoder
@@ -92,13 +90,6 @@ func (r *repairer) send(pieces []piece, priority Priority, isBacklog bool, out *
 
 func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedBy time.Duration) {
 	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
-	if r.isResting {
-		out.add(frame)
-		if priority != Urgent {
-			r.repeats = append(r.repeats, repair{frame: frame, from: out.now + restingRepeatFrom, by: out.now + restingRepeatBy})
-		}
-		return out.now + restingRepeatBy
-	}
 	repeats := r.parityFor(1, max(r.loss, r.blockLoss))
 	if priority != Urgent { // A report that is lost holds up no other.
 		repeats = max(repeats, repeatsFor(r.loss))
@@ -110,16 +101,6 @@ func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedB
 		repairedBy = max(repairedBy, r.late.copy(frame, out.now))
 	}
 	return repairedBy
-}
-
-// setResting hastens the repeats of a rest that has ended. Later ones would wait behind them.
-func (r *repairer) setResting(isResting bool, now time.Duration) {
-	if r.isResting && !isResting {
-		for i := range r.repeats {
-			r.repeats[i].from, r.repeats[i].by = now, now+repeatFrom
-		}
-	}
-	r.isResting = isResting
 }
 
 // blank is told that a lane has a new state. The old ones must still be repeated, or they would leave gaps.

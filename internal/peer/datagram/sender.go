@@ -38,8 +38,7 @@ type sender struct {
 	sentAt     time.Duration // when a packet that wants an answer last left
 	unanswered time.Duration // when the first such left after the last report; Never if none has
 	rushUntil  time.Duration
-	restFrom   time.Duration // see rest.go
-	isBacklog  bool          // the last flush left work waiting, and not only in spare lanes
+	isBacklog  bool // the last flush left work waiting, and not only in spare lanes
 
 	// These are kept for their memory.
 	frame  [maxLargeFrame]byte
@@ -235,7 +234,6 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 	if stream.Priority == Spare || s.isSilent(now) {
 		out.add(appendPieces(s.frame[:0], pieces))
 	} else {
-		s.repairs.setResting(s.isResting(now), now)
 		repairedBy = s.repairs.send(pieces, stream.Priority, s.isBacklog, out)
 	}
 	for _, p := range pieces {
@@ -322,10 +320,6 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		s.pacer.inherit(s.inherited, now)
 		s.inherited = limit{}
 		s.sounder = sounder{delay: r.arrived - r.sent}
-		s.restFrom = now + restAfterStart
-	}
-	if r.lost > s.lastReport.lost {
-		s.restFrom = now + restAfterLoss
 	}
 
 	roundTrip := max(now-r.sent-r.held, 0)

@@ -1,0 +1,20 @@
+# A backlog crowds out TCP on far links with short queues
+
+Status: open.
+
+Found on simulated time, when a change to idle paths moved the one seed of `TestABacklogSharesALinkWithTCP`. It is as old as dd46bdd5 at least. It was not tried on real links.
+
+**How it shows.** A backlog of the log shares 50 Mbit/s with one CUBIC flow, over a round trip of 300 ms. That test holds the two within a factor of four. These are the log's bytes for each of TCP's, in ten other seeds.
+
+| the link's queue | least | median | most | seeds over four |
+|---|---|---|---|---|
+| 10 ms | 2.2 | 4.7 | 15.7 | 7 |
+| 25 ms | 2.6 | 4.0 | 5.7 | 5 |
+| 60 ms | 0.3 | 1.4 | 1.9 | 0 |
+| 250 ms | 0.5 | 0.7 | 1.1 | 0 |
+
+So two of that test's cases pass by the luck of their seed, and any change to the timing of packets may fail them.
+
+**Cause.** Not traced. The rules are in `peer/datagram/rivals.go`. No fix was tried.
+
+**Test.** `datagram.TestABacklogSharesAFarLinkWithAShortQueue` is expected to fail.
