@@ -73,19 +73,25 @@ func TestR11BareMajorityWithADetourSettles(t *testing.T) {
 	})
 }
 
-// recoverOnNarrowLinks leaves three voters of five, of which the first has narrow links and a slow disk.
-// Both others give up their links with it, though each detour ends on such a link. So none hears a majority directly.
-func recoverOnNarrowLinks(w *World) []*Node {
+// crashWithALaggard stops every node, and returns a bare majority of which the second has missed some large writes.
+func crashWithALaggard(w *World, missed int) []*Node {
 	voters := bareMajority(w)
 	voters[1].Crash()
 	w.Run(2 * time.Second)
-	for i := range 20 {
+	for i := range missed {
 		voters[0].send("SET", fmt.Sprint("missed", i), strings.Repeat("v", 50<<10))
 	}
 	w.Run(3 * time.Second)
 	for _, n := range w.Others(voters[1]) {
 		n.Crash()
 	}
+	return voters
+}
+
+// recoverOnNarrowLinks leaves three voters of five, of which the first has narrow links and a slow disk.
+// Both others give up their links with it, though each detour ends on such a link. So none hears a majority directly.
+func recoverOnNarrowLinks(w *World) []*Node {
+	voters := crashWithALaggard(w, 20)
 	w.narrowLinks(voters[0].Links(), 130<<10)
 	voters[0].SyncTime = 1500 * ms
 	for _, n := range voters {
@@ -98,7 +104,7 @@ func recoverOnNarrowLinks(w *World) []*Node {
 
 var farApart = Options{Voters: 5, RoundTrip: 200 * ms}
 
-// Unless it leads, the first voter hands its lease back for as long as its disk is slow.
+// Unless it leads, the first voter hands its lease back for as long as its disk is slow. Its clients' reads must still be answered.
 func TestR11BareMajorityOnNarrowLinksSettles(t *testing.T) {
 	playSeeds(t, 2, farApart, func(w *World) {
 		voters := recoverOnNarrowLinks(w)
@@ -106,6 +112,11 @@ func TestR11BareMajorityOnNarrowLinksSettles(t *testing.T) {
 		w.Await("all three serve, or the first has stepped aside", time.Minute, func() bool {
 			return allServe(voters[1:])() && (slow.Serving() || strings.Contains(slow.Status().Waiting, "its disk is slow"))
 		})
+		for _, n := range voters {
+			if r := n.get("missed0"); !r.OK() {
+				w.Failf("no progress: %v", r)
+			}
+		}
 		slow.SyncTime = voters[1].SyncTime
 		w.Await("all three serve", end-w.Now(), allServe(voters))
 	})

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"fmt"
 	"io"
-	"strings"
 	"testing"
 	"time"
 
@@ -61,16 +59,7 @@ func TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks(t *testing.T) {
 }
 
 func recoverWithALaggard(w *World) {
-	left := bareMajority(w)
-	left[1].Crash()
-	w.Run(2 * time.Second)
-	for i := range 100 {
-		left[0].send("SET", fmt.Sprint("missed", i), strings.Repeat("v", 50<<10))
-	}
-	w.Run(3 * time.Second)
-	for _, n := range w.Others(left[1]) {
-		n.Crash()
-	}
+	left := crashWithALaggard(w, 100)
 	w.narrowLinks(w.Links(), 70<<10)
 	for _, n := range left {
 		n.Start()
