@@ -2,6 +2,7 @@
 
 The manual says what Perch does, and the journal says why. Each page in this folder is one decision: the problem, the options with their numbers, and the wrong guesses.
 A page's figures are those of the code at the time. [Performance](../docs/performance.md) has the present ones.
+The authors, testers and reviewers that these pages mention were language models. *The brief* is the project's first list of requirements.
 
 ## Read these ten first
 

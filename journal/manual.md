@@ -25,4 +25,5 @@ Half of the README was a list of bugs, and half of the page on clients was setti
   So the manual states those rules only in outline, and whoever changes one must read [the details](details/protocol.md).
 - The manual describes only the newest feature level. What differs before `perch upgrade` is in the changelog and the details.
 - The details were not rewritten. They repeat the manual in places, and some of their older paragraphs are out of date.
+- The cut dropped some limits with their thresholds, so a few sentences promised too much. [A second reading](runs/second-reading-of-0.11.md) brought those back.
 - Sentinel's tested blocks of code are about 1,500 words, and could not shrink.

@@ -19,4 +19,4 @@ In a bare majority, neither end of a bad link does. This suspicion comes after a
 **Limits.** The choice of a backup, and of who begins a restart, still counts only direct links.
 Six of the tester's 1,493 simulated restarts, recoveries and heals did not end within 280 s before either fix, or after. All six are forced recoveries with narrow links and a disk that takes 0.5 to 1.5 s to sync. That is [another bug, partly fixed](recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
 
-**Tests.** `TestR11BareMajorityWithADetourSettles` and `TestR11BareMajorityOnNarrowLinksSettles` in `internal/lab/sim`. Each fails without its half of the fix.
+**Tests.** `TestR11BareMajorityWithADetourSettles` and `TestR11BareMajorityOnNarrowLinksSettles` in `internal/lab/sim`. The first fails without its half of the fix. The other half is now held by `TestR11BareMajorityThatGoesRoundKeepsItsLeader`.

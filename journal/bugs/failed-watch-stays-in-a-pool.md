@@ -10,7 +10,7 @@ A test then showed the same in node-redis, for a `multi()` after a `use` whose `
 **Cause.** After a failed `WATCH`, the connection's next `EXEC` replies null, so that a caller who ignores the error cannot run its transaction unwatched. docs/clients.md said to send `UNWATCH` then, but its own blocks did not.
 redis-py 4.3 and node-redis 6.4 end a watch only if its `WATCH` succeeded, so both put the connection back in their pool as it was.
 
-**Fix.** In [docs/clients.md](../../docs/sentinel.md#watched-transactions), redis-py's `watching` now closes such a connection, and node-redis's `sendOnce` resets it when the `use` ends. Perch itself is unchanged.
+**Fix.** In [docs/sentinel.md](../../docs/sentinel.md#watched-transactions), redis-py's `watching` now closes such a connection, and node-redis's `sendOnce` resets it when the `use` ends. Perch itself is unchanged.
 With any other client, or without those blocks, the application must still end the failed watch itself.
 
 **Tests.** `compat.TestAFailedWatchDoesNotOutlastItsBorrower` runs the page's text on both real clients. It watches `perch:log`, which always fails, and then makes a transaction that watches nothing. With the old blocks, both report a conflict.

@@ -8,7 +8,7 @@ Found by a tester of the clients, on real processes.
 
 **Cause.** go-redis asks a sentinel inside each dial, and `DialTimeout` gives the whole dial 5 s. One wait for a silent sentinel takes as long. With its time used up, go-redis gives up without asking another, and the next dial starts with the same one.
 
-**Fix.** The block in [docs/clients.md](../../docs/sentinel.md#go-redis-924) gives the whole dial an hour, and has a `Dialer` that keeps the limit of 5 s for each connection. After a connection has timed out, the `Dialer` fails that address at once for 5 s. Perch itself is unchanged.
+**Fix.** The block in [docs/sentinel.md](../../docs/sentinel.md#go-redis-924) gives the whole dial an hour, and has a `Dialer` that keeps the limit of 5 s for each connection. After a connection has timed out, the `Dialer` fails that address at once for 5 s. Perch itself is unchanged.
 
 **Tests.** `compat.TestGoRedisLeavesAFrozenSentinel` runs the page's text, and freezes the node whose sentinel it uses. With the old block, the client has not recovered after two minutes.
 In the tester's case, reads and writes are back after about 20 s. With TLS, or with the node's packets dropped, they take about 15 s. No test of ours drops packets.

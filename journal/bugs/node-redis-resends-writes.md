@@ -7,7 +7,7 @@ That breaks [P35](../promises.md). docs/clients.md admitted it, and the tests ex
 
 **Cause.** In Sentinel mode, node-redis sends a command again if its connection to the master ends before the reply, up to `maxCommandRediscovers` times. A node cannot tell the copy from a new write.
 
-**Fix.** Both blocks for node-redis in [docs/clients.md](../../docs/sentinel.md#node-redis-64) now use a wrapper, `sendOnce`. The client still looks for a new master and tries again, but the second try gets the first one's outcome, and sends nothing.
+**Fix.** Both blocks for node-redis in [docs/sentinel.md](../../docs/sentinel.md#node-redis-64) now use a wrapper, `sendOnce`. The client still looks for a new master and tries again, but the second try gets the first one's outcome, and sends nothing.
 Perch itself is unchanged. Two other faults of the old blocks kept the client from recovering:
 
 - It gave up looking for a sentinel after 17 tries, so a start during an outage ended the process. The limit is now `Infinity`. So that commands do not pile up meanwhile, the wrapper refuses new ones after 20 s.

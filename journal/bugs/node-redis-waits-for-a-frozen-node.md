@@ -9,7 +9,7 @@ A client that was already at work stuck in the same way if its master crashed an
 
 **Cause.** Sentinels name a silent master for 5 s more. Its kernel accepts a connection, and nothing answers the greeting. node-redis has no time-out for that. Every command waits for it, and so does the next look for a master.
 
-**Fix.** The blocks in [docs/clients.md](../../docs/sentinel.md#node-redis-64) end a connection that is not ready 5 s after it was dialled. The client then asks a sentinel again.
+**Fix.** The blocks in [docs/sentinel.md](../../docs/sentinel.md#node-redis-64) end a connection that is not ready 5 s after it was dialled. The client then asks a sentinel again.
 Such a connection has carried none of the application's commands, so nothing is resent. Perch itself is unchanged.
 
 **Not taken.** The tester tried `socketTimeout` with `pingInterval`, which also ends the wait. But with the pings a few waiting writes got `TRYAGAIN` in a clean stop, and the time-out would end a long blocked `XREAD`.

@@ -8,7 +8,7 @@ Found by a tester of the fixes, on real processes.
 
 **Cause.** [`sendOnce` resets a connection](failed-watch-stays-in-a-pool.md) whose `WATCH` has no reply yet. Both commands waited for the search for a master, and node-redis resumed the later one first. So the node got `RESET` and then `WATCH`.
 
-**Fix.** In [docs/clients.md](../../docs/sentinel.md#node-redis-64), `sendOnce` waits for the outcome of each `WATCH` before it resets the connection. Perch itself is unchanged.
+**Fix.** In [docs/sentinel.md](../../docs/sentinel.md#node-redis-64), `sendOnce` waits for the outcome of each `WATCH` before it resets the connection. Perch itself is unchanged.
 
 **Tests.** `compat.TestNodeRedisResetsAConnectionOnlyBehindItsWatch` runs the page's text, and ends the connection to the master just before such a `use`. With the old block, the next transaction reports a conflict.
 In the tester's case it now runs.

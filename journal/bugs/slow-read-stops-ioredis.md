@@ -9,7 +9,7 @@ redis-py's `reader` failed every such `XREAD` with a time-out, but its other rea
 
 **Cause.** Both readers give a node 0.5 s, so that they soon leave one that is frozen. ioredis then connects again, and first resends the read that was too slow. Its count of retries starts afresh on each connection, so that never ends.
 
-**Fix.** Both blocks in [docs/clients.md](../../docs/sentinel.md#scans-and-reads-of-the-log) have a third client, `waiter`, which goes to the master and has no short time-out.
+**Fix.** Both blocks in [docs/sentinel.md](../../docs/sentinel.md#scans-and-reads-of-the-log) have a third client, `waiter`, which goes to the master and has no short time-out.
 The application calls it for `SCAN`, `KEYS`, `DBSIZE`, `XLEN`, `XRANGE` and `XREAD`, so they hold up no other read. Perch itself is unchanged.
 
 The tester also saw node-redis's `scan` fail with `invalid cursor` in a region of two nodes, because it takes turns over them. A cursor works only at the node that gave it, so the page now says how each client keeps a scan at the master.

@@ -34,7 +34,7 @@ That node answers `TRYAGAIN` to writes that set a deadline, or ask for a `TTL` i
 Commands of the connection, such as `PING`, are queued too, and run only if the transaction does. From feature level 3, one under `ONCE` that has a `TIME` ends with a `TIME` step in the log, whose result is in milliseconds.
 As in Redis, a step that fails does not undo the others.
 
-- A transaction that writes costs one write. `ONCE token EXEC` makes it safe to send again, unless it is [watched](#sending-a-watched-transaction-again).
+- A transaction that writes costs one write. `ONCE token EXEC` makes it safe to send again. A [watched](#sending-a-watched-transaction-again) one needs a token that begins with `w:`.
   `ONCE token MULTI` means the same. A token before a step or a `WATCH` is an error.
 - One of reads alone, without `WATCH`, is as local as an `MGET`.
 - `WATCH` notices every change, also a key that is created and deleted again. For that it goes through the log, and so takes
@@ -44,22 +44,8 @@ As in Redis, a step that fails does not undo the others.
 
 ### Sending a watched transaction again
 
-`EXEC` ends the watch, as in Redis, and so does the end of the connection. **A transaction that is sent again from its `MULTI` is not watched.**
-ioredis and node-redis do that by themselves after a crash. A connection whose name has the part [`only-watched`](clients.md#watched-transactions) refuses it.
-
-| the watched `EXEC` got | it means | what is safe |
-|---|---|---|
-| null | It had no effect: a key changed, or the node refused the write. A watched `EXEC` gets null in place of `TRYAGAIN` and `LOADING`, unless the disks are full. | Start again from `WATCH`, read again, and use a new token. |
-| `OOM`, `EXECABORT` or another error but `UNKNOWN` and `REPLYLOST` | It had no effect. | The same. |
-| `UNKNOWN`, or no reply | It may take effect, now or later, and only if its keys are still unchanged then. | Settle it first, as below. Without a token that cannot be done: start again only if running twice does no harm. |
-
-To settle it, send a write that changes nothing under the same token, to any node, until that is answered: `ONCE token DEL no-such-key`.
-An array is the transaction's own reply, so it took effect. Null or `0` means that it did not and never will, so start again with a new token.
-`REPLYLOST` means that it took effect. Like any repeat under `ONCE`, this must come while the token is known, or state the same tick.
-
-A connection remembers the tokens of its last 16 watched transactions. One of those that is sent again *on that connection* never runs without a watch: it gets
-the first reply, or null, or an error if the node cannot tell yet. On another connection nothing shows that the transaction was ever watched, and if the
-first copy has not reached the log, the second runs unconditionally.
+[The manual](../../docs/commands.md#sending-a-watched-transaction-again) has the steps. A copy under a token that begins with `w:` has no watch of its own, so it is given one that has failed.
+Its reply is therefore the first copy's, or else null. Without a token, a watched transaction that got `UNKNOWN` cannot be settled.
 
 ### A watch that loses its connection
 
@@ -68,6 +54,7 @@ first copy has not reached the log, the second runs unconditionally.
 | names a key of that watch, and has not watched that key itself | always |
 | is unwatched, and names only other keys | if the watch's connection has ended, or its node. But in 2 minutes, at most 8 such are stopped for a user and address, or 128 after a node's failure. |
 
+Once a user's watches take over 4 MiB, its lost ones forget their keys, and only the second row applies.
 If the watch may still have its connection, the `EXEC` first waits up to 750 ms for it to end.
 A connection that begins with `UNWATCH` is never stopped. An `EXEC` with a bad token ends its transaction. After a `MULTI` with one, every command fails until `EXEC` or `DISCARD`.
 
@@ -230,10 +217,10 @@ as behind a blocked `XREAD`. If a write times out while the node has no room to 
 | starts with | meaning | what to do |
 |---|---|---|
 | `NOLEASE` | A read was refused: the node could not prove that it is current, and reached no node that could. | Try another node. |
-| `TRYAGAIN`, `LOADING` | This attempt certainly had no effect. Only a tagged write gets `LOADING`. | Send it again. A [watched transaction](#sending-a-watched-transaction-again) gets null instead. |
+| `TRYAGAIN`, `LOADING` | This attempt certainly had no effect. Only a tagged write gets `LOADING`. | Send it again. |
 | `UNKNOWN` | The write may or may not take effect, now or later. It comes within 4 s, and the connection stays open. | Send it again only under `ONCE`, with the same token. |
 | `UNKNOWN too old` | This copy of a `ONCE` write came too late to be judged, and had no effect. An earlier one may have. The last word is the log's tick. | If it was the only copy, start again. Otherwise read the data to find out. |
-| `REPLYLOST` | A repeat under `ONCE`: the write has run, but its long reply was [not kept](#the-memory-for-tokens). | Do not send it again under a new token. |
+| `REPLYLOST` | A repeat under `ONCE`: the write has run and changed no key, but its long reply was [not kept](#the-memory-for-tokens). | Do not send it again under a new token. |
 | `OOM` | The user's share of the memory for tokens is full, or [the disks nearly are](operations.md#when-disks-fill-up). The write had no effect. | Send it again later. |
 
 Below feature level 2, a write that was more work than estimated gets `ERR the command's values grew…` or `ERR the script was more work…`, and has no effect.
@@ -267,7 +254,7 @@ An entry's id is `<position>-0`. Positions are consecutive from 1 and the same o
 | `command` | The command as a RESP array of bulk strings, with its name in upper case and without prefixes. |
 | `hash` | 32 hex digits: a running hash of the stream through this entry. It shows divergence, and is not cryptographic. |
 | `time` | When a node took the command, in milliseconds since 1970. A lifetime in the command counts from here. It need not rise from entry to entry, and is 0 if the time was [in doubt](#expiry). |
-| `result` | Its reply, in RESP2. A failed `SET NX` has `$-1\r\n`. The field is empty for a reply of over 1 KiB, and a longer error is cut short. Entries from 4277865 or earlier lack it. The hash does not cover it. |
+| `result` | Its reply, in RESP2. A failed `SET NX` has `$-1\r\n`. The field is empty for a reply of over 1 KiB, and a longer error is cut short. Entries from release 0.5 or earlier lack it. The hash does not cover it. |
 | `token` | Its `ONCE` token, or `session:number`, if it had one. |
 | `user` | Who sent it. |
 | `effects` | For a script or `SPOP`, or a transaction with one: the commands that changed keys, in order, as RESP arrays one after another. |
@@ -276,7 +263,7 @@ An `XADD`'s own fields are there too, unless they have one of those names. Only 
 
 | command | meaning |
 |---|---|
-| `EXPIRED key…` | These keys reached their deadlines. A consumer deletes them here, and at no other time. |
+| `EXPIRED key…` | These keys reached their deadlines. A consumer deletes them here. To reads, they were absent [a little earlier](../../docs/commands.md#expiry). |
 | `EXEC 3 DECRBY coins:7 60 3 SADD items:7 sword` | A transaction. Each step follows the number of its words. An `XADD` among them gets this entry's id. |
 
 Every write has an entry, even one that changed nothing, such as a failed compare-and-set or an `INCR` of text: its `result` tells. A repeat
@@ -341,7 +328,7 @@ A test sends random commands, transactions and mistakes to Perch and to Redis 7.
 - `SLOWLOG` keeps 128 entries, and leaves out reads that were answered at once from memory, and `XREAD BLOCK`. An edge has no `CLIENT LIST` or `KILL`.
 - Where Valkey 9 and Redis 7.0 differ, Perch follows Redis: `GETEX` looks at its key before its TTL, `LSET` refuses a huge index, and a score may be hexadecimal.
 - Other floats are decimal, and within the range of a 64-bit double.
-- `XADD` takes no id, `MAXLEN` or other option, and there are no consumer groups.
+- `XADD` takes no id, `MAXLEN` or other option, and [a group](../../docs/log.md#groups) is only a position that holds back trimming.
 - `HELLO`, `INFO`, `COMMAND` and `CONFIG GET` describe Perch.
 
 The same package tries go-redis, ioredis, node-redis, Debian's python3-redis, `redis-cli` and go-ycsb with their default settings.
@@ -357,7 +344,7 @@ The same package tries go-redis, ioredis, node-redis, Debian's python3-redis, `r
 | keys that a write or a writing transaction names | 10,000 | The same. |
 | [work](#work) of a command or transaction | 64 Mi units, or 30 to 50 ms | The same. It has no effect at all. |
 | keys watched by a connection | 4,096 | The same. |
-| keys watched by a user, at all nodes together | 8 MiB, counting 128 bytes more for each key and 256 for each `WATCH` | The same. `EXEC`, `UNWATCH`, `DISCARD` or the end of a connection gives its part back. If its node dies, that takes until the watch expires. |
+| keys watched by a user, at all nodes together | 8 MiB, counting 128 bytes more for each key and 256 for each `WATCH` | The same. `EXEC`, `UNWATCH` or `DISCARD` gives its part back. A watch that has lost its connection may count until it expires. |
 | pattern | 256 bytes; matching it in a hash or set counts as work | The same. |
 | `ONCE` token | 64 bytes | The same. |
 | channel or tracked prefix; message | 4 KiB; 1 MiB | The same. |
@@ -368,7 +355,7 @@ The same package tries go-redis, ioredis, node-redis, Debian's python3-redis, `r
 | connections to a node | 10,000; fewer with a `--memory` under about 2.1 GiB, or a [limit on open files](security.md#strangers) under about 25,000 | `ERR max number of clients reached` |
 | one user's connections to a node, if there are other users | seven eighths of those with one other user, and down to three quarters with many; never the places that are [kept for the others](security.md#one-user-against-another) | The same, in reply to its login. |
 
-A client that does not read its replies is not read either. One that does, such as `redis-cli --pipe`, may send a pipeline of any length.
+A client that does not read its replies may send only [so long a pipeline](../../docs/commands.md#limits). One that does, such as `redis-cli --pipe`, may send a pipeline of any length.
 
 A blocked `XREAD` ends as if it had timed out once its connection has not been read for half a second, because too many commands wait behind it. A `SCAN`, `KEYS` or `DBSIZE`
 gets `NOLEASE` if it is not done 5 s after its client closed its sending side. In both cases the node cannot otherwise tell whether the client has gone.

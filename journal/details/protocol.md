@@ -28,7 +28,7 @@ majority are live.
 
 A grant lasts 180 ms longer than the round trip to the holder's nearest majority, and at least 300 ms. A voter far beyond that majority is
 asked for more, so that its grant is still of use when it arrives. Under an overload, grants grow by up to 300 ms, but not beyond 700 ms from their request. None is ever
-longer than 2 s. The length matters only for speed: a holder that freezes stalls writes until its grants run out.
+longer than 2 s. A leader's grants grow by less between far regions, so that [its successor has time for the backlog](../takeovers-in-an-overload.md#the-appliers-backlog). The length matters only for speed: a holder that freezes stalls writes until its grants run out.
 
 - **R4.** For the longest lease after it starts, a voter grants nothing, and its reports count toward no release.
   The incarnation that it replaces may even still be running, and granting. So half a second after a voter receives a `Join` (R13), its grants have a floor at or past that slot,
@@ -175,6 +175,7 @@ or once a write that waited unstarted through 2.1 s of silence has been answered
 
 - **R31.** A large collection's **pages** are hidden keys under a **generation**, a number from one replicated counter. No page changes without its collection's key, so R20's check covers a read of many pages.
   A logged chore frees a generation only if, at its place in the log, the key that owns it does not name it. Work is charged by the pages' sizes, never by what is cached, and random draws are seeded from the log.
+  From level 4, a slot stores each page once, when it ends.
   A blocking pop starts another attempt, or times out, only after the last has certainly found nothing.
 
 ## Feature levels
@@ -295,12 +296,12 @@ each voter in turn could answer from a bad disk, or lose the disk with which it 
 
 Old disks may also be a majority of the voters that *they* know, from before the cluster grew. So a voter promises to no restart while it has heard of chosen slots that no node in reach holds. Nor does one that has
 not joined, while its cluster file calls a node a voter that its log does not and that node is silent. If the node is heard, the voter's promise names it, and the owner waits for its promise too, since it may hold its own promotion.
-Such nodes are believed only once each has answered a renewal that was sent after all their processes, and the voters', were first heard. So their words were true at one instant. The file is ignored where the old disks would have to be most of its voters. `internal/replica/outgrown.go` has the details.
+Such nodes are believed only once each has answered a renewal that was sent after all their processes, and the voters', were first heard. So their words were true at one instant. The file is ignored where the old disks would have to be most of its voters. `internal/replica/restart/outgrown.go` has the details.
 
 Whether the file may be ignored depends on who the voters are, and another disk's tail may change those. So the promise of a voter that ignores its file counts only up to the next change of members.
 The voter judges again once that is chosen.
 
-A restart ignores a name in the file that the disk knows to have been removed, since that name cannot have returned. The exception is a log that only releases up to 4277865 have written, which let names return.
+A restart ignores a name in the file that the disk knows to have been removed, since that name cannot have returned. The exception is a log that only releases up to 0.5 have written, which let names return.
 Until such a log has a `Join` of a later release, its node hears and waits for the removed names that its file lists. It also joins no restart if another removed name claims slots that no node in reach holds.
 
 ### Forced recovery
@@ -321,7 +322,7 @@ The nodes that take part are the era's **founders**. `perch recover` begins each
    and no joined majority runs in its own. Its unchosen entries are displaced as it catches up: from the first slot that differs they are **void**, and no phase 1 takes them.
    A node that cannot cross keeps its data and waits. It sets the data aside only when a majority of its voters has held leases in another era for 2 s,
    or when some node has in a higher era while its own has no majority.
-8. **Replaced processes.** Each folder lists the processes that ran on it, in `PROCESSES`. A process that is listed takes an even incarnation, which no release up to 4277865 did.
+8. **Replaced processes.** Each folder lists the processes that ran on it, in `PROCESSES`. A process that is listed takes an even incarnation, which no release up to 0.5 did.
    The command warns of a folder that lacks such a process under its name.
 
 Nodes compare logs by **digests**. Each slot names its **author**, the ballot that first proposed its value. Each checkpoint keeps the log's **lineage**, a chain of hashes over the last 64 changes of author.
@@ -343,7 +344,7 @@ It **stops for good**, and keeps its data, if the other side renews leases and h
 
 1. Each folder has a secret, which its copies share. After each change of members, each joined voter logs a **signature**: an HMAC of the cluster's id, the era, the version of the members, and the log's digest at that change.
    The log keeps each folder's latest, 32 in all.
-   A folder of 4277865 or earlier derives its secret from the node's private key. It is older than every signature, so it also believes one under its own name that it cannot check, unless a name that it shuts out has sent or relayed it.
+   A folder of release 0.5 or earlier derives its secret from the node's private key. It is older than every signature, so it also believes one under its own name that it cannot check, unless a name that it shuts out has sent or relayed it.
 2. Any node answers a report with the reporter's signatures, if the reporter's log may lack them. It does so even if that name is shut out. A thief of another node's key cannot forge one.
 3. A node that has not joined, and is shown a signature that its log lacks, joins no restart while it has another log there, or while no node in reach holds that slot. A signature of a lower era bars nobody.
 4. A joined node that is shown one, and whose log is no prefix of the sender's, stops for good if the sender holds a lease.
@@ -381,6 +382,7 @@ So a table shows only its node's own prefix of the log, and R20 holds across sha
 - **R37.** A *replica* is a voter and the readers of its region that the log names as its keepers. Together they store every bin: a join or a change of members that would end that has no effect. A join with a new share names more keepers if it must.
   - Each node saves how far its log is chosen, and reports that as *kept*. A slot is *safe* once, for every bin, a majority of the replicas have kept it on all their nodes with that bin.
   - A voter with a share trims only safe slots, however full its disk. Its log gives way to a snapshot only once that is safe. A node that lacks a slot asks those voters before it takes a snapshot.
+  - Origins [slow their heavy users](../slow-keepers.md) for the disks of the keepers that a majority of replicas needs.
   - A process has joined (R13) only once it has kept its join. With a new folder or another share, that slot must be safe too.
   - A promotion or a removal waits until the change before it is safe among the running nodes that would remain. A keeper's successor is named by a change of its own.
   - A node that is outvoted (R21) or left behind by an era stops with its data, unless running nodes store all its bins. A forced recovery needs, for each bin, a running node whose chosen log the plan's goes on from.
@@ -460,7 +462,7 @@ as the cluster grows, so they are slower to call each other silent, unless a maj
 
 None of this bears on safety. An origin whose writes have become overdue keeps in flight only as many as the cluster has lately
 released for it, and the rest [wait for room](../../docs/guarantees.md#overload) before they cost another node anything. It may always have 2 MiB in flight, or 128 KiB once a write has gone unchosen for 1.5 s. Reports carry a few flags by which nodes tell a busy
-cluster from a sick node, so that an overload does not set off takeovers and probations. `internal/replica/pressure.go` has the details.
+cluster from a sick node, so that an overload does not set off takeovers and probations. `internal/replica/pressure` has the details.
 
 A write cannot be taken back once it is in the log, and a few bytes of command can be much work. So the origin estimates each command's work, and keeps only a window of
 it in flight for each user (`replica/admit.go`). The entry states an **allowance**. Every node charges the command alike as it runs (`kv/account.go`), and one that passes its allowance has no effect.
