@@ -30,10 +30,10 @@ type frozenEntry struct {
 func frozenPath(level wire.Level) string { return fmt.Sprintf("testdata/level-%d.gob.gz", level) }
 
 // lastReleased is the highest level that has logs in testdata. Only the one after it may still change.
-const lastReleased = version.Timed
+const lastReleased = version.Grown
 
-// c38c3840 recorded the logs of level 0, c49dba51 those of 1, 918943ab those of 2 and a24aee12 those of 3. If this
-// test fails, nodes of this build would fork from theirs. Put the change under a level that is not released.
+// The logs of each level were recorded by its last release. If this test fails, nodes of
+// this build would fork from theirs. Put the change under a level that is not released.
 func TestReleasedLevelsKeepTheirResults(t *testing.T) {
 	t.Parallel()
 	if *freeze {

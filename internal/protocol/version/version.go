@@ -47,53 +47,53 @@ const (
 	Timed   wire.Level = 3
 )
 
-// unreleased is the one level that may still change. Each of its features has a name.
-const unreleased wire.Level = 4
+// Grown is the level of release 0.11. Each of its features has a name.
+const Grown wire.Level = 4
 
 // ClosedTime ends a key with a TTL at one instant everywhere, with no entry of its own (R33).
-const ClosedTime = unreleased
+const ClosedTime = Grown
 
 // ProvedPasswords has every node take a proof of a password, so a status page passes none on to the others.
-const ProvedPasswords = unreleased
+const ProvedPasswords = Grown
 
 // PutBack remembers recent pops, so that the elements which no client got can be returned: see package putback.
-const PutBack = unreleased
+const PutBack = Grown
 
 // LostWatches keeps a watch whose connection has ended, and holds it against its client's next connections.
-const LostWatches = unreleased
+const LostWatches = Grown
 
 // MarkedTime tells the time that a transaction keeps under its token from the reply to one of its own steps.
-const MarkedTime = unreleased
+const MarkedTime = Grown
 
 // StatedSkew has each write say how far its date may be off, so that a restore to a time needs nobody else's measurements.
-const StatedSkew = unreleased
+const StatedSkew = Grown
 
 // Shares lets a logged command switch spreading on, after which writes carry their inputs (R34).
-const Shares = unreleased
+const Shares = Grown
 
 // Horizons lets voters give timed grants, whose debts an earlier build would overlook (R32).
-const Horizons = unreleased
+const Horizons = Grown
 
 // Drains lets the log say which members are out of service (R40).
-const Drains = unreleased
+const Drains = Grown
 
 // Effects saves what each entry of the stream did to its keys, and keeps consumers' positions (R39).
-const Effects = unreleased
+const Effects = Grown
 
 // SteadyHeads leaves a large collection's head unwritten if a command has not changed it.
-const SteadyHeads = unreleased
+const SteadyHeads = Grown
 
 // SlotPages stores each page of a large collection once for a slot, however many of its commands change it.
-const SlotPages = unreleased
+const SlotPages = Grown
 
 // Addresses has every node tell the others its client address. An earlier build would take that for a Sentinel's listing.
-const Addresses = unreleased
+const Addresses = Grown
 
 // LogCopies lets a copy stand in for the count of a sole voter's last batch. An earlier build would overlook that batch's loss.
-const LogCopies = unreleased
+const LogCopies = Grown
 
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: unreleased}
+var Build = Range{Oldest: 0, Newest: Grown}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")
