@@ -1,13 +1,35 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
+
+// pipelineAtAnEdge has three callers send a pipeline again and again, each at its own pace, to a new edge in region a.
+func (c *Cluster) pipelineAtAnEdge(fill func(redis.Pipeliner)) (stop func()) {
+	app := c.appOf(c.StartEdge("a", edge.Options{}))
+	var stops []func()
+	for _, gap := range []time.Duration{70 * time.Millisecond, 200 * time.Millisecond, 380 * time.Millisecond} {
+		stops = append(stops, c.repeat(gap, func(int64) error {
+			p := app.Pipeline()
+			fill(p)
+			_, err := p.Exec(c.t.Context())
+			return err
+		}))
+	}
+	return func() {
+		for _, stop := range slices.Backward(stops) {
+			stop()
+		}
+	}
+}
 
 // Each hiccup sends the pipelines to another region, and is over before their lines have opened.
 func TestAnEdgeFailsNoPipelineWhileItsOnlyNodeHasHiccups(t *testing.T) {
@@ -15,17 +37,11 @@ func TestAnEdgeFailsNoPipelineWhileItsOnlyNodeHasHiccups(t *testing.T) {
 	const ms = time.Millisecond
 	bubble.Test(t, func(t *testing.T) {
 		c, ctx := Start(t, Options{RoundTrip: 200 * ms}), t.Context()
-		app := c.appOf(c.StartEdge("a", edge.Options{}))
-		for _, gap := range []time.Duration{70 * ms, 200 * ms, 380 * ms} {
-			defer c.repeat(gap, func(int64) error {
-				p := app.Pipeline()
-				for range 9 {
-					p.Incr(ctx, "count")
-				}
-				_, err := p.Exec(ctx)
-				return err
-			})()
-		}
+		defer c.pipelineAtAnEdge(func(p redis.Pipeliner) {
+			for range 9 {
+				p.Incr(ctx, "count")
+			}
+		})()
 		time.Sleep(4 * time.Second)
 		for range 8 {
 			c.Nodes[0].Host.Freeze()

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/redis/go-redis/v9"
+
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
@@ -26,18 +27,12 @@ func freezeUnderPipelines(t *testing.T, after time.Duration) {
 	const ms = time.Millisecond
 	bubble.Test(t, func(t *testing.T) {
 		c, ctx := Start(t, Options{RoundTrip: 300 * ms}), t.Context()
-		app := c.appOf(c.StartEdge("a", edge.Options{}))
-		for _, gap := range []time.Duration{70 * ms, 200 * ms, 380 * ms} {
-			defer c.repeat(gap, func(int64) error {
-				p := app.Pipeline()
-				for range 3 {
-					p.Incr(ctx, "count")
-					p.Get(ctx, "count")
-				}
-				_, err := p.Exec(ctx)
-				return err
-			})()
-		}
+		defer c.pipelineAtAnEdge(func(p redis.Pipeliner) {
+			for range 3 {
+				p.Incr(ctx, "count")
+				p.Get(ctx, "count")
+			}
+		})()
 		time.Sleep(after)
 		c.Nodes[0].Host.Freeze()
 		time.Sleep(5 * time.Second)
