@@ -59,3 +59,14 @@ func awaitCollecting(t *testing.T, what string, holds func() bool) {
 		}
 	}
 }
+
+// The smallest node's store has next to nothing to lend, and an overload fills its heap with pointers.
+func TestASmallHeapFullOfPointersGetsOnlyTheLeastRoom(t *testing.T) {
+	backlog := make([]*byte, 96<<20/8)
+	runtime.GC()
+	live := sumMetrics("/gc/heap/live:bytes")
+	if room := garbageRoom(new(collector.Meter).Read()); room > max(collector.MinGarbage, live/3) {
+		t.Errorf("%d MiB that live get %d more", live>>20, room>>20)
+	}
+	runtime.KeepAlive(backlog)
+}

@@ -152,9 +152,12 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 // The last grows with the cores, to 35 MiB with 32 of them.
 func heapNeeded(meter *collector.Meter) int64 {
 	others := sumMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	live, room := meter.Read()
-	return live + room + sumMetrics("/memory/classes/total:bytes") - others
+	live, wanted := meter.Read()
+	return live + garbageRoom(live, wanted) + sumMetrics("/memory/classes/total:bytes") - others
 }
+
+// garbageRoom bounds what the collector wants, which is twice a heap that is full of pointers. No store could lend so much.
+func garbageRoom(live, wanted int64) int64 { return min(wanted, max(live/4, collector.MinGarbage)) }
 
 // leaveHeadroom lifts the limit on Go's memory for as long as what is live comes close to it.
 //

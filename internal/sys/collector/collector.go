@@ -14,8 +14,8 @@ import (
 const (
 	pacingInterval = 50 * time.Millisecond
 
-	// minGarbage is how much may gather before a collection, however small the heap is.
-	minGarbage = 32 << 20
+	// MinGarbage is how much may gather before a collection, however small the heap is.
+	MinGarbage = 32 << 20
 
 	// runtimeSize is about what the runtime keeps beside a small heap.
 	runtimeSize = 16 << 20
@@ -27,15 +27,15 @@ const (
 // and each run delays the reads that meet it. With a full cache or full buffers, the edge takes twice what they may.
 // Those are plain bytes, which cost a collection next to nothing, so they get only an eighth more.
 func Pace(ctx context.Context) {
-	ballast := make([]byte, minGarbage) // It is never touched, and so takes no memory.
+	ballast := make([]byte, MinGarbage) // It is never touched, and so takes no memory.
 	defer runtime.KeepAlive(ballast)
 	var meter Meter
 	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
 	for last := int64(0); clock.Sleep(ctx, pacingInterval); {
 		metrics.Read(stacks)
 		live, room := meter.Read()
-		limit := runtimeSize + int64(stacks[0].Value.Uint64()) + max(live, minGarbage) + room
-		if change := max(limit-last, last-limit); change > minGarbage/8 { // Each change stops the world.
+		limit := runtimeSize + int64(stacks[0].Value.Uint64()) + max(live, MinGarbage) + room
+		if change := max(limit-last, last-limit); change > MinGarbage/8 { // Each change stops the world.
 			debug.SetMemoryLimit(limit)
 			last = limit
 		}
@@ -58,5 +58,5 @@ func (m *Meter) Read() (live, room int64) {
 		m.cycles, m.scanned = cycles, int64(samples[2].Value.Uint64())
 	}
 	live = int64(samples[0].Value.Uint64())
-	return live, live/8 + max(minGarbage, 2*min(m.scanned, live))
+	return live, live/8 + max(MinGarbage, 2*min(m.scanned, live))
 }
