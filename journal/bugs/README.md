@@ -19,6 +19,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A slow disk keeps a bare majority changing leaders](slow-disk-keeps-a-bare-majority-changing-leaders.md)
 - [An edge that must turn to a far region fails a pipeline](far-move-fails-an-edges-pipeline.md)
+- [An `EXEC` that waits for another connection's watch uses up its pipeline's time](contested-exec-uses-up-a-pipelines-time.md)
 - [At an edge, large reads between a pipeline's writes fail with no fault](large-reads-between-writes-fail.md)
 - [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)

@@ -6,6 +6,9 @@ func init() {
 		{"sentinel/rueidis_gets_no_long_run_of_events", "sentinel.TestAClientThatResubscribesGetsNoLongRunOfEvents", unitTest, []patch{
 			{"sentinel.session.unsubscribe", `s.resubscribes = true`, ``},
 		}},
+		{"sentinel/abandoned_node_sends_readers_away", "sentinel.TestANodeThatIsCutOffSendsItsReadersAwayThoughNoPeerWasServing", unitTest, []patch{
+			{"sentinel.directory.isStray", `d.isAbandoned()`, `false`},
+		}},
 		{"R22/permit_lapses", "sim.TestR22ACutOffMasterRepeatsNoWrite", wrongAnswer, []patch{
 			{"master.Reading.Permit", `now < r.WritesUntil`, `true`},
 		}},
