@@ -17,6 +17,7 @@ Each was then too costly to share a slot, and a user's window held 500. A range 
 - **A slot is shared by the likely work,** and not by the price of a record full of one-byte members.
 
 The price is that a user who sets out to can have 3 to 16 windows of work in flight by these commands. Scripts allowed 16 already, and the debt is paid afterwards.
+That proved too much for removals, which [no longer keep their whole allowance](runs/testing-collections-and-memory.md#what-broke).
 
 `perch dev`, with `valkey-benchmark` at a node 190 ms from a commit. Three runs each, in turn:
 

@@ -14,6 +14,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
+- [One user's underestimated commands hold up all writes for seconds](underestimated-commands-hold-up-all-writes.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)

@@ -304,7 +304,7 @@ type estimator struct {
 	keysRead, bytesRead, diskReads int
 	needsRehearsal                 bool
 
-	unreserved int // is part of the allowance, but not of Work: see addConversion and needRehearsal
+	unreserved int // is part of the allowance, but not of Work: see addConversion
 
 	// earlier is what the transaction's steps so far may have added to each key.
 	earlier *flat.Map[int]
@@ -350,8 +350,8 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 		e.quote.variable = true
 		for i := range keys {
 			stored += e.size(keys, hashes, i)
-			if i == 0 && command.isRename() && e.mayBeLarge(hashes[0]) {
-				e.needRehearsal(command, e.growthOf(hashes[0]))
+			if i == 0 && command.isRename() {
+				e.addRename(command, hashes)
 			}
 		}
 		e.Work += t.perByte * (stored + t.reach)
@@ -388,11 +388,17 @@ func (e *estimator) size(keys [][]byte, hashes []uint64, i int) int {
 	return min(sizeMargin+e.read(keys, hashes, i)+e.growthOf(hashes[i]), maxRecordSize)
 }
 
-// mayBeLarge is for the key that has just been read, if a RENAME would list its items: see noteMoved.
-func (e *estimator) mayBeLarge(hash uint64) bool {
+// addRename comes just after the source has been read. A large collection brings far more to its new key than its
+// record, and the RENAME may list its items: see noteMoved.
+func (e *estimator) addRename(command *Command, hashes []uint64) {
 	m := e.quote.machine
-	v := parseRecord(m.peeked)
-	return m.scripts.keepsEffects() && v.kind != typeString && (v.isLarge() || len(v.payload)+e.growthOf(hash) > tree.SmallSize)
+	v, growth := parseRecord(m.peeked), e.growthOf(hashes[0])
+	if v.isLarge() {
+		e.grow(hashes[1], maxRecordSize)
+	}
+	if m.scripts.keepsEffects() && v.kind != typeString && (v.isLarge() || len(v.payload)+growth > tree.SmallSize) {
+		e.needRehearsal(command, growth)
+	}
 }
 
 // growthOf returns what writes in flight and earlier steps may add to a key.

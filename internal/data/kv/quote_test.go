@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/data/tree"
@@ -244,20 +245,47 @@ func TestCappedListsAndSlidingWindowsShareSlots(t *testing.T) {
 }
 
 // Producers and a consumer share an origin, so each pop has every earlier push in flight.
-func TestPopsBehindPushesReserveAPartOfWhatTheyAreAllowed(t *testing.T) {
-	n := newNode(t)
-	var pipeline [][]byte
-	for range 400 {
-		pipeline = append(pipeline, n.admit("RPUSH l"+strings.Repeat(" jj", 50), maxWork))
+// Work that is neither reserved nor in the log's account would let a pipeline of failing removals hold up all users.
+func TestARemovalBehindPushesReservesAPartAndIsChargedForTheRest(t *testing.T) {
+	for _, element := range []string{"", "j", "jj"} {
+		n := newRevisedNode(t)
+		var pipeline [][]byte
+		for range 400 {
+			pipeline = append(pipeline, n.admit("RPUSH l"+strings.Repeat(" "+element, 50), maxWork))
+		}
+		const sentAt = 1000 * time.Millisecond
+		removal := n.Quote(n.dated(sentAt.Milliseconds(), 0, "LREM l 0 "+element))
+		reserved := removal.Estimate(machine.Thorough).Work
+		for _, command := range pipeline {
+			n.apply(command)
+		}
+		op := n.order(removal.Commit(maxWork))
+		reply := op.Run(true)
+		charged := int(n.scripts.budgets[0]-sentAt) * workPerNanosecond
+		if string(reply) != ":20000\r\n" || op.Work() > reserved+charged+2*allowanceUnit || reserved > 1<<20 {
+			t.Errorf("for %q it reserved %d, was charged %d, cost %d, and got %q", element, reserved, charged, op.Work(), reply)
+		}
 	}
-	pop := n.Quote(encode(t, "LREM l 0 jj"))
-	reserved := pop.Estimate(machine.Thorough).Work
-	for _, command := range pipeline {
-		n.apply(command)
+}
+
+// Each of a pipeline of such removals may fail after all the work that a command may do.
+func TestARemovalBehindALargeCollectionReservesTheMost(t *testing.T) {
+	for _, earlier := range []string{"RENAME large l", "COPY large l", "RPUSH l " + strings.Repeat("j", 600_000)} {
+		n := newRevisedNode(t)
+		n.underestimated("RPUSH large " + strings.Repeat("j", 5000) + " j")
+		n.admit(earlier, 1)
+		if reserved := n.Quote(encode(t, "LREM l 0 j")).Estimate(machine.Thorough).Work; reserved != maxWork {
+			t.Errorf("behind %.20s it reserved %d", earlier, reserved)
+		}
 	}
-	op := n.order(pop.Commit(maxWork))
-	if reply := op.Run(true); string(reply) != ":20000\r\n" || op.Work() > scriptLeeway*reserved || reserved > 1<<20 {
-		t.Errorf("it reserved %d, cost %d, and got %q", reserved, op.Work(), reply)
+}
+
+// An earlier level cannot send a command again that has outgrown its allowance.
+func TestARemovalReservesAllThatIsInFlightAtAnEarlierLevel(t *testing.T) {
+	n := newMendedNode(t)
+	n.admit("RPUSH l "+strings.Repeat("j", 10_000), 1)
+	if reserved := n.Quote(encode(t, "LREM l 0 j")).Estimate(machine.Thorough).Work; reserved < workPerByteInFlight*10_000 {
+		t.Errorf("it reserved %d", reserved)
 	}
 }
 

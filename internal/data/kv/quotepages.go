@@ -234,20 +234,20 @@ func (s summary) seekWork(command *Command, items int) int {
 }
 
 // needRehearsal allows for what the writes in flight may add to a key. Of several commands that remove members, only one
-// can remove each. So those reserve a part of that, as scripts do. It is not less, since a command that fails removes nothing.
+// can remove each. So those reserve a part of that, as scripts do, and the log's account covers the rest: see scriptBudgets.
+// But one that may be too much work reserves it all. It would remove nothing, and so the next would cost as much.
 func (e *estimator) needRehearsal(command *Command, growth int) {
 	e.needsRehearsal = true
 	work := workPerByteInFlight * growth
 	if command.Name == "LTRIM" {
 		work = workPerTrimmableByte * growth
 	}
-	reserved := work
-	if r, hasReach := reaches[command.Name]; hasReach && command.Kind == Write && r.grows == byNothing {
-		reserved /= scriptLeeway
+	r, hasReach := reaches[command.Name]
+	if removes := hasReach && command.Kind == Write && r.grows == byNothing; removes && work < maxWork && e.quote.machine.isRevised() {
+		work /= scriptLeeway
 	}
-	e.Work += rehearsalMargin + reserved
-	e.Unlikely += rehearsalMargin + min(reserved, thoroughRehearsal)
-	e.unreserved += work - reserved
+	e.Work += rehearsalMargin + work
+	e.Unlikely += rehearsalMargin + min(work, thoroughRehearsal)
 }
 
 // addRehearsal comes after all steps.

@@ -16,7 +16,7 @@ func init() {
 			{"kv.orphanSearch.appendPatrolled", `kind != typeNone ||`, `kind != typeNone && false ||`},
 		}},
 		{"R31/a_step_sees_earlier_steps_pages", "sim.TestCollectionSeeds", wrongAnswer, []patch{
-			{"kv.pageSet.find", `len(s.list) == 0`, `true`},
+			{"kv.call.appendPage", `c.paging.writes.find(name)`, `[]byte(nil), false`},
 		}},
 		{"R31/a_command_sees_its_slots_pages", "kv.TestPagesThatWaitForTheEndOfTheirSlotChangeNoResult", unitTest, []patch{
 			{"kv.call.appendPage", `c.isLogged()`, `false`},
@@ -33,8 +33,17 @@ func init() {
 		{"R31/any_write_is_allowed_a_conversion", "kv.TestAWriteThatReservesAPartOfAConversionIsAllowedTheWhole", unitTest, []patch{
 			{"kv.estimator.addConversion", `work - reserved`, `0`},
 		}},
-		{"R31/a_removal_is_allowed_all_that_is_in_flight", "kv.TestPopsBehindPushesReserveAPartOfWhatTheyAreAllowed", unitTest, []patch{
-			{"kv.estimator.needRehearsal", `work - reserved`, `0`},
+		{"R31/a_removal_is_granted_what_it_reserves", "kv.TestARemovalBehindPushesReservesAPartAndIsChargedForTheRest", unitTest, []patch{
+			{"kv.estimator.needRehearsal", `work /= scriptLeeway`, `e.unreserved += work; work /= scriptLeeway`},
+		}},
+		{"R31/a_removal_that_may_fail_reserves_all", "kv.TestARemovalBehindALargeCollectionReservesTheMost", unitTest, []patch{
+			{"kv.estimator.needRehearsal", `work < maxWork`, `true`},
+		}},
+		{"R31/a_rename_brings_its_pages", "kv.TestARemovalBehindALargeCollectionReservesTheMost", unitTest, []patch{
+			{"kv.estimator.addRename", `maxRecordSize`, `1`},
+		}},
+		{"R29/a_removal_reserves_all_below_its_level", "kv.TestARemovalReservesAllThatIsInFlightAtAnEarlierLevel", unitTest, []patch{
+			{"kv.estimator.needRehearsal", `isRevised()`, `isMended()`},
 		}},
 		{"R31/a_stopped_command_changes_no_page", "kv.TestACommandThatIsTooMuchWorkLeavesEveryPageAlone", unitTest, []patch{
 			{"kv.op.call", `len(o.changes) > 0`, `true`},
