@@ -46,6 +46,6 @@ So the disk stays full. Three regions were run only in the simulator, 20 ms apar
 
 ## What is left
 
-- A keeper that is short of processor or bandwidth, and not of disk, slows nobody.
+- A keeper that is short of processor or bandwidth, and not of disk, slows nobody. With three such keepers, [none held a lease](runs/testing-the-pace.md#what-is-wrong).
 - A needed keeper whose disk hangs holds heavy users to the least pace for 5 s. The pace then doubles in under a second, again and again.
 - Writes that are in flight when the brake comes on can fill a small backlog. The keeper then loses its lease until it has caught up.

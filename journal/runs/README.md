@@ -80,6 +80,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing compression, shared syncs and the drain, and reading the changed tests](testing-changed-tests-and-transport.md)
 - [The demonstrations once more, expiry at its limits, and the last changed tests](testing-the-last-points.md)
 - [Testing the log on disk, and the tests that were changed](testing-the-log-on-disk.md)
+- [Testing overloads, idle paths and the keepers' pace](testing-the-pace.md)
 - [A second reading of the changed tests and the shorter manual](second-reading-of-0.11.md)
 - [Testing collections, large values, gathered saves and the table's loan](testing-collections-and-memory.md)
 
