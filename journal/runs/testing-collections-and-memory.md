@@ -24,7 +24,7 @@ The test that had been given two-byte elements ran at level 0, which has no acco
 ## What held
 | run | checked |
 |---|---|
-| Pipelines on collections that turn large and small, with failing and endless scripts, transactions, `RENAME`, `COPY` and expiry. Nodes were killed, all at once too, and emptied. One cluster had shares, and one was upgraded from a24aee12 under load. | 434,000 replies and 1,400 dumps were Valkey's. None of 249,000 local reads of large collections saw half a write. |
+| Pipelines on collections that turn large and small, with failing and endless scripts, transactions, `RENAME`, `COPY` and expiry. Nodes were killed, all at once too, and emptied. One cluster had shares, and one was upgraded from a24aee12 under load. | 434,000 replies and 1,400 dumps were Valkey's. None of 249,000 local reads of large collections saw half a write. A run after the fixes added 152,000 and 106,000. |
 | 24 clients pipelined values of 0.5 to 768 KiB, by `SET`, `ECHO`, transactions and scripts. | Every byte of 18,000. |
 | The feed's effects, replayed into Valkey, beside clusters restored to 17 positions. | One differed, in a key that the load gives 30 ms to live. The replay left deadlines out, so that is the likely cause. |
 | Twice 2.2 million writes with short lifetimes, with kills, and once with the stream trimmed to 64 MiB. | All nodes ended with just the lasting keys. 53 scans missed none, and 25 ranges of the stream had no gap. |
@@ -32,7 +32,7 @@ The test that had been given two-byte elements ran at level 0, which has no acco
 | The first two loads and the lifetimes, on one node with the race detector. | No race. |
 
 **Memory,** with shares, cold keys, tokens and then large values. Nodes of 1 GiB peaked at 848 MiB, and those of 512 at 476. Those of 256 peaked at 293, against 270 at dd46bdd5.
-One of 256 reached 329 as it took a snapshot under load, which is over the 320 that the manual allows. Large values made such nodes collect 47 times a second, in both builds.
+One of 256 reached 329 as it took a snapshot under load, which is over the 320 that the manual allows. After be82191f7 it reached 308, in one run. Large values made such nodes collect 47 times a second, in both builds.
 
 ## Changed tests
 - `TestEffectsAloneKeepAMirror` looks between a slot's commands, where no client can, so it rightly sees the slot's pages.
