@@ -83,6 +83,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing overloads, idle paths and the keepers' pace](testing-the-pace.md)
 - [A second reading of the changed tests and the shorter manual](second-reading-of-0.11.md)
 - [Testing collections, large values, gathered saves and the table's loan](testing-collections-and-memory.md)
+- [Testing reused memory, and a sole voter's copies](testing-reused-memory.md)
 
 ## Checks from outside
 

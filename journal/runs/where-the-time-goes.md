@@ -230,7 +230,7 @@ The parts' bounds add up to more than the heap, and the compressed forms are in 
 Six nodes on one machine could not say: at a rate that fills the heap, they also fill its cores.
 
 **The rule.** A node's limit on its heap now leaves an eighth of what is live, and twice what must be scanned, as an edge's did. What that takes beyond the heap's share, the store's table gives up, to half of its room.
-Smaller bounds for the heap's parts were the other option. They would have cut the rate of tokens that a node allows, and the window's size decides results.
+Smaller bounds for the heap's parts were the other option. They would have cut the rate of tokens that a node allows, and the window's size decides results. The room was later [bounded for small nodes](testing-reused-memory.md).
 
 **The first version killed three voters of five.** Each node had `--memory 1792MiB` in a control group of 2,100 MiB. The edge's rule read `/gc/scan/total:bytes`, which I took for the last collection's work. It grows with every allocation.
 So the limit rose twice as fast as the garbage, and no collection came: a voter with 540 MB live had a limit of 1,700 when the kernel ended it. The figure is now taken once after each collection. The edge had the same fault, which only Go's doubling had bounded.
