@@ -2,7 +2,7 @@
 // machine, and draws the charts. It is a module of its own, so that Perch does not
 // depend on etcd. It needs Linux, taskset, valkey-server, valkey-benchmark and kvrocks.
 //
-//	go run -C compare . --out ../docs/charts
+//	go run -C compare . --out ../journal/runs/charts
 //
 // With one-node as its first argument, it measures single servers instead: see onenode.go.
 package main

@@ -133,7 +133,7 @@ func TestTheArchive(t *testing.T) {
 	dir := t.TempDir()
 	run(t, filepath.Dir(archivePath), "sha256sum", "--check", strings.TrimSuffix(archivePath, ".tar.gz")+".sha256")
 	run(t, dir, "tar", "xf", archivePath)
-	run(t, filepath.Join(dir, "perch-"+testVersion), "ls", "README.md", "docs/operations.md", "docs/charts", "deploy/perch@.service")
+	run(t, filepath.Join(dir, "perch-"+testVersion), "ls", "README.md", "docs/operations.md", "docs/idea.svg", "deploy/perch@.service")
 	runPlainly(t, filepath.Join(dir, "perch-"+testVersion, "perch"))
 }
 
@@ -147,7 +147,7 @@ func TestTheDebianPackage(t *testing.T) {
 		run(t, root, "dpkg", "--root", root, "--log=/dev/null", "--force-depends,script-chrootless", "--install", debianPath)
 	}
 	run(t, root, "grep", "^perch:", "etc/passwd")
-	run(t, root, "ls", "usr/share/perch/alerts.yml", "usr/share/doc/perch/docs/charts", "usr/lib/sysctl.d/30-perch.conf")
+	run(t, root, "ls", "usr/share/perch/alerts.yml", "usr/share/doc/perch/docs/idea.svg", "usr/lib/sysctl.d/30-perch.conf")
 	s := newSite(t, filepath.Join(root, "usr/bin/perch"), filepath.Join(root, "etc/perch"))
 	edgeFlags := fmt.Sprintf("--nodes %s --listen %s --ca %s/etc/perch/ca.crt", s.client, s.edge, root)
 	commandOf := func(unit string) *exec.Cmd {

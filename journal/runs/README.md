@@ -6,6 +6,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 
 | page | what was measured |
 |---|---|
+| [Figures for 0.11](figures-0.11.md) | Latency, faults and costs, in turn with 0.10, etcd and Valkey. |
 | [Figures for the release](release-figures.md) | Latency beside 4277865, and 275,000 writes a second. |
 | [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
 | [Where the time goes](where-the-time-goes.md) | Each phase of a write on 30 machines, beside its limit, and who was last. |

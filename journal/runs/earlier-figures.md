@@ -5,7 +5,7 @@ These were measured at 754e7f0 or before. [The manual](../../docs/performance.md
 ## Beside etcd and Redis
 ```sh
 # Linux, with redis-server, redis-benchmark and taskset
-go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s --out ../docs/charts
+go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s --out ../journal/runs/charts
 ```
 This starts each system in turn, loads the same keys and runs `steady` from the same generator, which checks every answer.
 
@@ -31,9 +31,9 @@ are void, as the generator was up to 1.3 ms late, and they agree with its other 
 
 The charts show the run that was Perch's worst against Redis.
 
-![Read p99 by region](../../docs/charts/read-p99.svg)
-![Write p99 by region](../../docs/charts/write-p99.svg)
-![Reads per CPU-second](../../docs/charts/reads-per-cpu.svg)
+![Read p99 by region](charts/read-p99.svg)
+![Write p99 by region](charts/write-p99.svg)
+![Reads per CPU-second](charts/reads-per-cpu.svg)
 
 **Against etcd**, writes take longer, since they wait for every region that reads their key, and not only for a majority.
 
@@ -245,10 +245,10 @@ A rebuild or a backup [copies about 510 MB a second](../sorted-files.md#measured
 | [Reads beyond memory](../cold-reads.md#what-it-costs-now), over Kvrocks, files cached | 1 | 0.96 | **just missed** |
 | Conditional writes, likewise | 1 | 4.9 | met |
 
-[Five runs of older code](baseline.md#beside-etcd-and-redis) compare five regions of Perch with five of etcd 3.7, and with one central Redis 7.0. These are the medians, and [the charts](../../docs/charts) show each region.
+[Five runs of older code](baseline.md#beside-etcd-and-redis) compare five regions of Perch with five of etcd 3.7, and with one central Redis 7.0. These are the medians, and [the charts](charts) show each region.
 
 ```sh
-go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s --out ../docs/charts
+go run -C compare . --keys 300000 --reads 5000 --duration 6s --peak 6s --out ../journal/runs/charts
 ```
 
 | | Perch | etcd | Redis |
