@@ -55,6 +55,31 @@ func TestWorkloadsPassOnAnHonestCluster(t *testing.T) {
 	}
 }
 
+// A write that outlived its run could land after the next one has loaded its keys, and be taken for a stale value.
+func TestARunLeavesNoWriteOnItsWay(t *testing.T) {
+	cluster, opts := startFake(t)
+	opts.Duration, opts.Client.Timeout = 100*time.Millisecond, time.Minute
+	var ended atomic.Bool
+	var late atomic.Int64
+	for _, node := range cluster.Nodes {
+		node.SetHook(func(args []string, run func() string) string {
+			if args[0] == "SET" {
+				time.Sleep(2 * time.Millisecond) // so that writes queue
+				if ended.Load() {
+					late.Add(1)
+				}
+			}
+			return run()
+		})
+	}
+	run(t, opts)
+	ended.Store(true)
+	time.Sleep(50 * time.Millisecond)
+	if n := late.Load(); n > 0 {
+		t.Errorf("%d writes took effect after the run", n)
+	}
+}
+
 func TestARegionsPacersAreCountedTogether(t *testing.T) {
 	defer func(usual float64) { pacerCapacity = usual }(pacerCapacity)
 	pacerCapacity = 600 // which makes four in each region

@@ -10,6 +10,7 @@ import (
 // What can be wrong with an answer.
 var (
 	errStale        = errors.New("a stale value: another had replaced it before the request began")
+	errEarlierRun   = errors.New("an earlier run's value, which the loading replaced: it is stale, unless that run left writes unanswered")
 	errStaleAbsence = errors.New("the key is absent, though it had a value and no DEL can have removed it")
 	errNeverWritten = errors.New("a value that was never written to this key")
 	errVoidWrite    = errors.New("a write was reported to have had no effect, yet its value was read")
@@ -100,7 +101,8 @@ type shard struct {
 	keys      map[key]keyState
 	versions  map[keyVersion]versionState // all but this generator's own
 	lifespans map[key]lifespan            // of sessions
-	_         [32]byte                    // fills the cache line
+	writing   int                         // writes that are not yet answered
+	_         [24]byte                    // fills the cache line
 }
 
 type keyVersion struct {
@@ -292,7 +294,7 @@ func (c *checker) see(s *shard, ks *keyState, kv keyVersion, now instant) (insta
 	case kv.version == loaded || !kv.key.writable() || c.isOwn(kv.version):
 		return 0, errNeverWritten
 	case c.provenance == fresh:
-		return 0, errStale // of an earlier run, and so replaced by the loading
+		return 0, errEarlierRun
 	case c.provenance == shared:
 		vs.seen = now
 	}
@@ -311,6 +313,7 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 	ch := change{ticket: ks.ticket(k, now)}
 	ks.begun++
 	ks.inFlight++
+	s.writing++
 	if remove {
 		ks.deletes++
 	} else {
@@ -327,12 +330,25 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 	return ch
 }
 
+// writesAnswered reports whether every write that was begun has ended. No more may begin meanwhile.
+func (c *checker) writesAnswered() bool {
+	writing := 0
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		writing += s.writing
+		s.mu.Unlock()
+	}
+	return writing == 0
+}
+
 // endWrite judges the answer to a write.
 func (c *checker) endWrite(ch *change, e ending, now instant) (err error) {
 	s := c.lock(ch.key)
 	defer s.mu.Unlock()
 	ks := s.keys[ch.key]
 	ks.inFlight--
+	s.writing--
 	switch {
 	case e == unknown:
 		ks.inDoubt++

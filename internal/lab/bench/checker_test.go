@@ -117,7 +117,7 @@ func TestChecker(t *testing.T) {
 		"a swap loses to one unseen": {match, fresh, func(s *script) { s.end(s.put(), unknown); s.end(s.put(), mismatched) }, nil},
 		"a swap guesses wrong":       {match, inherited, func(s *script) { s.end(s.put(), mismatched); s.read(foreign); s.ack(s.put()) }, nil},
 
-		"an earlier run's value after loading": {entitlement, fresh, func(s *script) { s.read(foreign) }, errStale},
+		"an earlier run's value after loading": {entitlement, fresh, func(s *script) { s.read(foreign) }, errEarlierRun},
 		"an earlier run's value after a write": {entitlement, inherited, func(s *script) { s.ack(s.put()); s.read(foreign) }, errStale},
 		"another generator overwrites":         {entitlement, shared, func(s *script) { s.ack(s.put()); s.read(foreign) }, nil},
 		"another generator's value returns":    {entitlement, shared, func(s *script) { s.read(foreign, foreign+1, foreign) }, errStale},

@@ -79,6 +79,7 @@ type Verdict struct {
 
 // finish stops the load and judges the run.
 func (l *load) finish(lateness Millis) Verdict {
+	l.drain()
 	return Verdict{
 		Workload: l.opts.Workload, Client: l.opts.ClientName(), Seed: l.opts.Seed, Wrong: l.stop(),
 		Lateness: lateness, Void: lateness > millis(l.opts.MaxLateness),

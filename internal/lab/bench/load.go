@@ -41,6 +41,8 @@ type load struct {
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
+	stopPacers func() // returns once they send no more
+
 	mu    sync.Mutex
 	wrong Wrong
 }
@@ -103,10 +105,32 @@ func (l *load) start() (err error) {
 	if l.opts.OwnsProcess && runtime.NumCPU() >= manyCores {
 		l.tasks.Go(func() { priority.BoostProcess(l.ctx) })
 	}
-	for _, p := range l.pacers {
-		l.tasks.Go(func() { l.cancel(p.run(l.ctx)) })
-	}
+	l.startPacers()
 	return progress.Sleep(l.ctx, l.opts.Progress, "warming up", l.opts.WarmUp)
+}
+
+func (l *load) startPacers() {
+	ctx, cancel := context.WithCancel(l.ctx)
+	var running sync.WaitGroup
+	for _, p := range l.pacers {
+		running.Go(func() {
+			if err := p.run(ctx); err != nil {
+				l.cancel(err)
+			}
+		})
+	}
+	l.tasks.Go(running.Wait)
+	l.stopPacers = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// drain stops the requests, and waits for the writes that are on their way. One that outlived
+// the run could land after the next run has loaded its keys, and be taken for a stale value.
+func (l *load) drain() {
+	l.stopPacers()
+	_ = l.awaitWithin(l.opts.Client.Timeout+maxBehind, errUnanswered, l.checker.writesAnswered) // the figures hold either way
 }
 
 func (l *load) connect() error {
