@@ -9,6 +9,14 @@ package node
 // 	mallopt(M_MMAP_THRESHOLD, size);
 // #endif
 // }
+//
+// // glibc gives each thread an arena, and what is freed there serves no other. Any thread may fill Pebble's
+// // cache, so in time each arena keeps a good part of the cache's size. This must come before Go starts threads.
+// __attribute__((constructor)) static void share_arenas(void) {
+// #ifdef __GLIBC__
+// 	mallopt(M_ARENA_MAX, 2);
+// #endif
+// }
 import "C"
 
 // returnLargeBlocks has malloc give large blocks back to the system when they are freed.
