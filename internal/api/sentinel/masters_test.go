@@ -162,6 +162,24 @@ func TestAMasterThatIsCutOffStartsNoWrite(t *testing.T) {
 	})
 }
 
+// A majority that is slow to give the node up goes on sending it clients. redis-py asks no sentinel while its connection lasts.
+func TestAMasterThatIsCutOffSendsLateWritersAwayToo(t *testing.T) {
+	onStage(t, "use-1", func(t *testing.T, s *stage) {
+		s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
+		s.cut(true)
+		time.Sleep(2*master.AbandonAfter + time.Second)
+		writer, replies := s.dial(server.ClientPort, "PING\r\n")
+		for range 4 {
+			if s.writes(writer) {
+				t.Error("a write started")
+			}
+		}
+		if text, open := readRest(replies); open {
+			t.Errorf("the writer that got %q is still connected", text)
+		}
+	})
+}
+
 // A plain client would send the write again too, only later than a successor may be named.
 func TestANodeThatIsCutOffAnswersItsWritesInTime(t *testing.T) {
 	for asked, limit := range map[bool]time.Duration{true: master.AnswerWithin, false: 2900 * time.Millisecond} {

@@ -21,13 +21,14 @@ const (
 	AbandonAfter = 4 * time.Second
 )
 
-// notePermit abandons the node's clients once in each stretch without a permit.
+// notePermit abandons the node's clients after each AbandonAfter without a permit. Once is not enough:
+// a majority that is slow to give the node up goes on sending clients, and some ask no sentinel while their connections last.
 func (k *Keeper) notePermit(permitted bool, elapsed time.Duration) {
 	if permitted {
 		k.unsureFor = 0
 		return
 	}
-	reached := k.unsureFor < AbandonAfter && k.unsureFor+elapsed >= AbandonAfter
+	reached := k.unsureFor/AbandonAfter < (k.unsureFor+elapsed)/AbandonAfter
 	k.unsureFor += elapsed
 	if reached && k.MayHaveSeat() {
 		k.clients.Evict()

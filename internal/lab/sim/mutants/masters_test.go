@@ -9,6 +9,9 @@ func init() {
 		{"sentinel/abandoned_node_sends_readers_away", "sentinel.TestANodeThatIsCutOffSendsItsReadersAwayThoughNoPeerWasServing", unitTest, []patch{
 			{"sentinel.directory.isStray", `d.isAbandoned()`, `false`},
 		}},
+		{"sentinel/late_writers_are_sent_away", "sentinel.TestAMasterThatIsCutOffSendsLateWritersAwayToo", unitTest, []patch{
+			{"master.Keeper.notePermit", `reached && k.MayHaveSeat()`, `reached && k.unsureFor < 2*AbandonAfter && k.MayHaveSeat()`},
+		}},
 		{"R22/permit_lapses", "sim.TestR22ACutOffMasterRepeatsNoWrite", wrongAnswer, []patch{
 			{"master.Reading.Permit", `now < r.WritesUntil`, `true`},
 		}},
