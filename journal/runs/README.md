@@ -89,4 +89,4 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 ## Checks from outside
 
 Each recorded what clients sent and got back while nodes failed under load, and checked that against [the promises](../promises.md). The latest comes first:
-[21](outside-check-21.md), [20](outside-check-20.md), [19](outside-check-19.md), [18](outside-check-18.md), [17](outside-check-17.md), [16](outside-check-16.md), [15](outside-check-15.md), [14](outside-check-14.md), [13](outside-check-13.md), [12](outside-check-12.md), [11](outside-check-11.md), [10](outside-check-10.md), [9](outside-check-9.md), [8](outside-check-8.md), [7](outside-check-7.md), [6](outside-check-6.md), [5](outside-check-5.md), [4](outside-check-4.md), [2](outside-check-2.md), [1](outside-check.md).
+[22](outside-check-22.md), [21](outside-check-21.md), [20](outside-check-20.md), [19](outside-check-19.md), [18](outside-check-18.md), [17](outside-check-17.md), [16](outside-check-16.md), [15](outside-check-15.md), [14](outside-check-14.md), [13](outside-check-13.md), [12](outside-check-12.md), [11](outside-check-11.md), [10](outside-check-10.md), [9](outside-check-9.md), [8](outside-check-8.md), [7](outside-check-7.md), [6](outside-check-6.md), [5](outside-check-5.md), [4](outside-check-4.md), [2](outside-check-2.md), [1](outside-check.md).
