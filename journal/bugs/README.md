@@ -6,6 +6,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
+- [A candidate holds every member's copy of the tail, and runs out of memory](promises-carry-the-whole-tail.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)

@@ -32,3 +32,15 @@ Lost steps came back too, such as that a node does not start without its S3 keys
 The README's comparison agrees with [etcd's guarantees](https://etcd.io/docs/v3.6/learning/api_guarantees/), [CockroachDB's global tables](https://www.cockroachlabs.com/docs/v26.3/global-tables) and [Valkey's specification](https://valkey.io/topics/cluster-spec).
 
 The manual links to the details of commands, the protocol and benchmarks. The first still gave the advice of 0.10 for watched transactions, and is mended. The other seven pages of details were not checked.
+
+## The last fixes
+
+Another reader took these. Only the first was tried on a real node.
+
+| change | verdict |
+|---|---|
+| Two arenas for malloc (6edab3c7) | No slower, within the noise of a busy machine. One node of 256 MiB held 600 MB, in files that the kernel had cached. In three runs each, in turn, it served 170,000 to 296,000 `GET`s a second, against 170,000 to 200,000 before. 32 clients got 2,390 to 2,990 `SCAN`s a second, against 1,830 to 2,990. The test passed 200 runs of 200, and as many with the race detector. Without the change all 400 failed, with 67 arenas or more against a limit of 6. |
+| Estimates of removals (1ababeec) | **The test had become weaker in one point.** It no longer held a removal's cost to 16 times what it reserved, since the account is charged whatever is left. That limit is back, for the elements that it had. Otherwise it is stricter. |
+| `perch bench` waits for its last writes (a64711d3) | It excuses nothing. An earlier run's value has a new message and still counts as wrong, and answers during the wait are judged. |
+| The collector's room (be82191f), wide reads (ee33c5be) | No fault found. A write of too many keys is still refused. |
+| Sentinel's clients at a cut-off node (a7ab8ec7, f966c218) | They only close connections or refuse writes, so no answer can be wrong. A healthy node whose own seat stayed vacant for 4 s would send its readers away too. That was not tried. |

@@ -265,6 +265,9 @@ func TestARemovalBehindPushesReservesAPartAndIsChargedForTheRest(t *testing.T) {
 		if string(reply) != ":20000\r\n" || op.Work() > reserved+charged+2*allowanceUnit || reserved > 1<<20 {
 			t.Errorf("for %q it reserved %d, was charged %d, cost %d, and got %q", element, reserved, charged, op.Work(), reply)
 		}
+		if element == "jj" && op.Work() > scriptLeeway*reserved { // Shorter ones cost more than their estimate.
+			t.Errorf("it reserved only %d of %d", reserved, op.Work())
+		}
 	}
 }
 
