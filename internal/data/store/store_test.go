@@ -115,7 +115,7 @@ func TestUnsavedChangesOutliveEviction(t *testing.T) {
 func TestABurstOfWritesKeepsTheTableWithinItsMemory(t *testing.T) {
 	d := start(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, statePrefix) && strings.HasSuffix(op.Path, ".sst") {
-			time.Sleep(5 * time.Millisecond)
+			time.Sleep(20 * time.Millisecond)
 		}
 		return nil
 	}))))
