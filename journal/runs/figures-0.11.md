@@ -12,7 +12,7 @@ The new build was **7e24d570d** in the first two sittings. Later fixes took rest
 **Three runs reported stale values, and we blame the generator.** `perch bench` ended with its last writes in flight. Our script began the next run at once, so some of those writes landed after that run had loaded its first keys.
 The first report, of five answers on `hot`, had only the checker's usual message, and its logs were lost. Its first key was among the first 1% to be loaded.
 We then gave an earlier run's value a message of its own. It came twice more in the second sitting, once with each build, at the very first key.
-With one region 300 ms farther away, it came in 2 of 7 runs of 0.10 that followed another at once, and in 5 of 7 of the new build. It came in none of 14 that waited 2 s. No other wrong answer was seen.
+With one region 300 ms farther away, it came in 2 of 7 runs of 0.10 that followed another at once, and in 5 of 7 of the new build. It came in none of 14 that waited 2 s. No other wrong answer was seen. `perch bench` now waits for its last writes.
 
 ## Latency
 
@@ -89,6 +89,55 @@ Two clusters of `perch dev` ran side by side on 16 cores each, under a small pro
 
 - **400,000 keys fell due in one millisecond,** while each node took 4,000 reads of them a second. None was read over 1 ms late or early. The worst node's p99 was 0.76, 1.22 and 1.04, beside a `PING` of 0.63, 0.84 and 0.96; another node had 0.96 beside 0.71. The slowest read took 12 ms. `INFO` counted no key 8 s later.
 - **100,000 new keys a second with a TTL of 2 s** were carried for 24 s. The largest node had 1.5 to 1.6 GiB in memory after 8 s, and 1.8 after 16 and 24. Its folder grew from 1.0 to 1.7 GiB and had not levelled off. `INFO` counted about 230,000 keys at first, and 352,000, 580,000 and 349,000 at the end. So these runs do not show that it holds for ten minutes.
+
+## The third sitting
+
+The new build was **a64711d3e**, whose generator waits for its last writes. No answer was wrong, and no request failed. The host kept the new build's first turn waiting for 171 s of processor time.
+Later fixes, such as the two arenas of malloc, are not measured. Latency had the second sitting's method, for 5 s, with the edges on the nodes' cores and 30% hits.
+
+| case | build | reads | `PING` | over | writes |
+|---|---|---|---|---|---|
+| `sessions` | 0.10 | 302, 627, 320 | 1.02, 0.77, 0.83 | 301, 626, 320 | 307, 297, 297 |
+| | 0.11 | 4.04v, 1.34, 1.31 | 3.92, 0.86, 0.81 | 0.73, 0.62, 0.51 | 295, 287, 285 |
+| by an edge | 0.10 | 6.01, 2.11, 2.21 | 5.36, 1.92, 2.01 | 0.65, 0.26, 0.38 | 304, 299, 299 |
+| | 0.11 | 3.89v, 2.21, 2.12 | 4.12, 1.98, 1.72 | 0.25, 0.38, 0.40 | 292, 288, 286 |
+| on `rough` | 0.10 | 2.06, 1.49, 1.34 | 0.81, 1.07, 0.84 | 1.35, 0.54, 0.58 | 310, 308, 306 |
+| | 0.11 | 2.85v, 1.23, 1.30 | 2.83, 0.71, 0.88 | 0.17, 0.56, 0.52 | 299, 292, 292 |
+
+**Costs** were timed by scripts outside this repository, which drive one node and Valkey 9 in turn with `valkey-benchmark`, on the same cores. Their keys are uniform, and they check no answer. Valkey syncs each write where writes are timed.
+Six sets ran side by side on five or six cores each, and shared one disk, for a second or two a case. So single cases are noisy. Only the pipelined rate ran alone.
+
+| | 0.10 | 0.11 |
+|---|---|---|
+| Work per CPU-second over 69 cases, as a share of Valkey's: geometric mean | 0.436, 0.430, 0.426 | 0.463, 0.459, 0.456 |
+| the worst case, which was a `SET` of 1 MB but once | 0.082, 0.094, 0.081 | 0.089, 0.080, 0.096 |
+| cases under 0.3 | 24, 24, 22 | 22, 22, 24 |
+| Reads per CPU-second on one core, likewise, with 2 million keys | 0.97, 0.90, 0.95 | 0.83, 0.88, 0.86 |
+| of those, unpipelined, beside 10,000 writes a second | 0.73, 0.65, 0.65 | 0.66, 0.72, 0.56 |
+| pipelined, beside those writes | 0.84, 0.76, 0.79 | 0.70, 0.67, 0.75 |
+| Pipelined durable writes on four cores, thousands a second; median of three | 403, 457, 534 | 536, 503, 609 |
+| Valkey's beside them | 304, 317, 472 | 426, 460, 453 |
+| µs of CPU for each; median of three | 8.0, 7.1, 6.0 | 5.7, 6.0, 5.2 |
+| µs for a `SET`, 64 in a packet, on three cores | 8.5, 7.4, 7.1 | 7.8, 5.7, 6.2 |
+| The rate of 50 unpipelined writers, as a share of Valkey's | 0.60, 0.57, 0.84 | 0.93, 0.90, 0.80 |
+| A miss at an edge's port, with its node: work as a share of Valkey's | 0.29, 0.42, 0.38 | 0.40, 0.44, 0.46 |
+| µs for a hit at an edge's Unix socket | | 13.5, 9.8, 10.0 |
+| Valkey's `GET` beside it, over TCP; over its Unix socket | | 14.5, 15.4, 13.0; 9.0, 8.7, 9.0 |
+| µs for a miss there, with its node | | 22.9, 24.2, 18.9 |
+| Valkey's beside it, likewise | | 12.3, 12.8, 12.2; 8.4, 8.5, 7.9 |
+| Cores of an idle node of `perch dev`, with five on three cores | 0.157, 0.197, 0.183 | 0.222, 0.194, 0.194 |
+
+So a pipelined `SET` no longer costs more than in 0.10. **Reads per CPU-second are about 9% fewer,** in every turn, which was not traced. The rate of writes rose, but so did Valkey's beside it, so the ratio shows no gain.
+
+**etcd** ran in each turn, on six cores with its generator, which was 1.1 to 2.1 ms late. So all six of its runs are void, by far less than the difference.
+
+    go run -C compare . --perch NODES --systems "perch etcd" --keys 20000 --reads 5000 --writes 125 --duration 6s --peak 0
+
+| | reads | writes |
+|---|---|---|
+| 0.10 | 1.06, 1.36, 0.93 | 296, 297, 297 |
+| 0.11 | 3.29v, 1.22, 1.16 | 290, 285, 284 |
+| etcd | 482, 496, 488, 485, 484, 483 | 246, 248, 247, 244, 247, 243 |
 
 ## The page that this replaced
 
