@@ -8,6 +8,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 |---|---|
 | [Figures for 0.11](figures-0.11.md) | Latency, faults and costs, in turn with 0.10, etcd and Valkey. |
 | [Figures for the release](release-figures.md) | Latency beside 4277865, and 275,000 writes a second. |
+| [The proof load, on 0.11](proof-load-0.11.md) | Thirty servers with shares, for 15 minutes and through faults. |
 | [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
 | [Where the time goes](where-the-time-goes.md) | Each phase of a write on 30 machines, beside its limit, and who was last. |
 | [Lapses beyond memory](lapses-beyond-memory.md) | Why leases lapsed in those runs. |

@@ -100,3 +100,9 @@ All came back with every key right. The fear was that lenders would never have s
 ## Not tried
 
 Groups, and a trimmed stream. Exports from backups, and imports. Edges of 0.10 were in some records, but their failures were not judged. An upgrade with TLS. Power cuts, full disks and wrong clocks. Stock libraries. Thousands of writes a second. Whether every pop that nobody got is put back.
+
+## Repeated after the last fixes
+The whole set ran once more at ecb5b1cf, on cores that nobody stole from. Twelve records passed, and two failed. Neither was run again.
+
+- **Three voters, upgraded and downgraded:** 1 of 246,319 requests failed at an edge. A script that ends in an error got `UNKNOWN` after 0.4 s, while its region's node went back to a24aee12. That is not traced. The upgrade of six nodes failed no request.
+- **A sole voter:** the judge found a put-back that "undoes no pop". It put back the two elements at the head of a list, whose `LMPOP` had got `UNKNOWN` when the node was killed. One had 20 KB, and this judge cannot see a pop's reply of over 1 KiB. By reading the record, Perch was right.
