@@ -107,7 +107,14 @@ func TestAStrictConnectionTakesNoWriteAfterAForbiddenOne(t *testing.T) {
 func TestOnlyAStrictConnectionsNumberedReadsAreKept(t *testing.T) {
 	const first, second = "ONCE s TICK 0 SEQ 1 FLOOR 1 ", "ONCE s TICK 0 SEQ 2 FLOOR 1 "
 	n := startNode(t, Options{})
-	n.dial().send("SET k a; "+first+"GET k; SET k b; "+first+"GET k").expect("+OK", "a", "+OK", "b")
+	n.manual.Store(true) // A read between writes goes through the log only while the first is in flight.
+	plain := n.dial().send("SET k a; " + first + "GET k; SET k b; " + first + "GET k")
+	calls := []call{n.nextCall(), n.nextCall(), n.nextCall()}
+	n.manual.Store(false)
+	for _, c := range calls {
+		n.carryOut(c)
+	}
+	plain.expect("+OK", "a", "+OK", "b")
 	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; SET k c").expect("b", "+OK", "+QUEUED", "[b]", "+OK")
 	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; XLEN perch:log").expect("b", "+OK", "+QUEUED", "[b]", ":3")
 }
