@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,10 +79,22 @@ func listen(t testing.TB) (conn *net.UDPConn, port int) {
 	return conn, conn.LocalAddr().(*net.UDPAddr).Port
 }
 
+// portsTried keeps a process from picking one port twice.
+var portsTried atomic.Int64
+
+// freePort stays below the ports that the system hands out. Any socket could take one of
+// those before chronyd binds it, and chronyd would then run on without answering.
 func freePort(t testing.TB) int {
-	conn, port := listen(t)
-	_ = conn.Close()
-	return port
+	const first, count, perProcess = 20_000, 12_000, 37
+	for range count {
+		port := first + (os.Getpid()*perProcess+int(portsTried.Add(1)))%count
+		if conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil {
+			_ = conn.Close()
+			return port
+		}
+	}
+	t.Fatal("no port is free")
+	return 0
 }
 
 // OddServer answers NTP requests with a time that is ahead of this machine's, and admits to
