@@ -1,7 +1,7 @@
 # Bugs
 
 Each page is one bug: how it showed, its cause, the fix, the test and the attempts that failed. Its third line gives its status.
-A title states the bug as it was found. For the open ones, [the known issues](../../docs/known-issues.md) say what is left.
+A title states the bug as it was found. For the open ones, [the known issues](../../README.md#known-issues) say what is left.
 
 ## Open
 

@@ -211,4 +211,4 @@ The node closes the connection once the client's machine has acknowledged those 
 
 An open transaction may run to its `EXEC`, for up to 3 s from its last `WATCH` or `MULTI`, and 6 s in all. A `WATCH` that comes after the node has waited 3 s is refused, and a watched `EXEC` that comes too late gets null.
 
-Without a farewell, a client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s under the second rule above: see the [known issues](../../docs/known-issues.md).
+Without a farewell, a client may still resend a pipeline in which it stalls for over 3 s, or 2.1 s under the second rule above: see the [known issues](../../README.md#known-issues).

@@ -89,7 +89,7 @@ Three of the manual's cases have more to them:
 | 5 | Writes resume within 1 s of the leader pausing. | A healthy majority that is not overloaded, and round trips of up to about 300 ms, as in the `kestrel` and `wide` geographies of `perch dev`. | Writes resume later. Meanwhile they get `TRYAGAIN` or `UNKNOWN`. |
 
 Promise 5 holds for each of many leaders that pause in turn.
-The [known issues](../../docs/known-issues.md) list the cases in which it is missed, most of them where UDP is blocked or with a second fault.
+The [known issues](../../README.md#known-issues) list the cases in which it is missed, most of them where UDP is blocked or with a second fault.
 A node takes [4 to 14 s or more](../thresholds.md#detours-r11) to go round a link that is too narrow for the log. Other nodes' writes stall once, for up to about 1.3 s.
 A node holds no lease if its round trips to the voters are 500 ms longer than theirs to a majority, or are over 440 ms and [would make a takeover last over 1 s](../bugs/slow-backup-takes-over.md#a-voter-that-is-steadily-far). Its reads then go to another node.
 

@@ -178,7 +178,7 @@ perch bench --geography kestrel --max-clock-offset 1ms --client in-order --workl
 | [Leader freezes](runs-on-rough.md#takeovers) on `rough`, at 25,000 writes a second | writes resume in 1 s | 622 ms, worst of 24. In [20 earlier trials](../transport-wiring.md#loss), 753, and once 973. | met |
 | [Leader freezes while its standby is down](outside-check-15.md#the-demonstrations-of-earlier-bugs) | 1 s | 1,093 ms on shared cores; 654 alone | **missed** once |
 | Leader freezes at 275,000, and a pause of 150 ms at that rate | 1 s; no refusal | | **not measured** |
-| [Leader freezes in an overload](../takeovers-in-an-overload.md) | 1 s | 834 to 949 ms in simulation | [**missed**](../../docs/known-issues.md) on starved cores |
+| [Leader freezes in an overload](../takeovers-in-an-overload.md) | 1 s | 834 to 949 ms in simulation | [**missed**](../../README.md#known-issues) on starved cores |
 | [Ten minutes on `rough`](../paths.md) | no takeover | none | met in simulation |
 | [One sick node](../one-sick-node.md): other regions' reads over 2 ms, simulated | under 5% | sick disk 1%; 5% loss up to 7%; cut link 90% at first, mostly 2% after 2 s | **missed** at a fault's start; real runs were void |
 | [Three times the load that it can carry](../applier.md#overload-expiry-and-memory), three nodes of one core | 90% of peak, leases kept | over 100%, but writes took 1 to 2 s | met, one run |

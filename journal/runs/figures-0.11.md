@@ -143,7 +143,7 @@ So a pipelined `SET` no longer costs more than in 0.10. **Reads per CPU-second a
 
 This was the manual's page until these runs. None of its figures is of the final code.
 
-**Perch meets its targets for latency and takeovers at moderate load, but for some [known issues](../../docs/known-issues.md). It misses most of those at full scale, and most of those against Valkey.** No run had a wrong answer.
+**Perch meets its targets for latency and takeovers at moderate load, but for some [known issues](../../README.md#known-issues). It misses most of those at full scale, and most of those against Valkey.** No run had a wrong answer.
 
 Unless a row says otherwise, one 32-core AMD EPYC virtual machine ran five nodes, the emulated `kestrel` network and the load generator. Latencies are p99 in the worst region, in ms.
 Most runs lasted under a minute, with one kind of client. A run is *void* if the generator was itself over 1 ms late, so its latencies prove nothing.
@@ -186,7 +186,7 @@ With clocks within 1 ms, the target for reads is `PING`'s p99 plus 1 ms, or plus
 | [The leader freezes at 275,000](../write-tails.md#faults-at-the-full-rate) | 1 s | other regions stall for 740 ms | met |
 | [The leader freezes while the cores are full](outside-check-16.md#what-failed), 22,000 to 31,000 writes a second | 1 s | up to 1.43 s | **missed** |
 | Each node pauses for 150 ms, at 275,000 | no refusal | none | met |
-| [The leader freezes in an overload](../takeovers-in-an-overload.md)† | 1 s | 949 ms, simulated | [**missed**](../../docs/known-issues.md) on starved cores |
+| [The leader freezes in an overload](../takeovers-in-an-overload.md)† | 1 s | 949 ms, simulated | [**missed**](../../README.md#known-issues) on starved cores |
 | [Ten minutes on `rough`](../paths.md)† | no takeover | none, simulated | met |
 | [One sick node](../one-sick-node.md): other regions' reads of a busy key that take over 2 ms | under 5% | nearly all for half a second after a cut, and then about 2%; simulated | **missed** at a fault's start |
 | [Three times the load that it can carry](../applier.md#overload-expiry-and-memory), three nodes of one core† | 90% of peak, leases kept | over 100%, but writes took 1 to 2 s | met |

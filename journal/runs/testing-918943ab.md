@@ -113,7 +113,7 @@ Not run: a time daemon, 20 nodes, power loss, damaged disks, an even number of v
 
 ## Tests of the fixes
 
-These were at 91210d60, feb65efb or ecae4086. [The bugs](../bugs/README.md) and [the known issues](../../docs/known-issues.md) say what became of each.
+These were at 91210d60, feb65efb or ecae4086. [The bugs](../bugs/README.md) and [the known issues](../../README.md#known-issues) say what became of each.
 
 | find | shown | at 918943ab |
 |---|---|---|

@@ -8,7 +8,7 @@
 //		})
 //	}
 //
-// The name is that of journal/bugs/NAME.md, which docs/known-issues.md must link to.
+// The name is that of journal/bugs/NAME.md, which the README's known issues must link to.
 // The body runs in a child process, so it may also show its bug by crashing. To see it fail as
 // an ordinary test, set PERCH_KNOWN_BUGS=fail.
 package knownbug
@@ -46,7 +46,7 @@ func Shows(t *testing.T, bug, symptom string, body func(*testing.T)) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of the open bug %s was skipped:\n%s", bug, output)
 	case err == nil:
-		t.Fatalf("the bug %s no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md", bug)
+		t.Fatalf("the bug %s no longer shows: make this an ordinary test, and take the bug out of the README's known issues", bug)
 	case !errors.As(err, &exit):
 		t.Fatalf("cannot run the test of %s: %v", bug, err)
 	case !regexp.MustCompile(symptom).Match(output):

@@ -39,7 +39,7 @@ func markedBugs(t *testing.T) map[string]bool {
 }
 
 func TestEachOpenBugHasItsTestItsPageAndItsRowInTheKnownIssues(t *testing.T) {
-	issues := read(t, root+"/docs/known-issues.md")
+	issues := read(t, root+"/README.md")
 	marked := markedBugs(t)
 
 	pages, _ := filepath.Glob(root + "/journal/bugs/*.md") // the pattern is well formed

@@ -92,8 +92,11 @@ const Addresses = Grown
 // LogCopies lets a copy stand in for the count of a sole voter's last batch. An earlier build would overlook that batch's loss.
 const LogCopies = Grown
 
+// Repaired is the level of release 0.12. Each of its corrections has a name.
+const Repaired wire.Level = 5
+
 // Build is this build's range.
-var Build = Range{Oldest: 0, Newest: Grown}
+var Build = Range{Oldest: 0, Newest: Repaired}
 
 // ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
 var ErrOldBuild = errors.New("this build of perch is too old")
