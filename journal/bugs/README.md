@@ -126,6 +126,7 @@ No system can avoid these. Each has a test of its bound.
 - [Damage to a crashed node's newest writes passed for a torn write](damaged-log-passes-for-torn.md)
 - [Expiry used up the headroom, and every voter exited](expiry-fills-every-disk.md)
 - [Two megabytes of writes overran the headroom, and every voter exited](first-writes-overrun-the-headroom.md)
+- [Flushed keys came back at a keeper whose disk had stalled](flushed-keys-return-at-a-keeper.md)
 - [A hung disk held GETs of keys that were in memory](hung-disk-holds-gets-of-keys-in-memory.md)
 - [A user who could only read filled every disk](kept-reads-fill-every-disk.md)
 - [A user's key made a manifest that a full disk had cut short count as damaged](key-makes-a-torn-manifest-damage.md)

@@ -39,6 +39,7 @@ func (b *runningBatch) current() number { return b.slot + b.extra }
 
 // beginBatch comes before the first command of every slot.
 func (m *Machine) beginBatch(slot wire.Slot) {
+	m.assertSlotMayBegin()
 	m.batch.slot = slot
 	m.batch.isShared = false
 	m.spare.slot = slot

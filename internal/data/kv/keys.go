@@ -118,6 +118,7 @@ func flushAll(c *call) error {
 	if !c.afford(workPerFlush) {
 		return nil
 	}
+	c.assertMayFlush()
 	o := c.op
 	c.state.Clear(o.machine.batch.slot)
 	o.machine.window.Flush(o.machine.batch.slot)

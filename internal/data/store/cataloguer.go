@@ -141,6 +141,7 @@ func (c *cataloguer) publish() error {
 	if err != nil || reach+1 < v.pinned {
 		return err
 	}
+	c.store.assertMayReadDisk(v, reach)
 	levels, err := v.state.db.SSTables(pebble.WithKeyRangeFilter(bounds(machine.Data, nil, nil)))
 	if err != nil {
 		return err

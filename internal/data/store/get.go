@@ -36,6 +36,7 @@ func (s *Store) GetFromDisk(dst, key []byte, hash uint64, limit int) (value []by
 	if value, found, known := v.get(dst, key, hash, limit); known || v.isForeign(key) {
 		return value, found, known
 	}
+	s.assertMayReadDisk(v, v.state.savedSlot())
 	ticket := v.table.Ticket()
 	read := max(limit, worthCaching)
 	value, answer := s.askFiles(v, dst, key, read)
@@ -83,10 +84,10 @@ func (s *Store) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte
 
 func (v *view) get(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	// A miss proves absence only if loading had ended before it, and nothing
-	// was evicted until after it.
+	// was lost until after it.
 	warm := v.warm.Load()
 	value, answer := v.table.GetUpTo(dst, hash, key, limit)
-	return value, answer == table.Present, answer != table.Unknown || warm && !v.table.Evicted() && !v.isForeign(key)
+	return value, answer == table.Present, answer != table.Unknown || warm && v.hasLostNothing() && !v.isForeign(key)
 }
 
 func (s *Store) excludes(v *view, key []byte) bool {

@@ -434,6 +434,7 @@ func (s *Store) saveState(saves []*machine.Save) error {
 	if len(saves) > 0 && state.part.share != s.share {
 		return errors.New("a node with a share can start only from a snapshot")
 	}
+	assertClearIsSaved(v, saves)
 	s.checkInputs(v)
 	s.noteTrail(saves)
 	for i, save := range saves {

@@ -25,14 +25,15 @@ import (
 // Pebble's write buffers, so "on disk" then means in the catalog: see cataloguer.
 //
 // Clear and Install swap in a whole new view. After a Clear the disk still holds
-// the old keys for a while, but is not read: the new table is complete, and can
-// evict nothing until a checkpoint past the Clear unpins something.
+// the old keys for a while, but is not read. Until a save of the Clear lets the table unpin,
+// every key that the store keeps is pinned or absent. So the table is complete, whatever facts it evicts.
 type view struct {
 	table *table.Table
 	state *stateDB
 	warm  atomic.Bool // every key on disk has been in the table
 
-	base wire.Slot // the table has had every change after it
+	base    wire.Slot // the table has had every change after it
+	cleared wire.Slot // of the Clear that made the view, or zero
 
 	catalog atomic.Pointer[catalog.Catalog] // nil while reads must ask Pebble
 	pinned  wire.Slot                       // unless zero, nothing is unpinned from this slot on; guarded by Store.unpinning
@@ -42,7 +43,12 @@ type view struct {
 }
 
 // complete reports whether all that the store keeps is in the table, so that no read needs the disk.
-func (v *view) complete() bool { return v.warm.Load() && !v.table.Evicted() }
+func (v *view) complete() bool { return v.warm.Load() && v.hasLostNothing() }
+
+// hasLostNothing reports whether the table still has each of the store's own keys that it was given. Once false, it stays so.
+func (v *view) hasLostNothing() bool {
+	return !v.table.Evicted() || v.table.PinsAllFrom(uint64(v.cleared))
+}
 
 // hasAll reports whether no read needs a keeper either.
 func (v *view) hasAll() bool { return v.complete() && v.state.part.share.IsWhole() }
@@ -60,7 +66,7 @@ func (s *Store) show(state *stateDB, cleared wire.Slot) error {
 	}
 	t.LeaveUncounted(s.options.Uncounted)
 	s.background.Go(func() { t.RunEvictor(s.ctx) })
-	v := &view{table: t, state: state, base: max(cleared, state.savedSlot(), slotOf(state.latest.Load()))}
+	v := &view{table: t, state: state, cleared: cleared, base: max(cleared, state.savedSlot(), slotOf(state.latest.Load()))}
 	v.warm.Store(empty)
 	if old := s.view.Swap(v); old != nil {
 		s.retiring <- struct{}{}
@@ -118,5 +124,7 @@ func (v *view) highestSlot() wire.Slot {
 
 // Clear implements machine.State.
 func (s *Store) Clear(slot wire.Slot) {
-	s.must(s.show(s.view.Load().state, slot))
+	v := s.view.Load()
+	assert(slot > v.state.savedSlot(), "a Clear comes before the save of its slot")
+	s.must(s.show(v.state, slot))
 }

@@ -90,6 +90,11 @@ func (t *Table) Unpin(through uint64) {
 	t.evict(int(t.excess()), 0)
 }
 
+// PinsAllFrom reports whether every write from this number on is still pinned. If it is true after a Get has missed, the key has had none.
+func (t *Table) PinsAllFrom(number uint64) bool {
+	return t.pins.saved.Load() < number && !t.closed.Load()
+}
+
 // removeAbsence does nothing if the key has been written since.
 func (t *Table) removeAbsence(a absence) {
 	s, f := t.locate(a.hash, a.key)

@@ -9,7 +9,7 @@ const assertedMutants = "invariant/"
 var brokenInvariant = failure{"broken invariant", `s: panic in .*broken invariant`}
 
 func (tr *tree) muteAssertions() {
-	for _, name := range []string{"replica.assert", "phase.assert"} {
+	for _, name := range []string{"replica.assert", "phase.assert", "store.assert", "kv.assert"} {
 		tr.functions[name].copies += fmt.Sprintf(
 			"\nif n := len(%[1]q); mutant != \"\" && mutant[:min(n, len(mutant))] != %[1]q {\nreturn\n}\n", assertedMutants)
 	}
