@@ -391,6 +391,8 @@ No system can avoid these. Each has a test of its bound.
 - [A stop and a freeze of 3 s applied a write twice](stop-and-pause-repeat-writes.md)
 - [A clean stop applied part of a stalled pipeline twice](stop-repeats-a-stalled-pipeline.md)
 - [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
+- [An edge said that a resent watched transaction was discarded, though it ran](edge-aborts-a-resent-watched-exec.md)
+- [One large message left an edge's subscribers connected and deaf](large-message-jams-an-edges-subscribers.md)
 - [At an edge, a write ran behind a refusal in its pipeline](tracked-read-lets-a-write-pass-a-refusal.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)

@@ -57,7 +57,7 @@ type inbox struct {
 	hasRoom    func(bytes int) bool
 	buffer     []byte
 	start, end int
-	overdraws  bool
+	overdraws  bool // it has a turn, for the reply that begins the buffer
 }
 
 func newInbox(memory *budget) *inbox {
@@ -70,9 +70,17 @@ func (in *inbox) isFull() bool { return in.end-in.start == len(in.buffer) }
 
 func (in *inbox) isGrown() bool { return len(in.buffer) > allowance }
 
-// overdraw grows the inbox beyond the edge's limit, if it gets a turn. Parts of replies could otherwise
-// fill the memory, and all wait for each other.
+// use takes bytes off the start of those that are unused.
+func (in *inbox) use(bytes int) {
+	if in.start += bytes; in.start > 0 {
+		in.endOverdraft()
+	}
+}
+
+// overdraw grows a full inbox beyond the edge's limit, if it gets a turn. Parts of replies could otherwise fill
+// the memory, and all wait for each other. The turn is for one reply, so the inbox ends it itself, in use or release.
 func (in *inbox) overdraw(most int) bool {
+	assert(in.isFull(), "only a reply that fills its inbox gets a turn")
 	if count := in.memory.overdrafts.Load(); !in.overdraws && count < maxOverdrafts {
 		in.overdraws = in.memory.overdrafts.CompareAndSwap(count, count+1)
 	}
@@ -92,12 +100,13 @@ func (in *inbox) drawOnReserve(most int) bool {
 func (in *inbox) endOverdraft() {
 	if in.overdraws {
 		in.overdraws = false
-		in.memory.overdrafts.Add(-1)
+		assert(in.memory.overdrafts.Add(-1) >= 0, "a turn is given back once")
 	}
 }
 
 // fill reads more. The inbox must not be full.
 func (in *inbox) fill(from io.Reader) (int, error) {
+	assert(!in.overdraws || in.start == 0, "a turn ends with its reply")
 	switch {
 	case in.isGrown() && len(in.unused()) < allowance:
 		in.shrink()
@@ -141,4 +150,7 @@ func (in *inbox) moveTo(buffer []byte) {
 	in.buffer = buffer
 }
 
-func (in *inbox) release() { in.memory.add(allowance - len(in.buffer)) }
+func (in *inbox) release() {
+	in.endOverdraft()
+	in.memory.add(allowance - len(in.buffer))
+}

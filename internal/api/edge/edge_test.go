@@ -49,7 +49,7 @@ func startAt(t *testing.T, cluster *fakeserver.Cluster, o Options) *harness {
 	t.Cleanup(func() {
 		stop()
 		check(t, <-served)
-		h.eventually("all memory is given back", func() bool { return h.memory.used.Load() == 0 })
+		h.eventually("all memory and turns are given back", func() bool { return h.memory.used.Load() == 0 && h.memory.overdrafts.Load() == 0 })
 	})
 	return h
 }

@@ -103,7 +103,7 @@ func (f *feed) read(ctx context.Context, u *upstream, ln *client.Line, socket ne
 		var used int
 		var err error
 		words, used, err = parser.Parse(in.unused(), words[:0], maxReply)
-		in.start += used
+		in.use(used)
 		switch err {
 		case nil:
 			err = f.takeFrame(words, out)

@@ -263,7 +263,6 @@ func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
 	in := newInbox(&l.conn.edge.memory)
 	in.hasRoom = l.conn.mayHold
 	defer in.release()
-	defer in.endOverdraft()
 	var scanner resp.Scanner
 	for !in.isFull() {
 		n, err := in.fill(socket)
@@ -296,8 +295,7 @@ func (l *lane) pass(ln *line, in *inbox, arrived int, scanner *resp.Scanner) boo
 			c.lent = reply
 			l.relay.Reply(reply)
 		}
-		in.start += length
-		in.endOverdraft()
+		in.use(length)
 	}
 	if part := min(arrived, len(in.unused())); part > 0 && l.line == ln {
 		l.relay.Receiving(part)

@@ -73,7 +73,10 @@ func startCramped(t *testing.T, reserve int64) (_ *harness, element string) {
 	h := start(t, Options{MaxBuffered: limit, reserve: reserve})
 	h.memory.add(limit)
 	h.memory.overdrafts.Add(maxOverdrafts)
-	t.Cleanup(func() { h.memory.add(-limit) })
+	t.Cleanup(func() {
+		h.memory.add(-limit)
+		h.memory.overdrafts.Add(-maxOverdrafts)
+	})
 	element = "+" + strings.Repeat("x", 8*allowance) + "\r\n"
 	h.hook(func(args []string, run func() string) string {
 		if slices.Contains(args, "jobs") {
@@ -115,4 +118,19 @@ func TestAPipelineThatMustWaitForMemoryIsAnsweredBeforeItsClientRepeatsIt(t *tes
 		h, _ := startCramped(t, 1)
 		h.dialAs("go-redis").say("SET a 1; LPOP jobs").expect("+OK", "-UNKNOWN")
 	})
+}
+
+func TestAnInboxGivesItsTurnBackHoweverItsReplyEnds(t *testing.T) {
+	for name, end := range map[string]func(*inbox){"used": func(in *inbox) { in.use(1) }, "dropped": (*inbox).release} {
+		memory := new(budget)
+		in := newInbox(memory)
+		_, err := in.fill(strings.NewReader(strings.Repeat("x", allowance)))
+		check(t, err)
+		if !in.overdraw(maxReply) {
+			t.Fatal("it got no turn")
+		}
+		if end(in); memory.overdrafts.Load() != 0 {
+			t.Errorf("a reply that was %s has kept its turn", name)
+		}
+	}
 }

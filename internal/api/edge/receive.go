@@ -145,7 +145,7 @@ func (c *conn) parse(limit int) ([][]byte, error) {
 	if isInWords && len(args) > 0 && err == nil {
 		c.parting.library.NotePlainWords()
 	}
-	c.in.start += used
+	c.in.use(used)
 	c.args = nil
 	if cap(args) <= keptArgs && !c.in.isGrown() { // The words would keep a large buffer after its refund.
 		c.args = args

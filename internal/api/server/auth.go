@@ -115,6 +115,8 @@ func (c *conn) authorize(r *request) error {
 		return errNoAuth
 	case r.err != nil:
 		return r.err
+	case c.isFailedWatchOfEdge(r):
+		return nil
 	case r.command != nil && r.command.IsGroupChange():
 		if prefix, _ := kv.StreamPrefix(r.args[2]); c.user.May(access.Administer, prefix) {
 			forced := kv.ForceGroupChange(r.args)

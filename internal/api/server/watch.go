@@ -54,6 +54,12 @@ func (c *conn) isLostWatchOfEdge(r *request) bool {
 	return c.order.IsStrict() && len(r.all) == 1 && resp.Is(r.all[0], "WATCH")
 }
 
+// isFailedWatchOfEdge is for the same word inside a transaction. An edge passes on no WATCH of its client's there.
+// It sends one of its own, which is sure to fail. That watches nothing, so it needs no right to the key that it names.
+func (c *conn) isFailedWatchOfEdge(r *request) bool {
+	return c.order.IsStrict() && c.multi.IsOpen() && r.is(kv.Watch)
+}
+
 // watchList returns the list for the next EXEC, and begins it if there is none.
 func (c *conn) watchList() *watchList {
 	if c.multi.watches == nil {

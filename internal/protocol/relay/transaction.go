@@ -18,7 +18,7 @@ var (
 	// A node rejects a GET without a key, and then the transaction that it is a step of.
 	wireBadStep = []byte("*1\r\n$3\r\nGET\r\n")
 
-	// Inside MULTI this counts as a WATCH that has failed, and does not spoil the transaction.
+	// Inside MULTI this counts as a WATCH that has failed, and does not spoil the transaction. On a line it needs no rights.
 	wireWatchStep = []byte("*2\r\n$5\r\nWATCH\r\n$1\r\nk\r\n")
 
 	// After a WATCH that failed, as one without keys does, the next EXEC replies null. Under

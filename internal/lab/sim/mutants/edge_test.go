@@ -24,6 +24,15 @@ func init() {
 		{"edge/a_flood_of_clients_silences_no_node", "poll.TestAServerIsHeardWhileClientsWaitAheadOfIt", unitTest, []patch{
 			{"poll.poller.workShift", `p.serveUrgent(r, room[:places])`, ``},
 		}},
+		{"edge/a_turn_ends_with_its_reply", "edge.TestAnInboxGivesItsTurnBackHoweverItsReplyEnds", unitTest, []patch{
+			{"edge.inbox.use", `in.endOverdraft()`, ``},
+		}},
+		{"edge/a_turn_ends_with_its_inbox", "edge.TestAnInboxGivesItsTurnBackHoweverItsReplyEnds", unitTest, []patch{
+			{"edge.inbox.release", `in.endOverdraft()`, ``},
+		}},
+		{"edge/its_own_watch_needs_no_rights", "compat.TestAnEdgeAnswersAUserOfAFewPrefixesAsANodeDoes", unitTest, []patch{
+			{"server.conn.authorize", `c.isFailedWatchOfEdge(r)`, `false`},
+		}},
 		{"edge/a_step_keeps_its_bytes", "edge.TestAnotherNodeGetsTheStepsThatTheFirstHadAnswered", unitTest, []patch{
 			{"edge.request.recycle", ` || kind == relay.Step`, ``},
 		}},
