@@ -1,11 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -22,6 +24,8 @@ const (
 	minContestRest = 5 * time.Millisecond
 	maxContestRest = 150 * time.Millisecond
 )
+
+var errLabelOfAnother = fmt.Errorf("%w: the address that this connection has stated would mix its watches with another user's", machine.ErrTryAgain)
 
 type heirship uint8
 
@@ -69,6 +73,16 @@ func (c *conn) label() kv.Label {
 		address = remote.Addr()
 	}
 	return c.server.options.Machine.Label(c.owner, address)
+}
+
+// statesLabelOfAnother is for a command that is being launched. Only an IPv6 address has enough bits to aim at a label.
+func (c *conn) statesLabelOfAnother(p *pending) bool {
+	return (p.mayInherit || p.is(kv.Watch)) && c.watcher.address.Unmap().Is6() && c.server.options.Machine.IsLabelOfAnother(c.label(), p.owner)
+}
+
+// withKin is for a command whose turn has come. One before it may have named the client's library since it arrived.
+func (c *conn) withKin(p *pending, command []byte) []byte {
+	return c.server.options.Machine.WithKin(command, p.owner, false)
 }
 
 // watchSource dates a WATCH no later than it came.
@@ -121,7 +135,8 @@ func (c *conn) inherited(p *pending, command []byte) []byte {
 			heard = append(heard, peer.Process)
 		}
 	}
-	return kv.Inherit(command, kv.WatchSource{Label: label, Date: c.latestOpening(), Process: status.Moment.Incarnation}, try, heard)
+	source := kv.WatchSource{Label: label, Date: c.latestOpening(), Process: status.Moment.Incarnation}
+	return c.withKin(p, kv.Inherit(command, source, try, heard))
 }
 
 // retryContested takes an heir's EXEC that has finished, and reports whether it will be sent again.

@@ -333,6 +333,8 @@ func (c *conn) launch(p *pending) {
 		p.done(nil, p.refusal)
 	case p.is(kv.Write) && o.Full(p.owner.User()):
 		p.done(nil, errTooManyWrites)
+	case c.statesLabelOfAnother(p):
+		p.done(nil, errLabelOfAnother)
 	case p.pop != nil && c.defersPop(p):
 	case p.query != nil:
 		c.launchBarrierRead(p, p.awaitStream)
@@ -356,7 +358,7 @@ func (c *conn) launch(p *pending) {
 		o.readElsewhere(p, c.now(), c.beforeNextWrite(p))
 	case p.is(kv.Watch):
 		p.watches.sent = true
-		c.submit(p, p.encoded)
+		c.submit(p, c.withKin(p, p.encoded))
 	default:
 		c.submit(p, c.guarded(p))
 	}

@@ -234,7 +234,7 @@ func (w *logWriter) watch(owner Owner, conn int) {
 
 // source has no label below version.LostWatches.
 func (w *logWriter) source(owner Owner) WatchSource {
-	return WatchSource{w.Label(owner, home), w.now().Wall, wire.Incarnation(w.lists % 2)}
+	return WatchSource{Label: w.Label(owner, home), Date: w.now().Wall, Process: wire.Incarnation(w.lists % 2)}
 }
 
 func (w *logWriter) transact(owner Owner, conn int) {

@@ -56,6 +56,9 @@ const (
 	formNamedPop // see NamePop
 )
 
+// formKin is described in heirs.go.
+const formKin byte = 0x3f
+
 // These forms are for R16.
 const (
 	formOldStated byte = iota + 16 // up to disk format 5, whose tokens were charged more

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -30,16 +31,23 @@ import (
 // Until then the heir is told to try again, since the watch's own EXEC may be about to end it. An EXEC of the second column, a stray,
 // is nearly always innocent. Its limits count for the whole label, so that no program has all its transactions stopped for minutes.
 //
+// From version.OwnedWatches on, an heir has only its own user's watches, whoever else has its label. And if both the watch and the
+// heir are of a library that is known to be silent in this way, the first column holds whatever the keys and the address.
+//
 //	formLabelled | source | a command of formWatch
 //	formLose     | list:64                                       its connection has ended
 //	formHeir     | source | try:8 | size | process:64… | an EXEC, guarded or not
+//	formKin      | owner:64 | is silent:8 | a command of formLabelled or formHeir
 //
-// A source is label:64 | date:64 | process:64. The strays that were stopped are counted by a list whose id is the label, and which expires like any other.
+// A source is label:64 | date:64 | process:64. The strays that were stopped are counted by a list that expires like any other: see tally.
 // A lost list ends with a heldWatch that has no keys. If that is all it has, it counts as changed: see loseOp.
 
 const recordSource byte = 'L'
 
-const sourceSize = numberSize + 8 + 8
+const (
+	sourceSize = numberSize + 8 + 8
+	kinSize    = numberSize + 1
+)
 
 // These decide results. A client may well close its connection on purpose, so a watch that is lost is weaker evidence than a crash.
 const (
@@ -47,8 +55,11 @@ const (
 	maxStraysOfGone = 128
 )
 
-// A Label stands for a user at an address. Zero is none.
+// A Label stands for a user at an address. Zero is none. It is a weak hash: by stating an IPv6 address, anyone can have any odd label.
 type Label uint64
+
+// silentLabel is a second label on each watch of a silent library. No address has it.
+const silentLabel Label = 2
 
 // Label returns zero while some node could not follow labels. Any goroutine may call it.
 func (m *Machine) Label(owner Owner, address netip.Addr) Label {
@@ -61,12 +72,19 @@ func (m *Machine) Label(owner Owner, address netip.Addr) Label {
 	return Label(gate.Hash(binary.BigEndian.AppendUint64(address.AsSlice(), uint64(owner))) | 1)
 }
 
+// IsLabelOfAnother reports whether a command with this label would meet another user's watches. Any goroutine may call it.
+func (m *Machine) IsLabelOfAnother(label Label, owner Owner) bool {
+	return m.Level() < version.OwnedWatches && m.families.hasOtherOwner(label, owner)
+}
+
 // A WatchSource says whose a WATCH is, and no later than when it came. For an heir, the date is no
 // earlier than when its connection was opened. A date of zero is unknown, and spares nobody.
 type WatchSource struct {
 	Label   Label
 	Date    time.Duration
 	Process wire.Incarnation // of its node
+
+	isSilent bool // from formKin
 }
 
 func (s WatchSource) append(form byte) []byte {
@@ -75,8 +93,31 @@ func (s WatchSource) append(form byte) []byte {
 }
 
 func parseSource(b []byte) WatchSource {
-	return WatchSource{Label(binary.BigEndian.Uint64(b)), time.Duration(binary.BigEndian.Uint64(b[8:])), wire.Incarnation(binary.BigEndian.Uint64(b[16:]))}
+	label, date, process := binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])
+	return WatchSource{Label: Label(label), Date: time.Duration(date), Process: wire.Incarnation(process)}
 }
+
+// record has one more byte for a silent library.
+func (s WatchSource) record() []byte {
+	if s.isSilent {
+		return append(s.append(0)[1:], 1)
+	}
+	return s.append(0)[1:]
+}
+
+// WithKin follows From or Inherit. It says whose the command is, and whether its library reconnects in silence. Any goroutine may call it.
+func (m *Machine) WithKin(command []byte, owner Owner, isSilent bool) []byte {
+	if m.Level() < version.OwnedWatches || !isSourced(command[0]) {
+		return command
+	}
+	head := append(appendNumber(nil, formKin, uint64(owner)), 0)
+	if isSilent {
+		head[numberSize] = 1
+	}
+	return append(head, command...)
+}
+
+func isSourced(form byte) bool { return form == formLabelled || form == formHeir }
 
 // From says whose a command of Watch is.
 func (l *WatchList) From(source WatchSource, command []byte) []byte {
@@ -133,6 +174,9 @@ type heirsClaim struct {
 	running []byte     // processes
 	own     *guardedOp // nil if it is unwatched
 
+	owner    Owner
+	hasOwner bool // by formKin
+
 	// Set by judgeHeir.
 	isContested bool
 	work        int
@@ -163,7 +207,7 @@ func (p *parser) parseSourced(command []byte) staged {
 		return parsed
 	}
 	running, exec, _ := cutField(rest[1:])
-	if command[0] != formHeir || len(exec) == 0 || isMeter(exec[0]) || slices.Contains([]byte{formHeir, formLabelled, formNamedPop}, exec[0]) {
+	if command[0] != formHeir || len(exec) == 0 || isMeter(exec[0]) || slices.Contains([]byte{formHeir, formLabelled, formKin, formNamedPop}, exec[0]) {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := p.parse(exec)
@@ -172,6 +216,48 @@ func (p *parser) parseSourced(command []byte) staged {
 		o.heir.own, _ = parsed.(*guardedOp)
 	}
 	return parsed
+}
+
+func (p *parser) parseKin(command []byte) staged {
+	if !isSourced(command[kinSize]) {
+		return unreadable{err: errUnreadable}
+	}
+	parsed, isSilent := p.parseSourced(command[kinSize:]), command[numberSize] != 0
+	if w, isWatch := parsed.(*watchOp); isWatch {
+		w.source.isSilent = isSilent
+	} else if o := opOf(parsed); o != nil && o.heir != nil {
+		o.heir.owner, o.heir.hasOwner, o.heir.isSilent = Owner(numberOf(command)), true, isSilent
+	}
+	return parsed
+}
+
+// judges returns the families that an heir is judged by.
+func (h *heirsClaim) judges(fs *families) []*family {
+	switch {
+	case !h.hasOwner:
+		return fs.byLabel[h.Label]
+	case h.isSilent:
+		return append(fs.of(h.Label, h.owner), fs.of(silentLabel, h.owner)...)
+	}
+	return fs.of(h.Label, h.owner)
+}
+
+// workPerKey is the price of each key that the search looks at. Release 0.11 looked each up, and its charge stands.
+func (h *heirsClaim) workPerKey() int {
+	if h.hasOwner {
+		return workPerComparison
+	}
+	return workPerLookup
+}
+
+// tally returns the id of the list that counts the strays of the heir's family. Nobody can choose a label that gives
+// another's, and no connection's list has an even id.
+func (h *heirsClaim) tally() uint64 {
+	if !h.hasOwner {
+		return uint64(h.Label)
+	}
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(appendNumber(nil, formKin, uint64(h.Label)), uint64(h.owner)))
+	return binary.BigEndian.Uint64(sum[:])&^1 | 2
 }
 
 // An heirsFate is what one watch means for an EXEC. The worst counts.
@@ -184,35 +270,32 @@ const (
 	stopped
 )
 
-// judgeHeir returns the reply in place of running, or nil. It looks at every list, so that their order decides nothing.
+// judgeHeir returns the reply in place of running, or nil. It looks at every list, and of those
+// that are equally bad it blames the oldest, so that their order decides nothing.
 func (o *op) judgeHeir() (refusal []byte) {
 	h, table := o.heir, o.machine.watchTable
-	if len(table.byLabel[h.Label]) == 0 {
+	judges := h.judges(table.families)
+	if len(judges) == 0 {
 		return nil
 	}
-	watchedAgain, named := map[*watchedKey]bool{}, map[*watchedKey]bool{}
-	if h.own != nil {
-		for _, w := range h.own.watches {
-			for _, k := range w.keys {
-				watchedAgain[k] = true
+	o.markHeirsKeys()
+	worst, cause, strays := runs, (*heldWatch)(nil), len(table.held(h.tally()))
+	for _, f := range judges {
+		for l := range listsIn(&f.open, &f.lost) {
+			first := l.watches[0]
+			h.work += workPerComparison
+			isYounger := h.Date != 0 && first.source.Date > h.Date
+			if isYounger || first.slot <= o.horizon {
+				continue
 			}
-		}
-	}
-	for _, key := range o.keys {
-		if k := table.keys[string(key)]; k != nil && !watchedAgain[k] {
-			named[k] = true
-		}
-	}
-	worst, cause := runs, (*heldWatch)(nil)
-	for l := range table.byLabel[h.Label] {
-		first := l.watches[0]
-		h.work += workPerComparison
-		isYounger := h.Date != 0 && first.source.Date > h.Date
-		if isYounger || first.slot <= o.horizon || !o.hasChanged(l, watchedAgain) {
-			continue
-		}
-		if fate := h.fateBy(l, l.hasAny(named), len(table.held(uint64(h.Label)))); fate > worst {
-			worst, cause = fate, first
+			h.work += h.workPerKey() * l.keys
+			if !o.hasChanged(l) {
+				continue
+			}
+			fate := h.fateBy(l, f.label == silentLabel || o.namesKeyOf(l), strays)
+			if fate > worst || fate == stoppedAsStray && worst == fate && first.slot < cause.slot {
+				worst, cause = fate, first
+			}
 		}
 	}
 	switch {
@@ -227,6 +310,22 @@ func (o *op) judgeHeir() (refusal []byte) {
 		return resp.V3.AppendNull(nil)
 	}
 	return replyLostWatch
+}
+
+// markHeirsKeys spares the search a lookup for each watched key.
+func (o *op) markHeirsKeys() {
+	if own := o.heir.own; own != nil {
+		for _, w := range own.watches {
+			for _, k := range w.keys {
+				k.watchedBy = o.number
+			}
+		}
+	}
+	for _, key := range o.keys {
+		if k := o.machine.watchTable.keys[string(key)]; k != nil && k.watchedBy != o.number {
+			k.namedBy = o.number
+		}
+	}
 }
 
 // fateBy takes a list that has changed.
@@ -249,37 +348,39 @@ func (h *heirsClaim) fateBy(l *heldList, isNamed bool, strays int) heirsFate {
 	return stopped
 }
 
-// countStray is for the Settle of an heir. All watches of a label have one owner.
+// countStray is for the Settle of an heir.
 func (o *op) countStray(changes []machine.Mutation) []machine.Mutation {
 	if o.heir.strayOf == nil {
 		return changes
 	}
-	id := uint64(o.heir.Label)
+	id := o.heir.tally()
 	return o.machine.watchTable.hold(id, o.heir.strayOf.owner, WatchSource{}, o.number, nil).save(changes, id)
 }
 
-func (l *heldList) hasAny(keys map[*watchedKey]bool) bool {
+func (o *op) namesKeyOf(l *heldList) bool {
 	return slices.ContainsFunc(l.watches, func(w *heldWatch) bool {
-		return slices.ContainsFunc(w.keys, func(k *watchedKey) bool { return keys[k] })
+		return slices.ContainsFunc(w.keys, func(k *watchedKey) bool { return k.namedBy == o.number })
 	})
 }
 
-func (o *op) hasChanged(l *heldList, exempt map[*watchedKey]bool) bool {
-	m, hasChanged := o.machine, len(l.watches[0].keys) == 0
+// hasChanged overlooks the keys that the heir has watched again. It reads nothing of the state.
+func (o *op) hasChanged(l *heldList) bool {
+	m := o.machine
 	for _, w := range l.watches {
-		o.heir.work += workPerLookup * len(w.keys)
 		for i, k := range w.keys {
 			isWritten := max(k.changed, m.watchTable.flushed) > w.slot
-			hasChanged = hasChanged || !exempt[k] && (isWritten || o.passedWatchedDeadline(w, i) != 0)
+			if k.watchedBy != o.number && (isWritten || o.passedWatchedDeadline(w, i) != 0) {
+				return true
+			}
 		}
 	}
-	return hasChanged
+	return len(l.watches[0].keys) == 0
 }
 
 func (l *heldList) isLost() bool { return len(l.watches[len(l.watches)-1].keys) == 0 }
 
 // A loseOp marks a list as lost. Lost lists must not use up their user's account. So if that is half full,
-// all those of the label are replaced by one without keys, to which every heir is a stray.
+// all those of its family are replaced by one without keys, which no heir names.
 type loseOp struct {
 	inert
 	machine *Machine
@@ -300,14 +401,21 @@ func (o *loseOp) Order(slot wire.Slot) {
 	if table.accounts[first.owner] > MaxWatchBytes/2 {
 		source.Date = 0
 		o.released = table.release(o.id)
-		for l := range table.byLabel[source.Label] {
-			if l.isLost() {
-				o.released = append(o.released, table.release(l.id)...)
-			}
+		for _, l := range o.lostKin(first) {
+			source.isSilent = source.isSilent || l.watches[0].source.isSilent
+			o.released = append(o.released, table.release(l.id)...)
 		}
 		slices.SortFunc(o.released, func(a, b *heldWatch) int { return cmp.Compare(a.slot, b.slot) })
 	}
 	o.mark = table.hold(o.id, first.owner, source, slot, nil)
+}
+
+func (o *loseOp) lostKin(w *heldWatch) (lost []*heldList) {
+	heir := heirsClaim{WatchSource: WatchSource{Label: w.source.Label}, owner: w.owner, hasOwner: o.machine.Level() >= version.OwnedWatches}
+	for _, f := range heir.judges(&o.machine.families) {
+		lost = slices.AppendSeq(lost, listsIn(&f.lost))
+	}
+	return lost
 }
 
 func (o *loseOp) Settle(changes []machine.Mutation) []machine.Mutation {
@@ -315,23 +423,6 @@ func (o *loseOp) Settle(changes []machine.Mutation) []machine.Mutation {
 		return changes
 	}
 	return o.mark.save(o.machine.watchTable.free(changes, o.released), o.id)
-}
-
-func (t *watchTable) addLabel(l *heldList, label Label) {
-	if label == 0 {
-		return
-	}
-	if t.byLabel[label] == nil {
-		t.byLabel[label] = map[*heldList]struct{}{}
-	}
-	t.byLabel[label][l] = struct{}{}
-}
-
-func (t *watchTable) removeLabel(l *heldList) {
-	label := l.watches[0].source.Label
-	if delete(t.byLabel[label], l); len(t.byLabel[label]) == 0 {
-		delete(t.byLabel, label)
-	}
 }
 
 // saveSource deletes the record if the value is nil.
@@ -345,7 +436,9 @@ func (w *heldWatch) saveSource(changes []machine.Mutation, value []byte) []machi
 func loadSources(state machine.Scanner) map[uint64]WatchSource {
 	sources := map[uint64]WatchSource{}
 	scanRecords(state, recordSource, 0, func(slot uint64, value []byte) bool {
-		sources[slot] = parseSource(value)
+		source := parseSource(value)
+		source.isSilent = len(value) >= sourceSize
+		sources[slot] = source
 		return true
 	})
 	return sources

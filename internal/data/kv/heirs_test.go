@@ -19,7 +19,7 @@ const watchersNode wire.Incarnation = 7
 func (n *queueNode) watchFromHome(keys string) *WatchList {
 	list := NewWatchList(uint64(n.slot))
 	list.Expect()
-	command := list.From(WatchSource{n.Label(0, home), time.Second, watchersNode}, list.Watch(0, encode(n.t, "WATCH "+keys)))
+	command := list.From(WatchSource{Label: n.Label(0, home), Date: time.Second, Process: watchersNode}, list.Watch(0, encode(n.t, "WATCH "+keys)))
 	if !list.Confirm(words(keys), n.apply(command)) {
 		n.t.Fatalf("WATCH %.20s has failed", keys)
 	}
@@ -47,21 +47,21 @@ func TestAnHeirIsJudgedAlikeAfterARestart(t *testing.T) {
 				n.restart()
 			}
 		}
-		expect(WatchSource{label, 0, 0}, LastTry, "*2")
+		expect(WatchSource{Label: label}, LastTry, "*2")
 		if change == "expiry" {
 			n.now += 10
 		} else {
 			n.run(change)
 		}
-		expect(WatchSource{label, time.Second, 0}, SettledTry, "-TRYAGAIN")
-		expect(WatchSource{label, time.Second, 0}, LastTry, "-EXECABORT")
+		expect(WatchSource{Label: label, Date: time.Second}, SettledTry, "-TRYAGAIN")
+		expect(WatchSource{Label: label, Date: time.Second}, LastTry, "-EXECABORT")
 		n.apply(list.Lose())
-		expect(WatchSource{label, 0, 0}, SettledTry, "-EXECABORT")
-		expect(WatchSource{label, time.Second - 1, 0}, SettledTry, "*2")
-		expect(WatchSource{n.Label(1, home), 0, 0}, SettledTry, "*2")
-		expect(WatchSource{n.Label(0, home.Next()), 0, 0}, SettledTry, "*2")
+		expect(WatchSource{Label: label}, SettledTry, "-EXECABORT")
+		expect(WatchSource{Label: label, Date: time.Second - 1}, SettledTry, "*2")
+		expect(WatchSource{Label: n.Label(1, home)}, SettledTry, "*2")
+		expect(WatchSource{Label: n.Label(0, home.Next())}, SettledTry, "*2")
 		n.outliveWatches()
-		expect(WatchSource{label, 0, 0}, SettledTry, "*2")
+		expect(WatchSource{Label: label}, SettledTry, "*2")
 		scanRecords(n.state, recordSource, 0, func(slot uint64, _ []byte) bool {
 			t.Errorf("the label of %d is left", slot)
 			return false
@@ -77,7 +77,7 @@ func TestLostWatchesDoNotUseUpTheAccountAndStillStopTheirHeirs(t *testing.T) {
 	}
 	n.run("SET " + key + "0 v")
 	n.restart()
-	if got := n.inherit("n", WatchSource{n.Label(0, home), time.Second, 0}, EarlyTry); got != "-EXECABORT" {
+	if got := n.inherit("n", WatchSource{Label: n.Label(0, home), Date: time.Second}, EarlyTry); got != "-EXECABORT" {
 		t.Errorf("the first watch's heir got %s", got)
 	}
 }

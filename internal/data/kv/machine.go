@@ -156,6 +156,7 @@ type Machine struct {
 	largeHeaders largeHeaders
 	brake        expiry.Brake
 	forecasts    forecasts
+	families     families
 	turns        contention.Turns
 	userNames    userNames
 	queryDesks   sync.Pool
@@ -231,7 +232,7 @@ func (m *Machine) Reload() {
 	m.slotPages.drop()
 	m.loadRetries(m.loadTicks())
 	m.watches = loadWatches(m.state, m.horizon)
-	m.watchTable = loadWatchTable(m.state)
+	m.watchTable = loadWatchTable(m.state, &m.families)
 	m.pops = loadPops(m.state)
 	m.fences = loadFences(m.state)
 	m.suspended = loadSuspensions(m.state)
@@ -247,6 +248,7 @@ func (m *Machine) Reload() {
 	m.largeHeaders.clear()
 	m.orphans = orphanSearch{}
 	m.window.Load(m.state, m.windowRoom())
+	m.recallWatchedDeadlines()
 	m.stream = loadStream(m.state)
 	m.groups = loadGroups(m.state)
 	m.reloadNotices(m.stream.last)
@@ -296,6 +298,8 @@ func (p *parser) parse(command []byte) staged {
 		return p.parseWatchOp(command)
 	case form == formLabelled, form == formHeir:
 		return p.parseSourced(command)
+	case form == formKin && size > kinSize:
+		return p.parseKin(command)
 	case form == formNamedPop && size > numberSize:
 		return p.parseNamedPop(command)
 	case form == formLose && size == numberSize:

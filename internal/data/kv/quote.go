@@ -227,6 +227,9 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	if e.needsRehearsal {
 		e.addRehearsal()
 	}
+	if o.heir != nil {
+		e.Work += q.machine.families.searchWork(o.heir)
+	}
 	e.foreseeOverdueKeys()
 	q.findTurn()
 	if q.wantsAll || e.Work >= maxWork {

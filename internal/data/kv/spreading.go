@@ -88,7 +88,8 @@ func (o spreadOp) Settle(changes []machine.Mutation) []machine.Mutation {
 	}
 	if !m.window.IsOn() { // Every node still has every key.
 		for w := range m.watchTable.all() {
-			changes = m.noteDeadlines(changes, w)
+			m.noteDeadlines(w, share.IsSpread)
+			changes = w.saveDeadlines(changes)
 		}
 	}
 	m.window.Open(m.batch.slot, o.seed, m.StreamHash(), o.limit)

@@ -12,22 +12,45 @@ import (
 )
 
 // A watched key whose time has run out counts as changed. An EXEC does not name such keys, and an heir cannot even know
-// them, so neither has inputs for them (R34). The WATCH has, and notes their deadlines. Those hold until a key changes.
+// them, so neither has them loaded, nor has inputs for them (R34). The WATCH has, and notes their deadlines. Those hold until a key changes.
 
-// noteDeadlines is for a WATCH that has just run, or one that is held when spreading is switched on.
-func (m *Machine) noteDeadlines(changes []machine.Mutation, w *heldWatch) []machine.Mutation {
-	deadlines := make([]int64, len(w.keys))
-	var value []byte
+// noteDeadlines looks up some keys of a WATCH.
+func (m *Machine) noteDeadlines(w *heldWatch, isWanted func(key []byte) bool) {
 	for i, k := range w.keys {
-		if key := []byte(k.key); share.IsSpread(key) {
-			deadlines[i] = m.passedDeadline(key, gate.Hash(key), math.MaxInt64)
+		key := []byte(k.key)
+		if !isWanted(key) {
+			continue
 		}
-		value = binary.BigEndian.AppendUint64(value, uint64(deadlines[i]))
+		deadline := m.passedDeadline(key, gate.Hash(key), math.MaxInt64)
+		if w.deadlines == nil && deadline != 0 {
+			w.deadlines = make([]int64, len(w.keys))
+		}
+		if w.deadlines != nil {
+			w.deadlines[i] = deadline
+		}
 	}
-	if !slices.ContainsFunc(deadlines, func(deadline int64) bool { return deadline != 0 }) {
+}
+
+// recallWatchedDeadlines is for a machine that has been loaded. Only those of spread keys are saved.
+func (m *Machine) recallWatchedDeadlines() {
+	for w := range m.watchTable.all() {
+		m.noteDeadlines(w, func(key []byte) bool { return !m.isSpread(key) })
+	}
+}
+
+// saveDeadlines is for a WATCH that runs while spreading is on, or is held when that is switched on.
+func (w *heldWatch) saveDeadlines(changes []machine.Mutation) []machine.Mutation {
+	var value []byte
+	for i, deadline := range w.deadlines {
+		if !share.IsSpread([]byte(w.keys[i].key)) {
+			deadline = 0
+		}
+		w.savesDeadlines = w.savesDeadlines || deadline != 0
+		value = binary.BigEndian.AppendUint64(value, uint64(deadline))
+	}
+	if !w.savesDeadlines {
 		return changes
 	}
-	w.deadlines = deadlines
 	return append(changes, w.deadlinesRecord(value))
 }
 
@@ -48,11 +71,10 @@ func loadWatchedDeadlines(state machine.Scanner) map[uint64][]int64 {
 
 // passedWatchedDeadline is passedDeadline for the i-th key of a WATCH, which has not changed since.
 func (o *op) passedWatchedDeadline(w *heldWatch, i int) int64 {
-	key, now := []byte(w.keys[i].key), max(o.clock, o.guessedTime())
-	switch {
-	case !o.machine.isSpread(key):
-		return o.machine.passedDeadline(key, gate.Hash(key), now)
-	case w.deadlines == nil || w.deadlines[i] > now:
+	if w.deadlines == nil {
+		return 0
+	}
+	if now := max(o.clock, o.guessedTime()); now == 0 || w.deadlines[i] > now {
 		return 0
 	}
 	return w.deadlines[i]

@@ -47,7 +47,7 @@ type watchTable struct {
 	lists    map[uint64]*heldList
 	byAge    list.List // of *heldList, oldest first
 	accounts map[Owner]int
-	byLabel  map[Label]map[*heldList]struct{}
+	families *families
 
 	keys    map[string]*watchedKey
 	flushed wire.Slot
@@ -56,7 +56,10 @@ type watchTable struct {
 type heldList struct {
 	id      uint64
 	watches []*heldWatch // in log order, and never empty
+	keys    int          // in all of those
 	place   *list.Element
+
+	memberships []membership
 }
 
 // A heldWatch is one WATCH command.
@@ -68,8 +71,9 @@ type heldWatch struct {
 	keys   []*watchedKey
 	date   int64 // zero after a restart, so no result may depend on it
 
-	// deadlines has that of each spread key as of the WATCH, or is nil if none had one. So no later command need read the keys.
-	deadlines []int64
+	// deadlines has that of each key as of the WATCH, or is nil if none had one. So no later command need read the keys.
+	deadlines      []int64
+	savesDeadlines bool // those of its spread keys
 }
 
 type watchedKey struct {
@@ -81,11 +85,14 @@ type watchedKey struct {
 	holders      int
 	savedHolders int
 	changeSaved  bool
+
+	// The last heirs that have named the key, and that have watched it. They are scratch for judgeHeir.
+	namedBy, watchedBy number
 }
 
-func loadWatchTable(state machine.Scanner) *watchTable {
-	t := &watchTable{lists: map[uint64]*heldList{}, accounts: map[Owner]int{}, keys: map[string]*watchedKey{}}
-	t.byLabel = map[Label]map[*heldList]struct{}{}
+func loadWatchTable(state machine.Scanner, kin *families) *watchTable {
+	t := &watchTable{lists: map[uint64]*heldList{}, accounts: map[Owner]int{}, keys: map[string]*watchedKey{}, families: kin}
+	kin.clear()
 	sources, deadlines := loadSources(state), loadWatchedDeadlines(state)
 	scanRecords(state, recordWatchList, 0, func(slot uint64, value []byte) bool {
 		id := binary.BigEndian.Uint64(value)
@@ -97,7 +104,7 @@ func loadWatchTable(state machine.Scanner) *watchTable {
 			keys = append(keys, key)
 		}
 		w := t.hold(id, owner, sources[slot], wire.Slot(slot), keys)
-		w.deadlines = deadlines[slot]
+		w.deadlines, w.savesDeadlines = deadlines[slot]
 		for _, k := range w.keys {
 			k.savedHolders++
 		}
@@ -147,9 +154,10 @@ func (t *watchTable) hold(id uint64, owner Owner, source WatchSource, slot wire.
 		l = &heldList{id: id}
 		l.place = t.byAge.PushBack(l)
 		t.lists[id] = l
-		t.addLabel(l, source.Label)
 	}
 	l.watches = append(l.watches, w)
+	l.keys += len(keys)
+	t.families.note(l, w)
 	return w
 }
 
@@ -169,7 +177,7 @@ func (t *watchTable) release(id uint64) []*heldWatch {
 	}
 	delete(t.lists, id)
 	t.byAge.Remove(l.place)
-	t.removeLabel(l)
+	t.families.forget(l)
 	for _, w := range l.watches {
 		t.accounts[w.owner] -= w.cost
 	}
@@ -234,7 +242,7 @@ func (w *heldWatch) save(changes []machine.Mutation, id uint64) []machine.Mutati
 		k.savedHolders++
 		value = appendField(value, k.key)
 	}
-	changes = w.saveSource(changes, w.source.append(0)[1:])
+	changes = w.saveSource(changes, w.source.record())
 	return append(changes, machine.Mutation{Space: machine.Records, Key: w.recordKey(), Value: value})
 }
 
@@ -252,7 +260,7 @@ func (t *watchTable) saveChange(changes []machine.Mutation, key []byte, slot wir
 func (t *watchTable) free(changes []machine.Mutation, watches []*heldWatch) []machine.Mutation {
 	for _, w := range watches {
 		changes = append(w.saveSource(changes, nil), machine.Mutation{Space: machine.Records, Key: w.recordKey()})
-		if w.deadlines != nil {
+		if w.savesDeadlines {
 			changes = append(changes, w.deadlinesRecord(nil))
 		}
 		for _, k := range w.keys {

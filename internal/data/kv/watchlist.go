@@ -155,8 +155,9 @@ func (o *watchOp) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.held == nil {
 		return changes
 	}
+	o.machine.noteDeadlines(o.held, func([]byte) bool { return true })
 	if o.machine.window.IsOn() {
-		changes = o.machine.noteDeadlines(changes, o.held)
+		changes = o.held.saveDeadlines(changes)
 	}
 	return o.held.save(changes, o.id)
 }

@@ -95,6 +95,9 @@ const LogCopies = Grown
 // Repaired is the level of release 0.12. Each of its corrections has a name.
 const Repaired wire.Level = 5
 
+// OwnedWatches holds a lost watch against its own user alone, and strictly against a library that reconnects in silence.
+const OwnedWatches = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 

@@ -11,6 +11,8 @@ func init() {
 		judged   = "kv.TestAnHeirIsJudgedAlikeAfterARestart"
 		strays   = "kv.TestOnlyAFewTransactionsOnOtherKeysAreStopped"
 		flood    = "kv.TestLostWatchesDoNotUseUpTheAccountAndStillStopTheirHeirs"
+		apart    = "kv.TestAUserWithAnothersLabelTouchesNoneOfItsWatches"
+		forged   = "server.TestAForgedLabelConcernsNoOtherUser"
 		keptTime = "server.TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction"
 	)
 	for _, m := range []struct {
@@ -42,6 +44,14 @@ func init() {
 		{"a_contested_EXEC_keeps_its_watch", waits, patch{"kv.guardedOp.Settle", ` && !o.isContested()`, ``}},
 		{"lost_watches_are_merged", flood, patch{"kv.loseOp.Order", `table.accounts[first.owner] > MaxWatchBytes/2`, `false`}},
 		{"merged_watches_count_as_changed", flood, patch{"kv.op.hasChanged", `len(l.watches[0].keys) == 0`, `false`}},
+		{"the_oldest_watch_is_blamed", "kv.TestUsersWhoShareALabelDoNotForkTheNodes", patch{"kv.op.judgeHeir", ` && first.slot < cause.slot`, ``}},
+		{"an_heir_has_only_its_own_users_watches", apart, patch{"kv.heirsClaim.judges", `case !h.hasOwner:`, `case true:`}},
+		{"each_user_has_its_own_strays", apart, patch{"kv.heirsClaim.tally", `!h.hasOwner`, `true`}},
+		{"only_a_users_own_watches_merge", apart, patch{"kv.loseOp.lostKin", `>= version.OwnedWatches`, `> version.Build.Newest`}},
+		{"a_node_says_whose_an_heir_is", forged, patch{"server.conn.withKin", `WithKin(command, p.owner`, `WithKin(command, 0`}},
+		{"a_forged_label_is_refused", forged, patch{"server.conn.statesLabelOfAnother", `Unmap().Is6()`, `Is4In6()`}},
+		{"deadlines_are_recalled", judged, patch{"kv.Machine.Reload", `m.recallWatchedDeadlines()`, ``}},
+		{"the_search_is_estimated", "kv.TestAFirstExecsSearchIsInItsEstimateAndReadsNoKey", patch{"kv.quote.Estimate", `o.heir != nil`, `false`}},
 		{"labels_need_the_level", "kv.TestNoWatchHasALabelBelowItsFeatureLevel", patch{"kv.Machine.Label", `m.Level() < version.LostWatches`, `version.LostWatches == 0`}},
 		{"a_watched_token_is_marked", resent + "/node", patch{"redisconn.guardOf", `return Unwatched, errPlainToken`, `return Watched, nil`}},
 		{"a_refused_copy_is_not_null", "server.TestAWatchedExecThatIsSentAgainNeverRunsUnwatched", patch{"server.pending.isRefusedWatchedExec", `!p.once && `, ``}},
