@@ -10,9 +10,7 @@ const (
 	// A line gives up this much at once, so that the cache misses of a dozen entries can overlap.
 	minDismissal = 1 << 10
 
-	// A sweep is the work done under one lock. In up to half of its steps a referenced
-	// entry gets a second chance; after that any unpinned entry will do, or a
-	// table in which everything is being read could not keep its limit.
+	// A sweep is the work done under one lock. See Table.chances.
 	sweepSteps = 256
 	sweepBytes = 4 << 10
 
@@ -46,7 +44,7 @@ func (t *Table) evict(want int, slack int64) (freedAll bool) {
 		s := t.shardOf(rand.Uint64())
 		s.prefetchVictims(t.probationSize())
 		s.mu.Lock()
-		freed := s.evict(min(want, sweepBytes), t.probationSize(), &t.pins, &t.score)
+		freed := s.evict(min(want, sweepBytes), t.probationSize(), t.chances(), &t.pins, &t.score)
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
@@ -61,8 +59,17 @@ func (t *Table) evict(want int, slack int64) (freedAll bool) {
 
 func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize - t.room() }
 
+// chances is how many referenced entries a sweep may spare, before any unpinned one will do. It is none once
+// the table is over its limit by more than the evictor's slack. So no pattern of reads can keep it there.
+func (t *Table) chances() int {
+	if t.excess() > t.slack() {
+		return 0
+	}
+	return sweepSteps / 2
+}
+
 // evict returns the bytes evicted.
-func (s *shard) evict(want, lineSize int, pins *pins, score *score) int {
+func (s *shard) evict(want, lineSize, chances int, pins *pins, score *score) int {
 	if freed := s.judge(pins, score); freed > 0 {
 		return freed
 	}
@@ -76,23 +83,23 @@ func (s *shard) evict(want, lineSize int, pins *pins, score *score) int {
 	if freed := s.dismiss(&p.fetched, together, lineSize+borrowed, pins, score); freed > 0 {
 		return freed
 	}
-	return s.sweep(want, pins)
+	return s.sweep(want, chances, pins)
 }
 
 // sweep moves the hand until it has evicted want bytes or run out of steps, and
 // returns the bytes evicted.
-func (s *shard) sweep(want int, pins *pins) (freed int) {
-	for step, spared := 0, 0; step < sweepSteps && freed < want && s.entries > 0; step++ {
+func (s *shard) sweep(want, chances int, pins *pins) (freed int) {
+	for step := 0; step < sweepSteps && freed < want && s.entries > 0; step++ {
 		at := s.advance(&s.hand)
 		r := s.record(at)
 		switch h := r.header(); {
-		case h.has(flagPiece):
+		case h.has(flagPiece): // a hole
 		case pins.holds(h.generation()) && h.has(flagReferenced):
 			r.clear(flagReferenced)
 		case pins.holds(h.generation()):
 			s.obstruction += 2
-		case h.has(flagReferenced) && spared < sweepSteps/2:
-			spared++
+		case h.has(flagReferenced) && chances > 0:
+			chances--
 			r.clear(flagReferenced | generationBits)
 		default:
 			s.obstruction--
@@ -121,7 +128,7 @@ func (t *Table) IsObstructed() bool {
 // read. The shard must not be empty.
 func (s *shard) advance(h *hand) address {
 	for h.i >= s.slabs[h.class].count {
-		*h = hand{class: (h.class + 1) % len(s.slabs)}
+		*h = hand{class: (h.class + 1) % len(classSizes)}
 	}
 	h.i++
 	return s.slabs[h.class].address(h.i - 1)

@@ -32,7 +32,8 @@ const (
 	sizeMask   = 1<<sizeBits - 1
 
 	pieceKeySize = 8
-	pieceSize    = pageSize/8 - headerSize - pieceKeySize // eight fill a page
+	pieceRecord  = pageSize / 8
+	pieceSize    = pieceRecord - headerSize - pieceKeySize
 	piecesSize   = 12
 )
 

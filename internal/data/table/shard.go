@@ -12,7 +12,7 @@ import (
 type shard struct {
 	mu seqlock
 	index
-	slabs       []slab // by class; nil until the first write
+	slabs       []slab // see newSlabs; nil until the first write
 	entries     int    // records that are not pieces
 	gains       int    // how often a put has given a key a value, less how often one has taken that away
 	serial      uint64 // of the next piece
@@ -167,7 +167,12 @@ func (s *shard) store(f fingerprint, d *draft) error {
 	return nil
 }
 
-func (s *shard) slabFor(h header) *slab { return &s.slabs[classOf(h.size())] }
+func (s *shard) slabFor(h header) *slab {
+	if h.has(flagPiece) {
+		return &s.slabs[len(classSizes)]
+	}
+	return &s.slabs[classOf(h.size())]
+}
 
 func (s *shard) add(f fingerprint, d *draft) error {
 	slab := s.slabFor(d.header())

@@ -52,9 +52,10 @@ const (
 	recordsPerHole = 64 // at least, so that holes keep no page from an emptied slab
 )
 
+// newSlabs returns one for each class of entries, and a last one for pieces, which no hand passes.
 func newSlabs() []slab {
-	slabs := make([]slab, len(classSizes))
-	for i, size := range classSizes {
+	slabs := make([]slab, len(classSizes)+1)
+	for i, size := range append(slices.Clone(classSizes), pieceRecord) {
 		slabs[i] = slab{size: size, perPage: pageSize / size}
 	}
 	return slabs
