@@ -402,6 +402,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Users, security and overload
 
+- [Large values that were read often were never evicted](often-read-large-values-are-never-evicted.md)
+- [A small node loaded the large nodes' whole window](small-node-loads-the-whole-window.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A user confined to one prefix could tell when another's key was written](collision-shows-writes.md)
 - [One user's watches forked the nodes](one-users-watches-fork-the-nodes.md)

@@ -247,7 +247,7 @@ func (m *Machine) Reload() {
 	m.scripts.clock.agenda.Forget()
 	m.largeHeaders.clear()
 	m.orphans = orphanSearch{}
-	m.window.Load(m.state, m.windowRoom())
+	m.loadWindow()
 	m.recallWatchedDeadlines()
 	m.stream = loadStream(m.state)
 	m.groups = loadGroups(m.state)

@@ -131,3 +131,24 @@ func TestADamagedIndexAppliesNoWriteTwice(t *testing.T) {
 	}()
 	t.Errorf("a repeat got %q", n.as(1, "ONCE 0 INCR k"))
 }
+
+func TestARestartWithLessMemoryKnowsAllOfTheWindow(t *testing.T) {
+	tool.SkipIfShort(t)
+	const values = 48
+	n := newSpreadNode(t, 0)
+	n.log(n.nextTick())
+	for i := range values {
+		n.do(fmt.Sprint("SET k", i, " ", strings.Repeat("v", MaxValueSize)))
+	}
+	inFlight := n.prepare("APPEND small a")
+	n.do("SET small b")
+	for i := range values / 2 {
+		n.do(fmt.Sprint("SET l", i, " ", strings.Repeat("v", MaxValueSize)))
+	}
+	scratch := &scratchFiles{dir: t.TempDir()}
+	n.tokenRoom = TokenRoom{Memory: firstTokenMemory, Scratch: scratch.create}
+	if n.Reload(); n.WindowBytes() > 4*minWindowHalf {
+		t.Errorf("the window takes %d bytes", n.WindowBytes())
+	}
+	n.want(n.log(inFlight), ":2")
+}

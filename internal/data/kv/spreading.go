@@ -30,8 +30,16 @@ const (
 	windowReserve = 24 << 20 // Without it, the smallest node would pass its bound on memory.
 )
 
-func (m *Machine) windowRoom() int {
-	return int(min(max((m.ticks.memory-windowReserve)/4, minWindowHalf), maxWindowHalf))
+func windowHalfFor(tokenMemory int64) int {
+	return int(min(max((tokenMemory-windowReserve)/4, minWindowHalf), maxWindowHalf))
+}
+
+func (m *Machine) windowRoom() int { return windowHalfFor(m.ticks.memory) }
+
+// loadWindow gives a half what it would have if this node were the smallest, and what the slot that fills it may add.
+func (m *Machine) loadWindow() {
+	m.window.Room = window.Room{Half: windowHalfFor(m.tokenRoom.Memory) + inputsPerTry, Scratch: m.tokenRoom.Scratch}
+	m.window.Load(m.state, m.windowRoom())
 }
 
 // SpreadCommand returns the command that switches spreading on. The caller draws the seed at random. If spreading

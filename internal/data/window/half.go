@@ -2,11 +2,13 @@ package window
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/flat"
@@ -50,13 +52,28 @@ type half struct {
 	bulky  map[string][]byte             // Its records never change.
 
 	spareBlocks [][]byte
+
+	spill       *spill // has what came before all that
+	spilled     int    // the size then
+	unspillable int    // what it held when the disk last refused it
+}
+
+// held is about how much of its size is in memory.
+func (h *half) held() int { return h.size - h.spilled }
+
+// drop frees what the garbage collector would not. A nil half has none of that.
+func (h *half) drop() {
+	if h != nil {
+		h.spill.close()
+	}
 }
 
 // successor returns an empty half with the memory of one that is dropped, if it will probably reach about the same size.
 // To grow each half anew would rehash every key twice, and leave 250 bytes of garbage for each write.
 func (h *half) successor(likelySize int) *half {
+	h.drop()
 	next := new(half)
-	if h.size > 2*likelySize {
+	if h.held() > 2*likelySize {
 		return next
 	}
 	next.index, next.marks = h.index, h.marks[:0]
@@ -68,7 +85,7 @@ func (h *half) successor(likelySize int) *half {
 }
 
 // memory is about what the half keeps alive.
-func (h *half) memory() int { return h.size + len(h.spareBlocks)<<blockBits }
+func (h *half) memory() int { return h.held() + len(h.spareBlocks)<<blockBits + h.spill.memory() }
 
 func (h *half) nextBlock() []byte {
 	last := len(h.spareBlocks) - 1
@@ -112,21 +129,49 @@ func (h *half) keyAt(place int) []byte {
 	return key
 }
 
-// find compares whole keys, since a client can make two with one hash.
-func (h *half) find(key []byte, hash uint64) (record []byte, found bool) {
+// placeOf returns that of a key's last entry in memory, or zero. It compares whole keys, since a client can make two with one hash.
+func (h *half) placeOf(key []byte, hash uint64) int {
 	place := h.indexOf(hash).Get(hash)
 	if place != 0 && !bytes.Equal(h.keyAt(place), key) {
 		place = h.twins[string(key)]
 	}
-	if place == 0 {
+	return place
+}
+
+func (h *half) find(key []byte, hash uint64) (record []byte, found bool) {
+	var entry []byte
+	if place := h.placeOf(key, hash); place != 0 {
+		entry = h.at(place)
+	} else if entry, found = h.spill.get(kindEntry, key); !found {
 		return nil, false
 	}
-	entry := h.at(place)
 	if entry[0] == tagBulky {
-		return h.bulky[string(key)], true
+		record, _ = h.bulkyOf(key)
+		return record, true
 	}
 	_, record, _ = cutEntry(entry)
 	return record, true
+}
+
+func (h *half) bulkyOf(key []byte) (record []byte, found bool) {
+	if record, found = h.bulky[string(key)]; found {
+		return record, true
+	}
+	return h.spill.get(kindBulky, key)
+}
+
+// lastEntries visits the last entry of each key in memory.
+func (h *half) lastEntries(yield func(key, entry []byte) bool) {
+	for i, block := range h.blocks {
+		for at := 0; at < len(block); {
+			key, _, rest := cutEntry(block[at:])
+			end := len(block) - len(rest)
+			if h.placeOf(key, gate.Hash(key)) == (i+1)<<blockBits|at && !yield(key, block[at:end]) {
+				return
+			}
+			at = end
+		}
+	}
 }
 
 // add copies an entry.
@@ -156,7 +201,10 @@ func (h *half) setBulky(key, record []byte) string {
 		h.bulky = map[string][]byte{}
 	}
 	name := string(key)
-	old, found := h.bulky[name]
+	old, found := h.bulkyOf(key)
+	if _, isHeld := h.bulky[name]; found && !isHeld {
+		h.spilled -= len(old) + costOfBulky + len(key)
+	}
 	if h.size += len(record) - len(old); !found {
 		h.size += costOfBulky + len(key)
 	}
@@ -167,4 +215,14 @@ func (h *half) setBulky(key, record []byte) string {
 func (h *half) mark(slot wire.Slot, digest uint64) {
 	h.size += costOfMark
 	h.marks = append(h.marks, Mark{slot, uint32(digest)})
+}
+
+func (h *half) hasMark(mark Mark) bool {
+	if len(h.marks) == 0 || mark.Slot < h.marks[0].Slot {
+		return h.spill.hasMark(mark)
+	}
+	if h.lastFound >= len(h.marks) || h.marks[h.lastFound].Slot != mark.Slot {
+		h.lastFound, _ = slices.BinarySearchFunc(h.marks, mark.Slot, func(m Mark, slot wire.Slot) int { return cmp.Compare(m.Slot, slot) })
+	}
+	return h.lastFound < len(h.marks) && h.marks[h.lastFound] == mark
 }

@@ -70,6 +70,8 @@ func Saved(state machine.Scanner) share.Spreading { return loadHeader(state).Spr
 
 // Load replaces the window with the one that a state has saved. room is as for Seal.
 func (w *Window) Load(state machine.Scanner, room int) {
+	w.older.drop()
+	w.newer.drop()
 	w.header, w.older, w.newer = loadHeader(state), nil, nil
 	w.open, w.openBulky, w.isRestated, w.dropsFrom = nil, nil, false, 0
 	if !w.Spreading.IsOn() {
@@ -77,24 +79,24 @@ func (w *Window) Load(state machine.Scanner, room int) {
 		return
 	}
 	w.hints = new(hints)
-	w.older = w.loadHalf(state, w.Number-1)
-	w.newer = w.loadHalf(state, w.Number)
-	last := w.newer.marks
-	if len(last) == 0 {
-		last = w.older.marks
-	}
-	w.publish(last[len(last)-1].Slot, room)
+	var last wire.Slot
+	w.older = w.loadHalf(state, w.Number-1, &last)
+	w.newer = w.loadHalf(state, w.Number, &last)
+	w.publish(last, room)
 }
 
-func (w *Window) loadHalf(state machine.Scanner, number uint64) *half {
+// loadHalf moves last on to the half's last slot, if it has any.
+func (w *Window) loadHalf(state machine.Scanner, number uint64, last *wire.Slot) *half {
 	h := new(half)
 	state.Scan(machine.Records, appendPrefix(nil, number), appendPrefix(nil, number+1), func(name, value []byte) bool {
+		defer h.fit(w.Room)
 		if name[prefixSize] == byKey {
 			h.setBulky(name[prefixSize+1:], value)
 			return true
 		}
 		w.digest = binary.BigEndian.Uint64(value)
-		h.mark(wire.Slot(binary.BigEndian.Uint64(name[prefixSize+1:])), w.digest)
+		*last = wire.Slot(binary.BigEndian.Uint64(name[prefixSize+1:]))
+		h.mark(*last, w.digest)
 		for entries := value[8:]; len(entries) > 0; {
 			key, _, rest := cutEntry(entries)
 			h.add(entries[:len(entries)-len(rest)], gate.Hash(key))

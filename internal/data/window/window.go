@@ -16,12 +16,12 @@
 //	window.go   the rules
 //	half.go     one half in memory
 //	saved.go    the records on disk
+//	spill.go    what a node has no memory for
 //	view.go     what an origin may know
 package window
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -42,6 +42,8 @@ type Mark struct {
 
 // A Window belongs to the applier, except for View. The zero Window is off.
 type Window struct {
+	Room Room
+
 	header
 	older, newer *half // nil while it is off
 	digest       uint64
@@ -95,6 +97,8 @@ func (w *Window) Flush(slot wire.Slot) {
 func (w *Window) restart(slot wire.Slot) {
 	w.Start, w.Boundary = uint64(slot), uint64(slot)
 	w.Number += 2
+	w.older.drop()
+	w.newer.drop()
 	w.older, w.newer = new(half), new(half)
 	w.open, w.openBulky, w.isRestated = w.open[:0], nil, true
 }
@@ -108,16 +112,7 @@ func (w *Window) Find(key []byte, hash uint64) (record []byte, isKnown bool) {
 }
 
 // Covers reports whether the window has every change since a mark.
-func (w *Window) Covers(mark Mark) bool {
-	h := w.newer
-	if len(h.marks) == 0 || mark.Slot < h.marks[0].Slot {
-		h = w.older
-	}
-	if h.lastFound >= len(h.marks) || h.marks[h.lastFound].Slot != mark.Slot {
-		h.lastFound, _ = slices.BinarySearchFunc(h.marks, mark.Slot, func(m Mark, slot wire.Slot) int { return cmp.Compare(m.Slot, slot) })
-	}
-	return h.lastFound < len(h.marks) && h.marks[h.lastFound] == mark
-}
+func (w *Window) Covers(mark Mark) bool { return w.newer.hasMark(mark) || w.older.hasMark(mark) }
 
 // WarmIndex starts to fetch what a Put of some keys touches first, and a Find of some others.
 func (w *Window) WarmIndex(written, read []uint64) {
@@ -175,8 +170,9 @@ func (w *Window) Seal(changes []machine.Mutation, slot wire.Slot, room int, buff
 		w.dropsFrom, w.isRestated = cmp.Or(w.dropsFrom, w.Number-1), true
 		w.Start, w.Boundary = w.Boundary, uint64(slot)
 		w.Number++
-		w.older, w.newer = w.newer, w.older.successor(w.newer.size)
+		w.older, w.newer = w.newer, w.older.successor(w.newer.held())
 	}
+	w.newer.fit(w.Room)
 	w.publish(slot, room)
 	return w.saveHeader(changes)
 }

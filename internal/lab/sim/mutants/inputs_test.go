@@ -25,7 +25,7 @@ func init() {
 		{"the_window_comes_first", "sim.TestInputSeeds", wrongAnswer, patch{"kv.Machine.findSpread", `hash); isKnown {`, `hash); isKnown && m.inputs.find(key) == nil {`}},
 		{"every_change_joins", differs, unitTest, patch{"kv.op.change", `o.machine.isSpread(ch.key)`, `o.machine.isSpread(ch.key) && ch.record != nil`}},
 		{"the_older_half_counts", "kv.TestAnInputIsIgnoredOnceItsKeyHasChanged", unitTest, patch{"window.Window.Find", `hash); !isKnown {`, `hash); !isKnown && hash == 0 {`}},
-		{"whole_keys_are_compared", differs, unitTest, patch{"window.half.find", `!bytes.Equal(h.keyAt(place), key)`, `false`}},
+		{"whole_keys_are_compared", differs, unitTest, patch{"window.half.placeOf", `!bytes.Equal(h.keyAt(place), key)`, `false`}},
 		{"twins_are_kept", differs, unitTest, patch{"window.half.add", `old != 0 && `, `old < 0 && `}},
 		{"a_flush_empties_it", differs, unitTest, patch{"kv.flushAll", `o.machine.window.Flush(o.machine.batch.slot)`, ``}},
 		{"it_is_whole_only_until_a_half_is_dropped", differs, unitTest, patch{"window.Window.Flush", `w.Number + 1`, `w.Number + 2`}},
@@ -38,7 +38,7 @@ func init() {
 
 		// The applier.
 		{"an_old_mark_is_void", "sim.TestInputSeeds", wrongAnswer, patch{"kv.Machine.takeInputs", `!m.window.Covers(o.envelope.mark)`, `false`}},
-		{"another_logs_mark_is_void", forked, unitTest, patch{"window.Window.Covers", `h.marks[h.lastFound] == mark`, `h.marks[h.lastFound].Slot == mark.Slot`}},
+		{"another_logs_mark_is_void", forked, unitTest, patch{"window.half.hasMark", `h.marks[h.lastFound] == mark`, `h.marks[h.lastFound].Slot == mark.Slot`}},
 		{"the_digest_covers_the_past", forked, unitTest, patch{"window.Window.Seal", `w.digest^uint64(slot)`, `uint64(slot)`}},
 		{"the_digest_covers_what_came_before_the_switch", forked, unitTest, patch{"kv.spreadOp.Settle", `m.StreamHash()`, `0`}},
 		{"a_lack_defers", "kv.TestAKeyThatCannotBeReadIsNotTakenForAbsent", unitTest, patch{"kv.op.deferralBeforeRun", `!follows && o.lacksInputs()`, `false`}},
