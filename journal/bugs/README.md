@@ -409,6 +409,7 @@ No system can avoid these. Each has a test of its bound.
 - [One user's watches forked the nodes](one-users-watches-fork-the-nodes.md)
 - [A user who could only read aborted another user's transactions](reader-aborts-another-users-transactions.md)
 - [One user's open watches made its new connections stop all writes](open-watches-make-first-execs-stop-all-writes.md)
+- [Waits on many keys, or on one key many times, stopped all writes](wide-waits-stop-all-writes.md)
 - [A user with a crafted key could stall other users' writes for seconds](collision-stalls-writes.md)
 - [Every user of the machine could read the data, if the data folder existed with mode 0755](data-files-readable-by-others.md)
 - [A peer kept all access after its authority was dropped](dropped-authority-keeps-its-peer.md)

@@ -84,6 +84,7 @@ type pending struct {
 	shapes      kv.Shapes      // of its reply
 	steps       int            // of a transaction under ONCE
 	pop         *blockedPop    // nil unless it may take several attempts
+	awaited     [][]byte       // the keys of an AWAITKEYS
 	claim       *putback.Claim // nil unless it is a pop whose elements may be put back
 	contestedAt time.Time      // see retryContested
 	nonce       []byte         // of such a pop
@@ -220,6 +221,9 @@ func (c *conn) keep(r *request) *pending {
 		p.copyArgs(r.args)
 		p.user = c.user
 		p.size += goroutineSize
+		if p.is(kv.Await) {
+			p.keepAwait()
+		}
 	case p.is(kv.KeyspaceRead):
 		p.copyArgs(r.args) // for scanAtPeer
 		p.scan, p.err = kv.ParseScan(r.args)

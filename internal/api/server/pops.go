@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/blocking"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
@@ -23,6 +24,10 @@ import (
 // number their own attempts, and wait between them with AWAITKEYS.
 
 var errCannotWait = fmt.Errorf("%w: this node is cut off from the log, and would not hear of new elements", machine.ErrTryAgain)
+
+var errNoRoomToWait = fmt.Errorf("%w: this node has no memory to spare for a wait on so many keys", machine.ErrTryAgain)
+
+var errTooManyAwaited = fmt.Errorf("ERR a wait may name at most %d keys: split it", kv.MaxWrittenKeys)
 
 var errMayNotPop = errors.New("NOPERM only a user who may write these keys may wait in line for their elements")
 
@@ -41,16 +46,39 @@ type blockedPop struct {
 
 // keepPop follows keep, for a write.
 func (c *conn) keepPop(p *pending, r *request) {
-	if _, blocks := blocking.Parse(r.args); !blocks || p.once {
+	if pop, blocks := blocking.Parse(r.args); !blocks || p.once || len(pop.Keys) > kv.MaxWrittenKeys { // The last is refused.
 		return
 	}
 	p.copyArgs(r.args)
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
+	pop.Keys = p.payForPlaces(pop.Keys, pop.Kind)
 	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)}, writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
+}
+
+// keepAwait is keepPop for an AWAITKEYS, whose arguments have been copied.
+func (p *pending) keepAwait() {
+	last := len(p.args) - 1
+	if last-1 > kv.MaxWrittenKeys {
+		p.err = errTooManyAwaited
+		return
+	}
+	round, _ := blocking.ParseRound(p.args[last])
+	p.awaited = p.payForPlaces(p.args[1:last], round.Kind)
+}
+
+// payForPlaces charges a command for what the room would keep, and returns the keys to wait for.
+func (p *pending) payForPlaces(keys [][]byte, kind blocking.Kind) [][]byte {
+	keys = blocking.Distinct(keys)
+	if size := blocking.Memory(keys, kind); size <= allowance || p.conn.share.buffered.hasRoom(p.size+size) {
+		p.size += size
+	} else {
+		p.refusal = errNoRoomToWait
+	}
+	return keys
 }
 
 // awaitPop keeps the receiver from taking the commands behind an untagged pop, as Redis does. They would
@@ -171,9 +199,8 @@ func (c *conn) attemptAgain(p *pending) {
 
 // awaitKeys is "AWAITKEYS key… round". It replies 1 once this node sees an element that is kept for no other waiter, or else 0.
 func (p *pending) awaitKeys() (reply []byte, failure error) {
-	last := len(p.args) - 1
-	keys := p.args[1:last]
-	round, err := blocking.ParseRound(p.args[last])
+	keys := p.awaited
+	round, err := blocking.ParseRound(p.args[len(p.args)-1])
 	if err == nil && round.Name != "" && !p.mayPop(keys) {
 		err = errMayNotPop
 	}
@@ -234,7 +261,7 @@ func (p *pending) awaitElements(ctx context.Context, w *blocking.Waiter, keys []
 			if err != nil {
 				return false, fmt.Errorf("%w: %w", machine.ErrTryAgain, err)
 			}
-			room.Note(key, kind, size)
+			room.Recheck(key, kind, size)
 		}
 		select {
 		case <-call:

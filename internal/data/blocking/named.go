@@ -15,8 +15,8 @@ const (
 	maxNameSize = 64
 
 	// Between its rounds a waiter is charged to no connection. So all such waiters together may keep only this much.
-	maxAwayBytes  = 16 << 20
-	placeOverhead = 512
+	maxAwayBytes = 16 << 20
+	waiterSize   = 256 // beside its places
 )
 
 // A Round is the last argument of AWAITKEYS: "timeout", or "timeout:kind:untried:name".
@@ -63,17 +63,22 @@ type remote struct {
 }
 
 // BeginRound finds or adds the waiter with a name. EndRound must follow.
+//
+// A round's connection pays for the round's keys. So it replaces a waiter whose keys have another size.
 func (r *Room) BeginRound(keys [][]byte, round Round) *Waiter {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	bytes := Memory(keys, round.Kind)
+	r.lock()
+	defer r.unlock()
 	w := r.named[round.Name]
+	for ; w != nil && w.bytes != bytes; w = r.named[round.Name] {
+		r.remove(w)
+	}
 	if w == nil {
-		w = r.add(keys, round.Kind)
-		w.name = round.Name
-		for _, key := range keys {
-			w.bytes += placeOverhead + len(key)
-		}
+		w = r.add()
+		w.remote = remote{name: round.Name, bytes: bytes, rounds: 1}
 		r.named[w.name] = w
+		r.enqueue(w, keys, round.Kind)
+		return w
 	}
 	r.endAbsence(w)
 	w.rounds++
@@ -86,13 +91,13 @@ func (r *Room) BeginRound(keys [][]byte, round Round) *Waiter {
 
 // EndRound keeps a waiter's place, and its turn if it has one, for turnTime.
 func (r *Room) EndRound(w *Waiter, wasCalled bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.lock()
+	defer r.unlock()
 	w.rounds--
 	w.wasTold = wasCalled
 	switch {
 	case w.hasLeft, w.rounds > 0:
-	case r.awayBytes+w.bytes > maxAwayBytes:
+	case r.awayBytes+waiterSize+w.bytes > maxAwayBytes:
 		r.remove(w)
 	default:
 		r.beginAbsence(w)
@@ -100,11 +105,11 @@ func (r *Room) EndRound(w *Waiter, wasCalled bool) {
 }
 
 func (r *Room) beginAbsence(w *Waiter) {
-	r.awayBytes += w.bytes
+	r.awayBytes += waiterSize + w.bytes
 	var timer *time.Timer
 	timer = time.AfterFunc(cmp.Or(r.TurnTime, turnTime), func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+		r.lock()
+		defer r.unlock()
 		if w.absence == timer {
 			r.remove(w)
 		}
@@ -116,14 +121,14 @@ func (r *Room) endAbsence(w *Waiter) {
 	if w.absence != nil {
 		w.absence.Stop()
 		w.absence = nil
-		r.awayBytes -= w.bytes
+		r.awayBytes -= waiterSize + w.bytes
 	}
 }
 
 // Dismiss is Leave for the waiter with a name, if there is one.
 func (r *Room) Dismiss(name string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.lock()
+	defer r.unlock()
 	if w := r.named[name]; w != nil {
 		r.remove(w)
 	}

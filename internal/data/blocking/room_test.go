@@ -2,6 +2,8 @@ package blocking
 
 import (
 	"bytes"
+	"fmt"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +24,7 @@ func play(t *testing.T, story func(*scene)) {
 		for _, w := range s.waiters {
 			s.Leave(w)
 		}
-		if s.Len()+len(s.lines)+len(s.named)+s.awayBytes != 0 {
+		if s.Len()+len(s.lines)+len(s.named)+len(s.overdue)+s.awayBytes != 0 {
 			t.Errorf("%d waiters, %d lines, %d names and %d bytes are left", s.Len(), len(s.lines), len(s.named), s.awayBytes)
 		}
 	})
@@ -111,5 +113,77 @@ func TestANamedWaiterKeepsItsPlaceUntilItStaysAway(t *testing.T) {
 		time.Sleep(turnTime)
 		s.waiters = s.waiters[1:]
 		s.expect("a", 1, 1)
+	})
+}
+
+func TestAWaiterThatAnotherLineHasPassedKeepsItsPlaceThere(t *testing.T) {
+	play(t, func(s *scene) {
+		s.join(3)
+		s.expect("a", 1, 1)
+		s.expect("b", 1, 2)
+		s.Return(s.waiters[1])
+		s.Return(s.waiters[0])
+		s.expect("a", 0, 0)
+		s.expect("b", 1, 1)
+	})
+}
+
+// The door stands for a crowd of waiters that want the lock.
+func TestTheApplierWaitsForNoCrowdAndCallsOnlyAFew(t *testing.T) {
+	play(t, func(s *scene) {
+		const crowd = 100 * stride
+		s.join(crowd)
+		s.door.Lock()
+		s.Note([]byte("b"), List, crowd)
+		if !s.waiters[0].isCalled || s.waiters[stride].isCalled {
+			s.t.Errorf("the applier has not called just the first %d waiters", stride)
+		}
+		s.door.Unlock()
+		s.expect("a", 0, crowd)
+	})
+}
+
+func TestTheApplierGetsInWhileAWideWaiterComesOrGoes(t *testing.T) {
+	wide := make([][]byte, 100_000)
+	for i := range wide {
+		wide[i] = fmt.Append(nil, i)
+	}
+	var r Room
+	var w *Waiter
+	getsIn := func(work func()) (isIn bool) {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			work()
+		}()
+		for ; ; runtime.Gosched() {
+			select {
+			case <-done:
+				return isIn
+			default:
+			}
+			r.mu.Lock()
+			isIn = isIn || len(r.lines)%len(wide) != 0
+			r.mu.Unlock()
+		}
+	}
+	var cameIn, wentIn bool
+	for try := 0; try < 50 && (!cameIn || !wentIn); try++ { // A busy machine may not run the applier meanwhile.
+		cameIn = getsIn(func() { w = r.Join(wide, List) }) || cameIn
+		wentIn = getsIn(func() { r.Leave(w) }) || wentIn
+	}
+	if !cameIn || !wentIn {
+		t.Errorf("it got in while the waiter came: %t, and while it went: %t", cameIn, wentIn)
+	}
+}
+
+func TestANarrowRoundKeepsNoWideWaiterAlive(t *testing.T) {
+	play(t, func(s *scene) {
+		round := Round{Kind: List, Name: "name"}
+		s.EndRound(s.BeginRound(keys, round), false)
+		s.waiters = append(s.waiters, s.BeginRound(keys[:1], round))
+		if len(s.lines) != 1 {
+			s.t.Errorf("a round on one key has %d lines", len(s.lines))
+		}
 	})
 }

@@ -11,16 +11,34 @@ func init() {
 			{"blocking.Room.HasLine", `r.IsEmpty()`, `true`},
 		}},
 		{"R31/the_oldest_waiter_is_called", inTurn, wrongAnswer, []patch{
-			{"blocking.Room.serve", `l.queue.Front()`, `l.queue.Back()`},
+			{"blocking.queue.Less", `.serial < `, `.serial > `},
 		}},
 		{"R31/an_empty_attempt_keeps_its_place", inTurn, wrongAnswer, []patch{
-			{"blocking.line.insert", `next.Value.(*Waiter).serial >= w.serial`, `false`},
+			{"blocking.Room.putBack", `w.passed = nil`, `r.serial++; w.passed, w.serial = nil, r.serial`},
 		}},
 		{"R31/one_element_calls_one_waiter", inTurn, failure{"a stampede", `s: (wrong answer|unbounded):`}, []patch{
 			{"blocking.Room.serve", `l.turns < l.size`, `0 < l.size`},
 		}},
 		{"R31/a_waiter_that_leaves_passes_its_turn_on", inTurn, noProgress, []patch{
 			{"blocking.Room.passTurn", `r.serve(l)`, ``},
+		}},
+		{"R31/the_applier_calls_only_a_stride", "blocking.TestTheApplierWaitsForNoCrowdAndCallsOnlyAFew", unitTest, []patch{
+			{"blocking.Room.serve", `steps == stride`, `steps < 0`},
+		}},
+		{"R31/the_rest_are_called_later", "blocking.TestTheApplierWaitsForNoCrowdAndCallsOnlyAFew", unitTest, []patch{
+			{"blocking.Room.serve", `r.postpone(l)`, ``},
+		}},
+		{"R31/a_wide_waiter_lets_the_applier_in", "blocking.TestTheApplierGetsInWhileAWideWaiterComesOrGoes", unitTest, []patch{
+			{"blocking.Room.pace", `r.handled%stride == 0`, `r.handled < 0`},
+		}},
+		{"R31/a_round_pays_for_its_waiter", "blocking.TestANarrowRoundKeepsNoWideWaiterAlive", unitTest, []patch{
+			{"blocking.Room.BeginRound", `w.bytes != bytes`, `w.bytes < bytes`},
+		}},
+		{"R31/a_wait_pays_for_its_places", "server.TestWaitsPayForEachDifferentKey", unitTest, []patch{
+			{"server.pending.payForPlaces", `p.size += size`, ``},
+		}},
+		{"R31/a_repeated_key_has_one_place", "server.TestWaitsPayForEachDifferentKey", unitTest, []patch{
+			{"server.pending.payForPlaces", `keys = blocking.Distinct(keys)`, ``},
 		}},
 		{"R31/a_change_calls_waiters", inTurn, noProgress, []patch{
 			{"kv.Machine.callWaiters", `m.waiters.IsEmpty()`, `true`},

@@ -1,0 +1,25 @@
+# Waits on many keys, or on one key many times, stopped all writes
+
+Status: fixed, at every feature level.
+
+Found by a tester of the guards between users, on real processes.
+
+**How it showed.** A user who could only read sent 30 `AWAITKEYS` of 130,000 keys, and another user's `RPUSH` waited for over 20 s. So it did behind 21 `BLPOP`s that each named one key 9,999 times, once the last was woken in vain.
+
+**Cause.** The applier needs the waiting room's lock for each change of a list. A waiter held it while it took or gave up all its places, and to get its places back it walked each whole queue, once for each mention of a key. The applier itself took each waiter that it called out of all its lines. None of that was charged, nor was the memory of the places.
+
+**Fix.** One rule: nobody handles more than 16 places for one hold of the lock.
+
+- A waiter takes and gives up its places on its own goroutine, a stride at a time. Waiters queue at a second lock first, so the applier is behind one of them at most.
+- To call a waiter touches only the line that calls it. Queues are heaps, so a place is regained without a walk.
+- If a change has more waiters to call than a stride, a goroutine calls the rest.
+
+A wait has one place for each different key, and its user pays for them from its share of the node's buffers. One that does not fit is refused. `AWAITKEYS` may name 10,000 keys, like the pops that it stands for.
+
+**The same mistake elsewhere.** A named round took over its waiter whatever keys it named itself, so a round on one key could keep 10,000 places alive. It now replaces such a waiter.
+
+**Attempts that failed,** on paper. A limit on keys alone leaves the product of waiters and keys. A mailbox from the applier to a goroutine needs a bound of its own, and would make every wake-up asynchronous, which the simulator cannot replay.
+
+**Tests.** `blocking.TestTheApplierWaitsForNoCrowdAndCallsOnlyAFew`, `TestTheApplierGetsInWhileAWideWaiterComesOrGoes`, `TestANarrowRoundKeepsNoWideWaiterAlive` and `server.TestWaitsPayForEachDifferentKey`. Each has a mutant.
+
+**Cost.** A wait on over about 60 keys is refused while its user's buffers at that node are full.
