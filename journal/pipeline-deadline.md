@@ -50,10 +50,22 @@ Each of these showed in the search or to a tester, unless it says otherwise, and
 
 A wrong guess: the edge first assumed that a node runs 1,000 scripts a second. With scripts of 2 ms, the first burst alone then outlasted the deadline. It now assumes 256 until it has seen more.
 
+## At a node
+
+Until 0.11 a node kept a copy of the rule, for pipelines with blocking pops only. The guess was that direct clients turn resending off, but [a default go-redis does not](bugs/node-lets-go-redis-repeat-a-slow-pipeline.md).
+Now both servers feed one `profile.Pipeline`. A node checks each command as it starts, and has one timer for each connection, which gives up what has started.
+
+| option | result |
+|---|---|
+| Shorten each write's own time, as the copy did | Each write of a client with 3 s would need a timer, and could not be recycled. Not built. |
+| Limit the work under way as commands are read | Thousands of scripts that queue behind a scan would then start at once. So the limit is asked as each write starts, and the connection is not read meanwhile. |
+| Count an edge's lines and plain words as clients too | A line spells `multi` as its client does, and a file for `redis-cli --pipe` may be in lower case. Neither resends, so both are spared. |
+
+The search now has every kind of command, and plays at nodes too. With go-redis, 200 seeds passed at nodes and 200 at edges.
+
 ## What is left
 
 - **One split of packets:** everything before a last, blocking command is answered before that command's first byte comes. A pool's `LPUSH` and its next `BLPOP 30` look the same, and must be allowed to wait. The search leaves that split out.
 - **go-redis's `Do("BLMOVE", …)`** keeps the time-out of 5 s and resends, where its `BLMove` does neither. The bytes are the same.
 - **A time-out other than the default that is not stated.** One of 3 s still covers any short pipeline that does not block.
 - **Clients that name no library and write in lower case** are taken for go-redis 8. Older ioredis could be told by its first `INFO`, but so would a go-redis 8 that begins with one, and that would then repeat writes.
-- **A node** keeps the rule only for pipelines with blocking pops. Its direct clients must turn resending off anyway, and those that have would lose their long pipelines for nothing.

@@ -17,7 +17,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [One user's underestimated commands hold up all writes for seconds](underestimated-commands-hold-up-all-writes.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
-- [A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A slow disk keeps a bare majority changing leaders](slow-disk-keeps-a-bare-majority-changing-leaders.md)
 - [An edge that must turn to a far region fails a pipeline](far-move-fails-an-edges-pipeline.md)
@@ -393,6 +392,8 @@ No system can avoid these. Each has a test of its bound.
 - [A stopping edge ends a blocking `XREAD` with null, although there are entries](stopping-edge-gives-a-stale-null.md)
 - [An edge said that a resent watched transaction was discarded, though it ran](edge-aborts-a-resent-watched-exec.md)
 - [One large message left an edge's subscribers connected and deaf](large-message-jams-an-edges-subscribers.md)
+- [A node let go-redis repeat a slow pipeline](node-lets-go-redis-repeat-a-slow-pipeline.md)
+- [A pipeline's `SCAN`, `DBSIZE` and `XLEN` ran one after another](pipelined-scans-run-one-after-another.md)
 - [At an edge, a write ran behind a refusal in its pipeline](tracked-read-lets-a-write-pass-a-refusal.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)

@@ -1,13 +1,16 @@
-# A pipeline's `SCAN`, `DBSIZE` and `XLEN` run one after another
+# A pipeline's `SCAN`, `DBSIZE` and `XLEN` ran one after another
 
-Status: open.
+Status: fixed at nodes that store all keys.
 
 Found by the review that listed the bugs of c38c3840, on real processes.
 
-**How it shows.** Ten of them in one pipeline took 1.6 s, at a node and at an edge 150 ms from the others. Other reads in a pipeline wait together.
+**How it showed.** Ten of them in one pipeline took 1.6 s, at a node and at an edge 150 ms from the others. Other reads in a pipeline wait together.
 
-**Cause.** Each passes a barrier through the log, and starts only when it has its turn on the connection.
+**Cause.** Each passed a barrier of its own through the log, and started only when it had its turn on the connection.
 
-**Test.** `server.TestAPipelineOfScansTravelsTogether` is expected to fail.
+**Fix.** They still take turns, but each hands its barrier to the next, if that had arrived before the barrier left (`server/scanrun.go`).
 
-**Why it is open.** No fix was built. If their barriers were sent together, a later read could show less than an earlier one. `TAGGED` ones do not wait for each other.
+**Rejected.** To send their barriers together could show a later read less than an earlier one: a scan shows all that is saved, and `XLEN` only what its barrier saw.
+For that reason `XLEN` and `DBSIZE` take a new barrier behind a scan. So does each scan at a node with a share, since the next may be answered by a peer that has saved less.
+
+**Test.** `server.TestARunOfScansSharesItsBarrier` replaces the test that was expected to fail, which counted barriers in flight. `server.TestNoReadOfARunShowsLessThanItMust` covers the two guards.

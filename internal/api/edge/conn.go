@@ -427,7 +427,7 @@ func (c *conn) Input() (received int, more bool) {
 	case c.hasInput:
 		return c.received, true
 	}
-	return c.received, c.unreadBytes() > 0
+	return c.received, c.UnreadBytes() > 0
 }
 
 // After implements sequence.Connection.

@@ -112,7 +112,7 @@ func (c *conn) getsLastChance() bool {
 // noteCutPipeline follows the receiver's loop. Whatever has made the edge end a connection with commands
 // untaken, their client must not resend the writes before them. A stop has its own rule.
 func (c *conn) noteCutPipeline() {
-	if c.ending && !c.parting.hasEnded && c.wouldRepeat() && (c.hasInput || c.unreadBytes() > 0) {
+	if c.ending && !c.parting.hasEnded && c.wouldRepeat() && (c.hasInput || c.UnreadBytes() > 0) {
 		c.overflow.isCut = true
 		c.overflow.hasHappened.Store(true)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -18,54 +17,41 @@ import (
 type pipeline struct {
 	profile.Pipeline
 
-	goesOn   bool // the socket had more of it when the edge last looked
 	isTimed  bool
 	endWaits context.CancelFunc // of the pop that blocks the connection
 }
 
 // notePacket is for bytes that have just been read.
 func (c *conn) notePacket(bytes int) {
-	p, isNewCommand := &c.pipeline, len(c.in.unused()) == bytes && !c.parser.Skipping()
-	switch {
-	case !isNewCommand, p.goesOn, c.overflow.isLate:
-	case !c.order.Idle(), c.hasUnreadReplies():
-		p.NoteCaller(c.now, c.oldestArrival())
-	default:
-		p.Begin(c.now)
+	p, client := &c.pipeline, &c.parting.library
+	beginsCommand := len(c.in.unused()) == bytes && !c.parser.Skipping() && !c.overflow.isLate
+	if p.NotePacket(c, client, profile.Packet{At: c.now, BeginsCommand: beginsCommand, FillsBuffer: c.in.end == len(c.in.buffer)}) {
 		c.lane.relay.ForgetCutOff()
 	}
-	p.NoteInput()
-	p.goesOn = c.in.end == len(c.in.buffer) && c.unreadBytes() > 0
 	c.limitPipeline()
-	if !c.order.AwaitsMore && c.wouldRepeat() && p.MayBeHeldUp(c.now) {
-		c.awaitPause()
+	if p.MayBeHeldUp(client, c.now) {
+		c.order.AwaitSilence(profile.HeldUpPause)
 	}
 }
 
-// awaitPause withholds the last reply while input keeps coming. Otherwise the rest would pass for a new pipeline, with all of its time ahead.
-func (c *conn) awaitPause() {
-	wait := profile.ReplyTime/2 - c.silence()
-	if c.order.AwaitsMore = wait > 0; c.order.AwaitsMore {
-		c.After(min(wait, drain.LookInterval), c.awaitPause)
-	}
-}
-
-func (c *conn) oldestArrival() time.Time {
+// OldestOwed implements profile.Connection.
+func (c *conn) OldestOwed() (time.Time, bool) {
 	for r := range c.order.Started() {
-		return r.arrivedAt
+		return r.arrivedAt, true
 	}
-	return c.now
+	return c.now, !c.order.Idle()
 }
 
-// hasUnreadReplies is true of a client that is still sending a pipeline, whose earlier commands have all been answered.
-// A short pipeline of reads, which the cache may have answered, is spared the system call.
-func (c *conn) hasUnreadReplies() bool {
-	commands := c.pipeline.Commands()
-	matters := commands > 1 && c.wouldRepeat() || commands >= relay.LongPipeline && c.parting.library.MayTimeOut()
-	return matters && c.lender != nil && c.lender.Unacknowledged() > allowance
+// UnacknowledgedBytes implements profile.Connection.
+func (c *conn) UnacknowledgedBytes() int {
+	if c.lender == nil {
+		return 0
+	}
+	return c.lender.Unacknowledged()
 }
 
-func (c *conn) unreadBytes() int {
+// UnreadBytes implements profile.Connection.
+func (c *conn) UnreadBytes() int {
 	if c.lender == nil {
 		return 0
 	}
@@ -110,12 +96,12 @@ func (p *blockedPop) outwaitTimeOut() {
 	}
 }
 
-// noteReply comes before an untagged reply can reach the client. So input that is here by now is no new pipeline.
+// noteReply comes before an untagged reply can reach the client.
 func (c *conn) noteReply() {
 	if p := &c.pipeline; c.parting.library.MayTimeOut() {
 		p.NoteReply(&c.parting.library, c.lane.Now())
-		if c.pending == 1 && (c.wouldRepeat() || p.Commands() > 1) {
-			p.goesOn = c.unreadBytes() > 0
+		if c.pending == 1 {
+			p.NoteLastReply(c, &c.parting.library)
 		}
 		c.limitPipeline()
 	}
@@ -124,8 +110,7 @@ func (c *conn) noteReply() {
 // deadline is zero unless the pipeline wouldRepeat.
 func (c *conn) deadline() time.Time { return c.pipeline.Deadline(&c.parting.library) }
 
-// wouldRepeat reports whether a write would run twice if the client timed out.
-func (c *conn) wouldRepeat() bool { return !c.deadline().IsZero() }
+func (c *conn) wouldRepeat() bool { return c.pipeline.WouldRepeat(&c.parting.library) }
 
 // limitPipeline follows whatever may change the deadline.
 func (c *conn) limitPipeline() {
@@ -153,7 +138,7 @@ func (c *conn) lookAtPipeline() {
 		c.limitPipeline()
 		return
 	}
-	if c.unreadBytes() >= allowance {
+	if c.UnreadBytes() >= allowance {
 		c.overflow.isLate = true
 	}
 	if c.overflow.isLate && left <= profile.WriteTime/2 {
@@ -197,13 +182,7 @@ func (c *conn) awaitSlowReader() {
 	}
 }
 
-// silence returns for how long no input has come. At its deadline, a pipeline cannot wait for a pause any longer.
-func (c *conn) silence() time.Duration {
-	if c.wouldRepeat() && !time.Now().Before(c.deadline()) {
-		return c.pipeline.Age(time.Now())
-	}
-	return time.Since(c.inputAt)
-}
+func (c *conn) silence() time.Duration { return c.pipeline.Silence(&c.parting.library, time.Now()) }
 
 // takes reports whether a write's reply may be the only copy of some data.
 func (w *words) takes() bool {

@@ -28,7 +28,34 @@ var (
 )
 
 // Each new connection goes to the other edge, so nothing that an edge remembers could help.
-func TestGoRedisRepeatsNoPipeline(t *testing.T) {
+func TestGoRedisRepeatsNoPipeline(t *testing.T) { searchPipelines(t, pipelines.New, twoEdges) }
+
+func TestGoRedisRepeatsNoPipelineOfAnyKind(t *testing.T) {
+	t.Parallel()
+	t.Run("edges", func(t *testing.T) { searchPipelines(t, pipelines.NewOfAllKinds, twoEdges) })
+	t.Run("nodes", func(t *testing.T) { searchPipelines(t, pipelines.NewOfAllKinds, twoReaders) })
+}
+
+type (
+	planner func(seed uint64, timeOut time.Duration, scale int) *pipelines.Plan
+
+	// A stage starts a cluster, and returns two addresses of processes that no test freezes.
+	stage func(t *testing.T, roundTrip time.Duration) (_ *cluster.Cluster, servers []string)
+)
+
+func twoEdges(t *testing.T, roundTrip time.Duration) (*cluster.Cluster, []string) {
+	c := cluster.Start(t, cluster.Options{RoundTrip: roundTrip})
+	return c, []string{c.StartEdge("a", edge.Options{}).Address, c.StartEdge("a", edge.Options{}).Address}
+}
+
+func twoReaders(t *testing.T, roundTrip time.Duration) (*cluster.Cluster, []string) {
+	c := cluster.Start(t, cluster.Options{RoundTrip: roundTrip, Readers: []string{"a", "a"}})
+	return c, []string{c.Nodes[voters].Client, c.Nodes[voters+1].Client}
+}
+
+const voters = 3
+
+func searchPipelines(t *testing.T, newPlan planner, start stage) {
 	t.Parallel()
 	count := *pipelineCount
 	if testing.Short() {
@@ -37,16 +64,15 @@ func TestGoRedisRepeatsNoPipeline(t *testing.T) {
 	for seed := *firstPipeline; seed < *firstPipeline+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { playPipeline(t, seed) })
+			bubble.Test(t, func(t *testing.T) { playPipeline(t, seed, newPlan, start) })
 		})
 	}
 }
 
-func playPipeline(t *testing.T, seed uint64) {
+func playPipeline(t *testing.T, seed uint64, newPlan planner, start stage) {
 	const ms = time.Millisecond
 	r := rand.New(rand.NewPCG(seed, 1))
-	c := cluster.Start(t, cluster.Options{RoundTrip: []time.Duration{10 * ms, 60 * ms, 200 * ms}[r.IntN(3)]})
-	edges := []*cluster.Edge{c.StartEdge("a", edge.Options{}), c.StartEdge("a", edge.Options{})}
+	c, servers := start(t, []time.Duration{10 * ms, 60 * ms, 200 * ms}[r.IntN(3)])
 	options, timeOut := redis.Options{}, 5*time.Second
 	switch r.IntN(5) {
 	case 0: // as it came before 9.22
@@ -56,7 +82,7 @@ func playPipeline(t *testing.T, seed uint64) {
 		timeOut = 8 * time.Second
 		options = redis.Options{ReadTimeout: timeOut, ClientName: "timeout=8s"}
 	}
-	plan := pipelines.New(seed, timeOut, 40_000)
+	plan := newPlan(seed, timeOut, 40_000)
 	t.Logf("with %v: %v", timeOut, plan)
 	judge := c.Client(client.Options{Region: "b", Timeout: time.Minute})
 	must(t, plan.Prepare(t.Context(), judge))
@@ -66,7 +92,7 @@ func playPipeline(t *testing.T, seed uint64) {
 	must(t, err)
 	defer proxy.Close()
 	var dials atomic.Int32
-	go plan.Proxy(proxy, func() (net.Conn, error) { return local.Dial(t.Context(), edges[dials.Add(1)%2].Address) })
+	go plan.Proxy(proxy, func() (net.Conn, error) { return local.Dial(t.Context(), servers[dials.Add(1)%2]) })
 	options.Addr = proxy.Addr().String()
 	app := c.RedisOn(local, &options)
 
@@ -94,10 +120,10 @@ func playPipeline(t *testing.T, seed uint64) {
 	}
 }
 
-// freezeSome freezes one node or two, at any moment of the client's time.
+// freezeSome freezes one voter or two, at any moment of the client's time.
 func freezeSome(c *cluster.Cluster, r *rand.Rand, timeOut time.Duration) {
 	time.Sleep(time.Duration(r.Int64N(int64(timeOut))))
-	for _, i := range r.Perm(len(c.Nodes))[:1+r.IntN(2)] {
+	for _, i := range r.Perm(voters)[:1+r.IntN(2)] {
 		c.Nodes[i].Host.Freeze()
 		defer c.Nodes[i].Host.Thaw()
 	}

@@ -47,6 +47,9 @@ func (c *conn) launchBarrierRead(p *pending, read func() ([]byte, error)) {
 		c.barrierRead = &barrierRead{giveUp: giveUp}
 		c.limitBarrierRead()
 	}
+	if p.run == nil {
+		p.run = &scanRun{received: c.input.received}
+	}
 	c.server.running.Go(func() {
 		defer giveUp(nil)
 		p.done(read())
@@ -64,7 +67,8 @@ func (c *conn) limitBarrierRead() {
 	}
 }
 
-func (c *conn) endBarrierRead() {
+func (c *conn) endBarrierRead(p *pending) {
+	c.continueRun(p)
 	if c.barrierRead.timer != nil {
 		c.barrierRead.timer.Stop()
 	}
@@ -107,7 +111,8 @@ func (p *pending) awaitStream() (reply []byte, failure error) {
 			defer topics[len(topics)-1].Leave()
 		}
 	}
-	barrier, failure := p.passBarrier()
+	p.run.forgetIfOvertaken()
+	barrier, failure := p.passBarrierOfRun()
 	if failure != nil {
 		return nil, failure
 	}
@@ -191,6 +196,9 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 		case <-p.conn.drained.Done():
 			return nil
 		case <-p.wanted.Done():
+			if cause := context.Cause(p.wanted); errors.Is(cause, errReadTooLate) {
+				return cause
+			}
 			return nil
 		case <-checks:
 			if p.conn.hasGone() || p.conn.isStalled() || p.holdsUpAHandover() {
@@ -207,7 +215,7 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 }
 
 func (p *pending) scanOnce() (reply []byte, failure error) {
-	barrier, failure := p.passBarrier()
+	barrier, failure := p.passBarrierOfRun()
 	if failure != nil {
 		return nil, failure
 	}
@@ -216,13 +224,18 @@ func (p *pending) scanOnce() (reply []byte, failure error) {
 		return resp.AppendError(nil, err.Error()), nil
 	}
 	if p.conn.server.isPartial() {
+		p.run.forget() // The next scan may go to a peer that has saved less.
 		return p.runScan(bounds.Slot)
 	}
 	if failure := p.awaitSaved(bounds.Slot); failure != nil {
 		return nil, failure
 	}
 	if reply := p.scan.Shortcut(bounds); reply != nil {
+		if p.run.forgetIfOvertaken() {
+			return p.scanOnce()
+		}
 		return reply, nil
 	}
+	p.run.isOvertaken = true
 	return p.runScan(bounds.Slot)
 }

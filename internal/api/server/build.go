@@ -53,6 +53,7 @@ func (c *conn) buildInTurn(turns *fair.Turns, fill func(*builder)) {
 	if len(b.out) < flushSize {
 		c.out = append(c.out, b.out...)
 	} else if !c.dead {
+		c.noteOutput()
 		if rest := c.sendAtOnce(b.out); len(rest) > 0 {
 			large = s.outgoing.pack(c, rest, asked)
 		}

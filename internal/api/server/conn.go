@@ -112,6 +112,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.order.MayBeLarge = (*pending).mayHaveLargeReply
+	c.order.Silence, c.order.HasEnoughWork = c.silence, c.hasEnoughWork
 	if s.options.Forwarder != nil {
 		c.order.HasResponder = s.options.Forwarder.HasResponder
 	}
@@ -194,7 +195,7 @@ func (c *conn) serve(n int) bool {
 	defer c.mu.Unlock()
 	c.arrived(n)
 	c.sendScouts()
-	lastRefused := c.lag.refusing && c.unreadBytes() == 0
+	lastRefused := c.lag.refusing && c.UnreadBytes() == 0
 	c.begin()
 	c.endReply() // A guest may not wait, so it may have left this and makeRoom undone.
 	c.makeRoom()
@@ -206,7 +207,7 @@ func (c *conn) serve(n int) bool {
 		}
 	}
 	c.flush()
-	if lastRefused || c.lag.outrun > 0 && c.unreadBytes() == 0 {
+	if lastRefused || c.lag.outrun > 0 && c.UnreadBytes() == 0 {
 		c.lag.caughtUp()
 	}
 	if c.input.tidy() {
@@ -220,8 +221,10 @@ func (c *conn) serve(n int) bool {
 
 func (c *conn) arrived(bytes int) {
 	if bytes > 0 && c.input.start == c.input.end {
-		c.forgetCutOff()
 		c.reprieve.Review(c.lender)
+	}
+	if bytes > 0 {
+		c.notePacket(bytes)
 	}
 	c.input.end += bytes
 	c.input.received += bytes
@@ -258,6 +261,7 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.blockedBy != nil && !c.awaitPop() {
 		return false
 	}
+	c.pipeline.NoteCommand()
 	if r.last {
 		c.ending, c.hasQuit = true, true
 	}
@@ -293,7 +297,7 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
-	answered := (r.tagged || c.order.Idle()) && c.answer(r)
+	answered := (r.tagged || c.order.Idle() && !c.order.AwaitsMore) && c.answer(r)
 	switch {
 	case answered:
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered && !r.cold: // its reply is large
@@ -342,7 +346,7 @@ func (c *conn) postponeOrRefuse(r *request) {
 // The shortage may be others' doing, and a write left in the socket would be answered late. An
 // untagged command cannot be refused instead, as its reply would have to wait too.
 func (c *conn) mustWait() bool {
-	if c.fetching >= maxFetching {
+	if c.fetching >= maxFetching || c.hasEnoughWork() && !c.order.WithholdsReply() {
 		return true
 	}
 	if !c.congested() {
@@ -436,6 +440,9 @@ func (c *conn) flush() {
 	c.handOver()
 	c.streak.publish()
 	c.order.ForgetTime()
+	if len(c.out) > 0 {
+		c.noteOutput()
+	}
 	switch {
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
 		large := c.server.outgoing.pack(c, c.out, time.Now())

@@ -136,6 +136,8 @@ func (c *conn) fetch(p *pending) {
 	patience := untaggedPatience
 	if p.tagged {
 		patience = taggedPatience
+	} else if c.wouldRepeat() {
+		patience = max(min(patience, c.timeLeft()), 0)
 	}
 	load := machine.Load{User: p.owner.User(), Keys: missed.keys, Hashes: missed.hashes}
 	p.Unready = c.server.options.Loaders.StartRead(load, c.now().Mono, patience, p.fetched)

@@ -65,7 +65,7 @@ func (c *conn) accept(p *pending) {
 		c.noteWatchOutcome(p)
 	}
 	if p.wanted != nil && !p.tagged {
-		c.endBarrierRead()
+		c.endBarrierRead(p)
 	}
 	if p.tagged {
 		c.sendReply(p)
@@ -101,6 +101,8 @@ func (c *conn) sendReply(p *pending) {
 		c.fail(errTokenOfAnother)
 	case p.is(kv.Read) && len(p.reply) > slowreader.Small && c.reprieve.Shortens(c.lender):
 		c.fail(errShortened)
+	case !p.tagged && !p.is(kv.Write) && (p.query != nil || len(p.reply) > slowreader.Small) && c.isLate():
+		c.fail(p.withCode(errReadTooLate))
 	case p.query != nil:
 		c.sendPages(p)
 	case p.locals != nil && p.reply[0] == '*':

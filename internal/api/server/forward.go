@@ -34,7 +34,7 @@ func (c *conn) forwardInOrder(p *pending) {
 	}
 	p.verdict = gate.Refused
 	done := p.done
-	if limit, found := c.timeForNextWrite(); found {
+	if limit, found := c.timeForRead(); found {
 		done = p.attemptWithin(limit)
 	}
 	o := &c.server.options

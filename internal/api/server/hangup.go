@@ -36,6 +36,7 @@ func (c *conn) awaitRoom() {
 	c.stalledSince.CompareAndSwap(nil, &now)
 	c.watchInbox()
 	c.roomy.Wait()
+	c.pipeline.NoteBacklog(c.timeNow())
 	c.heedDismissal()
 	if !c.mustWait() {
 		c.stalledSince.Store(nil)

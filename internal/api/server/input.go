@@ -27,6 +27,8 @@ type input struct {
 	parser     resp.Parser
 	received   int // bytes, ever
 
+	hasPlainWords bool // a command has come as a line of words
+
 	budget *budget // pays for the buffer beyond inputSize
 	wide   int     // what it has paid for the batch's wide command
 }
@@ -67,7 +69,11 @@ func (in *input) releaseWide() {
 }
 
 func (in *input) parse(args [][]byte, limit int, tooLarge error) ([][]byte, error) {
+	isInWords, before := in.start < in.end && in.buffer[in.start] != '*' && !in.parser.Skipping(), len(args)
 	args, used, err := in.parser.Parse(in.buffer[in.start:in.end], args, limit)
+	if isInWords && err == nil && len(args) > before {
+		in.hasPlainWords = true
+	}
 	in.start += used
 	if err == resp.ErrTooLarge {
 		err = tooLarge

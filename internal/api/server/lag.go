@@ -68,12 +68,12 @@ func (c *conn) watchLag(rest []request) {
 	for i := range rest {
 		inHand += rest[i].wireSize()
 	}
-	c.lag.sample(now, inHand, c.unreadBytes())
+	c.lag.sample(now, inHand, c.UnreadBytes())
 }
 
-// unreadBytes returns how much input the kernel and the spool hold. Where that is not known, no read
+// UnreadBytes returns how much input the kernel and the spool hold. Where that is not known, no read
 // is ever refused for lagging.
-func (c *conn) unreadBytes() int {
+func (c *conn) UnreadBytes() int {
 	if c.lender == nil {
 		return 0
 	}

@@ -125,7 +125,7 @@ func (c *conn) Input() (received int, more bool) {
 		return c.input.received, false
 	}
 	inHand := c.batch.taken < len(c.batch.requests) || c.input.start < c.input.end
-	return c.input.received, inHand || c.input.parser.Skipping() || c.unreadBytes() > 0
+	return c.input.received, inHand || c.input.parser.Skipping() || c.UnreadBytes() > 0
 }
 
 // After implements sequence.Connection.

@@ -97,12 +97,14 @@ type pending struct {
 
 	takesData, isOverdraft bool // see mailbox
 
-	wanted context.Context // for a query or a scan; it ends when that is to give up
+	wanted   context.Context // for a query or a scan; it ends when that is to give up
+	run      *scanRun        // likewise
+	received int             // how much input its connection had had when it was taken
 
 	// These are for the drain, and are not set if it is tagged.
 	number uint64
 	taken  time.Duration // the connection's age at its arrival
-	cutOff time.Duration // like its connection's when it was taken
+	work   int           // see noteWork
 	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
 	ended  atomic.Bool   // see doneOnce
 
@@ -165,7 +167,7 @@ func (c *conn) postpone(r *request) {
 	if p.changesSubscriptions() {
 		c.blockedBy = p
 	}
-	p.taken = c.ageOfRun()
+	p.taken, p.received = c.ageOfRun(), c.input.received
 	if c.order.Idle() {
 		c.progressAt = p.taken
 	}
@@ -176,10 +178,9 @@ func (c *conn) postpone(r *request) {
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
 	}
-	if p.is(kv.Write) {
-		c.limitWrite(p)
-	}
+	c.notePipelined(p)
 	c.order.Add(p)
+	c.watchDeadline()
 	if c.server.hold.Load() != nil || c.barred.Load() && p.isResendable() {
 		c.keepLooking() // The command may wait, or be refused, before it reaches park.
 	}
@@ -310,6 +311,7 @@ func (c *conn) discard(p *pending) {
 		c.blocking--
 	}
 	if !p.tagged {
+		c.noteAnswered(p)
 		c.drain.Answer()
 		c.advancePops()
 	}
@@ -335,6 +337,8 @@ func (c *conn) launch(p *pending) {
 		p.done(nil, nil)
 	case p.refusal != nil:
 		p.done(nil, p.refusal)
+	case p.isTooLate():
+		p.done(nil, p.lateness())
 	case p.is(kv.Write) && o.Full(p.owner.User()):
 		p.done(nil, errTooManyWrites)
 	case c.statesLabelOfAnother(p):
@@ -388,6 +392,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, errWaitedTooLong)
 		return
 	}
+	c.noteWork(p)
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
 	if p.backendsDone == nil {
@@ -413,12 +418,12 @@ func (c *conn) waitOf(p *pending) time.Duration {
 }
 
 // beforeNextWrite returns a read's done. Replies keep their order, so an untagged read
-// has only as long as the first write behind it that can still be answered as promised.
+// has only as long as the first write behind it that can still be answered as promised, and as its pipeline.
 func (c *conn) beforeNextWrite(p *pending) machine.Done {
 	if p.tagged {
 		return p.done
 	}
-	if limit, found := c.timeForNextWrite(); found {
+	if limit, found := c.timeForRead(); found {
 		return p.doneWithin(limit)
 	}
 	return p.done

@@ -56,8 +56,8 @@ type mobility struct {
 	delivery *delivery // nil unless the drain is quiet
 
 	library   profile.Profile
-	cutOff    time.Duration // the age by which the pipeline must be answered, or zero: see patience.go
-	lastWords string        // its farewell, once all that it has started is answered
+	pipeline  pipeline
+	lastWords string // its farewell, once all that it has started is answered
 }
 
 // A parkedCommand has not started.
@@ -130,6 +130,10 @@ func (c *conn) unpark(p parkedCommand, action drain.Action) {
 		limit = drain.MaxPause
 		fallthrough
 	case drain.Start:
+		if p.isTooLate() {
+			p.done(nil, p.lateness())
+			return
+		}
 		c.noteStart(p.pending)
 		c.send(p.pending, p.command, limit+timeToRun)
 	default:

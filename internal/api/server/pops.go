@@ -98,6 +98,7 @@ func (c *conn) awaitPop() (mayTake bool) {
 		alarm.Stop()
 	}
 	c.begin()
+	c.pipeline.NoteBacklog(c.timeNow())
 	c.heedDismissal()
 	return !c.ending
 }
@@ -124,7 +125,6 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	}
 	p.arrived = c.now().Mono
 	p.taken = c.age()
-	p.hurry()
 	switch next := pop.series.Woken(now, pop.isCalled, !c.drain.IsLeaving() && !c.hasGone()); {
 	case p.failure != nil:
 	case p.isTooLate() && (next == redisconn.Attempt || !pop.series.IsDue(now)):
@@ -168,25 +168,27 @@ func (c *conn) startWait(p *pending) {
 	} else {
 		c.room().Return(pop.waiter)
 	}
+	ctx, cancel := c.untilDeadline(p)
 	c.server.running.Go(func() {
+		defer cancel()
 		var failure error
-		pop.isCalled, failure = p.awaitTurn()
+		pop.isCalled, failure = p.awaitTurn(ctx)
 		p.done(resp.V3.AppendNull(nil), failure)
 	})
 }
 
 // awaitTurn runs on a goroutine of its own.
-func (p *pending) awaitTurn() (isCalled bool, failure error) {
-	c, pop := p.conn, p.pop
+func (p *pending) awaitTurn(ctx context.Context) (isCalled bool, failure error) {
+	pop := p.pop
 	if pop.atFront != nil { // A write before it may give a key another type.
 		select {
 		case <-pop.atFront:
-		case <-c.alive.Done():
+		case <-ctx.Done():
 			return false, nil
 		}
 	}
-	round := blocking.Round{Timeout: p.waitLeft(), Kind: pop.Kind, IsUntried: pop.series.IsInLine()}
-	return p.awaitElements(c.alive, pop.waiter, pop.Keys, round)
+	round := blocking.Round{Timeout: time.Until(pop.series.Deadline), Kind: pop.Kind, IsUntried: pop.series.IsInLine()}
+	return p.awaitElements(ctx, pop.waiter, pop.Keys, round)
 }
 
 func (c *conn) attemptAgain(p *pending) {

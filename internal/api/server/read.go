@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,6 +68,11 @@ func (c *conn) noteScriptRun(r *request, reader *localReader) {
 func (c *conn) readLarge(r *request) (answered bool) {
 	if c.lag.refusing {
 		c.refuseLargeRead(r, errFallingBehind)
+		return true
+	}
+	if !r.tagged && c.isLate() {
+		c.fail(fmt.Errorf("NOLEASE %w", errReadTooLate))
+		c.endReply()
 		return true
 	}
 	if c.reprieve.Shortens(c.lender) {

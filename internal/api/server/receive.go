@@ -159,7 +159,7 @@ func (g guest) hurry(on bool) {
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who lags.
 func (g guest) isOrdinary() bool {
-	return !g.isStranger() && !g.input.grown() && g.lag.outrun == 0 && !g.lag.refusing && !g.ending
+	return !g.isStranger() && !g.input.grown() && g.lag.outrun == 0 && !g.lag.refusing && !g.ending && !g.order.AwaitsMore
 }
 
 // read reports whether it has emptied the socket.

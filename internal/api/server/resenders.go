@@ -20,7 +20,9 @@ func (c *conn) noteLibrary() {
 }
 
 func (c *conn) noteSpelling(name []byte) {
-	c.library.NoteSpelling(name)
+	if c.library.NoteSpelling(name); c.input.hasPlainWords {
+		c.library.NotePlainWords()
+	}
 	c.noteLibrary()
 }
 
@@ -36,6 +38,8 @@ func (c *conn) noteHabits(p *pending, r *request) {
 func (c *conn) noteLastReply() {
 	switch {
 	case c.dead || c.hungUp.Load():
+	case c.pipeline.isCut:
+		c.lastWords = c.library.Overflow(profile.TooLate)
 	case c.spool.hasOverflowed.Load():
 		c.lastWords = c.library.Overflow(profile.TooLarge)
 	case c.drain.IsLeaving() && c.wrote.Load():

@@ -44,10 +44,16 @@ func newScanTurns(divisor int) scanTurns {
 func (p *pending) scanKeys() (reply []byte, failure error) {
 	o := &p.conn.server.options
 	dating, now := o.Backend.Status().Dating, o.Backend.Now()
-	p.scan.EndKeysBy(o.Machine, dating.Date(now))
+	if p.run.barrier == nil || p.run.date == (wire.Time{}) {
+		p.run.date = dating.Date(now)
+	}
+	p.scan.EndKeysBy(o.Machine, p.run.date)
 	for range maxScanAttempts {
 		reply, failure = p.scanOnce()
 		ending := p.scan.TakeEnding(p.owner)
+		if ending != nil { // The next barrier must follow that.
+			p.run.forget()
+		}
 		if ending == nil || failure != nil || p.scan.IsRefused() && dating.InDoubt(now) { // A guess can end no key.
 			break
 		}

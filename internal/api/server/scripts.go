@@ -101,7 +101,7 @@ func (c *conn) permitScript(command *kv.Command, args [][]byte) error {
 // Its first copy had no effect, and has left its token unused.
 func (c *conn) retryOutgrown(p *pending) (retried bool) {
 	alone := p.tagged || c.pending == 1
-	if p.inFull || !alone || !kv.Outgrown(p.reply) {
+	if p.inFull || !alone || !kv.Outgrown(p.reply) || p.isTooLate() {
 		return false
 	}
 	p.reply = nil

@@ -66,6 +66,7 @@ func (c *conn) beginWrite() {
 func (c *conn) endWrite() {
 	if c.spool.isTimed && !c.spool.timer.Stop() {
 		c.spool.stop <- struct{}{}
+		c.noteBacklog()
 	}
 }
 

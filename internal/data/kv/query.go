@@ -303,6 +303,12 @@ func (c *cursor) bound(bounds Bounds) error {
 	return nil
 }
 
+// IsLength reports whether the query is an XLEN, whose reply follows from its barrier alone.
+func (q *Query) IsLength() bool { return q.form == asLength }
+
+// MayBlock reports whether the query has asked to wait for entries.
+func (q *Query) MayBlock() bool { return q.blocks }
+
 // Blocks reports whether the query wants to wait for entries, and for how long. Zero
 // means for ever.
 func (q *Query) Blocks() (timeout time.Duration, blocks bool) {

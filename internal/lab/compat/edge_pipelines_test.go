@@ -29,21 +29,40 @@ var (
 func TestPythonAndNodeRepeatNoPipeline(t *testing.T) {
 	skipIfShort(t)
 	_, nodes := startCluster(t, 20, "use", "usw", "euw")
-	edges := []string{startEdge(t, nodes), startEdge(t, nodes)}
-	judge, err := client.New(t.Context(), client.Options{Addrs: nodes, Timeout: time.Minute})
-	check(t, err)
-	t.Cleanup(judge.Close)
-	seed := *firstPipeline
-	for _, c := range []struct{ client, script, version string }{
+	searchPipelines(t, nodes, []string{startEdge(t, nodes), startEdge(t, nodes)}, pipelines.New, []pipelineClient{
 		{"ioredis", "pipeline.mjs", "installed"},
 		{"redis-py", "pipeline.py", "installed"},
 		{"redis-py", "pipeline.py", "7.0.0"},
 		{"redis-py", "pipeline.py", "8.1.0"},
 		{"redis-py", "pipeline.py", "7"},
 		{"redis-py", "pipeline.py", "7-timed"},
-	} {
+	})
+}
+
+func TestRedisPyRepeatsNoPipelineOfAnyKind(t *testing.T) {
+	skipIfShort(t)
+	clients := []pipelineClient{{"redis-py", "pipeline.py", "8.1.0"}, {"redis-py", "pipeline.py", "7-timed"}}
+	t.Run("nodes", func(t *testing.T) {
+		_, nodes := startCluster(t, 20, "use", "usw", "euw")
+		searchPipelines(t, nodes, nodes, pipelines.NewOfAllKinds, clients)
+	})
+	t.Run("edges", func(t *testing.T) {
+		_, nodes := startCluster(t, 20, "use", "usw", "euw")
+		searchPipelines(t, nodes, []string{startEdge(t, nodes), startEdge(t, nodes)}, pipelines.NewOfAllKinds, clients[:1])
+	})
+}
+
+type pipelineClient struct{ client, script, version string }
+
+// searchPipelines sends them to the first two of some servers.
+func searchPipelines(t *testing.T, nodes, servers []string, newPlan func(uint64, time.Duration, int) *pipelines.Plan, clients []pipelineClient) {
+	judge, err := client.New(t.Context(), client.Options{Addrs: nodes, Timeout: time.Minute})
+	check(t, err)
+	t.Cleanup(judge.Close)
+	seed := *firstPipeline
+	for _, c := range clients {
 		for range *pipelineCount {
-			plan := pipelines.New(seed, profile.MaxDefaultTimeOut, 4000)
+			plan := newPlan(seed, profile.MaxDefaultTimeOut, 4000)
 			t.Run(fmt.Sprint(c.client, "/", c.version, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				command := scriptCommand(t, c.client, c.script)
@@ -54,21 +73,21 @@ func TestPythonAndNodeRepeatNoPipeline(t *testing.T) {
 				if c.version == "7" || c.version == "7-timed" {
 					command[0] = tool.Need(t, "python-with-redis7")
 				}
-				playPipeline(t, plan, judge, edges, command, c.version)
+				playPipeline(t, plan, judge, servers, command, c.version)
 			})
 			seed++
 		}
 	}
 }
 
-func playPipeline(t *testing.T, plan *pipelines.Plan, judge *client.Client, edges, command []string, version string) {
+func playPipeline(t *testing.T, plan *pipelines.Plan, judge *client.Client, servers, command []string, version string) {
 	t.Log(plan)
 	check(t, plan.Prepare(t.Context(), judge))
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer proxy.Close()
 	var dials atomic.Int32
-	go plan.Proxy(proxy, func() (net.Conn, error) { return net.Dial("tcp", edges[dials.Add(1)%2]) })
+	go plan.Proxy(proxy, func() (net.Conn, error) { return net.Dial("tcp", servers[dials.Add(1)%2]) })
 
 	input, err := json.Marshal(plan.Commands)
 	check(t, err)

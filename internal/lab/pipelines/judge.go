@@ -50,15 +50,11 @@ func (p *Plan) Judge(ctx context.Context, c *client.Client, results []string) (i
 	if len(results) != len(p.Commands) {
 		return nil, fmt.Errorf("%d commands have %d results", len(p.Commands), len(results))
 	}
-	tallies := map[string]*tally{"first": {}, "many": {}, "scripts": {}, "jobs": {}, "late": {}}
+	tallies := map[string]*tally{"first": {}, "many": {}, "scripts": {}, "jobs": {}, "late": {}, transactions: {}}
 	isDiscarded := false
 	for i, result := range results {
 		isDiscarded = isDiscarded || strings.Contains(result, "this command and those behind it had no effect")
-		key := p.Commands[i][1]
-		if p.Commands[i][0] == "eval" {
-			key = p.Commands[i][3]
-		}
-		switch t := tallies[strings.TrimPrefix(key, p.prefix)]; {
+		switch t := tallies[p.writtenBy(p.Commands[i])]; {
 		case t == nil, result == Null, isDiscarded, strings.HasPrefix(result, "TRYAGAIN"), strings.HasPrefix(result, "OOM"):
 		case result == Value:
 			t.succeeded++
@@ -76,6 +72,24 @@ func (p *Plan) Judge(ctx context.Context, c *client.Client, results []string) (i
 		failures = append(failures, err)
 	}
 	return inDoubt, errors.Join(failures...)
+}
+
+// transactions names the key that every transaction counts up.
+const transactions = "transactions"
+
+// writtenBy returns the name of the key that a command changes, or nothing.
+func (p *Plan) writtenBy(command []string) string {
+	switch command[0] {
+	case "exec":
+		return transactions
+	case "eval":
+		return strings.TrimPrefix(command[3], p.prefix)
+	case "incr", "lpop", "blpop":
+		if name := strings.TrimPrefix(command[1], p.prefix); name != transactions { // A step is only queued.
+			return name
+		}
+	}
+	return ""
 }
 
 func (p *Plan) countEffects(ctx context.Context, c *client.Client, name string) (int, error) {

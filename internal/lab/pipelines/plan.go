@@ -35,18 +35,33 @@ type Plan struct {
 
 // New returns a plan for a client that gives up after timeOut. scale is the most commands of one kind.
 func New(seed uint64, timeOut time.Duration, scale int) *Plan {
+	return draw(seed, timeOut, scale, usualParts)
+}
+
+// NewOfAllKinds is New with every kind of command.
+func NewOfAllKinds(seed uint64, timeOut time.Duration, scale int) *Plan {
+	return draw(seed, timeOut, scale, slices.Concat(usualParts, otherParts))
+}
+
+var (
+	usualParts = []func(*Plan){
+		(*Plan).addWrites, (*Plan).addPages, (*Plan).addPops, (*Plan).addWait, (*Plan).addWait, (*Plan).addScans, (*Plan).addScripts, (*Plan).addBlockingPops,
+	}
+	otherParts = []func(*Plan){(*Plan).addTransactions, (*Plan).addMixture, (*Plan).addMixture, (*Plan).addMixture, (*Plan).addReads}
+)
+
+func draw(seed uint64, timeOut time.Duration, scale int, parts []func(*Plan)) *Plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	p := &Plan{prefix: fmt.Sprintf("p%d:", seed), random: r, timeOut: timeOut, scale: scale}
 	p.jobSize, p.pageSize = oneOf(r, 8, 1<<10, 16<<10), oneOf(r, 600, 100<<10, 500<<10)
 	p.pauses, p.readRate = oneOf(r, 0, 3, 40), oneOf(r, 0, 0, 20<<20)
-	parts := []func(){p.addWrites, p.addPages, p.addPops, p.addWait, p.addWait, p.addScans, p.addScripts, p.addBlockingPops}
 	count := 1 + r.IntN(3)
 	first := oneOf(r, 0, 0, r.IntN(count+1))
 	for i := range count + 1 {
 		if i == first {
 			p.add(1, "incr", p.key("first"))
 		} else {
-			oneOf(r, parts...)()
+			oneOf(r, parts...)(p)
 		}
 	}
 	return p
@@ -64,6 +79,12 @@ func (p *Plan) key(name string) string { return p.prefix + name }
 func (p *Plan) add(times int, command ...string) {
 	p.summary = append(p.summary, fmt.Sprintf("%d × %.60s", times, strings.Join(command, " ")))
 	p.Commands = append(p.Commands, slices.Repeat([][]string{command}, times)...)
+}
+
+// addRounds adds some commands in turn, again and again.
+func (p *Plan) addRounds(times int, round ...[]string) {
+	p.summary = append(p.summary, fmt.Sprintf("%d × %.120s", times, fmt.Sprint(round)))
+	p.Commands = append(p.Commands, slices.Repeat(round, times)...)
 }
 
 // some returns a few, or any number up to a limit.
@@ -115,4 +136,28 @@ func (p *Plan) addWait() {
 		p.lateJobAt = wait
 		p.add(1, "blpop", p.key("late"), fmt.Sprint(2*p.timeOut.Seconds()+1))
 	}
+}
+
+func (p *Plan) addReads() { p.add(p.some(p.scale), "get", p.key("small")) }
+
+func (p *Plan) addTransactions() {
+	round := [][]string{{"multi"}, {"incr", p.key(transactions)}, {"exec"}}
+	if p.random.IntN(2) == 0 {
+		round = slices.Insert(round, 0, []string{"watch", p.key("small")})
+	}
+	p.addRounds(p.some(p.scale/16), round...)
+}
+
+// addMixture alternates between kinds of commands, which then cannot travel together.
+func (p *Plan) addMixture() {
+	menu := [][]string{
+		{"incr", p.key("many")}, {"get", p.key("many")}, {"get", p.key("small")}, {"dbsize"}, {"scan", "0", "match", p.key("none*")},
+		{"xlen", kv.StreamKey}, {"xrange", kv.StreamKey, "+", "+"}, {"publish", p.key("news"), "x"}, {"pubsub", "numsub", p.key("news")},
+		{"eval_ro", "return redis.call('get', KEYS[1])", "1", p.key("small")}, {"time"}, {"ping"}, {"client", "getname"},
+	}
+	var round [][]string
+	for range 1 + p.random.IntN(3) {
+		round = append(round, oneOf(p.random, menu...))
+	}
+	p.addRounds(p.some(400), round...)
 }

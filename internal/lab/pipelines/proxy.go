@@ -10,7 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
-// Proxy carries the clients' connections to an edge until the listener is closed. It splits their input at any
+// Proxy carries the clients' connections to a node or an edge until the listener is closed. It splits their input at any
 // byte, delays it by less than profile.ReplyTime in all, and may take the replies slowly.
 func (p *Plan) Proxy(listener net.Listener, dial func() (net.Conn, error)) {
 	for {

@@ -15,10 +15,10 @@ func TestOnlyAConnectionWhoseServerKeepsUpMovesItsDeadline(t *testing.T) {
 		"input that was unread":   {now: 3000 * ms, oldest: 2800 * ms, backlog: 2900 * ms, deadline: 4500 * ms},
 	} {
 		var p Pipeline
-		p.Begin(began)
+		p.begin(began)
 		p.NoteWrite()
 		p.NoteBacklog(began.Add(test.backlog))
-		p.NoteCaller(began.Add(test.now), began.Add(test.oldest))
+		p.noteCaller(began.Add(test.now), began.Add(test.oldest))
 		if got := p.Deadline(client).Sub(began); got != test.deadline {
 			t.Errorf("%s: the deadline is after %v, not %v", name, got, test.deadline)
 		}

@@ -3,6 +3,7 @@
 //	profile.go    the table of libraries, and how a connection is matched to a row
 //	deadlines.go  the times that follow from it, for nodes and edges
 //	pipeline.go   when a pipeline must be answered
+//	pace.go       which of its writes may still start
 //	lastwords.go  what keeps a library from resending a pipeline whose connection ends
 package profile
 

@@ -15,15 +15,6 @@ var ReplyTooLate = []byte("-TRYAGAIN the command had no effect: " + profile.TooL
 // ReplyReadTooLate ends a read at the cut-off.
 var ReplyReadTooLate = []byte("-NOLEASE " + profile.TooLate + "\r\n")
 
-// A line has only as much work as its node is likely to do in half of the time that is left.
-const (
-	// A write counts as 1, and 1 more for each KiB. One that Takes may be a slow script, and must not be left in doubt.
-	takingWork = 32
-
-	// assumedWork counts as done in the second before a pipeline began.
-	assumedWork = 8 << 10
-)
-
 type cutOff struct {
 	at       time.Time // zero if there is none
 	since    time.Time
@@ -52,7 +43,11 @@ func (c *cutOff) bound(deadline time.Time) time.Time {
 }
 
 // IsTooLateToTake reports whether a write that Takes would be refused.
-func (r *Relay) IsTooLateToTake() bool { return r.hasLessThan(profile.TakingTime) }
+func (r *Relay) IsTooLateToTake() bool { return r.isTooLate(true) }
+
+func (r *Relay) isTooLate(takes bool) bool {
+	return !r.cutOff.at.IsZero() && profile.IsTooLate(r.cutOff.at.Sub(r.host.Now()), takes)
+}
 
 func (r *Relay) hasLessThan(needed time.Duration) bool {
 	return !r.cutOff.at.IsZero() && r.cutOff.at.Sub(r.host.Now()) < needed
@@ -64,7 +59,7 @@ func (c *Command) isNewWrite() bool { return c.Kind.Writes() && !c.done && !c.in
 // refuseIfTooLate is for a command that is about to be sent.
 func (r *Relay) refuseIfTooLate(index int) {
 	c := r.queue[index]
-	if c.isNewWrite() && (r.hasLessThan(profile.WriteTime) || c.takes() && r.IsTooLateToTake()) {
+	if c.isNewWrite() && r.isTooLate(c.takes()) {
 		r.refuseWrites(r.queue[index:], ReplyTooLate)
 	}
 }
@@ -75,15 +70,9 @@ func (r *Relay) wouldStartLate(c *Command) bool {
 		return false
 	}
 	now := r.host.Now()
-	rate := float64(assumedWork+r.cutOff.workDone) / (now.Sub(r.cutOff.since) + time.Second).Seconds()
-	return r.line.slowReads > 0 || float64(r.line.work) > rate*r.cutOff.at.Sub(now).Seconds()/2
+	return r.line.slowReads > 0 || profile.HasEnoughWork(r.line.work, r.cutOff.workDone, now.Sub(r.cutOff.since), r.cutOff.at.Sub(now))
 }
 
 func (c *Command) takes() bool { return c.Takes || c.IsPop }
 
-func (c *Command) work() int {
-	if c.takes() {
-		return takingWork + len(c.Wire)>>10
-	}
-	return 1 + len(c.Wire)>>10
-}
+func (c *Command) work() int { return profile.Work(len(c.Wire), c.takes()) }

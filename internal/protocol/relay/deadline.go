@@ -40,7 +40,7 @@ const (
 
 // A pipeline is long if so many commands arrive together, or so many bytes pass while one waits.
 const (
-	LongPipeline      = 64
+	LongPipeline      = profile.LongPipeline
 	LongPipelineBytes = 1 << 20
 )
 

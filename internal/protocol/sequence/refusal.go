@@ -116,9 +116,6 @@ func (q *Queue[C]) RefuseUnread() {
 	}
 }
 
-// RefuseNextWrite comes just before the Add of a write that is too late to start.
-func (q *Queue[C]) RefuseNextWrite() { q.overdue = true }
-
 // lookForOverdue ends RefuseUnread once the input has run out without a write. The next may be hours away.
 func (q *Queue[C]) lookForOverdue() {
 	_, more := q.connection.Input()
@@ -176,7 +173,23 @@ func (q *Queue[C]) hasLongSilence() bool {
 // WithholdsReply reports whether the queue's only command is waiting for the next, or for a
 // pause. The host must then take another, however short of memory it is.
 func (q *Queue[C]) WithholdsReply() bool {
-	return len(q.commands) == 1 && !q.expects && (q.refusal.standing || q.AwaitsMore && q.commands[0].place().finished)
+	return len(q.commands) == 1 && !q.expects && (q.refusal.standing || q.AwaitsMore && q.commands[0].place().mayBeAnsweredNow())
+}
+
+func (p *Place) mayBeAnsweredNow() bool { return p.finished || p.Kind == Local || p.Kind == Read }
+
+// AwaitSilence withholds the last reply until no input has come for some time. Silence must be set.
+func (q *Queue[C]) AwaitSilence(silence time.Duration) {
+	wait := silence - q.Silence()
+	if q.AwaitsMore || wait <= 0 || !q.connection.Alive() {
+		return
+	}
+	q.AwaitsMore = true
+	q.connection.After(min(wait, pauseInterval), func() {
+		q.AwaitsMore = false
+		q.AwaitSilence(silence)
+		q.Advance()
+	})
 }
 
 // Expect says whether the host has a command in hand that may have to wait before it is added. No refusal ends meanwhile.

@@ -175,8 +175,11 @@ type Queue[C Command] struct {
 	// so a refusal at a command's deadline is not withheld beyond it.
 	Silence func() time.Duration
 
-	// AwaitsMore withholds the last reply as a refusal does. Advance must follow when the host clears it.
+	// AwaitsMore withholds the last reply as a refusal does: see AwaitSilence.
 	AwaitsMore bool
+
+	// HasEnoughWork, if set, keeps the next write from joining a run. It is asked again at each Advance.
+	HasEnoughWork func() bool
 
 	// MayBeLarge, if set, guesses whether a read's reply will be large.
 	MayBeLarge func(C) bool
@@ -209,17 +212,23 @@ func New[C Command](connection Connection, g *gate.Gate, clock func() wire.Time)
 	return &Queue[C]{connection: connection, gate: g, clock: clock}
 }
 
-// Idle reports whether a command that arrives now has its turn at once. The host then
-// tries to answer it, and adds it only if that fails.
+// Idle reports whether a command that arrives now has its turn at once. Unless the queue
+// AwaitsMore, the host then tries to answer it, and adds it only if that fails.
 func (q *Queue[C]) Idle() bool { return len(q.commands) == 0 }
 
 // IsFirst reports whether every command before one has been answered.
 func (q *Queue[C]) IsFirst(c C) bool { return !q.Idle() && q.commands[0].place() == c.place() }
 
+// HasOnly reports whether a command is the only one without a reply.
+func (q *Queue[C]) HasOnly(c C) bool { return len(q.commands) == 1 && q.IsFirst(c) }
+
+// First returns the oldest command of a queue that is not Idle.
+func (q *Queue[C]) First() C { return q.commands[0] }
+
 // Add takes the next command of the connection.
 func (q *Queue[C]) Add(c C) {
 	p := c.place()
-	tried := q.Idle() && !p.Unready
+	tried := q.Idle() && !p.Unready && !q.AwaitsMore
 	if q.overdue && p.Kind == Write {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
@@ -315,7 +324,9 @@ func (q *Queue[C]) joinsRun(next *Place) bool {
 		return false
 	}
 	switch next.Kind {
-	case Write, Known, Relayed:
+	case Write:
+		return q.HasEnoughWork == nil || !q.HasEnoughWork()
+	case Known, Relayed:
 		return true
 	case Read:
 		return q.writes > 0 || next.number <= q.far.through

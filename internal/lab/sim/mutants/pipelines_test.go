@@ -3,6 +3,7 @@ package mutants
 // These are the guards of a pipeline's deadline, and of slow readers.
 func init() {
 	const cases = "edge.TestAPipelineThatHasWrittenIsAnsweredBeforeItsClientsTimeOut/"
+	const atNodes = "server.TestAnyPipelineThatHasWrittenIsAnsweredBeforeItsClientsTimeOut/"
 	table = append(table, []mutant{
 		{"pipeline_deadline/pops_use_up_its_time", "edge.TestWritesThatPopsHaveHeldUpAreRefusedOnlyIfTheirClientTimesOut", unitTest, []patch{
 			{"edge.conn.limitPipeline", `c.lane.relay.CutOff(deadline)`, `_ = c`},
@@ -38,7 +39,7 @@ func init() {
 			{"profile.Pipeline.Deadline", `-Margin`, ``},
 		}},
 		{"pipeline_deadline/a_pop_by_itself_has_none", cases + "a_pop_by_itself", unitTest, []patch{
-			{"profile.Pipeline.Deadline", ` || p.isLoneWait`, ``},
+			{"profile.Pipeline.WouldRepeat", ` && !p.isLoneWait`, ``},
 		}},
 		{"pipeline_deadline/a_pop_behind_a_read_has_one", cases + "a_pop_behind_a_read", unitTest, []patch{
 			{"profile.Pipeline.NoteWait", `p.commands == 1 && `, ``},
@@ -47,10 +48,10 @@ func init() {
 			{"profile.Pipeline.NoteWait", ` && isLastInput`, ``},
 		}},
 		{"pipeline_deadline/a_pop_with_a_late_packet_has_one", cases + "a_pop_with_a_late_packet", unitTest, []patch{
-			{"edge.conn.notePacket", `p.NoteInput()`, `_ = p`},
+			{"profile.Pipeline.NotePacket", `packet.At, false`, `packet.At, p.isLoneWait`},
 		}},
 		{"pipeline_deadline/the_rest_of_an_answered_pipeline_has_one", cases + "reads_that_follow_an_answer", unitTest, []patch{
-			{"profile.Pipeline.Deadline", ` && !p.mayBeTheRest`, ``},
+			{"profile.Pipeline.WouldRepeat", ` || p.mayBeTheRest`, ``},
 		}},
 		{"pipeline_deadline/a_nameless_client_may_resend", cases + "go-redis_8", unitTest, []patch{
 			{"profile.Profile.traits", `case p.writesInLowerCase`, `case false`},
@@ -68,10 +69,10 @@ func init() {
 			{"edge.request.awaitTurn", `called || !r.pop.IsDue(now)`, `false`},
 		}},
 		{"pipeline_deadline/an_attempt_outlasts_a_takeover", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
-			{"relay.Relay.IsTooLateToTake", `profile.TakingTime`, `profile.TakingTime - profile.ReplyTime`},
+			{"profile.IsTooLate", `TakingTime`, `TakingTime-ReplyTime`},
 		}},
 		{"pipeline_deadline/no_late_write_starts", cases + "a_write_that_starts_too_late", unitTest, []patch{
-			{"relay.Relay.refuseIfTooLate", `r.hasLessThan(profile.WriteTime) || `, ``},
+			{"profile.IsTooLate", `left < WriteTime || `, ``},
 		}},
 		{"pipeline_deadline/no_late_write_takes_anything", cases + "a_move_behind_a_read", unitTest, []patch{
 			{"relay.Relay.send", `r.refuseIfTooLate(r.line.sent)`, `_ = r`},
@@ -83,13 +84,13 @@ func init() {
 			{"relay.Command.takes", ` || c.IsPop`, ``},
 		}},
 		{"pipeline_deadline/a_line_has_no_more_than_it_can_finish", "relay.TestALongPipelineLeavesNoWriteInDoubtAtItsCutOff", unitTest, []patch{
-			{"relay.Relay.wouldStartLate", `float64(r.line.work)`, `0`},
+			{"relay.Relay.wouldStartLate", `r.line.work`, `0`},
 		}},
 		{"pipeline_deadline/unread_commands_are_refused", "edge.TestEveryCommandOfAnEndlessPipelineIsAnsweredInTime", unitTest, []patch{
-			{"edge.conn.lookAtPipeline", `c.unreadBytes() >= allowance`, `false`},
+			{"edge.conn.lookAtPipeline", `c.UnreadBytes() >= allowance`, `false`},
 		}},
 		{"pipeline_deadline/input_that_was_held_up_is_awaited", "edge.TestTheRestOfAPipelineThatWasHeldUpIsNoNewOne", unitTest, []patch{
-			{"edge.conn.notePacket", `p.MayBeHeldUp(c.now)`, `false`},
+			{"edge.conn.notePacket", `p.MayBeHeldUp(client, c.now)`, `false`},
 		}},
 		{"pipeline_deadline/replies_do_not_pile_up_for_a_slow_reader", "edge.TestLargeRepliesDoNotMakeAPipelineLate", unitTest, []patch{
 			{"edge.lane.pass", `c.awaitSlowReader()`, `_ = c`},
@@ -98,13 +99,13 @@ func init() {
 			{"edge.conn.lookAtPipeline", `c.out.Shorten(relay.ReplyReadTooLate)`, `_ = c`},
 		}},
 		{"pipeline_deadline/a_shared_connection_moves_it", "edge.TestASharedConnectionHasNoDeadline", unitTest, []patch{
-			{"edge.conn.notePacket", `p.NoteCaller(c.now, c.oldestArrival())`, `_ = p`},
+			{"profile.Pipeline.NotePacket", `p.noteCaller(packet.At, oldest)`, `_ = oldest`},
 		}},
 		{"pipeline_deadline/unread_input_does_not_move_it", "profile.TestOnlyAConnectionWhoseServerKeepsUpMovesItsDeadline", unitTest, []patch{
-			{"profile.Pipeline.NoteCaller", ` && now.Sub(p.backedUpAt) > ReplyTime`, ``},
+			{"profile.Pipeline.noteCaller", ` && now.Sub(p.backedUpAt) > ReplyTime`, ``},
 		}},
 		{"pipeline_deadline/a_slow_command_holds_it", "profile.TestOnlyAConnectionWhoseServerKeepsUpMovesItsDeadline", unitTest, []patch{
-			{"profile.Pipeline.NoteCaller", `oldest.Before(start)`, `false`},
+			{"profile.Pipeline.noteCaller", `oldest.Before(start)`, `false`},
 		}},
 		{"slow_reader/replies_are_shortened_before_an_eviction", "edge.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
 			{"edge.conn.shortenReplies", `c.out.Shorten(replyDropped)`, `false`},
@@ -128,25 +129,58 @@ func init() {
 			{"server.conn.arrived", `c.reprieve.Review(c.lender)`, `_ = c`},
 		}},
 		{"pipeline_deadline/pops_use_up_its_time_at_a_node", "server.TestWritesThatAPopHasHeldUpAreRefusedOnlyIfTheirClientTimesOut", unitTest, []patch{
-			{"server.conn.limitWrite", `c.order.RefuseNextWrite()`, `_ = c`},
+			{"server.conn.launch", `p.isTooLate()`, `false`},
 		}},
 		{"pipeline_deadline/no_late_write_starts_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_write_that_starts_too_late", unitTest, []patch{
-			{"server.conn.limitWrite", `p.hurry()`, `_ = p`},
+			{"server.conn.launch", `p.isTooLate()`, `false`},
 		}},
 		{"pipeline_deadline/no_late_pop_starts_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_starts_too_late", unitTest, []patch{
 			{"server.pending.isTooLate", `p.takesData`, `false`},
 		}},
-		{"pipeline_deadline/a_late_call_is_refused_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_is_called_too_late", unitTest, []patch{
+		{"pipeline_deadline/a_wait_that_is_cut_off_is_no_null", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_waits", unitTest, []patch{
 			{"server.conn.startNextStage", `p.isTooLate()`, `false`},
 		}},
 		{"pipeline_deadline/it_ends_a_wait_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_that_waits", unitTest, []patch{
-			{"server.pending.waitLeft", `p.cutOff == 0`, `true`},
+			{"server.conn.cutOff", `c.pipeline.endWait()`, `_ = c`},
 		}},
 		{"pipeline_deadline/a_pop_by_itself_has_none_at_a_node", "server.TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut/a_pop_by_itself", unitTest, []patch{
-			{"server.conn.limitWrite", `!isLone`, `(isLone || true)`},
+			{"server.conn.notePipelined", `p.blocks()`, `false`},
 		}},
 		{"pipeline_deadline/it_ends_a_write_in_doubt_at_a_node", "server.TestAWriteBehindAWaitIsGivenUpByItsClientsTimeOut", unitTest, []patch{
-			{"server.pending.hurry", `p.cutOff != 0`, `false`},
+			{"server.conn.cutOff", `p.work > 0`, `false`},
+		}},
+		{"pipeline_deadline/a_write_sets_it_at_a_node", atNodes + "scans", unitTest, []patch{
+			{"server.conn.notePipelined", `p.isResendable()`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_blocked_read_at_a_node", atNodes + "a_read_that_waits", unitTest, []patch{
+			{"server.conn.cutOff", `c.barrierRead != nil`, `false`},
+		}},
+		{"pipeline_deadline/it_ends_a_held_read_at_a_node", "server.TestAHeldReadBehindAWriteEndsAtTheDeadline", unitTest, []patch{
+			{"server.conn.timeForRead", `c.wouldRepeat()`, `false`},
+		}},
+		{"pipeline_deadline/a_line_has_none", atNodes + "an_edge's_line", unitTest, []patch{
+			{"server.conn.wouldRepeat", ` && !c.order.IsStrict()`, ``},
+		}},
+		{"pipeline_deadline/plain_words_have_none_at_a_node", atNodes + "plain_words", unitTest, []patch{
+			{"server.conn.noteSpelling", `c.input.hasPlainWords`, `false`},
+		}},
+		{"pipeline_deadline/a_node_starts_no_more_than_it_can_finish", "server.TestALongPipelineLeavesNoScriptInDoubtAtItsDeadline", unitTest, []patch{
+			{"server.conn.hasEnoughWork", `!c.wouldRepeat()`, `true`},
+		}},
+		{"pipeline_deadline/a_node_makes_no_late_large_reply", "server.TestLargeRepliesDoNotMakeAPipelineLate", unitTest, []patch{
+			{"server.conn.readLarge", `c.isLate()`, `false`},
+		}},
+		{"pipeline_deadline/a_node_awaits_input_that_was_held_up", "server.TestTheRestOfAPipelineThatWasHeldUpIsNoNewOne", unitTest, []patch{
+			{"server.conn.notePacket", `p.MayBeHeldUp(&c.library, now)`, `false`},
+		}},
+		{"pipeline_deadline/a_node_discards_an_endless_rest", "server.TestTheRestOfAnEndlessPipelineIsDiscardedInTime", unitTest, []patch{
+			{"server.conn.notePacket", `c.UnreadBytes() >= allowance`, `false`},
+		}},
+		{"scans/a_barrier_serves_no_later_arrival", "server.TestNoReadOfARunShowsLessThanItMust/a_late_arrival", unitTest, []patch{
+			{"server.conn.continueRun", ` && next.received <= p.run.received`, ``},
+		}},
+		{"scans/a_barrier_shows_less_than_a_scan", "server.TestNoReadOfARunShowsLessThanItMust/behind_a_scan", unitTest, []patch{
+			{"server.pending.scanOnce", `p.run.isOvertaken = true`, `_ = p`},
 		}},
 		{"slow_reader/a_node_grants_a_reprieve", "server.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
 			{"server.outgoing.dropWorst", `c.wrote.Load()`, `false`},
@@ -176,10 +210,10 @@ func init() {
 			{"edge.conn.lookAtPipeline", `!c.overflow.isLate && (isOver`, `(isOver`},
 		}},
 		{"pipeline_deadline/unread_replies_continue_it", "edge.TestAClientThatHasUnreadRepliesBeginsNoNewPipeline", unitTest, []patch{
-			{"edge.conn.notePacket", `c.hasUnreadReplies()`, `false`},
+			{"profile.Pipeline.NotePacket", `p.hasUnreadReplies(c, client)`, `false`},
 		}},
 		{"pipeline_deadline/input_before_the_last_reply_continues_it", "edge.TestInputThatCameBeforeTheLastReplyBeginsNoNewPipeline", unitTest, []patch{
-			{"edge.conn.noteReply", `c.unreadBytes() > 0`, `false`},
+			{"profile.Pipeline.NoteLastReply", `c.UnreadBytes() > 0`, `false`},
 		}},
 		{"pipeline_deadline/refusals_move_no_line", "relay.TestRefusalsAtACutOffLeaveTheWritesBeforeThemOnTheirLine", unitTest, []patch{
 			{"relay.Relay.shed", ` || !r.queue[first-1].done`, ``},

@@ -24,7 +24,7 @@ client = redis.Redis(port=int(port), **options)
 pipeline = client.pipeline(transaction=False)
 commands = json.load(sys.stdin)
 for name, *args in commands:
-    pipeline.execute_command(name.upper(), *args)
+    pipeline.pipeline_execute_command(name.upper(), *args)  # or a WATCH would be sent at once
 client.ping()
 print("ready", flush=True)
 try:
