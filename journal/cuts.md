@@ -51,7 +51,7 @@ The plan had keepers compare their overlaps among themselves. That needs new mes
 So a voter fetches the sums of the bins that it lacks from its own keepers, and its grants say what any share should come to, as before. Majorities are then counted in replicas.
 
 One name cannot say where such sums came from. If any part is an unconfirmed copy, the grant says so, and counts as no source. Without that, a keeper and its copy outvoted the healthy third.
-A keeper that passes to another replica during an audit can still count twice.
+So do the sums of [a keeper that has come from another replica](bugs/a-moved-keeper-counts-twice.md) since the audit's slot.
 
 ## Figures
 

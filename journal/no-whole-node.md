@@ -59,7 +59,7 @@ In the test, one altered counter spreads by an `INCR`. The alert comes, both val
 | to prevent it | why not |
 |---|---|
 | Keepers judge an input when they receive its slot | Their verdict would have to enter the log before the slot ran, which is a second round for every write. |
-| The origin asks two keepers | With one copy in a region the second is abroad. With two it could be done in one hop, but every entry of the table would have to say whether it had been confirmed. Not built. |
+| The origin asks two keepers | With one copy in a region the second is abroad. With two it could be done in one hop, but every entry of the table would have to say whether it had been confirmed. Not built: [the argument](bugs/an-altered-input-spreads.md). |
 
 So one flipped bit in memory, or one edited folder, can still change one key everywhere. No disk's damage can.
 

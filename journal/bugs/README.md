@@ -5,6 +5,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
 - [A candidate holds every member's copy of the tail, and runs out of memory](promises-carry-the-whole-tail.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
@@ -120,6 +121,9 @@ No system can avoid these. Each has a test of its bound.
 
 ## Disks and upgrades
 
+- [A sole voter took a missing count for zero](sole-voter-trusts-a-missing-count.md)
+- [A keeper that changed its replica during an audit counted twice](a-moved-keeper-counts-twice.md)
+- [A power cut could take a file's checksums, and an earlier release's findings were not missed](companions-of-old-and-new-files-are-lost.md)
 - [One start of a voter hid that its log had lost synced writes](a-start-hides-a-cut-log.md)
 - [A node that found damage while it was stopping forgot the SIGTERM, and went on running](damage-cancels-sigterm.md)
 - [Damage to a crashed node's newest writes passed for a torn write](damaged-log-passes-for-torn.md)

@@ -12,7 +12,7 @@ It shows every time if the two files have the same layout, or if blocks of equal
 **Fix.** Each sorted file has a companion, `N.sums`, with a checksum for each page of 4 KiB (`data/pagesum`). It is made as the file is written, and lies under Pebble, so all of Pebble's reads are checked.
 The catalog reads by ways of its own, and keeps the checksums in memory. A page that differs is damage like any other.
 
-A companion that is missing, torn or another file's says nothing. So it needs no sync, and earlier releases can still use the folder. The scrub makes those that are missing.
+A companion that is missing, torn or another file's says nothing. So earlier releases can still use the folder. The scrub makes those that are missing.
 
 **Tests.** In `store`: `TestACatalogReadsNoBlockOfAnotherFile` and `TestNoReaderTakesABlockOfAnotherFile`, each with a mutant, `TestTheFilesOfASnapshotHaveChecksums` and `TestTheScrubGivesChecksumsToTheFilesOfEarlierReleases`.
 `pagesum.TestABadCompanionCostsNoData` guards against false alarms.
@@ -21,4 +21,4 @@ A companion that is missing, torn or another file's says nothing. So it needs no
 
 **Rejected.** To salt Pebble's own checksums would close the way back to earlier releases. To compare a block's keys with the index would miss an older version of the same keys, and all of Pebble's own reads.
 
-**What is not noticed.** A file of an earlier release is taken on trust when the scrub first reads it. So is one whose companion a power cut took. Readers that had it open by then check it only from the next start; the scrub and backups do at once.
+**What is not noticed.** A file of an earlier release is taken on trust when the scrub first reads it. [A power cut no longer takes a companion](companions-of-old-and-new-files-are-lost.md). Readers that had it open by then check it only from the next start; the scrub and backups do at once.

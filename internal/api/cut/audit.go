@@ -17,8 +17,6 @@ const sumsInterval = time.Second
 
 // CollectSums runs until ctx ends. After each audit, it gives the store the sums of the bins that only this voter's
 // keepers have. So a voter vouches for its whole replica, as a whole voter does for its own disk (R21).
-//
-// A node's sums must reach only one voter. Otherwise one wrong disk would count twice.
 func (n *Node) CollectSums(ctx context.Context) {
 	for clock.Sleep(ctx, sumsInterval) {
 		status := n.Status()
@@ -33,7 +31,8 @@ func (n *Node) CollectSums(ctx context.Context) {
 		pieces, _ := share.Selection{Bins: share.Whole.Span()}.Divide(shares)
 		for _, p := range pieces {
 			if p.Supplier > 0 && n.Store.WantsSums(p.Keys.Bins) {
-				n.Store.AddSums(n.askForSums(ctx, status, keepers[p.Supplier-1].Node, p.Keys))
+				keeper := keepers[p.Supplier-1].Node
+				n.Store.AddSums(keeper, n.askForSums(ctx, status, keeper, p.Keys))
 			}
 		}
 	}

@@ -72,7 +72,7 @@ func (f *newFile) Close() error {
 	if err := f.File.Close(); err != nil {
 		return err
 	}
-	return f.fs.writeCompanion(f.path, f.summer.sheets(f.path))
+	return f.fs.writeCompanion(f.path, f.summer.sheets(f.path), true)
 }
 
 // Adopt makes the companion of a sorted file from its content, which it takes on trust.
@@ -81,19 +81,22 @@ func (f FS) Adopt(path string, content io.Reader) (save func() error, _ error) {
 	if _, err := io.Copy(&s, content); err != nil {
 		return nil, err
 	}
-	return func() error { return f.writeCompanion(path, s.sheets(path)) }, nil
+	return func() error { return f.writeCompanion(path, s.sheets(path), true) }, nil
 }
 
-func (f FS) writeCompanion(path string, sheets []byte) error {
+// writeCompanion leaves the folder's sync to the caller, which makes one for the sorted file.
+func (f FS) writeCompanion(path string, sheets []byte, isDurable bool) error {
 	file, err := f.FS.Create(companionOf(path), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(sheets)
+	if _, err = file.Write(sheets); err == nil && isDurable {
+		err = file.SyncData()
+	}
 	return errors.Join(err, file.Close())
 }
 
-// Link seals a copy of the companion for the new name.
+// Link seals a copy of the companion for the new name. One in another folder is for an image, which outlasts no power cut, and is not synced.
 func (f FS) Link(old, path string) error {
 	if err := f.FS.Link(old, path); err != nil || !isSorted(path) {
 		return err
@@ -116,7 +119,7 @@ func (f FS) Link(old, path string) error {
 		}
 		sheets = s.appendSealed(sheets, path)
 	}
-	return f.writeCompanion(path, sheets)
+	return f.writeCompanion(path, sheets, f.PathDir(old) == f.PathDir(path))
 }
 
 // Remove implements vfs.FS.

@@ -8,7 +8,7 @@
 //	| size of the sorted file (8) | up to 253 checksums (4 each) | seal (4) |
 //
 // The seal covers the sheet, its number and the sorted file's name. A sheet that is missing or fails its seal
-// says nothing about its pages, which keep only Pebble's checksums. So companions need no sync, damage to one
+// says nothing about its pages, which keep only Pebble's checksums. So damage to a companion
 // costs no data, and releases that know nothing of them can use the same folder.
 package pagesum
 

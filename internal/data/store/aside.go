@@ -217,7 +217,7 @@ func (s *Store) noteVoters(c *wire.Checkpoint) error {
 		return nil
 	}
 	s.notedVoters = voters
-	s.log.receipt.isDurable.Store(slices.Equal(voters, []wire.NodeID{wire.NodeID(s.options.Node)}))
+	s.log.receipt.isDurable.Store(votesAlone(c, s.options.Node))
 	var line []byte
 	for _, voter := range voters {
 		line = fmt.Appendf(line, "%s ", voter)

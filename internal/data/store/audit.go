@@ -23,8 +23,11 @@ type audit struct {
 
 	// known has the bins whose sums are there: the node's own, and those that keepers have added (R38).
 	known []share.Span
-	// copied has those of them that rest on a snapshot which no audit has confirmed.
+	// copied has those of them that count as no source: they rest on a snapshot which no audit has confirmed,
+	// or on a node that was not of this replica at the audit's slot, and that another voter may have counted.
 	copied []share.Span
+
+	keepers []wire.NodeID // this node's, at that slot
 }
 
 // binSums give the hash of any share, since they add up. So one pass of a voter serves every reader (R35).
@@ -111,14 +114,14 @@ func (a *audit) wants(bins share.Span) bool {
 }
 
 // AddSums takes a keeper's sums, if they are of the latest audit and are wanted.
-func (s *Store) AddSums(more Sums) {
+func (s *Store) AddSums(from wire.NodeID, more Sums) {
 	old := s.audited.Load()
 	if !old.wants(more.Bins) || more.Slot != old.slot || len(more.Each) != more.Bins.Len() || !share.Whole.Span().Contains(more.Bins) {
 		return
 	}
 	a := *old
 	a.sums, a.known = new(*old.sums), append(slices.Clip(old.known), more.Bins)
-	if more.IsCopy {
+	if more.IsCopy || !slices.Contains(old.keepers, from) {
 		a.copied = append(slices.Clip(old.copied), more.Bins)
 	}
 	var added uint64
@@ -131,6 +134,20 @@ func (s *Store) AddSums(more Sums) {
 	s.audited.CompareAndSwap(old, &a) // or another audit has ended meanwhile
 }
 
+// newAudit goes by the replicas as of the audit's checkpoint. All nodes agree on those, so each disk counts for one voter at most.
+func (s *Store) newAudit(c *wire.Checkpoint) *audit {
+	self := wire.NodeID(s.options.Node)
+	a := &audit{slot: c.Slot, known: []share.Span{s.share.Span()}}
+	for _, m := range c.Members {
+		if m.Completes == self {
+			a.keepers = append(a.keepers, m.Node)
+		} else if m.Node == self && m.Completes != "" { // It may be promoted.
+			a.copied = slices.Clone(a.known)
+		}
+	}
+	return a
+}
+
 // startAudit hashes the keys and values as they are saved now, in the background, and ends any earlier audit.
 func (s *Store) startAudit() {
 	if s.endAudit != nil {
@@ -141,7 +158,7 @@ func (s *Store) startAudit() {
 	state := s.acquireView().state
 	s.must(state.gatherer.flush())
 	snapshot := state.db.NewSnapshot()
-	slot := state.savedSlot()
+	result := s.newAudit(state.saved.Load())
 	s.background.Go(func() {
 		defer state.release()
 		hasher := xxh3.New()
@@ -167,7 +184,8 @@ func (s *Store) startAudit() {
 			sums.total()
 		}
 		if err == nil {
-			s.audited.Store(&audit{slot: slot, hash: hasher.Sum64(), sums: sums, known: []share.Span{s.share.Span()}})
+			result.hash, result.sums = hasher.Sum64(), sums
+			s.audited.Store(result)
 		}
 		s.must(snapshot.Close())
 	})

@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // audit saves what is queued with an audit, and one more write in the same call. It returns the audit's hash.
@@ -44,5 +46,32 @@ func TestAnAuditHashesTheDataAsOfItsCheckpoint(t *testing.T) {
 	}
 	if hashOf("same") == hashOf("sane") {
 		t.Error("an altered value has the same hash")
+	}
+}
+
+func TestANodeThatChangesItsReplicaDuringAnAuditCountsOnce(t *testing.T) {
+	const self, keeper = "use-1", "use-2"
+	own, other := shareOf(t, "1/2"), shareOf(t, "2/2")
+	for name, c := range map[string]struct {
+		members  []wire.Member // at the audit's slot
+		isSource bool
+	}{
+		"its own keeper":    {[]wire.Member{{Node: self, Voter: true}, {Node: keeper, Completes: self}}, true},
+		"another's keeper":  {[]wire.Member{{Node: self, Voter: true}, {Node: keeper, Completes: "use-3"}}, false},
+		"a spare":           {[]wire.Member{{Node: self, Voter: true}, {Node: keeper}}, false},
+		"a keeper promoted": {[]wire.Member{{Node: self, Completes: "use-3"}}, false},
+	} {
+		d := startPartial(t, "1/2", startWhole(t, 10))
+		d.put("k", []byte("v"))
+		d.queued.Audit, d.queued.Checkpoint.Members = true, c.members
+		d.save()
+		eventually(t, "the audit ends", func() bool { return d.WantsSums(other.Span()) })
+		d.AddSums(keeper, Sums{Slot: d.slot, Bins: other.Span(), Each: make([]uint64, other.Span().Len())})
+		if slot, _ := d.Audited(share.Whole); slot != d.slot || d.AuditRestsOnCopy(other) == c.isSource {
+			t.Errorf("with %s, the audit is of slot %d, and rests on a copy: %v", name, slot, d.AuditRestsOnCopy(other))
+		}
+		if d.AuditRestsOnCopy(own) == c.members[0].Voter {
+			t.Errorf("with %s, the node's own bins rest on a copy: %v", name, d.AuditRestsOnCopy(own))
+		}
 	}
 }

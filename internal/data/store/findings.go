@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -30,6 +32,17 @@ func (s *Store) findings() (found wire.Findings, err error) {
 		return found, errors.New(findingsName + " fails its checksum")
 	}
 	return found, json.Unmarshal(line, &found)
+}
+
+// noteEarlierFindings makes the loss of a file show that an earlier release wrote, which left no note of it in the log.
+func (s *Store) noteEarlierFindings() error {
+	if _, err := s.folder.fs.Stat(s.folder.path(findingsName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if isNoted, err := s.log.has(findingsKey); isNoted || err != nil {
+		return err
+	}
+	return s.log.write(func(batch *pebble.Batch) error { return batch.Set(findingsKey, nil, nil) })
 }
 
 func (f folder) saveFindings(saves []*machine.Save) error {

@@ -33,3 +33,20 @@ func TestFindingsThatAreLostOrDamagedAreNotTakenForNone(t *testing.T) {
 		}
 	}
 }
+
+func TestFindingsOfAnEarlierReleaseAreMissedToo(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.fill(3, 10)
+	must(t, d.folder.saveFindings([]*machine.Save{{Findings: &wire.Findings{Stop: &wire.Stop{Slot: 1}}}})) // with no note in the log
+	d = d.restart()
+	f, options := d.folder, d.options
+	d.stop()
+	must(t, f.fs.Remove(f.path(findingsName)))
+	s, err := Open(testDir, options)
+	if err == nil {
+		must(t, s.Close())
+	}
+	if !errors.Is(err, ErrDamaged) {
+		t.Errorf("the start gave %v", err)
+	}
+}

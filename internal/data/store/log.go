@@ -59,6 +59,8 @@ type logDB struct {
 	receipt *receipt
 	note    uint64 // that every batch leaves: zero, and then founded for good
 
+	lacksCount bool // as of its opening
+
 	noted *wire.Checkpoint // the last that this run put under redoKey
 
 	highest wire.Slot    // no run ends beyond this
@@ -72,7 +74,11 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	}
 	// Until a save has looked, any slot may be taken.
 	l := &logDB{chain: chain{db: db, indexed: true}, highest: math.MaxUint64}
-	if err = l.putBackCopies(s.folder, s.options.Log); err == nil {
+	err = l.putBackCopies(s.folder, s.options)
+	if err == nil && l.lacksCount && !mustExist { // so that no power cut leaves a new folder without one
+		err = s.folder.write(syncedName, encodeCount(0))
+	}
+	if err == nil {
 		l.mark, err = s.folder.drawMark()
 	}
 	if err == nil {

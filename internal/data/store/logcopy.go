@@ -108,10 +108,10 @@ func (c *LogCopy) OpenShare(scratch string, options Options) (*Store, error) {
 func (c *LogCopy) checkLog(logBatches uint64) error {
 	log := c.store.log
 	_, chainErr := log.load()
-	synced, countErr := c.store.folder.syncedBatches()
+	synced, _, countErr := c.store.folder.syncedBatches()
 	wasCut, noteErr := log.has(lossKey)
 	if wasCut || log.last.Load() < max(logBatches, synced) {
-		return errors.New("the log has lost writes that were synced")
+		return errLogIsCut
 	}
 	return errors.Join(chainErr, countErr, noteErr)
 }
@@ -131,6 +131,9 @@ func (c *LogCopy) readBoot() error {
 	}
 	if boot.Checkpoint == nil {
 		return errors.New("nothing says whose log this is")
+	}
+	if err := s.checkCount(boot.Checkpoint, c.Node); err != nil {
+		return err
 	}
 	if boot.Vote, err = s.log.vote(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/catalog"
+	"github.com/perchdb/perch/internal/data/pagesum"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -214,4 +216,36 @@ func TestDamageIsNotPassedOnFromAFileOfAnEarlierRelease(t *testing.T) {
 	content[len(content)/2] ^= 1
 	must(t, os.WriteFile(w.newer, content, 0o600))
 	expectDamage(t, w.failures, func() { _ = w.WriteBackup(w.ctx, io.Discard, backup.Place{}, noHead) })
+}
+
+func TestAPowerCutTakesNoFilesChecksums(t *testing.T) {
+	for _, isGathered := range []bool{false, true} {
+		disk := vfs.NewCrashableMem()
+		options := testOptions(disk)
+		options.Memory, options.isBusy = 1<<30, func() bool { return isGathered }
+		s, err := openIdle(testDir, options) // without a scrub, which would supply them
+		must(t, err)
+		d := &driver{Store: s, t: t, data: map[string]string{}}
+		d.fill(20_000, 1000)
+		must(t, errors.Join(d.flush(), d.EmptyBuffers()))
+		options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+		d.stop()
+
+		s, err = openIdle(testDir, options)
+		must(t, err)
+		paths, err := s.tableFiles()
+		must(t, err)
+		for _, path := range paths {
+			file, err := pagesum.Open(options.FS, path)
+			if errors.Is(err, fs.ErrNotExist) { // compacted
+				continue
+			}
+			must(t, err)
+			if has, _ := file.HasSums(); !has {
+				t.Errorf("%s has lost its checksums", path)
+			}
+			must(t, file.Close())
+		}
+		must(t, s.Close())
+	}
 }

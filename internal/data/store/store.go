@@ -268,7 +268,7 @@ func (s *Store) load() (*stateDB, error) {
 			return state, err
 		}
 	}
-	if err := s.dropUnfounded(); err != nil {
+	if err := errors.Join(s.dropUnfounded(), s.noteEarlierFindings()); err != nil {
 		return state, s.folder.diagnose(err)
 	}
 	s.staging.generation = state.generation
@@ -349,20 +349,23 @@ func (s *Store) checkChains(state *stateDB) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", stateName(state.generation), err)
 	}
-	synced, err := s.folder.syncedBatches()
+	synced, _, err := s.folder.syncedBatches()
 	if err != nil {
 		return err
 	}
-	logBatches = max(logBatches, synced)
-	if s.log.last.Load() >= logBatches {
-		return nil
+	loss := s.checkCount(s.boot.Checkpoint, s.options.Node)
+	if loss != nil && !errors.Is(loss, errNoCount) {
+		return loss
 	}
-	if s.options.Irreplaceable {
-		return errors.New("the log has lost writes that were synced")
+	if logBatches = max(logBatches, synced); s.log.last.Load() < logBatches {
+		loss = errLogIsCut
+	}
+	if loss == nil || s.options.Irreplaceable {
+		return loss
 	}
 	// The lost end may have replaced entries of an earlier ballot. Those are back, in
 	// slots that the checkpoint covers, and would be fed to peers as the chosen ones.
-	s.options.Log.Warn("the log has lost writes that were synced: check the disk", "batches", logBatches-s.log.last.Load())
+	s.options.Log.Warn(loss.Error()+": check the disk", "batches", logBatches-min(logBatches, s.log.last.Load()))
 	return s.log.noteLoss(state.savedSlot())
 }
 

@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"log/slog"
+	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Damage to the log's last batch leaves just what a crash in that write could have left, and Pebble drops the batch in
@@ -23,8 +27,8 @@ import (
 // evidence too, and would wait for two syncs in a row. So it keeps a copy of a small batch, and syncs both at once. If the log then
 // lacks the batch, it does not matter whether a crash or damage took it: the copy goes back in.
 //
-// The count and the copies share one file. So a loss goes unnoticed only if that file is damaged as well as the log, with
-// copies or without. A copy's sync also covers the count of the batch before it.
+// The count and the copies share one file, and a copy's sync also covers the count of the batch before it. No crash
+// takes that file or tears the count's one sector. So a sole voter without a count cannot tell what its log has lost.
 const (
 	syncedName = "SYNCED"
 	countSize  = len("00000000000000000000\nchecksum\n")
@@ -51,6 +55,15 @@ type receipt struct {
 	countLags atomic.Bool // only a copy on disk shows the latest batch
 
 	scratch []byte
+}
+
+var (
+	errLogIsCut = errors.New("the log has lost writes that were synced")
+	errNoCount  = errors.New(syncedName + " is missing or damaged, so the log may have lost writes that were synced")
+)
+
+func votesAlone(c *wire.Checkpoint, node string) bool {
+	return slices.Equal(roster.VotersOf(c.Members), []wire.NodeID{wire.NodeID(node)})
 }
 
 func (f folder) openReceipt() (*receipt, error) {
@@ -137,19 +150,20 @@ func (f folder) copiedBatches() (map[uint64][]byte, error) {
 
 // putBackCopies gives a log that has just been opened the batches that it lacks, if there are copies. All that those
 // show then goes into the count, and they are erased: a log that has lost its end gives their numbers to other batches.
-func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
-	synced, err := f.syncedBatches()
-	if err != nil {
+// They do not stand in for a lost count where that refuses the start, since a later batch may have had no copy.
+func (l *logDB) putBackCopies(f folder, options Options) error {
+	synced, isCounted, err := f.syncedBatches()
+	if l.lacksCount = !isCounted; err != nil {
 		return err
 	}
 	copies, err := f.copiedBatches()
-	if err != nil || len(copies) == 0 {
+	if err != nil || len(copies) == 0 || l.lacksCount && options.Irreplaceable {
 		return err
 	}
 	_, chainErr := l.load() // checkChains reports that.
 	for next := l.last.Load() + 1; chainErr == nil && copies[next] != nil; next++ {
 		if next <= synced {
-			log.Warn("the log had lost a write that was synced, and has it back from its copy: check the disk")
+			options.Log.Warn("the log had lost a write that was synced, and has it back from its copy: check the disk")
 		}
 		batch := l.db.NewBatch()
 		if err = batch.SetRepr(copies[next]); err == nil {
@@ -165,17 +179,33 @@ func (l *logDB) putBackCopies(f folder, log *slog.Logger) error {
 	return f.write(syncedName, encodeCount(synced))
 }
 
-// syncedBatches returns how many batches the log must have. A count that is damaged, or that
-// an earlier release did not write, shows no loss.
-func (f folder) syncedBatches() (uint64, error) {
+// syncedBatches returns how many batches the log must have, unless the count is missing or damaged.
+func (f folder) syncedBatches() (batches uint64, isCounted bool, err error) {
 	text, err := f.read(syncedName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return 0, false, err
 	}
 	text = text[:min(countSize, len(text))]
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	if !bytes.Equal(text, withChecksum(line)) {
-		return 0, nil
+		return 0, false, nil
 	}
-	return strconv.ParseUint(string(line), 10, 64)
+	batches, err = strconv.ParseUint(string(line), 10, 64)
+	return batches, true, err
+}
+
+// checkCount says whether the count is lost although acknowledged writes rest on it. Other voters make up for a log that is not the only one.
+func (s *Store) checkCount(c *wire.Checkpoint, node string) error {
+	if !s.log.lacksCount || c == nil {
+		return nil
+	}
+	entries, _, err := s.log.read(c.Slot+1, math.MaxInt)
+	if err != nil || version.Saved(c, entries) < version.LogCopies { // An earlier release may have written no count.
+		return err
+	}
+	if s.options.Irreplaceable || s.options.isCopy && votesAlone(c, node) {
+		return errNoCount
+	}
+	s.options.Log.Warn("a file of the data folder is missing or damaged: check the disk", "file", s.folder.path(syncedName))
+	return nil
 }

@@ -230,7 +230,46 @@ func TestCopiesHideNoLossThatTheCountAloneShows(t *testing.T) {
 	}
 }
 
-// Only the copies show the loss.
+func TestASoleVoterDoesNotStartWithoutItsCount(t *testing.T) {
+	harms := map[string]func(f folder){
+		"missing": func(f folder) { must(t, f.fs.Remove(f.path(syncedName))) },
+		"empty":   func(f folder) { must(t, f.write(syncedName, nil)) },
+		"zeroed": func(f folder) {
+			spoilWAL(t, f.fs, syncedName, func(file []byte, _ int) []byte { clear(file[:countSize]); return file }, 0)
+		},
+	}
+	for _, level := range []wire.Level{version.LogCopies - 1, version.LogCopies} {
+		disk := vfs.NewCrashableMem()
+		v := startSoleVoterAt(t, disk, level)
+		v.saveEntry(t, 80, copyPlaceSize) // It has no copy, and the two before it have.
+		for how, harm := range harms {
+			for _, from := range []wire.Slot{70, 80} {
+				crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+				spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[from])
+				spoilWAL(t, crashed, markName, spoilings["zeros"], 0)
+				harm(folder{crashed, testDir})
+				if last, err := lastEntry(t, crashed); errors.Is(err, ErrDamaged) != (level == version.LogCopies) {
+					t.Errorf("at level %d, with the count %s and zeros from slot %d of 80, the log ends at %d: %v", level, how, from, last, err)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLogAloneShowsTheLevelThatNeedsACount(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	v := startSoleVoterAt(t, disk, 0)
+	raised := entryAt(80, []byte("acknowledged"))
+	raised.Level = version.LogCopies
+	must(t, v.SaveLog([]*machine.Save{{Entries: []wire.Entry{raised}}}))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	must(t, crashed.Remove(v.folder.path(syncedName)))
+	if last, err := lastEntry(t, crashed); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the log ends at %d: %v", last, err)
+	}
+}
+
+// The node has other voters by now, and only the copies show the loss.
 func TestADamagedMarkOrCountHidesNoLostWrite(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	v := startSoleVoter(t, disk)
@@ -239,9 +278,41 @@ func TestADamagedMarkOrCountHidesNoLostWrite(t *testing.T) {
 		spoilWAL(t, crashed, v.wal, spoilings["zeros"], v.starts[from])
 		spoilWAL(t, crashed, markName, spoilings["zeros"], 0)
 		spoilWAL(t, crashed, syncedName, func(file []byte, _ int) []byte { clear(file[:sectorSize]); return file }, 0)
-		if last, err := lastEntry(t, crashed); from == 79 && last != 79 || from < 79 && !errors.Is(err, ErrDamaged) {
-			t.Errorf("with zeros from slot %d of 79, the log ends at %d: %v", from, last, err)
+		s, err := openIdle(testDir, testOptions(crashed))
+		must(t, err)
+		if hasLast := len(s.Entries(79, 1)) > 0; hasLast != (from == 79) || s.LogIsCut() == hasLast {
+			t.Errorf("with zeros from slot %d of 79, the log has its end: %v, and counts as cut: %v", from, hasLast, s.LogIsCut())
 		}
+		must(t, s.Close())
+	}
+}
+
+func TestAPowerCutLeavesNoNewFolderWithoutACount(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	d := start(t, testOptions(disk))
+	d.foundAt(version.LogCopies)
+	s, err := Open(testDir, soleOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+	must(t, err)
+	must(t, s.Close())
+}
+
+func TestACopyOfASoleVotersFolderIsCutWithoutItsCount(t *testing.T) {
+	for _, otherVotes := range []bool{false, true} {
+		dir := t.TempDir()
+		d := startIn(t, dir, testOptions(vfs.Default))
+		d.put(keyOf(0), randomValue(10))
+		d.queued.Checkpoint.Levels.Active = version.LogCopies
+		d.queued.Checkpoint.Members = []wire.Member{{Node: "other", Voter: otherVotes}, {Node: wire.NodeID(d.Node()), Voter: true}}
+		d.save()
+		path := d.folder.path(syncedName)
+		d.stop()
+		must(t, os.Remove(path))
+		copied, err := OpenCopy(dir, t.TempDir(), false, testOptions(vfs.Default))
+		must(t, err)
+		if copied.LogIsCut() == otherVotes {
+			t.Errorf("both are %v: that another node votes, and that the log counts as cut", otherVotes)
+		}
+		must(t, copied.Close())
 	}
 }
 
@@ -254,7 +325,7 @@ func TestTheCountSoonShowsWhatTheCopiesDo(t *testing.T) {
 		v := startSoleVoter(t, disk)
 		want := v.log.last.Load()
 		settle(v)
-		if got, err := (folder{disk.CrashClone(vfs.CrashCloneCfg{}), testDir}).syncedBatches(); got < want {
+		if got, _, err := (folder{disk.CrashClone(vfs.CrashCloneCfg{}), testDir}).syncedBatches(); got < want {
 			t.Errorf("after %s and a power cut, the count is %d of %d: %v", name, got, want, err)
 		}
 	}

@@ -59,7 +59,7 @@ type Config struct {
 	// Audited returns the latest hash of the keys and values that go with a share, and the slot as of which it was taken.
 	Audited func(share.Share) (wire.Slot, uint64)
 
-	// RestsOnCopy, if set, reports whether that hash has the sums of a keeper that is a copy itself.
+	// RestsOnCopy, if set, reports whether that hash has sums that count as no source: see store.Store.AuditRestsOnCopy.
 	RestsOnCopy func(share.Share) bool
 
 	// Interval is the time from any audit to the next routine one.

@@ -127,11 +127,16 @@ func (r Range) Check(what string, level wire.Level) error {
 
 // CheckSaved is Check for a checkpoint, which may be nil, and the log beyond it.
 func (r Range) CheckSaved(what string, c *wire.Checkpoint, entries []wire.Entry) error {
+	return r.Check(what, Saved(c, entries))
+}
+
+// Saved returns the level that a checkpoint, which may be nil, and the log beyond it have reached.
+func Saved(c *wire.Checkpoint, entries []wire.Entry) wire.Level {
 	level := levelOf(entries)
 	if c != nil {
 		level = max(level, c.Levels.Active)
 	}
-	return r.Check(what, level)
+	return level
 }
 
 // CheckMessage is Check for a peer's message. A node can carry a write of a level that it

@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/lab/bubble"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/node"
@@ -155,28 +156,50 @@ func (c *Cluster) alter(n *Node, change func(s *store.Store) []machine.Mutation)
 	c.check(errors.Join(s.SaveState([]*machine.Save{{Checkpoint: s.Boot().Checkpoint, Mutations: change(s)}}), s.Close()))
 }
 
+// startWithAlteredKeeper returns a cluster whose node a-2 has ten times the values of two keys, and one of those keys.
+func startWithAlteredKeeper(t *testing.T) (c *Cluster, key string) {
+	c = Start(t, withShares("all", "all"))
+	c.fill(20) // before the switch, so that the window lacks them
+	c.check(c.Operator.EnableShares(t.Context()))
+	keeper := c.Nodes[3]
+	c.rebuild(keeper, "1/2")
+	c.rebuild(c.Nodes[4], "2/2")
+	c.AwaitHealth()
+	keeper.Stop()
+	var altered []machine.Mutation
+	c.alter(keeper, func(s *store.Store) []machine.Mutation {
+		s.Scan(machine.Data, []byte("key:"), []byte("key;"), func(key, record []byte) bool {
+			altered = append(altered, machine.Mutation{Key: slices.Clone(key), Value: append(slices.Clone(record), '0')})
+			return len(altered) < 2
+		})
+		return altered
+	})
+	keeper.Start()
+	c.AwaitHealth()
+	return c, string(altered[1].Key)
+}
+
+func TestAKeepersAlteredValueDoesNotSpread(t *testing.T) {
+	tool.SkipIfShort(t)
+	knownbug.Shows(t, "an-altered-input-spreads", "the altered value has spread", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			c, key := startWithAlteredKeeper(t)
+			voter := c.Redis(c.Nodes[0].Client)
+			before, err := voter.Get(t.Context(), key).Int()
+			c.check(err)
+			c.appAt(c.Nodes[3]).Incr(t.Context(), key)
+			if after, err := voter.Get(t.Context(), key).Int(); after > before+1 {
+				t.Errorf("the altered value has spread: %d has become %d: %v", before, after, err)
+			}
+		})
+	})
+}
+
 func TestAKeepersAlteredValueIsNoticedAndTheKeeperOutvoted(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c, ctx := Start(t, withShares("all", "all")), t.Context()
-		c.fill(20) // before the switch, so that the window lacks them
-		c.check(c.Operator.EnableShares(ctx))
-		keeper, healthy := c.Nodes[3], c.Nodes[4]
-		c.rebuild(keeper, "1/2")
-		c.rebuild(healthy, "2/2")
-		c.AwaitHealth()
-		keeper.Stop()
-		var altered []machine.Mutation
-		c.alter(keeper, func(s *store.Store) []machine.Mutation {
-			s.Scan(machine.Data, []byte("key:"), []byte("key;"), func(key, record []byte) bool {
-				altered = append(altered, machine.Mutation{Key: slices.Clone(key), Value: append(slices.Clone(record), '0')})
-				return len(altered) < 2
-			})
-			return altered
-		})
-		keeper.Start()
-		c.AwaitHealth()
-
-		c.check(c.Redis(keeper.Client).Incr(ctx, string(altered[1].Key)).Err())
+		c, key := startWithAlteredKeeper(t)
+		keeper, healthy, ctx := c.Nodes[3], c.Nodes[4], t.Context()
+		c.check(c.Redis(keeper.Client).Incr(ctx, key).Err())
 		c.Await("the audit outvotes the keeper", func() bool { return !keeper.IsRunning() })
 		if err := keeper.Wait(); !errors.Is(err, replica.ErrForked) {
 			t.Errorf("the keeper has stopped with %v", err)

@@ -30,6 +30,24 @@ func init() {
 		{"disk/a_start_erases_the_copies", "store.TestACopyDoesNotOutliveTheLogsLoss", unitTest, []patch{
 			{"store.logDB.putBackCopies", `encodeCount(synced)`, `func() []byte { file, _ := f.read(syncedName); copy(file, encodeCount(synced)); return file }()`},
 		}},
+		{"disk/a_lost_count_is_damage", "store.TestASoleVoterDoesNotStartWithoutItsCount", unitTest, []patch{
+			{"store.Store.checkCount", `s.options.Irreplaceable || `, ``},
+		}},
+		{"disk/only_from_its_level", "store.TestASoleVoterDoesNotStartWithoutItsCount", unitTest, []patch{
+			{"store.Store.checkCount", `< version.LogCopies`, `< version.LogCopies-1`},
+		}},
+		{"disk/which_the_log_may_show", "store.TestTheLogAloneShowsTheLevelThatNeedsACount", unitTest, []patch{
+			{"store.Store.checkCount", `(c, entries)`, `(c, entries[:0])`},
+		}},
+		{"disk/copies_make_no_new_count", "store.TestASoleVoterDoesNotStartWithoutItsCount", unitTest, []patch{
+			{"store.logDB.putBackCopies", ` || l.lacksCount && options.Irreplaceable`, ``},
+		}},
+		{"disk/a_copied_folder_needs_its_count", "store.TestACopyOfASoleVotersFolderIsCutWithoutItsCount", unitTest, []patch{
+			{"store.Store.checkCount", `s.options.isCopy &&`, `false &&`},
+		}},
+		{"disk/a_new_folder_has_a_count", "store.TestAPowerCutLeavesNoNewFolderWithoutACount", unitTest, []patch{
+			{"store.Store.openLog", `l.lacksCount && !mustExist`, `false`},
+		}},
 		{"disk/a_copy_is_whole", "store.TestADamagedCopyIsNotPutBack", unitTest, []patch{
 			{"store.folder.copiedBatches", `appendCopy(nil, number, batch)`, `nil`},
 		}},

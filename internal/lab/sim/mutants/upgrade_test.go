@@ -34,10 +34,10 @@ func init() {
 			{"replica.checkOwnLevel", `r.chosen.levels.Active`, `0`},
 		}},
 		{"R29/the_saved_checkpoint_is_checked", "sim.TestR29AnOldBuildDoesNotStart/on_a_newer_checkpoint", wrongAnswer, []patch{
-			{"version.Range.CheckSaved", `c.Levels.Active`, `0`},
+			{"version.Saved", `c.Levels.Active`, `0`},
 		}},
 		{"R29/the_saved_log_is_checked", "sim.TestR29AnOldBuildDoesNotStart/on_a_newer_log", wrongAnswer, []patch{
-			{"version.Range.CheckSaved", `levelOf(entries)`, `levelOf(nil)`},
+			{"version.Saved", `levelOf(entries)`, `levelOf(nil)`},
 		}},
 		{"R29/the_machine_keeps_its_level", "sim.TestR29NodesGoBackUntilTheLevelIsRaised", wrongAnswer, []patch{
 			{"kv.Machine.loadLevel", `level = n`, `_ = n`},
