@@ -30,11 +30,15 @@ func needsItsLog(r *Replica, c *wire.Checkpoint) bool {
 // wordsOfRunning leaves out the nodes that are silent, catching up or about to stop.
 func wordsOfRunning(table *peers.Table) custody.Words {
 	return func(m wire.Member) wire.Slot {
-		if p := table.Get(m.Node); p == nil || p.IsSilent() || !p.Is(wire.HasJoined) || p.Is(wire.Leaving) {
+		if !isRunning(table.Get(m.Node)) {
 			return 0
 		}
 		return custody.Reports(table.ReportOf).OfJoined(m)
 	}
+}
+
+func isRunning(p *peers.Peer) bool {
+	return p != nil && !p.IsSilent() && p.Is(wire.HasJoined) && !p.Is(wire.Leaving)
 }
 
 // whyNotInCustody says what keeps a process of a replica from joining, if R37 does.

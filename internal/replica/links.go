@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/perchdb/perch/internal/protocol/link"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/linking"
 )
 
@@ -34,5 +35,9 @@ func (r *Replica) publishView() {
 	r.nearby.Publish(r.awake, v, r.lead.Leader.Node, !r.phase.IsStopped() && !hasLeft)
 }
 
-// TryLinks finds out which links pass large packets: see PeerStatus.OnTrial.
-func (r *Replica) TryLinks() { r.links.Router().TryLinks(r.awake) }
+// TryLinksAndDisks finds out which links pass large packets: see PeerStatus.OnTrial. It also gives every disk a
+// slot to sync. To offer this build's level again changes nothing, in any release.
+func TryLinksAndDisks(r *Replica) {
+	r.links.Router().TryLinks(r.awake)
+	proposeOnce(r, wire.Write{Offer: r.cfg.Build.Newest})
+}

@@ -159,6 +159,16 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 		if err := c.checkSpread(s.Members, s.withVoter(m)); isMember && err != nil {
 			return err
 		}
+		if m.Drained {
+			return fmt.Errorf("%s is drained: run perch undrain first", name)
+		}
+		afterwards := func(s *Survey) (prospect, error) { return prospect{members: s.withVoter(m)}, nil }
+		if isMember {
+			if err := c.proveMajority(ctx, s, afterwards); err != nil {
+				heldSince = time.Time{}
+				return fmt.Errorf("%s cannot vote yet: %w", name, err)
+			}
+		}
 		err := c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
 		promoted = err == nil
 		switch {
@@ -196,6 +206,12 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 		if s.Leader != name {
 			if leaving.goesOn(ctx, c, s.node(name)) {
 				return pending("%s is sending Sentinel's clients to other nodes", name)
+			}
+			afterwards := func(s *Survey) (prospect, error) {
+				return prospect{members: s.without(name), gone: []string{name}}, nil
+			}
+			if err := c.proveMajority(ctx, s, afterwards); err != nil {
+				return fmt.Errorf("%s must not be removed: %w", name, err)
 			}
 			err := c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
 			removed = err == nil

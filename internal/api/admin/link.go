@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,9 @@ type Link interface {
 	// Send gives a node an order, which the node passes to [ParseOrder]. The error
 	// is what [AnswerTo] makes of the outcome, or [NoAnswer].
 	Send(ctx context.Context, n config.Node, verb string, order []byte) error
+
+	// Try has a node run [Try], and reports whether it has proposed a write.
+	Try(ctx context.Context, n config.Node) (hasProposed bool, _ error)
 
 	// CheckBackup returns an error unless the file is a whole backup.
 	CheckBackup(ctx context.Context, path string) (*backup.Reader, error)
@@ -77,6 +81,17 @@ func (l httpLink) Send(ctx context.Context, n config.Node, verb string, order []
 	defer cancel()
 	_, err := l.client.call(ctx, http.MethodPost, n, "/do/"+verb, order)
 	return err
+}
+
+// Try trusts a node of 0.10 or earlier, which cannot try its links.
+func (l httpLink) Try(ctx context.Context, n config.Node) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, provedSurveyTimeout)
+	defer cancel()
+	answer, err := l.client.call(ctx, http.MethodPost, n, "/links/try", nil)
+	if isUnknownPath(err) {
+		return false, nil
+	}
+	return strings.TrimSpace(string(answer)) == trialAnswer, err
 }
 
 func (l httpLink) CheckBackup(ctx context.Context, path string) (*backup.Reader, error) {

@@ -29,20 +29,6 @@ func (s *Survey) muster() muster { return muster{viewOf(s.Members), s.hasJoined}
 
 func (v View) muster() muster { return muster{viewOf(describeMembership(v.Replica)), v.hasJoined} }
 
-// ReplicaIsUp reports whether a voter and all its keepers are up.
-func (s *Survey) ReplicaIsUp(voter string, isUp func(name string) bool) bool {
-	return muster{viewOf(s.Members), isUp}.down(wire.NodeID(voter)) == nil
-}
-
-func (m muster) down(voter wire.NodeID) (nodes []wire.Member) {
-	for _, member := range m.Replica(voter) {
-		if !m.isRunning(string(member.Node)) {
-			nodes = append(nodes, member)
-		}
-	}
-	return nodes
-}
-
 func (m muster) runs(member wire.Member) bool { return m.isRunning(string(member.Node)) }
 
 // fewestCopies is Copies for the bin that has the fewest.

@@ -13,7 +13,7 @@
 //	GET  /masters       each region's master, as JSON
 //	POST /masters/home  the same, after asking the node to hand back the regions of others
 //	POST /masters/leave the same, after asking it to give up all regions
-//	POST /links/try     has large packets sent to each peer: see canstop.go
+//	POST /links/try     has large packets sent to each peer, and an empty write proposed: see prospect.go
 //	POST /login/STEP    see login.go
 //	POST /do/ORDER      see orders.go
 //
@@ -160,7 +160,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /masters", h.guard(toMonitor, h.inTurn(h.masters)))
 	mux.Handle("POST /masters/home", h.guard(toAdminister, h.moveMasters(Masters.RequestHome)))
 	mux.Handle("POST /masters/leave", h.guard(toAdminister, h.moveMasters(Masters.RequestLeave)))
-	mux.Handle("POST /links/try", h.guard(toMonitor, h.inTurn(h.tryLinks)))
+	mux.Handle("POST /links/try", h.guard(toMonitor, h.inTurn(h.try)))
 	mux.HandleFunc("POST /do/{order}", h.obey)
 	return &http.Server{
 		// A web page must not be able to send orders through an operator's browser.

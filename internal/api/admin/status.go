@@ -93,6 +93,9 @@ type NodeStatus struct {
 	// Drained says that it knows of its drain (R40). It is then Ready without a lease.
 	Drained bool `json:"drained,omitempty"`
 
+	// Stopping says that it has been told to stop, and may still be seeing its clients off.
+	Stopping bool `json:"stopping,omitempty"`
+
 	// Retired has the names that were removed, and can never return.
 	Retired []wire.NodeID `json:"retired,omitempty"`
 
@@ -187,7 +190,7 @@ type Peer struct {
 	Way        string `json:"way,omitempty"`
 	UDPBlocked bool   `json:"udp_blocked,omitempty"`
 
-	// OnTrial says that the large packets which --can-stop last had sent to the peer have not come back.
+	// OnTrial says that the large packets which an operator's command last had sent to the peer have not come back.
 	OnTrial bool `json:"on_trial,omitempty"`
 
 	// Loss is the share of datagrams to the peer that were lately lost, before repair.
@@ -228,6 +231,7 @@ func describe(v View) NodeStatus {
 	s.Timed, s.HorizonWaitMS = v.Leased && r.Horizons.IsTimed, milliseconds(r.Counters.Doubts.Waited)
 	s.Moment = r.Moment
 	s.Drained = r.Drained
+	s.Stopping = v.Stopping || r.Flags.Has(wire.Leaving)
 	s.Retired = r.Retired
 	s.Files = v.Files
 	s.ScheduledBackups = v.ScheduledBackups

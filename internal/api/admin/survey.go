@@ -131,8 +131,10 @@ func (s *Survey) member(name string) (Member, bool) {
 	return Member{}, false
 }
 
-func (s *Survey) voters() (names []string) {
-	for _, m := range s.Members {
+func (s *Survey) voters() []string { return votersOf(s.Members) }
+
+func votersOf(members []Member) (names []string) {
+	for _, m := range members {
 		if m.Voter {
 			names = append(names, m.Name)
 		}

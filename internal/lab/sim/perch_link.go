@@ -84,6 +84,14 @@ func (l operatorLink) Send(_ context.Context, n config.Node, verb string, order 
 	})
 }
 
+// Try is part of a question, so faults that wait for an order let it pass.
+func (l operatorLink) Try(_ context.Context, n config.Node) (bool, error) {
+	err := l.call(n, verbStatus, statusTimeout, func(p *process, answer func(error)) {
+		admin.Try(p.replica, func(_ []byte, err error) { answer(err) })
+	})
+	return err == nil, err
+}
+
 // call sends a request to a node's admin port, and waits for the answer. The request
 // reaches whichever process runs there when it arrives, even after the timeout.
 func (l operatorLink) call(to config.Node, verb string, timeout time.Duration, serve func(p *process, answer func(error))) error {

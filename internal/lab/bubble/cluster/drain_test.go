@@ -189,7 +189,7 @@ func TestWritesDoNotWaitForADrainedVoterWhichStillVotes(t *testing.T) {
 			t.Errorf("a client that stays got %v", got)
 		}
 
-		c.check(c.Operator.Survey(ctx).CanStop(c.Nodes[1].Name))
+		c.check(c.Operator.CanStop(ctx, c.Nodes[1].Name))
 		c.Nodes[1].Crash()
 		write()
 		if c.Leader() == far {
@@ -242,7 +242,7 @@ func TestStoppingWhateverCanStopKeepsTheMajority(t *testing.T) {
 				c.check(c.sentinelClient("a", false).Ping(t.Context()).Err()) // A stop now takes seconds.
 				var restarts sync.WaitGroup
 				for i, n := range c.Nodes {
-					for c.Operator.Survey(t.Context()).CanStop(n.Name) != nil {
+					for c.Operator.CanStop(t.Context(), n.Name) != nil {
 						time.Sleep(10 * time.Millisecond)
 					}
 					restarts.Go(func() {
@@ -297,7 +297,6 @@ func TestALeaderCannotStopIfItsFollowersLinkDropsLargePackets(t *testing.T) {
 		c.check(c.Operator.MoveLeader(ctx, "a-1"))
 		c.check(c.Operator.CanStop(ctx, "a-1"))
 		c.Network.DropLarge(c.Nodes[1].Host, c.Nodes[2].Host, 900)
-		c.check(c.Operator.Survey(ctx).CanStop("a-1"))
 		c.refuses(c.Operator.CanStop(ctx, "a-1"), "large packets have not passed from b-2 to c-3")
 		c.check(c.Operator.CanStop(ctx, "b-2"))
 		c.check(c.Redis(c.Nodes[2].Client).Set(ctx, "large", make([]byte, 5000), 0).Err())
@@ -317,7 +316,7 @@ func TestTheSecondRelayOfADetourCannotStop(t *testing.T) {
 		c.Network.Cut(c.Node("a-4").Host, c.Node("c-3").Host)
 		c.Network.Cut(c.Node("a-4").Host, c.Node("b-2").Host)
 		time.Sleep(6 * time.Second)
-		c.refuses(c.Operator.Survey(t.Context()).CanStop("b-2"), "would reach each other")
+		c.refuses(c.Operator.CanStop(t.Context(), "b-2"), "would reach each other")
 	})
 }
 
@@ -327,7 +326,7 @@ func TestAKeeperCanStopOnlyWhenItsVoterCould(t *testing.T) {
 		voter, keeper, spare := c.Nodes[0], c.Nodes[3], c.Nodes[4]
 		c.rebuild(voter, "1/2")
 		c.AwaitHealth()
-		canStop := func(n *Node) error { return c.Operator.Survey(t.Context()).CanStop(n.Name) }
+		canStop := func(n *Node) error { return c.Operator.CanStop(t.Context(), n.Name) }
 		c.Await("the keeper can stop", func() bool { return canStop(keeper) == nil })
 
 		app := c.Redis(c.StartEdge("a", edge.Options{}).Address)

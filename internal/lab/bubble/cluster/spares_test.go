@@ -16,16 +16,16 @@ func TestASpareIsKeptWhileMostReplicasLackItsKeys(t *testing.T) {
 		c.Node("a-2").Crash()
 		c.awaitShown("counts as failed without its keeper a-2")
 		c.awaitShown("to change that, stop it, empty its folder")
-		c.check(c.Operator.Survey(ctx).CanStop(spare.Name))
+		c.check(c.Operator.CanStop(ctx, spare.Name))
 
 		c.Node("b-2").Crash()
 		time.Sleep(time.Second) // The leader has yet to miss it.
 		c.awaitShown("only 1 of 3 replicas have some keys on a running node")
 		const reason = "a-3 has one of the last copies of some keys"
-		c.expectFailure(c.Operator.Survey(ctx).CanStop(spare.Name), reason)
+		c.expectFailure(c.Operator.CanStop(ctx, spare.Name), reason)
 		c.expectFailure(c.Operator.Remove(ctx, spare.Name), reason)
 		c.awaitShown("do not empty its folder yet, since " + reason)
-		c.check(c.Operator.Survey(ctx).CanStop(other.Name))
+		c.check(c.Operator.CanStop(ctx, other.Name))
 
 		c.check(c.Operator.Remove(ctx, "a-2"))
 		c.awaitShown("a-1 1/2, a-3 2/2\n")

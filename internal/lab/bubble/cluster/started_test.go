@@ -47,7 +47,7 @@ func TestAStartEndsWhenTheNodeVotesOrWaitsForAnOperator(t *testing.T) {
 			voter.Stop()
 			prepare()
 			start(voter)
-			c.check(c.Operator.Survey(ctx).CanStop(other.Name))
+			c.check(c.Operator.CanStop(ctx, other.Name))
 		}
 
 		other.Stop()

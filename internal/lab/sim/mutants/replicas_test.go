@@ -53,7 +53,7 @@ func init() {
 		// Changes of members.
 		{"a_change_is_checked", replacing, unitTest, patch{"replica.Replica.changeMembers", `r.chosen.view.WithMembers(members)`, `r.chosen.view`}},
 		{"a_change_is_judged_by_the_next_members", replacing, unitTest, patch{"custody.CheckChange", `Awaited(next,`, `Awaited(view,`}},
-		{"only_running_nodes_count_for_a_change", replacing, unitTest, patch{"replica.wordsOfRunning", ` || p.IsSilent() || !p.Is(wire.HasJoined) || p.Is(wire.Leaving)`, ``}},
+		{"only_running_nodes_count_for_a_change", replacing, unitTest, patch{"replica.wordsOfRunning", `!isRunning(table.Get(m.Node))`, `table.Get(m.Node) == nil`}},
 		{"a_change_waits_for_the_last", successor, unitTest, patch{"custody.CheckChange", `max(changedAt, 1)`, `1`}},
 		{"a_keepers_removal_waits", successor, unitTest, patch{"custody.CheckChange", `!takesAway &&`, `(takesAway || true) &&`}},
 		{"a_keeper_is_named_before_it_is_needed", successor, unitTest, patch{"custody.Without", `!removed.Voter && !slices.Equal(members, rest)`, `false`}},
