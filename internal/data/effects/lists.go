@@ -1,9 +1,6 @@
 package effects
 
-import (
-	"container/list"
-	"fmt"
-)
+import "fmt"
 
 // An element of a list has no name but its rank, and all of a list may be gigabytes. So a list's effects are its
 // edits in their order. An element that came and went within the entry must keep its place in those, but gets a stand-in.
@@ -53,32 +50,24 @@ var listWords = map[verb]string{verbPushFront: "LPUSH", verbPushBack: "RPUSH", v
 
 // A sketch is a list of which only the new elements are known.
 type sketch struct {
-	runs   list.List // of *run
-	length int
+	runs *run
 
 	old map[string][]byte // the elements that an edit has found among those from before the entry
 }
 
-// A run is one new element, or else some that were there before the entry.
-type run struct {
-	length  int
-	isNew   bool
-	element []byte
-}
-
 func replay(edits []edit) *sketch {
-	s := &sketch{length: edits[0].length, old: map[string][]byte{}}
-	if s.length > 0 {
-		s.runs.PushBack(&run{length: s.length})
+	s := &sketch{old: map[string][]byte{}}
+	if length := edits[0].length; length > 0 {
+		s.runs = newRun(length, false, nil)
 	}
 	for _, e := range edits {
 		switch e.verb {
 		case verbPushFront:
 			s.insert(0, e.value)
 		case verbPushBack:
-			s.insert(s.length, e.value)
+			s.insert(s.runs.size(), e.value)
 		case verbKeep:
-			s.cut(e.to, s.length)
+			s.cut(e.to, s.runs.size())
 			s.cut(0, e.from)
 		case verbReplace:
 			s.cut(e.from, e.from+1)
@@ -99,62 +88,23 @@ func replay(edits []edit) *sketch {
 	return s
 }
 
-// splitAt returns the run that begins at a rank, or nil at the end. It searches from the nearer end.
-func (s *sketch) splitAt(rank int) *list.Element {
-	if rank == s.length {
-		return nil
-	}
-	at, start := s.runs.Front(), 0
-	if rank > s.length/2 {
-		for at, start = s.runs.Back(), s.length-runOf(s.runs.Back()).length; start > rank; start -= runOf(at).length {
-			at = at.Prev()
-		}
-	}
-	for ; start+runOf(at).length <= rank; at = at.Next() {
-		start += runOf(at).length
-	}
-	if start < rank {
-		s.runs.InsertBefore(&run{length: rank - start}, at)
-		runOf(at).length -= rank - start
-	}
-	return at
-}
-
-func runOf(e *list.Element) *run { return e.Value.(*run) }
-
 func (s *sketch) insert(rank int, element []byte) {
-	added := &run{1, true, element}
-	if next := s.splitAt(rank); next != nil {
-		s.runs.InsertBefore(added, next)
-	} else {
-		s.runs.PushBack(added)
-	}
-	s.length++
+	front, back := s.runs.split(rank)
+	s.runs = join(join(front, newRun(1, true, element)), back)
 }
 
 func (s *sketch) cut(from, to int) {
-	end := s.splitAt(to)
-	for at := s.splitAt(from); at != end; {
-		next := at.Next()
-		s.length -= runOf(at).length
-		s.runs.Remove(at)
-		at = next
-	}
+	front, back := s.runs.split(to)
+	front, _, _ = front.divide(from)
+	s.runs = join(front, back)
 }
 
 // find takes an element that an edit has searched for, and its rank.
 func (s *sketch) find(rank int, element []byte) {
-	if !runOf(s.splitAt(rank)).isNew {
+	if !s.runs.at(rank).isNew {
 		s.old[string(element)] = element
 	}
 }
 
 // survivors returns the new elements that are left, in order.
-func (s *sketch) survivors() (elements [][]byte) {
-	for at := s.runs.Front(); at != nil; at = at.Next() {
-		if runOf(at).isNew {
-			elements = append(elements, runOf(at).element)
-		}
-	}
-	return elements
-}
+func (s *sketch) survivors() [][]byte { return s.runs.appendNew(nil) }

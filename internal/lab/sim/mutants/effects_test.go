@@ -19,7 +19,7 @@ func init() {
 			{"effects.writer.changeList", `append(pushed, show(e.value))`, `append(pushed, e.value)`},
 		}},
 		{"R39/an_old_element_keeps_its_name", mirror, unitTest, []patch{
-			{"effects.sketch.find", `!runOf(s.splitAt(rank)).isNew`, `false`},
+			{"effects.sketch.find", `!s.runs.at(rank).isNew`, `false`},
 		}},
 		{"R39/no_rename_from_another_prefix", "kv.TestARenameListsOnlySoMuch", unitTest, []patch{
 			{"effects.writer.rename", `isForeign(k.source), `, ``},
