@@ -125,7 +125,7 @@ func (r *Replica) startWrite(s *intake.Step) {
 	}
 	command, claim := s.Commit()
 	client := caller{done: s.Done, late: s.Late, deadline: s.Deadline, connection: s.Connection, claim: claim, isClient: true}
-	switch err := r.refusal(); {
+	switch err := whyNoProposal(r); {
 	case err != nil:
 		s.Done(nil, err)
 		claim.Release()

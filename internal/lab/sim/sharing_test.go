@@ -168,3 +168,19 @@ func TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser(t *testing.T) {
 		}
 	})
 }
+
+func TestOneCommandBeyondTheBoundOnFlightLeavesLightUsersTheirReserve(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 256 << 10}), func(w *World) {
+		_, others := w.cast()
+		var outcomes []error
+		others[0].SendAs(offender, 1, []string{"SET", "large", strings.Repeat("v", 1<<20)}, func(_ []byte, err error) { outcomes = append(outcomes, err) })
+		w.Run(ms)
+		if small := others[0].Send("SET k v").Wait(); !small.OK() {
+			w.Failf("no progress: %v", small)
+		}
+		w.Await("the large one is answered", answerWithin, func() bool { return len(outcomes) == 1 })
+		if outcomes[0] != nil {
+			w.Failf("no progress: %v", outcomes[0])
+		}
+	})
+}

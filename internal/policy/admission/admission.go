@@ -70,6 +70,8 @@ func Excess(work, size int) int { return max(work-WorkPerByte*size-freeWork, 0) 
 // Who should be refused when the node or its disk is full? Everyone but the light users. If
 // all users have about the same load, or there is only one, nobody is light.
 type Accounts struct {
+	flight   int // the bytes that the node allows in flight
+	oversize int // see Oversize
 	window   int
 	accounts []*Account // in order of first use
 	byUser   map[User]*Account
@@ -79,6 +81,7 @@ type Accounts struct {
 // An Account is one user's. Keep it only while it has a command open.
 type Account struct {
 	user User
+	all  *Accounts
 
 	open, bytes int // the commands that this node has taken and not finished
 	inFlight    int // those of them that it has sent on
@@ -96,13 +99,13 @@ type Account struct {
 
 // NewAccounts returns accounts for a node that allows so many bytes of writes in flight.
 func NewAccounts(flightBytes int) *Accounts {
-	return &Accounts{window: WorkPerByte * flightBytes, byUser: map[User]*Account{}}
+	return &Accounts{flight: flightBytes, window: WorkPerByte * flightBytes, byUser: map[User]*Account{}}
 }
 
 func (s *Accounts) of(user User) *Account {
 	a := s.byUser[user]
 	if a == nil {
-		a = &Account{user: user}
+		a = &Account{user: user, all: s}
 		s.byUser[user] = a
 		s.accounts = append(s.accounts, a)
 	}
@@ -114,8 +117,12 @@ func (s *Accounts) Open(user User, size int) *Account {
 	a := s.of(user)
 	a.open++
 	a.bytes += size
+	s.oversize += max(0, size-s.flight)
 	return a
 }
+
+// Oversize returns by how much single open commands pass all that the node allows in flight.
+func (s *Accounts) Oversize() int { return s.oversize }
 
 // Fits reports whether the user's window has room for so much excess. A command that is
 // larger than the whole window goes alone.
@@ -180,6 +187,7 @@ func (a *Account) HasOneOpen() bool { return a.open == 1 }
 func (a *Account) Close(size int) {
 	a.open--
 	a.bytes -= size
+	a.all.oversize -= max(0, size-a.all.flight)
 }
 
 // ChargeWide goes with Pay, and raises the debt for a wide command to what it really cost.

@@ -153,6 +153,7 @@ func (in *Intake) ReserveFor(user admission.User) int {
 }
 
 // Refusal says why this node takes no write at all, not even a light user's, or is nil. own is a View's Refusal.
+// It is asked only of new writes. One that waits in a queue is counted already, and would stand in its own way.
 func (in *Intake) Refusal(own error) error {
 	if own == nil && in.isAtCapacity(lightReserve) {
 		return ErrOverloaded
@@ -181,8 +182,9 @@ func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {
 }
 
 // isAtCapacity reports whether this node holds so many times its bound on unfinished writes.
+// No command counts for more than that bound, or it would use up the light users' reserve by itself.
 func (in *Intake) isAtCapacity(times int) bool {
-	flight, maxBytes := in.cfg.Flight, times*in.cfg.FlightBytes
+	flight, maxBytes := in.cfg.Flight, times*in.cfg.FlightBytes+in.accounts.Oversize()
 	return flight.Commands+in.all.Commands >= times*MaxWrites || flight.Bytes+in.all.Bytes >= maxBytes
 }
 

@@ -111,7 +111,7 @@ func (in *Intake) nextStart(v *View, q *Queue, effort *int) (none Step) {
 		case *effort > maxQueueEffort:
 			in.wakeIn(0)
 			return none
-		case !t.IsRead && in.Refusal(v.Refusal) != nil: // To refuse it alone would let later ones pass it.
+		case !t.IsRead && v.Refusal != nil: // To refuse it alone would let later ones pass it.
 			return none
 		case !fits(t): // That is by its last estimate, which is not worth repeating yet.
 			return none
