@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -23,6 +24,18 @@ type promise struct {
 	*wire.Promise
 }
 
+// MaxPageBytes is about the most of the tail that a promise carries at a time.
+const MaxPageBytes = 16 << 20
+
+// PageBytes returns one member's part of what a ballot's owner is sent at a time, since all promise at once and unasked.
+// The other voters divide the room that the smallest member has for that. The rest seldom count, and divide one page.
+func PageBytes(view *roster.View, isVoter bool, room int) int {
+	if !isVoter {
+		return MaxPageBytes / max(len(view.Members)-len(view.Voters), 1)
+	}
+	return min(max(room, MaxPageBytes)/max(len(view.Voters)-1, 1), MaxPageBytes)
+}
+
 // Add records a promise to the ballot being recovered, unless it is malformed.
 func (r *Recovery) Add(from wire.Peer, p *wire.Promise) {
 	for i := range p.Entries {
@@ -30,8 +43,22 @@ func (r *Recovery) Add(from wire.Peer, p *wire.Promise) {
 			return
 		}
 	}
+	for _, other := range r.promises {
+		shareCommands(p, other.Promise)
+	}
 	r.promises = slices.DeleteFunc(r.promises, func(old promise) bool { return old.from.Node == from.Node })
 	r.promises = append(r.promises, promise{from, p})
+}
+
+// shareCommands drops a promise's copies of the commands that another has. A page has at least one entry, however large.
+func shareCommands(p, other *wire.Promise) {
+	end := min(p.After+wire.Slot(len(p.Entries)), other.After+wire.Slot(len(other.Entries)))
+	for before := max(p.After, other.After); before < end; before++ {
+		own, shared := &p.Entries[before-p.After].Command, other.Entries[before-other.After].Command
+		if len(shared) > 0 && bytes.Equal(*own, shared) {
+			*own = shared
+		}
+	}
 }
 
 // Has reports whether a node's promise tells of the slots after chosen.

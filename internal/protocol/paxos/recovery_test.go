@@ -179,3 +179,14 @@ func TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerKeepsOneCopyOfEachCommand(t *testing.T) {
+	with := func(command string) wire.Entry { return wire.Entry{Write: wire.Write{Command: []byte(command)}} }
+	a, b := promised(first(0), 0, with("one"), with("two"), with("six")), promised(first(1), 1, with("two"), with("ten"), with("end"))
+	var r Recovery
+	r.Add(a.from, a.Promise)
+	r.Add(b.from, b.Promise)
+	if &b.Entries[0].Command[0] != &a.Entries[1].Command[0] || string(b.Entries[1].Command) != "ten" {
+		t.Errorf("the second promise has a copy of its own, or has changed: %v", b.Entries)
+	}
+}
