@@ -36,8 +36,8 @@ A drained node could stay master, since writes need no lease. But then its clien
 
 ## Whether a node can stop
 
-The command decides, from one survey, and not a node. So it works on nodes of a24aee12, and an upgrade is when it is most needed. It counts the replicas that would be left, all of whose nodes are ready and follow the leader,
-and asks that one of them reach the rest without the target as a relay.
+The command decides, and not a node. So it works on nodes of a24aee12, and an upgrade is when it is most needed. It counts the replicas that would be left, all of whose nodes are ready and follow the leader,
+and asks that one of them reach the rest without the target as a relay. One survey was [not enough](bugs/can-stop-says-yes-without-proof.md), so the nodes now pass a trial, for a removal and a promotion too.
 
 - **Joined is not enough.** A restarted voter is no witness until its old grants have run out (R4).
 - **A node that had been told to stop still said that it was ready,** for as long as it saw Sentinel's clients off: up to 17 s. It now says so at once. Nodes of a24aee12 do not, so wait for each stop to end.

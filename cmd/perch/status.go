@@ -16,8 +16,8 @@ func newStatusCommand() *cobra.Command {
 command fails only if no node answers.
 
 With --can-stop, it exits 0 only if a majority of the voters would go on without
-that node or region. A voter counts once it has caught up after its own restart,
-and a link between voters once it has passed a few large packets.
+that node or region. A voter counts once it has caught up after its own restart
+and has synced a new, empty write. A link counts once large packets have passed.
 The answer reserves nothing, so stop one target at a time.`,
 		Example: "  until perch status --config cluster.toml --can-stop use-1; do sleep 1; done",
 		Args:    cobra.NoArgs,

@@ -7,7 +7,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
-- [A candidate holds every member's copy of the tail, and runs out of memory](promises-carry-the-whole-tail.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)
 - [With other links cut, a pause of the leader stops writes for over a second](detour-through-the-paused-leader.md)
 - [Each forbidden command in a pipeline of writes costs a round trip at an edge](forbidden-commands-slow-an-edges-pipeline.md)
@@ -90,6 +89,9 @@ No system can avoid these. Each has a test of its bound.
 
 ## Restarts and changes of members
 
+- [A candidate holds every member's copy of the tail, and runs out of memory](promises-carry-the-whole-tail.md)
+- [`--can-stop` and `member remove` agreed, and the cluster stopped](can-stop-says-yes-without-proof.md)
+- [The manual's steps for moving a node never passed `--can-stop`](moving-a-node-never-passes-can-stop.md)
 - [`perch member add` succeeded before the disks had the new voter](add-returns-before-it-is-saved.md)
 - [A corrected address was never used, so `perch member add` waited for ever](corrected-address-hangs-member-add.md)
 - [A dead process's late messages hid the process that had replaced it](dead-process-hides-its-successor.md)
@@ -409,6 +411,8 @@ No system can avoid these. Each has a test of its bound.
 
 - [Large values that were read often were never evicted](often-read-large-values-are-never-evicted.md)
 - [A small node loaded the large nodes' whole window](small-node-loads-the-whole-window.md)
+- [One `LREM` stopped the followers of every prefix](one-lrem-stops-every-follower.md)
+- [A command of nearly 4 MiB never ran at a small node, and blocked its other writes](largest-command-blocks-a-small-node.md)
 - [A removed node gets the password if no node that knows of the removal answers](lone-removed-node-gets-the-password.md)
 - [A user confined to one prefix could tell when another's key was written](collision-shows-writes.md)
 - [One user's watches forked the nodes](one-users-watches-fork-the-nodes.md)

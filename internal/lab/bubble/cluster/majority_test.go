@@ -137,3 +137,17 @@ func askAmidFaults(t *testing.T, random *rand.Rand) {
 		return
 	}
 }
+
+func TestCanStopNeedsTheOldFileUntilANodeHasMoved(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{}), t.Context()
+		withOldFile, file := c.Operator, *c.File
+		file.Nodes = slices.Clone(file.Nodes)
+		file.Nodes[0].Admin = c.Network.NewHost("a").Address(8400)
+		c.File = &file
+		c.addOperator()
+		c.refuses(c.Operator.CanStop(ctx, "b-2"), "a-1 does not count: unreachable")
+		c.check(withOldFile.CanStop(ctx, "b-2"))
+		c.check(c.Operator.CanStop(ctx, "a-1"))
+	})
+}
