@@ -12,6 +12,14 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
+// hearing returns the peers of a node whose links are all well.
+func hearing(members []Member) (peers []Peer) {
+	for _, m := range members {
+		peers = append(peers, Peer{Name: m.Name})
+	}
+	return peers
+}
+
 // For a moment after a leader has gone, the others still name it.
 func TestRemovingALeaderThatHasJustGoneWaitsForTheTakeover(t *testing.T) {
 	members := []Member{{Name: "gone", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}}
@@ -21,7 +29,7 @@ func TestRemovingALeaderThatHasJustGoneWaitsForTheTakeover(t *testing.T) {
 		var surveys atomic.Int64
 		mux := http.NewServeMux()
 		mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-			status := NodeStatus{Name: m.Name, Cluster: cluster.Name, ClusterID: 1, Joined: true, Members: members, Leader: "b"}
+			status := NodeStatus{Name: m.Name, Cluster: cluster.Name, ClusterID: 1, Joined: true, Members: members, Peers: hearing(members), Leader: "b"}
 			if surveys.Add(1) == 1 {
 				status.Leader = "gone"
 			}

@@ -24,6 +24,7 @@ func (l hiddenLeader) Status(_ context.Context, n config.Node) NodeStatus {
 	return l.others
 }
 
+func (hiddenLeader) Try(context.Context, config.Node) (bool, error)          { return false, nil }
 func (hiddenLeader) Send(context.Context, config.Node, string, []byte) error { return nil }
 
 func TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved(t *testing.T) {
@@ -39,7 +40,7 @@ func TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved(t *testing.T) {
 				cluster.Nodes = append(cluster.Nodes, config.Node{Name: m.Name, Voter: true})
 			}
 			link := hiddenLeader{others: NodeStatus{
-				Cluster: "test", ClusterID: 1, Joined: true, Leader: "a", Members: members, MembersVersion: 2, MembersUnsaved: c.unsaved,
+				Cluster: "test", ClusterID: 1, Joined: true, Leader: "a", Members: members, Peers: hearing(members), MembersVersion: 2, MembersUnsaved: c.unsaved,
 			}}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()

@@ -20,8 +20,10 @@ type reluctantLeader struct {
 
 func (reluctantLeader) Status(_ context.Context, n config.Node) NodeStatus {
 	members := []Member{{Name: "a", Voter: true}, {Name: "new"}}
-	return NodeStatus{Name: n.Name, Cluster: "test", ClusterID: 1, Joined: true, Leader: "a", Members: members}
+	return NodeStatus{Name: n.Name, Cluster: "test", ClusterID: 1, Joined: true, Leader: "a", Members: members, Peers: hearing(members)}
 }
+
+func (reluctantLeader) Try(context.Context, config.Node) (bool, error) { return false, nil }
 
 func (l reluctantLeader) Send(context.Context, config.Node, string, []byte) error {
 	if time.Now().Before(l.until) {
