@@ -177,3 +177,10 @@ So the same exception now covers a Go client's time-outs as well as refusals. It
 
 **What that gives up.** Work takes no time in a bubble. If a stop ever costs another node its lease by keeping its processors busy, these tests will log that and pass.
 And a machine that keeps clients from settling for 2 minutes still fails them, as it fails any test with a guard against hangs.
+
+## Counts of the whole process
+`TestCostOfLocalReads` failed once under the race detector, on an oversubscribed machine, and its output was not kept. Thousands of runs on crowded cores, some with pauses, did not bring that back.
+By reading, both of its counts can include other goroutines: the connection that set the key reads the same clock, and allocations are counted for the whole process, in which earlier tests may have left something running.
+It now waits in a bubble until that connection is idle, and takes the least of up to 20 counts of allocations. An allocation on the path of a read is in every one of them.
+
+`TestAnIdleClusterTakesAllOfOneLongPipeline` failed on that machine too. It passed 3 runs on two cores beside three busy loops. It is unchanged, since refusals under starvation are Perch's own fault.

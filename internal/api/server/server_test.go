@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -337,16 +339,23 @@ func packetServer(t testing.TB, commands string) (n *node, socket *sink, serve f
 }
 
 func TestCostOfLocalReads(t *testing.T) {
-	n, socket, serve := packetServer(t, "GET absent"+strings.Repeat("; TAGGED 12 GET entitlement:12345678", 50))
-	before := n.clockReadings.Load()
-	serve()
-	if readings := n.clockReadings.Load() - before; readings != 1 || socket.writes != 1 {
-		t.Errorf("a packet took %d clock readings and %d writes", readings, socket.writes)
-	}
-	_, _, serveMany := packetServer(t, "MGET a entitlement:12345678 b; EXISTS a b")
-	if allocations := testing.AllocsPerRun(100, func() { serve(); serveMany() }); allocations != 0 {
-		t.Errorf("%v allocations", allocations)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n, socket, serve := packetServer(t, "GET absent"+strings.Repeat("; TAGGED 12 GET entitlement:12345678", 50))
+		_, _, serveMany := packetServer(t, "MGET a entitlement:12345678 b; EXISTS a b")
+		synctest.Wait() // The connection that set the key reads the same clock.
+		before := n.clockReadings.Load()
+		serve()
+		if readings := n.clockReadings.Load() - before; readings != 1 || socket.writes != 1 {
+			t.Errorf("a packet took %d clock readings and %d writes", readings, socket.writes)
+		}
+		least := math.Inf(1) // The count is of the whole process, so what other tests have left running can only add to it.
+		for try := 0; try < 20 && least > 0; try++ {
+			least = min(least, testing.AllocsPerRun(1, func() { serve(); serveMany() }))
+		}
+		if least != 0 {
+			t.Errorf("%v allocations", least)
+		}
+	})
 }
 
 func BenchmarkPacketOf16(b *testing.B) {
