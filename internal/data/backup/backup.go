@@ -36,8 +36,10 @@ import (
 const Format = 2
 
 const (
-	magic    = "perch backup\n"
-	maxChunk = 64 << 20
+	magic = "perch backup\n"
+
+	// maxChunk bounds a chunk, packed or not. Nearly all are a few MiB, but none splits a record of the stream.
+	maxChunk = 1 << 30
 )
 
 // ErrDamaged means that a file is not what was written.
@@ -145,8 +147,11 @@ func (w *Writer) SkipTo(p Place) { w.place = p }
 // Place is where the last chunk ended.
 func (w *Writer) Place() Place { return w.place }
 
-// Add writes a chunk.
+// Add writes a chunk, unless no reader would take it.
 func (w *Writer) Add(chunk []byte) error {
+	if s2.MaxEncodedLen(len(chunk)) > maxChunk {
+		return fmt.Errorf("a backup cannot hold a record of %d MiB", len(chunk)>>20)
+	}
 	room := sizeSize + s2.MaxEncodedLen(len(chunk)) + checksumSize
 	w.buffer = slices.Grow(w.buffer[:0], room)[:room]
 	packed := s2.Encode(w.buffer[sizeSize:], chunk)

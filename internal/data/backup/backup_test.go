@@ -58,3 +58,15 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// One record of the stream is never split, and a script of release 0.11 could make one of this size.
+func TestAChunkOfAHundredMebibytesIsRead(t *testing.T) {
+	var file bytes.Buffer
+	w, err := NewWriter(&file, Header{})
+	if err != nil || w.Add(make([]byte, 100<<20)) != nil || w.Finish() != nil {
+		t.Fatal("cannot write", err)
+	}
+	if _, size, err := check(file.Bytes()); err != nil || size != 100<<20 {
+		t.Fatal(size, err)
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -170,12 +169,11 @@ func (r *Reader) expectNoMore() error {
 	}
 }
 
-// read adds to the frame, and returns what it added.
+// read adds to the frame, and returns what it added. No checksum vouches for the size, so the frame grows only as bytes come.
 func (r *Reader) read(size int) ([]byte, error) {
-	start := len(r.frame)
-	r.frame = slices.Grow(r.frame, size+checksumSize)[:start+size]
-	_, err := io.ReadFull(r.in, r.frame[start:])
-	if err == io.EOF || err == io.ErrUnexpectedEOF {
+	start, frame := len(r.frame), bytes.NewBuffer(r.frame)
+	_, err := io.CopyN(frame, r.in, int64(size))
+	if r.frame = frame.Bytes(); err == io.EOF || err == io.ErrUnexpectedEOF {
 		return nil, ErrCutShort
 	}
 	return r.frame[start:], err
