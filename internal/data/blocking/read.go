@@ -14,7 +14,7 @@ import (
 // The next node must wait only for the rest of the time. And it must not get "$", which it would take for its own
 // end of the log, and so skip what was written meanwhile. So "$" first becomes a position, in two stages at one node:
 //
-//	XREAD STREAMS key $    has no entries, but replies only once the node has all earlier writes
+//	XREAD STREAMS key $    replies only once the node has all earlier writes; any entries in that reply are not the read's
 //	INFO perch             has the node's position
 type Read struct {
 	args      [][]byte
@@ -90,11 +90,11 @@ func (r *Read) Hurry() {
 // Next takes a reply, and returns the next command for the same node, or nil if that reply is the read's own.
 func (r *Read) Next(reply []byte, now time.Time) []byte {
 	switch {
-	case r.stage == catchingUp && FoundNothing(reply):
+	case r.stage == blocked, reply[0] == '-':
+		return nil
+	case r.stage == catchingUp:
 		r.stage = askingPosition
 		return resp.AppendCommand(nil, "INFO", "perch")
-	case r.stage != askingPosition, reply[0] == '-':
-		return nil
 	}
 	_, rest, _ := bytes.Cut(reply, []byte("\nperch_position:"))
 	position, _, _ := bytes.Cut(rest, []byte("\r"))

@@ -50,3 +50,11 @@ func TestThePositionComesFromANodeThatHasCaughtUp(t *testing.T) {
 		t.Errorf("after its time-out it sends %q", next)
 	}
 }
+
+// A prefix's reader looks beyond its barrier, so even a read from "$" may find an entry.
+func TestWhatTheFirstStageFindsIsNotTheReadsReply(t *testing.T) {
+	r, now := ParseRead(bytes.Fields([]byte("XREAD BLOCK 0 STREAMS a b 3 $"))), time.Unix(1, 0)
+	expectCommand(t, r.First(now), "XREAD STREAMS a $")
+	expectCommand(t, r.Next([]byte("*1\r\n*2\r\n$1\r\na\r\n*1\r\n*2\r\n$3\r\n8-0\r\n*0\r\n"), now), "INFO perch")
+	expectCommand(t, r.Next(resp.AppendBulk(nil, "# Perch\r\nperch_position:8\r\n"), now), "XREAD BLOCK 0 STREAMS a b 3 8")
+}
