@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -121,7 +122,7 @@ func (p *pending) awaitStream() (reply []byte, failure error) {
 		return p.failQuery(err), nil
 	}
 	if p.query.HasTimes() {
-		if reply, failure := p.seekTimes(slot); reply != nil || failure != nil {
+		if reply, failure := p.seekTimes(slot, p.query.Seek); reply != nil || failure != nil {
 			return reply, failure
 		}
 	}
@@ -131,28 +132,39 @@ func (p *pending) awaitStream() (reply []byte, failure error) {
 	if _, blocks := p.query.Blocks(); !blocks {
 		return nil, p.awaitSaved(slot)
 	}
-	slot = 0 // unless there are entries
+	return p.followLog()
+}
+
+// followLog is for a query that has passed its barrier, and blocks. It returns what awaitStream does.
+func (p *pending) followLog() (reply []byte, failure error) {
+	var slot wire.Slot // unless there are no entries
+	var seekFailure error
 	failure = p.follow(func() <-chan struct{} {
 		latest, grown := p.query.Follow(p.conn.server.options.Machine)
+		if _, blocks := p.query.Blocks(); !blocks && p.query.HasTimes() {
+			if reply, seekFailure = p.seekTimes(latest, p.query.SeekOn); reply != nil || seekFailure != nil {
+				return nil
+			}
+		}
 		if _, blocks := p.query.Blocks(); blocks {
 			return grown
 		}
 		slot = latest
 		return nil
 	})
-	if failure != nil {
-		return nil, failure
+	if failure = cmp.Or(failure, seekFailure); reply != nil || failure != nil {
+		return reply, failure
 	}
 	return nil, p.awaitSaved(slot)
 }
 
 // seekTimes returns what awaitStream does if the query cannot go on.
-func (p *pending) seekTimes(slot wire.Slot) (reply []byte, failure error) {
+func (p *pending) seekTimes(slot wire.Slot, seek func(machine.Scanner) error) (reply []byte, failure error) {
 	if failure := p.awaitSaved(slot); failure != nil {
 		return nil, failure
 	}
 	state := p.conn.slicedState(func() { failure = errDiskHangs })
-	if err := p.query.Seek(state); err != nil && failure == nil {
+	if err := seek(state); err != nil && failure == nil {
 		return p.failQuery(err), nil
 	}
 	return nil, failure

@@ -38,7 +38,7 @@ var (
 //
 //  1. Submit the encoded command, which is a barrier, and pass its reply to Bound.
 //  2. If it HasTimes, wait until the slot that Bound returned is saved, and call Seek.
-//  3. If it Blocks, call Follow until there are entries or the time is up.
+//  3. If it Blocks, call Follow until there are entries or the time is up. While it HasTimes, step 2 and SeekOn follow each call.
 //  4. Wait until the slot that Bound or Follow last returned is saved.
 //  5. Call Page until it reports the end.
 //
@@ -76,7 +76,7 @@ type cursor struct {
 	newest bool // the start is "$"
 	latest bool // the start is "+", which wants only the last entry
 
-	// Unless zero, these times stand for next and last until Seek.
+	// Unless zero, these times stand for next and last: see seek.go.
 	since, until int64
 
 	// What remains to be sent is the positions from next to last, and at most

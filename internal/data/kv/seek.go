@@ -23,7 +23,7 @@ func looksLikeTime(position uint64, bounds Bounds) bool {
 	return position > year2001 && position < year2100 && position > bounds.Last+far
 }
 
-// HasTimes reports whether Seek must follow Bound.
+// HasTimes reports whether Seek must follow Bound, or SeekOn must follow Follow.
 func (q *Query) HasTimes() bool {
 	return slices.ContainsFunc(q.cursors, func(c *cursor) bool { return c.since != 0 || c.until != 0 })
 }
@@ -32,11 +32,13 @@ func (q *Query) HasTimes() bool {
 func (q *Query) Seek(state machine.Scanner) (err error) {
 	for _, c := range q.cursors {
 		if c.since != 0 {
-			if c.next, err = firstAt(state, q.bounds, c.since); err != nil {
+			since := c.since
+			c.next = q.bounds.First
+			if err := c.seekOn(state, q.bounds.Last); err != nil {
 				return err
 			}
-			if c.next == q.bounds.First && mayHaveLost(state, q.bounds, c.since) {
-				return fmt.Errorf("ERR position @%d has been trimmed from %s: start at a later time, or at - for the oldest entry kept", c.since, c.name())
+			if c.next == q.bounds.First && mayHaveLost(state, q.bounds, since) {
+				return fmt.Errorf("ERR position @%d has been trimmed from %s: start at a later time, or at - for the oldest entry kept", since, c.name())
 			}
 			c.beginSifting(q.bounds)
 		}
@@ -48,6 +50,23 @@ func (q *Query) Seek(state machine.Scanner) (err error) {
 		}
 	}
 	return nil
+}
+
+// SeekOn passes over the entries that Follow has added, as far as they are before the query's time. They must be saved.
+func (q *Query) SeekOn(state machine.Scanner) error {
+	return q.cursors[0].seekOn(state, q.cursors[0].last)
+}
+
+// seekOn moves the cursor to its time, or beyond the last position. A time that has not come stays, for the next entries.
+func (c *cursor) seekOn(state machine.Scanner, last uint64) (err error) {
+	if c.since == 0 || c.next > last {
+		return nil
+	}
+	if c.next, err = firstAt(state, Bounds{First: c.next, Last: last}, c.since); c.next <= last {
+		c.since = 0
+	}
+	c.from = c.next
+	return err
 }
 
 // firstAt returns the first position whose time is at or after a given one, or else the one beyond the stream's end.

@@ -116,8 +116,11 @@ func (q *Query) keepToSize() {
 }
 
 func (c *cursor) sift(state machine.Scanner, through uint64, skip func(uint64) uint64) error {
-	isFirstLook := c.next == c.from
 	c.last = max(c.last, through)
+	if err := c.seekOn(state, c.last); err != nil {
+		return err
+	}
+	isFirstLook := c.next == c.from
 	for !c.isFull() && c.next <= c.last {
 		c.next = min(skip(c.next), c.last+1)
 		if c.next <= c.last && !c.siftRun(state, skip) {

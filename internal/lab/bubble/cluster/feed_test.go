@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -105,4 +106,32 @@ func TestAReadOfSeveralPrefixesAtAnEdgeSkipsNothingWhenItsNodeFails(t *testing.T
 			t.Errorf("got %v", streams)
 		}
 	})
+}
+
+func TestABlockedReadWaitsForItsTime(t *testing.T) {
+	for _, stream := range []string{"perch:log", "perch:log:ban:"} {
+		t.Run(stream, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, ctx := Start(t, Options{}), t.Context()
+				writer := c.Redis(c.Nodes[0].Client)
+				defer c.count("ban:1", writer, writer)()
+				for _, address := range []string{c.Nodes[1].Client, c.StartEdge("b", edge.Options{}).Address} {
+					from := time.Now().Add(3 * time.Second).UnixMilli()
+					read := func(patience time.Duration) *redis.XStreamSliceCmd {
+						return c.Redis(address).XRead(ctx, &redis.XReadArgs{Streams: []string{stream, fmt.Sprint("@", from)}, Block: patience})
+					}
+					if early := read(time.Second); !errors.Is(early.Err(), redis.Nil) {
+						t.Fatalf("before its time, the read got %v", early)
+					}
+					got, err := read(5 * time.Second).Result()
+					c.check(err)
+					first, err := writer.XRangeN(ctx, "perch:log", fmt.Sprint("@", from), "+", 1).Result()
+					c.check(err)
+					if got[0].Messages[0].ID != first[0].ID {
+						t.Errorf("the read began at %v, and its time at %v", got[0].Messages[0], first[0])
+					}
+				}
+			})
+		})
+	}
 }
