@@ -52,6 +52,7 @@ func TestANodeThatMayMissRemovalsBeginsNoTransfer(t *testing.T) {
 		l := &loop{snapshots: newSnapshots(nil, nil, nil)}
 		l.snapshots.sending <- struct{}{}
 		l.status.Store(&replica.Status{MayMissRemovals: true})
+		l.Vouch("another")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		conn, _ := net.Pipe()

@@ -43,6 +43,23 @@ type snapshots struct {
 
 	// backup is staged in place of a snapshot, and keeps fetching set.
 	backup atomic.Pointer[store.Staged]
+
+	vouched atomic.Pointer[voucher] // the operator's latest
+}
+
+// A voucher stands in for a majority's word that a peer is still a member.
+type voucher struct {
+	peer  wire.NodeID
+	until time.Time
+}
+
+func (v *voucher) covers(peer wire.NodeID) bool {
+	return v != nil && v.peer == peer && time.Now().Before(v.until)
+}
+
+// Vouch implements admin.Node.
+func (l *loop) Vouch(peer wire.NodeID) {
+	l.snapshots.vouched.Store(&voucher{peer, time.Now().Add(time.Minute)})
 }
 
 func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshots {
@@ -54,10 +71,10 @@ func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn)
 }
 
 // whileWelcome sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
-// It begins no transfer while some name may have been removed without its knowledge.
+// It begins no transfer while some name may have been removed without its knowledge, unless an operator has vouched for this one.
 func (l *loop) whileWelcome(ctx context.Context, to wire.NodeID, conn net.Conn, transfer func(context.Context)) {
 	isWelcome := func() bool { return l.Status() != nil && !l.shutsOut(to) }
-	if !isWelcome() || l.Status().MayMissRemovals {
+	if !isWelcome() || l.Status().MayMissRemovals && !l.snapshots.vouched.Load().covers(to) {
 		return
 	}
 	ctx, hangUp := context.WithCancel(ctx)

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
 
@@ -80,12 +81,26 @@ func (d *download) ask(ctx context.Context) (body io.ReadCloser, err error) {
 		if err != nil {
 			return err
 		}
+		if d.options.Salvage && !s.node(n.Name).Share.IsWhole() {
+			d.client.vouchFor(ctx, s, n)
+		}
 		if body, err = d.client.open(ctx, http.MethodGet, n, path, nil); err == nil {
 			d.options.Node = n.Name
 		}
 		return err
 	})
 	return body, err
+}
+
+// vouchFor lets a node gather the other shares. Keepers that reach no majority cannot tell whether it was removed (R15).
+func (c *Client) vouchFor(ctx context.Context, s *Survey, n config.Node) {
+	c.link.Together(len(s.Nodes), func(i int) {
+		if keeper := s.Nodes[i]; keeper.Error == "" && keeper.Name != n.Name {
+			if err := c.send(ctx, keeper.Name, verbVouch, order{Member: memberOf(n)}); err != nil {
+				c.note("The backup may have to do without %v; see also perch backup folder.", err)
+			}
+		}
+	})
 }
 
 func (d *download) copy(body io.Reader) error {

@@ -36,6 +36,7 @@ const (
 	verbSpread  verb = "spread"
 	verbDrain   verb = "drain"
 	verbUndrain verb = "undrain"
+	verbVouch   verb = "vouch"
 )
 
 // These answers say what became of an order that did not succeed. Any other
@@ -95,6 +96,8 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbDrain, verbUndrain:
 		drain := wire.Drain{Target: o.Target, Ends: v == verbUndrain}
 		return func(r *replica.Replica, done machine.Done) { replica.Drain(r, o.Seen, drain, done) }, nil
+	case verbVouch:
+		return func(_ *replica.Replica, done machine.Done) { n.Vouch(node); done(nil, nil) }, o.Member.check()
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:

@@ -76,6 +76,9 @@ type Node interface {
 	// acknowledged before the call.
 	AwaitAcknowledged(context.Context) error
 
+	// Vouch takes the operator's word, for a minute, that a peer has not been removed. It may then gather a salvage.
+	Vouch(wire.NodeID)
+
 	// WriteBackup goes on from a place if it can, and otherwise starts a new backup.
 	WriteBackup(context.Context, io.ReadWriteCloser, backup.Place) error
 

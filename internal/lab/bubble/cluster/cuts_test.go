@@ -363,6 +363,24 @@ func TestSharesAreGatheredWithoutAMajority(t *testing.T) {
 	})
 }
 
+func TestOneReplicaOfThreeIsSalvaged(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, path := startSplit(t), filepath.Join(t.TempDir(), "backup")
+		data := c.fill(200)
+		time.Sleep(time.Second)
+		for _, n := range c.Nodes {
+			if n.Region != "a" {
+				n.Crash()
+			}
+		}
+		time.Sleep(10 * time.Second)
+		_, err := c.Operator.Backup(t.Context(), path, admin.BackupOptions{Salvage: true})
+		c.check(err)
+		next := restored(t, withShares(), path)
+		next.expectData(next.Nodes[0], data)
+	})
+}
+
 // alterOne changes a value on the disk of a node, which no write will read.
 func (c *Cluster) alterOne(n *Node) {
 	n.Stop()

@@ -38,7 +38,7 @@ func init() {
 			{"feeding.Feeder.ChooseSource", `slices.Contains(c.refusers, p.Node)`, `false`},
 		}},
 		{"R15/no_snapshot_without_a_majoritys_word", "node.TestANodeThatMayMissRemovalsBeginsNoTransfer", unitTest, []patch{
-			{"node.loop.whileWelcome", ` || l.Status().MayMissRemovals`, ``},
+			{"node.loop.whileWelcome", `l.Status().MayMissRemovals`, `false`},
 		}},
 		{"R15/no_log_without_a_majoritys_word", "sim.TestR15ANodeThatMissedARemovalSendsNoLog", wrongAnswer, []patch{
 			{"replica.Replica.feed", `!r.mayMissRemovals()`, `true`},
