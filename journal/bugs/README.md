@@ -162,6 +162,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Commands and their answers
 
+- [An `XREAD` with one `$` skipped another prefix's entries](xread-with-one-dollar-skips-entries.md)
+- [A blocked read from a time gave earlier entries](blocked-read-from-a-time-gives-earlier-entries.md)
 - [A node that is too far for a lease refused `LOGID` for ever](too-far-node-refuses-logid.md)
 - [A blocked pop was woken by a key of another type](blocked-pop-wakes-for-another-type.md)
 - [Bull seemed unable to move many large delayed jobs](bull-cannot-move-many-large-jobs.md)
@@ -409,6 +411,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Users, security and overload
 
+- [One small script tripled every node's memory](renaming-script-exhausts-every-nodes-memory.md)
 - [Large values that were read often were never evicted](often-read-large-values-are-never-evicted.md)
 - [A small node loaded the large nodes' whole window](small-node-loads-the-whole-window.md)
 - [One `LREM` stopped the followers of every prefix](one-lrem-stops-every-follower.md)
@@ -458,6 +461,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Imports, backups and restores
 
+- [With shares, one script spoiled every later backup](large-record-spoils-every-backup.md)
+- [`perch backup --salvage` always failed with shares, once the majority was lost](salvage-fails-with-shares.md)
 - [`perch backup folder` refused good folders after any forced recovery, and did not say which to use](backup-folder-across-eras.md)
 - [`perch backup folder` found that a log had lost synced writes, and said nothing](backup-folder-hides-cut-log.md)
 - [A backup lacked writes that were acknowledged before it began](backup-misses-acknowledged-writes.md)

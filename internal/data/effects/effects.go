@@ -89,6 +89,8 @@ func readHistories(r reader, key []byte) map[string]*history {
 			h = of(e.word)
 		case verbClear:
 			*h = history{base: baseCleared}
+		case verbUnlisted:
+			*h = history{base: baseUnseen}
 		case verbBorn:
 			if h.base == baseOwn {
 				h.base = baseAbsent

@@ -103,6 +103,8 @@ const (
 	verbInsertAfter  // likewise
 	verbTakeFirst    // element, count, its ranks from the highest down
 	verbTakeLast     // likewise
+
+	verbUnlisted // it has a copy of another key's items, which are too many to list
 )
 
 // Notes are the edits that one command makes to collections. Its keys must last as long as they do.
@@ -159,6 +161,9 @@ func (n *Notes) Try(note func() bool) bool {
 
 // Move notes that a key has taken over another's items, without listing them.
 func (n *Notes) Move(key, source []byte) { n.edits = appendWord(n.begin(key, verbMove), source) }
+
+// Unlisted notes that a key has got all its items anew, without listing them.
+func (n *Notes) Unlisted(key []byte) { n.edits = n.begin(key, verbUnlisted) }
 
 // Put notes a field with its value, a member with its score as kept, or a member of a set.
 func (n *Notes) Put(key, name, value []byte, isNew bool) {
@@ -220,7 +225,7 @@ type edit struct {
 
 func (r *reader) edit() edit {
 	e := edit{verb: verb(r.byte())}
-	if e.verb >= verbPushFront {
+	if e.verb >= verbPushFront && e.verb <= verbTakeLast {
 		e.length = r.number()
 	}
 	switch e.verb {

@@ -51,7 +51,9 @@ func copyKey(c *call) error {
 	}
 	c.noteCleared(1)
 	if !source.isLarge() {
-		c.noteCopied(source)
+		if !c.noteCopied(source) {
+			c.notes.Unlisted(c.keys[1])
+		}
 		c.store(1, target, source)
 	} else if err := c.replace(1, target, duplicate, source.deadline); err != nil {
 		return err

@@ -14,14 +14,17 @@ import (
 // This file takes the notes from which a follower of a prefix gets an entry's effects (R39): see package effects.
 //
 // They come from what a command has in its hands as it runs, and never from another look at a key. So they are the
-// same on a node that does not store the key. They have no charge, but for those of a RENAME: see noteMoved.
+// same on a node that does not store the key. They have no charge, but for those of a RENAME or a COPY: see noteCopied and noteMoved.
 
 const (
 	// A string of up to this size is given whole, even if only a part of it has changed.
 	maxRepeatedText = 1 << 10
 
-	// The RENAMEs of one command may do so much work to list the items of large collections. That allows for 6 to 10 MiB of them.
+	// The RENAMEs and COPYs of one command may do so much work to list items. That allows for 6 to 10 MiB of them.
 	maxListingWork = maxWork / 2
+
+	// An item of a small collection is copied with its record for next to nothing, so its note has a price of its own.
+	workPerNotedItem = 128
 )
 
 func (s *scripts) keepsEffects() bool { return wire.Level(s.level.Load()) >= version.Effects }
@@ -218,21 +221,35 @@ func (c *call) noteItems(i int, s collection, limit int) (isWhole bool) {
 	return count == c.count(s)
 }
 
-// noteCopied is for a small value that the second key gets from the first.
-func (c *call) noteCopied(v value) {
-	if v.kind != typeString {
-		c.withoutCharge(func() {
-			s, _ := c.open(0, v, v.kind)
-			c.noteItems(1, s, math.MaxInt)
-		})
+// noteCopied is for a small value that the second key gets from the first. It reports false if the command
+// may list no more. The user pays for a listing, but no command fails for one.
+func (c *call) noteCopied(v value) (isNoted bool) {
+	if v.kind == typeString {
+		return true
 	}
+	isNoted = true
+	c.withoutCharge(func() {
+		s, _ := c.open(0, v, v.kind)
+		if wire.Level(c.scripts.level.Load()) >= version.BoundedListings {
+			if isNoted = c.listingWork < c.scripts.listingWork; !isNoted {
+				return
+			}
+			work := workPerNotedItem*c.count(s) + workPerPageByte*len(v.payload)
+			c.listingWork += work
+			c.excusedWork += work
+		}
+		c.noteItems(1, s, math.MaxInt)
+	})
+	return isNoted
 }
 
 // noteMoved is for RENAME. A follower of the new name may not see the old one, so it needs all the items.
 // Nothing else makes the command read those of a large collection, so its user pays for them.
 func (c *call) noteMoved(v value) {
 	if !v.isLarge() {
-		c.noteCopied(v)
+		if !c.noteCopied(v) {
+			c.notes.Move(c.keys[1], c.keys[0])
+		}
 		return
 	}
 	if !c.scripts.keepsEffects() || c.overdrawn() {

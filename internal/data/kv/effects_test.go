@@ -421,6 +421,30 @@ func TestARenameListsOnlySoMuch(t *testing.T) {
 	}
 }
 
+func TestSmallCollectionsAreListedOnlySoOften(t *testing.T) {
+	for script, want := range map[string]string{
+		"for\ti=1,1000\tdo\tredis.call('RENAME',KEYS[1],KEYS[2])redis.call('RENAME',KEYS[2],KEYS[1])end": "RPUSH",
+		"for\ti=1,2000\tdo\tredis.call('COPY',KEYS[1],KEYS[2],'REPLACE')end":                             "RELOAD",
+	} {
+		n := newNodeAt(t, version.BoundedListings)
+		n.send("RPUSH p:a" + strings.Repeat(" e", 1900))
+		result, changes := n.loopParser.parseSingle(encode(t, "EVAL "+script+" 2 p:a p:b")).Apply(n.slot+1, true, nil)
+		size := 0
+		for _, c := range changes {
+			size += len(c.Value)
+		}
+		if result.Reply[0] == '-' || size > 2<<20 {
+			t.Errorf("%q replies %q, and saves %d KiB", script, result.Reply, size>>10)
+		}
+		n = newNodeAt(t, version.BoundedListings)
+		n.send("RPUSH p:a" + strings.Repeat(" e", 1900))
+		effects := n.effectsOf("EVAL "+script+" 2 p:a p:b", "p:")
+		if !slices.ContainsFunc(effects, func(effect []string) bool { return effect[0] == want }) {
+			t.Errorf("%q has the effects %.200s", script, fmt.Sprint(effects))
+		}
+	}
+}
+
 func TestTheListingOfARenameHasWorkOfItsOwn(t *testing.T) {
 	const loops = "for\ti=1,ARGV[1]\tdo\tend\t"
 	const rename = "redis.call('RENAME',KEYS[1],KEYS[2])\t"

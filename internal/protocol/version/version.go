@@ -98,6 +98,9 @@ const Repaired wire.Level = 5
 // OwnedWatches holds a lost watch against its own user alone, and strictly against a library that reconnects in silence.
 const OwnedWatches = Repaired
 
+// BoundedListings counts small collections too toward what one command's RENAMEs and COPYs may list in the stream (R39).
+const BoundedListings = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 
