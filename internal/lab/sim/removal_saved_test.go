@@ -60,7 +60,12 @@ func (w *World) addVoter(added *Node) *Command {
 }
 
 // All lose power just as the cluster has a new voter. That one's disk is slow.
-func TestANewVotersDiskCountsInARestart(t *testing.T) {
+func TestANewVotersDiskCountsInARestart(t *testing.T) { loseAllAtAPromotion(t, false) }
+
+// The command's trial takes longer than the new disk needs. That of 0.11 makes none, so the leader must see to it.
+func TestANewVotersDiskCountsInARestartWithoutATrial(t *testing.T) { loseAllAtAPromotion(t, true) }
+
+func loseAllAtAPromotion(t *testing.T, skipsTrial bool) {
 	raceScenario(t, even(1, 0, replica.Tuning{}), func(w *World) {
 		leader, _ := w.cast()
 		leader.set("k", "acknowledged")
@@ -68,7 +73,14 @@ func TestANewVotersDiskCountsInARestart(t *testing.T) {
 		added.SyncTime = 250 * ms
 		load := w.StartLoad("k:", 50*ms, []*Node{leader})
 		command := w.addVoter(added)
-		w.Await("the promotion is chosen", recoverWithin, func() bool { return len(w.Voters()) == 2 })
+		var orderAt time.Duration
+		w.Await("the promotion is chosen", recoverWithin, func() bool {
+			if skipsTrial && w.Now() >= orderAt {
+				orderAt = w.Now() + 50*ms
+				leader.Promote(added)
+			}
+			return len(w.Voters()) == 2
+		})
 		command.Interrupt()
 		load.stopped = true
 		added.Crash()

@@ -316,7 +316,7 @@ func TestTheSecondRelayOfADetourCannotStop(t *testing.T) {
 		c.Network.Cut(c.Node("a-4").Host, c.Node("c-3").Host)
 		c.Network.Cut(c.Node("a-4").Host, c.Node("b-2").Host)
 		time.Sleep(6 * time.Second)
-		c.refuses(c.Operator.CanStop(t.Context(), "b-2"), "would reach each other")
+		c.refuses(c.Operator.CanStop(t.Context(), "b-2"), "c-3 reaches a-1 only through b-2")
 	})
 }
 

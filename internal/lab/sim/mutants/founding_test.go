@@ -105,13 +105,13 @@ var founding = []mutant{
 	{"founding/follower_saw_the_promotion_saved", "admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved", unitTest, []patch{
 		{"admin.Survey.aVoterSawMembersSaved", `!n.MembersUnsaved`, `true`},
 	}},
-	{"founding/new_voter_has_a_whole_disk", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
+	{"founding/new_voter_has_a_whole_disk", "sim.TestANewVotersDiskCountsInARestartWithoutATrial", noProgress, []patch{
 		{"replica.Replica.Promote", `|wire.WholeDisk`, ``},
 	}},
 	{"founding/ready_once_whole_on_disk", "sim.TestAReadyVotersDiskCountsInARestart", noProgress, []patch{
 		{"replica.Replica.unready", `!r.disk.wholeSaved`, `false`},
 	}},
-	{"founding/reader_saves_that_it_is_whole", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
+	{"founding/reader_saves_that_it_is_whole", "sim.TestANewVotersDiskCountsInARestartWithoutATrial", noProgress, []patch{
 		{"replica.Replica.diskFlags", `r.disk.wholeSaved`, `true`},
 	}},
 }
