@@ -20,6 +20,8 @@ const (
 	dialTimeout  = 2 * time.Second
 	maxInFlight  = 1 << 17  // attempts on one connection
 	maxUnwritten = 32 << 20 // bytes waiting for one socket
+
+	refusedLoginRest = time.Second // Each try counts as a guess at the node.
 )
 
 // A conn is one connection to a node, dialled again whenever it breaks.
@@ -94,7 +96,8 @@ func (cn *conn) run(tried chan<- error) {
 		}
 		report(err)
 		cn.drop(err)
-		if !cn.pause(failures) {
+		refusal, _ := errors.AsType[ServerError](err)
+		if refusal.Code() == "WRONGPASS" && !clock.Sleep(cn.life, refusedLoginRest) || !cn.pause(failures) {
 			return
 		}
 	}

@@ -402,6 +402,8 @@ No system can avoid these. Each has a test of its bound.
 - [One large message left an edge's subscribers connected and deaf](large-message-jams-an-edges-subscribers.md)
 - [A node let go-redis repeat a slow pipeline](node-lets-go-redis-repeat-a-slow-pipeline.md)
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` ran one after another](pipelined-scans-run-one-after-another.md)
+- [After SIGUSR2, an edge sent a client's invalidations to another connection](successor-redirects-invalidations-to-a-stranger.md)
+- [A pipeline of reads that were pinned to two regions was mostly refused](pipeline-of-pinned-reads-is-refused.md)
 - [At an edge, a write ran behind a refusal in its pipeline](tracked-read-lets-a-write-pass-a-refusal.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)
@@ -451,6 +453,7 @@ No system can avoid these. Each has a test of its bound.
 - [A restored cluster forgot all but the latest removed names](restore-forgets-removed-names.md)
 - [A slow transaction holds up writes to another user's key that it reads](slow-transaction-holds-a-key-it-reads.md)
 - [Users who together could shut out another](small-admitted.md)
+- [Edges guessed a rotated password for a minute, and raised an alert](rotated-password-is-retried-by-edges.md)
 - [A node with the least allowed `--memory` did not get back into service while a modest write load lasted](smallest-node-stays-behind.md)
 - [The status page sent its viewer's password to a removed node](status-page-sends-password-to-removed-node.md)
 - [`perch status` sent its password to a removed node](status-sends-password-to-a-removed-node.md)

@@ -123,16 +123,17 @@ type Edge struct {
 	retired         context.Context
 	retire          context.CancelFunc
 
-	mu     sync.Mutex
-	conns  map[*conn]struct{}
-	lastID int64
+	mu       sync.Mutex
+	conns    map[*conn]struct{}
+	accepted int64
+	idBase   int64
 }
 
 // New returns an edge that has tried to reach its nodes. Serve must follow.
 func New(o Options) *Edge {
 	o.MaxConnections = cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	e := &Edge{options: o, conns: map[*conn]struct{}{}, moving: make(chan struct{}, maxMoving)}
+	e := &Edge{options: o, conns: map[*conn]struct{}{}, moving: make(chan struct{}, maxMoving), idBase: notify.DrawIDBase()}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
 	e.memory.reserve = cmp.Or(o.reserve, defaultReserve)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
@@ -214,8 +215,8 @@ func (e *Edge) admit(ctx context.Context, socket net.Conn) (serve func()) {
 	stay := e.strangers.Enter(context.WithoutCancel(ctx), socket)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.lastID++
-	c := newConn(e, socket, stay, e.lastID)
+	e.accepted++
+	c := newConn(e, socket, stay, e.idBase+e.accepted)
 	e.conns[c] = struct{}{}
 	return func() {
 		defer stay.Close()

@@ -93,7 +93,7 @@ func (h *harness) count(meets func(*conn) bool) (count int) {
 func (h *harness) lastClient() int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.lastID
+	return h.accepted
 }
 
 type application struct {

@@ -35,7 +35,7 @@ func TestATrackedCommandThatFailsHasItsKeysInvalidated(t *testing.T) {
 		})
 		news := h.dial()
 		news.say("SUBSCRIBE __redis__:invalidate").skipTo(":1")
-		h.dial().say("CLIENT TRACKING ON REDIRECT 1; EVAL return 1 lock").expect("+OK", "-")
+		h.dial().say("CLIENT TRACKING ON REDIRECT "+strconv.FormatInt(h.idBase+1, 10)+"; EVAL return 1 lock").expect("+OK", "-")
 		news.skipTo("lock")
 	})
 }

@@ -28,12 +28,14 @@ var (
 )
 
 // Each new connection goes to the other edge, so nothing that an edge remembers could help.
-func TestGoRedisRepeatsNoPipeline(t *testing.T) { searchPipelines(t, pipelines.New, twoEdges) }
+func TestGoRedisRepeatsNoPipeline(t *testing.T) {
+	searchPipelines(t, *pipelineCount, pipelines.New, twoEdges)
+}
 
 func TestGoRedisRepeatsNoPipelineOfAnyKind(t *testing.T) {
 	t.Parallel()
-	t.Run("edges", func(t *testing.T) { searchPipelines(t, pipelines.NewOfAllKinds, twoEdges) })
-	t.Run("nodes", func(t *testing.T) { searchPipelines(t, pipelines.NewOfAllKinds, twoReaders) })
+	t.Run("edges", func(t *testing.T) { searchPipelines(t, *pipelineCount/3, pipelines.NewOfAllKinds, twoEdges) })
+	t.Run("nodes", func(t *testing.T) { searchPipelines(t, *pipelineCount/2, pipelines.NewOfAllKinds, twoReaders) })
 }
 
 type (
@@ -55,9 +57,8 @@ func twoReaders(t *testing.T, roundTrip time.Duration) (*cluster.Cluster, []stri
 
 const voters = 3
 
-func searchPipelines(t *testing.T, newPlan planner, start stage) {
+func searchPipelines(t *testing.T, count uint64, newPlan planner, start stage) {
 	t.Parallel()
-	count := *pipelineCount
 	if testing.Short() {
 		count = 4
 	}

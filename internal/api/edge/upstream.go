@@ -28,8 +28,9 @@ const (
 	// A client that has lost all its nodes is checked so often for a login that they no longer accept.
 	loginCheckInterval = time.Second
 
-	// The edge's own login is tried again so often. Each try may count as a guess at the nodes.
-	ownLoginRest = 10 * time.Second
+	// The edge's own login is tried again so often, and ever more seldom while it is refused. Each such try counts as a guess.
+	ownLoginRest    = 10 * time.Second
+	maxOwnLoginRest = 5 * time.Minute
 
 	// For this long, the edge remembers that the nodes want a password.
 	refusalLinger = time.Second
@@ -119,24 +120,30 @@ func (all *upstreams) warmUp() (hasReachedANode bool) {
 	return err == nil || isFromNode(err)
 }
 
-// pursueOwnLogin is for an edge that could not log in at its start.
+// pursueOwnLogin logs in whenever the edge has no client: after a start at which it could not, or once the last one's login has been revoked.
 func (all *upstreams) pursueOwnLogin(ctx context.Context) {
-	for all.options.Password != "" && len(all.nodes()) == 0 && clock.Sleep(ctx, ownLoginRest) {
-		all.tryOwnLogin(ctx)
+	for rest := ownLoginRest; all.options.Password != "" && clock.Sleep(ctx, rest); {
+		if len(all.nodes()) == 0 && all.tryOwnLogin(ctx) {
+			rest = min(2*rest, maxOwnLoginRest)
+		} else {
+			rest = ownLoginRest
+		}
 	}
 }
 
 // tryOwnLogin leaves a client that stays for as long as it is the last: see closeIfUnused.
-func (all *upstreams) tryOwnLogin(ctx context.Context) {
+func (all *upstreams) tryOwnLogin(ctx context.Context) (isRefused bool) {
 	if all.options.Password == "" {
-		return
+		return false
 	}
 	switch u, err := all.acquireOnce(ctx, login{user: all.options.User, password: all.options.Password, version: resp.V2}); {
 	case err == nil:
 		all.release(u)
 	case isFromNode(err):
 		all.options.Log.Warn("the nodes refuse the edge's own login; check --user", "error", err)
+		return true
 	}
+	return false
 }
 
 // reach connects without a password.
@@ -283,6 +290,7 @@ func (all *upstreams) watchLogin(u *upstream) {
 			all.options.Log.Warn("the nodes no longer accept a login: disconnecting its clients", "user", u.login.user)
 			all.forgetNow(u)
 			u.revoke()
+			all.closeIfUnused(u)
 		}
 	}
 }
@@ -342,9 +350,18 @@ func (all *upstreams) release(u *upstream) {
 	u.users--
 	switch {
 	case u.users > 0:
-	case u.linger == nil:
-		u.linger = time.AfterFunc(upstreamLinger, func() { all.closeIfUnused(u) })
+	case u.revoked.Err() != nil: // Its client would go on guessing.
+		go all.closeIfUnused(u)
 	default:
+		all.closeLater(u)
+	}
+}
+
+// closeLater runs under the lock.
+func (all *upstreams) closeLater(u *upstream) {
+	if u.linger == nil {
+		u.linger = time.AfterFunc(upstreamLinger, func() { all.closeIfUnused(u) })
+	} else {
 		u.linger.Reset(upstreamLinger)
 	}
 }
@@ -363,10 +380,10 @@ func (all *upstreams) isLast(u *upstream) bool {
 func (all *upstreams) closeIfUnused(u *upstream) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	switch {
-	case u.users > 0:
+	switch _, isOpen := all.open[u]; {
+	case u.users > 0, !isOpen:
 	case all.byLogin[u.login] == u && all.isLast(u), !u.AwaitPutBacks(time.Now()):
-		u.linger.Reset(upstreamLinger)
+		all.closeLater(u)
 	default:
 		all.forget(u)
 		delete(all.open, u)

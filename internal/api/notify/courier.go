@@ -3,6 +3,7 @@ package notify
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -55,6 +56,11 @@ func (h *Hub) NewCourier(memory int) *Courier {
 	c.notices = h.log.Notices()
 	return c
 }
+
+// DrawIDBase returns the number after which a process counts its CLIENT IDs. An application may name an id at another
+// process than the one that gave it: at an edge's successor, or behind a load balancer. It must find no stranger there.
+// The ids stay exact in JavaScript and Lua.
+func DrawIDBase() int64 { return rand.Int64N(1 << 52) }
 
 // Open starts the session of the connection with a CLIENT ID.
 func (c *Courier) Open(client Client, id int64, user string) *Session {

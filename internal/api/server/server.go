@@ -198,7 +198,8 @@ type Server struct {
 	conns       map[*conn]struct{}
 	closed      Stats // the counts of connections that have ended
 	closedUsage diagnosis.Usage
-	lastID      int64
+	accepted    int64
+	idBase      int64
 
 	shares            map[string]*share // of the users who have logged in
 	commonPlaces      int               // their connections, beyond the places that are kept for each
@@ -259,7 +260,7 @@ func New(o Options) *Server {
 	if o.Full == nil {
 		o.Full = func(admission.User) bool { return false }
 	}
-	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
+	s := &Server{idBase: notify.DrawIDBase(), options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.scans, s.askings = newScanTurns(1), newScanTurns(1)
 	s.slowLog = diagnosis.NewSlowLog()
 	s.closedUsage = diagnosis.Usage{}
@@ -333,8 +334,8 @@ func (s *Server) admit(socket net.Conn, port Port) {
 		s.turnAway(socket)
 		return
 	}
-	s.lastID++
-	c := newConn(s, socket, s.lastID)
+	s.accepted++
+	c := newConn(s, socket, s.idBase+s.accepted)
 	c.stay = stay
 	c.port = port
 	c.screened = s.options.Users != nil || port != ClientPort

@@ -46,7 +46,7 @@ func (s *Server) Stats() Stats {
 	defer s.mu.Unlock()
 	stats := s.closed
 	stats.Edges = edges
-	stats.Accepted = uint64(s.lastID)
+	stats.Accepted = uint64(s.accepted)
 	stats.SlowCommands = s.slowLog.Count()
 	for cause := range s.waits {
 		stats.Waits[cause] = diagnosis.Totals{Calls: s.waits[cause].reads.Load(), Time: time.Duration(s.waits[cause].time.Load())}

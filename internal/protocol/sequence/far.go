@@ -1,6 +1,9 @@
 package sequence
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // If no one node can answer a pipeline of reads that the gate refuses, they go one at a time, since two nodes could
 // answer two of them in the wrong order. By way of far nodes or the log, that would outlast the client's time-out.
@@ -13,8 +16,9 @@ const (
 	// Reads go together if one at a time would take this long. That is well over a write's time.
 	worthTheLog = 600 * time.Millisecond
 
-	// The replies to so many reads of the largest values fit in what a node keeps for a connection.
-	maxTogether = 48
+	// The replies to so many small reads, and to so many of the largest values, fit in what a node keeps for a connection.
+	maxTogether      = 8192
+	maxLargeTogether = 48
 )
 
 type farReads struct {
@@ -48,11 +52,25 @@ func (q *Queue[C]) planRead(first *Place) bool {
 	return !f.isAway
 }
 
+// together visits the commands from the first on, for as long as the replies to their reads could come back at once.
+func (q *Queue[C]) together() iter.Seq[*Place] {
+	return func(yield func(*Place) bool) {
+		large := 0
+		for _, c := range q.commands[:min(len(q.commands), maxTogether)] {
+			if large == maxLargeTogether || !yield(c.place()) {
+				return
+			}
+			if c.place().Kind == Read && q.MayBeLarge != nil && q.MayBeLarge(c) {
+				large++
+			}
+		}
+	}
+}
+
 // lastWorthJoining returns the number of the last read that is to go with the first, or zero.
 func (q *Queue[C]) lastWorthJoining() (number uint64) {
 	count := 0
-	for _, c := range q.commands[:min(len(q.commands), maxTogether)] {
-		p := c.place()
+	for p := range q.together() {
 		if p.Kind == Local || p.Kind == Barrier {
 			break
 		}

@@ -14,7 +14,7 @@ func init() {
 			{"server.pending.Answer", `p.verdict == gate.Lapsed`, `p.verdict == gate.Refused`},
 		}},
 		{"lapsed/large_replies_are_bounded", "server.TestOnlySoManyLargeRepliesGoWithALapsedRead", unitTest, []patch{
-			{"sequence.Queue.lastToJoinLapsed", ` || large == maxTogether`, ``},
+			{"sequence.Queue.together", `large == maxLargeTogether || `, ``},
 		}},
 		{"lapsed/a_long_wait_fails_no_read", "server.TestTheReadsBehindALapsedOneGoWithIt", unitTest, []patch{
 			{"server.conn.waitOf", `!c.order.JoinsLapsed(p)`, `true`},

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// As at an edge's successor, or behind a load balancer.
+func TestNoInvalidationsAreRedirectedToAStrangerAtAnotherProcess(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{}), t.Context()
+		edges := []string{c.StartEdge("a", edge.Options{}).Address, c.StartEdge("a", edge.Options{}).Address}
+		for _, servers := range [][]string{edges, c.File.ClientAddresses()} {
+			id, err := c.Redis(servers[0]).ClientID(ctx).Result()
+			c.check(err)
+			for range 20 {
+				c.check(c.Redis(servers[1]).ClientID(ctx).Err())
+			}
+			c.refuses(c.Redis(servers[1]).Do(ctx, "CLIENT", "TRACKING", "ON", "REDIRECT", id).Err(), "does not exist")
+		}
+	})
+}
+
+func TestAPipelineOfReadsThatArePinnedToTwoOtherRegionsIsAnswered(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{RoundTrip: 150 * time.Millisecond}), t.Context()
+		for _, region := range []string{"b", "c"} {
+			c.check(c.Operator.Pin(ctx, region+":", []string{region}))
+		}
+		app := c.Redis(c.Nodes[0].Client)
+		c.check(app.MSet(ctx, "b:k", "b", "c:k", "c").Err())
+		time.Sleep(3 * time.Second)
+		began, p := time.Now(), app.Pipeline()
+		for range 1500 {
+			p.Get(ctx, "b:k")
+			p.Get(ctx, "c:k")
+		}
+		reads, err := p.Exec(ctx)
+		if last := reads[len(reads)-1].(*redis.StringCmd).Val(); err != nil || last != "c" || time.Since(began) > 2*time.Second {
+			t.Errorf("after %v, the last read has %q: %v", time.Since(began), last, err)
+		}
+	})
+}
+
+// The edge's own login is rotated too, and then given back.
+func TestAnEdgeStopsUsingALoginThatTheNodesRefuse(t *testing.T) {
+	password, hash, err := access.DrawPassword()
+	if err != nil {
+		t.Fatal(err)
+	}
+	inBubble(t, func(t *testing.T) {
+		users := []access.User{
+			{Name: "default", PasswordHash: hash, Admin: []string{""}}, {Name: "edge", PasswordHash: hash}, {Name: "game", PasswordHash: hash, Write: []string{"k"}},
+		}
+		c := Start(t, Options{Voters: []string{"a"}, Login: access.Login{User: "default", Password: password}, File: func(file *config.Cluster) { file.Users = users }})
+		restartWith := func(users []access.User) {
+			c.Nodes[0].Stop()
+			c.File.Users = users
+			c.Nodes[0].Start()
+			c.AwaitHealth()
+		}
+		var dials atomic.Int32
+		e := c.StartEdgeBehind(func(_ string, dial func() (net.Conn, error)) (net.Conn, error) {
+			socket, err := dial()
+			if err == nil {
+				dials.Add(1)
+			}
+			return socket, err
+		}, "a", edge.Options{User: "edge", Password: password})
+		c.check(c.RedisOn(e.Host, &redis.Options{Addr: e.Address, Username: "game", Password: password}).Incr(t.Context(), "k").Err())
+		dials.Store(0)
+		restartWith(users[:1])
+		if time.Sleep(time.Minute); dials.Load() > 10 {
+			t.Errorf("it has made %d guesses", dials.Load())
+		}
+		restartWith(users)
+		c.Await("the edge has logged in again", func() bool { return len(e.Status().Nodes) > 0 })
+	})
+}
