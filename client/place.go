@@ -135,7 +135,7 @@ func firstKeyOf(name []byte) (index int, isCounted bool) {
 	var room [resp.MaxName]byte
 	switch string(resp.AppendUpper(room[:0], name)) {
 	case "PING", "ECHO", "INFO", "SELECT", "COMMAND", "CONFIG", "SCRIPT", "PUBSUB", "PUBLISH", "SPUBLISH",
-		"SCAN", "KEYS", "FLUSHALL", "FLUSHDB", "XADD", "XRANGE", "XREAD", "XLEN", "XGROUP", "XINFO", "FENCE", "FENCEBY", "MSETFENCED", "EXECFENCED":
+		"SCAN", "KEYS", "FLUSHALL", "FLUSHDB", "XADD", "XRANGE", "XREAD", "XLEN", "XGROUP", "XINFO", "FENCE", "FENCEBY", "FENCEWATCH", "MSETFENCED", "EXECFENCED":
 		return 0, false
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO", "BLMPOP", "BZMPOP":
 		return 3, true

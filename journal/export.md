@@ -59,7 +59,7 @@ Replacing whole keys loses a purchase in the same hash as the damage.
 | Compare with a fresh export, and write the difference | A write between the two is lost. |
 | `WATCH`, read, compare and replace the key | Gives up on any key that has changed since, which is every active player. |
 | Invert the log's entries | Needs old values, which it lacks, and the log for that long. |
-| **Compare and set each member in a script** | Chosen. It needs no feature level, and a late write is harmless. |
+| **Compare and set each member in a script** | Chosen. It was not enough by itself: see [the proof](#proof-before-each-write). |
 
 On five real nodes it undid 60,000 hashes, and 60,000 fields of a hash of a million, in 16 s and under 100 MB. The leader was killed meanwhile, and all 60,000 later purchases stayed.
 
@@ -68,6 +68,8 @@ Three traps each have a case in `TestAnUndoKeepsWhatWasWrittenSince`: a field mu
 **Not done.** Good writes within the span are undone too. Telling them apart needs each write's user, from the log. Counters are not merged, since nothing says that a number is a sum.
 
 ### A later write of the same value
+
+This is the design of 0.11 (09ef4bda), which the next section replaces.
 
 A player buys the very item that the deploy had granted. The field then has what the later export has, and the undo took it away without a word.
 
@@ -85,6 +87,30 @@ A client may write between that reading and a script. So the stream is read on a
 
 **What is left.** An `SADD`, `ZADD` or `SET NX` that changed nothing is not in the prefix's stream, and counts as a read. A removal, or a change of a list, that repeats the deploy's while the undo runs is not named.
 Beside a sole voter on four shared cores, an undo read a million later `SET`s of new keys in 7.3 s, with a peak of 318 MB, in one run. It holds a hash of each unit that was written since, and of each that it undoes. If the log is trimmed or has no effects, it warns and goes on, since the default may keep only minutes.
+
+### Proof before each write
+
+Testers found [ten ways](bugs/undo-writes-without-proof.md) in which that design lost or missed data. It wrote unless it recognised a later change. Now it writes only with proof that no later write has *named* the unit.
+
+| option | verdict |
+|---|---|
+| Read the whole log in the command | It needs the right to read every key, which a team that may undo its own prefix lacks. It also sends every value of every prefix over the network. |
+| **A node tells the hashes of what each entry names** (`XINFO NAMES`) | Chosen. It takes 8 bytes for a name, and the right to read the prefix. |
+| `WATCH` each batch, and name what was written meanwhile | An `SADD` that replies 0 ends no watch, so that purchase is lost, and only named. A stricter `WATCH` would change every transaction. Any write to a busy hash ends it, so such a key is never mended. The Go client has no `WATCH`. |
+| A table in the state with each name's last position | Every write of the prefix would save a record, for as long as a killed run had left it on. |
+| **A watch on the batch's names** (`FENCEWATCH`) | Chosen. One function says what an entry names, for the watch and for the reading. So each ended watch takes a change out of the batch, and no key starves. It is a second number of the run's fence, so a superseded run writes nothing. It needs level 5. |
+
+**Which log?** An export from backups has no `logid`, and a restore that lost nothing has a new one. So an export now has a hash of the stream through its position, and each reading goes on from the hash at which the last ended. It is the SHA-256 of the running hash. That hash itself is XXH3, from which the reader of one prefix could work out the writes to another.
+
+**Its own writes.** A script names all of its keys, so a first run would protect every key from a second. Each script ends with a mark that is made from the two exports, and entries with that mark name nothing. Another undo's writes count like any client's.
+
+**Deadlines.** A file's passed deadline proves that its key has ended only if nothing has named that deadline since. Otherwise the key is compared like any other. `EXPIRED` protects a key, since what has its name now may be another. So does an `EXPIRE` whose time had passed.
+
+**What failed.** My first judge of the seeded test wanted a name for every unit that differs at the end. It failed on about a quarter of 60 seeds, each time for a member or a TTL that a client had written after the deploy's had gone with its key. The judge now knows that case. No run has lost a later write.
+
+**What it costs.** On `kestrel`, on four cores of a busy machine, it undid 60,000 hashes and 20,000 fields of one more, while a client wrote other fields of them all. It named nothing, and took 14.6, 14.6 and 18.9 s. In turns with those, 09ef4bda took 11.8, 14.0 and 13.9 s. It now has 32 batches in flight, and not 16. While no undo runs, a write pays one test of a length.
+
+**What is left.** A script protects all of its keys, and one in `bull:` or `asynq:` the whole group. So a shop that sells through scripts gets more keys named. A hash that clients have emptied member by member, and filled again, gets back the members that the deploy took.
 
 ## Text
 

@@ -25,6 +25,7 @@ type importFlags struct {
 	place, region, undo string
 	queue               time.Duration
 	lane                uint8
+	acceptsGap          bool
 	check               bulk.Check
 	source              redisFlags
 }
@@ -68,6 +69,9 @@ missed, so stop them before the last run. Then run it with --compare.`,
 	cmd.Flags().DurationVar(&f.queue, "queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
 	cmd.Flags().Uint8Var(&f.lane, "lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
 	cmd.Flags().StringVar(&f.undo, "undo", "", "a later export `file` than FILE; take back only the changes between the two")
+	// --accept-gap is off because the undo may then take away a later write. Pass it once the undo has refused, if the
+	// damage is worse than that risk. See journal/export.md.
+	cmd.Flags().BoolVar(&f.acceptsGap, "accept-gap", false, "with --undo, go on although the log no longer shows all later writes, and so risk undoing some")
 	cmd.Flags().StringVar((*string)(&f.check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
 	// These two settle what a file means; there is no gain to measure. They are off because a wrong guess stores wrong
 	// keys, so such a file is refused. Pass the one that the refusal names. See journal/bugs/import-misreads-files.md.
@@ -81,6 +85,8 @@ missed, so stop them before the last run. Then run it with --compare.`,
 		switch {
 		case f.region != "" && !slices.Contains(cluster.Regions(), f.region):
 			return fmt.Errorf("the cluster has no region %q: choose among %v", f.region, cluster.Regions())
+		case f.acceptsGap && f.undo == "":
+			return errors.New("--accept-gap needs --undo")
 		case f.source.from != "" || f.source.compare || f.source.partial:
 			return f.source.run(cmd, cluster, f.region, int(f.lane), args)
 		case slices.ContainsFunc(args, movein.IsDumpFile):

@@ -74,7 +74,7 @@ func (e *exportImport) run(target movein.Target, region string) error {
 	start, bar := time.Now(), progress.New(e.cmd.ErrOrStderr(), "keys", e.file.Keys)
 	report := &movein.Report{Progress: bar.Set, Trouble: func(key string, reason error) { e.cmd.PrintErrf("%.200q: %v\n", key, reason) }}
 	if e.later != nil {
-		done, err := movein.Undo(e.cmd.Context(), e.file, e.later, target, report)
+		done, err := movein.Undo{Before: e.file, After: e.later, Target: target, Report: report, AcceptsGap: e.flags.acceptsGap}.Run(e.cmd.Context())
 		bar.Finish()
 		return e.concludeUndo(done, err)
 	}
@@ -114,11 +114,16 @@ func (e *exportImport) run(target movein.Target, region string) error {
 
 func (e *exportImport) concludeUndo(done movein.Undone, err error) error {
 	if done.Gap != nil {
-		e.cmd.PrintErrf("Warning: a later write of the same value may have been undone too, since not all writes after position %d could be read: %v\n", e.later.Position, done.Gap)
+		e.cmd.PrintErrf("Warning: %v. So later writes may have been undone too.\n", done.Gap)
+	}
+	if errors.Is(err, movein.ErrNoProof) {
+		err = fmt.Errorf("%w; --accept-gap goes on at that risk", err)
 	}
 	switch {
 	case err != nil && done.Undone == 0:
 		return err
+	case errors.Is(err, bulk.ErrSuperseded):
+		return fmt.Errorf("the undo stopped after %d keys: %w", done.Undone, err)
 	case err != nil:
 		return fmt.Errorf("the undo stopped after %d keys, and can be run again: %w", done.Undone, err)
 	case done.Left > 0:

@@ -466,6 +466,7 @@ No system can avoid these. Each has a test of its bound.
 
 - [With shares, one script spoiled every later backup](large-record-spoils-every-backup.md)
 - [`perch backup --salvage` always failed with shares, once the majority was lost](salvage-fails-with-shares.md)
+- [An undo took away later writes, or left damage, and mostly exited 0](undo-writes-without-proof.md)
 - [`perch backup folder` refused good folders after any forced recovery, and did not say which to use](backup-folder-across-eras.md)
 - [`perch backup folder` found that a log had lost synced writes, and said nothing](backup-folder-hides-cut-log.md)
 - [A backup lacked writes that were acknowledged before it began](backup-misses-acknowledged-writes.md)

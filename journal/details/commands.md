@@ -149,9 +149,10 @@ which start at 0 and are never reset.
 | `FENCE lane number` | Adds one to the number, and replies with the result. |
 | `FENCEBY lane number step` | Does the same with a step from 1 to 2³². |
 | `MSETFENCED lane number key value…` | Is an `MSET`, and appears in the log as one. |
-| `EXECFENCED lane number step…` | From feature level 2, runs all its steps or none, and appears in the log as an `EXEC`. Each step follows its number of words, and is a `SET`, `DEL`, `HSET`, `SADD`, `ZADD`, `RPUSH`, `PEXPIRE`, `PEXPIREAT`, `PEXPIRETIME` or `RENAME`. It may name the user's own spare keys without a right over them. |
+| `EXECFENCED lane number step…` | From feature level 2, runs all its steps or none, and appears in the log as an `EXEC`. Each step follows its number of words, and is a `SET`, `DEL`, `HSET`, `SADD`, `ZADD`, `RPUSH`, `PEXPIRE`, `PEXPIREAT`, `PEXPIRETIME` or `RENAME`. It may name the user's own spare keys without a right over them. From level 5, its only step may be an `EVAL`. |
+| `FENCEWATCH lane number prefix mark names` | From level 5, replies with a second, negative number for `EXECFENCED`. That lasts until a write within the prefix has one of the names, or the lane advances. It needs the right to read the prefix. `XINFO NAMES perch:log:PREFIX position mark` gives the names of earlier writes. Both are for [the undo](../export.md#proof-before-each-write). |
 
-The last four reply `FENCED`, and have no effect, unless the lane has that number. All take as long as a write. `FENCE` has no entry in the log, and
+The last five reply `FENCED`, and have no effect, unless the lane has that number. All take as long as a write. `FENCE` has no entry in the log, and
 needs the right to write some key. None can be a step of a transaction. Under a `ONCE` token that has been used,
 each gets the first reply and has no effect, like any other write.
 

@@ -55,18 +55,63 @@ func (r *Run) NewLoader(queue time.Duration) *Loader {
 	return l
 }
 
-// Eval runs a script, which no fence stops. It may be called concurrently.
-func (r *Run) Eval(ctx context.Context, script string, keys, args []string) (client.Reply, error) {
-	return do(ctx, r.fence.link, "EVAL", slices.Concat([]string{script, strconv.Itoa(len(keys))}, keys, args)...)
+// ErrWatchEnded says that a script had no effect. See Watch.
+var ErrWatchEnded = errors.New("another write has named what it was to change")
+
+// A Watch is a number for the run's fence that lasts only until a write names one of some things. See kv.fenceWatch.
+type Watch int64
+
+// Watch overlooks the writes whose last word is the mark. It may be called concurrently.
+func (r *Run) Watch(ctx context.Context, prefix, mark string, names []byte) (Watch, error) {
+	reply, err := do(ctx, r.fence.link, "FENCEWATCH", strconv.Itoa(r.fence.lane), strconv.FormatInt(r.fence.number, 10), prefix, mark, string(names))
+	return Watch(reply.Int), explainFenced(explainUnknown(err))
 }
 
-// Follow returns the next entries of a stream after an id. Each has its own id, and then its fields.
-func (r *Run) Follow(ctx context.Context, stream, id string) ([]client.Reply, error) {
-	reply, err := do(ctx, r.fence.link, "XREAD", "COUNT", "10000", "STREAMS", stream, id)
-	if err != nil || len(reply.Elems) == 0 {
-		return nil, err
+// Eval runs a script unless a watch has ended, as all do when another run begins. It may be called concurrently.
+func (r *Run) Eval(ctx context.Context, watch Watch, script string, keys, args []string) (client.Reply, error) {
+	replies, err := r.execUnder(ctx, int64(watch), slices.Concat([]string{"EVAL", script, strconv.Itoa(len(keys))}, keys, args))
+	switch {
+	case errors.Is(err, ErrSuperseded):
+		return client.Reply{}, ErrWatchEnded
+	case err != nil:
+		return client.Reply{}, err
+	case len(replies) != 1:
+		return client.Reply{}, errors.New("the reply to a script makes no sense")
+	case replies[0].Kind == client.Error:
+		return client.Reply{}, client.ServerError(replies[0].Bytes)
 	}
-	return reply.Elems[0].Elems[1].Elems, nil
+	return replies[0], nil
+}
+
+// Names is a stretch of what the log's writes have named. See kv.namesQuery.
+type Names struct {
+	List []byte
+
+	Through, Last        uint64 // positions: the one that it has reached, and the log's last
+	FromHistory, History string // of the position asked for, unless the log lacks it, and of Through
+}
+
+// ReadNames reads on after a position, and overlooks the writes whose last word is the mark.
+func ReadNames(ctx context.Context, link Link, stream string, after uint64, mark string) (Names, error) {
+	reply, err := do(ctx, link, "XINFO", "NAMES", stream, strconv.FormatUint(after, 10), mark)
+	if err != nil {
+		return Names{}, explainUnknown(err)
+	}
+	parts := reply.Elems
+	if len(parts) != 5 {
+		return Names{}, errors.New("the reply about the log makes no sense")
+	}
+	return Names{
+		FromHistory: string(parts[0].Bytes), Through: uint64(parts[1].Int), History: string(parts[2].Bytes), Last: uint64(parts[3].Int), List: parts[4].Bytes,
+	}, nil
+}
+
+func explainUnknown(err error) error {
+	refusal, _ := errors.AsType[client.ServerError](err)
+	if strings.HasPrefix(string(refusal), "ERR unknown command") || strings.HasPrefix(string(refusal), "ERR unknown subcommand") {
+		return errOldCluster
+	}
+	return err
 }
 
 // Date returns the time from which the cluster counts lifetimes, in Unix milliseconds, as of some moment during the
@@ -84,7 +129,11 @@ func (r *Run) Date(ctx context.Context, spare string) (int64, error) {
 }
 
 func (r *Run) exec(ctx context.Context, steps ...[]string) ([]client.Reply, error) {
-	args := []string{strconv.Itoa(r.fence.lane), strconv.FormatInt(r.fence.number, 10)}
+	return r.execUnder(ctx, r.fence.number, steps...)
+}
+
+func (r *Run) execUnder(ctx context.Context, number int64, steps ...[]string) ([]client.Reply, error) {
+	args := []string{strconv.Itoa(r.fence.lane), strconv.FormatInt(number, 10)}
 	for _, step := range steps {
 		args = append(append(args, strconv.Itoa(len(step))), step...)
 	}
@@ -92,12 +141,8 @@ func (r *Run) exec(ctx context.Context, steps ...[]string) ([]client.Reply, erro
 	for try := 1; ; try++ {
 		reply, err := do(ctx, r.fence.link, "EXECFENCED", args...)
 		refusal, _ := errors.AsType[client.ServerError](err)
-		switch {
-		case strings.HasPrefix(string(refusal), "ERR the command's values grew") && try < tries:
-		case strings.HasPrefix(string(refusal), "ERR unknown command"):
-			return nil, errOldCluster
-		default:
-			return reply.Elems, explainFenced(err)
+		if !strings.HasPrefix(string(refusal), "ERR the command's values grew") || try == tries {
+			return reply.Elems, explainFenced(explainUnknown(err))
 		}
 	}
 }

@@ -18,7 +18,8 @@ var errLongList = errors.New("the list is too long to undo in one step, so it is
 type side struct {
 	kind     string // empty if the file lacks it
 	deadline int64
-	members  int // so far
+	members  int  // so far
+	hasEnded bool // it has been dropped, since its deadline has passed
 
 	keys   *cursor
 	unread [][]byte
@@ -32,6 +33,16 @@ func sideOf(keys *cursor, name string) *side {
 		return &side{isOver: true}
 	}
 	return &side{kind: p.Type, deadline: p.Deadline, keys: keys, unread: p.Words}
+}
+
+func (s *side) isDue(now int64) bool { return s.deadline != 0 && s.deadline <= now }
+
+// drop makes a side absent that has ended by itself.
+func (s *side) drop() {
+	for !s.isOver {
+		s.next()
+	}
+	*s = side{isOver: true, hasEnded: true}
 }
 
 func (s *side) isOneValue() bool { return s.kind == "string" || s.kind == "list" }
@@ -82,7 +93,7 @@ func (u *undoer) compare(ctx context.Context) error {
 		if after.part != nil && bytes.Compare(after.part.Key, first) < 0 {
 			first = after.part.Key
 		}
-		key := &undoneKey{name: string(first)}
+		key := newUndoneKey(first)
 		d := keyDifference{u, key, sideOf(before, key.name), sideOf(after, key.name)}
 		if err := d.add(ctx); err != nil {
 			return err
@@ -99,7 +110,18 @@ type keyDifference struct {
 }
 
 func (d keyDifference) add(ctx context.Context) error {
-	if d.before.kind != d.after.kind {
+	// A deadline that has passed proves that the key has ended only if nobody can have renewed it.
+	now := d.undoer.now
+	if d.after.isDue(now) && d.undoer.later.provesNone(append(d.key.wholeNames(), d.key.names.Deadline())) {
+		d.after.drop()
+	}
+	if d.before.isDue(now) && d.before.kind != d.after.kind {
+		d.before.drop()
+	}
+	d.key.isDue = d.before.isDue(now)
+	d.key.isReplaced = d.before.kind != d.after.kind
+	d.key.hasEnded = d.after.hasEnded
+	if d.key.isReplaced {
 		return d.addReplacement(ctx)
 	}
 	isRedated := d.before.deadline != d.after.deadline
@@ -109,6 +131,7 @@ func (d keyDifference) add(ctx context.Context) error {
 	c := change{key: d.key, kind: "deadline", before: spell(d.before.deadline), after: spell(d.after.deadline)}
 	if isShortened := d.before.deadline != 0 && (d.after.deadline == 0 || d.before.deadline < d.after.deadline); isShortened {
 		c.name = strconv.Itoa(d.before.members) // Any others are a client's, who has counted on the longer life.
+		c.shortensLife = true
 	}
 	return d.undoer.addInTurn(ctx, c)
 }
@@ -123,10 +146,10 @@ func (d keyDifference) addReplacement(ctx context.Context) error {
 	if err == nil {
 		err = keyDifference{d.undoer, d.key, d.before, absent}.addContents(ctx, false)
 	}
-	if err != nil || d.before.deadline == 0 {
+	if err != nil || d.before.kind == "" || d.before.deadline == 0 && !d.after.hasEnded {
 		return err
 	}
-	// The key has got its deadline as it was made. This only names one that a client had made anew.
+	// The key has got its deadline as it was made. This only names one that a client had made anew, or that had yet to end.
 	return d.undoer.addInTurn(ctx, change{key: d.key, kind: "deadline", before: spell(d.before.deadline), after: spell(d.before.deadline)})
 }
 

@@ -28,7 +28,7 @@ type File struct {
 	IsEdited     bool
 	hasDeadlines bool
 
-	// now is the cluster's date when the run began. The file counts as lacking the keys that had ended by then.
+	// now is the cluster's date when the run began. To a Load, the file lacks the keys that had ended by then.
 	// So an old session does not delete a new one of the same name.
 	now int64
 
@@ -73,8 +73,11 @@ type cursor struct {
 	ended  int64 // keys that it has skipped
 }
 
-func (f *File) newCursor() *cursor {
-	c := &cursor{now: f.now}
+func (f *File) newCursor() *cursor { return f.newCursorAt(f.now) }
+
+// newCursorAt takes zero for a cursor that skips nothing.
+func (f *File) newCursorAt(now int64) *cursor {
+	c := &cursor{now: now}
 	if c.reader, c.err = export.NewReader(bulk.Text(f.Open())); c.err == nil {
 		c.advance()
 	}

@@ -9,14 +9,24 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/bulk"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/roster"
 )
 
 // An undo takes back what changed between two exports, and keeps what has changed since, as a revert does in git.
 //
-// Its unit is a string, a list, a field of a hash, a member of a set or a sorted set, or a key's deadline. A script sets each
-// to what the earlier export has, but only if the cluster still has what the later one has. So clients may write meanwhile,
-// a write that arrives late harms no newer value, and a second run does only what the first has left.
-// rewrites.go deals with later writes of the same value.
+// Its unit is a string, a list, a field of a hash, a member of a set or a sorted set, or a key's deadline. It changes
+// one only with proof that no write since the later export has named it. For each batch of changes, it
+//
+//  1. takes a watch on all the names that would protect them (see kv.fenceWatch),
+//  2. reads the log to its end, and gives up the changes whose names are there (see later.go), and
+//  3. runs a script under that watch, which sets each other unit back if the cluster still has what the later export has.
+//
+// If the watch has ended, it begins again at 1, and then has a change less to make. So clients may write meanwhile,
+// a script that arrives late has no effect, and a second run does only what the first has left.
 
 //go:embed undo.lua
 var undoScript string
@@ -26,10 +36,13 @@ const (
 	changesPerScript = 256
 
 	// scriptWeight is what each counts for in maxInFlight. Scripts are costly, and a node refuses those that wait long.
-	scriptWeight = maxInFlight / 16
+	scriptWeight = maxInFlight / 32
+
+	// A watch may end for no write of a client's, as when its user runs many undos at once. So many in a row end the run.
+	maxFruitlessTries = 10
 )
 
-var errChangedSince = errors.New("it has changed again since, so that part is left as it is")
+var errChangedSince = errors.New("it has been written or has changed since, so that part is left as it is")
 
 // A change is one unit that differs. An absent one is nil.
 type change struct {
@@ -38,7 +51,8 @@ type change struct {
 	name          string // the field or member; with a deadline, the members that the key must have, if any
 	after, before *string
 	needsKey      bool // it is left if the key has been deleted since
-	isRewritten   bool // it has been written since, so it is left even if it has the same value
+	shortensLife  bool // with a deadline
+	isNamed       bool // a later write has named it, so it is left even if it has the same value
 	weight        int
 
 	newKeysDeadline string // for a key that this change makes
@@ -46,23 +60,72 @@ type change struct {
 }
 
 type undoneKey struct {
-	name string
+	name  string
+	names kv.KeyNames
+
+	// These are set before its first change is added.
+	isReplaced bool // the exports differ in its type, or one lacks it
+	isDue      bool // the earlier export's deadline has passed, so it is rightly absent
+	hasEnded   bool // the later export's has, and nobody had renewed it
 
 	// These are guarded by undoer.mu.
 	isUndone, isLeft bool
+}
+
+func newUndoneKey(key []byte) *undoneKey {
+	return &undoneKey{name: string(key), names: kv.NamesOf(key)}
+}
+
+// wholeNames returns those that protect all of the key.
+func (k *undoneKey) wholeNames() []kv.Name {
+	names := []kv.Name{kv.EveryKey, k.names.Whole()}
+	if group := roster.GroupOf([]byte(k.name)); group != nil { // A script need not declare it.
+		names = append(names, kv.NamesOf(group).Whole())
+	}
+	return names
+}
+
+// guards returns the names of which any one stops the change.
+func (c *change) guards() []kv.Name {
+	names, guards := c.key.names, c.key.wholeNames()
+	if !c.key.hasEnded { // What has its name now may be another key.
+		guards = append(guards, names.Ending())
+	}
+	if c.kind == "deadline" || c.key.isReplaced { // Whoever has renewed a key, or kept it for good, wants that very key.
+		guards = append(guards, names.Deadline())
+	}
+	if c.shortensLife {
+		guards = append(guards, names.SomeMember())
+	}
+	if c.kind == "hash" || c.kind == "set" || c.kind == "zset" {
+		guards = append(guards, names.Member([]byte(c.name)))
+	}
+	return guards
 }
 
 // Undone counts keys. One that is undone in part counts as left too.
 type Undone struct {
 	Undone, Left int64
 
-	// Gap says why some later writes of the same value may have been undone unnoticed, or is nil.
+	// Gap is the ErrNoProof that an Undo has accepted, or nil.
 	Gap error
+}
+
+// An Undo takes back the changes from Before to After.
+type Undo struct {
+	Before, After *File
+	Target        Target
+	Report        *Report // It hears of each key of which some part is left.
+
+	// AcceptsGap goes on with what the log still has, where the run would fail with ErrNoProof.
+	AcceptsGap bool
 }
 
 type undoer struct {
 	*copier
 	before, after *cursor
+	later         *laterWrites
+	now           int64 // the cluster's date, from before later's first reading
 
 	changes      []change // for the next script
 	size, weight int
@@ -70,15 +133,13 @@ type undoer struct {
 	lastSent     *undoneKey // that of the last change in any script so far
 	inTurn       *undoneKey // that of the last change in the next script which was added in turn
 
-	rewritten map[uint64]struct{} // units
-
 	mu     sync.Mutex
 	counts Undone
-	undone map[uint64]struct{} // outcomes of the puts that would bring back what it has undone
 }
 
-// Undo names the keys of which it leaves some part in the report.
-func Undo(ctx context.Context, before, after *File, target Target, report *Report) (Undone, error) {
+// Run neither writes nor stops another run if the log lacks the proof at the start.
+func (o Undo) Run(ctx context.Context) (Undone, error) {
+	before, after := o.Before, o.After
 	switch {
 	case before.Cluster != after.Cluster || before.LogID != after.LogID && before.LogID != "" && after.LogID != "":
 		return Undone{}, errors.New("the two exports are of different logs")
@@ -87,56 +148,30 @@ func Undo(ctx context.Context, before, after *File, target Target, report *Repor
 	case before.Position > after.Position:
 		return Undone{}, fmt.Errorf("--undo takes the later export, but that has position %d and the other %d: swap them", after.Position, before.Position)
 	}
-	u := &undoer{rewritten: map[uint64]struct{}{}, undone: map[uint64]struct{}{}}
-	_, err := runCopier(ctx, target, report, func(ctx context.Context, c *copier) error {
+	u := &undoer{later: newLaterWrites(o)}
+	if err := u.later.begin(ctx, after.Header); err != nil {
+		return Undone{}, err
+	}
+	_, err := runCopier(ctx, o.Target, o.Report, func(ctx context.Context, c *copier) error {
 		u.copier = c
 		if err := c.dateFiles(ctx, before, after); err != nil {
 			return err
 		}
-		log := newFollower(c.run, after)
-		if err := log.catchUp(ctx, func(p put) { u.rewritten[p.unit()] = struct{}{} }); err != nil {
+		u.now = after.now
+		if err := u.later.catchUp(ctx); err != nil {
 			return err
 		}
-		u.before, u.after = before.newCursor(), after.newCursor()
+		u.before, u.after = before.newCursorAt(0), after.newCursorAt(0)
 		if err := u.compare(ctx); err != nil {
 			return err
 		}
-		if err := u.send(ctx); err != nil {
-			return err
-		}
-		u.scripts.Wait()
-		err := log.catchUp(ctx, u.nameIfUndone())
-		u.counts.Gap = log.gap
-		return err
+		return u.send(ctx)
 	})
+	u.counts.Gap = u.later.gap
 	return u.counts, err
 }
 
-// nameIfUndone returns a visitor of the puts that came during the run. No script may be running.
-func (u *undoer) nameIfUndone() func(put) {
-	named := map[string]*undoneKey{}
-	return func(p put) {
-		if _, wasUndone := u.undone[p.outcome()]; !wasUndone || p.value == nil {
-			return
-		}
-		delete(u.undone, p.outcome())
-		if named[p.key] == nil {
-			named[p.key] = &undoneKey{name: p.key}
-		}
-		u.leave(named[p.key], (&change{kind: p.kind, name: p.name}).explain(errWrittenMeanwhile))
-	}
-}
-
-// asPut returns a write that would repeat what the change takes back. A SET gives a string its deadline too.
-func (c *change) asPut() put {
-	if c.kind == "deadline" {
-		return put{kind: "string", key: c.key.name}
-	}
-	return put{c.kind, c.key.name, c.name, c.after}
-}
-
 func (u *undoer) add(ctx context.Context, c change) error {
-	_, c.isRewritten = u.rewritten[c.asPut().unit()]
 	size := keyOverhead + len(c.key.name) + len(c.name) + len(orEmpty(c.after)) + len(orEmpty(c.before))
 	if u.weight+c.weight >= changesPerScript || u.size+size > writeSize {
 		if err := u.send(ctx); err != nil {
@@ -189,31 +224,22 @@ func (u *undoer) runScript(ctx context.Context, changes []change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	var keys, args []string
-	for i, c := range changes {
-		if i == 0 || c.key != changes[i-1].key {
-			keys = append(keys, c.key.name)
-		}
-		args = append(args, strconv.Itoa(len(keys)), c.kind, c.name, c.flags(), orEmpty(c.after), orEmpty(c.before), c.newKeysDeadline+c.ofKind)
-	}
-	reply, err := u.run.Eval(ctx, undoScript, keys, args)
+	reply, err := u.evalWithProof(ctx, changes)
 	switch {
 	case err == nil && len(reply.Elems) == len(changes):
-		const undone, left, rewritten = 1, 2, 3
+		const undone, left = 1, 2
 		for i, outcome := range reply.Elems {
 			switch outcome.Int {
 			case left:
 				u.leave(changes[i].key, changes[i].explain(errChangedSince))
-			case rewritten:
-				u.leave(changes[i].key, changes[i].explain(errWrittenSince))
 			case undone:
-				u.noteUndone(&changes[i])
+				u.noteUndone(changes[i].key)
 			}
 		}
 	case err == nil:
 		return errors.New("the reply to a script makes no sense")
 	case !isRefusal(err):
-		return fmt.Errorf("write %.100q: %w", keys[0], err)
+		return fmt.Errorf("write %.100q: %w", changes[0].key.name, err)
 	case len(changes) == 1:
 		u.leave(changes[0].key, changes[0].explain(err))
 	default:
@@ -226,6 +252,65 @@ func (u *undoer) runScript(ctx context.Context, changes []change) error {
 	return nil
 }
 
+// evalWithProof takes the three steps until the script has run.
+func (u *undoer) evalWithProof(ctx context.Context, changes []change) (client.Reply, error) {
+	u.giveUpNamed(changes)
+	for fruitless := 0; fruitless < maxFruitlessTries; fruitless++ {
+		watch, err := u.run.Watch(ctx, u.later.prefix, u.later.mark, namesToWatch(changes))
+		if err != nil {
+			return client.Reply{}, err
+		}
+		if err := u.later.catchUp(ctx); err != nil {
+			return client.Reply{}, err
+		}
+		if u.giveUpNamed(changes) {
+			fruitless = 0
+		}
+		keys, args := spellChanges(changes)
+		reply, err := u.run.Eval(ctx, watch, undoScript, keys, append(args, u.later.mark))
+		if !errors.Is(err, bulk.ErrWatchEnded) {
+			return reply, err
+		}
+	}
+	return client.Reply{}, errors.New("the cluster keeps ending the undo's watches: run fewer undos at once")
+}
+
+// giveUpNamed reports whether it has found a change that was not known to be named.
+func (u *undoer) giveUpNamed(changes []change) (found bool) {
+	for i := range changes {
+		if c := &changes[i]; !c.isNamed && u.later.hasAny(c.guards()) {
+			c.isNamed, found = true, true
+		}
+	}
+	return found
+}
+
+// namesToWatch leaves out the changes that are known to be named, or a busy unit would end every watch.
+func namesToWatch(changes []change) (list []byte) {
+	var names []kv.Name
+	for i := range changes {
+		if !changes[i].isNamed {
+			names = append(names, changes[i].guards()...)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		list = kv.AppendName(list, name)
+	}
+	return list
+}
+
+// spellChanges gives the script seven words for each.
+func spellChanges(changes []change) (keys, args []string) {
+	for i, c := range changes {
+		if i == 0 || c.key != changes[i-1].key {
+			keys = append(keys, c.key.name)
+		}
+		args = append(args, strconv.Itoa(len(keys)), c.kind, c.name, c.flags(), orEmpty(c.after), orEmpty(c.before), c.newKeysDeadline+c.ofKind)
+	}
+	return keys, args
+}
+
 func (u *undoer) isDeadlineOfLeftKey(c change) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -234,7 +319,7 @@ func (u *undoer) isDeadlineOfLeftKey(c change) bool {
 
 func (c *change) flags() string {
 	flags := 0
-	for bit, isSet := range []bool{c.after != nil, c.before != nil, c.needsKey, c.isRewritten} {
+	for bit, isSet := range []bool{c.after != nil, c.before != nil, c.needsKey, c.isNamed, c.key.isDue} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -259,13 +344,10 @@ func orEmpty(word *string) string {
 	return *word
 }
 
-func (u *undoer) noteUndone(c *change) {
+func (u *undoer) noteUndone(key *undoneKey) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if p := c.asPut(); p.value != nil {
-		u.undone[p.outcome()] = struct{}{}
-	}
-	if key := c.key; !key.isUndone {
+	if !key.isUndone {
 		key.isUndone = true
 		u.counts.Undone++
 		u.report.add(1)

@@ -1,5 +1,5 @@
 -- Takes changes back, each only where the cluster still has its result. undo.go describes the arguments.
--- The reply has a number for each: 0 if there was nothing to do, 1 if it is undone, and 2 or 3 if it is left.
+-- The reply has a number for each: 0 if there was nothing to do, 1 if it is undone, and 2 if it is left. The last argument is the undo's mark.
 local call = redis.call
 local counters = {hash = 'HLEN', set = 'SCARD', zset = 'ZCARD'}
 
@@ -40,30 +40,29 @@ local function write(kind, key, name, value, isPresent)
   writeList(key, value, isPresent)
 end
 
-local function undoDeadline(key, present, members, after, before, isRewritten)
+local function undoDeadline(key, present, members, after, before, isNamed)
   local now = call('PEXPIRETIME', key)
   if now == (tonumber(before) or -1) then return 0 end
-  if now ~= (tonumber(after) or -1) then return 2 end
-  if isRewritten then return 3 end
+  if now ~= (tonumber(after) or -1) or isNamed then return 2 end
   if members ~= '' and counters[present] and call(counters[present], key) ~= tonumber(members) then return 2 end
   if before then call('PEXPIREAT', key, before) else call('PERSIST', key) end
   return 1
 end
 
 local outcomes, left = {}, {}
-for i = 1, #ARGV, 7 do
+for i = 1, #ARGV - 1, 7 do
   local key, kind, name, flags = KEYS[tonumber(ARGV[i])], ARGV[i + 1], ARGV[i + 2], tonumber(ARGV[i + 3])
   local after, before, needsKey = flags % 2 == 1 and ARGV[i + 4], flags % 4 >= 2 and ARGV[i + 5], flags % 8 >= 4
-  local isRewritten = flags >= 8
+  local isNamed, isDue = flags % 16 >= 8, flags >= 16
   local newKeysDeadline, ofKind = ARGV[i + 6], ARGV[i + 6]
   local present, outcome = call('TYPE', key).ok, 2
-  if kind ~= 'deadline' then
+  if present == 'none' and isDue then
+    outcome = 0
+  elseif kind ~= 'deadline' then
     local now = present == kind and read(kind, key, name)
     if now == before then
       outcome = 0
-    elseif now == after and isRewritten then
-      outcome = 3
-    elseif now == after and (present == kind or present == 'none' and not needsKey) then
+    elseif now == after and not isNamed and (present == kind or present == 'none' and not needsKey) then
       write(kind, key, name, before, present == kind)
       if present == 'none' and newKeysDeadline ~= '' then call('PEXPIREAT', key, newKeysDeadline) end
       outcome = 1
@@ -71,9 +70,9 @@ for i = 1, #ARGV, 7 do
   elseif ofKind ~= '' and ofKind ~= present then
     outcome = 0
   elseif not left[key] then
-    outcome = undoDeadline(key, present, name, after, before, isRewritten)
+    outcome = undoDeadline(key, present, name, after, before, isNamed)
   end
-  left[key] = left[key] or outcome >= 2
+  left[key] = left[key] or outcome == 2
   outcomes[#outcomes + 1] = outcome
 end
 return outcomes

@@ -177,7 +177,10 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	}
 	keys := command.Keys.Of(args)
 	if command.IsExecFenced() {
-		return c.permitFencedSteps(keys)
+		return c.permitFencedSteps(args, keys)
+	}
+	if command.IsFenceWatch() && c.user.MayWriteSome() {
+		return c.permitKeys(access.Read, args[3:4])
 	}
 	if command.UsesFence() && len(keys) == 0 && c.user.MayWriteSome() {
 		return nil // a user's fences concern only its own writes

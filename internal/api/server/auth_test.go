@@ -130,8 +130,10 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		}
 	}
 	refuse(game, []string{"SET", "ban:1", "pardoned"})
+	refuse(game, strings.Fields("EXECFENCED 0 0 5 EVAL return 2 ent:1 secret"))
+	refuse(auditor, strings.Fields("EXECFENCED 0 0 3 EVAL return 0"))
 	for _, stream := range []string{"perch:log", "perch:log:", "perch:log:en"} {
-		for _, form := range []string{"XREAD STREAMS # 0", "XINFO GROUPS #", "XGROUP CREATE # g $", "XGROUP SETID # g $", "XGROUP DESTROY # g"} {
+		for _, form := range []string{"XREAD STREAMS # 0", "XINFO GROUPS #", "XINFO NAMES # 0 mark", "XGROUP CREATE # g $", "XGROUP SETID # g $", "XGROUP DESTROY # g"} {
 			refuse(game, strings.Fields(strings.Replace(form, "#", stream, 1)))
 		}
 	}
@@ -162,7 +164,7 @@ func TestAGroupIsItsCreatorsOrAnAdmins(t *testing.T) {
 // streamForms are the arguments for commands that name a stream.
 var streamForms = map[string]string{
 	"XRANGE": "perch:log - +", "XLEN": "perch:log", "XREAD": "STREAMS perch:log:ent: perch:log:secret 0 0",
-	"XINFO": "GROUPS perch:log:secret", "XGROUP": "DESTROY perch:log:secret g",
+	"XINFO": "GROUPS perch:log:secret", "XGROUP": "DESTROY perch:log:secret g", "FENCEWATCH": "0 0 secret mark 12345678",
 }
 
 // numberedForms are the arguments for commands that state their number of keys.

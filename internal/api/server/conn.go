@@ -266,7 +266,7 @@ func (c *conn) take(r *request) (taken bool) {
 		c.ending, c.hasQuit = true, true
 	}
 	if r.err == nil && r.command != nil {
-		r.err = c.server.options.Machine.CheckLevel(r.command)
+		r.err = c.server.options.Machine.CheckLevel(r.command, r.args)
 	}
 	if r.err == nil && r.putsBack {
 		r.err = c.server.options.Machine.CheckPutBack()

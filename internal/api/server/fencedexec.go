@@ -8,7 +8,10 @@ import (
 )
 
 // permitFencedSteps lets a user who may write anything use its own spare keys too.
-func (c *conn) permitFencedSteps(keys [][]byte) error {
+func (c *conn) permitFencedSteps(args, keys [][]byte) error {
+	if step := kv.FencedScript(args); step != nil {
+		return c.permitScript(kv.Lookup(step[0]), step)
+	}
 	for i, key := range keys {
 		err := c.permitKeys(access.Write, keys[i:i+1])
 		if err == nil {

@@ -118,7 +118,7 @@ func (r *request) resolve() error {
 }
 
 func (r *request) isForScripts() bool {
-	return r.err == nil && r.command != nil && r.command.IsEvalOrScript()
+	return r.err == nil && r.command != nil && (r.command.IsEvalOrScript() || r.command.IsExecFenced())
 }
 
 // A batch is the next few requests of the input. They are parsed together so

@@ -1,6 +1,6 @@
 // Package export is the format of perch export: the keys with a prefix as of one position, in JSON Lines.
 //
-//	{"perch_export":1,"cluster":"kestrel","logid":"…","prefix":"ent:","position":81233}
+//	{"perch_export":1,"cluster":"kestrel","logid":"…","history":"…","prefix":"ent:","position":81233}
 //	{"key":"ent:1","type":"string","expires_at_ms":1800000000000,"value":{"base64":"/w=="}}
 //	{"key":"ent:2","type":"hash","more":true,"value":[["sword","1"],["shield","2"]]}
 //	{"key":"ent:2","type":"hash","value":[["cape","1"]]}
@@ -26,6 +26,7 @@ const format = 1
 type Header struct {
 	Cluster  string
 	LogID    string // as LOGID gives it; empty in an export from backups
+	History  string // a hash of the stream through Position; empty below version.FenceWatches
 	Prefix   string
 	Position uint64 // of the stream's last entry whose effect is there
 	Closed   int64  // keys with a deadline through this time were absent to reads

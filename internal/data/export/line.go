@@ -74,6 +74,8 @@ func (l *line) parseField(name []byte) {
 		l.header.Cluster = string(l.word())
 	case "logid":
 		l.header.LogID = string(l.word())
+	case "history":
+		l.header.History = string(l.word())
 	case "prefix":
 		l.header.Prefix, l.hasPrefix = string(l.word()), true
 	case "position":

@@ -20,7 +20,7 @@ const writeSize = 128 << 10
 
 // A Writer makes an export of the state that it visits. It implements store.Visitor.
 type Writer struct {
-	Header Header // Begin sets its position and closed time
+	Header Header // Begin sets its position, history and closed time
 
 	out      io.Writer
 	text     []byte // not yet written
@@ -35,12 +35,16 @@ func NewWriter(out io.Writer, h Header) *Writer { return &Writer{Header: h, out:
 func (w *Writer) Begin(common machine.Scanner) error {
 	h := &w.Header
 	h.Position, _ = kv.Head(common)
+	h.History = kv.History(common)
 	h.Closed = kv.SavedClosedTime(common)
 	w.unpacker = kv.Unpacker{Pages: common, Visit: w.add}
 	w.tally.addHeader(*h)
 	w.text = appendWord(fmt.Appendf(w.text, `{"perch_export":%d,"cluster":`, format), []byte(h.Cluster))
 	if h.LogID != "" {
 		w.text = appendWord(append(w.text, `,"logid":`...), []byte(h.LogID))
+	}
+	if h.History != "" {
+		w.text = appendWord(append(w.text, `,"history":`...), []byte(h.History))
 	}
 	w.text = appendWord(append(w.text, `,"prefix":`...), []byte(h.Prefix))
 	if h.Closed != 0 {

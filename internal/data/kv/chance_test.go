@@ -37,11 +37,13 @@ var (
 		"a collision only costs a look": "kv.keyFilter.mayHave kv.loadDeadlines window.Window.WarmIndex window.Window.WarmEntries",
 		"it only guides an origin": `kv.call.noteScriptWork kv.estimator.addScript kv.estimator.growthOf kv.addGrowth kv.guardedOp.noteContention
 			kv.Machine.expectsInWindow kv.quote.commitInputs kv.quote.closeInputs window.View.Holds window.hints.note`,
-		"it only notices damage or a fork":                  "kv.runningHash.add window.appendEntry window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",
-		"the hashes are only counted":                       "kv.WatchList.Confirm",
-		"owners are compared too, from level 5":             "kv.Machine.Label",
-		"it replays logs of the first release, as they ran": "kv.watches.apply kv.watches.since kv.watches.sweep kv.op.breakWatch",
-		"it replays put-backs of level 4, as they ran":      "kv.op.settlePops putback.receiptOf",
+		"it only notices damage or a fork":                       "kv.runningHash.add window.appendEntry window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",
+		"the hashes are only counted":                            "kv.WatchList.Confirm",
+		"a collision only has an undo leave more, at every node": "kv.NamesOf kv.KeyNames.Member",
+		"a user can only confuse watches of its own lane":        "kv.fenceWatches.hold",
+		"owners are compared too, from level 5":                  "kv.Machine.Label",
+		"it replays logs of the first release, as they ran":      "kv.watches.apply kv.watches.since kv.watches.sweep kv.op.breakWatch",
+		"it replays put-backs of level 4, as they ran":           "kv.op.settlePops putback.receiptOf",
 	})
 )
 

@@ -214,6 +214,9 @@ func (c *Command) Check(args [][]byte) error {
 	if c.IsGroupChange() {
 		return checkXgroup(args)
 	}
+	if c.IsFenceWatch() {
+		return checkFenceWatch(args)
+	}
 	if c.IsExecFenced() {
 		return checkFencedSteps(args)
 	}

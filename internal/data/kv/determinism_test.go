@@ -110,6 +110,7 @@ var (
 		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCEBY 1 N 2", "FENCE 1 N",
 		"MSETFENCED 1 N K V", "MSETFENCED 1 N K V", "MSETFENCED 1 N K V K V",
 		"EXECFENCED 1 N 2 DEL K 3 SADD K V", "EXECFENCED 2 0 3 RENAME K K 3 PEXPIRE K T",
+		"FENCEWATCH 2 0 K mark 12345678", "EXECFENCED 2 0 6 EVAL S 2 K K V",
 		"XGROUP CREATE perch:log N $", "XGROUP SETID perch:log N 0", "XGROUP DESTROY perch:log N",
 		"CONFIG SET notify-keyspace-events KEAn", "CONFIG SET notify-keyspace-events Egx",
 	}

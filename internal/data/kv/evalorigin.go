@@ -25,6 +25,8 @@ import (
 // caller must pass it to Compile, since the log keeps any source that it is given. Any goroutine may call it.
 func (m *Machine) NewSource(command *Command, args [][]byte) (source string, isNew bool) {
 	switch {
+	case command.IsExecFenced() && FencedScript(args) != nil:
+		return m.NewSource(Lookup([]byte("EVAL")), FencedScript(args))
 	case command.IsEval() && !command.takesSHA():
 		if _, _, err := splitEval(args); err != nil {
 			return "", false

@@ -15,6 +15,7 @@ import (
 //	EXECFENCED lane number 2 DEL tags 3 SADD tags red 3 PEXPIRE tags 60000
 //
 // Unlike in an EXEC, a step that fails undoes them all. It appears in the stream as an EXEC.
+// From version.FenceWatches on, it may instead have an EVAL as its only step.
 const (
 	execFencedName  = "EXECFENCED"
 	execFencedWords = 3 // before its steps
@@ -36,6 +37,14 @@ func stepWords(args [][]byte) [][]byte {
 	return args[1:]
 }
 
+// FencedScript returns the words of an EXECFENCED's only step if that is an EVAL, and otherwise nil.
+func FencedScript(args [][]byte) [][]byte {
+	if step, rest, ok := cutStep(args[execFencedWords:]); ok && len(rest) == 0 && resp.Is(step[0], "EVAL") {
+		return step
+	}
+	return nil
+}
+
 func checkFencedSteps(args [][]byte) error {
 	for rest := args[execFencedWords:]; len(rest) > 0; {
 		step, after, ok := cutStep(rest)
@@ -43,7 +52,7 @@ func checkFencedSteps(args [][]byte) error {
 			return errFencedStep
 		}
 		command := Lookup(step[0])
-		if command == nil || !slices.Contains(fencedSteps, command.Name) {
+		if command == nil || !slices.Contains(fencedSteps, command.Name) && FencedScript(args) == nil {
 			return errFencedStep
 		}
 		if err := command.Check(step); err != nil {

@@ -34,6 +34,8 @@ var (
 // fence knows that no write made under an earlier number will ever take effect, however long a
 // paused node has kept it. Nor can a late FENCE stop that process, since it names the old number.
 //
+// A lane may have further numbers for EXECFENCED, which last less long: see fenceWatch.
+//
 // A restore, or a recovery that loses writes, sets a lane back. Steps of one would then give out a
 // number that some process still holds, so perch import takes random steps.
 //
@@ -55,7 +57,7 @@ func (l lane) recordKey() []byte {
 // UsesFence reports whether the command must be claimed by its user even without a token.
 func (c *Command) UsesFence() bool {
 	if c.Keys == noKeys {
-		return c.Name == "FENCE" || c.Name == "FENCEBY"
+		return c.Name == "FENCE" || c.Name == "FENCEBY" || c.IsFenceWatch()
 	}
 	return c.Keys == fencedPairs || c.IsExecFenced()
 }
@@ -76,7 +78,7 @@ func (o *op) lane() (_ lane, ok bool) {
 
 // passFence checks the command's number, and returns the lane's number after the command.
 func (o *op) passFence() (number int64, err error) {
-	isFence := len(o.keys) == 0 // FENCE or FENCEBY
+	isFence := o.command.Name == "FENCE" || o.command.Name == "FENCEBY"
 	l, ok := o.lane()
 	if !ok {
 		return 0, errLane
@@ -93,11 +95,13 @@ func (o *op) passFence() (number int64, err error) {
 	switch {
 	case !ok:
 		return 0, errNotInteger
+	case stated < 0 && o.command.IsExecFenced() && o.machine.fenceWatches.holds(l, stated):
 	case stated != number:
 		return 0, errFenced
 	case isFence:
 		number += step
 		o.machine.fences[l] = number
+		o.others = o.machine.fenceWatches.endLane(o.others, l)
 		o.others = append(o.others, machine.Mutation{Space: machine.Records, Key: l.recordKey(), Value: binary.BigEndian.AppendUint64(nil, uint64(number))})
 	}
 	return number, nil

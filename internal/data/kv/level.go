@@ -20,6 +20,7 @@ const recordLevel byte = 'V'
 // commandLevels gives the feature level that has added a command. Any other command is of level 0.
 var commandLevels = map[string]wire.Level{
 	execFencedName: version.Mended, forfeitName: version.Revised, xgroupName: version.Effects, "XINFO": version.Effects,
+	fenceWatchName: version.FenceWatches,
 }
 
 // Level returns the feature level of the next command to run. Any goroutine may call it.
@@ -48,12 +49,15 @@ func (m *Machine) LevelCommand(level wire.Level) []byte {
 
 // CheckLevel refuses a command that is not switched on yet. Such a command must stay out of the log, since
 // older builds would not run it. Any goroutine may call it.
-func (m *Machine) CheckLevel(command *Command) error {
+func (m *Machine) CheckLevel(command *Command, args [][]byte) error {
 	if version.Build.Newest == 0 {
 		return nil
 	}
 	if command.IsExecFenced() && !m.isRevised() { // Builds of version.Mended lack some of its steps.
 		return command.needsLevel(version.Revised)
+	}
+	if command.IsExecFenced() && m.Level() < version.FenceWatches && command.RunsScript(args) {
+		return command.needsLevel(version.FenceWatches)
 	}
 	return command.checkLevel(m.Level())
 }
@@ -73,13 +77,14 @@ func (c *Command) existsAt(level wire.Level) bool {
 	return level >= version.Build.Newest || level >= commandLevels[c.Name]
 }
 
-func (m *Machine) loadLevel() {
-	var level uint64
-	scanRecords(m.state, recordLevel, 0, func(n uint64, _ []byte) bool {
-		level = n
+func (m *Machine) loadLevel() { m.setLevel(savedLevel(m.state)) }
+
+func savedLevel(state machine.Scanner) (level wire.Level) {
+	scanRecords(state, recordLevel, 0, func(n uint64, _ []byte) bool {
+		level = wire.Level(n)
 		return true
 	})
-	m.setLevel(wire.Level(level))
+	return level
 }
 
 func (m *Machine) setLevel(level wire.Level) {

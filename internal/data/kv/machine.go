@@ -135,6 +135,8 @@ type Machine struct {
 	scripts    scripts
 	masters    masters
 
+	fenceWatches fenceWatches
+
 	desk
 	applierParser parser
 	spare         spare
@@ -235,6 +237,7 @@ func (m *Machine) Reload() {
 	m.watchTable = loadWatchTable(m.state, &m.families)
 	m.pops = loadPops(m.state)
 	m.fences = loadFences(m.state)
+	m.fenceWatches = loadFenceWatches(m.state)
 	m.suspended = loadSuspensions(m.state)
 	m.scripts.cache.load(m.state)
 	m.scripts.clock.load(m.state)

@@ -55,6 +55,8 @@ type Query struct {
 	cursors  []*cursor
 	prefixes [][]byte
 
+	names *namesQuery // of XINFO NAMES
+
 	bounds  Bounds
 	started bool // a part of the reply has been sent
 }
@@ -65,7 +67,7 @@ const (
 	asRange queryForm = iota
 	asLength
 	asRead
-	asGroups
+	asInfo
 )
 
 // A cursor is a query's place in one stream.
@@ -93,7 +95,7 @@ func ParseQuery(args [][]byte) (q *Query, err error) {
 	case resp.Is(args[0], "XREAD"):
 		q.form, err = asRead, q.parseRead(args[1:])
 	case resp.Is(args[0], "XINFO"):
-		q.form, err = asGroups, q.parseInfo(args[1:])
+		q.form, err = asInfo, q.parseInfo(args[1:])
 	case bytes.HasPrefix(args[1], []byte(prefixStream)):
 		err = errPrefixRead
 	case resp.Is(args[0], "XLEN"):
@@ -129,6 +131,9 @@ func (q *Query) addCursor(name []byte) (*cursor, error) {
 func (q *Query) Prefixes() [][]byte { return q.prefixes }
 
 func (q *Query) parseInfo(args [][]byte) error {
+	if resp.Is(args[0], "NAMES") {
+		return q.parseNames(args[1:])
+	}
 	if !resp.Is(args[0], "GROUPS") {
 		return fmt.Errorf("ERR unknown subcommand '%.128s': Perch has only XINFO GROUPS", args[0])
 	}
@@ -271,7 +276,7 @@ func (q *Query) Bound(reply []byte) (_ wire.Slot, err error) {
 	if q.bounds, err = ParseBounds(reply); err != nil {
 		return 0, err
 	}
-	if q.form == asGroups {
+	if q.form == asInfo {
 		return q.bounds.Slot, nil
 	}
 	for _, c := range q.cursors {
@@ -375,7 +380,9 @@ func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ [
 	switch first := q.cursors[0]; {
 	case q.form == asLength:
 		return resp.AppendInt(dst, int64(first.remaining())), false
-	case q.form == asGroups:
+	case q.names != nil:
+		return q.names.appendReply(dst, state, q.bounds), false
+	case q.form == asInfo:
 		return appendGroups(dst, version, state, first.name(), q.bounds), false
 	case q.form == asRange && first.isDone() && first.count > 0:
 		return resp.AppendArray(dst, 0), false

@@ -510,6 +510,8 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{grows: byNothing}
 	case "PUBLISH", "SPUBLISH", "CONFIG", xgroupName:
 		t = tariff{fixed: workPerStore, perArgByte: workPerStoredByte, grows: byNothing}
+	case fenceWatchName:
+		t = tariff{perArgByte: workPerNameByte, grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}
 	case "GET", "MGET", "STRLEN", "GETRANGE":

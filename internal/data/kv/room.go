@@ -80,7 +80,7 @@ func (c *Command) needsRoom() machine.Room {
 	switch c.Name {
 	case "FLUSHALL", "FLUSHDB":
 		return machine.Exhausted
-	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName,
+	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName, fenceWatchName,
 		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
 		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM", forfeitName, xgroupName:
 		return machine.Low

@@ -131,6 +131,9 @@ func (m *Machine) addToStream(changes []machine.Mutation, w *write) []machine.Mu
 		s.latest = now
 	}
 	s.add(m.batch.slot, w, m.squeeze.least(&m.Retention))
+	if len(m.fenceWatches.held) > 0 {
+		changes = m.fenceWatches.noteEntry(changes, s.last, w.body)
+	}
 	return changes
 }
 

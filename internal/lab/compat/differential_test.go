@@ -311,7 +311,7 @@ func TestGroupRepliesAreRedis(t *testing.T) {
 func TestEveryCommandIsCompared(t *testing.T) {
 	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences and AWAITKEYS are Perch's own. TestMessagesArriveAsInValkey has PUBSUB,
 	// and TestScansAndDrawsAreValkeys has ZSCAN. Only Redis 8 has DELEX. The two tests above have the stream's commands.
-	others := []string{"DELIFEQ", "DELEX", "ZSCAN", "AWAITKEYS", "PUBSUB", "FENCE", "FENCEBY", "MSETFENCED", "EXECFENCED", "XADD", "XLEN", "XRANGE", "XREAD", "XGROUP", "XINFO"}
+	others := []string{"DELIFEQ", "DELEX", "ZSCAN", "AWAITKEYS", "PUBSUB", "FENCE", "FENCEBY", "FENCEWATCH", "MSETFENCED", "EXECFENCED", "XADD", "XLEN", "XRANGE", "XREAD", "XGROUP", "XINFO"}
 	others = append(others, "MEMORY") // Each server has its own sizes.
 	for _, command := range kv.Commands {
 		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, scriptShapes, collectionShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {

@@ -101,6 +101,9 @@ const OwnedWatches = Repaired
 // BoundedListings counts small collections too toward what one command's RENAMEs and COPYs may list in the stream (R39).
 const BoundedListings = Repaired
 
+// FenceWatches lets an undo write only while no other write has named what it changes, and has exports say of which history they are.
+const FenceWatches = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 

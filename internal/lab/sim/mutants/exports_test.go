@@ -6,12 +6,29 @@ func init() {
 		changed = "export.TestAnExportThatIsChangedIsRefusedWithTheCause"
 		cut     = "export.TestAnExportThatIsCutAnywhereIsRefused"
 		since   = "cluster.TestAnUndoKeepsWhatWasWrittenSince"
+		race    = "cluster.TestAnUndoKeepsWhatIsWrittenJustBeforeItsScript"
+		proof   = "cluster.TestAnUndoWithoutProofWritesNothing"
+		random  = "cluster.TestAnUndoAmidRandomWritesLosesNoneAndHidesNothing"
 	)
 	table = append(table, []mutant{
-		{"undo/a_rewritten_unit_is_left", since, unitTest, []patch{{"movein.change.flags", `c.isRewritten`, `false`}}},
-		{"undo/a_rewrite_during_the_run_is_named", "cluster.TestAnUndoNamesWhatWasWrittenAgainWhileItRan", unitTest, []patch{
-			{"movein.undoer.noteUndone", `p.value != nil`, `false`},
+		{"undo/a_named_unit_is_left", random, unitTest, []patch{{"movein.change.flags", `c.isNamed`, `false`}}},
+		{"undo/a_write_ends_its_watch", race, unitTest, []patch{{"kv.Machine.addToStream", `len(m.fenceWatches.held) > 0`, `false`}}},
+		{"undo/it_reads_the_log_behind_its_watch", race, unitTest, []patch{{"movein.laterWrites.catchUp", `l.ended > begunBefore`, `l.ended > min(begunBefore, 1)`}}},
+		{"undo/a_shared_reading_begins_after_the_watch", "movein.TestAReadingIsSharedOnlyByThoseWhoWaitedForItsStart", unitTest, []patch{
+			{"movein.laterWrites.catchUp", `l.ended > begunBefore`, `l.ended >= max(begunBefore, 1)`},
 		}},
+		{"undo/another_run_ends_its_watch", "cluster.TestASupersededUndoWritesNothingMore", unitTest, []patch{
+			{"kv.fenceWatches.endLane", `w.lane == l`, `false`},
+		}},
+		{"undo/it_needs_the_same_history", proof, unitTest, []patch{{"movein.laterWrites.readOn", `read.FromHistory != l.history`, `false`}}},
+		{"undo/it_needs_all_later_writes", proof, unitTest, []patch{{"movein.laterWrites.miss", `!l.acceptsGap`, `false`}}},
+		{"undo/a_reading_stops_at_a_trim", "kv.TestNamesStopAtAGapInTheStream", unitTest, []patch{{"kv.namesQuery.appendReply", `e.position != reached+1`, `false`}}},
+		{"undo/a_past_deadline_deletes", since, unitTest, []patch{{"kv.namer.changesOnlyDeadline", `amount > now`, `amount > now || true`}}},
+		{"undo/an_ended_key_is_not_refilled", since, unitTest, []patch{{"movein.change.guards", `!c.key.hasEnded`, `false`}}},
+		{"undo/a_renewed_key_is_not_removed", since, unitTest, []patch{{"movein.change.guards", ` || c.key.isReplaced`, ``}}},
+		{"undo/no_purchase_gets_a_shorter_life", since, unitTest, []patch{{"movein.change.guards", `c.shortensLife`, `false`}}},
+		{"undo/a_script_protects_its_group", since, unitTest, []patch{{"movein.undoneKey.wholeNames", `group != nil`, `group != nil && false`}}},
+		{"undo/a_renewed_key_has_not_ended", since, unitTest, []patch{{"movein.laterWrites.provesNone", `l.hasAny(names)`, `false`}}},
 		{"export/it_needs_its_last_line", cut, unitTest, []patch{{"export.Copy", `json.Unmarshal(last, &s) != nil`, `json.Unmarshal(last, &s) != nil && false`}}},
 		{"export/its_checksum_counts", changed, unitTest, []patch{{"export.Reader.checkEnd", ` || r.line.checksum != r.tally.checksum()`, ``}}},
 		{"export/its_keys_are_in_order", changed, unitTest, []patch{{"export.Reader.checkPlace", `order >= 0`, `order > 0`}}},

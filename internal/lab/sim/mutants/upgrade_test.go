@@ -40,7 +40,7 @@ func init() {
 			{"version.Saved", `levelOf(entries)`, `levelOf(nil)`},
 		}},
 		{"R29/the_machine_keeps_its_level", "sim.TestR29NodesGoBackUntilTheLevelIsRaised", wrongAnswer, []patch{
-			{"kv.Machine.loadLevel", `level = n`, `_ = n`},
+			{"kv.savedLevel", `level = wire.Level(n)`, `_ = n`},
 		}},
 	}...)
 }
