@@ -63,7 +63,7 @@ func init() {
 			{"sequence.Queue.lookForPause", `len(q.commands) <= 1`, `true`},
 		}},
 		{"pipeline/withheld_reply_makes_way", "server.TestAWithheldReplyDoesNotHoldUpTheRestOfItsPipeline", unitTest, []patch{
-			{"server.conn.mustWait", `c.order.WithholdsReply()`, `false`},
+			{"server.conn.mustWait", `!c.order.Idle() && !c.order.WithholdsReply()`, `!c.order.Idle()`},
 		}},
 		{"pipeline/refusal_behind_a_failure", "server.TestACommandRefusedOnArrivalTakesItsPipelineEvenBehindAFailure", unitTest, []patch{
 			{"sequence.Queue.start", ` && p.Kind != Local`, ``},
