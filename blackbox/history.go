@@ -87,13 +87,18 @@ func (o *Op) takenForAnHeir() bool {
 	return o.Args[0] == "EXEC" && o.Keys == nil && o.Due == "" && strings.HasPrefix(o.Err, text)
 }
 
+// stoppedByItsWatch reports whether a transaction was told that the WATCH before it had failed, as it had.
+func (o *Op) stoppedByItsWatch() bool {
+	return o.Unwatched && strings.HasPrefix(o.Err, "EXECABORT Transaction discarded because of: the last WATCH on this connection failed")
+}
+
 // void reports whether the reply promised that this attempt had no effect.
 func (o *Op) void() bool {
 	if o.Args[0] != "EXEC" {
 		return o.refused()
 	}
 	overtaken := o.Token != "" && o.Reply == "0" // by the probe that settles it, whose reply this is
-	return o.refused() || o.Reply == null || overtaken || o.takenForAnHeir()
+	return o.refused() || o.Reply == null || overtaken || o.takenForAnHeir() || o.stoppedByItsWatch()
 }
 
 // An Entry is one of perch:log.

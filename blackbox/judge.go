@@ -232,7 +232,7 @@ func (t *trial) checkError(op *Op) {
 		if op.Kind == write {
 			own = "UNKNOWN"
 		}
-		t.expect(knownError, op.failedWith(own, "TRYAGAIN", "LOADING", broken) || op.takenForAnHeir(), "%v", op)
+		t.expect(knownError, op.failedWith(own, "TRYAGAIN", "LOADING", broken) || op.takenForAnHeir() || op.stoppedByItsWatch(), "%v", op)
 	}
 }
 

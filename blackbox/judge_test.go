@@ -292,6 +292,9 @@ var doctorings = []struct {
 		s.addStrays(1)
 		s.ops["stray"].Due = "[OK]"
 	}},
+	{"a failed WATCH that had not failed", knownError, func(s *sample) {
+		s.ops["unknown"].Err = "EXECABORT Transaction discarded because of: the last WATCH on this connection failed"
+	}},
 	{"a strange error", knownError, func(s *sample) { s.ops["unknown"].Err = "ERR oops" }},
 	{"a crash", operable, func(s *sample) { s.Upsets = []string{"a ended by itself"} }},
 	{"a slow takeover", resumesSoon, func(s *sample) { s.move("resumed", 5100, 6001) }},

@@ -38,6 +38,18 @@ A stray on a connection that is under 500 ms old also waits that long, while a c
 **Not covered:** a stray beyond those limits, or whose old connection is still open at the node; a client that returns from another address or after 2 minutes, as in Redis; a first `EXEC` that only reads, which stays a local read; and a library that resends an `EXEC` whose reply was lost.
 To keep the watch until that reply is known to have arrived would leave a changed watch behind every client that gives up after a null.
 
+## Libraries that are known to be silent
+
+At level 5 the first three of those gaps, and reads, are closed for ioredis, node-redis and Lettuce. We have run the first two; Lettuce is there for its default of reconnecting by itself.
+A `WATCH` and an heir both say whether their client is one of these. Such a watch is filed a second time, under its user alone. There it counts as naming every key of such an heir, so the rule needs no new case.
+
+| choice | why |
+|---|---|
+| Both sides must be marked | A library can only have lost its own watch. The review's design held every watch of the user against these heirs, so one go-redis watcher would have cost Bull its transactions. |
+| The rule by address still applies as well | The watch may have come through an older edge, which marks none. |
+| A merged watch keeps the mark | So a full account refuses more, and not less. |
+| A first transaction that only reads goes through the log only while its node knows of such a watch of its user | Otherwise it stays local, also without a majority. |
+
 ## A program that resends
 
 The first copy may be lost before any other node has seen it, so nothing in the cluster can mark its token. The token marks itself: it must begin with `w:`. That needs no memory and no feature level, and replaced two lists of recent tokens.

@@ -287,6 +287,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Clients and Sentinel
 
+- [A transaction ran although the key that it had watched had changed](lost-watch-on-another-key-is-ignored.md)
+- [A failed WATCH made the next caller's transaction reply null](failed-watch-silences-the-next-transaction.md)
 - [An edge and go-redis both waited to send, and a write ran twice](standoff-outlasts-a-shortage.md)
 - [A run of a sentinel's events deadlocks rueidis](run-of-events-deadlocks-rueidis.md)
 - [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)

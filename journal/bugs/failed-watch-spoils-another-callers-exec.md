@@ -14,4 +14,4 @@ Found by a test of the known limits by someone who did not write the code.
 
 **The cost.** One more round trip from the edge to its node, for each `EXEC` under `only-watched`.
 
-**Left as it is.** After a failure that only Perch has, such as `NOLEASE` or a limit, the next `EXEC` still replies null. A node cannot tell two callers apart, and the other choice is a transaction that runs unwatched.
+**Left as it is.** After a failure that only Perch has, such as `NOLEASE` or a limit, the next `EXEC` still does not run, and [gets an error](failed-watch-silences-the-next-transaction.md). A node cannot tell two callers apart, and the other choice is a transaction that runs unwatched.

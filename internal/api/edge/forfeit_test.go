@@ -49,7 +49,7 @@ func TestNoCommandWaitsForAnOverdueWrite(t *testing.T) {
 			"RESET":                  {"-TRYAGAIN"},
 			"MULTI; CLIENT ID; EXEC": {"+OK", "+QUEUED", "-"},
 
-			"CLIENT SETNAME only-watched; WATCH k; MULTI; INCR k; EXEC": {"+OK", "-NOLEASE", "+OK", "+QUEUED", "*-1"},
+			"CLIENT SETNAME only-watched; WATCH k; MULTI; INCR k; EXEC": {"+OK", "-NOLEASE", "+OK", "+QUEUED", "-EXECABORT"},
 		} {
 			defer h.dial().say("SET k 1; " + commands).expect(append([]string{"-UNKNOWN"}, replies...)...)
 		}

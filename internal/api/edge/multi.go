@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
@@ -31,6 +32,9 @@ func (c *conn) transact(w *words) {
 	if err := c.checkStep(w); err != nil {
 		c.reject(w, err)
 		return
+	}
+	if !m.IsOpen() && c.parting.library.ReconnectsInSilence() {
+		c.lane.relay.NoteSilent()
 	}
 	kind := relay.Keyless // The node will say what is wrong with it.
 	action, err := m.Take(w.once, w.args)
@@ -60,7 +64,11 @@ func (c *conn) transact(w *words) {
 		c.reply(w, resp.AppendError(nil, err.Error()))
 		return
 	}
-	c.addInOrder(c.newRelayed(w, relay.Command{Kind: kind}))
+	r := c.newRelayed(w, relay.Command{Kind: kind})
+	if kind == relay.Watch {
+		r.lastWatch = m.LastWatch()
+	}
+	c.addInOrder(r)
 }
 
 // notePopStep keeps nothing of a transaction that no node would take.
@@ -100,6 +108,7 @@ func (c *conn) exec(w *words) {
 	}
 	m := c.multi
 	c.multi = multi{}
+	lastWatch := m.LastWatch()
 	prefix, guard, err := m.Exec(w.once, false)
 	if err == nil && guard == redisconn.Unwatched {
 		err = redisconn.CheckUnwatched(c.hello.Name)
@@ -119,12 +128,24 @@ func (c *conn) exec(w *words) {
 	w.once = prefix
 	r := c.newRelayed(w, relay.Command{Kind: kind})
 	r.noteUndo(m.pops.Pop())
-	r.isWatched = guard == redisconn.Watched && !r.hasToken
+	if r.isWatched = guard == redisconn.Watched && !r.hasToken; r.isWatched {
+		r.lastWatch = lastWatch
+	}
 	if len(m.own) > 0 {
 		c.execWithOwnSteps(r, m.own)
 		return
 	}
 	c.addInOrder(r)
+}
+
+// followWatch is for the reply to a WATCH or to its EXEC, as that is sent.
+func (r *request) followWatch() {
+	switch err := r.lastWatch.CheckNull(); {
+	case !r.isWatched && string(r.reply) == "+OK\r\n":
+		r.lastWatch.Confirm()
+	case err != nil && blocking.FoundNothing(r.reply):
+		r.reply = resp.AppendError(nil, err.Error())
+	}
 }
 
 // mustConfirmWatch reports whether an EXEC has to wait for the reply to its WATCH, which a node may forbid and forget.

@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -56,6 +57,8 @@ type request struct {
 	isScan    bool
 	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
+
+	lastWatch *redisconn.LastWatch // of a WATCH, or of such an EXEC
 
 	isPlain   bool // only its relay and its sequence.Queue keep it
 	hasMissed bool // in the cache
@@ -376,6 +379,9 @@ func (r *request) reword(refusal []byte) []byte {
 // Reply implements sequence.Command.
 func (r *request) Reply() {
 	c := r.conn
+	if r.lastWatch != nil {
+		r.followWatch()
+	}
 	c.countReply(r.reply)
 	if r.header == nil {
 		c.noteReply()

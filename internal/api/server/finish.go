@@ -94,7 +94,7 @@ func (c *conn) sendReply(p *pending) {
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):
 		c.fail(errReadTimedOut)
 	case p.isRefusedWatchedExec():
-		c.out = c.version.AppendNullArray(c.out)
+		c.sendNullExec(p)
 	case p.failure != nil:
 		c.fail(p.withCode(p.failure))
 	case p.hasReplyOfAnother():
@@ -110,7 +110,7 @@ func (c *conn) sendReply(p *pending) {
 	case p.shapes != nil && p.command.IsTransaction() && p.reply[0] == '*':
 		new(localSteps).replyAmong(c, p.reply, p.shapes)
 	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
-		c.out = c.version.AppendNullArray(c.out)
+		c.sendNullExec(p)
 	case p.borrows:
 		c.appendReply(c.passLoan(p.reply), p.shapes.At(0))
 	default:

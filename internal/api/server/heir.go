@@ -43,6 +43,7 @@ type inheritance struct {
 	isAnonymous bool          // an edge of an earlier release does not say for whom
 	address     netip.Addr    // zero if the client is on the edge's machine
 	extraAge    time.Duration // by how much that connection is older
+	isSilent    bool          // its client's library reconnects in silence
 }
 
 func (i *inheritance) disclaim() { i.heirship = max(i.heirship, disclaimed) }
@@ -59,6 +60,12 @@ func clientFor(c *conn, args [][]byte) {
 	if age < 0 {
 		w.disclaim()
 	}
+	replyOK(c, args)
+}
+
+// clientSilent is "CLIENT SILENT". It is no part of CLIENT FOR, since a node of an earlier release must still take that.
+func clientSilent(c *conn, args [][]byte) {
+	c.watcher.isSilent = true
 	replyOK(c, args)
 }
 
@@ -82,7 +89,14 @@ func (c *conn) statesLabelOfAnother(p *pending) bool {
 
 // withKin is for a command whose turn has come. One before it may have named the client's library since it arrived.
 func (c *conn) withKin(p *pending, command []byte) []byte {
-	return c.server.options.Machine.WithKin(command, p.owner, false)
+	return c.server.options.Machine.WithKin(command, p.owner, c.isSilent())
+}
+
+func (c *conn) isSilent() bool { return c.watcher.isSilent || c.library.ReconnectsInSilence() }
+
+// mayHaveLostWatch reports whether even a transaction that only reads must be judged. It stays local while this node knows of no watch that could stop it.
+func (c *conn) mayHaveLostWatch() bool {
+	return c.watcher.heirship == heir && c.isSilent() && c.server.options.Machine.HasSilentWatches(c.owner)
 }
 
 // watchSource dates a WATCH no later than it came.

@@ -56,6 +56,7 @@ func init() {
 			{"STRICT", 2, clientStrict},
 			{"SHARED", 3, clientShared},
 			{"FOR", 4, clientFor},
+			{"SILENT", 2, clientSilent},
 			{"EDGE", 7, clientEdge},
 			{"SETINFO", 4, clientSetInfo},
 			{"INFO", 2, clientInfo},

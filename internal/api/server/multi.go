@@ -86,6 +86,7 @@ func (c *conn) follow(r *request) {
 		c.endTransaction()
 		r.becomes(statusOK)
 	case redisconn.Watch:
+		r.lastWatch = c.multi.LastWatch()
 		r.err = c.watch(r)
 	case redisconn.FailWatch:
 		c.watchList().Expect()
@@ -126,6 +127,7 @@ func (c *conn) enqueue(r *request) error {
 func (c *conn) exec(r *request) error {
 	defer c.endTransaction()
 	m := &c.multi
+	r.lastWatch = m.LastWatch()
 	once, guard, err := m.Exec(r.oncePrefix(), c.order.IsStrict())
 	if err != nil {
 		return err
@@ -133,10 +135,11 @@ func (c *conn) exec(r *request) error {
 	r.once = len(once) > 0
 	r.unwatched = guard == redisconn.Unwatched
 	m.locals.others = m.steps.Len()
-	r.command, r.args = m.steps.Command(!r.unwatched)
+	needsLog := !r.unwatched || m.steps.Len() > 0 && c.mayHaveLostWatch()
+	r.command, r.args = m.steps.Command(needsLog)
 	if m.locals.hasTime && r.once && (r.is(kv.Write) || c.keepsRead(r.command, once)) {
 		c.server.options.Machine.KeepTime(&m.steps)
-		r.command, r.args = m.steps.Command(!r.unwatched)
+		r.command, r.args = m.steps.Command(needsLog)
 	}
 	r.all = slices.Concat(once, r.args)
 	r.mayInherit = r.is(kv.Write) && c.watcher.heirship == heir

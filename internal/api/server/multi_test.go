@@ -45,7 +45,7 @@ func TestAFailedWatchStopsItsTransaction(t *testing.T) {
 	n.nextCall().done(nil, machine.ErrUnknown)
 	c.expect("-NOLEASE ...")
 	n.manual.Store(false)
-	c.send("MULTI; SET a 1; EXEC; GET a").expect("+OK", "+QUEUED", "*-1", "$-1")
+	c.send("MULTI; SET a 1; EXEC; GET a").expect("+OK", "+QUEUED", "-EXECABORT ...", "$-1")
 }
 
 func TestWhatATransactionRefuses(t *testing.T) {

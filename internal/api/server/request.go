@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 )
@@ -48,6 +49,7 @@ type request struct {
 
 	// watches is what a WATCH adds to, and what its EXEC depends on.
 	watches    *watchList
+	lastWatch  *redisconn.LastWatch
 	mayInherit bool // it is an EXEC of a connection that may be an heir
 	unwatched  bool // it is a write or an EXEC, and has none
 

@@ -108,6 +108,15 @@ func (p *pending) isRefusedWatchedExec() bool {
 	return p.watches != nil && p.is(kv.Write) && !p.once && hadNoEffect(p.failure)
 }
 
+// sendNullExec replies to a transaction that has not run.
+func (c *conn) sendNullExec(p *pending) {
+	if err := p.lastWatch.CheckNull(); err != nil && !p.once {
+		c.fail(err)
+	} else {
+		c.out = c.version.AppendNullArray(c.out)
+	}
+}
+
 func hadNoEffect(failure error) bool {
 	return errors.Is(failure, machine.ErrTryAgain) || errors.Is(failure, machine.ErrLoading)
 }
@@ -124,6 +133,7 @@ func (c *conn) noteWatchOutcome(p *pending) {
 	case p.is(kv.Write):
 		list.held = false
 	case list.Confirm(p.keys, p.reply):
+		p.lastWatch.Confirm()
 		list.held = true
 		list.trusted = true
 		c.drain.NoteTransaction(c.age())

@@ -34,7 +34,7 @@ func TestAWatchRefusedOnArrivalStopsItsTransaction(t *testing.T) {
 			t.Errorf("%s: EXEC got %s", name, reply)
 		}
 	}
-	c.send("MULTI; WATCH a; SET a 1; EXEC").expect("+OK", "-ERR WATCH inside MULTI...", "+QUEUED", "*-1")
+	c.send("MULTI; WATCH a; SET a 1; EXEC").expect("+OK", "-ERR WATCH inside MULTI...", "+QUEUED", "-EXECABORT ...")
 
 	// This is how an edge says that it has lost a watch.
 	c.send("CLIENT STRICT; WATCH; WATCH b; MULTI; SET a 1; EXEC").expect("+OK", "-ERR ...", "+OK", "+OK", "+QUEUED", "*-1")

@@ -131,6 +131,13 @@ func (fs *families) searchWork(h *heirsClaim) (work int) {
 	return work
 }
 
+// has is for any goroutine.
+func (fs *families) has(label Label, owner Owner) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.of(label, owner) != nil
+}
+
 // hasOtherOwner reports whether anybody else holds watches under a label. Any goroutine may call it.
 func (fs *families) hasOtherOwner(label Label, owner Owner) bool {
 	fs.mu.Lock()

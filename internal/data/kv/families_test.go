@@ -115,6 +115,31 @@ func TestAUserWithAnothersLabelTouchesNoneOfItsWatches(t *testing.T) {
 	}
 }
 
+func TestASilentLibrarysHeirHasNoCountEvenIfItsWatchWasMerged(t *testing.T) {
+	n := newQueueNodeAt(t, version.OwnedWatches)
+	watcher := tenant{queueNode: n, owner: 1, label: sharedLabel, isSilent: true}
+	heir, stranger := watcher, watcher
+	heir.label += 2
+	stranger.owner += 2
+	list := watcher.watches("ban")
+	n.run("SET ban 1")
+	expectStopped := func(try Try) {
+		t.Helper()
+		for range 2 * maxStraysOfGone {
+			heir.expectFirstExec("match", try, "-EXECABORT")
+			n.restart()
+		}
+		stranger.expectFirstExec("ban", try, "*2")
+	}
+	heir.expectFirstExec("match", SettledTry, "-TRYAGAIN")
+	expectStopped(LastTry)
+	n.apply(list.Lose())
+	expectStopped(EarlyTry)
+	watcher.isSilent = false
+	watcher.floods()
+	heir.expectFirstExec("match", EarlyTry, "-EXECABORT")
+}
+
 // A readCounter counts the keys that are read.
 type readCounter struct {
 	*kvtest.State
@@ -214,7 +239,7 @@ func (w *logWriter) stepAmongKin() {
 			w.append(list.Lose())
 		}
 	case n < 6:
-		command, _ := Encode(w.draw("EXEC 2 INCR n", "EXEC 2 DEL K"), 0, w.now())
+		command, _ := Encode(w.draw("EXEC 2 INCR n", "EXEC 2 DEL K", "EXEC 2 GET K"), 0, w.now())
 		w.append(owner.Meter(w.WithKin(Inherit(command, source, Try(w.random.IntN(3)), nil), owner, w.chance(8))))
 	default:
 		w.step()

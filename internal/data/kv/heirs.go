@@ -32,7 +32,8 @@ import (
 // is nearly always innocent. Its limits count for the whole label, so that no program has all its transactions stopped for minutes.
 //
 // From version.OwnedWatches on, an heir has only its own user's watches, whoever else has its label. And if both the watch and the
-// heir are of a library that is known to be silent in this way, the first column holds whatever the keys and the address.
+// heir are of a library that is known to be silent in this way, the first column holds whatever the keys and the address,
+// and also for an unwatched EXEC that only reads.
 //
 //	formLabelled | source | a command of formWatch
 //	formLose     | list:64                                       its connection has ended
@@ -76,6 +77,9 @@ func (m *Machine) Label(owner Owner, address netip.Addr) Label {
 func (m *Machine) IsLabelOfAnother(label Label, owner Owner) bool {
 	return m.Level() < version.OwnedWatches && m.families.hasOtherOwner(label, owner)
 }
+
+// HasSilentWatches reports whether this node knows of a user's watch by a library that reconnects in silence. Any goroutine may call it.
+func (m *Machine) HasSilentWatches(owner Owner) bool { return m.families.has(silentLabel, owner) }
 
 // A WatchSource says whose a WATCH is, and no later than when it came. For an heir, the date is no
 // earlier than when its connection was opened. A date of zero is unknown, and spares nobody.
@@ -177,6 +181,9 @@ type heirsClaim struct {
 	owner    Owner
 	hasOwner bool // by formKin
 
+	// onlyReads is for an EXEC that no node but its origin need run. So its fate must change no state: it counts as no stray, and has no watch to keep.
+	onlyReads bool
+
 	// Set by judgeHeir.
 	isContested bool
 	work        int
@@ -194,7 +201,7 @@ func (h *heirsClaim) hears(process wire.Incarnation) bool {
 
 func (o *op) isContested() bool { return o.heir != nil && o.heir.isContested }
 
-func (p *parser) parseSourced(command []byte) staged {
+func (p *parser) parseSourced(command []byte, hasOwner bool) staged {
 	if len(command) <= sourceSize+1 {
 		return unreadable{err: errUnreadable}
 	}
@@ -214,6 +221,8 @@ func (p *parser) parseSourced(command []byte) staged {
 	if o := opOf(parsed); o != nil && o.command.Kind == Write {
 		o.heir = &heirsClaim{WatchSource: source, try: Try(rest[0]), running: running}
 		o.heir.own, _ = parsed.(*guardedOp)
+	} else if o, isUnwatched := parsed.(*op); isUnwatched && hasOwner {
+		o.heir = &heirsClaim{WatchSource: source, try: Try(rest[0]), onlyReads: true}
 	}
 	return parsed
 }
@@ -222,7 +231,7 @@ func (p *parser) parseKin(command []byte) staged {
 	if !isSourced(command[kinSize]) {
 		return unreadable{err: errUnreadable}
 	}
-	parsed, isSilent := p.parseSourced(command[kinSize:]), command[numberSize] != 0
+	parsed, isSilent := p.parseSourced(command[kinSize:], true), command[numberSize] != 0
 	if w, isWatch := parsed.(*watchOp); isWatch {
 		w.source.isSilent = isSilent
 	} else if o := opOf(parsed); o != nil && o.heir != nil {
@@ -236,6 +245,8 @@ func (h *heirsClaim) judges(fs *families) []*family {
 	switch {
 	case !h.hasOwner:
 		return fs.byLabel[h.Label]
+	case h.onlyReads:
+		return fs.of(silentLabel, h.owner)
 	case h.isSilent:
 		return append(fs.of(h.Label, h.owner), fs.of(silentLabel, h.owner)...)
 	}

@@ -300,7 +300,7 @@ func (p *parser) parse(command []byte) staged {
 	case form == formWatch, form == formGuarded, form == formUnwatch:
 		return p.parseWatchOp(command)
 	case form == formLabelled, form == formHeir:
-		return p.parseSourced(command)
+		return p.parseSourced(command, false)
 	case form == formKin && size > kinSize:
 		return p.parseKin(command)
 	case form == formNamedPop && size > numberSize:

@@ -39,7 +39,7 @@ func TestARefusalLeavesNothingForTheConnectionsNextCaller(t *testing.T) {
 			s.play(pipelined, "WATCH"+next, "-ERR wrong number", null, "+OK", "+QUEUED", ran)
 
 			// Redis has no such refusal, so a program may not look for it.
-			s.play(pipelined, "WATCH "+strings.Repeat("a", 5000)+next, "-ERR", null, "+OK", "+QUEUED", "*-1")
+			s.play(pipelined, "WATCH "+strings.Repeat("a", 5000)+next, "-ERR", null, "+OK", "+QUEUED", "-EXECABORT")
 			s.play(pipelined, "CLIENT SETNAME only-watched; WATCH b"+next, "+OK", "-NOPERM", null, "+OK", "+QUEUED", "-UNKNOWN")
 		}
 	}

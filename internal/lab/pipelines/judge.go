@@ -56,6 +56,7 @@ func (p *Plan) Judge(ctx context.Context, c *client.Client, results []string) (i
 		isDiscarded = isDiscarded || strings.Contains(result, "this command and those behind it had no effect")
 		switch t := tallies[p.writtenBy(p.Commands[i])]; {
 		case t == nil, result == Null, isDiscarded, strings.HasPrefix(result, "TRYAGAIN"), strings.HasPrefix(result, "OOM"):
+		case strings.Contains(result, "the last WATCH on this connection failed"): // It stands for null, and must not have run.
 		case result == Value:
 			t.succeeded++
 		default:

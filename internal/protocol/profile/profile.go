@@ -42,6 +42,8 @@ type traits struct {
 	readsLast   bool // it may read nothing until it has sent a whole pipeline
 	alwaysReads bool // it reads an idle connection too, and so closes one that the server has ended
 
+	losesWatch bool // it may reconnect between WATCH and EXEC, and go on without a word to its caller
+
 	// Several libraries crash at a reply that they did not ask for. So only one that gives its name has a farewell.
 	farewell string
 }
@@ -62,9 +64,10 @@ var libraries = []struct {
 	{"redis-py", 0, 0, traits{readsLast: true}},
 
 	// It resends after a protocol error too, but stops at the first error reply.
-	{"node-redis", 5, 0, traits{resender: NodeRedis, alwaysReads: true, farewell: "-TRYAGAIN" + notRun}},
-	{"node-redis", 0, 0, traits{alwaysReads: true}},
-	{"ioredis", 0, 0, traits{alwaysReads: true}},
+	{"node-redis", 5, 0, traits{resender: NodeRedis, alwaysReads: true, losesWatch: true, farewell: "-TRYAGAIN" + notRun}},
+	{"node-redis", 0, 0, traits{alwaysReads: true, losesWatch: true}},
+	{"ioredis", 0, 0, traits{alwaysReads: true, losesWatch: true}},
+	{"Lettuce", 0, 0, traits{losesWatch: true}},
 }
 
 // These are for clients that give no name. go-redis 9 can be told not to, but always sends "hello". go-redis 8 sends no greeting.
@@ -164,6 +167,9 @@ func (p *Profile) Resender() Resender { return p.traits().resender }
 
 // AlwaysReads reports whether the client is known to read an idle connection too.
 func (p *Profile) AlwaysReads() bool { return p.traits().alwaysReads }
+
+// ReconnectsInSilence reports whether the client is known to send a transaction on a new connection, without its WATCH.
+func (p *Profile) ReconnectsInSilence() bool { return p.traits().losesWatch }
 
 // MayReadLast reports whether the client may read nothing until it has sent a whole pipeline, and resend all of one that is cut.
 func (p *Profile) MayReadLast() bool { return p.traits().readsLast }

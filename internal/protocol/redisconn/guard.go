@@ -40,6 +40,25 @@ func guardOf(isWatching bool, prefix [][]byte, isFromEdge bool) (Guard, error) {
 	return Unwatched, errPlainToken
 }
 
+// A LastWatch is the latest WATCH before an EXEC. Its host tells it of an OK, whenever that comes.
+type LastWatch struct{ isConfirmed bool }
+
+var errWatchFailed = errors.New("EXECABORT Transaction discarded because of: the last WATCH on this connection failed; start again, from WATCH if there was one")
+
+// Confirm says that the client is told OK.
+func (w *LastWatch) Confirm() { w.isConfirmed = true }
+
+// CheckNull returns the reply in place of null to an EXEC without a token, or nil if null is right.
+//
+// Libraries send no UNWATCH after a WATCH that failed, and hand the connection to their next caller. That one has watched
+// nothing, and would not look for a null. The EXEC still cannot run: it may be the first caller's, sent behind its WATCH.
+func (w *LastWatch) CheckNull() error {
+	if w == nil || w.isConfirmed {
+		return nil
+	}
+	return errWatchFailed
+}
+
 // With this part in its name, a connection runs no write that has lost its watch or its MULTI, wherever and whenever its
 // client comes back. Without it, only a first EXEC from the same address is stopped, for 2 minutes. It is off because such
 // a connection can make no other write. Give it to an ioredis or node-redis client that uses WATCH and may change its

@@ -53,6 +53,7 @@ const (
 type Txn struct {
 	state      txnState
 	isWatching bool
+	lastWatch  *LastWatch
 	steps      int
 	once       [][]byte // the prefix of "ONCE token MULTI", which is kept for the EXEC
 }
@@ -65,6 +66,9 @@ func (t *Txn) IsSpoiled() bool { return t.state == spoiled || t.state == refused
 
 // IsWatching reports whether the next EXEC is conditional.
 func (t *Txn) IsWatching() bool { return t.isWatching }
+
+// LastWatch returns nil if the client has sent none since its last transaction.
+func (t *Txn) LastWatch() *LastWatch { return t.lastWatch }
 
 // Steps returns how many have been queued.
 func (t *Txn) Steps() int { return t.steps }
@@ -81,7 +85,7 @@ const (
 	Execute                 // the steps: call Exec
 	Discard                 // the steps and the watch
 	Watch                   // its keys
-	FailWatch               // so that the next EXEC replies null, unless its token has been used
+	FailWatch               // so that the next EXEC does not run, unless its token has been used
 	Unwatch                 // all keys
 	Ignore                  // the command: it changes nothing
 )
@@ -100,10 +104,10 @@ func (t *Txn) Take(prefix, args [][]byte) (Action, error) {
 		case is("DISCARD"):
 			return Ignore, errLoneDiscard
 		case is("UNWATCH"):
-			t.isWatching = false
+			t.isWatching, t.lastWatch = false, nil
 			return Unwatch, nil
 		case isWatch:
-			t.isWatching = true
+			t.isWatching, t.lastWatch = true, new(LastWatch)
 			return Watch, nil
 		}
 		return Run, nil
@@ -117,7 +121,7 @@ func (t *Txn) Take(prefix, args [][]byte) (Action, error) {
 	case is("MULTI"):
 		return Ignore, errNestedMulti
 	case isWatch:
-		t.isWatching = true
+		t.isWatching, t.lastWatch = true, new(LastWatch)
 		return FailWatch, errWatchInMulti
 	case t.state == refused:
 		return Ignore, errMultiRefused
@@ -152,7 +156,7 @@ func (t *Txn) RejectWatch(words [][]byte, err error) bool {
 	if len(words) < 2 || !spells(words, "WATCH") || outcome.OfText(err.Error()) == outcome.Forbidden {
 		return false
 	}
-	t.isWatching = true
+	t.isWatching, t.lastWatch = true, new(LastWatch)
 	return true
 }
 

@@ -138,6 +138,7 @@ type Relay struct {
 	// Introduce, if set, returns the first command of each line, which tells its node whose it is. The client is
 	// an heir, and may count on a watch of an earlier connection, until it has sent UNWATCH or an EXEC has been answered.
 	Introduce func(isHeir bool) []byte
+	isSilent  bool // see NoteSilent
 
 	host Host
 

@@ -38,10 +38,14 @@ func (r *Relay) shed() {
 
 // gistOf takes commands that follow a write, and so begin outside MULTI.
 func gistOf(settled []*Command) []*Command {
-	var reset, watch, multi []*Command
+	var silent, reset, watch, multi []*Command
 	stepBytes := 0
 	for _, c := range settled {
 		switch c.Kind {
+		case Keyless:
+			if slices.Equal(c.Wire, wireSilent) {
+				silent = []*Command{c}
+			}
 		case Watch:
 			watch = []*Command{c}
 		case Unwatch:
@@ -57,7 +61,7 @@ func gistOf(settled []*Command) []*Command {
 			reset, watch, multi = []*Command{multi[0], c}, nil, nil
 		}
 	}
-	return slices.Concat(reset, watch, multi)
+	return slices.Concat(silent, reset, watch, multi)
 }
 
 func sizeOf(commands []*Command) (bytes int) {

@@ -13,6 +13,7 @@ var (
 	wirePing    = []byte("*1\r\n$4\r\nPING\r\n")
 	wireMulti   = []byte("*1\r\n$5\r\nMULTI\r\n")
 	wireUnwatch = []byte("*1\r\n$7\r\nUNWATCH\r\n")
+	wireSilent  = []byte("*2\r\n$6\r\nCLIENT\r\n$6\r\nSILENT\r\n")
 	wireDiscard = []byte("*1\r\n$7\r\nDISCARD\r\n")
 
 	// A node rejects a GET without a key, and then the transaction that it is a step of.
@@ -82,7 +83,19 @@ func (r *Relay) preamble() [][]byte {
 	if r.Introduce == nil {
 		return r.transaction.replay()
 	}
-	return append([][]byte{r.Introduce(!r.transaction.isNoHeir)}, r.transaction.replay()...)
+	wires := [][]byte{r.Introduce(!r.transaction.isNoHeir)}
+	if r.isSilent {
+		wires = append(wires, wireSilent)
+	}
+	return append(wires, r.transaction.replay()...)
+}
+
+// NoteSilent tells this line and all later ones that the client's library reconnects in silence. It comes before a WATCH or a MULTI.
+func (r *Relay) NoteSilent() {
+	if !r.isSilent {
+		r.isSilent = true
+		r.Add(&Command{Kind: Keyless, Wire: wireSilent, done: true})
+	}
 }
 
 // TransactionBytes returns the memory that is kept for an open transaction.

@@ -148,6 +148,72 @@ func TestATransactionDoesNotOutliveTheConnectionOfItsWatch(t *testing.T) {
 	}
 }
 
+// The INFO has an edge open its line before it knows the library.
+const asIoredis = "INFO server; CLIENT SETINFO LIB-NAME ioredis; "
+
+func TestASilentLibrarysFirstTransactionIsStoppedWhateverItsKeysAndAddress(t *testing.T) {
+	const forge = "MULTI; SET sword 1; EXEC"
+	for name, lose := range map[string]func(*shop, *talker){
+		"close":     func(_ *shop, k *talker) { hangUp(k) },
+		"half-open": func(s *shop, _ *talker) { s.Network.Cut(s.app, s.first) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShop(t, func(_ *testing.T, s *shop) {
+				older := s.dial(1).ask(asIoredis+"PING", "+PONG")
+				time.Sleep(time.Second)
+				lose(s, s.dial(0).ask(asIoredis+"WATCH coins", "+OK"))
+				time.Sleep(time.Second)
+				s.dial(1).ask(asIoredis+"MULTI; SET shield 1; EXEC", ran)
+				s.elsewhere("SET coins 0", "+OK")
+				for range 10 { // That is more than the strays of a lost watch.
+					s.dial(1).ask(asIoredis+forge, aborted)
+				}
+				s.elsewhere(asIoredis+forge, aborted)
+				s.dial(1).ask(asIoredis+"WATCH price; "+forge, null)
+				s.dial(1).ask(asIoredis+"PING", "+PONG").ask("MULTI; GET price; EXEC", aborted)
+				s.dial(1).ask(asIoredis+"MULTI; DISCARD; HELLO 3; "+forge, aborted) // An edge opens another line for that.
+				s.elsewhere("EXISTS sword", ":0")
+
+				older.ask(forge, ran)
+				s.elsewhere(forge, ran)
+				s.dial(1).ask(asIoredis+"WATCH coins; "+forge, ran)
+				s.dial(1).ask(asIoredis+forge, aborted).ask(forge, ran)
+			})
+		})
+	}
+}
+
+func TestAnotherLibrarysWatchIsNotHeldStrictlyAgainstASilentOne(t *testing.T) {
+	inShop(t, func(_ *testing.T, s *shop) {
+		s.loseWatch(func(*talker) {})
+		s.dial(1).ask(asIoredis+"MULTI; SET sword 1; EXEC", ran)
+		s.elsewhere(asIoredis+spend, ran)
+	})
+}
+
+// A pool hands the connection to a caller that has watched nothing, and looks for no null.
+func TestTheTransactionAfterAFailedWatchGetsAnError(t *testing.T) {
+	inShop(t, func(_ *testing.T, s *shop) {
+		k := s.dial(0)
+		failInOutage := func() {
+			s.Network.Isolate(s.first, s.app)
+			k.ask("WATCH coins", "-")
+			s.Network.Heal()
+			time.Sleep(5 * time.Second)
+		}
+		for _, fail := range []func(){failInOutage, func() { k.ask("WATCH perch:log", "-ERR") }, func() { k.ask("ONCE t WATCH coins", "-ERR") }} {
+			k.ask("WATCH price", "+OK")
+			fail()
+			k.ask(spend, aborted)
+			fail()
+			k.ask("WATCH price; "+spend, null) // This caller has watched, and starts again.
+			fail()
+			k.ask("MULTI; GET coins; EXEC", aborted)
+		}
+		k.ask("WATCH perch:log; MULTI; SET coins 90; ONCE w:t EXEC", null).ask("GET coins", "$3 100").ask(spend, ran)
+	})
+}
+
 func TestALostWatchStopsOnlyTheFirstTransactionOfALaterConnection(t *testing.T) {
 	inShop(t, func(_ *testing.T, s *shop) {
 		older := s.dial(1).ask("PING", "+PONG")

@@ -13,6 +13,9 @@ func init() {
 		flood    = "kv.TestLostWatchesDoNotUseUpTheAccountAndStillStopTheirHeirs"
 		apart    = "kv.TestAUserWithAnothersLabelTouchesNoneOfItsWatches"
 		forged   = "server.TestAForgedLabelConcernsNoOtherUser"
+		silent   = "cluster.TestASilentLibrarysFirstTransactionIsStoppedWhateverItsKeysAndAddress"
+		merged   = "kv.TestASilentLibrarysHeirHasNoCountEvenIfItsWatchWasMerged"
+		failed   = "cluster.TestTheTransactionAfterAFailedWatchGetsAnError"
 		keptTime = "server.TestAKeptTimeIsNotTakenForAStepOfAnotherTransaction"
 	)
 	for _, m := range []struct {
@@ -52,6 +55,15 @@ func init() {
 		{"a_forged_label_is_refused", forged, patch{"server.conn.statesLabelOfAnother", `Unmap().Is6()`, `Is4In6()`}},
 		{"deadlines_are_recalled", judged, patch{"kv.Machine.Reload", `m.recallWatchedDeadlines()`, ``}},
 		{"the_search_is_estimated", "kv.TestAFirstExecsSearchIsInItsEstimateAndReadsNoKey", patch{"kv.quote.Estimate", `o.heir != nil`, `false`}},
+		{"a_silent_heir_names_every_key", silent + "/half-open/node", patch{"kv.op.judgeHeir", `f.label == silentLabel || `, ``}},
+		{"an_edge_says_who_is_silent", silent + "/close/edge", patch{"relay.Relay.NoteSilent", `Wire: wireSilent`, `Wire: wirePing`}},
+		{"an_edge_says_so_on_each_line", silent + "/close/edge", patch{"relay.Relay.preamble", `r.isSilent`, `false`}},
+		{"a_silent_heirs_read_is_judged", silent + "/close/node", patch{"server.conn.mayHaveLostWatch", `== heir`, `== disclaimed`}},
+		{"a_read_is_no_stray", "kv.TestLogsOfUsersWhoseLabelsCollideHaveOneResult", patch{"kv.heirsClaim.judges", `case h.onlyReads:`, `case false:`}},
+		{"silence_is_saved", merged, patch{"kv.loadSources", `>= sourceSize`, `> sourceSize`}},
+		{"silence_outlasts_a_merge", merged, patch{"kv.loseOp.Order", ` || l.watches[0].source.isSilent`, ``}},
+		{"a_failed_watch_gives_no_null", failed + "/node", patch{"redisconn.LastWatch.CheckNull", `w.isConfirmed`, `true`}},
+		{"nor_does_it_at_an_edge", failed + "/edge", patch{"edge.request.followWatch", `err != nil && `, `err != nil && len(r.reply) == 0 && `}},
 		{"labels_need_the_level", "kv.TestNoWatchHasALabelBelowItsFeatureLevel", patch{"kv.Machine.Label", `m.Level() < version.LostWatches`, `version.LostWatches == 0`}},
 		{"a_watched_token_is_marked", resent + "/node", patch{"redisconn.guardOf", `return Unwatched, errPlainToken`, `return Watched, nil`}},
 		{"a_refused_copy_is_not_null", "server.TestAWatchedExecThatIsSentAgainNeverRunsUnwatched", patch{"server.pending.isRefusedWatchedExec", `!p.once && `, ``}},
