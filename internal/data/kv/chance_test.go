@@ -25,6 +25,7 @@ var (
 	takesAnyOrder = excuse(map[string]string{
 		"it finds a least value, a count or a sum": "kv.groups.firstNeeded kv.groups.hasRoomFor dedup.quota.renew",
 		"it sorts what it finds":                   "kv.Machine.sweepSuspensions",
+		"it files each entry under its own key":    "window.spill.take",
 		"at most one entry matches":                "kv.UnknownCommand",
 		"it only makes proposals":                  "master.Keeper.Step",
 	})
@@ -32,12 +33,12 @@ var (
 	survivesCollisions = excuse(map[string]string{
 		"the hash goes on beside its key": `kv.var kv.op.findFootprint kv.scriptHost.admit kv.gathering.look kv.inputs.read kv.call.orphaned
 			kv.freeing.AppendLoads kv.loadRequest.AppendLoads kv.spreadOf window.Window.loadHalf`,
-		"whole keys or tokens are then compared": `kv.call.setPairs window.half.find window.half.add
+		"whole keys or tokens are then compared": `kv.call.setPairs window.half.placeOf window.half.add window.half.fit window.spill.locate window.spill.get
 			dedup.var dedup.numberHash dedup.index.candidates dedup.overflow.candidates`,
 		"a collision only costs a look": "kv.keyFilter.mayHave kv.loadDeadlines window.Window.WarmIndex window.Window.WarmEntries",
 		"it only guides an origin": `kv.call.noteScriptWork kv.estimator.addScript kv.estimator.growthOf kv.addGrowth kv.guardedOp.noteContention
 			kv.Machine.expectsInWindow kv.quote.commitInputs kv.quote.closeInputs window.View.Holds window.hints.note`,
-		"it only notices damage or a fork":                       "kv.runningHash.add window.appendEntry window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",
+		"it only notices damage or a fork":                       "kv.runningHash.add window.appendEntry window.spill.add window.mustMatch window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",
 		"the hashes are only counted":                            "kv.WatchList.Confirm",
 		"a collision only has an undo leave more, at every node": "kv.NamesOf kv.KeyNames.Member",
 		"a user can only confuse watches of its own lane":        "kv.fenceWatches.hold",
