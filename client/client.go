@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -27,6 +28,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/perchdb/perch/internal/data/cache"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/authority"
@@ -177,7 +179,8 @@ type Client struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	putBacks putBacks
+	putBacks   *putback.Queue
+	putBackLog putBackLog
 
 	mu     sync.Mutex // serializes the rebuilding of routes, and noteTick
 	region string     // fixed once New returns
@@ -204,8 +207,8 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	c := &Client{opts: opts, region: opts.Region, salt: rand.Uint64(), sender: once.NewSender(once.RandomName)}
 	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.putBacks.turns = make(chan struct{}, maxPutBacks)
-	c.putBacks.turnsInDoubt = make(chan struct{}, maxPutBacksInDoubt)
+	c.putBackLog.client = c
+	c.putBacks = putback.NewQueue(c.PutBackLog(), slog.Default())
 	c.calls.New = func() any { return &call{client: c} }
 	c.routes.Store(new(routes))
 	c.addCache()
@@ -327,11 +330,15 @@ func (c *Client) Region() string { return c.region }
 // Connected reports whether any node has accepted the client's login, and is still connected.
 func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 
-// Close ends the connections. Commands in flight fail with ErrClosed. It must
-// not be called from a Handler. If a pop has failed with ErrUnknown, it first waits up to 3 s for its elements to be put back.
+// Close ends the connections. Commands in flight fail with ErrClosed. It must not be called from a Handler.
+//
+// It first puts back the elements of the pops that have failed with ErrUnknown, which include those in flight.
+// It waits up to Options.Timeout for that. What it must then give up is logged by log/slog, and counted in PopStats.
 func (c *Client) Close() {
-	c.AwaitPutBacks(time.Now().Add(putBackPatience))
 	c.closed.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), c.opts.Timeout)
+	defer cancel()
+	c.putBacks.Close(ctx)
 	c.stop()
 	c.tasks.Wait()
 }

@@ -350,9 +350,9 @@ func (cn *conn) expire(now time.Time) {
 	var expired []*call
 	opts, doubtful := &cn.client.opts, cn.lapsed.Load()
 	overdue := now.Add(opts.Timeout - overdueAfter) // as a deadline
-	closed := cn.client.life.Err() != nil
+	isClosing := cn.client.closed.Load()
 	cn.visitPending(func(a *attempt) {
-		if !closed && !now.After(a.deadline) && a.ctx.Err() == nil {
+		if (!isClosing || !a.call.isClosed()) && !now.After(a.deadline) && a.ctx.Err() == nil {
 			doubtful = doubtful || a.deadline.Before(overdue)
 		} else {
 			expired = append(expired, cn.pending.take(a.tag))

@@ -30,6 +30,7 @@ type nodeInfo struct {
 	members      string       // likewise
 
 	knowsShared bool // it has CLIENT SHARED
+	isEdge      bool
 }
 
 func (cn *conn) dialer() tcp.Dialer {
@@ -137,6 +138,7 @@ func (g greeting) describe() (*nodeInfo, error) {
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
 	node.claim = claimIn(fields, asked)
 	node.name, node.members = fields["perch_node"], membersIn(fields)
+	node.isEdge = isEdge(fields)
 	node.nameHash = xxh3.HashString(node.name)
 	node.knowsShared = node.members != ""              // They came with the same release.
 	node.share, _ = share.Parse(fields["perch_share"]) // One of a later form counts as whole.
@@ -146,9 +148,11 @@ func (g greeting) describe() (*nodeInfo, error) {
 	return node, g.socket.SetDeadline(time.Time{})
 }
 
+func isEdge(info map[string]string) bool { return info["perch_cache_hits"] != "" }
+
 // membersIn is empty for an edge, which passes on some node's INFO. Its client must not go round it.
 func membersIn(info map[string]string) string {
-	if _, isEdge := info["perch_cache_hits"]; isEdge {
+	if isEdge(info) {
 		return ""
 	}
 	return info["perch_members"]

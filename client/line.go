@@ -22,6 +22,8 @@ type Line struct {
 	conn    *conn // the client's own, to the same node
 	suspect func(othersAreWell bool)
 
+	isLax bool // it leads to an edge, which keeps the order by itself
+
 	logChanges uint64
 	socket     net.Conn // under conn.mu; nil until Dial
 
@@ -140,6 +142,9 @@ func (l *Line) dial(ctx context.Context) (net.Conn, error) {
 
 // prepare makes the connection strict and checks its log, usually in one round trip.
 func (l *Line) prepare(g greeting) error {
+	if l.isLax {
+		return nil
+	}
 	if current, _ := l.conn.client.opts.Bond.current(time.Time{}); current.Cluster == 0 { // No node names its log.
 		_, err := g.ask(strict)
 		return err

@@ -118,6 +118,7 @@ func (k *call) spell(cmd *Command) {
 		k.cmd.AddString("ONCE").AddString(cmd.token).addTick(cmd.tick)
 		k.repeatable = true
 	case cmd.effect == writes && !c.opts.DisableOnce:
+		k.undo = cmd.asPop()
 		k.addOwnOnce()
 		k.repeatable = true
 	}
@@ -134,7 +135,7 @@ func (k *call) addOwnOnce() {
 	}
 	k.number = k.client.sender.NextFor(k.logChanges)
 	k.cmd.argc = once.PrefixWords
-	k.cmd.body = k.number.AppendPrefix(k.cmd.body, once.Tick(tick))
+	k.cmd.body = k.number.AppendPrefixAs(k.cmd.body, k.openClaim(), once.Tick(tick))
 	k.prefixSize = len(k.cmd.body)
 }
 
@@ -216,6 +217,7 @@ func (k *call) renumber() {
 	argc := old.argc - once.PrefixWords
 	rest := old.body[k.prefixSize:]
 	k.cmd = Command{}
+	k.claim.Learn(nil)
 	k.number.Release()
 	k.addOwnOnce()
 	k.cmd.argc += argc

@@ -134,6 +134,10 @@ func (s scrape) usage(u Usage) {
 	for outcome, n := range map[string]uint64{"acknowledged": c.Writes, "refused": c.WritesRefused, "unknown": c.WritesUnknown} {
 		s.counter("writes_total", "Write commands, by outcome.", n, "outcome", outcome)
 	}
+	for outcome, n := range map[string]uint64{"put_back": c.Pops.PutBack, "given_up": c.Pops.GivenUp} {
+		s.counter("undelivered_pops_total", "Pops whose clients got no reply, by what became of their elements.", n, "outcome", outcome)
+	}
+	s.counter("expired_pops_total", "Pops that the log has stopped holding, since their node, edge or Go client never said what became of them.", c.PopsExpired)
 	s.histogram("read_seconds", "How long this node took over each key read. One answered at once counts as zero.", c.ReadTimes)
 	s.histogram("write_seconds", "How long this node took over each acknowledged write.", c.WriteTimes)
 	var commands diagnosis.Usage

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -91,9 +92,10 @@ type conn struct {
 
 	listening *listening // usually nil
 
-	blockedBy *request // an untagged pop that is not over
-	takings   map[*taking]struct{}
-	isProbing bool // replies are held in the outbox: see probe
+	blockedBy *request                       // an untagged pop that is not over
+	claims    map[*putback.Claim]once.Number // of the pops whose replies are not in the outbox yet
+	hasHungUp atomic.Bool                    // the receiver has read the end of the stream
+	strays    putback.Strays
 	departure poll.Departure
 	pipeline  pipeline
 
@@ -402,8 +404,7 @@ func (c *conn) release() {
 	c.mu.Lock()
 	c.pendingBytes = 0
 	c.bill()
-	c.abandonTakings()
-	c.out.DropHeld()
+	c.abandonClaims()
 	c.lane.release()
 	c.listening.close()
 	if c.unstarted > 0 { // Nothing would ever release their numbers.

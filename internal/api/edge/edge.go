@@ -152,12 +152,14 @@ func (e *Edge) HasReachedANode() bool { return e.hasReachedANode }
 func (e *Edge) Retire() { e.retire() }
 
 // Serve accepts connections at one port or more, until ctx ends. It then ends each between two pipelines, sends the
-// replies that it owes, and returns nil. It closes the ports.
+// replies that it owes, puts back the elements that no client has got, and returns nil. It closes the ports.
 func (e *Edge) Serve(ctx context.Context, ports ...poll.Listener) (err error) {
+	ctx, hurry := context.WithCancel(ctx)
+	defer hurry()
+	defer e.upstreams.close()
+	defer e.upstreams.putBacksUntil(ctx)()
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	defer e.upstreams.close()
-	defer e.upstreams.awaitPutBacks()
 	defer running.Wait()
 	defer stop()
 	running.Go(func() { e.evictSlowReaders(ctx) })
@@ -176,7 +178,7 @@ func (e *Edge) Serve(ctx context.Context, ports ...poll.Listener) (err error) {
 	for range ports {
 		if failure := <-ended; failure != nil {
 			err = failure
-			stop()
+			hurry()
 		}
 	}
 	e.finishConnections(ctx)

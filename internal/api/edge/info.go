@@ -67,6 +67,10 @@ func (e *Edge) addOwnSection(reply []byte, v resp.Version) []byte {
 	add("cache_bytes", e.cachedBytes())
 	add("cache_parents", s.Parents)
 	add("cache_idle", s.WhyIdle)
+	pops := e.upstreams.putBacks.Counts()
+	add("edge_pops_owed", pops.Owed)
+	add("edge_pops_put_back", pops.PutBack)
+	add("edge_pops_given_up", pops.GivenUp)
 	add("edge_version", version.Name())
 	return v.AppendText(nil, text)
 }

@@ -77,7 +77,11 @@ func (c *conn) notePopStep(w *words) {
 	if m.bytes += spelledSize(w, false); m.bytes > 2*maxInput {
 		m.pops.Add(nil, false)
 	}
-	m.pops.Add(w.args, w.route == read)
+	if w.route == keyless || w.route == ownCommand || w.route == transaction {
+		m.pops.AddLocal()
+	} else {
+		m.pops.Add(w.args, w.route == read)
+	}
 }
 
 // checkStep finds what the edge must not leave to a node.
@@ -113,6 +117,11 @@ func (c *conn) exec(w *words) {
 	if err == nil && guard == redisconn.Unwatched {
 		err = redisconn.CheckUnwatched(c.hello.Name)
 	}
+	if err == nil {
+		w.once = prefix
+		w.noteUndo(m.pops.Pop())
+		err = c.checkRoomToPop(w)
+	}
 	if err != nil {
 		c.reply(w, resp.AppendError(nil, err.Error()))
 		c.lane.relay.AddDiscard()
@@ -125,9 +134,7 @@ func (c *conn) exec(w *words) {
 	if m.writes {
 		kind = relay.ExecWrite
 	}
-	w.once = prefix
 	r := c.newRelayed(w, relay.Command{Kind: kind})
-	r.noteUndo(m.pops.Pop())
 	if r.isWatched = guard == redisconn.Watched && !r.hasToken; r.isWatched {
 		r.lastWatch = lastWatch
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -41,7 +42,11 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 		number = c.upstream.nextNumber()
 		c.lastNumber = number
 		dst = resp.AppendArray(dst, once.PrefixWords+len(w.args))
-		dst = number.AppendPrefix(dst, c.upstream.knownTick())
+		session := number.Session()
+		if w.undo != nil {
+			session = putback.IDOf(number).Session()
+		}
+		dst = number.AppendPrefixAs(dst, session, c.upstream.knownTick())
 	case writes && len(w.once) < datedPrefix:
 		dst = resp.AppendArray(dst, datedPrefix+len(w.args))
 		dst = c.appendAssumedTick(appendWords(dst, w.once), w.once[1])

@@ -62,7 +62,7 @@ func (c *conn) notePop(r *request, w *words) {
 		return
 	}
 	r.pop = &blockedPop{
-		words:  words{args: cloneWords(c.listening.marked(w).args)},
+		words:  words{args: cloneWords(c.listening.marked(w).args), undo: w.undo},
 		keys:   cloneWords(pop.Keys),
 		waiter: r.upstream.NewWaiter(cloneWords(w.args)),
 		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)},

@@ -2,133 +2,201 @@ package edge
 
 import (
 	"bytes"
-	"maps"
-	"slices"
-	"sync"
+	"context"
+	"sync/atomic"
+	"time"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
-	"github.com/perchdb/perch/internal/protocol/relay"
-	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // This file returns the elements of a pop whose client was told UNKNOWN, or has gone: see package putback.
-// All of it runs under the connection's lock, except where it says otherwise.
+// What concerns a request or a connection runs under the connection's lock.
 
-// A taking is one attempt of a pop under the edge's own number, from when a node may have it until its reply is in the outbox.
-type taking struct {
-	*putback.Claim
-	pop      *putback.Pop
-	upstream *upstream
-	wire     []byte
-	number   once.Number
+// stopPatience is how long after its signal an edge waits for its put-backs. The packaged supervisors kill it after a minute.
+// One that has a successor waits until they are done.
+const stopPatience = 50 * time.Second
 
-	isAnswered bool
-}
+var replyHungUp = resp.AppendError(nil, putback.ErrHungUp.Error())
 
 // noteUndo is for a new write. Whoever has given a pop a token can still fetch its reply, and so answers for it.
-func (r *request) noteUndo(pop putback.Pop, isPop bool) {
-	if isPop && !r.hasToken {
-		r.undo = new(pop)
+func (w *words) noteUndo(pop putback.Pop, isPop bool) {
+	if isPop && len(w.once) == 0 {
+		w.undo = new(pop)
 	}
 }
 
-// beginTaking is for a write that is about to leave.
+// beginTaking is for a write that is about to leave. Its connection has the claim until the reply is in the outbox.
 func (r *request) beginTaking() {
 	if r.undo == nil {
 		return
 	}
-	t := &taking{pop: r.undo, upstream: r.upstream, wire: r.relayed.Wire, number: r.relayed.Number}
-	t.Claim = putback.NewClaim(*t.pop, t.putBack)
-	r.taking = t
-	if r.conn.takings == nil {
-		r.conn.takings = map[*taking]struct{}{}
+	c, number := r.conn, r.relayed.Number
+	r.upstream.all.levelTest.renew(r.upstream)
+	r.claim = r.upstream.putBacks().Open(*r.undo, putback.IDOf(number))
+	if c.claims == nil {
+		c.claims = map[*putback.Claim]once.Number{}
 	}
-	r.conn.takings[t] = struct{}{}
-}
-
-// putBack takes a nil reply if the outcome is not known.
-func (t *taking) putBack(reply []byte) {
-	words, _, _ := new(resp.Parser).Parse(t.wire, nil, len(t.wire))
-	t.upstream.PutBack(words[:once.PrefixWords], *t.pop, reply)
-}
-
-// abandon must come before the release of an unanswered attempt's number, since nodes would then forget its reply.
-func (t *taking) abandon() {
-	t.Abandon()
-	if !t.isAnswered {
-		t.number.Abandon()
-		t.putBack(nil)
-	}
+	c.claims[r.claim] = number
 }
 
 // endAttempt takes what the client is to be told of a write.
 func (r *request) endAttempt(reply []byte) {
-	t := r.taking
-	if t == nil {
+	switch o := outcome.Of(reply); {
+	case r.claim == nil:
 		return
-	}
-	t.isAnswered = outcome.Of(reply) != outcome.Unknown
-	if t.pop.Took(reply) {
-		t.Learn(bytes.Clone(reply))
+	case r.undo.Took(reply):
+		r.claim.Learn(bytes.Clone(reply))
 		return
+	case o == outcome.Unknown, o == outcome.ReplyLost, o.IsTooOld():
+		r.conn.doubt(r.claim)
+		r.claim.Abandon()
+	default:
+		r.claim.Learn(nil)
 	}
-	t.abandon()
-	delete(r.conn.takings, t)
-	r.taking = nil
+	delete(r.conn.claims, r.claim)
+	r.claim = nil
 }
 
-// abandonTakings is for a connection that has ended.
-func (c *conn) abandonTakings() {
-	for t := range c.takings {
-		t.abandon()
+// doubt must come before the release of an unanswered attempt's number, since nodes would then forget its reply.
+func (c *conn) doubt(claim *putback.Claim) {
+	if !claim.HasTaken() {
+		c.claims[claim].Abandon()
+		claim.Doubt()
 	}
-	c.takings = nil
+}
+
+// abandonClaims is for a connection that has ended. The replies in its outbox are the oldest.
+func (c *conn) abandonClaims() {
+	for claim := range c.claims {
+		c.doubt(claim)
+		c.strays.Add(claim, 0)
+	}
+	c.strays.Abandon()
 	c.out.AbandonParcels()
 }
 
 // sendElements is for a pop that has taken some. They are its client's once the socket has taken the whole reply.
-func (c *conn) sendElements(t *taking, header, reply []byte) {
-	if c.isGone {
+func (c *conn) sendElements(r *request) {
+	delete(c.claims, r.claim)
+	hasGone := c.isGone || c.hasHungUp.Load() || c.departure.HasHappened(c.lender)
+	if hasGone && !r.upstream.all.levelTest.hasFailed.Load() {
+		c.strays.Add(r.claim, len(r.reply))
+		c.out.Add(r.header, replyHungUp)
+	} else {
+		c.out.AddParcel(r.claim, r.header, r.reply)
+	}
+}
+
+// checkRoomToPop is for a write that is about to be taken.
+func (c *conn) checkRoomToPop(w *words) error {
+	if w.undo != nil && c.upstream.putBacks().IsFull() {
+		return outcome.Refusal(putback.FullReason)
+	}
+	return nil
+}
+
+// A levelTest finds out whether the cluster's feature level is too low for put-backs.
+// A client that has hung up then gets its elements, in case it still reads.
+type levelTest struct {
+	hasFailed, hasPassed atomic.Bool
+	askedAt              atomic.Int64 // in Unix seconds
+}
+
+var levelQuestion = resp.AppendCommand(nil, "ONCE", "level", "TICK", "0", putback.Word, "PING")
+
+// renew is for each pop.
+func (t *levelTest) renew(u *upstream) {
+	if t.hasPassed.Load() {
 		return
 	}
-	if !c.isProbing && c.departure.IsSuspected(c.lender) {
-		c.isProbing = true
-		c.pending++
-		c.out.Add(header, reply[:1])
-		c.out.Hold()
-		header, reply = nil, reply[1:]
-		go c.probe()
+	if now := time.Now().Unix(); t.askedAt.Swap(now) != now {
+		go u.Send(u.all.life, new(client.Spelled(levelQuestion, true)), t)
 	}
-	delete(c.takings, t)
-	c.out.AddParcel(t.Claim, header, reply)
 }
 
-// probe runs without the lock. It lets the replies that are held go, unless their client has closed its socket.
-func (c *conn) probe() {
-	c.out.Drain()
-	hasGone := c.out.HasFailed() || poll.AwaitReset(c.lender)
-	if hasGone {
-		c.kill()
+// Handle implements client.Handler.
+func (t *levelTest) Handle(_ client.Reply, err error) {
+	if refusal, isReply := err.(client.ServerError); err == nil || isReply {
+		isTooLow := putback.IsUnknownCommand(string(refusal))
+		t.hasFailed.Store(isTooLow)
+		t.hasPassed.Store(!isTooLow)
 	}
-	c.visit(func() {
-		c.isProbing = false
-		c.departure.NoteReader()
-		c.pending--
-		c.out.Resume()
-	})
 }
 
-// awaitPutBacks is for an edge that is stopping.
-func (all *upstreams) awaitPutBacks() {
-	all.mu.Lock()
-	open := slices.Collect(maps.Keys(all.open))
-	all.mu.Unlock()
-	var finishing sync.WaitGroup
-	for _, u := range open {
-		finishing.Go(func() { u.FinishPutBacks(relay.Timeout) })
+// putBacks returns the queue of the login's user, which outlasts any one password.
+func (u *upstream) putBacks() *putback.Queue { return u.all.putBacks.Of(u.login.userName()) }
+
+func (l login) userName() string {
+	if l.user == "" && l.password != "" {
+		return access.DefaultUser
 	}
-	finishing.Wait()
+	return l.user
+}
+
+func (all *upstreams) newPutBacks(user string) *putback.Queue {
+	return putback.NewQueue(usersLog{all, user}, all.options.Log.With("user", user))
+}
+
+// A usersLog is a putback.Log by way of any client that is logged in as one user.
+type usersLog struct {
+	all  *upstreams
+	user string
+}
+
+// now returns nil while there is none.
+func (l usersLog) now() putback.Log {
+	l.all.mu.Lock()
+	defer l.all.mu.Unlock()
+	for u := range l.all.open {
+		if u.login.userName() == l.user && u.Connected() {
+			return u.PutBackLog()
+		}
+	}
+	return nil
+}
+
+func (l usersLog) Tick() once.Tick {
+	if log := l.now(); log != nil {
+		return log.Tick()
+	}
+	return 0
+}
+
+func (l usersLog) Pipeline(ctx context.Context, commands [][][]byte, heed func(reply []byte) bool) {
+	if log := l.now(); log != nil {
+		log.Pipeline(ctx, commands, heed)
+	}
+}
+
+func (l usersLog) Send(ctx context.Context, command [][]byte) []byte {
+	if log := l.now(); log != nil {
+		return log.Send(ctx, command)
+	}
+	return nil
+}
+
+// MayWrite leaves that to the nodes.
+func (usersLog) MayWrite([]byte) bool { return true }
+
+// putBacksUntil returns what ends the put-backs, once the connections have ended. It waits until stopPatience after ctx has ended.
+func (all *upstreams) putBacksUntil(ctx context.Context) (finish func()) {
+	patient, giveUp := context.WithCancel(context.Background())
+	go func() {
+		select {
+		case <-ctx.Done():
+			clock.Sleep(patient, stopPatience)
+			giveUp()
+		case <-patient.Done():
+		}
+	}()
+	return func() {
+		defer giveUp()
+		all.putBacks.Close(patient)
+	}
 }

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -39,6 +41,9 @@ func (c *conn) receive() {
 		default:
 			c.backlog.Clear()
 			err = c.lender.Lend(guest{c})
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.hasHungUp.Store(true)
 		}
 		if !c.serve(n) || err != nil {
 			return

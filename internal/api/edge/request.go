@@ -77,8 +77,8 @@ type request struct {
 	wasInDoubt bool        // the Go client has given up on a tagged write that may have run
 	logChanges uint64      // the count for the log that its attempt of a pop was sent to
 
-	undo   *putback.Pop // nil unless its elements may be put back
-	taking *taking      // nil unless it is such a pop, and has or may have taken elements
+	undo  *putback.Pop   // nil unless its elements may be put back
+	claim *putback.Claim // nil unless it is such a pop, and has or may have taken elements
 
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
@@ -128,11 +128,11 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	if command.Kind == relay.Read && command.Taggable && !r.isTime && c.edge.options.Cache != nil {
 		command.Cached = (*cachedRead)(r)
 	}
+	r.undo = w.undo
 	command.Wire, command.Number = c.spell(slices.Grow(r.relayed.Wire, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
 	if command.Kind == relay.Write {
 		c.notePop(r, w)
-		r.noteUndo(putback.Parse(w.args))
 	}
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
 	return r
@@ -387,8 +387,8 @@ func (r *request) Reply() {
 		c.noteReply()
 	}
 	switch {
-	case r.taking != nil:
-		c.sendElements(r.taking, r.header, r.reply)
+	case r.claim != nil:
+		c.sendElements(r)
 	case r.writes, len(r.reply) <= slowreader.Small:
 		c.out.Add(r.header, r.reply)
 	case c.reprieve.Shortens(c.lender):

@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 )
 
 // A route is how the edge carries a command.
@@ -69,8 +70,9 @@ type words struct {
 	args [][]byte // without either prefix
 
 	route     route
-	hasMissed bool  // in the cache
-	err       error // why it is rejected; args is then whatever could be read, and may be empty
+	undo      *putback.Pop // nil unless it is a pop whose elements may be put back
+	hasMissed bool         // in the cache
+	err       error        // why it is rejected; args is then whatever could be read, and may be empty
 }
 
 // split takes a command, or the start of one that could not be parsed.

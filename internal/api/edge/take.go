@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
@@ -34,6 +35,10 @@ func (c *conn) take(w *words) {
 		c.ending = true
 	} else if c.upstream == nil && !w.isForStrangers() {
 		w.err = cmp.Or(c.connect(), w.err)
+	}
+	if w.route == write && w.err == nil && c.upstream != nil && (w.tag != nil || !c.multi.IsOpen()) {
+		w.noteUndo(putback.Parse(w.args))
+		w.err = c.checkRoomToPop(w)
 	}
 	switch {
 	case (c.listening != nil || w.route == ownCommand) && c.heed(w):

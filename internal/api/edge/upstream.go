@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
@@ -59,6 +60,7 @@ type upstream struct {
 	*client.Client
 	login  login
 	sender *once.Sender // numbers its applications' writes
+	all    *upstreams
 
 	connected chan struct{} // closed once Client or err is set
 	err       error
@@ -91,6 +93,9 @@ type upstreams struct {
 
 	needNoPassword atomic.Bool // as the nodes last said
 
+	putBacks  putback.Queues[string] // by user
+	levelTest levelTest
+
 	mu      sync.Mutex
 	byLogin map[login]*upstream
 	region  string
@@ -102,6 +107,7 @@ type upstreams struct {
 func newUpstreams(o *Options) *upstreams {
 	all := &upstreams{options: o, byLogin: map[login]*upstream{}, open: map[*upstream]struct{}{}, region: o.Region}
 	all.life, all.close = context.WithCancel(context.Background())
+	all.putBacks.New = all.newPutBacks
 	all.bond.OnRefusal = func(address string, reason error) {
 		go o.Log.Warn("not using a node", "address", address, "reason", reason)
 	}
@@ -238,7 +244,7 @@ func (all *upstreams) join(l login) (_ *upstream, isNew bool) {
 	defer all.mu.Unlock()
 	u := all.byLogin[l]
 	if u == nil || u.isCutOff() {
-		u = &upstream{login: l, sender: once.NewSender(once.RandomName), connected: make(chan struct{})}
+		u = &upstream{all: all, login: l, sender: once.NewSender(once.RandomName), connected: make(chan struct{})}
 		u.revoked, u.revoke = context.WithCancel(context.Background())
 		all.byLogin[l] = u
 		isNew = true
@@ -382,7 +388,7 @@ func (all *upstreams) closeIfUnused(u *upstream) {
 	defer all.mu.Unlock()
 	switch _, isOpen := all.open[u]; {
 	case u.users > 0, !isOpen:
-	case all.byLogin[u.login] == u && all.isLast(u), !u.AwaitPutBacks(time.Now()):
+	case all.byLogin[u.login] == u && all.isLast(u), u.revoked.Err() == nil && !u.putBacks().IsIdle():
 		all.closeLater(u)
 	default:
 		all.forget(u)

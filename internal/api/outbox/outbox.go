@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -32,8 +31,6 @@ type Outbox struct {
 	socket io.Writer
 	fail   func()
 
-	hasFailed atomic.Bool
-
 	mu           sync.Mutex
 	written      sync.Cond
 	backlog      queue // comes before data
@@ -42,7 +39,6 @@ type Outbox struct {
 	writingSince time.Time // of the present chunk
 	behindSince  time.Time // of the present batch, or of the first since it has had a backlog
 	isUrged      bool      // see FlushUnlessUrged
-	held         []byte    // comes behind data, but must wait; nil unless Hold has been called
 
 	counted  int       // see recount
 	finished int       // bytes, ever, whose writing has ended
@@ -85,13 +81,13 @@ func (o *Outbox) AddParcel(p Parcel, parts ...[]byte) {
 	o.receipts = append(o.receipts, receipt{p, o.finished + o.size()})
 }
 
-// AbandonParcels gives up those that have not been delivered. It must come after Seal.
+// AbandonParcels gives up those that have not been delivered, newest first. It must come after Seal.
 func (o *Outbox) AbandonParcels() {
 	o.mu.Lock()
 	undelivered := o.receipts
 	o.receipts = nil
 	o.mu.Unlock()
-	for _, r := range undelivered {
+	for _, r := range slices.Backward(undelivered) {
 		r.Abandon()
 	}
 }
@@ -111,19 +107,15 @@ func (o *Outbox) noteWritten(from, taken int) {
 }
 
 func (o *Outbox) add(parts [][]byte) {
-	to := &o.data
-	if o.held != nil {
-		to = &o.held
-	}
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	if len(*to) == 0 && size > Allowance {
-		*to = spare.Get(size)
+	if len(o.data) == 0 && size > Allowance {
+		o.data = spare.Get(size)
 	}
 	for _, part := range parts {
-		*to = append(*to, part...)
+		o.data = append(o.data, part...)
 	}
 	o.recount()
 }
@@ -136,38 +128,16 @@ func (o *Outbox) recount() {
 	}
 }
 
-// Hold keeps what is added from now on from the socket, until Resume or DropHeld.
-func (o *Outbox) Hold() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.held = []byte{}
-}
-
-// Resume ends a Hold.
-func (o *Outbox) Resume() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.data, o.held = append(o.data, o.held...), nil
-}
-
-// DropHeld ends a Hold, and frees what it has kept.
-func (o *Outbox) DropHeld() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.held = nil
-	o.recount()
-}
-
 // AddRead is Add for a large reply to a read. If nothing waits, what the socket has room for goes there uncopied.
 func (o *Outbox) AddRead(header, reply []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if socket, ok := o.socket.(net.Conn); ok && len(reply) > Allowance && o.unsent()+o.inFlight+len(header) == 0 && o.held == nil {
+	if socket, ok := o.socket.(net.Conn); ok && len(reply) > Allowance && o.unsent()+o.inFlight+len(header) == 0 {
 		sent := poll.TryLongWrite(socket, reply)
 		o.finished += sent
 		reply = reply[sent:]
 	}
-	if o.unsent()+o.inFlight <= Allowance || o.held != nil {
+	if o.unsent()+o.inFlight <= Allowance {
 		o.add([][]byte{header, reply})
 		return
 	}
@@ -196,7 +166,7 @@ func (o *Outbox) Shorten(failure []byte) bool {
 // unsent is for a holder of the lock. It leaves out what is being written.
 func (o *Outbox) unsent() int { return o.backlog.Len() + len(o.data) }
 
-func (o *Outbox) size() int { return len(o.held) + o.unsent() + o.inFlight }
+func (o *Outbox) size() int { return o.unsent() + o.inFlight }
 
 // Size returns how many bytes are yet to be written.
 func (o *Outbox) Size() int {
@@ -351,7 +321,6 @@ func (o *Outbox) write() {
 		o.mu.Unlock()
 		n, err := o.socket.Write(chunk)
 		if err != nil {
-			o.hasFailed.Store(true)
 			o.fail()
 		}
 		o.mu.Lock()
@@ -394,9 +363,6 @@ func (o *Outbox) IsWritingFor(limit time.Duration) bool {
 	defer o.mu.Unlock()
 	return o.inFlight > 0 && time.Since(o.writingSince) > limit
 }
-
-// HasFailed reports whether a write to the socket has.
-func (o *Outbox) HasFailed() bool { return o.hasFailed.Load() }
 
 // Fail treats the socket as if a write to it had failed.
 func (o *Outbox) Fail() { o.fail() }

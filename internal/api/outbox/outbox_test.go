@@ -53,18 +53,15 @@ func TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte(t *testing.T) {
 	for room := first - 1; room < first+30; room++ {
 		socket := &fullSocket{room: room}
 		o := New(func(int) {}, socket, func() {})
-		parcels := map[string]*parcel{"<a>": {}, "<b>": {}, "<c>": {}, "<held>": {}, "<late>": {}}
+		parcels := map[string]*parcel{"<a>": {}, "<b>": {}, "<c>": {}, "<late>": {}}
 		o.Add(make([]byte, first))
 		for _, text := range []string{"<a>", "<b>", "<c>"} {
 			o.AddParcel(parcels[text], []byte(text))
 			o.AddRead([]byte("tag"), make([]byte, 1000))
 		}
 		o.Shorten([]byte("-NO"))
-		o.Hold()
-		o.AddParcel(parcels["<held>"], []byte("<held>"))
 		o.Drain()
 		o.Seal()
-		o.Resume()
 		o.AddParcel(parcels["<late>"], []byte("<late>"))
 		o.Drain()
 		o.AbandonParcels()

@@ -149,8 +149,8 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command == &kv.SetEvents {
 		return c.permitEverywhere(access.Administer, "config|set")
 	}
-	if command == &kv.Forfeit && (c.user.MaySome(access.Read) || c.user.MayWriteSome()) {
-		return nil // It concerns only the user's own tokens.
+	if (command == &kv.Forfeit || command == &kv.SettlePops) && (c.user.MaySome(access.Read) || c.user.MayWriteSome()) {
+		return nil // It concerns only the user's own tokens and pops.
 	}
 	if command.IsGroupChange() { // It changes no key, and a consumer should need no right to.
 		prefix, _ := kv.StreamPrefix(args[2])

@@ -74,9 +74,6 @@ func (c *conn) buildInTurn(turns *fair.Turns, fill func(*builder)) {
 
 // sendAtOnce returns the part of a reply that the kernel has no room for. Only that needs memory of its own.
 func (c *conn) sendAtOnce(reply []byte) (rest []byte) {
-	if c.probe != nil { // A probe holds earlier replies.
-		return reply
-	}
 	sent := poll.TryLongWrite(c.socket, reply)
 	c.counters.sent.Add(uint64(sent))
 	return reply[sent:]
@@ -91,7 +88,6 @@ func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
 }
 
 func (c *conn) deliver(p *parcel) {
-	c.endProbe()
 	c.beginWrite()
 	err := c.server.outgoing.deliver(p)
 	c.endWrite()

@@ -269,7 +269,7 @@ func (c *conn) take(r *request) (taken bool) {
 		r.err = c.server.options.Machine.CheckLevel(r.command, r.args)
 	}
 	if r.err == nil && r.putsBack {
-		r.err = c.server.options.Machine.CheckPutBack()
+		r.err = c.server.options.checkPutBack(r)
 	}
 	if c.screened {
 		c.screen(r)
@@ -455,7 +455,7 @@ func (c *conn) flush() {
 }
 
 func (c *conn) write() {
-	if c.holdsOutput() || c.dead {
+	if c.dead {
 		return
 	}
 	c.written += len(c.out)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/outcome"
@@ -15,7 +16,6 @@ import (
 // done is a machine.Done.
 func (p *pending) done(reply []byte, err error) {
 	p.reply, p.failure = reply, err
-	p.claim.Learn(reply)
 	p.End(p.outcome())
 	if wait := p.timeUntilLifetime(); wait > 0 && reply != nil {
 		time.AfterFunc(wait, func() { p.conn.mail.post(p) })
@@ -26,10 +26,9 @@ func (p *pending) done(reply []byte, err error) {
 
 // doneOnce is done for a command that the server may give up on before the backend does.
 func (p *pending) doneOnce(reply []byte, err error) {
+	p.noteAttempt(reply, err)
 	if p.ended.CompareAndSwap(false, true) {
 		p.done(reply, err)
-	} else {
-		p.claim.Learn(reply)
 	}
 }
 
@@ -88,7 +87,8 @@ func (c *conn) sendReply(p *pending) {
 	switch {
 	case p.err != nil:
 		c.fail(p.err)
-	case p.claim.IsHolding() && c.sendElements(p):
+	case p.failure == nil && p.claim.HasTaken() && !c.deliverElements(p):
+		c.fail(putback.ErrHungUp)
 	case p.isTime():
 		answerTime(c, nil)
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -25,7 +26,7 @@ type presence struct {
 	hasQuit bool // under mu: it has sent QUIT, and is owed the replies before that
 
 	departure poll.Departure // under mu
-	probe     *probe         // likewise; usually nil
+	strays    putback.Strays // likewise
 
 	stalledSince atomic.Pointer[time.Time] // nil unless the receiver waits for room
 }

@@ -121,10 +121,7 @@ func (c *conn) guarded(p *pending) []byte {
 	if p.watches != nil && p.is(kv.Write) {
 		command = p.watches.Guard(command)
 	}
-	if command = c.inherited(p, command); p.nonce != nil {
-		command = c.server.options.Machine.NamePop(command, p.nonce)
-	}
-	return command
+	return c.inherited(p, command)
 }
 
 func (c *conn) inherited(p *pending, command []byte) []byte {

@@ -85,9 +85,9 @@ type pending struct {
 	steps       int            // of a transaction under ONCE
 	pop         *blockedPop    // nil unless it may take several attempts
 	awaited     [][]byte       // the keys of an AWAITKEYS
-	claim       *putback.Claim // nil unless it is a pop whose elements may be put back
+	undo        *putback.Pop   // nil unless it is a pop whose elements may be put back
+	claim       *putback.Claim // of such a pop's latest attempt
 	contestedAt time.Time      // see retryContested
-	nonce       []byte         // of such a pop
 	refusal     error          // why it must not be started, if known on arrival
 
 	flight   *notify.Flight // nil unless its keys are tracked
@@ -118,7 +118,6 @@ type pending struct {
 	awaitsVouching bool // see overdue.go
 	isFetchedAhead bool // see fetchAhead
 	isUnloaded     bool // its keys could not be fetched
-	isProbed       bool // a probe has its reply
 	hasBlocked     bool // it has waited for a later write
 }
 
@@ -213,7 +212,7 @@ func (c *conn) keep(r *request) *pending {
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking
-			c.claimPop(p, r)
+			p.noteUndo(r)
 		}
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
@@ -289,6 +288,9 @@ func (c *conn) encode(p *pending, r *request) {
 		p.date.skewPlace = len(d.Head) + bodySize
 		d.Head = m.WithUserName(c.forListeners(d.Head, r), p.owner, c.user)
 	}
+	if p.returns != nil {
+		d.Head, p.returns = kv.AsReturn(d.Head, p.returns), nil
+	}
 	p.metered, p.encoded = d.Meter(p.owner, bodySize)
 	p.size += len(p.encoded)
 }
@@ -304,9 +306,7 @@ func (p *pending) copyArgs(args [][]byte) {
 
 func (c *conn) discard(p *pending) {
 	c.endTrail(p)
-	if !p.isProbed {
-		p.claim.Abandon()
-	}
+	p.claim.Abandon()
 	if p.mayBlock {
 		c.blocking--
 	}
@@ -386,13 +386,13 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, nil)
 		return
 	}
-	command = c.server.options.redate(p, p.meter(command), c.now())
 	waited := c.waitOf(p)
 	if waited > limit-timeToRun {
 		p.done(nil, errWaitedTooLong)
 		return
 	}
 	c.noteWork(p)
+	command = c.server.options.redate(p, p.meter(c.claimPop(p, command)), c.now())
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
 	if p.backendsDone == nil {

@@ -3,13 +3,19 @@ package server
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	goclient "github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/machine"
@@ -176,18 +182,80 @@ func TestAPopOfTheGoClientThatEndsInDoubtLosesNothing(t *testing.T) {
 	})
 }
 
-func TestAClientThatHasOnlyStoppedSendingGetsItsElements(t *testing.T) {
+// Behind a proxy, a client that has gone looks just like this one.
+func TestAClientThatHasOnlyStoppedSendingCountsAsGone(t *testing.T) {
 	for _, way := range []string{"node", "edge"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				n, dials := startWithJobs(t)
 				c := dials[way]()
-				attempt := n.beginOutage(c, "LPOP jobs; PING; MULTI; RPOP jobs; LPOP none 1; EXEC")
+				attempt := n.beginOutage(c, "LPOP jobs; PING; MULTI; TIME; LPOP jobs; LPOP none 1; EXEC")
 				check(t, c.CloseWrite())
+				time.Sleep(10 * time.Millisecond)
 				go n.endOutage(attempt)
-				c.expect("a", "+PONG", "+OK", "+QUEUED", "+QUEUED", "[c *-1]", "EOF")
-				n.expectNoPutBack("[b]")
+				const hungUp = "-ERR the connection was closed..."
+				c.expect(hungUp, "+PONG", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", hungUp, "EOF")
+				time.Sleep(time.Second)
+				n.dial().send("LRANGE jobs 0 -1").expect("[a b c]")
+			})
+		})
+	}
+}
+
+// Python's asyncio sends TLS's last alert, and leaves the socket open.
+func TestAHangUpThatOnlyTLSShowsLosesNothing(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				n, _ := startWithJobs(t)
+				key, secret, err := ed25519.GenerateKey(nil)
+				check(t, err)
+				certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key, secret)
+				check(t, err)
+				own := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: secret}}}
+				port := bubble.Listen(t)
+				ctx, stop := context.WithCancel(t.Context())
+				var serving sync.WaitGroup
+				defer serving.Wait()
+				defer stop()
+				if way == "edge" {
+					e := edge.New(edge.Options{Nodes: []string{n.address}, Dial: bubble.Dialer(t), TLS: own})
+					serving.Go(func() { _ = e.Serve(ctx, port) })
+				} else {
+					go n.Serve(tls.NewListener(port, own)) //nolint:errcheck // It ends with the node.
+				}
+				socket := (&node{t: t, address: port.Addr().String()}).dial()
+				defer socket.Close()
+				secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has just made the key.
+				n.manual.Store(true)
+				_, err = secured.Write(packet("LPOP jobs"))
+				check(t, err)
+				attempt := n.nextCall()
+				check(t, secured.CloseWrite())
+				time.Sleep(10 * time.Millisecond)
+				go n.endOutage(attempt)
+				time.Sleep(10 * time.Second)
+				n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
+			})
+		})
+	}
+}
+
+func TestAClientThatHasHungUpGetsItsElementsIfNoneCanBePutBack(t *testing.T) {
+	for _, way := range []string{"node", "edge"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				n, dialEdge := startWithEdge(t)
+				n.raiseTo(levels.PutBack - 1).dial().send("RPUSH jobs a b").expect(":2")
+				c := map[string]func() *client{"node": n.dial, "edge": dialEdge}[way]()
+				attempt := n.beginOutage(c, "LPOP jobs")
+				check(t, c.CloseWrite())
+				time.Sleep(10 * time.Millisecond)
+				go n.endOutage(attempt)
+				c.expect("a", "EOF")
 			})
 		})
 	}

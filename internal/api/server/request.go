@@ -63,6 +63,8 @@ type request struct {
 	borrows bool             // it is a LEND or a SUBLEASE
 	account *lending.Account // of its user, if it may borrow
 
+	returns []byte // the list of putback.ReturnWord, if it came with that
+
 	putsBack  bool // it came with putback.Word
 	last      bool // the connection ends after it
 	heldMulti bool // its status has to wait for a hold
@@ -103,6 +105,10 @@ func (r *request) resolve() error {
 	}
 	if r.once && resp.Is(args[0], kv.Forfeit.Name) {
 		r.command = &kv.Forfeit
+		return r.command.Check(args)
+	}
+	if resp.Is(args[0], kv.SettlePops.Name) {
+		r.command = &kv.SettlePops
 		return r.command.Check(args)
 	}
 	if kv.IsConfigSet(args) {

@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/api/sliced"
 	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
@@ -227,6 +228,8 @@ type Server struct {
 
 	readTimes, writeTimes diagnosis.Histogram // of the commands that waited
 
+	putBacks putback.Queues[string] // by user
+
 	edges   edgeReports
 	waits   waits
 	slowLog *diagnosis.SlowLog
@@ -285,6 +288,7 @@ func New(o Options) *Server {
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.paging = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.builders.New = s.newBuilder
+	s.putBacks.New = s.newPutBacks
 	s.startNotifying()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
@@ -376,7 +380,15 @@ func (s *Server) retire(c *conn) {
 // Shutdown stops taking connections, lets each finish its pipeline, sends
 // the replies, and closes every connection. If ctx ends first, the remaining
 // replies are dropped. Either way no connection is left when it returns.
-func (s *Server) Shutdown(ctx context.Context) error {
+func (s *Server) Shutdown(ctx context.Context) error { return s.Retire(ctx, 0) }
+
+// Retire is Shutdown for a node whose log goes on. It then waits so long for the elements of undelivered pops to be put back.
+func (s *Server) Retire(ctx context.Context, patience time.Duration) error {
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		s.putBacks.Close(ctx)
+	}()
 	s.mu.Lock()
 	s.stop()
 	s.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
+	"github.com/perchdb/perch/internal/data/putback"
 )
 
 // Stats counts what a server has done since it started.
@@ -23,6 +24,12 @@ type Stats struct {
 	ReadTimes, WriteTimes diagnosis.Latencies
 
 	FailedLogins uint64
+
+	Pops putback.Counts // of this node's clients
+
+	// The pops that the log holds for any node, edge or Go client, and those that it has given up because nobody settled them.
+	PopsHeld    int64
+	PopsExpired uint64
 
 	Waits [diagnosis.Causes]diagnosis.Totals // of the read commands that waited
 
@@ -41,11 +48,12 @@ type Stats struct {
 
 // Stats adds up the connections' counters.
 func (s *Server) Stats() Stats {
-	edges := s.edges.read(time.Now())
+	edges, pops := s.edges.read(time.Now()), s.putBacks.Counts()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := s.closed
-	stats.Edges = edges
+	stats.Edges, stats.Pops = edges, pops
+	stats.PopsHeld, stats.PopsExpired = s.options.Machine.HeldPops()
 	stats.Accepted = uint64(s.accepted)
 	stats.SlowCommands = s.slowLog.Count()
 	for cause := range s.waits {

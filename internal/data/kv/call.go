@@ -225,6 +225,7 @@ func (c *call) storeQuietly(i int, old, v value) {
 	}
 	record := c.op.machine.spare.recordOf(v.kind, v.deadline, v.payload)
 	c.noteRetyped(i, v.kind)
+	c.noteDeadline(key, old, v)
 	c.handled += len(record)
 	c.stores++
 	if c.staged == nil {

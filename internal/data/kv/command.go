@@ -331,6 +331,9 @@ func Resolve(args [][]byte) (*Command, error) {
 	if command == nil && resp.Is(args[0], forfeitName) {
 		command = &Forfeit
 	}
+	if command == nil && resp.Is(args[0], SettlePops.Name) {
+		command = &SettlePops
+	}
 	if command == nil {
 		return nil, UnknownCommand(args)
 	}

@@ -257,18 +257,19 @@ func (d *differential) submit(command []byte) (reply []byte) {
 		d.submit(Close(d.millis + 5))
 	}
 	if len(d.pushes) > 0 && d.chance(3) {
-		push, _ := Encode(slices.Concat(words(fmt.Sprint("ONCE ", d.pushes[0].Token, " TICK ", d.Tick())), d.pushes[0].Args), 0, d.now())
+		push, _ := Encode(slices.Concat(words(fmt.Sprint("ONCE return", d.commands, " TICK ", d.Tick())), d.pushes[0].Args), 0, d.now())
+		push = AsReturn(push, putback.List(nil, &d.pushes[0]))
 		if d.pushes = d.pushes[1:]; d.submit(Owner(0).Meter(push))[0] == ':' {
 			d.putBack++
 		}
 	}
 	if o := opOf(d.parse(command)); o != nil && len(o.token) == 0 && isMetered(command) {
 		if pop, isPop := o.command.AsPop(o.args); isPop {
-			nonce := binary.BigEndian.AppendUint64(nil, uint64(d.commands))
-			command = slices.Concat(command[:meterSize], d.NamePop(command[meterSize:], nonce))
+			id, nonce := putback.ID{Holder: "node", Number: uint64(d.commands)}, binary.BigEndian.AppendUint64(nil, uint64(d.commands))
+			command = slices.Concat(command[:meterSize], d.NamePop(command[meterSize:], id, nonce))
 			defer func() {
 				if pop.Took(reply) {
-					d.pushes = append(d.pushes, pop.Pushes(nonce, reply)...)
+					d.pushes = append(d.pushes, pop.Pushes(id, nonce, reply)...)
 				}
 			}()
 		}

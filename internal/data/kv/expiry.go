@@ -270,8 +270,11 @@ func expire(form *timeForm) func(*call) error {
 		allowed := old.exists() && options.allow(old.deadline, deadline)
 		if allowed {
 			c.storeUntil(old, old, deadline, eventExpire)
-		} else if !old.exists() && deadline <= c.op.now() {
-			c.noteCleared(0)
+		} else if !old.exists() {
+			c.noteAbsentDeadline(options, deadline, false)
+			if deadline <= c.op.now() {
+				c.noteClearedHash(0)
+			}
 		}
 		return c.replyBool(allowed)
 	}
@@ -282,6 +285,8 @@ func persist(c *call) error {
 	if old.deadline != 0 {
 		c.store(0, old, value{kind: old.kind, payload: old.payload})
 		c.raise(0, eventPersist)
+	} else if !old.exists() {
+		c.noteAbsentDeadline(expireOptions{}, 0, true)
 	}
 	return c.replyBool(old.deadline != 0)
 }

@@ -102,6 +102,7 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 		c.setOwner(source.summary().generation, source.kind, c.keys[1])
 	}
 	c.noteCleared(1)
+	c.noteRenamed()
 	c.noteMoved(source)
 	c.store(1, target, source)
 	c.remove(0, source)

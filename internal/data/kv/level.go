@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -20,7 +21,8 @@ const recordLevel byte = 'V'
 // commandLevels gives the feature level that has added a command. Any other command is of level 0.
 var commandLevels = map[string]wire.Level{
 	execFencedName: version.Mended, forfeitName: version.Revised, xgroupName: version.Effects, "XINFO": version.Effects,
-	fenceWatchName: version.FenceWatches,
+	fenceWatchName:        version.FenceWatches,
+	putback.SettleCommand: version.HeldPops,
 }
 
 // Level returns the feature level of the next command to run. Any goroutine may call it.

@@ -46,7 +46,8 @@ const (
 	recordFlushed   byte = 'f'
 	recordWatchEnds byte = 'e' // by slot
 
-	_ = window.Record // 'W'
+	_ = window.Record  // 'W'
+	_ = putback.Record // 'Q'
 
 	recordClock       byte = 'y' // see logClock
 	recordScript      byte = 'x' // by SHA: see scriptCache
@@ -130,6 +131,7 @@ type Machine struct {
 
 	watchTable *watchTable
 	pops       putback.History
+	escrow     putback.Escrow
 	fences     fences
 	suspended  suspensions
 	scripts    scripts
@@ -236,6 +238,7 @@ func (m *Machine) Reload() {
 	m.watches = loadWatches(m.state, m.horizon)
 	m.watchTable = loadWatchTable(m.state, &m.families)
 	m.pops = loadPops(m.state)
+	m.loadEscrow()
 	m.fences = loadFences(m.state)
 	m.fenceWatches = loadFenceWatches(m.state)
 	m.suspended = loadSuspensions(m.state)
@@ -305,6 +308,8 @@ func (p *parser) parse(command []byte) staged {
 		return p.parseKin(command)
 	case form == formNamedPop && size > numberSize:
 		return p.parseNamedPop(command)
+	case form == formHeldPop, form == formReturn:
+		return p.parseForEscrow(command)
 	case form == formLose && size == numberSize:
 		return &loseOp{machine: m, id: numberOf(command)}
 	case form == formInputs:

@@ -241,6 +241,8 @@ func (o *op) Run(wantReply bool) []byte {
 	}
 	var reply []byte
 	switch {
+	case o.command == &Forfeit && o.once():
+		reply = o.answerQuestion(wantReply)
 	case o.once():
 		reply = o.callOnce()
 	case wantReply || o.runsEverywhere():
@@ -265,6 +267,9 @@ func (o *op) Work() int {
 	if o.opScripts != nil {
 		work += o.compiling
 	}
+	if o.escrow != nil {
+		work += o.escrowWork()
+	}
 	if o.heir != nil {
 		work += o.heir.work
 	}
@@ -286,6 +291,12 @@ func (o *op) call() []byte {
 	if o.namesDoubtfulKey() {
 		o.refuseInDoubt()
 		return replyDeferred
+	}
+	if o.escrow != nil || o.retry.form == formOnceSession {
+		if refusal := o.escrowRefusal(); refusal != nil {
+			o.entry = nil
+			return refusal
+		}
 	}
 	c := &o.desk.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
@@ -372,7 +383,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
 	changes = append(changes, o.others...)
-	o.settlePops()
+	changes = o.settlePops(changes)
 	if o.heir != nil {
 		changes = o.countStray(changes)
 	}

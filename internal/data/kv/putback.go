@@ -12,7 +12,8 @@ import (
 	"github.com/perchdb/perch/internal/protocol/version"
 )
 
-// This file keeps the putback.History, and judges by it the pushes that undo a pop.
+// This file keeps the putback.History, and judges by it the pushes that undo a pop. From version.HeldPops on,
+// that has only the pops without a holder's name, such as those of 0.11's edges. escrow.go has the others.
 
 // recordPops is numbered by the last command of a slot, and has that slot's events.
 const recordPops byte = 'q'
@@ -20,12 +21,15 @@ const recordPops byte = 'q'
 // workPerEvent is for each that a push has had to look at. It is billed, but no allowance need cover it.
 const workPerEvent = 4
 
-// popNotes is what an op has to do with the history.
+// popNotes is what an op has to do with the history and the escrow.
 type popNotes struct {
 	nonce     []byte // see NamePop
 	hasPopped bool
 	reply     []byte   // valid until the next op runs
 	cleared   []uint64 // the hashes of those keys that the history follows
+
+	escrow           *escrowNotes // usually nil
+	hasRenamedSource bool         // see follows
 
 	restoredDeadline int64 // for a key that a push creates
 }
@@ -38,13 +42,16 @@ func (m *Machine) CheckPutBack() error {
 	return nil
 }
 
-// NamePop gives a pop without a token a putback.NewNonce, which takes the token's place in its receipt. It comes just before Meter.
-// Any goroutine may call it.
+// NamePop gives a pop without a token its ID. It comes just before Meter. Any goroutine may call it.
+// Below version.HeldPops it gets the nonce instead, which takes the token's place in its receipt:
 //
 //	formNamedPop | nonce:64 | the command
-func (m *Machine) NamePop(command, nonce []byte) []byte {
+func (m *Machine) NamePop(command []byte, id putback.ID, nonce []byte) []byte {
 	if m.Level() < version.PutBack {
 		return command
+	}
+	if m.Level() >= version.HeldPops {
+		return heldPop(command, id)
 	}
 	return slices.Concat([]byte{formNamedPop}, nonce, command)
 }
@@ -75,7 +82,7 @@ func (c *Command) AsPop(args [][]byte) (_ putback.Pop, isPop bool) {
 // judgePutBack reports whether the op may run, as any may that undoes no pop.
 func (o *op) judgePutBack() (mayRun bool, work int) {
 	receipt, isPush := putback.ReceiptIn(o.token)
-	if !isPush || len(o.hashes) != 1 || o.machine.Level() < version.PutBack {
+	if !isPush || !o.isJudged() {
 		return true, 0
 	}
 	verdict := o.machine.pops.Judge(o.hashes[0], receipt, max(o.clock, o.guessedTime()))
@@ -83,8 +90,25 @@ func (o *op) judgePutBack() (mayRun bool, work int) {
 	return verdict.MayRun, workPerEvent * verdict.Steps
 }
 
+// isJudged is for an op whose token has a receipt.
+func (o *op) isJudged() bool { return len(o.hashes) == 1 && o.machine.Level() >= version.PutBack }
+
+// undoesPops reports whether the op is a return, or stands in for one.
+func (o *op) undoesPops() bool {
+	_, isPush := putback.ReceiptIn(o.token)
+	return o.isReturn() || isPush && o.isJudged() && o.machine.Level() < version.HeldPops
+}
+
 // noteCleared is for a key that a command deletes or replaces as a whole, even if it does not exist: a pop may have emptied it.
 func (c *call) noteCleared(i int) {
+	if c.op.follows(c.keys[i]) {
+		c.op.noteKeyEvent(keyEvent{kind: keyCleared, key: c.keys[i]})
+	}
+	c.noteClearedHash(i)
+}
+
+// noteClearedHash tells only the history.
+func (c *call) noteClearedHash(i int) {
 	if c.op.machine.pops.Follows(c.hashes[i]) {
 		c.op.cleared = append(c.op.cleared, c.hashes[i])
 	}
@@ -118,9 +142,12 @@ func (c *call) noteRemovedAll(by measure) {
 }
 
 // settlePops is for an op that has run. One without an entry or a change has been undone.
-func (o *op) settlePops() {
-	m := o.machine
-	if o.hasPopped && len(o.changes) > 0 && m.Level() >= version.PutBack {
+func (o *op) settlePops(changes []machine.Mutation) []machine.Mutation {
+	m, isHeld := o.machine, false
+	if o.escrow != nil || o.hasPopped {
+		changes, isHeld = o.settleEscrow(changes)
+	}
+	if o.hasPopped && !isHeld && len(o.changes) > 0 && m.Level() >= version.PutBack {
 		pop, _ := o.command.AsPop(o.args)
 		name := o.token
 		if len(name) == 0 {
@@ -140,6 +167,7 @@ func (o *op) settlePops() {
 			m.pops.Cleared(hash)
 		}
 	}
+	return changes
 }
 
 // flushPops appends what a FLUSHALL must save.
@@ -148,11 +176,15 @@ func (m *Machine) flushPops(changes []machine.Mutation) []machine.Mutation {
 	if m.Level() < version.PutBack {
 		return changes
 	}
+	if m.escrow.Clear(); m.Level() >= version.HeldPops {
+		changes = append(changes, dropAllRecords(putback.Record))
+	}
 	return append(changes, dropAllRecords(recordPops))
 }
 
 // savePops ends a slot.
 func (m *Machine) savePops(changes []machine.Mutation) []machine.Mutation {
+	m.shedEscrow()
 	number := uint64(m.batch.current())
 	if record := m.pops.TakeRecord(number); len(record) > 0 {
 		changes = append(changes, m.record(recordPops, number, record))
@@ -170,6 +202,3 @@ func loadPops(state machine.Scanner) (history putback.History) {
 	})
 	return history
 }
-
-// LeavesTokenUnused reports whether the log has turned a push away for want of room, so that it may run if it is sent again.
-func LeavesTokenUnused(reply []byte) bool { return bytes.Equal(reply, replyTokensFull) }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,11 +35,12 @@ func (n *queueNode) runWords(args [][]byte) string {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	reply, _ := n.applySlot(Owner(0).MeterInFull(n.NamePop(command, n.nonce())))
+	if n.Level() < version.HeldPops {
+		command = n.NamePop(command, putback.ID{}, putback.NewNonce())
+	}
+	reply, _ := n.applySlot(Owner(0).MeterInFull(command))
 	return reply
 }
-
-func (n *queueNode) nonce() []byte { return binary.BigEndian.AppendUint64(nil, uint64(n.slot)) }
 
 // run takes commands that are separated by "; ", and returns the last reply.
 func (n *queueNode) run(lines string) (reply string) {
@@ -57,8 +57,8 @@ func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 	pop, _ := resolved.AsPop(args)
 	command, _ := Encode(words(line), 0, n.time())
 	if token == nil {
-		token = n.nonce()
-		command = n.NamePop(command, token)
+		token = putback.NewNonce()
+		command = n.NamePop(command, putback.ID{}, token)
 	}
 	n.slot++
 	result, changes := n.Parse(Owner(0).MeterInFull(command)).Apply(n.slot, true, nil)
@@ -70,10 +70,10 @@ func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 	if !pop.Took(reply) {
 		n.t.Fatalf("%s got %q", line, reply)
 	}
-	pushes := pop.Pushes(token, reply)
+	pushes := pop.Pushes(putback.ID{}, token, reply)
 	return func() {
 		for _, push := range pushes {
-			n.runWords(slices.Concat(words(fmt.Sprint("ONCE ", push.Token, " TICK ", n.Tick())), push.Args))
+			n.runWords(slices.Concat(words(fmt.Sprint("ONCE ", string(push.Token()), " TICK ", n.Tick())), push.Args))
 		}
 	}
 }
@@ -219,20 +219,30 @@ func TestNoPopIsRecordedBelowItsFeatureLevel(t *testing.T) {
 	}
 }
 
-// BenchmarkPop shows what the history costs. Each round is a push and a pop, in a slot each.
+// BenchmarkPop shows what the history and the escrow cost. Each round is a push and a pop, in a slot each. One in a thousand also settles the pops.
 func BenchmarkPop(b *testing.B) {
-	for _, level := range []wire.Level{version.PutBack - 1, version.PutBack} {
+	for _, level := range []wire.Level{version.PutBack - 1, version.PutBack, version.HeldPops} {
 		b.Run(fmt.Sprint("level ", level), func(b *testing.B) {
+			const perSettlement = 1000
 			n := newNode(b)
 			n.apply(n.LevelCommand(level))
-			commands := [][]byte{encode(b, "RPUSH jobs "+strings.Repeat("j", 64)), n.NamePop(encode(b, "LPOP jobs"), putback.NewNonce())}
+			var commands [][]byte
+			for i := range uint64(perSettlement) {
+				pop := n.NamePop(encode(b, "LPOP jobs"), putback.ID{Holder: "ABCDEFGHIJKLMNOPQR", Number: i + 1}, putback.NewNonce())
+				commands = append(commands, encode(b, "RPUSH jobs "+strings.Repeat("j", 64)), pop)
+			}
+			settlement := encode(b, putback.SettleCommand+" ABCDEFGHIJKLMNOPQR "+strings.Repeat("\x01", perSettlement))
 			var changes []machine.Mutation
+			run := func(command []byte) {
+				op := n.order(command)
+				op.Run(false)
+				changes = n.endBatch(op.Settle(changes[:0]))
+			}
 			b.ReportAllocs()
-			for b.Loop() {
-				for _, command := range commands {
-					op := n.order(command)
-					op.Run(false)
-					changes = n.endBatch(op.Settle(changes[:0]))
+			for i := 0; b.Loop(); i = (i + 1) % perSettlement {
+				run(commands[2*i])
+				if run(commands[2*i+1]); i == perSettlement-1 && level >= version.HeldPops {
+					run(settlement)
 				}
 			}
 		})

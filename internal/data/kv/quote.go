@@ -211,6 +211,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	o := q.op
 	e := estimator{quote: q, depth: depth, Estimate: machine.Estimate{Known: true, Connection: o.connection}}
 	e.Work = o.entryWork()
+	e.Work += o.escrowEstimate()
 	e.Keys = len(o.keys)
 	e.IsUndated = o.earlyDate() == 0 && !o.blind()
 	e.Refusal = o.originRefusal()
@@ -512,6 +513,8 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{fixed: workPerStore, perArgByte: workPerStoredByte, grows: byNothing}
 	case fenceWatchName:
 		t = tariff{perArgByte: workPerNameByte, grows: byNothing}
+	case SettlePops.Name:
+		t = tariff{perArgByte: workPerHeldPop, grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}
 	case "GET", "MGET", "STRLEN", "GETRANGE":

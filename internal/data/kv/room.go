@@ -3,6 +3,7 @@ package kv
 import (
 	"slices"
 
+	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/share"
 )
@@ -30,6 +31,9 @@ func (q *quote) NeedsRoom() machine.Room {
 	}
 	if q.canHide() {
 		return machine.Exhausted
+	}
+	if q.op.undoesPops() { // It goes wherever they do, since it restores only what they have freed.
+		return machine.Low
 	}
 	room := q.op.command.needsRoom()
 	(&estimator{quote: q}).foreseeOverdueKeys()
@@ -82,7 +86,7 @@ func (c *Command) needsRoom() machine.Room {
 		return machine.Exhausted
 	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC", execFencedName, fenceWatchName,
 		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
-		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM", forfeitName, xgroupName:
+		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM", forfeitName, putback.SettleCommand, xgroupName:
 		return machine.Low
 	}
 	return machine.Ample

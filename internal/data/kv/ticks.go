@@ -25,7 +25,8 @@ const firstTokenMemory = 16 << 20
 // The number of users is left out if it is zero, here and in the log.
 type ticks struct {
 	now    once.Tick
-	memory int64 // for tokens, as the latest states it
+	memory int64  // for tokens, as the latest states it
+	users  uint32 // likewise
 
 	// slots has the slot of each tick from Rule.Oldest(now) on, but for tick zero.
 	slots []wire.Slot
@@ -52,6 +53,7 @@ func (m *Machine) loadTicks() dedup.Limits {
 	})
 	m.knownTick.Store(uint64(m.ticks.now))
 	m.ticks.memory = limits.Memory
+	m.ticks.users = limits.Users
 	return limits
 }
 
@@ -124,7 +126,7 @@ func (t *tick) Settle(changes []machine.Mutation) []machine.Mutation {
 	}
 	horizon := m.ticks.advance(t.slot, m.Once.Lifetime)
 	m.knownTick.Store(uint64(m.ticks.now))
-	m.ticks.memory = t.limits.Memory
+	m.ticks.memory, m.ticks.users = t.limits.Memory, t.limits.Users
 	oldest := m.Once.Oldest(m.ticks.now)
 	m.retries.Advance(m.ticks.now, oldest, t.limits)
 
@@ -133,6 +135,7 @@ func (t *tick) Settle(changes []machine.Mutation) []machine.Mutation {
 	if oldest > 1 {
 		changes = append(changes, m.record(recordTick, uint64(oldest-1), nil))
 	}
+	m.escrow.Expire(m.ticks.now, m.escrowLimits(), saverTo(&changes))
 	return m.forgetThrough(horizon, changes)
 }
 

@@ -26,7 +26,7 @@ var (
 
 // Queueable reports whether a command can be a step of a transaction.
 func (c *Command) Queueable() bool {
-	if c == &SetEvents || c == &Forfeit || c.IsGroupChange() {
+	if c == &SetEvents || c == &Forfeit || c == &SettlePops || c.IsGroupChange() {
 		return false
 	}
 	return (c.Kind == Read || c.Kind == Write) && c.Keys != everything && !c.UsesFence()

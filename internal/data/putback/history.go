@@ -36,6 +36,9 @@ type History struct {
 	events  []event        // oldest first
 	unsaved int            // at their end
 	pops    map[uint64]int // for each key, how many of the events are pops
+
+	forgotten int // events
+	index     index
 }
 
 // Follows reports whether the key has a pop that might be undone.
@@ -76,7 +79,7 @@ func (h *History) append(e event) {
 type Verdict struct {
 	MayRun   bool
 	Deadline int64 // for the key, if the push creates it; or zero
-	Steps    int   // how many events it took to find out
+	Steps    int   // how many events lie between the newest and the one that decides, with both; that sets the charge
 }
 
 // Judge lets a push run if the History has its pop, and the element would still be in its key without that pop.
@@ -84,19 +87,8 @@ func (h *History) Judge(key uint64, receipt Receipt, now int64) (v Verdict) {
 	if !h.Follows(key) {
 		return v
 	}
-	for _, e := range slices.Backward(h.events) {
-		switch v.Steps++; {
-		case e.key != key:
-		case e.kind == popped && e.value == uint64(receipt):
-			v.MayRun = true
-			return v
-		case e.kind == cleared, e.kind == emptied && int64(e.value) <= now:
-			return v
-		case e.kind == emptied && v.Deadline == 0:
-			v.Deadline = int64(e.value)
-		}
-	}
-	return v
+	h.index.catchUp(h.events, h.forgotten)
+	return h.index.judge(key, receipt, now, h.forgotten)
 }
 
 // TakeRecord returns the new events, to be saved under a number that is above all earlier ones. It is empty if there are none.
@@ -137,7 +129,9 @@ func (h *History) Forget(horizon uint64) (through uint64) {
 		}
 		through = e.record
 		h.events = h.events[1:]
+		h.forgotten++
 	}
+	h.index.forget(h.forgotten)
 	if through != 0 && len(h.events) == 0 {
 		*h = History{}
 	}

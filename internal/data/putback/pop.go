@@ -1,48 +1,40 @@
 // Package putback returns to their key the elements that a pop took for a client who never got them.
 //
 // A pop that is in the log cannot be called back, and an outage may delay it until its client has been told UNKNOWN
-// or has hung up. Whoever holds the only copy of its reply, be that a node, an edge or the Go client, then logs a push:
+// or has hung up. So each pop has a holder, which is a node, an edge or the Go client, and a name from that.
+// The log keeps its reply under that name, in an [Escrow], until the holder says what has become of it:
 //
-//	ONCE putback:receipt:nonce TICK t PUTBACK LPUSH key element…
+//	ONCE held~holder TICK t SEQ n FLOOR 0 FORFEIT            what did it take? If it has not run, it never does.
+//	ONCE putback:nonce TICK t RETURN list LPUSH key e…       these pops' elements go back
+//	SETTLEPOPS holder numbers                                these pops are over
 //
 // No element comes twice, because of three rules:
 //
 //   - A reply is either passed on or put back, and never both: see [Claim].
 //   - A pop under an application's own token is left alone, since a repeat could fetch its reply.
-//   - The push runs once, and only in a log that has its pop: see [History].
+//   - Each part of a pop is returned once, and only in a log that has the pop.
 //
-// The word PUTBACK only makes a node refuse the push while the cluster's feature level lacks that History.
+// Feature level 4 has a [History] in place of the Escrow. That has only a receipt of each pop, for two minutes, and each pop needs a push of its own:
+//
+//	ONCE putback:receipt:nonce TICK t PUTBACK LPUSH key e…
 //
 // A transaction of pops and reads is undone too. GETDEL, GETSET, scripts and other transactions are not. Others may have
 // acted on their effect, and unlike an element that rejoins its queue, a value that came back would be a wrong answer.
+//
+//	pop.go      what a pop has taken
+//	push.go     the names of pops, and the pushes that undo them; returns.go joins many of those
+//	claim.go    the fate of one pop, at its holder
+//	queue.go    all that a holder owes; round.go pays it, and settle.go tells the log
+//	escrow.go   the log's side, and records.go how it is saved
+//	history.go  the same at feature level 4, and index.go how it is searched
 package putback
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
-	"strconv"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/internal/api/resp"
-	"github.com/perchdb/perch/internal/protocol/once"
-)
-
-// Word comes between a push's ONCE prefix and its name.
-const Word = "PUTBACK"
-
-const (
-	tokenPrefix   = "putback:"
-	receiptDigits = 16
-
-	// A push has at most so many elements, and ends with the first that brings it to so many bytes.
-	// A reply can be four times as large as a command.
-	maxElements = 10_000
-	maxBytes    = 1 << 20
 )
 
 // A Pop is what it takes to undo a pop, or a transaction of pops and reads. It owns its bytes. The zero value undoes nothing.
@@ -54,6 +46,8 @@ type Pop struct {
 type step struct {
 	push string // LPUSH, RPUSH, ZADD or SADD; empty for a read
 	key  []byte // nil if the reply begins with it
+
+	isLocal bool // a node answers it without the log
 }
 
 // pops has the commands that can be undone. An empty push goes by the command's LEFT or RIGHT.
@@ -87,7 +81,7 @@ func parseStep(args [][]byte) step {
 		switch row := &pops[i]; {
 		case len(args) < 2 || !resp.Is(args[0], row.name):
 		case row.hasOneKey:
-			return step{row.push, append([]byte{}, args[1]...)}
+			return step{push: row.push, key: append([]byte{}, args[1]...)}
 		case row.push == "":
 			return step{push: pushAtNamedEnd(args)}
 		default:
@@ -118,8 +112,23 @@ func (t *Transaction) Add(args [][]byte, onlyReads bool) {
 	t.hasPop = t.hasPop || added.push != ""
 }
 
+// AddLocal takes a step that a node answers itself, such as PING.
+func (t *Transaction) AddLocal() {
+	if !t.isIrrevocable {
+		t.steps = append(t.steps, step{isLocal: true})
+	}
+}
+
 // Pop is like Parse.
 func (t *Transaction) Pop() (_ Pop, isPop bool) { return Pop{steps: t.steps}, t.hasPop }
+
+// asLogged returns the pop for the reply that the log keeps. That lacks the local steps.
+func (p Pop) asLogged() Pop {
+	if p.steps != nil {
+		p.steps = slices.DeleteFunc(slices.Clone(p.steps), func(s step) bool { return s.isLocal })
+	}
+	return p
+}
 
 // pushAtNamedEnd reads "… LEFT|RIGHT [COUNT n]" from behind, since a key may have any name.
 func pushAtNamedEnd(args [][]byte) string {
@@ -155,7 +164,7 @@ func (p Pop) takings(reply []byte) iter.Seq2[step, []byte] {
 			visit(p.lone, reply)
 			return
 		}
-		if count, rest := resp.CutArray(reply); count == len(p.steps) {
+		if count, rest := resp.CutArray(reply); count >= len(p.steps) { // The log may add the time.
 			for _, s := range p.steps {
 				if reply, rest = resp.CutReply(rest); !visit(s, reply) {
 					return
@@ -183,85 +192,4 @@ func cutText(reply []byte) (text, rest []byte, found bool) {
 		break
 	}
 	return nil, nil, false
-}
-
-// A Receipt names one run of a pop. It is part of the log's format.
-type Receipt uint64
-
-// NewNonce returns what names a pop that has no token.
-func NewNonce() []byte { return binary.BigEndian.AppendUint64(nil, rand.Uint64()) }
-
-// Receipts visits the key and the receipt of each pop that has taken elements. The token is as the stream has it, or else the pop's nonce.
-func (p Pop) Receipts(token, reply []byte) iter.Seq2[[]byte, Receipt] {
-	return func(yield func([]byte, Receipt) bool) {
-		for s, elements := range p.takings(reply) {
-			if !yield(s.key, receiptOf(token, elements)) {
-				return
-			}
-		}
-	}
-}
-
-func receiptOf(token, elements []byte) Receipt {
-	first, _, _ := cutText(elements)
-	return Receipt(xxh3.HashSeed(first, xxh3.Hash(token)))
-}
-
-// ReceiptIn returns the receipt that a push's token carries.
-func ReceiptIn(token []byte) (_ Receipt, isPush bool) {
-	digits, isPush := bytes.CutPrefix(token, []byte(tokenPrefix))
-	if !isPush || len(digits) <= receiptDigits || digits[receiptDigits] != ':' {
-		return 0, false
-	}
-	receipt, err := strconv.ParseUint(string(digits[:receiptDigits]), 16, 64)
-	return Receipt(receipt), err == nil
-}
-
-// A Push returns some of a pop's elements. It may be sent any number of times under its token, with one tick.
-type Push struct {
-	Token string
-	Args  [][]byte // they point into the reply
-}
-
-// Pushes takes the same as Receipts. If they run in order, a list's elements regain theirs.
-// Steps that follow each other at the same end of a key share their pushes.
-func (p Pop) Pushes(token, reply []byte) (pushes []Push) {
-	type element struct {
-		step
-		receipt Receipt
-		words   [][]byte
-	}
-	var all []element
-	for s, rest := range p.takings(reply) {
-		receipt := receiptOf(token, rest)
-		for name, rest, found := cutText(rest); found; name, rest, found = cutText(rest) {
-			words := [][]byte{name}
-			if s.push == "ZADD" {
-				var score []byte
-				score, rest, _ = cutText(rest)
-				words = [][]byte{score, name}
-			}
-			all = append(all, element{s, receipt, words})
-		}
-	}
-	var last step
-	var count, size int
-	for _, e := range slices.Backward(all) {
-		if e.push != last.push || !bytes.Equal(e.key, last.key) || count == maxElements || size >= maxBytes {
-			pushes = append(pushes, newPush(e.step, e.receipt))
-			last, count, size = e.step, 0, 0
-		}
-		push := &pushes[len(pushes)-1]
-		push.Args = append(push.Args, e.words...)
-		count, size = count+1, size+len(e.words[len(e.words)-1])
-	}
-	return pushes
-}
-
-func newPush(s step, receipt Receipt) Push {
-	args := [][]byte{[]byte(s.push), s.key}
-	if s.push == "ZADD" {
-		args = append(args, []byte("NX")) // A member that has been added since keeps its new score.
-	}
-	return Push{fmt.Sprintf("%s%0*x:%s", tokenPrefix, receiptDigits, receipt, once.RandomName()), args}
 }

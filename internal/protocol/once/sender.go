@@ -122,8 +122,13 @@ func (n Number) Abandon() {
 
 // AppendPrefix appends the words that go before the command, as bulk strings of the Redis protocol.
 func (n Number) AppendPrefix(dst []byte, tick Tick) []byte {
+	return n.AppendPrefixAs(dst, n.session.name, tick)
+}
+
+// AppendPrefixAs gives the session another name. To the nodes that is a session apart, with some of the numbers.
+func (n Number) AppendPrefixAs(dst []byte, name string, tick Tick) []byte {
 	dst = append(dst, "$4\r\nONCE\r\n"...)
-	dst = appendWord(dst, n.session.name)
+	dst = appendWord(dst, name)
 	dst = appendNumber(append(dst, "$4\r\nTICK\r\n"...), uint64(tick))
 	dst = appendNumber(append(dst, "$3\r\nSEQ\r\n"...), n.Seq)
 	return appendNumber(append(dst, "$5\r\nFLOOR\r\n"...), n.Floor)

@@ -104,6 +104,9 @@ const BoundedListings = Repaired
 // FenceWatches lets an undo write only while no other write has named what it changes, and has exports say of which history they are.
 const FenceWatches = Repaired
 
+// HeldPops keeps the reply of each pop in the log's state, until its holder has delivered it or put it back: see putback.Escrow.
+const HeldPops = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 

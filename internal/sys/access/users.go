@@ -131,6 +131,9 @@ func (a account) become(u *User) account {
 
 func (all *Users) accounts() map[string]account { return *all.byName.Load() }
 
+// Named returns a user as it is now, or nil.
+func (all *Users) Named(name string) *User { return all.accounts()[name].user }
+
 // Count returns how many users there are.
 func (all *Users) Count() int { return len(all.accounts()) }
 

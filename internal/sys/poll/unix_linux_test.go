@@ -28,7 +28,7 @@ func listenAtAPath(t *testing.T) (_ Listener, dial func() *net.UnixConn) {
 	}
 }
 
-// An element that was popped for a client which has gone must be put back, and one for netcat must not.
+// An element that was popped for a client which has gone must be put back.
 func TestADepartureShowsAtAUnixSocket(t *testing.T) {
 	l, dial := listenAtAPath(t)
 	for _, hasGone := range []bool{false, true} {
@@ -37,14 +37,11 @@ func TestADepartureShowsAtAUnixSocket(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _ = client.CloseWrite(); hasGone {
-			_ = client.Close()
+		if hasGone {
+			_ = client.CloseWrite()
 		}
-		isSuspected := new(Departure).IsSuspected(LenderOf(socket))
-		_, _ = socket.Write([]byte("*")) // It fails if the client has gone.
-		_, _ = client.Read(make([]byte, 1))
-		if isReset := AwaitReset(LenderOf(socket)); !isSuspected || isReset != hasGone {
-			t.Errorf("gone: %t, suspected: %t, reset: %t", hasGone, isSuspected, isReset)
+		if seems := new(Departure).HasHappened(LenderOf(socket)); seems != hasGone {
+			t.Errorf("gone: %t, and seems so: %t", hasGone, seems)
 		}
 		_, _ = client.Close(), socket.Close()
 	}

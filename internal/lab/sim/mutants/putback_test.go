@@ -6,7 +6,14 @@ func init() {
 		leaves    = "server.TestAPopWhoseClientLeavesInAnOutageLosesNothing"
 		unknown   = "server.TestAPopThatGetsUnknownLosesNothing"
 		goClient  = "server.TestAPopOfTheGoClientThatEndsInDoubtLosesNothing"
-		halfOpen  = "server.TestAClientThatHasOnlyStoppedSendingGetsItsElements"
+		halfOpen  = "server.TestAClientThatHasOnlyStoppedSendingCountsAsGone"
+		noLevel   = "server.TestAClientThatHasHungUpGetsItsElementsIfNoneCanBePutBack"
+		overTLS   = "server.TestAHangUpThatOnlyTLSShowsLosesNothing"
+		stops     = "cluster.TestAStopOutwaitsAnOutageForItsPutBacks"
+		held      = "kv.TestEveryKindOfHeldPopIsReturnedOnce"
+		follows   = "kv.TestHeldElementsFollowTheirKey"
+		honest    = "kv.TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken"
+		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
 		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
 		oldLevel  = "server.TestNothingIsPutBackBelowItsFeatureLevel"
 		outages   = "cluster.TestEachJobComesExactlyOnceThroughOutages"
@@ -19,43 +26,65 @@ func init() {
 		patch      patch
 	}{
 		{"a_replica_passes_on_a_late_reply", outages, patch{"replica.proposal.Claim", `p.callers[command].late`, `nil`}},
-		{"a_node_takes_a_late_reply", unknown + "/node_LPOP_jobs_2", patch{"server.conn.claimPop", `p.claim.Learn(reply)`, ``}},
-		{"a_node_takes_a_reply_after_its_own_time-out", "server.TestAPopThatTheServerGivesUpLosesNothing", patch{"server.pending.doneOnce", `p.claim.Learn(reply)`, ``}},
-		{"a_node_looks_for_a_hang-up", leaves + "/node_RPOP_jobs_2_closed", patch{"server.conn.sendElements", `!c.departure.IsSuspected(c.lender)`, `true`}},
-		{"a_node_heeds_the_level", oldLevel, patch{"server.Server.putBack", `o.Machine.CheckPutBack() != nil`, `false`}},
+		{"a_node_takes_a_late_reply", unknown + "/node_LPOP_jobs_2", patch{"server.conn.claimPop", `claim.Learn(reply)`, ``}},
+		{"a_node_takes_a_reply_after_its_own_time-out", "server.TestAPopThatTheServerGivesUpLosesNothing", patch{"server.pending.noteAttempt", `err == errTimeIsUp,`, `p.ended.Load(),`}},
+		{"a_node_looks_for_a_hang-up", halfOpen + "/node", patch{"server.conn.deliverElements", `!c.hungUp.Load() && !c.departure.HasHappened(c.lender)`, `true`}},
+		{"a_node_heeds_the_level", noLevel + "/node", patch{"server.conn.claimPop", `m.CheckPutBack() != nil`, `false`}},
 		{"a_push_needs_the_level", oldLevel, patch{"server.request.cutPutBack", `r.putsBack = true`, ``}},
-		{"an_edge_follows_a_pop_in_doubt", unknown + "/edge_LPOP_jobs_2", patch{"edge.request.endAttempt", `outcome.Of(reply) != outcome.Unknown`, `outcome.Of(reply) != outcome.Forfeited`}},
-		{"an_edge_looks_for_a_hang-up", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.sendElements", `c.departure.IsSuspected(c.lender)`, `false`}},
-		{"an_edge_follows_the_pops_of_a_closed_connection", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.release", `c.abandonTakings()`, ``}},
-		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonTakings", `c.out.AbandonParcels()`, ``}},
-		{"many_known_replies_go_at_once", "cluster.TestAnEdgeThatStopsPutsBackALongPipelineOfPops", patch{"client.Client.PutBack", `if reply == nil {`, `if reply != nil { c.putBacks.turnsInDoubt <- struct{}{}; defer func() { <-c.putBacks.turnsInDoubt }() }; if reply == nil {`}},
-		{"a_stop_waits_while_pushes_end", "client.TestPutBacksAreAwaitedForAsLongAsTheyKeepEnding", patch{"client.Client.FinishPutBacks", `>= before`, `<= before`}},
+		{"an_edge_follows_a_pop_in_doubt", unknown + "/edge_LPOP_jobs_2", patch{"edge.request.endAttempt", `o == outcome.Unknown,`, ``}},
+		{"an_edge_looks_for_a_hang-up", halfOpen + "/edge", patch{"edge.conn.sendElements", `c.hasHungUp.Load() || c.departure.HasHappened(c.lender)`, `false`}},
+		{"an_edge_follows_the_pops_of_a_closed_connection", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.release", `c.abandonClaims()`, ``}},
+		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonClaims", `c.out.AbandonParcels()`, ``}},
 		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `r.end <= from+taken`, `r.end <= from+taken+1`}},
 		{"a_sealed_outbox_delivers_nothing", parcels, patch{"outbox.Outbox.noteWritten", ` || o.socket == io.Discard`, ``}},
 		{"a_shortened_reply_moves_those_behind_it", parcels, patch{"outbox.Outbox.Shorten", `r.end -= saved`, ``}},
-		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.taking.abandon", `t.number.Abandon()`, ``}},
-		{"the_Go_client_follows_a_pop_in_doubt", goClient, patch{"client.call.settle", `k.putBackIfInDoubt(err)`, ``}},
-		{"the_Go_client_holds_the_floor", goClient, patch{"client.call.putBackIfInDoubt", `k.number.Abandon()`, ``}},
-		{"a_hang-up_may_be_half", halfOpen, patch{"poll.AwaitReset", `lender.IsReset()`, `true`}},
-		{"what_is_delivered_stays_delivered", delivered, patch{"putback.Claim.Deliver", `c.state, c.reply = closed, nil`, ``}},
+		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.conn.doubt", `c.claims[claim].Abandon()`, ``}},
+		{"the_Go_client_follows_a_pop_in_doubt", goClient, patch{"client.call.endClaim", `errors.Is(err, ErrUnknown)`, `errors.Is(err, ErrClosed)`}},
+		{"the_Go_client_holds_the_floor", goClient, patch{"client.call.endClaim", `k.number.Abandon()`, ``}},
+		{"what_is_delivered_stays_delivered", delivered, patch{"putback.Claim.Deliver", `c.end(passed)`, ``}},
 		{"a_push_is_judged", cleared, patch{"kv.op.callOnce", `o.stopped || !mayRun`, `o.stopped && !mayRun`}},
 		{"DEL_clears", cleared, patch{"kv.deleteKeys", `c.noteCleared(i)`, ``}},
 		{"RENAME_clears", cleared, patch{"kv.call.move", `c.noteCleared(1)`, ``}},
 		{"COPY_clears", cleared, patch{"kv.copyKey", `c.noteCleared(1)`, ``}},
 		{"a_stored_result_clears", cleared, patch{"kv.call.storeResult", `c.noteCleared(0)`, ``}},
 		{"a_past_deadline_clears", cleared, patch{"kv.call.storeUntil", `c.noteCleared(0)`, ``}},
-		{"a_past_deadline_clears_an_emptied_key", cleared, patch{"kv.expire", `c.noteCleared(0)`, ``}},
+		{"a_past_deadline_clears_an_emptied_key", cleared, patch{"kv.expire", `c.noteClearedHash(0)`, ``}},
 		{"another_type_clears", cleared, patch{"kv.call.storeQuietly", `c.noteRetyped(i, v.kind)`, ``}},
 		{"an_empty_trim_clears", cleared, patch{"kv.ltrim", `c.noteTrimmedAway()`, ``}},
 		{"a_whole_range_clears", cleared, patch{"kv.zremRange", `c.noteRemovedAll(by)`, ``}},
 		{"FLUSHALL_clears", cleared, patch{"kv.Machine.flushPops", `m.pops = putback.History{}`, ``}},
 		{"FLUSHALL_clears_the_disk", cleared, patch{"kv.Machine.flushPops", `m.Level() < version.PutBack`, `version.PutBack > 0`}},
-		{"expiry_clears", deadline, patch{"putback.History.Judge", `int64(e.value) <= now`, `false`}},
+		{"expiry_clears", deadline, patch{"putback.index.judge", `past > 0`, `past < 0`}},
 		{"the_deadline_is_restored", deadline, patch{"kv.op.judgePutBack", `o.restoredDeadline = verdict.Deadline`, ``}},
-		{"a_node_names_each_pop", "server.TestALaterPopOfAnEqualElementDoesNotReviveAClearedQueue", patch{"server.conn.claimPop", `putback.NewNonce()`, `make([]byte, 8)`}},
+		{"a_node_names_each_pop", "server.TestALaterPopOfAnEqualElementDoesNotReviveAClearedQueue", patch{"putback.Queue.OpenOwn", `NewNonce()`, `make([]byte, 8)`}},
 		{"a_receipt_names_its_token", "kv.TestAPushHasNoEffectInALogThatLacksItsPop", patch{"putback.receiptOf", `xxh3.Hash(token)`, `0`}},
 		{"other_transactions_stay_done", "server.TestATransactionThatDoesMoreThanPopIsNotUndone", patch{"putback.Transaction.Add", `!onlyReads`, `false`}},
 		{"the_history_needs_the_level", "kv.TestNoPopIsRecordedBelowItsFeatureLevel", patch{"kv.op.settlePops", `m.Level() >= version.PutBack`, `true`}},
+		{"a_node_heeds_the_end_of_TLS", overTLS + "/node", patch{"server.conn.deliverElements", `!c.hungUp.Load() &&`, ``}},
+		{"an_edge_heeds_the_end_of_TLS", overTLS + "/edge", patch{"edge.conn.sendElements", `c.hasHungUp.Load() ||`, ``}},
+		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
+		{"a_stopping_node_waits", stops + "/node", patch{"server.Server.Retire", `context.Background(), patience`, `context.Background(), 0`}},
+		{"a_stopping_edge_waits", stops + "/edge", patch{"edge.upstreams.putBacksUntil", `clock.Sleep(patient, stopPatience)`, `clock.Sleep(patient, 0)`}},
+		{"Close_fails_the_calls_first", "cluster.TestTheGoClientsClosePutsBackThePopsInFlight/node", patch{"client.Client.Close", `c.closed.Store(true)`, `c.closed.Store(true); c.stop()`}},
+		{"full_disks_take_returns", "cluster.TestPopsArePutBackOnFullDisks/node", patch{"kv.quote.NeedsRoom", `q.op.undoesPops()`, `false`}},
+		{"the_newest_goes_first", "cluster.TestPopsThatArePutBackRegainTheirOrder/node", patch{"putback.newestFirst", `b.place, a.place`, `a.place, b.place`}},
+		{"a_held_pop_answers_late", held, patch{"kv.op.answerQuestion", `size == 0`, `size >= 0`}},
+		{"a_part_returns_once", held, patch{"kv.op.settleEscrow", `m.escrow.Returned(&o.escrow.judgement, save)`, ``}},
+		{"returns_keep_their_order", "kv.TestAReturnDoesNotPassTheOneBeforeIt", patch{"putback.Escrow.Judge", `fate != fateOwed`, `fate != 0`}},
+		{"a_source_is_cleared", follows, patch{"putback.Escrow.fateOf", `run.source.isGone,`, ``}},
+		{"a_source_expires", follows, patch{"putback.Escrow.fateOf", `, run.source.hasExpired(now)`, ``}},
+		{"an_expired_source_is_not_renewed", follows, patch{"putback.Escrow.Stored", `oldDeadline == 0 &&`, `oldDeadline < 0 &&`}},
+		{"a_source_follows_its_deadline", follows, patch{"kv.call.storeQuietly", `c.noteDeadline(key, old, v)`, ``}},
+		{"an_emptied_source_is_renewed", follows, patch{"kv.expire", `c.noteAbsentDeadline(options, deadline, false)`, ``}},
+		{"a_source_is_renamed", follows, patch{"kv.call.move", `c.noteRenamed()`, ``}},
+		{"a_renamed_source_is_followed_at_once", follows, patch{"kv.op.follows", ` || o.hasRenamedSource`, ``}},
+		{"a_return_needs_the_right", follows, patch{"putback.round.noteReturn", `!r.queue.log.MayWrite(newKey)`, `false`}},
+		{"a_return_writes_its_own_key", honest, patch{"putback.Escrow.fateOf", `run.source.key != string(key)`, `false`}},
+		{"a_pop_is_its_users", honest, patch{"putback.appendName", `uint32(user)`, `0`}},
+		{"a_return_is_no_larger_than_it_says", honest, patch{"putback.Escrow.Judge", `elementBytes(args[2:]) <= stated`, `stated >= 0`}},
+		{"a_return_is_no_larger_than_its_pops", honest, patch{"putback.Escrow.Judge", `> 2*h.size`, `< 0`}},
+		{"a_full_escrow_refuses", full, patch{"kv.op.escrowRefusal", `isHeld && isPop`, `isHeld && !isPop`}},
+		{"each_user_has_a_floor", full, patch{"putback.Escrow.HasRoom", `a.used < l.Bytes/2`, `a.used < 0/l.Bytes`}},
 	} {
 		table = append(table, mutant{"putback/" + m.name, m.test, unitTest, []patch{m.patch}})
 	}
