@@ -44,7 +44,7 @@ a backup file, or from scheduled backups at any --time or --position.`,
 		PersistentPreRun: cleanUpOnSignals,
 	}
 	f := exportFlags{config: configFlag(cmd)}
-	cmd.Flags().StringVar(&f.prefix, "prefix", "", "only the keys that begin with this `text`, which is not a pattern")
+	cmd.Flags().StringVar(&f.prefix, "prefix", "", "only the keys that begin with this `text`, which is not a pattern (default: all keys)")
 	cmd.Flags().StringVar(&f.node, "node", "", "the `name` of the node to ask (default: the nearest that is ready and does not lead)")
 	cmd.Flags().StringVar(&f.from, "from", "", "a backup file, or the `location` of scheduled backups, in place of the running cluster")
 	cmd.Flags().StringVar(&f.scratch, "scratch", "", "with --from, a `folder` with room for twice the data (default: that of the new file)")
@@ -57,7 +57,7 @@ a backup file, or from scheduled backups at any --time or --position.`,
 		if f.from != "" {
 			return nil
 		}
-		if namesVault(cmd, "") || cmd.Flags().Changed("from") {
+		if namesVault(cmd, "") {
 			return errors.New("a running cluster has only its present state: name the backups with --from")
 		}
 		return needConfig(cmd, args)

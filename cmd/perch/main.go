@@ -19,15 +19,19 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
-	if err := execute(ctx, newRootCommand()); err != nil {
+	if err := execute(ctx, newRootCommand(), os.Args[1:]); err != nil {
 		os.Exit(1)
 	}
 }
 
 // execute runs a command and reports its failure.
-func execute(ctx context.Context, root *cobra.Command) error {
+func execute(ctx context.Context, root *cobra.Command, args []string) error {
 	defer flushLog(root) // on a panic too
-	err := root.ExecuteContext(ctx)
+	err := refuseEmptyFlags(root, args)
+	if err == nil {
+		root.SetArgs(args)
+		err = root.ExecuteContext(ctx)
+	}
 	if err != nil {
 		root.PrintErrln(complaint(ctx, err))
 	}

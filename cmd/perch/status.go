@@ -28,7 +28,7 @@ The answer reserves nothing, so stop one target at a time.`,
 	cmd.MarkFlagsMutuallyExclusive("json", "can-stop")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("can-stop", completeNode))
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
-		if cmd.Flags().Changed("can-stop") { // An empty name, as from a script's unset variable, must not pass.
+		if *target != "" {
 			return announce(cmd, c.CanStop(cmd.Context(), *target), "%s can stop.", *target)
 		}
 		survey := c.Survey(cmd.Context())

@@ -36,6 +36,9 @@ the user's password_hash.`,
 	flags.StringArrayVar(&user.Read, "read", nil, "a key `prefix` that the user may read; may be repeated")
 	flags.StringArrayVar(&user.Write, "write", nil, "a key `prefix` that the user may write; may be repeated")
 	flags.StringArrayVar(&user.Admin, "admin", nil, "a key `prefix` that the user may administer; may be repeated")
+	for _, right := range []string{"read", "write", "admin"} {
+		cobra.CheckErr(flags.SetAnnotation(right, emptyMeansAllKeys, nil))
+	}
 	// For when to use it, see access.User.Monitor.
 	flags.BoolVar(&user.Monitor, "monitor", false, "let the user see the status and the metrics")
 	// --password-stdin lets you choose the password; there is no gain to measure. It is off because guesses are cheap,

@@ -123,7 +123,10 @@ func (m *mirror) export(ctx context.Context, node *redis.Client) error {
 		return err
 	}
 	err := m.folder.addExport(func(path string) error {
-		program := exec.CommandContext(ctx, m.perch, "export", "--config", m.config, "--prefix", m.prefix, path)
+		program := exec.CommandContext(ctx, m.perch, "export", "--config", m.config, path)
+		if m.prefix != "" {
+			program.Args = append(program.Args, "--prefix", m.prefix)
+		}
 		program.Stdout, program.Stderr = os.Stderr, os.Stderr
 		return program.Run()
 	})

@@ -466,6 +466,10 @@ No system can avoid these. Each has a test of its bound.
 
 ## Imports, backups and restores
 
+- [An empty `--undo` ran a plain import over every later write](empty-flag-passes-for-none.md)
+- [An import with `--mirror` deleted what its source evicted](mirror-deletes-what-its-source-evicts.md)
+- [An export with a long prefix stalled its import, and could not be mirrored](long-prefix-stalls-an-import.md)
+- [An import ignored a header that had the key second](import-ignores-a-header-with-the-key-second.md)
 - [With shares, one script spoiled every later backup](large-record-spoils-every-backup.md)
 - [`perch backup --salvage` always failed with shares, once the majority was lost](salvage-fails-with-shares.md)
 - [An undo took away later writes, or left damage, and mostly exited 0](undo-writes-without-proof.md)

@@ -15,8 +15,8 @@ import (
 	"github.com/perchdb/perch/internal/sys/lobby"
 )
 
-// maxHeaderBytes is small because parsed headers take twenty times their size.
-const maxHeaderBytes = 8 << 10
+// maxHeaderBytes is small because parsed headers take twenty times their size. It allows for an export with the longest prefix.
+const maxHeaderBytes = 9 << 10
 
 // A Port stands between the network and an HTTP server.
 //

@@ -81,6 +81,8 @@ func (f *firstRow) couldBeHeader() bool {
 		return true
 	case f.valueRecurs:
 		return false
+	case isWord(f.key, "key", "keys", "value", "values"), isWord(f.value, "key", "keys", "value", "values"):
+		return true
 	case f.rowsBelow == 1:
 		return !f.shapeRecurs && usualLabel.Match(f.key)
 	}

@@ -33,3 +33,29 @@ func TestAFirstRowLikeTheOthersIsData(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeaderThatPutsTheKeySecondIsNeverIgnored(t *testing.T) {
+	for _, labels := range []string{
+		"key,value", "Key,Reason", "KEY,grund", "spieler,Value", "k,v", "redis_key,data", "player_id,reason", "playerId,banReason", "userid,name",
+		"player,reason", "ID,Score (%)", "key_name,key_value", "keys,values", "uuid,wert", "E-Mail,grund",
+	} {
+		key, value, _ := strings.Cut(labels, ",")
+		for _, c := range []Check{asCSV, asTabs, {Layout: asCSV.Layout, Literal: true}} {
+			c.Header = true
+			file := func(first, second, rows string) string {
+				return read(c, strings.NewReplacer(",", map[Format]string{CSV: ",", Tabs: "\t"}[c.Format]).Replace(first+","+second+"\n"+rows))
+			}
+			if got := file(key, value, "ban:1,spam\n"); got != "[ban:1=spam]" {
+				t.Errorf("%s: got %s", labels, got)
+			}
+			if got := file(value, key, "spam,ban:1\n"); !strings.HasPrefix(got, "line 1: ") || !strings.Contains(got, "swap the columns") {
+				t.Errorf("%s, swapped: got %s", labels, got)
+			}
+		}
+	}
+	for _, header := range []string{"grund,key", "value,spieler", "spieler,value"} {
+		if got := read(asCSV, header+"\nspam,alice\ncheating,bob\n"); !strings.Contains(got, "--header") {
+			t.Errorf("%s without --header: got %s", header, got)
+		}
+	}
+}

@@ -121,10 +121,9 @@ func (r *records) next(rec *record) error {
 	case r.header:
 		r.header = false
 		r.skipped = rec.clone()
-		if !isWord(rec.key, "value") || !isWord(rec.value, "key") {
+		if err = checkColumnOrder(rec); err == nil {
 			return r.next(rec)
 		}
-		err = errors.New("the header has the value before the key: swap the columns")
 	case len(rec.key) > kv.MaxKeySize || len(rec.value) > kv.MaxValueSize:
 		err = fmt.Errorf("a key may have %d bytes and a value %d, and these have %d and %d", kv.MaxKeySize, kv.MaxValueSize, len(rec.key), len(rec.value))
 	case string(rec.key) == kv.StreamKey:

@@ -23,6 +23,9 @@ const searchPatience = time.Minute
 // A Source is a Server or a File.
 type Source interface {
 	lacks(ctx context.Context, keys []string) (lacked []string, err error)
+
+	// checkWhole fails if a key may have gone missing, other than by a client's deletion, since the source was opened.
+	checkWhole(ctx context.Context) error
 }
 
 // Nodes says where to search for extra keys.
@@ -51,15 +54,28 @@ func FindExtras(ctx context.Context, source Source, nodes Nodes) (extras Extras,
 	return extras, err
 }
 
-// DeleteExtras deletes under the copy's own fence, so it cannot undo a later import.
+// DeleteExtras finds them all first, and deletes none unless the source is still whole after that.
+// It deletes under the copy's own fence, so it cannot undo a later import.
 func (c *Copied) DeleteExtras(ctx context.Context, source Source, nodes Nodes) (deleted int64, err error) {
+	extras, err := newKeyList()
+	if err != nil {
+		return 0, err
+	}
+	defer extras.close()
 	err = nodes.tryEach(ctx, func(target *Server) error {
-		return eachExtra(ctx, source, target, nodes.Prefixes, func(keys []string) error {
+		extras.clear()
+		return eachExtra(ctx, source, target, nodes.Prefixes, func(keys []string) error { return final(extras.add(keys)) })
+	})
+	if err == nil {
+		err = source.checkWhole(ctx)
+	}
+	if err == nil {
+		err = extras.eachPage(func(keys []string) error {
 			count, err := c.delete(ctx, keys)
 			deleted += count
-			return final(err)
+			return err
 		})
-	})
+	}
 	if err != nil {
 		return deleted, err
 	}
@@ -108,7 +124,8 @@ func (n Nodes) tryEach(ctx context.Context, search func(target *Server) error) e
 			giveUp = time.Now().Add(searchPatience)
 		}
 		_, isFinal := errors.AsType[finalError](err)
-		if err == nil || isFinal || redis.HasErrorPrefix(err, "NOPERM") || time.Now().After(giveUp) || !clock.Sleep(ctx, 200*time.Millisecond) {
+		isFinal = isFinal || redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "pattern of") // Nodes of 0.11 take no long prefix.
+		if err == nil || isFinal || time.Now().After(giveUp) || !clock.Sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}

@@ -132,6 +132,9 @@ func (f *File) lacks(_ context.Context, keys []string) (lacked []string, err err
 	return lacked, nil
 }
 
+// checkWhole implements Source. Check has seen to that, and a later reading gives the same or fails.
+func (f *File) checkWhole(context.Context) error { return nil }
+
 func (c *copier) dateFiles(ctx context.Context, files ...*File) error {
 	if !slices.ContainsFunc(files, func(f *File) bool { return f.hasDeadlines }) {
 		return nil

@@ -16,9 +16,12 @@ import (
 // info has the fields of a reply to INFO.
 type info map[string]string
 
-func parseInfo(reply *redis.Cmd) info {
-	fields := info{}
-	text, _ := reply.Text()
+func parseInfo(replies ...*redis.Cmd) info {
+	fields, text := info{}, ""
+	for _, reply := range replies {
+		part, _ := reply.Text()
+		text += part + "\n"
+	}
 	for line := range strings.Lines(text) {
 		if name, value, found := strings.Cut(line, ":"); found {
 			fields[name] = strings.TrimSpace(value)
@@ -50,11 +53,20 @@ func NamesDatabase(address string) bool {
 
 // LeftOut says what a copy or a comparison that ends now has missed, besides the keys that it names.
 func (s *Server) LeftOut(ctx context.Context) ([]Omission, error) {
-	replies, err := s.exec(ctx, []any{"INFO"})
+	replies, err := s.exec(ctx, []any{"INFO"}, []any{"INFO", "commandstats"})
 	if err != nil {
 		return nil, err
 	}
-	return leftOut(s.first, parseInfo(replies[0]), s.hello["mode"] == "cluster", s.client.Options().DB), nil
+	return leftOut(s.first, parseInfo(replies...), s.hello["mode"] == "cluster", s.client.Options().DB), nil
+}
+
+// checkWhole implements Source.
+func (s *Server) checkWhole(ctx context.Context) error {
+	omissions, err := s.LeftOut(ctx)
+	if i := slices.IndexFunc(omissions, func(o Omission) bool { return o.HidesKeys }); i >= 0 {
+		return fmt.Errorf("the source may lack keys that it has not deleted: %s", omissions[i].What)
+	}
+	return err
 }
 
 var (
@@ -85,6 +97,13 @@ func leftOut(first, last info, isCluster bool, database int) (omissions []Omissi
 		addHiding("any other databases or shards, evicted keys and lifetimes of fields, since it could not check for them: allow the source's user to run INFO")
 	} else if evicted := last.number("evicted_keys") - first.number("evicted_keys"); evicted > 0 {
 		addHiding(fmt.Sprintf("up to %d keys that the source evicted meanwhile: stop its writers, and raise its maxmemory", evicted))
+	} else if evicted < 0 && last["evicted_keys"] != "" {
+		addHiding("any keys that the source evicted, since its statistics were reset meanwhile: run it again")
+	}
+	for _, command := range []string{"flushall", "flushdb", "swapdb", "replicaof", "slaveof"} {
+		if calls := func(i info) string { return strings.Split(i["cmdstat_"+command], ",")[0] }; calls(first) != calls(last) {
+			addHiding(fmt.Sprintf("any keys that the source lost by a %s meanwhile: run it again once that is whole", strings.ToUpper(command)))
+		}
 	}
 	return omissions
 }

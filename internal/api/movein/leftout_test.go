@@ -20,6 +20,8 @@ func TestWhatIsLeftOutIsNamed(t *testing.T) {
 		"master_link_status:down\r\n":                               "replica",
 		"master_link_status:up\r\n":                                 "replica",
 		"evicted_keys:3\r\n":                                        "",
+		"evicted_keys:0\r\n":                                        "reset",
+		"cmdstat_flushall:calls=1,usec=5\r\n":                       "FLUSHALL",
 		"evicted_keys:10\r\n":                                       "7 keys that the source evicted",
 	} {
 		got := leftOut(parse("evicted_keys:3\r\n"), parse(text), false, 2)

@@ -17,6 +17,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
 const (
@@ -90,7 +92,7 @@ func Connect(ctx context.Context, options *redis.Options) (*Server, error) {
 }
 
 func (s *Server) greet(ctx context.Context) error {
-	replies, err := s.send(ctx, [][]any{{"PING"}, {"HELLO", 2}, {"INFO"}})
+	replies, err := s.send(ctx, [][]any{{"PING"}, {"HELLO", 2}, {"INFO"}, {"INFO", "commandstats"}})
 	if err != nil {
 		return err
 	}
@@ -99,7 +101,7 @@ func (s *Server) greet(ctx context.Context) error {
 		s.hello[fmt.Sprint(hello[i])] = hello[i+1]
 	}
 	if !s.isPerch() {
-		s.first = parseInfo(replies[2])
+		s.first = parseInfo(replies[2:]...)
 	}
 	s.budget = maxBudget
 	if limit := s.first.number("maxmemory"); limit > 0 {
@@ -183,10 +185,6 @@ func (s *Server) send(ctx context.Context, commands [][]any) ([]*redis.Cmd, erro
 	return replies, nil
 }
 
-func patternFor(prefix string) string {
-	return strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`).Replace(prefix) + "*"
-}
-
 // eachPage visits all keys with a prefix. One may come twice.
 func (s *Server) eachPage(ctx context.Context, prefix string, visit func(keys []string) error) error {
 	count := keysPerFirstScan
@@ -196,7 +194,7 @@ func (s *Server) eachPage(ctx context.Context, prefix string, visit func(keys []
 		}
 		scan := []any{"SCAN", cursor, "COUNT", count}
 		if prefix != "" {
-			scan = append(scan, "MATCH", patternFor(prefix))
+			scan = append(scan, "MATCH", kv.PatternFor(prefix))
 		}
 		replies, err := s.exec(ctx, scan)
 		if err != nil {

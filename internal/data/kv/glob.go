@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math"
-	"slices"
+	"strings"
 )
 
 // maxPatternSize bounds a match, whose work is the product of the two lengths. That keeps
@@ -23,17 +23,36 @@ func parseGlob(arg []byte) (glob, error) {
 	return bytes.Clone(arg), nil
 }
 
+// parseKeysGlob is for SCAN and KEYS, which may also ask for any prefix of a key. To match that takes only one pass.
+func parseKeysGlob(arg []byte) (glob, error) {
+	if len(arg) > maxPatternSize && len(arg) <= 2*MaxKeySize+1 && string(arg) == PatternFor(string(glob(arg).prefix())) {
+		return bytes.Clone(arg), nil
+	}
+	return parseGlob(arg)
+}
+
+var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+
+// PatternFor returns the pattern of the keys with a prefix.
+func PatternFor(prefix string) string { return globEscaper.Replace(prefix) + "*" }
+
 // prefix is what all matches start with. It has the bytes that are escaped, so that a user
 // whose keys begin with "[eu]" can name them.
 func (g glob) prefix() []byte {
-	i := bytes.IndexAny(g, `*?[\`)
-	switch {
-	case i < 0:
-		return g
-	case g[i] == '\\' && i+1 < len(g):
-		return slices.Concat([]byte(g[:i]), g[i+1:i+2], g[i+2:].prefix())
+	var escaped []byte // and all before them
+	for {
+		i := bytes.IndexAny(g, `*?[\`)
+		if i < 0 {
+			i = len(g)
+		}
+		if i+1 < len(g) && g[i] == '\\' {
+			escaped, g = append(append(escaped, g[:i]...), g[i+1]), g[i+2:]
+		} else if escaped == nil {
+			return g[:i]
+		} else {
+			return append(escaped, g[:i]...)
+		}
 	}
-	return g[:i]
 }
 
 // matches goes back only to the last star, which can absorb whatever an earlier one could.

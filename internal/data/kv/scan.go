@@ -69,6 +69,8 @@ func parseScanOptions(args [][]byte, kind byte) (o scanOptions, err error) {
 			}
 		case len(args) < 2:
 			return o, ErrSyntax
+		case resp.Is(args[0], "MATCH") && kind == typeNone:
+			o.pattern, err = parseKeysGlob(args[1])
 		case resp.Is(args[0], "MATCH"):
 			o.pattern, err = parseGlob(args[1])
 		case resp.Is(args[0], "TYPE") && kind == typeNone:
@@ -125,7 +127,7 @@ func ParseScan(args [][]byte) (s *Scan, err error) {
 	case resp.Is(args[0], "DBSIZE"):
 		s.counting = true
 	case resp.Is(args[0], "KEYS"):
-		s.pattern, err = parseGlob(args[1])
+		s.pattern, err = parseKeysGlob(args[1])
 	default:
 		if s.cursor, err = parseCursor(args[1]); err == nil {
 			s.scanOptions, err = parseScanOptions(args[2:], typeNone)

@@ -65,6 +65,27 @@ func TestAMirrorDeletesNothingOnDoubtfulWord(t *testing.T) {
 	}
 }
 
+func TestAMirrorDeletesNothingIfItsSourceLosesKeysDuringTheSearch(t *testing.T) {
+	for loss, named := range map[string]string{
+		"CONFIG SET maxmemory-policy allkeys-random maxmemory 1; CONFIG SET maxmemory 0": "evicted", "FLUSHDB; SET other 1": "FLUSHDB", "SWAPDB 0 1; SELECT 1; DEL copied; SELECT 0": "SWAPDB",
+	} {
+		t.Run(named, func(t *testing.T) {
+			t.Parallel()
+			source, target, config := startMove(t)
+			source.must("SET", "copied", "1")
+			target.all(commandsIn("SET an-extra 1")...)
+			run := source.watchImport(config, func(_ *watchedImport, args []string) {
+				if args[0] == "TYPE" && args[1] == "an-extra" {
+					source.all(commandsIn(loss)...)
+				}
+			}, nil, "--mirror")
+			if kept := target.do("EXISTS", "copied", "an-extra").head; kept != ":2" || run.succeeded || !strings.Contains(run.output, named) {
+				t.Errorf("Perch has %s of its keys, and the run says %q", kept, run.output)
+			}
+		})
+	}
+}
+
 func TestAnEarlierMirrorCannotUndoALaterImport(t *testing.T) {
 	t.Parallel()
 	source, target, config := startMove(t)

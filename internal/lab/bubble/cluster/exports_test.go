@@ -23,6 +23,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/api/movein"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/node"
@@ -286,6 +287,21 @@ func TestAnImportKeepsTheKeysMadeSince(t *testing.T) {
 		c.run(app, "DEL items; SET items bad PX 90000")
 		c.load(file, false)
 		c.expectSame("the cluster", c.contents(app, ""), want)
+	})
+}
+
+func TestAnExportWithTheLongestPrefixIsMirrored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, app := startAlone(t, "import")
+		for _, prefix := range []string{strings.Repeat("x", 300), strings.Repeat(`*[\?`, kv.MaxKeySize/4)[1:]} {
+			c.run(app, "FLUSHALL; MSET "+prefix+"a 1 "+prefix[:len(prefix)-1]+" 1")
+			file := c.export(prefix)
+			c.run(app, "SET "+prefix+"b 1")
+			if c.load(file, true); app.Exists(t.Context(), prefix+"b").Val() != 0 || app.DBSize(t.Context()).Val() != 2 {
+				t.Errorf("with a prefix of %d bytes, it has deleted the wrong keys", len(prefix))
+			}
+			c.expectFailure(app.Keys(t.Context(), "*"+kv.PatternFor(prefix)).Err(), "too long")
+		}
 	})
 }
 
