@@ -84,6 +84,7 @@ func claimIn(info map[string]string, askedAt time.Time) *logid.Claim {
 		ID:        logid.ID{Name: info["perch_cluster"], Cluster: cluster, Era: wire.Era(era)},
 		IsLeased:  info["perch_lease"] == "held",
 		Position:  position,
+		Trail:     logid.ParseTrail(info["perch_trail"]),
 		Addresses: strings.Split(info["perch_addresses"], ","),
 		AskedAt:   askedAt,
 	}

@@ -46,7 +46,7 @@ Another wrong guess: a debt that was overdue was raised before it was checked. A
 With its own node frozen nine tenths of the time under a flood of writes, and 680,000 positions behind, an edge gave no error and no wrong answer in 12,000 writes and reads, and went back to that node afterwards (one run).
 On real processes, a24aee12 read old data both after a drill with a cut and after a rollback of all voters. The new edge refused in both, and served 2.0 s after SIGHUP.
 
-**What stays.** A client knows positions as of about a second ago, and nothing after its own restart. An old side that takes enough writes from others passes the highest, and is used.
+**What stays.** A client knows positions as of about a second ago, and nothing after its own restart. An old side that takes enough writes from others passes the highest, so the client [also keeps the log's digests](bugs/edge-trusts-an-old-side-that-has-caught-up.md).
 No rule here guesses which side is true: the client only declines to go back.
 
 **Tests.** The tests of package `logid` were rewritten for the new rule. `node.TestAnEdgeUsesNoOldSide` runs real nodes on old disks behind an edge.

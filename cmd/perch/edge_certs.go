@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +19,13 @@ type edgeCertificates struct {
 	own   tls.Certificate
 }
 
-// loadCertificates puts them in the options, and reads them again on each SIGHUP. That is also the
-// operator's word to follow a restore.
+func (c *edgeCertificates) equals(other *edgeCertificates) bool {
+	trustsAlike := c.trust == nil || c.trust.RootCAs.Equal(other.trust.RootCAs)
+	return trustsAlike && slices.EqualFunc(c.own.Certificate, other.own.Certificate, bytes.Equal)
+}
+
+// loadCertificates puts them in the options, and reads them again on each SIGHUP. One that finds
+// them unchanged is the operator's word to follow a restore. A renewal, which often comes from a timer, is not.
 func (e *edgeFlags) loadCertificates() error {
 	first, err := e.readCertificates()
 	if err != nil {
@@ -36,20 +43,20 @@ func (e *edgeFlags) loadCertificates() error {
 	e.reloads = reload.BySignal()
 	go func() {
 		for answer := range e.reloads {
-			if server := e.running.Load(); server != nil {
-				server.FollowRestore()
-			}
 			next, err := e.readCertificates()
 			if err != nil {
 				e.Log.Error("reloaded nothing", "error", err)
 				answer(err)
 				continue
 			}
-			current.Store(next)
+			isWord := current.Swap(next).equals(next)
 			if server := e.running.Load(); server != nil {
+				if isWord {
+					server.FollowRestore()
+				}
 				server.CheckCertificates()
 			}
-			e.Log.Info("reloaded the certificates")
+			e.Log.Info("reloaded the certificates", "changed", !isWord, "may_follow_a_restore", isWord)
 			answer(nil)
 		}
 	}()

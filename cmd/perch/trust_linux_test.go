@@ -203,6 +203,22 @@ func TestAnEdgeLeavesTheNodesOfADroppedAuthority(t *testing.T) {
 	}
 }
 
+func TestAReloadKnowsWhetherItHasNewCertificates(t *testing.T) {
+	old, _ := clusterOfOneSurvivor(t)
+	next, _ := clusterOfOneSurvivor(t)
+	e := edgeFlags{authority: filepath.Join(old.Certs, "ca.crt")}
+	first, err := e.readCertificates()
+	mustSucceed(t, err)
+	again, err := e.readCertificates()
+	mustSucceed(t, err)
+	mustSucceed(t, os.Rename(filepath.Join(next.Certs, "ca.crt"), e.authority))
+	renewed, err := e.readCertificates()
+	mustSucceed(t, err)
+	if !first.equals(again) || first.equals(renewed) {
+		t.Errorf("the same files count as the same: %t; new ones do: %t", first.equals(again), first.equals(renewed))
+	}
+}
+
 // writeThrough tags its write, since the fake node knows ONCE only after a tag.
 func writeThrough(ctx context.Context, application *redis.Client) error {
 	var write *redis.Cmd

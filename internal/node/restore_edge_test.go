@@ -118,6 +118,18 @@ func TestAnEdgeUsesNoOldSide(t *testing.T) {
 			c.await(ready, test.old...)
 			c.expect("a", "monday", "GET", "day")
 			c.expectRefusals(app)
+			for range 20 { // The old side passes the position that the edge knows.
+				c.expect("a", "OK", "SET", "other", "1")
+			}
+			c.expectRefusals(app)
+			if !test.recover { // A process that has applied no write must show its trail too.
+				for _, name := range all {
+					c.terminate(name)
+				}
+				c.start(all...)
+				c.await(ready, all...)
+				c.expectRefusals(app)
+			}
 			server.FollowRestore()
 			c.eventually("the edge accepts the loss", func() bool { return app.Get(c.Context(), "day").Val() == "monday" })
 		})

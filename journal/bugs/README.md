@@ -53,6 +53,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Recovery, old disks and forks
 
+- [An edge trusted an old disk once that had taken enough other writes](edge-trusts-an-old-side-that-has-caught-up.md)
+- [A reload moved an edge to a new, empty cluster](reload-moves-an-edge-to-another-cluster.md)
 - [Both sides of a fork served, although each had noticed it](both-sides-of-a-fork-serve-for-ever.md)
 - [A copy from before the upgrade served old data in view of the cluster](copy-from-before-the-upgrade-serves-in-view-of-the-cluster.md)
 - [`perch recover` cannot warn of a replaced voter whose folder is an earlier release's](earlier-folder-hides-a-replacement.md)
@@ -89,6 +91,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Restarts and changes of members
 
+- [Promoting a drained reader waited for ever](promoting-a-drained-reader-hangs.md)
 - [A candidate holds every member's copy of the tail, and runs out of memory](promises-carry-the-whole-tail.md)
 - [`--can-stop` and `member remove` agreed, and the cluster stopped](can-stop-says-yes-without-proof.md)
 - [The manual's steps for moving a node never passed `--can-stop`](moving-a-node-never-passes-can-stop.md)

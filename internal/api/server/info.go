@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/policy/contacts"
+	"github.com/perchdb/perch/internal/protocol/logid"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -158,6 +160,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_writes_stamped", status.Counters.Stamped},
 		{"perch_writes_announced", status.Counters.Announced},
 		{"perch_position", o.Machine.Position()},
+		{"perch_trail", logid.Trail{Through: min(cmp.Or(o.Machine.LastWriteSlot(), status.Chosen), status.Chosen), Runs: status.Lineage}},
 		{"perch_tick", o.Machine.Tick()},
 		{"perch_writes", stats.Writes},
 		{"perch_pops_owed", stats.Pops.Owed},

@@ -336,6 +336,9 @@ func (m *Machine) Tip() (position uint64, slot wire.Slot, grown <-chan struct{})
 	return position, wire.Slot(m.tip.slot.Load()), grown
 }
 
+// LastWriteSlot returns the slot of Tip. That is zero until this process has applied a write.
+func (m *Machine) LastWriteSlot() wire.Slot { return wire.Slot(m.tip.slot.Load()) }
+
 func (c *cursor) trimmed() error {
 	if c.prefix != nil {
 		return fmt.Errorf("ERR position %d has been trimmed from %s: start again from a new export, or at - for the oldest entry kept", c.next, c.name())

@@ -59,8 +59,8 @@ func (c *Choice) IsInDoubt(now time.Time) bool {
 	return c.standing == outvoted || now.Sub(c.wordAt) < wordLasts
 }
 
-// FollowRestore is the operator's word. Unless the present log still serves, the client chooses afresh among the
-// clusters of its name, and forgets the positions that it knew.
+// FollowRestore is the operator's word. Unless the present log still serves, the client chooses afresh among its
+// own cluster and those restored under its name, and forgets the positions that it knew.
 func (c *Choice) FollowRestore(now time.Time) { c.wordAt = now }
 
 // Lost says that a node cannot be reached. Another process may be the next to answer at its address.
@@ -148,6 +148,8 @@ func (c *Choice) admit(address string, claim Claim, w Wanted, now time.Time) err
 		return fmt.Errorf("it is of cluster %v, and not of %v: check its address, or restart this program to change clusters", claim.ID, c.current)
 	case claim.Position < c.witness.highest: // A recovery from good disks loses nothing.
 		return errBehind
+	case c.witness.trail.differs(claim.Trail):
+		return errParted
 	default:
 		c.current = claim.ID
 		c.changes++
@@ -183,7 +185,8 @@ func (c *Choice) mayStartOver(claim Claim, w Wanted, now time.Time) bool {
 		return false
 	}
 	mayTakeName := claim.Name == c.current.Name || c.standing == outvoted
-	return claim.IsLeased && mayTakeName && claim.Cluster == c.successor(w)
+	hasItsData := claim.Cluster == c.current.Cluster || claim.isRestored() || c.standing == outvoted
+	return claim.IsLeased && mayTakeName && hasItsData && claim.Cluster == c.successor(w)
 }
 
 // successor returns the cluster that an operator's word means, or zero. The listed nodes may have been replaced long

@@ -106,12 +106,14 @@ func TestARestoredCopyIsFollowedOnlyAtAnOperatorsWord(t *testing.T) {
 
 // SIGHUP also reloads certificates, so the word may be given by the way.
 func TestTheWordMovesNoClientNeedlessly(t *testing.T) {
-	drill := leased(restored)
+	drill, stagingCopy := leased(restored), ID{Name: "staging", Cluster: Mark(4, true)}
 	for name, test := range map[string]struct{ first, then []Claim }{
 		"its cluster serves, and then is cut off": {[]Claim{drill, drill, leased(prod)}, []Claim{drill, drill, down}},
 		"the copy has one address":                {[]Claim{drill, down, down}, []Claim{drill, down, down}},
 		"the copy has no lease":                   {[]Claim{down}, []Claim{unleased(restored), unleased(restored), down}},
+		"the other was never restored":            {[]Claim{down}, []Claim{leased(namesake), leased(namesake), leased(namesake)}},
 		"the other has another name":              {[]Claim{down}, []Claim{leased(staging), leased(staging), down}},
+		"the other is another name's copy":        {[]Claim{down}, []Claim{leased(stagingCopy), leased(stagingCopy), down}},
 	} {
 		c := ofProd(0)
 		c.FollowRestore(c.now)

@@ -29,7 +29,8 @@ func (w Wanted) isMajority(addresses int) bool { return 2*addresses > len(w.Addr
 type Claim struct {
 	ID
 	IsLeased  bool
-	Position  uint64    // the last that it has applied
+	Position  uint64 // the last that it has applied
+	Trail     Trail
 	Addresses []string  // of all nodes in its cluster file
 	AskedAt   time.Time // the claim is from after this
 }

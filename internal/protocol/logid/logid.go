@@ -2,7 +2,7 @@
 // clusters of one name, and an old disk brings back an old log. So a client keeps to one log:
 //
 //   - It chooses a cluster only on evidence that its list of addresses means that one: see evidence.go.
-//   - It uses no node that is behind a position which it has been told: see witness.go.
+//   - It uses no node that is behind a position which it has been told, or has other writes there: see witness.go.
 //   - It follows a later era of its cluster, once a node holds a lease in it and has reached that position.
 //   - It follows anything else only at an operator's word. To a client that is cut off, a drill looks like a restore.
 //

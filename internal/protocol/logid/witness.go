@@ -15,6 +15,9 @@ var ErrLagging = errors.New("it has yet to apply writes that another node has")
 var errBehind = errors.New("it lacks writes that this client knows of, so it is catching up, or has an old disk: " +
 	"if those are lost for good, " + advice)
 
+var errParted = errors.New("it has other writes in place of some that this client knows of, so it has run from an old disk: " +
+	"if those are lost for good, " + advice)
+
 // A witness remembers how far its log has come, and so knows a node that came back on an old disk.
 // Such a node may hold a lease, from a cluster of its own that ended long ago.
 //
@@ -23,6 +26,7 @@ var errBehind = errors.New("it lacks writes that this client knows of, so it is 
 // For example, a tells 100, and b connects and tells 98. Then b is used once it tells 100, although a is at 105 by then.
 type witness struct {
 	highest uint64          // that a leased node in use has told
+	trail   Trail           // the longest that such a node has told. An old side can reach a position by writes of its own.
 	debts   map[string]debt // by address; none for a node that was lost
 }
 
@@ -48,11 +52,17 @@ const (
 func (w *witness) note(claim Claim) {
 	if claim.IsLeased {
 		w.highest = max(w.highest, claim.Position)
+		if claim.Trail.Through > w.trail.Through {
+			w.trail = claim.Trail
+		}
 	}
 }
 
 // judge takes a claim to the witness's log.
 func (w *witness) judge(address string, claim Claim, now time.Time) error {
+	if w.trail.differs(claim.Trail) {
+		return errParted
+	}
 	d, isKnown := w.debts[address]
 	hasGoneBack := claim.Position < d.told && claim.AskedAt.After(d.toldAt)
 	if !isKnown || hasGoneBack {

@@ -128,3 +128,37 @@ func TestARecoveryThatIsBehindLeavesTheClientWithItsLog(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func (c Claim) along(trail string) Claim {
+	c.Trail = ParseTrail(trail)
+	return c
+}
+
+func TestAnOldSideThatHasPassedThePositionIsNeverUsed(t *testing.T) {
+	for name, test := range map[string]struct {
+		claim  Claim
+		isUsed bool
+	}{
+		"it has gone on under a new leader":     {leased(prod).along("90,1:a,30:b,51:c"), true},
+		"it is of an earlier release":           {leased(prod), true},
+		"a recovery has kept all":               {leased(recovered).along("90,1:a,30:b,51:c"), true},
+		"it went on from the middle of a run":   {leased(prod).along("90,1:a,30:b,50:c"), false},
+		"its own writes took fewer slots":       {leased(prod).along("25,1:a,20:c"), false},
+		"a recovery went on from an older disk": {leased(recovered).along("90,1:a,20:c"), false},
+	} {
+		c := ofProd(0)
+		_ = c.hear(time.Second, leased(prod).at(100).along("50,1:a,30:b"))
+		_ = c.hear(0, down, down, down)
+		claim := test.claim.at(200)
+		if c.isRefusedThroughout(claim) == test.isUsed {
+			t.Errorf("%s, and used is %t", name, !test.isUsed)
+		}
+		if id, _ := c.Current(); !test.isUsed && id != prod {
+			t.Errorf("%s, and the client has left its own log for it", name)
+		}
+		c.FollowRestore(c.now)
+		if err := c.hear(3*time.Second, claim, claim); err != nil {
+			t.Errorf("%s, and after the word: %v", name, err)
+		}
+	}
+}

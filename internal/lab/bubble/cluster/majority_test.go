@@ -50,6 +50,16 @@ func TestAReaderWhoseDiskHangsDoesNotBecomeTheSecondVoter(t *testing.T) {
 	})
 }
 
+func TestPromotingADrainedReaderNamesTheDrain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := Start(t, Options{Readers: []string{"d"}})
+		c.check(c.Operator.Drain(t.Context(), "d"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		c.refuses(c.Operator.Promote(ctx, "d-4"), "perch undrain")
+	})
+}
+
 func TestAReaderThatIsTheVotersOnlyRelayMustStay(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, ctx := Start(t, Options{Readers: []string{"d"}}), t.Context()

@@ -6,6 +6,7 @@ func init() {
 		followed = "logid.TestWhichLogIsFollowed"
 		lone     = "logid.TestALoneNodeIsUsedOnlyOnEvidence"
 		needless = "logid.TestTheWordMovesNoClientNeedlessly"
+		parted   = "logid.TestAnOldSideThatHasPassedThePositionIsNeverUsed"
 		behind   = "logid.TestANodeThatComesBackBehindIsNeverUsed"
 		left     = "logid.TestAnOldSideThatIsInUseIsLeftForGood"
 	)
@@ -37,6 +38,9 @@ func init() {
 		{"logid/half_needs_its_namesakes", "logid.TestHalfOfTheListIsEvidenceOnlyBesideItsNamesakes", unitTest, []patch{
 			{"logid.claims.isMeant", `all.countNamed(claim.Name) == len(w.Addresses)`, `true`},
 		}},
+		{"logid/no_other_writes", parted, unitTest, []patch{{"logid.witness.judge", `w.trail.differs(claim.Trail)`, `false`}}},
+		{"logid/no_recovery_with_other_writes", parted, unitTest, []patch{{"logid.Choice.admit", `c.witness.trail.differs(claim.Trail)`, `false`}}},
+		{"logid/the_word_means_no_new_cluster", needless, unitTest, []patch{{"logid.Choice.mayStartOver", `claim.isRestored()`, `true`}}},
 		{"logid/no_nameless_node", "logid.TestANamelessNodeIsUsedOnlyWhereNoOtherIs", unitTest, []patch{
 			{"logid.Choice.JudgeNameless", `return errNameless`, `return nil`},
 		}},
