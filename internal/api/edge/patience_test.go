@@ -461,6 +461,31 @@ func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
 	}
 }
 
+// go-redis resends a move that was sent by Do. Any pop that is in doubt ends at its own time-out, since it can be put back.
+func TestALonePopInDoubtEndsByItsOwnTimeOutAndItsClients(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		library, pop string
+		seconds      float64
+	}{
+		{"go-redis 9.24.0", "BLMOVE 0s! taken LEFT LEFT 1", 2.75},
+		{"go-redis 9.24.0", "BLMOVE 3.5s! taken LEFT LEFT 4", 4.5},
+		{"go-redis 9.24.0", "BLMOVE 0s! taken LEFT LEFT 0", 4.5},
+		{"ioredis 6.2.0", "BLPOP 0s! 1", 2.75},
+		{"ioredis 6.2.0", "BLPOP 0s! 8", 8},
+	} {
+		t.Run(test.pop, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				a, node := startTimed(t, test.library)
+				a.say(test.pop).expect("-UNKNOWN")
+				if took := time.Since(node.began).Seconds(); took < test.seconds || took > test.seconds+0.12 {
+					t.Errorf("it took %.3f s, not %v", took, test.seconds)
+				}
+			})
+		})
+	}
+}
+
 // A command that is given up stays in the relay as a PING, which a far node answers too late.
 func TestALoginDoesNotWaitForACommandThatWasGivenUp(t *testing.T) {
 	t.Parallel()

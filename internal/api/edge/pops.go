@@ -38,7 +38,8 @@ type blockedPop struct {
 	keys   [][]byte
 	waiter *client.Waiter
 
-	timeOut time.Time // of its client, or zero: see limitLoneMove
+	timeOut     time.Time // of its client, or zero: see limitLoneMove
+	attemptedAt time.Time // the last time
 
 	// wanted ends when its pipeline must be answered.
 	wanted context.Context
@@ -65,7 +66,7 @@ func (c *conn) notePop(r *request, w *words) {
 		words:  words{args: cloneWords(c.listening.marked(w).args), undo: w.undo},
 		keys:   cloneWords(pop.Keys),
 		waiter: r.upstream.NewWaiter(cloneWords(w.args)),
-		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)},
+		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout), IsEndless: pop.Timeout == blocking.Forever},
 		wanted: c.alive,
 	}
 	r.relayed.IsPop = true
@@ -175,6 +176,8 @@ func (r *request) awaitTurn(nothing []byte) {
 			r.refusePop(relay.ReplyTooLate)
 		case err != nil:
 			r.refusePop(replyCannotWait)
+		case next == redisconn.Refuse:
+			r.refusePop(replyEnding)
 		case next == redisconn.EndUntried:
 			r.endUntried(nothing, isTooLate)
 			r.endPop()
@@ -275,6 +278,9 @@ func (r *request) attemptAgain() {
 
 func (r *request) attempt() {
 	r.beginTaking()
+	if r.pop.attemptedAt = time.Now(); !r.upstream.all.levelTest.hasFailed.Load() { // Otherwise its element would be lost.
+		r.relayed.PopDue = r.pop.Deadline
+	}
 	if r.lane != nil {
 		r.lane.add(&r.relayed)
 	} else {

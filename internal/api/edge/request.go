@@ -223,7 +223,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 func (r *request) isPopInDoubt(err error) bool {
 	r.wasInDoubt = r.wasInDoubt || errors.Is(err, client.ErrUnknown)
 	timedOut := errors.Is(err, context.DeadlineExceeded)
-	if !r.wasInDoubt || !r.relayed.IsPop {
+	if due := r.relayed.PopDue; !r.wasInDoubt || !r.relayed.IsPop || !due.IsZero() && !time.Now().Before(due) {
 		return false
 	}
 	before := r.logChanges

@@ -60,7 +60,7 @@ func TestAStopGivesNoNullToAPopThatHasNotLooked(t *testing.T) {
 				})
 				h.dial().say("BLPOP jobs 0")
 				h.eventually("the first pop waits", firstWaits.Load)
-				second := h.dial().say("BLPOP jobs more 0")
+				second := h.dial().say("BLPOP jobs more 600")
 				h.eventually("the second pop waits", secondWaits.Load)
 				h.stop()
 				second.expect(want)

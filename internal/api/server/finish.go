@@ -24,9 +24,14 @@ func (p *pending) done(reply []byte, err error) {
 	p.conn.mail.post(p)
 }
 
+// doneByBackend is the backend's own word, which alone can tell a pop's claim what has become of it.
+func (p *pending) doneByBackend(reply []byte, err error) {
+	p.noteAttempt(reply, err)
+	p.doneOnce(reply, err)
+}
+
 // doneOnce is done for a command that the server may give up on before the backend does.
 func (p *pending) doneOnce(reply []byte, err error) {
-	p.noteAttempt(reply, err)
 	if p.ended.CompareAndSwap(false, true) {
 		p.done(reply, err)
 	}

@@ -108,7 +108,7 @@ type pending struct {
 	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
 	ended  atomic.Bool   // see doneOnce
 
-	backendsDone machine.Done // doneOnce, kept from one use to the next
+	backendsDone machine.Done // doneByBackend, kept from one use to the next
 	hasTimer     bool         // see doneWithin
 
 	// The outcome is set by whoever has the command, and read once it is back.
@@ -396,7 +396,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
 	if p.backendsDone == nil {
-		p.backendsDone = p.doneOnce
+		p.backendsDone = p.doneByBackend
 	}
 	if waited < briefWait {
 		c.addToOutbox(Submission{command, &p.Place, p.backendsDone})
@@ -446,6 +446,6 @@ func (p *pending) doneWithin(limit time.Duration) machine.Done {
 	timer := time.AfterFunc(limit, func() { p.doneOnce(nil, errTimeIsUp) })
 	return func(reply []byte, err error) {
 		timer.Stop()
-		p.doneOnce(reply, err)
+		p.doneByBackend(reply, err)
 	}
 }

@@ -29,6 +29,8 @@ var errNoRoomToWait = fmt.Errorf("%w: this node has no memory to spare for a wai
 
 var errTooManyAwaited = fmt.Errorf("ERR a wait may name at most %d keys: split it", kv.MaxWrittenKeys)
 
+var errWaitEnded = fmt.Errorf("%w: the pop cannot wait any longer on this connection, which is ending or has too many commands waiting", machine.ErrTryAgain)
+
 var errMayNotPop = errors.New("NOPERM only a user who may write these keys may wait in line for their elements")
 
 // A blockedPop is the part of a pending command that may take several attempts.
@@ -53,7 +55,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
 	pop.Keys = p.payForPlaces(pop.Keys, pop.Kind)
-	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)}, writer: r.writer}
+	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout), IsEndless: pop.Timeout == blocking.Forever}, writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
@@ -133,6 +135,9 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	case next == redisconn.Attempt:
 		c.attemptAgain(p)
 		return true
+	case next == redisconn.Refuse:
+		p.failure = errWaitEnded
+		p.End(sequence.Refused)
 	}
 	return false
 }

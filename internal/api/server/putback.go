@@ -50,10 +50,10 @@ func (c *conn) claimPop(p *pending, command []byte) []byte {
 	return m.NamePop(command, id, nonce)
 }
 
-// noteAttempt takes what doneOnce does. If only the server's own time is up, the backend still owes its word.
+// noteAttempt takes the backend's outcome. A write that is then in doubt has its place in this node's order.
 func (p *pending) noteAttempt(reply []byte, err error) {
 	switch {
-	case err == errTimeIsUp, p.claim == nil:
+	case p.claim == nil:
 	case err == nil || hadNoEffect(err):
 		p.claim.Learn(reply)
 	default:

@@ -130,7 +130,7 @@ func TestAnEdgeCanStillAskAboutAPopAfterLaterWrites(t *testing.T) {
 		}
 		n.manual.Store(false)
 		n.carryOut(attempt)
-		c.send("TAGGED 2 SET k v").expect("[2 +OK]")
+		c.send("TAGGED 2 LPOP none").expect("[2 $-1]")
 		go n.endOutage(asked)
 		n.expectPutBack("LRANGE jobs 0 -1", "[a b c]")
 	})
@@ -174,7 +174,7 @@ func TestAPopOfTheGoClientThatEndsInDoubtLosesNothing(t *testing.T) {
 		asked := n.nextCall()
 		n.manual.Store(false)
 		n.carryOut(attempt)
-		_, err = c.Do(t.Context(), "SET", "k", "v") // It must not raise the floor of the pop's session.
+		_, err = c.Do(t.Context(), "LPOP", "none") // It must not raise the floor of the pop's session.
 		check(t, err)
 		go n.endOutage(asked)
 		defer c.Close()

@@ -229,6 +229,10 @@ func TestHeldElementsFollowTheirKey(t *testing.T) {
 				if got := n.elements("q") + "|" + n.elements("r") + "|" + n.run("EXPIRETIME q")[1:]; got != c[2] {
 					t.Errorf("%q: got %q", c, got)
 				}
+				isReturn := func(e Entry) bool { return e.Args[0] == "LPUSH" }
+				if !strings.Contains(c[2], "a") && slices.ContainsFunc(Entries(n.state), isReturn) {
+					t.Errorf("%q: the element has gone somewhere", c)
+				}
 			})
 		}
 	}

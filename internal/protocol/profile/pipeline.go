@@ -167,9 +167,18 @@ func (p *Pipeline) Deadline(client *Profile) time.Time {
 
 // LoneWaitTimeOut returns when a client may give up on a blocking command that it has sent by itself, and send it again; or zero.
 // That is no Deadline. Programs that wait for long set another time-out, and a command that only waits may be repeated.
-func (p *Pipeline) LoneWaitTimeOut(client *Profile) time.Time {
-	if !p.isLoneWait || !client.traits().timesWaits || !client.MayTimeOut() {
-		return time.Time{}
+//
+// go-redis does so only if the command is sent by Do, which looks the same. That is unlikely of one that asks to wait until then.
+func (p *Pipeline) LoneWaitTimeOut(client *Profile, waitsUntil time.Time) (timeOut time.Time, isLikely bool) {
+	timesWaits := client.traits().timesWaits
+	if !p.isLoneWait || !client.MayTimeOut() || !timesWaits && !client.Resender().IsGoRedis() {
+		return time.Time{}, false
 	}
-	return p.beganAt.Add(client.TimeOut())
+	timeOut = p.beganAt.Add(client.TimeOut())
+	return timeOut, timesWaits || waitsUntil.Before(timeOut)
+}
+
+// HasTimeToWait reports whether a pop that waits for so long could make all its attempts before a pipeline's Deadline.
+func (p *Profile) HasTimeToWait(wait time.Duration) bool {
+	return wait+TakingTime+ReplyTime <= max(p.TimeOut()-Margin, AnswerBy)
 }

@@ -80,6 +80,9 @@ type Command struct {
 	// IsPop is set for an attempt of a blocking pop: see deadline.go.
 	IsPop bool
 
+	// PopDue, unless zero, is when that pop's time-out passes.
+	PopDue time.Time
+
 	// Takes is set for any other write whose reply may be the only copy of some data: see cutoff.go.
 	Takes bool
 

@@ -13,7 +13,7 @@ import (
 //   - A long pipeline gets its time afresh with each reply.
 //   - A patient read takes as long as its node shows signs of life, and the time of the commands behind it starts
 //     when it ends. It is one that blocks, or a slow one in a pipeline that has no write to repeat.
-//   - An attempt of a blocking pop that may have taken an element waits for as long as its caller does.
+//   - An attempt of a blocking pop that may have taken an element waits until that pop is due.
 //
 // The time in which the client does not take its replies does not count. None of this outlasts a cut-off: see cutoff.go.
 //
@@ -127,7 +127,10 @@ func (r *Relay) mayTakeEffect(index int) bool {
 func (r *Relay) deadlineOf(index int) time.Time {
 	c := r.queue[index]
 	if c.IsPop && r.mayTakeEffect(index) && !r.isBarred(index) {
-		return r.cutOff.bound(r.host.Now().Add(Timeout)) // Only a cut-off ever comes.
+		if c.PopDue.IsZero() {
+			return r.cutOff.bound(r.host.Now().Add(Timeout)) // Only a cut-off ever comes.
+		}
+		return r.cutOff.bound(later(c.PopDue, r.Deadline(c.Arrived)))
 	}
 	return r.Deadline(c.Arrived)
 }

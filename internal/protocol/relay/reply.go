@@ -141,7 +141,7 @@ func (r *Relay) AloneFailed(inDoubt bool, refusal []byte) {
 	c := r.queue[0]
 	c.inDoubt = inDoubt && c.Kind.Writes()
 	r.trouble.lastRefusal = refusal
-	if isAwaited := c.inDoubt && c.IsPop; !isAwaited {
+	if isAwaited := c.inDoubt && c.IsPop && (c.PopDue.IsZero() || r.host.Now().Before(c.PopDue)); !isAwaited {
 		r.giveUp(0)
 	}
 	r.dispatch()

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/lab/bubble"
@@ -332,4 +334,38 @@ func (c *Cluster) expectNoneHeld() {
 			c.t.Errorf("%s holds pops: %s", n.Name, regexp.MustCompile(`perch_pops_held:\d+`).FindString(info))
 		}
 	}
+}
+
+func TestAPopWithoutATimeOutIsRefusedAtAStop(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, door string) {
+		l := startJobList(t, Options{}, 0)
+		for pop, want := range map[string]string{"BLPOP jobs 0": "-TRYAGAIN", "BLMOVE jobs taken LEFT LEFT 0": "-TRYAGAIN", "BLPOP jobs 60": "*-1"} {
+			worker := l.dial(door)
+			_, err := io.WriteString(worker, pop+"\r\n")
+			l.check(err)
+			defer func() {
+				if reply, _ := io.ReadAll(worker); !bytes.HasPrefix(reply, []byte(want)) {
+					t.Errorf("%s got %q", pop, reply)
+				}
+			}()
+		}
+		time.Sleep(2 * time.Second)
+		map[string]func(){"node": l.Nodes[0].Stop, "edge": l.edge.Stop}[door]()
+	})
+}
+
+// go-redis gives Do its usual time-out, and then sends the command again.
+func TestOneCallOfBLMOVEMovesOneJobInAnOutage(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, door string) {
+		l := startJobList(t, Options{}, 5)
+		app := l.RedisOn(l.Network.Local, &redis.Options{Addr: l.doors[door], ReadTimeout: 3 * time.Second, ClientName: "timeout=3s"})
+		l.check(app.Ping(t.Context()).Err())
+		l.deafen()
+		time.AfterFunc(3100*time.Millisecond, l.Network.Heal)
+		err := app.Do(t.Context(), "blmove", "jobs", "taken", "left", "right", 1).Err()
+		time.Sleep(10 * time.Second)
+		if left := l.left(); len(left) != 4 || err == nil || !strings.HasPrefix(err.Error(), "UNKNOWN") {
+			t.Errorf("the call got %v, and left %v", err, left)
+		}
+	})
 }

@@ -27,7 +27,7 @@ func init() {
 	}{
 		{"a_replica_passes_on_a_late_reply", outages, patch{"replica.proposal.Claim", `p.callers[command].late`, `nil`}},
 		{"a_node_takes_a_late_reply", unknown + "/node_LPOP_jobs_2", patch{"server.conn.claimPop", `claim.Learn(reply)`, ``}},
-		{"a_node_takes_a_reply_after_its_own_time-out", "server.TestAPopThatTheServerGivesUpLosesNothing", patch{"server.pending.noteAttempt", `err == errTimeIsUp,`, `p.ended.Load(),`}},
+		{"a_node_takes_a_reply_after_its_own_time-out", "server.TestAPopThatTheServerGivesUpLosesNothing", patch{"server.pending.doneByBackend", `p.noteAttempt(reply, err)`, `if !p.ended.Load() { p.noteAttempt(reply, err) }`}},
 		{"a_node_looks_for_a_hang-up", halfOpen + "/node", patch{"server.conn.deliverElements", `!c.hungUp.Load() && !c.departure.HasHappened(c.lender)`, `true`}},
 		{"a_node_heeds_the_level", noLevel + "/node", patch{"server.conn.claimPop", `m.CheckPutBack() != nil`, `false`}},
 		{"a_push_needs_the_level", oldLevel, patch{"server.request.cutPutBack", `r.putsBack = true`, ``}},
