@@ -90,6 +90,9 @@ type Options struct {
 	// TickInterval is how often each node is asked for its Tick. It is 10 s by default, and at most that.
 	TickInterval time.Duration
 
+	// Log hears of popped elements that cannot be put back: see Close. It is slog.Default unless set.
+	Log *slog.Logger
+
 	// Cache is where the client keeps the replies to reads that repeat. By default it has one of its own, of DefaultCacheSize.
 	Cache *Cache
 	// DisableCache sends every read to a node. It is off because a hit takes under a microsecond, and a cache that does not
@@ -208,7 +211,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	c.prover = access.Login{User: opts.Username, Password: opts.Password, TLS: opts.trust(), SendPassword: opts.SendPassword}.Prover()
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.putBackLog.client = c
-	c.putBacks = putback.NewQueue(c.PutBackLog(), slog.Default())
+	c.putBacks = putback.NewQueue(c.PutBackLog(), cmp.Or(opts.Log, slog.Default()))
 	c.calls.New = func() any { return &call{client: c} }
 	c.routes.Store(new(routes))
 	c.addCache()
@@ -333,7 +336,7 @@ func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 // Close ends the connections. Commands in flight fail with ErrClosed. It must not be called from a Handler.
 //
 // It first puts back the elements of the pops that have failed with ErrUnknown, which include those in flight.
-// It waits up to Options.Timeout for that. What it must then give up is logged by log/slog, and counted in PopStats.
+// It waits up to Options.Timeout for that. What it must then give up goes to Options.Log, and is counted in PopStats.
 func (c *Client) Close() {
 	c.closed.Store(true)
 	ctx, cancel := context.WithTimeout(context.Background(), c.opts.Timeout)

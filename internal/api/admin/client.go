@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/tcp"
@@ -44,6 +45,9 @@ type Client struct {
 
 	// Unattended says that Recover's confirm asks nobody. Recover then fails where it needs a new decision.
 	Unattended bool
+
+	// MaxLevel, unless zero, is the highest to which Upgrade raises the feature level. It lets tests run at an earlier release's.
+	MaxLevel wire.Level
 
 	// Dial reaches the admin ports. Nil means the system's sockets.
 	Dial tcp.DialFunc

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,7 +20,7 @@ func (c *Client) Upgrade(ctx context.Context) (level wire.Level, err error) {
 			}
 		}
 		builds := s.builds()
-		level = builds.newest
+		level = min(builds.newest, cmp.Or(c.MaxLevel, builds.newest))
 		if len(builds.older) > 0 {
 			return fmt.Errorf("feature level %d is missing at %s: start the new perch there first", level, strings.Join(builds.older, ", "))
 		}

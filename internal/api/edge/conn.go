@@ -97,6 +97,7 @@ type conn struct {
 	hasHungUp atomic.Bool                    // the receiver has read the end of the stream
 	strays    putback.Strays
 	departure poll.Departure
+	ahead     lookAhead
 	pipeline  pipeline
 
 	overflow overflow

@@ -9,7 +9,6 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // Every write leaves the edge under ONCE and with a tick, with the same words on all its copies.
@@ -79,7 +78,7 @@ func (u *upstream) addNumber(wire []byte) ([]byte, once.Number) {
 // assumedTick returns the date of a token in the inbox.
 func (c *conn) assumedTick() once.Tick {
 	// The tick goes back if the cluster is restored from a backup, and a socket's does not.
-	arrival := min(poll.KnownBeforeRead(c.socket), c.upstream.knownTick())
+	arrival := min(c.knownBeforeInput(), c.upstream.knownTick())
 	return once.Standard.Assume(once.Standard.Understate(arrival))
 }
 

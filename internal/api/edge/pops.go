@@ -278,7 +278,9 @@ func (r *request) attemptAgain() {
 
 func (r *request) attempt() {
 	r.beginTaking()
-	if r.pop.attemptedAt = time.Now(); !r.upstream.all.levelTest.hasFailed.Load() { // Otherwise its element would be lost.
+	r.pop.attemptedAt = time.Now()
+	// Its pipeline's deadline ends it otherwise. Where nothing is put back, to end it would lose its element.
+	if (r.header != nil || !r.conn.wouldRepeat()) && !r.upstream.all.levelTest.hasFailed.Load() {
 		r.relayed.PopDue = r.pop.Deadline
 	}
 	if r.lane != nil {

@@ -84,6 +84,7 @@ func (c *conn) abandonClaims() {
 // sendElements is for a pop that has taken some. They are its client's once the socket has taken the whole reply.
 func (c *conn) sendElements(r *request) {
 	delete(c.claims, r.claim)
+	c.lookForEnd()
 	hasGone := c.isGone || c.hasHungUp.Load() || c.departure.HasHappened(c.lender)
 	if hasGone && !r.upstream.all.levelTest.hasFailed.Load() {
 		c.strays.Add(r.claim, len(r.reply))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -33,6 +34,7 @@ func (c *conn) receive() {
 		defer c.lender.HurryReads(false)
 	}
 	for {
+		c.ahead.hasTick = false
 		n, err := c.in.fill(c.socket)
 		switch {
 		case err != poll.ErrEmpty:
@@ -92,10 +94,50 @@ func (c *conn) awaitRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
 		c.out.Urge(true) // The line may have stopped for the client, who is still sending.
+		c.ahead.isAllowed = c.blockedBy != nil
 		c.await(c.hasRoom)
+		c.endLookAhead()
 		c.out.Urge(false)
 		c.renewInput()
 	}
+}
+
+// A lookAhead adds to the inbox while the receiver waits behind a pop, since only that shows the end of a TLS stream.
+type lookAhead struct {
+	isAllowed bool
+	bytes     int // that the receiver has yet to hear of
+
+	// The inbox's input is then older than the socket's latest read. It is no older than this tick (R16).
+	tick    once.Tick
+	hasTick bool
+}
+
+func (c *conn) lookForEnd() {
+	a := &c.ahead
+	if !a.isAllowed || c.overflow.hasHappened.Load() || !poll.HidesItsEnd(c.socket) {
+		return
+	}
+	a.tick, a.hasTick = c.knownBeforeInput(), true
+	n, hasEnded := poll.ReadAhead(c.socket, c.in.buffer[c.in.end:])
+	c.in.end, a.bytes = c.in.end+n, a.bytes+n
+	if hasEnded {
+		c.hasHungUp.Store(true)
+	}
+}
+
+func (c *conn) endLookAhead() {
+	if a := &c.ahead; a.bytes > 0 {
+		c.arrived(a.bytes)
+	}
+	c.ahead.isAllowed, c.ahead.bytes = false, 0
+}
+
+// knownBeforeInput returns a tick that the edge knew before the inbox's input arrived.
+func (c *conn) knownBeforeInput() once.Tick {
+	if c.ahead.hasTick {
+		return c.ahead.tick
+	}
+	return poll.KnownBeforeRead(c.socket)
 }
 
 func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }

@@ -63,7 +63,7 @@ func (p *pending) noteAttempt(reply []byte, err error) {
 
 // deliverElements is for a pop that has taken some, and reports whether its client is to get them.
 func (c *conn) deliverElements(p *pending) bool {
-	if !c.dead && !c.hungUp.Load() && !c.departure.HasHappened(c.lender) {
+	if c.lookForEnd(); !c.dead && !c.hungUp.Load() && !c.departure.HasHappened(c.lender) {
 		p.claim.Deliver()
 		return true
 	}

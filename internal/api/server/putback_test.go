@@ -203,10 +203,11 @@ func TestAClientThatHasOnlyStoppedSendingCountsAsGone(t *testing.T) {
 	}
 }
 
-// Python's asyncio sends TLS's last alert, and leaves the socket open.
+// Python's asyncio sends TLS's last alert, and leaves the socket open. Nothing is read while a command waits behind a blocking pop.
 func TestAHangUpThatOnlyTLSShowsLosesNothing(t *testing.T) {
-	for _, way := range []string{"node", "edge"} {
-		t.Run(way, func(t *testing.T) {
+	for name, pop := range map[string]string{"node": "LPOP jobs", "edge": "LPOP jobs", "node blocked": "BLPOP jobs 0; PING", "edge blocked": "BLPOP jobs 0; PING"} {
+		way, _, _ := strings.Cut(name, " ")
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				n, _ := startWithJobs(t)
@@ -230,7 +231,7 @@ func TestAHangUpThatOnlyTLSShowsLosesNothing(t *testing.T) {
 				defer socket.Close()
 				secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has just made the key.
 				n.manual.Store(true)
-				_, err = secured.Write(packet("LPOP jobs"))
+				_, err = secured.Write(packet(pop))
 				check(t, err)
 				attempt := n.nextCall()
 				check(t, secured.CloseWrite())

@@ -121,6 +121,26 @@ func (c *conn) spoolOnce(standoff *poll.Standoff) bool {
 	return n > 0
 }
 
+// lookForEnd is for a connection whose receiver may be waiting behind a pop. It needs the connection's lock.
+func (c *conn) lookForEnd() {
+	s := &c.spool
+	if c.blockedBy == nil || !poll.HidesItsEnd(c.socket) || !s.reading.TryLock() {
+		return
+	}
+	defer s.reading.Unlock()
+	if len(s.chunks) == 0 {
+		c.share.buffered.add(chunkSize)
+		s.chunks = append(s.chunks, spareChunks.Get().(*[chunkSize]byte)[:0])
+	}
+	s.known, s.isOld = c.knownBeforeInput(), true
+	last := &s.chunks[len(s.chunks)-1]
+	n, hasEnded := poll.ReadAhead(c.socket, (*last)[len(*last):chunkSize])
+	*last = (*last)[:len(*last)+n]
+	if s.size.Add(int64(n)); hasEnded {
+		c.hungUp.Store(true)
+	}
+}
+
 // knownBeforeInput returns a tick that this node knew before the input in hand arrived.
 func (c *conn) knownBeforeInput() once.Tick {
 	if c.spool.isOld {

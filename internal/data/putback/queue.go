@@ -165,6 +165,9 @@ func (q *Queue) Close(ctx context.Context) {
 
 	q.mu.Lock()
 	isFirst := q.life.Err() == nil
+	if isFirst && q.settlement.away > 0 {
+		q.logger.Info("cannot tell the log of the last pops that were delivered, so it will hold them until they expire", "unsettled", q.settlement.away)
+	}
 	q.end()
 	q.settle() // only to stop its timer
 	q.mu.Unlock()

@@ -30,7 +30,8 @@ type settlement struct {
 	numbers map[string][]uint64 // by holder
 	bytes   int
 	timer   *time.Timer // nil while there are none
-	away    int         // commands that have not been answered
+	away    int         // pops in the commands that have not been answered
+	count   int         // in numbers
 }
 
 // settleLater needs the lock.
@@ -48,6 +49,7 @@ func (q *Queue) settleLater(id ID, replySize int) {
 		})
 	}
 	s.numbers[id.Holder] = append(s.numbers[id.Holder], id.Number)
+	s.count++
 	if s.bytes += popCost + replySize; s.bytes >= settleBytes {
 		q.settle()
 	}
@@ -60,11 +62,11 @@ func (q *Queue) settle() {
 		return
 	}
 	s.timer.Stop()
-	numbers := s.numbers
+	numbers, count := s.numbers, s.count
 	if *s = (settlement{away: s.away}); q.life.Err() != nil {
 		return
 	}
-	s.away++
+	s.away += count
 	q.running.Go(func() {
 		command := settleCommand(numbers)
 		for began := time.Now(); time.Since(began) < Lifetime; {
@@ -74,7 +76,7 @@ func (q *Queue) settle() {
 		}
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		s.away--
+		s.away -= count
 	})
 }
 

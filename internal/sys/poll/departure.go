@@ -1,6 +1,12 @@
 package poll
 
-import "time"
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"time"
+)
 
 // So a pipeline of replies costs few system calls.
 const lookMemory = 200 * time.Microsecond
@@ -21,4 +27,21 @@ func (d *Departure) HasHappened(lender Lender) bool {
 		d.presentUntil, d.hasHappened = now.Add(lookMemory), HasHungUp(lender)
 	}
 	return d.hasHappened
+}
+
+// HidesItsEnd reports whether a connection can end unknown to the kernel. TLS has an alert for that, which only a read finds.
+func HidesItsEnd(socket net.Conn) bool {
+	_, isTLS := socket.(*tls.Conn)
+	return isTLS && LenderOf(socket) != nil
+}
+
+// ReadAhead reads what input there is, as far as there is space, and reports whether the stream has ended. Reads must be hurried.
+func ReadAhead(socket net.Conn, space []byte) (read int, hasEnded bool) {
+	for read < len(space) {
+		n, err := socket.Read(space[read:])
+		if read += n; err != nil {
+			return read, err != ErrEmpty && !errors.Is(err, os.ErrDeadlineExceeded)
+		}
+	}
+	return read, false
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -56,6 +57,9 @@ type Options struct {
 
 	// SkipUpgrade leaves the cluster at feature level 0, where `perch init` would raise it.
 	SkipUpgrade bool
+
+	// Level, unless zero, is the highest to which the Operator raises it.
+	Level wire.Level
 }
 
 // A Cluster lasts until its test ends. If that has failed, it prints the end of its log.
@@ -138,6 +142,7 @@ func (c *Cluster) Provision(name, region string, isVoter bool, without ...string
 
 func (c *Cluster) addOperator() {
 	c.Operator = admin.NewClient(c.File, c.options.Login, io.Discard)
+	c.Operator.MaxLevel = c.options.Level
 	c.Operator.Dial = c.Network.Local.Dial
 }
 

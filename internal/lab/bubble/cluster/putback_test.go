@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -314,7 +314,7 @@ func TestPopsOutlastALongCutAndASnapshot(t *testing.T) {
 		if l.expectAll(); !strings.Contains(l.LogText(), "installed a snapshot") {
 			t.Error("no node took a snapshot")
 		}
-		l.expectNoneHeld()
+		l.expectHeld(0)
 	})
 }
 
@@ -327,11 +327,12 @@ func (c *Cluster) outrunTheLog(at *Node) {
 	}
 }
 
-func (c *Cluster) expectNoneHeld() {
+func (c *Cluster) expectHeld(atMost int) {
 	c.t.Helper()
 	for _, n := range c.Nodes {
-		if info := c.Redis(n.Client).Info(c.t.Context()).Val(); !strings.Contains(info, "perch_pops_held:0\r") {
-			c.t.Errorf("%s holds pops: %s", n.Name, regexp.MustCompile(`perch_pops_held:\d+`).FindString(info))
+		held, err := strconv.Atoi(c.Redis(n.Client).InfoMap(c.t.Context()).Item("Perch", "perch_pops_held"))
+		if c.check(err); held > atMost {
+			c.t.Errorf("%s holds %d pops", n.Name, held)
 		}
 	}
 }

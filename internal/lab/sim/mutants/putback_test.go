@@ -9,6 +9,7 @@ func init() {
 		halfOpen  = "server.TestAClientThatHasOnlyStoppedSendingCountsAsGone"
 		noLevel   = "server.TestAClientThatHasHungUpGetsItsElementsIfNoneCanBePutBack"
 		overTLS   = "server.TestAHangUpThatOnlyTLSShowsLosesNothing"
+		inDoubt   = "edge.TestALonePopInDoubtEndsByItsOwnTimeOutAndItsClients"
 		stops     = "cluster.TestAStopOutwaitsAnOutageForItsPutBacks"
 		held      = "kv.TestEveryKindOfHeldPopIsReturnedOnce"
 		follows   = "kv.TestHeldElementsFollowTheirKey"
@@ -16,7 +17,7 @@ func init() {
 		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
 		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
 		oldLevel  = "server.TestNothingIsPutBackBelowItsFeatureLevel"
-		outages   = "cluster.TestEachJobComesExactlyOnceThroughOutages"
+		outages   = "cluster.TestEveryJobIsAccountedFor/2"
 		cleared   = "kv.TestAPopIsPutBackUnlessItsKeyHasBeenClearedSince"
 		deadline  = "kv.TestAnElementThatIsPutBackKeepsItsKeysDeadline"
 		parcels   = "outbox.TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte"
@@ -62,6 +63,12 @@ func init() {
 		{"the_history_needs_the_level", "kv.TestNoPopIsRecordedBelowItsFeatureLevel", patch{"kv.op.settlePops", `m.Level() >= version.PutBack`, `true`}},
 		{"a_node_heeds_the_end_of_TLS", overTLS + "/node", patch{"server.conn.deliverElements", `!c.hungUp.Load() &&`, ``}},
 		{"an_edge_heeds_the_end_of_TLS", overTLS + "/edge", patch{"edge.conn.sendElements", `c.hasHungUp.Load() ||`, ``}},
+		{"a_node_looks_behind_a_pop", overTLS + "/node_blocked", patch{"server.conn.lookForEnd", `c.blockedBy == nil`, `c.blockedBy != nil`}},
+		{"an_edge_looks_behind_a_pop", overTLS + "/edge_blocked", patch{"edge.conn.sendElements", `c.lookForEnd()`, ``}},
+		{"an_endless_pop_gets_no_null", "cluster.TestAPopWithoutATimeOutIsRefusedAtAStop", patch{"redisconn.Pop.Woken", `case p.IsEndless:`, `case false:`}},
+		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
+		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
+		{"a_brief_move_keeps_a_nodes_deadline", "cluster.TestOneCallOfBLMOVEMovesOneJobInAnOutage/node", patch{"server.conn.notePipelined", `p.undo == nil`, `p.undo != nil`}},
 		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
 		{"a_stopping_node_waits", stops + "/node", patch{"server.Server.Retire", `context.Background(), patience`, `context.Background(), 0`}},
 		{"a_stopping_edge_waits", stops + "/edge", patch{"edge.upstreams.putBacksUntil", `clock.Sleep(patient, stopPatience)`, `clock.Sleep(patient, 0)`}},
