@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R16/the_edge_dates_a_token_by_its_arrival", "edge.TestATokenWithoutATickIsDatedByItsArrival", unitTest, []patch{
-			{"edge.conn.assumedTick", `min(poll.`, `max(poll.`},
+			{"edge.conn.assumedTick", `min(c.`, `max(c.`},
 		}},
 		{"R16/the_edge_backdates_a_token", "edge.TestEveryWriteGoesUnderOnceWithATick", unitTest, []patch{
 			{"edge.conn.assumedTick", `once.Standard.Assume(`, `(`},
