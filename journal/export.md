@@ -26,6 +26,8 @@ The node writes the JSON, and the command only unpacks and saves it: 0.12 s of i
 
 The command takes 60 MB to do nothing. A `tree.Forest` keeps each page that it reads, so the node opens it anew every 256 KiB.
 
+A tester saw an export go on for 40 s while the only keeper of a share was frozen. That is no hang: a cut waits 25 s for such a keeper, and the command tries three times. On simulated time it fails after 25 to 42 s, and names the share (`TestAnExportEndsThoughAShareIsFrozen`).
+
 ## The file
 
 - **Pairs, and not objects,** for hashes: a field may be binary, and a JSON name cannot be.

@@ -18,7 +18,7 @@ If it is interrupted, run it again with the same nodes in the file.`,
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
 		err := c.Init(cmd.Context())
-		if err == nil && version.Build.Newest > 0 { // A new cluster has no release to go back to.
+		if err == nil && version.Build.Newest > 0 && c.Survey(cmd.Context()).Level == 0 { // A new cluster has no release to go back to.
 			if _, err := c.Upgrade(cmd.Context()); err != nil {
 				cmd.PrintErrln("Newer features stay off until you run perch upgrade:", err)
 			}

@@ -3,8 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/sys/certs"
-	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/reload"
 )
 
@@ -28,24 +26,4 @@ on as it was, and this command fails.`,
 	controlFlag(cmd, &path)
 	require(cmd, "control")
 	return cmd
-}
-
-func newCheckCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "check",
-		Short: "Check a cluster file, and a node's certificates, before a restart depends on them",
-		Args:  cobra.NoArgs,
-	}
-	name := cmd.Flags().String("node", "", "also check that the file has a node of this `name`, and that node's certificates")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("node", completeNode))
-	return withCluster(cmd, func(cluster *config.Cluster, _ []string) error {
-		if !cmd.Flags().Changed("node") {
-			return announce(cmd, nil, "The cluster file is good.")
-		}
-		_, err := cluster.Node(*name)
-		if err == nil {
-			_, err = certs.Load(cluster, *name)
-		}
-		return announce(cmd, err, "The files of %s are good.", *name)
-	})
 }

@@ -54,7 +54,9 @@ interrupted restore. A file from perch backup extract has no such trouble.`,
 			if err != nil {
 				return err
 			}
+			request.Spreads = source.isSplit
 			source.vault = &request
+			defer func() { source.vault.Release() }() // Each share reads the same objects again.
 		}
 		c := admin.NewClient(cluster, login, cmd.ErrOrStderr())
 		r, err := c.RestoreFrom(cmd.Context(), source.open)
@@ -89,7 +91,7 @@ type restoreSource struct {
 func (s *restoreSource) open(wanted share.Share) (path string, err error) {
 	ctx, path := s.cmd.Context(), s.path
 	if s.close(); s.vault != nil {
-		path, err = s.make(*s.vault, func(r rebuild.Request, out io.Writer) (err error) {
+		return s.make(*s.vault, func(r rebuild.Request, out io.Writer) (err error) {
 			if r, err = r.Pinned(ctx); err != nil {
 				return err
 			}
@@ -97,8 +99,8 @@ func (s *restoreSource) open(wanted share.Share) (path string, err error) {
 			return r.WriteBackup(ctx, out)
 		})
 	}
-	if err != nil || !s.isSplit {
-		return path, err
+	if !s.isSplit {
+		return path, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {

@@ -469,6 +469,10 @@ No system can avoid these. Each has a test of its bound.
 
 ## Imports, backups and restores
 
+- [`perch check` passed a file with which the node did not start](check-passes-a-file-that-stops-the-node.md)
+- [A repeated restore left out the readers with shares](repeated-restore-leaves-out-readers-with-shares.md)
+- [A restore into shares needed three times the data, and let go of its hold](restore-into-shares-needs-thrice-the-data.md)
+- [`perch backup folder` ignored a folder's own log, and could refuse good folders](backup-of-folders-ignores-their-later-entries.md)
 - [An empty `--undo` ran a plain import over every later write](empty-flag-passes-for-none.md)
 - [An import with `--mirror` deleted what its source evicted](mirror-deletes-what-its-source-evicts.md)
 - [An export with a long prefix stalled its import, and could not be mirrored](long-prefix-stalls-an-import.md)

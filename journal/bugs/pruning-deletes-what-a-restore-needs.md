@@ -14,4 +14,6 @@ Suspected in a review of c38c3840, and then shown on real processes.
 
 **Cost.** One more listing for each pruning. A restore now writes to the location, if it may.
 
-**What is left.** A restore that may only read says so, and is not protected. Earlier releases ignore holds. A pruning that is already under way goes on.
+**A restore that may only read** has no hold. Since 0.12, objects stay a seventh of `keep` longer than they must, so such a restore of any point within `keep` has that long: a day, by default. That costs about one more full backup and its log. While backups fail the vault may be full, so then they are pruned on time. `keeper.TestPruningLeavesAllThatTheRetentionNeeds` now expects that backup, as does the test of a clock that jumps.
+
+**What is left.** Such a restore that takes longer, or reads a point from before `keep`, has only its warning. Earlier releases ignore holds. A pruning that is already under way goes on. Other timelines are never pruned, on purpose: each may hold the last copy of some writes.

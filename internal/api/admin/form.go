@@ -27,7 +27,7 @@ const (
 var ErrUnfinished = errors.New("run the unfinished command again, as it was")
 
 // Init forms a new cluster out of all the nodes in the file, and returns when it
-// takes writes. It finishes an earlier Init with the same nodes that was interrupted.
+// takes writes. It finishes an earlier Init with the same nodes that was interrupted. AddShares must follow it.
 func (c *Client) Init(ctx context.Context) error {
 	found, _, err := c.founding(ctx, "")
 	if err != nil {
@@ -51,6 +51,10 @@ func (c *Client) founding(ctx context.Context, backup string) (found order, surv
 	}
 	err = c.pursue(ctx, listenPatience, func(s *Survey) (err error) {
 		survey = s
+		if found.ID = s.startedID(found.charter); found.ID != 0 && len(c.keepersToAdd(s)) > 0 {
+			c.note("An earlier run of this same command formed the cluster, and any later writes are still there. This one adds the nodes with shares.%s", s.levelAdvice())
+			return nil
+		}
 		found.ID, err = s.foundingID(found.charter)
 		return err
 	})
@@ -83,6 +87,14 @@ func nameKeepers(founders []Member) error {
 		founders[i].Completes = string(m.Completes)
 	}
 	return nil
+}
+
+// startedID returns the id of a cluster with the same charter that has started, or zero.
+func (s *Survey) startedID(want charter) uint64 {
+	if i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Started }); i >= 0 && want.isNamedBy(s.Nodes[i].ClusterID) {
+		return s.Nodes[i].ClusterID
+	}
+	return 0
 }
 
 // foundingID returns the id of an unfinished attempt with the same charter, or zero if

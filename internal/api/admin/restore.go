@@ -56,6 +56,9 @@ func (c *Client) RestoreFrom(ctx context.Context, source Source) (*backup.Reader
 	if err != nil {
 		return nil, err
 	}
+	if survey.startedID(found.charter) != 0 { // A node that is empty now must not get the backup.
+		return r, c.form(ctx, found)
+	}
 	found.Cluster = c.cluster.Name
 	founding, err := json.Marshal(found)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -33,13 +34,16 @@ func (c *Client) EnableShares(ctx context.Context) error {
 
 // AddShares follows Init or Restore. A node with a share cannot be a founder, since it can begin only from a snapshot of
 // keys that are spread (R35). So this switches shares on, and adds those nodes. It does nothing if the file has none.
-func (c *Client) AddShares(ctx context.Context) error {
-	keepers := slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool { return n.Share.IsWhole() })
-	isFounded := slices.ContainsFunc(keepers, func(n config.Node) bool { return n.Voter }) // See charter.isSplit.
-	if len(keepers) == 0 || isFounded {
+// It can be run again.
+func (c *Client) AddShares(ctx context.Context) (err error) {
+	if len(c.keepersToAdd(new(Survey))) == 0 {
 		return nil
 	}
-	_, err := c.Upgrade(ctx)
+	s := c.Survey(ctx)
+	keepers := c.keepersToAdd(s)
+	if s.Level < version.Shares { // A higher level is the operator's to raise, who may yet go back to an earlier release.
+		_, err = c.Upgrade(ctx)
+	}
 	if err == nil {
 		err = c.EnableShares(ctx)
 	}
@@ -47,9 +51,20 @@ func (c *Client) AddShares(ctx context.Context) error {
 		err = c.Add(ctx, keepers[i].Name)
 	}
 	if err != nil {
-		return fmt.Errorf("the cluster takes writes, but lacks nodes with shares: %w\nto finish, run perch upgrade, perch shares enable, and perch member add for each of them", err)
+		return fmt.Errorf("the cluster takes writes, but lacks nodes with shares: %w\nto finish, run this command again", err)
 	}
 	return nil
+}
+
+// keepersToAdd returns the file's nodes with shares that are no founders, and have never been members.
+func (c *Client) keepersToAdd(s *Survey) []config.Node {
+	if slices.ContainsFunc(c.cluster.Nodes, func(n config.Node) bool { return n.Voter && !n.Share.IsWhole() }) { // See charter.isSplit.
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool {
+		_, isMember := s.member(n.Name)
+		return n.Share.IsWhole() || isMember || s.foremost != nil && slices.Contains(s.foremost.Retired, wire.NodeID(n.Name))
+	})
 }
 
 // checkShare refuses the share that a file gives a node, if the cluster cannot have it.

@@ -131,6 +131,8 @@ func TestAnInputThatCouldBeMisreadIsRefusedWithItsLineAndCause(t *testing.T) {
 		{Check{Layout: Layout{Header: true}}, "ban:9\tx\nban:10\ty\n", 2, "leave out --header"},
 		{Check{Layout: Layout{Format: CSV, Header: true}}, "7656119,x\n7656120,y\n", 2, "leave out --header"},
 		{Check{Layout: Layout{Format: CSV, Header: true}}, "player,reason\nk,v\nplayer,reason\nj,w\n", 3, "joined"},
+		{Check{Layout: Layout{Format: CSV, Header: true}}, "sep=,\nspieler,grund\nban:1,x\n", 1, "title"},
+		{Check{Layout: Layout{Format: CSV, Header: true}}, "Bans,2027\nreason,player_id\nx,ban:1\n", 1, "title"},
 		{asCSV, "PK\x03\x04\x00\"", 1, "not UTF-8"},
 		{asCSV, "\xff\xfek\x00,\x00\x00\xd8v\x00", 1, "broken character"},
 		{asCSV, "\"key\",\"value\"\nk,v\n", 1, "--header"},

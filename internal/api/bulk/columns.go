@@ -51,7 +51,7 @@ func rankOfWord(word string) int {
 
 // checkColumnOrder refuses a header that puts the key second. It does not obey one, since user,key may well hold each user's secret key.
 func checkColumnOrder(header *record) error {
-	if rankOf(header.value) <= rankOf(header.key) {
+	if isBlank(header.value) || rankOf(header.value) <= rankOf(header.key) { // A title has its own message.
 		return nil
 	}
 	return fmt.Errorf("the header has %.60q before %.60q, so the key seems to be the second column: swap the columns, or name them key and value if the first is the key",

@@ -73,11 +73,15 @@ func (f *firstRow) compare(below *record) {
 	f.valueRecurs = f.valueRecurs || bytes.Equal(below.value, f.value)
 }
 
+func (f *firstRow) hasUsualLabels() bool {
+	return f.couldBeLabels && usualLabel.Match(f.key) && usualLabel.Match(f.value)
+}
+
 func (f *firstRow) couldBeHeader() bool {
 	switch {
 	case !f.couldBeLabels, f.rowsBelow == 0:
 		return false
-	case f.numbersColumns(), usualLabel.Match(f.key) && usualLabel.Match(f.value):
+	case f.numbersColumns(), f.hasUsualLabels():
 		return true
 	case f.valueRecurs:
 		return false

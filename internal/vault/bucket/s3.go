@@ -35,6 +35,9 @@ type s3 struct {
 	bucket, prefix string
 }
 
+// ErrNoKeys is for an S3 location that is spelled right.
+var ErrNoKeys = errors.New("backups in S3 need AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+
 // openS3 takes credentials from the environment alone, so it contacts no host but the endpoint.
 // It is strict, because a mistyped endpoint would otherwise send the backups to Amazon.
 func openS3(location string) (Bucket, error) {
@@ -66,7 +69,7 @@ func openS3(location string) (Bucket, error) {
 	}
 	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {
-		return nil, errors.New("backups in S3 need AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+		return nil, ErrNoKeys
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:      credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),

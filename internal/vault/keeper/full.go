@@ -83,12 +83,17 @@ func (k *Keeper) retention() vault.Retention {
 // It leaves other timelines alone. Each may hold the last copy of some writes.
 func (k *Keeper) pruneIfDue(ctx context.Context) {
 	s := k.shift
-	isWanted := k.now().Sub(s.prunedAt).Abs() >= pruneEvery || s.pruning.err != nil
+	// A restore that may not write has no hold. So objects stay a little longer than they must, unless the vault may be full.
+	maySpare := k.Status().Failure == ""
+	isWanted := k.now().Sub(s.prunedAt).Abs() >= pruneEvery || s.pruning.err != nil || s.hasSpared && !maySpare
 	if !isWanted || !s.pruning.mayStart() || s.listing.isRunning() {
 		return
 	}
-	s.prunedAt = k.now()
+	s.prunedAt, s.hasSpared = k.now(), maySpare
 	retention := k.retention()
+	if maySpare {
+		retention.Cutoff = retention.Cutoff.Add(-k.schedule.Keep / 7) // a day, by default
+	}
 	s.pruning.start(ctx, func(ctx context.Context) error {
 		if err := k.vault.Prune(ctx, s.timeline, retention); err != nil {
 			return fmt.Errorf("cannot remove old backups: %w", err)

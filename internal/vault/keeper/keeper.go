@@ -118,20 +118,32 @@ type Keeper struct {
 	kept   atomic.Pointer[keptLog] // nil until the first look at the location
 }
 
-// New checks the settings, and touches neither the vault nor the node. The keeper has one small file in the node's folder.
-func New(node Node, schedule config.Backup, dir string, log *slog.Logger) (*Keeper, error) {
-	keys, err := schedule.Recipients()
-	if err != nil {
+// A Plan is a schedule whose keys and location have been read.
+type Plan struct {
+	schedule config.Backup
+	keys     []age.Recipient
+	vault    vault.Vault
+}
+
+// NewPlan does not touch the location. It returns nil for no schedule.
+func NewPlan(schedule *config.Backup) (_ *Plan, err error) {
+	if schedule == nil {
+		return nil, nil
+	}
+	p := &Plan{schedule: *schedule}
+	if p.keys, err = schedule.Recipients(); err != nil {
 		return nil, err
 	}
-	v, err := vault.Open(schedule.To)
-	if err != nil {
-		return nil, err
-	}
-	k := &Keeper{node: node, vault: v, keys: keys, schedule: schedule, log: log}
+	p.vault, err = vault.Open(schedule.To)
+	return p, err
+}
+
+// New touches neither the vault nor the node. The keeper has one small file in the node's folder.
+func New(node Node, plan Plan, dir string, log *slog.Logger) *Keeper {
+	k := &Keeper{node: node, vault: plan.vault, keys: plan.keys, schedule: plan.schedule, log: log}
 	k.location.record = filepath.Join(dir, "BACKUPS")
 	k.report.Store(&report{})
-	return k, nil
+	return k
 }
 
 // SignWith has each object signed. Call it before Run.

@@ -130,8 +130,9 @@ func newWorld(t *testing.T) *world {
 	schedule := config.Backup{To: w.dir, PublicKeys: []string{key.Recipient().String()}, Every: time.Hour, LogEvery: time.Second, Keep: 2 * time.Hour}
 	for _, name := range everyone {
 		n := &fakeNode{world: w, name: name}
-		n.keeper, err = New(n, schedule, t.TempDir(), slog.New(slog.DiscardHandler))
+		plan, err := NewPlan(&schedule)
 		w.check(err)
+		n.keeper = New(n, *plan, t.TempDir(), slog.New(slog.DiscardHandler))
 		n.keeper.vault.Bucket = fillableBucket{n.keeper.vault.Bucket, w}
 		w.nodes[name] = n
 	}
@@ -303,10 +304,10 @@ func TestAForkBeginsANewTimeline(t *testing.T) {
 func TestPruningLeavesAllThatTheRetentionNeeds(t *testing.T) {
 	w := newWorld(t)
 	w.hours(5)
-	w.expect("b", 3)
+	w.expect("b", 4) // One is for a restore that began within the retention, and may not write a hold.
 	c := w.catalogs()[0]
 	oldest := c.Fulls[0]
-	if w.now.Sub(oldest.Time) < 2*time.Hour || c.End(oldest).Last != w.slot || c.Segments[0].Last < oldest.Last {
+	if w.now.Sub(oldest.Time) < 2*time.Hour+2*time.Hour/7 || c.End(oldest).Last != w.slot || c.Segments[0].Last < oldest.Last {
 		t.Fatalf("pruned too much or too little: %s", c)
 	}
 }
@@ -324,7 +325,7 @@ func TestAClockThatJumpsAheadNeitherEmptiesTheVaultNorStopsTheBackups(t *testing
 		t.Fatalf("no full backup has followed: %v", fulls)
 	}
 	w.hours(4)
-	w.expect("b", 3)
+	w.expect("b", 4)
 }
 
 func TestAFullVaultIsPruned(t *testing.T) {

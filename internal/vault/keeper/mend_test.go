@@ -25,8 +25,9 @@ func (w *world) expectNoGap() {
 // restartWithoutVolume gives a node a new process, which finds an empty folder in place of the vault. It returns that folder.
 func (w *world) restartWithoutVolume(name wire.NodeID) string {
 	n, own := w.nodes[name], w.TempDir()
-	k, err := New(n, n.keeper.schedule, filepath.Dir(n.keeper.location.record), slog.New(slog.DiscardHandler))
+	plan, err := NewPlan(&n.keeper.schedule)
 	w.check(err)
+	k := New(n, *plan, filepath.Dir(n.keeper.location.record), slog.New(slog.DiscardHandler))
 	k.vault, err = vault.Open(own)
 	w.check(err)
 	n.keeper = k

@@ -138,8 +138,9 @@ func (h *host) write() {
 
 func (h *host) restart() {
 	schedule := config.Backup{To: "/backups", PublicKeys: []string{h.key.Recipient().String()}, Every: 40 * time.Second, LogEvery: time.Second, Keep: 80 * time.Second}
-	k, err := New(h, schedule, h.dir, slog.New(slog.DiscardHandler))
+	plan, err := NewPlan(&schedule)
 	h.check(err)
+	k := New(h, *plan, h.dir, slog.New(slog.DiscardHandler))
 	k.vault.Bucket = h.site
 	h.keeper = k
 }

@@ -47,8 +47,9 @@ type shift struct {
 	scrubbing chore
 	scrub     *scrub
 
-	pruning  chore
-	prunedAt time.Time // zero if one is wanted
+	pruning   chore
+	prunedAt  time.Time // zero if one is wanted
+	hasSpared bool      // the last one left more than it had to
 }
 
 // A tip is the end of the cluster's log at some time.

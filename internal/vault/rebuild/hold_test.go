@@ -1,7 +1,9 @@
 package rebuild
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/vault"
 	"github.com/perchdb/perch/internal/vault/bucket"
 )
@@ -42,6 +45,52 @@ func TestPruningSparesWhatARestoreIsReading(t *testing.T) {
 	if fulls, holds := v.prune(); prunings != 2 || fulls != 1 || holds != 0 {
 		t.Errorf("after %d prunings during the restore and one since, %d full backups and %d holds are left", prunings, fulls, holds)
 	}
+}
+
+func TestAPinnedRequestKeepsItsHoldBetweenShares(t *testing.T) {
+	v := newOldVault(t)
+	v.Limit, v.Scratch = kv.Limit{Position: new(uint64(3))}, t.TempDir()
+	pinned, err := v.Pinned(t.Context())
+	v.check(err)
+	for range 2 {
+		v.check(pinned.WriteBackup(t.Context(), io.Discard))
+		v.prune()
+	}
+	pinned.Release()
+	if fulls, holds := v.prune(); fulls != 1 || holds != 0 {
+		t.Errorf("%d full backups and %d holds are left", fulls, holds)
+	}
+}
+
+// The way by a file needs room for the data once more.
+func TestAVaultIsSpreadWithoutAFileInBetween(t *testing.T) {
+	v := newOldVault(t)
+	for _, limit := range []kv.Limit{{}, {Position: new(uint64(3))}} {
+		v.Limit, v.Scratch, v.Spreads = limit, t.TempDir(), false
+		var extracted, byFile, direct bytes.Buffer
+		v.check(v.WriteBackup(t.Context(), &extracted))
+		v.check(v.Spread(t.Context(), &byFile, &extracted))
+		v.Spreads = true
+		v.check(v.WriteBackup(t.Context(), &direct))
+		if got, want := v.contentsOf(&direct), v.contentsOf(&byFile); got != want {
+			t.Errorf("it has\n%.2000s\nand not\n%.2000s", got, want)
+		}
+	}
+}
+
+func (v *oldVault) contentsOf(file io.Reader) string {
+	work := &run{Request: v.Request}
+	v.check(work.load(v.Context(), file))
+	defer func() { v.check(work.remove()) }()
+	h := work.source
+	text := fmt.Sprintln(h.Cluster, h.Slot, h.Position, h.Hash, h.Taken, h.Level, h.Lanes, work.machine.Spreading())
+	for _, space := range []machine.Space{machine.Data, machine.Records} {
+		work.store.Scan(space, nil, nil, func(key, value []byte) bool {
+			text += fmt.Sprintf("%q %q\n", key, value)
+			return true
+		})
+	}
+	return text
 }
 
 func TestTheHoldOfAKilledRestoreLapses(t *testing.T) {

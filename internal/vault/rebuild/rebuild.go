@@ -43,7 +43,10 @@ type Request struct {
 	// Share is all that WriteBackup writes, if it starts from a gathered backup. It then needs room only for that (R38).
 	Share share.Share
 
-	prefix string   // likewise, of an export
+	// Spreads has WriteBackup write all keys as Spread would, if it has all.
+	Spreads bool
+
+	prefix string   // all that an export needs
 	listed *listing // see Pinned
 
 	// Note tells the operator how the work goes.
@@ -68,7 +71,12 @@ type run struct {
 
 // WriteBackup writes the backup to a file.
 func (r Request) WriteBackup(ctx context.Context, file io.Writer) error {
-	return r.rebuild(ctx, func(work *run, taken time.Time) error { return work.export(ctx, file, taken) })
+	return r.rebuild(ctx, func(work *run, taken time.Time) error {
+		if work.Spreads && work.Share.IsWhole() {
+			return work.spread(ctx, file, taken)
+		}
+		return work.export(ctx, file, taken)
+	})
 }
 
 // An ending uses the state at which a run has stopped. It is told the time of the last object used.
@@ -78,9 +86,12 @@ type ending func(work *run, taken time.Time) error
 type listing struct {
 	catalog vault.Catalog
 	beat    vault.Heartbeat
+
+	holds []func() // each releases one
 }
 
 // Pinned returns a request that goes by the vault as it is now. So each share is rebuilt as of the same slot.
+// What it has once begun to read is kept from being pruned until Release.
 func (r Request) Pinned(ctx context.Context) (Request, error) {
 	if r.listed != nil {
 		return r, nil
@@ -101,14 +112,24 @@ func (r Request) Pinned(ctx context.Context) (Request, error) {
 		r.Note("With --unsigned, nothing checks who wrote these backups.")
 	}
 	r.readmitSuspects(ctx, &c)
-	r.listed = &listing{c, beat}
+	r.listed = &listing{catalog: c, beat: beat}
 	return r, nil
 }
 
-func (r Request) rebuild(ctx context.Context, finish ending) error {
-	r, err := r.Pinned(ctx)
-	if err != nil {
-		return err
+// Release does nothing unless the request is Pinned.
+func (r Request) Release() {
+	for r.listed != nil && len(r.listed.holds) > 0 {
+		r.listed.holds[0]()
+		r.listed.holds = r.listed.holds[1:]
+	}
+}
+
+func (r Request) rebuild(ctx context.Context, finish ending) (err error) {
+	if r.listed == nil {
+		if r, err = r.Pinned(ctx); err != nil {
+			return err
+		}
+		defer r.Release()
 	}
 	c, beat := r.listed.catalog, r.listed.beat
 	for _, full := range slices.Backward(c.Fulls) {
@@ -130,7 +151,7 @@ var errFullIsLate = errors.New("the full backup may have writes from after the l
 
 func (r Request) rebuildFrom(ctx context.Context, c vault.Catalog, beat vault.Heartbeat, full vault.Object, finish ending) (err error) {
 	if release, err := r.Vault.Hold(ctx, full); err == nil {
-		defer release()
+		r.listed.holds = append(r.listed.holds, release)
 	} else if ctx.Err() == nil {
 		r.Note("A running cluster may prune the oldest backups meanwhile, since this command cannot write there: %v.", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,21 +26,24 @@ func (r Request) Spread(ctx context.Context, out io.Writer, file io.Reader) (err
 	if err := work.load(ctx, file); err != nil {
 		return err
 	}
-	if err := work.switchSharesOn(ctx); err != nil {
+	return work.spread(ctx, out, work.source.Taken)
+}
+
+// spread writes the same from a backup file as from the vault out of which that was extracted.
+func (r *run) spread(ctx context.Context, out io.Writer, taken time.Time) error {
+	_, head := kv.Head(r.store)
+	seed := share.Seed(xxh3.HashStringSeed(head, uint64(taken.UnixNano())) | 1)
+	m := kv.NewMachine(r.store) // The run's own may have stopped within a slot.
+	if err := SwitchSharesOn(m, *r.reached, seed, func(s *machine.Save) error { return r.save(ctx, s) }); err != nil {
 		return err
 	}
 	ctx, release := context.WithCancel(ctx)
 	defer release()
-	held, err := work.store.Hold(ctx)
+	held, err := r.store.Hold(ctx)
 	if err != nil {
 		return err
 	}
-	return work.relabel(out, work.source.Taken, func(out io.Writer) error { return store.WriteCut(ctx, out, store.Helds{held}, kv.Head) })
-}
-
-func (r *run) switchSharesOn(ctx context.Context) error {
-	seed := xxh3.HashStringSeed(r.source.Hash, uint64(r.source.Taken.UnixNano()))
-	return SwitchSharesOn(r.machine.Machine, *r.reached, share.Seed(seed|1), func(s *machine.Save) error { return r.save(ctx, s) })
+	return r.relabel(out, taken, func(out io.Writer) error { return store.WriteCut(ctx, out, store.Helds{held}, kv.Head) })
 }
 
 // SwitchSharesOn does to a state what perch upgrade and perch shares enable would, and passes the results to save.

@@ -418,6 +418,24 @@ func TestAnExportNamesTheShareThatItLacks(t *testing.T) {
 	})
 }
 
+func TestAnExportEndsThoughAShareIsFrozen(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := startSplit(t)
+		c.moveLeader(c.Nodes[2])
+		c.fillLarge()
+		out := &breakingFile{trip: sync.OnceFunc(func() {
+			for _, keeper := range c.Nodes[3:] {
+				keeper.Host.Freeze()
+				t.Cleanup(keeper.Host.Thaw)
+			}
+		})}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.Operator.Export(ctx, admin.ExportOrder{Nodes: c.File.Nodes, Out: out, Rewind: func() error { return nil }})
+		c.expectFailure(err, "no node that stores bins 32768 to 65535 answers")
+	})
+}
+
 func TestANodeThatIsCutOffGivesNoExport(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := Start(t, Options{})

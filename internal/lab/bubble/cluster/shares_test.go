@@ -214,6 +214,38 @@ func TestAKeepersAlteredValueIsNoticedAndTheKeeperOutvoted(t *testing.T) {
 	})
 }
 
+func TestARepeatedRestoreAddsTheNodesWithShares(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{Voters: []string{"a"}}), t.Context()
+		data, path := c.fill(50), filepath.Join(t.TempDir(), "backup")
+		_, err := c.Operator.Backup(ctx, path, admin.BackupOptions{})
+		c.check(err)
+
+		options := withShares("1/2", "2/2")
+		options.Name = "restored"
+		next := New(t, options)
+		for _, n := range next.Nodes {
+			n.Start()
+		}
+		time.Sleep(time.Second)
+		restore := func() error {
+			_, err := next.Operator.Restore(ctx, path)
+			return err
+		}
+		next.check(restore()) // Each run is killed a step later.
+		next.check(next.Redis(next.Nodes[0].Client).Set(ctx, "later", "1", 0).Err())
+		data["later"] = "1"
+		next.check(errors.Join(restore(), next.Operator.EnableShares(ctx), next.Operator.Add(ctx, next.Nodes[3].Name)))
+		next.empty(next.Nodes[1])
+		next.check(errors.Join(restore(), next.Operator.AddShares(ctx)))
+		next.AwaitHealth()
+		for _, n := range next.Nodes {
+			next.expectKeys(n.Name, next.Redis(n.Client).Keys(ctx, "*").Val(), data)
+		}
+		next.expectFailure(restore(), "needs no repeat")
+	})
+}
+
 func TestABackupAskedOfAShareRestoresEveryKey(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, ctx := Start(t, withShares("1/2")), t.Context()

@@ -29,6 +29,9 @@ func init() {
 		{"undo/no_purchase_gets_a_shorter_life", since, unitTest, []patch{{"movein.change.guards", `c.shortensLife`, `false`}}},
 		{"undo/a_script_protects_its_group", since, unitTest, []patch{{"movein.undoneKey.wholeNames", `group != nil`, `group != nil && false`}}},
 		{"undo/a_renewed_key_has_not_ended", since, unitTest, []patch{{"movein.laterWrites.provesNone", `l.hasAny(names)`, `false`}}},
+		{"salvage/only_chosen_entries_fill_a_gap", "node.TestOtherFoldersGiveTheChosenLogThatALaterOneHasTrimmed", unitTest, []patch{
+			{"node.piecedLog.isChosen", `e.Author == lineage`, `0 != lineage`},
+		}},
 		{"export/it_needs_its_last_line", cut, unitTest, []patch{{"export.Copy", `json.Unmarshal(last, &s) != nil`, `json.Unmarshal(last, &s) != nil && false`}}},
 		{"export/its_checksum_counts", changed, unitTest, []patch{{"export.Reader.checkEnd", ` || r.line.checksum != r.tally.checksum()`, ``}}},
 		{"export/its_keys_are_in_order", changed, unitTest, []patch{{"export.Reader.checkPlace", `order >= 0`, `order > 0`}}},
