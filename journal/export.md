@@ -26,7 +26,7 @@ The node writes the JSON, and the command only unpacks and saves it: 0.12 s of i
 
 The command takes 60 MB to do nothing. A `tree.Forest` keeps each page that it reads, so the node opens it anew every 256 KiB.
 
-A tester saw an export go on for 40 s while the only keeper of a share was frozen. That is no hang: a cut waits 25 s for such a keeper, and the command tries three times. On simulated time it fails after 25 to 42 s, and names the share (`TestAnExportEndsThoughAShareIsFrozen`).
+A tester saw an export go on for 40 s while the only keeper of a share was frozen. That is no hang: a sender waits 25 s for such a keeper, and the command a minute for a sender that is frozen itself. But the next two tries went by the first one's list of ready nodes, and waited for each frozen one in turn, which added 16 to 25 s. Each try now asks anew, and those two take 2 s (`TestAnExportEndsThoughAShareIsFrozen`). That test first allowed a minute in all, as I had overlooked the frozen sender.
 
 ## The file
 

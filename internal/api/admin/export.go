@@ -119,8 +119,9 @@ type ExportOrder struct {
 
 // Export writes the keys with a prefix as of one position, which follows every write acknowledged before the call.
 func (c *Client) Export(ctx context.Context, o ExportOrder) (export.Summary, error) {
-	nodes := c.nearestFirst(ctx, o.Nodes)
+	var broken []config.Node
 	for try := 1; ; try++ {
+		nodes := c.nearestFirst(ctx, o.Nodes, broken) // Whatever broke the last try may have stopped others.
 		asked, s, err := c.tryExport(ctx, nodes, o)
 		_, isLocal := errors.AsType[*fs.PathError](err)
 		switch {
@@ -137,12 +138,12 @@ func (c *Client) Export(ctx context.Context, o ExportOrder) (export.Summary, err
 		if err := o.Rewind(); err != nil {
 			return s, err
 		}
-		nodes = slices.Concat(nodes[asked+1:], nodes[:asked+1])
+		broken = append(broken, nodes[asked])
 	}
 }
 
-// nearestFirst puts the nodes that are ready before the others.
-func (c *Client) nearestFirst(ctx context.Context, nodes []config.Node) []config.Node {
+// nearestFirst puts the nodes that are ready before the others. Of the first, those whose transfers have broken come last.
+func (c *Client) nearestFirst(ctx context.Context, nodes, broken []config.Node) []config.Node {
 	ready := make(chan config.Node, len(nodes))
 	c.link.Together(len(nodes), func(i int) {
 		if _, err := c.fetch(ctx, nodes[i], "/readyz", surveyTimeout); err == nil {
@@ -150,10 +151,15 @@ func (c *Client) nearestFirst(ctx context.Context, nodes []config.Node) []config
 		}
 	})
 	close(ready)
-	var sorted []config.Node
+	var sorted, again []config.Node
 	for n := range ready {
-		sorted = append(sorted, n)
+		if slices.ContainsFunc(broken, func(other config.Node) bool { return other.Name == n.Name }) {
+			again = append(again, n)
+		} else {
+			sorted = append(sorted, n)
+		}
 	}
+	sorted = append(sorted, again...)
 	for _, n := range nodes {
 		if !slices.ContainsFunc(sorted, func(other config.Node) bool { return other.Name == n.Name }) {
 			sorted = append(sorted, n)

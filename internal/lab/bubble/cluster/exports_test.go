@@ -429,10 +429,14 @@ func TestAnExportEndsThoughAShareIsFrozen(t *testing.T) {
 				t.Cleanup(keeper.Host.Thaw)
 			}
 		})}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		_, err := c.Operator.Export(ctx, admin.ExportOrder{Nodes: c.File.Nodes, Out: out, Rewind: func() error { return nil }})
+		var breaks []time.Time
+		began, rewind := time.Now(), func() error { breaks = append(breaks, time.Now()); return nil }
+		_, err := c.Operator.Export(t.Context(), admin.ExportOrder{Nodes: c.File.Nodes, Out: out, Rewind: rewind})
 		c.expectFailure(err, "no node that stores bins 32768 to 65535 answers")
+		// A sender waits 25 s for a keeper. If it is frozen itself, the command waits a minute for it.
+		if first, rest := breaks[0].Sub(began), time.Since(breaks[0]); first > 65*time.Second || rest > 5*time.Second {
+			t.Errorf("the first try took %v, and the others %v", first, rest)
+		}
 	})
 }
 
