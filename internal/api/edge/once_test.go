@@ -1,9 +1,13 @@
 package edge
 
 import (
+	"bufio"
+	"crypto/tls"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -78,5 +82,35 @@ func TestATokenWithoutATickIsDatedByItsArrival(t *testing.T) {
 		close(gate)
 		a.expect(":0", "+OK", ":0", fmt.Sprintf("+ONCE late TICK %d SET a 1", backdated(firstTick)))
 		a.say("XLEN; ONCE new SET a 2").expect(":0", fmt.Sprintf("+ONCE new TICK %d SET a 2", backdated(muchLater)))
+	})
+}
+
+// The edge reads ahead before it delivers the pop's element, and finds a newer packet. That must not date the write before it.
+func TestATokenKeepsItsDateWhenTheEdgeLooksForTheEndOfTLS(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := start(t, Options{TLS: bubble.SelfSigned(t)})
+		gate := make(chan struct{})
+		h.hook(func(args []string, run func() string) string {
+			switch {
+			case slices.Contains(args, "BLPOP"):
+				<-gate
+				return "*2\r\n$4\r\njobs\r\n$3\r\njob\r\n"
+			case slices.Contains(args, "SET"):
+				return "+" + strings.Join(args, " ") + "\r\n"
+			}
+			return agreeToAll(args, run)
+		})
+		a := h.dial()
+		a.Conn = tls.Client(a.Conn, bubble.Trusting())
+		a.in = bufio.NewReader(a.Conn)
+		a.say("PING").expect("+")
+		a.say("BLPOP jobs 0; XLEN; ONCE late SET a 1")
+		time.Sleep(100 * time.Millisecond)
+		h.cluster.Tick.Store(firstTick + 5)
+		time.Sleep(2 * time.Second)
+		a.say("PING")
+		time.Sleep(10 * time.Millisecond)
+		close(gate)
+		a.expect("*2", "$4", "jobs", "$3", "job", "", fmt.Sprintf("+ONCE late TICK %d SET a 1", backdated(firstTick)), "+")
 	})
 }

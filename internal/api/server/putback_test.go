@@ -3,10 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io"
 	"strings"
@@ -211,11 +208,7 @@ func TestAHangUpThatOnlyTLSShowsLosesNothing(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				n, _ := startWithJobs(t)
-				key, secret, err := ed25519.GenerateKey(nil)
-				check(t, err)
-				certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key, secret)
-				check(t, err)
-				own := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: secret}}}
+				own := bubble.SelfSigned(t)
 				port := bubble.Listen(t)
 				ctx, stop := context.WithCancel(t.Context())
 				var serving sync.WaitGroup
@@ -229,9 +222,9 @@ func TestAHangUpThatOnlyTLSShowsLosesNothing(t *testing.T) {
 				}
 				socket := (&node{t: t, address: port.Addr().String()}).dial()
 				defer socket.Close()
-				secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has just made the key.
+				secured := tls.Client(socket, bubble.Trusting())
 				n.manual.Store(true)
-				_, err = secured.Write(packet(pop))
+				_, err := secured.Write(packet(pop))
 				check(t, err)
 				attempt := n.nextCall()
 				check(t, secured.CloseWrite())

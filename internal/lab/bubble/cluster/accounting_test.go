@@ -2,14 +2,11 @@ package cluster
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"math/big"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -74,12 +71,7 @@ func newWorkshop(t *testing.T, seed uint64) *workshop {
 	}
 	w := &workshop{Cluster: Start(t, o), seed: seed, random: rand.New(rand.NewPCG(seed, 0)), pushed: map[string]bool{}}
 	w.received, w.unsettled = map[string]int{}, map[string]int{}
-	key, secret, err := ed25519.GenerateKey(nil)
-	w.check(err)
-	certificate, err := x509.CreateCertificate(nil, &x509.Certificate{SerialNumber: big.NewInt(1)}, new(x509.Certificate), key, secret)
-	w.check(err)
-	own := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: secret}}}
-	w.edges = []*Edge{w.StartEdge("a", edge.Options{}), w.StartEdge("b", edge.Options{TLS: own})}
+	w.edges = []*Edge{w.StartEdge("a", edge.Options{}), w.StartEdge("b", edge.Options{TLS: bubble.SelfSigned(t)})}
 	w.boss = w.Client(client.Options{Region: "c"})
 	w.openApp()
 	for _, push := range [][]string{{"RPUSH", "list"}, {"SADD", "set"}, {"ZADD", "sorted"}} {
@@ -212,7 +204,7 @@ func (w *workshop) send(door int, pipeline []byte, replies int, patience time.Du
 	defer socket.Close()
 	_ = socket.SetDeadline(time.Now().Add(Patience))
 	if door == len(addresses)-1 {
-		socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test has made the key.
+		socket = tls.Client(socket, bubble.Trusting())
 	}
 	if _, err := socket.Write(pipeline); err != nil {
 		return

@@ -65,6 +65,7 @@ func init() {
 		{"an_edge_heeds_the_end_of_TLS", overTLS + "/edge", patch{"edge.conn.sendElements", `c.hasHungUp.Load() ||`, ``}},
 		{"a_node_looks_behind_a_pop", overTLS + "/node_blocked", patch{"server.conn.lookForEnd", `c.blockedBy == nil`, `c.blockedBy != nil`}},
 		{"an_edge_looks_behind_a_pop", overTLS + "/edge_blocked", patch{"edge.conn.sendElements", `c.lookForEnd()`, ``}},
+		{"a_look_ahead_dates_nothing", "edge.TestATokenKeepsItsDateWhenTheEdgeLooksForTheEndOfTLS", patch{"edge.conn.lookForEnd", `c.knownBeforeInput(), true`, `0, false`}},
 		{"an_endless_pop_gets_no_null", "cluster.TestAPopWithoutATimeOutIsRefusedAtAStop", patch{"redisconn.Pop.Woken", `case p.IsEndless:`, `case false:`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
