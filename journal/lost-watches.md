@@ -50,6 +50,17 @@ A `WATCH` and an heir both say whether their client is one of these. Such a watc
 | A merged watch keeps the mark | So a full account refuses more, and not less. |
 | A first transaction that only reads goes through the log only while its node knows of such a watch of its user | Otherwise it stays local, also without a majority. |
 
+**False refusals.** On three real nodes, 20 Bull 4 queues with ioredis 5.11 each ran 10 jobs on new connections, and half of the jobs failed. The watchers had Bull's user, at another address. Each row is one run.
+
+| beside Bull | its transactions | refused | jobs that ended within 1.5 s |
+|---|---|---|---|
+| nothing | 120 | 0 | 200 |
+| six watchers that name ioredis, and fight over one key | 120 | 0 | 200 |
+| a lost and changed watch of go-redis | 120 | 0 | 200 |
+| a lost and changed watch of ioredis | 40 | 20 | 20 |
+
+So Bull, which never watches, loses nothing by itself. But one lost watch of ioredis stops the first transaction of each of its user's new workers, and none of those ended another job in that time. A separate user avoids it.
+
 ## A program that resends
 
 The first copy may be lost before any other node has seen it, so nothing in the cluster can mark its token. The token marks itself: it must begin with `w:`. That needs no memory and no feature level, and replaced two lists of recent tokens.

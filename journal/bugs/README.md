@@ -15,7 +15,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
-- [One user's underestimated commands hold up all writes for seconds](underestimated-commands-hold-up-all-writes.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
 - [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A slow disk keeps a bare majority changing leaders](slow-disk-keeps-a-bare-majority-changing-leaders.md)
@@ -429,6 +428,7 @@ No system can avoid these. Each has a test of its bound.
 - [A user who could only read aborted another user's transactions](reader-aborts-another-users-transactions.md)
 - [One user's open watches made its new connections stop all writes](open-watches-make-first-execs-stop-all-writes.md)
 - [Waits on many keys, or on one key many times, stopped all writes](wide-waits-stop-all-writes.md)
+- [One user's underestimated commands held up all writes for seconds](underestimated-commands-hold-up-all-writes.md)
 - [A user with a crafted key could stall other users' writes for seconds](collision-stalls-writes.md)
 - [Every user of the machine could read the data, if the data folder existed with mode 0755](data-files-readable-by-others.md)
 - [A peer kept all access after its authority was dropped](dropped-authority-keeps-its-peer.md)

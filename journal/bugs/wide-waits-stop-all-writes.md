@@ -22,4 +22,7 @@ A wait has one place for each different key, and its user pays for them from its
 
 **Tests.** `blocking.TestTheApplierWaitsForNoCrowdAndCallsOnlyAFew`, `TestTheApplierGetsInWhileAWideWaiterComesOrGoes`, `TestANarrowRoundKeepsNoWideWaiterAlive` and `server.TestWaitsPayForEachDifferentKey`. Each has a mutant.
 
+**On real processes,** three nodes on four cores of a busy machine, one user sent seven loads of waits, watches and first `EXEC`s at their limits. Another's slowest `RPUSH` or `BLPOP` took 27 to 117 ms under six of them, at levels 4 and 5.
+Under 90 connections that kept sending waits on 10,000 keys it took 122 to 172 ms in four runs, and 331 ms in one. With `EXISTS` of as many keys, on 30 connections, it took 98 and 125 ms.
+
 **Cost.** A wait on over about 60 keys is refused while its user's buffers at that node are full.

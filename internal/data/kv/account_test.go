@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -25,6 +26,7 @@ type tally struct {
 	read, written int
 	changes       int
 	filter        *keyFilter
+	level         wire.Level // of the machines that are made for it
 }
 
 func (s *tally) Get(dst, key []byte, _ uint64, limit int) ([]byte, bool) {
@@ -159,6 +161,7 @@ type bill struct {
 	args                    [][]byte
 	reply                   string
 	size, estimate, charged int
+	waived, listed          int // of that, beyond the limit on work
 	allocated, touched      int
 	changes, mutations      int
 	overdrawn               bool
@@ -178,6 +181,7 @@ func allocated() int {
 // audit runs a command as its origin would, with so many others in flight.
 func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 	m := NewMachine(state)
+	m.setLevel(state.level)
 	if state.filter != nil {
 		m.deadlines.keys = state.filter
 	}
@@ -193,7 +197,7 @@ func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 }
 
 func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
-	*state = tally{records: state.records, filter: state.filter}
+	*state = tally{records: state.records, filter: state.filter, level: state.level}
 	before, start := allocated(), time.Now()
 	parsed := m.parse(encoded)
 	parsed.Order(1)
@@ -204,6 +208,7 @@ func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
 	b.touched = state.read + state.written + len(reply)
 	b.reply = string(reply[:min(len(reply), 100)])
 	b.charged = parsed.Work()
+	b.waived, b.listed = opOf(parsed).waivedWork(), m.desk.call.excusedWork
 	b.changes = state.changes
 	b.mutations = len(mutations)
 	b.overdrawn = opOf(parsed).overdrawn
@@ -225,7 +230,7 @@ func (b bill) check(t *testing.T) {
 		t.Errorf("%v: allocated %d bytes, and was charged %d", b, b.allocated, b.charged)
 	case b.touched > b.charged:
 		t.Errorf("%v: read, wrote and replied %d bytes, and was charged %d", b, b.touched, b.charged)
-	case b.charged > maxWork+maxOverrun:
+	case b.charged-b.waived-b.listed > maxWork+maxOverrun, b.listed > maxListingWork+maxOverrun:
 		t.Errorf("%v: went on to %d", b, b.charged)
 	case b.overdrawn && b.changes+b.mutations > 0:
 		t.Errorf("%v: was stopped, and had an effect", b)
@@ -242,7 +247,13 @@ func repeated(args [][]byte, times int) [][]byte {
 // Every row of the table is tried, so a new command is too. With -v it shows the slowest.
 func TestNoCommandEscapesTheAccount(t *testing.T) {
 	tool.SkipIfShort(t)
-	state := &tally{records: hostileRecords(), filter: new(keyFilter)}
+	for _, level := range []wire.Level{0, version.Build.Newest} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { auditAllCommands(t, level) })
+	}
+}
+
+func auditAllCommands(t *testing.T, level wire.Level) {
+	state := &tally{records: hostileRecords(), filter: new(keyFilter), level: level}
 	state.filter.add(gate.Hash([]byte("text")))
 	keys := append(slices.Sorted(maps.Keys(state.records)), "absent")
 	keys = slices.DeleteFunc(keys, func(key string) bool { return IsPageKey([]byte(key)) })

@@ -107,7 +107,7 @@ func (n *escrowNode) runAs(owner Owner, args [][]byte, wrap func([]byte) []byte)
 		command = owner.Claim(command)
 	}
 	n.slot++
-	result, changes := n.Parse(owner.MeterInFull(wrap(command))).Apply(n.slot, true, nil)
+	result, changes := n.Parse(owner.Meter(wrap(command))).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
 	return result.Reply
 }

@@ -8,16 +8,6 @@ import (
 	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
-// The origin estimates the commands before another node's write has made their key large.
-func TestOneUsersUnderestimatedCommandsDelayOthersLittle(t *testing.T) {
-	knownbug.Shows(t, "underestimated-commands-hold-up-all-writes", "ran one after another", func(t *testing.T) {
-		const window = 4 // of the costliest commands, at the largest node
-		if ran := costlyPipeline(newMendedNode(t)); ran > 2*window {
-			t.Errorf("%d of the costliest commands ran one after another", ran)
-		}
-	})
-}
-
 func TestALargeSetComesInByteOrder(t *testing.T) {
 	knownbug.Shows(t, "large-sets-are-not-in-byte-order", "the members are out of order", func(t *testing.T) {
 		n := newNode(t)

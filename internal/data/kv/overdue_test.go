@@ -290,6 +290,15 @@ func costlyPipeline(n *node) (succeeded int) {
 	return succeeded
 }
 
+// The origin estimates the commands before another node's write has made their key large.
+func TestOneUsersUnderestimatedCommandsDelayOthersLittle(t *testing.T) {
+	n := newNode(t)
+	n.apply(n.LevelCommand(version.BriefOverdrafts))
+	if ran := costlyPipeline(n); ran != 2 {
+		t.Errorf("%d of the costliest commands ran one after another", ran)
+	}
+}
+
 func TestWorkBeyondEstimatesIsBounded(t *testing.T) {
 	if got := costlyPipeline(newMendedNode(t)); got != 25 {
 		t.Errorf("%d commands ran", got)

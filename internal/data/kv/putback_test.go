@@ -38,7 +38,7 @@ func (n *queueNode) runWords(args [][]byte) string {
 	if n.Level() < version.HeldPops {
 		command = n.NamePop(command, putback.ID{}, putback.NewNonce())
 	}
-	reply, _ := n.applySlot(Owner(0).MeterInFull(command))
+	reply, _ := n.applySlot(Owner(0).Meter(command))
 	return reply
 }
 
@@ -61,7 +61,7 @@ func (n *queueNode) lose(line string, v resp.Version) (putBack func()) {
 		command = n.NamePop(command, putback.ID{}, token)
 	}
 	n.slot++
-	result, changes := n.Parse(Owner(0).MeterInFull(command)).Apply(n.slot, true, nil)
+	result, changes := n.Parse(Owner(0).Meter(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
 	reply := result.Reply
 	if v == resp.V2 {

@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/contention"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/sys/cpucache"
 	"github.com/perchdb/perch/internal/sys/flat"
 	"github.com/perchdb/perch/internal/sys/stock"
@@ -402,6 +403,8 @@ func (e *estimator) addRename(command *Command, hashes []uint64) {
 	}
 	if m.scripts.keepsEffects() && v.kind != typeString && (v.isLarge() || len(v.payload)+growth > tree.SmallSize) {
 		e.needRehearsal(command, growth)
+	} else if m.Level() >= version.BoundedListings && v.kind != typeString { // An item takes a byte at least.
+		e.Work += workPerNotedItem*(countFields(v.payload)+growth) + workPerPageByte*(len(v.payload)+growth)
 	}
 }
 

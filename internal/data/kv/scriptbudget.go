@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 // These decide results, so new values need a new form of command.
@@ -15,6 +16,10 @@ const (
 	// A user's scripts may run for maxScriptLead longer than the time that has passed between their dates.
 	maxScriptLead     = 750 * time.Millisecond
 	workPerNanosecond = 2
+
+	// From version.BriefOverdrafts on, any other command may pass its allowance only within this lead. After that
+	// it is deferred, and its origin sends it again in its user's turn, so nothing is lost by stopping early.
+	maxCommandLead = maxWork / workPerNanosecond * time.Nanosecond
 
 	// Scripts reach the log up to about this much out of the order of their dates.
 	maxDateSpread = 2 * time.Second
@@ -94,9 +99,17 @@ func (o *op) adjustAllowance() {
 	switch _, lead := budgets.lead(o); {
 	case lead > maxScriptLead && o.paysForAllItsWork() && o.command.Kind == Write:
 		o.allowance = min(o.allowance, o.entryWork()+minScriptAllowance)
-	case lead <= maxScriptLead && o.machine.isMended():
+	case lead <= o.maxLead() && o.machine.isMended():
 		o.allowance = maxWork
 	}
+}
+
+// maxLead is the lead up to which the op may pass its allowance.
+func (o *op) maxLead() time.Duration {
+	if !o.runsScripts && o.runsEverywhere() && o.mayBeDeferred() && o.machine.Level() >= version.BriefOverdrafts {
+		return maxCommandLead
+	}
+	return maxScriptLead
 }
 
 // paysForAllItsWork is true of a script that is granted more than its origin has set aside. Any other op pays for what was not granted.

@@ -98,6 +98,9 @@ const Repaired wire.Level = 5
 // OwnedWatches holds a lost watch against its own user alone, and strictly against a library that reconnects in silence.
 const OwnedWatches = Repaired
 
+// BriefOverdrafts defers a user's underestimated commands after one costly command's worth, and not after 25.
+const BriefOverdrafts = Repaired
+
 // BoundedListings counts small collections too toward what one command's RENAMEs and COPYs may list in the stream (R39).
 const BoundedListings = Repaired
 

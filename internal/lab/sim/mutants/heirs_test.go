@@ -72,6 +72,8 @@ func init() {
 	} {
 		table = append(table, mutant{"watch/" + m.name, m.test, unitTest, []patch{m.patch}})
 	}
+	table = append(table, mutant{"work/an_overdraft_is_brief", "kv.TestOneUsersUnderestimatedCommandsDelayOthersLittle",
+		unitTest, []patch{{"kv.op.maxLead", `return maxCommandLead`, `return maxScriptLead`}}})
 	table = append(table, mutant{"edge/an_unsubscribe_catches_up_with_its_packet", "cluster.TestAnUnsubscribeAtAnEdgeDeliversWhatItsOwnPacketHasPublished",
 		unitTest, []patch{{"edge.listening.noteRelayed", `l.feed.caughtUpAt = 0`, ``}}})
 }

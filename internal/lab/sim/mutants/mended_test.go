@@ -64,7 +64,7 @@ func init() {
 			{"kv.op.adjustAllowance", `o.allowance = maxWork`, ``},
 		}},
 		{"work/the_cover_is_bounded", "kv.TestWorkBeyondEstimatesIsBounded", unitTest, []patch{
-			{"kv.op.adjustAllowance", `lead <= maxScriptLead && `, ``},
+			{"kv.op.adjustAllowance", `lead <= o.maxLead() && `, ``},
 		}},
 		{"stream/names_are_kept", "server.TestAnEntryKeepsTheNameOfAUserWhoIsRemoved", unitTest, []patch{
 			{"kv.Machine.WithUserName", `!m.isMended()`, `true`},
