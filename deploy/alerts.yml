@@ -86,7 +86,7 @@ groups:
         expr: perch_time_in_doubt == 1 and perch_has_leader == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The voters' clocks that {{ $labels.instance }} hears disagree, so it gives no key a lifetime."}
+        annotations: {summary: "The voters' clocks that {{ $labels.instance }} hears disagree or have stepped, so it gives no key a lifetime."}
 
       - alert: PerchNodeDown
         expr: up{job=~"perch.*"} == 0

@@ -77,6 +77,7 @@ func newRootCommand() *cobra.Command {
 		newRosterCommand(),
 		newSharesCommand(),
 		newLeaderCommand(),
+		newClocksCommand(),
 		newMasterCommand(),
 		newCertsCommand(),
 		newUserCommand(),

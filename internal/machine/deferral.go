@@ -16,6 +16,6 @@ type Deferral struct {
 	// LacksInputs says that it came without the old value of some key, or with one that was too old (R34).
 	LacksInputs bool
 
-	// IsInDoubt says that the command has met a key which may have expired. Its origin gives it ErrDeadlineInDoubt.
-	IsInDoubt bool
+	// Refusal, unless nil, says that the time is in doubt, and the command's result with it. Its origin gives it this error.
+	Refusal error
 }

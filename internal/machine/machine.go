@@ -3,6 +3,7 @@ package machine
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/share"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -57,6 +58,13 @@ type Machine interface {
 	// Closing returns the command that closes a time (R33), if a key falls due between the last time that the leader has
 	// closed and that one. Both are in milliseconds. If none does, it returns how soon one will, or zero if that is not soon.
 	Closing(closed, through int64, mono time.Duration) (command []byte, wait time.Duration)
+
+	// Hold returns what the log has made of the last step of the clocks (R41), and whether its feature level has holds.
+	// Any goroutine may call it.
+	Hold() (_ calendar.Hold, isOffered bool)
+
+	// MoveHold returns the command for a motion.
+	MoveHold(calendar.Motion) []byte
 
 	// ChoreNeedsRoom returns how full the disks may be for a chore to be ordered.
 	ChoreNeedsRoom(chore []byte) Room

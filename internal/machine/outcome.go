@@ -21,10 +21,10 @@ var (
 var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete keys, or give the nodes more space", ErrTryAgain)
 
 // ErrClocksInDoubt is for a write that would give a key a deadline: see calendar.Dating.
-var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime", ErrTryAgain)
+var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime, or they have stepped", ErrTryAgain)
 
 // ErrTimeGoingBack is for such a write while the closed time is far ahead of the clocks (R33).
 var ErrTimeGoingBack = fmt.Errorf("%w: the clocks were set back, and no key gets a lifetime until the keys that had ended are cleared away", ErrTryAgain)
 
 // ErrDeadlineInDoubt is for a command that has no date, and names a key that seems overdue.
-var ErrDeadlineInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to tell whether a key has expired", ErrTryAgain)
+var ErrDeadlineInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to tell whether a key has expired, or they have stepped", ErrTryAgain)

@@ -67,7 +67,7 @@ func (s scrape) protocol(v View) {
 	s.gauge("bad_clock", "Whether this node's wall clock seems to be outside its bound.", bit(r.Flags.Has(wire.BadClock)))
 	s.clock(r.Clock)
 	s.horizons(r)
-	s.gauge("time_in_doubt", "Whether too few of the voters' clocks are seen to agree for this node to set deadlines.", bit(r.SureUntil == 0))
+	s.gauge("time_in_doubt", "Whether too few of the voters' clocks are seen to agree for this node to set deadlines, or most have stepped.", bit(r.SureUntil == 0))
 	if !v.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))
 	}

@@ -37,6 +37,7 @@ const (
 	verbDrain   verb = "drain"
 	verbUndrain verb = "undrain"
 	verbVouch   verb = "vouch"
+	verbConfirm verb = "confirm"
 )
 
 // These answers say what became of an order that did not succeed. Any other
@@ -56,6 +57,10 @@ type order struct {
 	// Seen is when the command last saw the node that it tells to recover, upgrade or drain.
 	Seen     replica.Moment `json:"seen,omitzero"`
 	Recovery recovery.Order `json:"recovery,omitzero"`
+
+	// These name the step of the clocks that it confirms.
+	Serial uint64        `json:"serial,omitempty"`
+	Step   time.Duration `json:"step,omitempty"`
 
 	Cluster    string        `json:"cluster"`
 	ID         uint64        `json:"id,omitempty,string"`
@@ -96,6 +101,8 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbDrain, verbUndrain:
 		drain := wire.Drain{Target: o.Target, Ends: v == verbUndrain}
 		return func(r *replica.Replica, done machine.Done) { replica.Drain(r, o.Seen, drain, done) }, nil
+	case verbConfirm:
+		return func(r *replica.Replica, done machine.Done) { replica.ConfirmStep(r, o.Serial, o.Step, done) }, nil
 	case verbVouch:
 		return func(_ *replica.Replica, done machine.Done) { n.Vouch(node); done(nil, nil) }, o.Member.check()
 	case verbLead:

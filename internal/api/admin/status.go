@@ -39,6 +39,8 @@ type NodeStatus struct {
 
 	Files Files `json:"files,omitzero"`
 
+	ClockStep *ClockStep `json:"clock_step,omitempty"`
+
 	ScheduledBackups *ScheduledBackups `json:"scheduled_backups,omitempty"`
 
 	// MasterOf has the regions whose Sentinel clients write to the node.
@@ -255,7 +257,7 @@ func describe(v View) NodeStatus {
 	s.DiskFull = r.Flags.Has(wire.DiskScarce)
 	s.Era = r.Lead.Ballot.Era
 	s.Kept = r.Lead.Ballot.Kept
-	s.Clock = describeClock(r.Clock)
+	s.Clock, s.ClockStep = describeClock(r.Clock), describeStep(r.Hold)
 	s.MembersVersion = r.MembersVersion
 	s.MembersUnsaved = r.MembersUnsaved
 	s.Members = describeMembership(r)

@@ -215,6 +215,7 @@ func (s *Survey) Print(w io.Writer) error {
 		rows = append(append(rows, nil), s.rosterRows()...)
 	}
 	rows = append(rows, s.clockRows()...)
+	rows = append(rows, s.stepRows()...)
 	return printTable(w, append(rows, s.setAsideRows()...))
 }
 

@@ -95,6 +95,7 @@ func (c *call) fail(start int, err error) {
 
 // now is the command's time in milliseconds. In the log, that is the same on every node.
 func (c *call) now() int64 {
+	c.usedTime = true
 	if c.scriptTime != 0 {
 		return c.scriptTime
 	}

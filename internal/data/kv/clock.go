@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/expiry"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -36,6 +37,8 @@ type logClock struct {
 	newest atomic.Int64
 	closed atomic.Int64 // see closing.go
 	saved  savedClock
+
+	hold atomic.Pointer[calendar.Hold] // never nil: see hold.go
 
 	isSteady atomic.Bool // no date sets it back, but only the chore
 
@@ -72,6 +75,7 @@ func (c *logClock) load(state machine.Scanner) {
 	c.saved = loadClock(state)
 	c.newest.Store(c.saved.newest)
 	c.closed.Store(c.saved.closed)
+	c.loadHold(state)
 }
 
 func (c *logClock) save(changes []machine.Mutation, spare *spare) []machine.Mutation {
@@ -221,7 +225,7 @@ func (c *logClock) parseSetClock(command []byte) setClock {
 
 func (s setClock) Order(number) {
 	c := s.clock
-	if c.newest.Load() != s.from {
+	if c.newest.Load() != s.from || c.isHeld() {
 		return
 	}
 	if c.closed.Load() == s.cleared {

@@ -30,6 +30,9 @@ func (c closing) Footprint() machine.Footprint { return machine.Footprint{Closes
 // Order raises the logClock first. A look that has hidden a key, or has missed one that was cleared,
 // then finds that clock beyond any key which it has shown and should not have.
 func (c closing) Order(number) {
+	if c.clock.isHeld() {
+		return
+	}
 	c.clock.newest.Store(max(c.clock.newest.Load(), c.time))
 	c.clock.closed.Store(max(c.clock.closed.Load(), c.time))
 }
@@ -63,7 +66,7 @@ func (m *Machine) Closing(closed, through int64, mono time.Duration) (command []
 // PlanClosings implements machine.Machine.
 func (m *Machine) PlanClosings(now wire.Time, hasSlack bool) {
 	m.pace.Review(now.Mono, m.deadlines.resume != nil, hasSlack)
-	if now.Wall <= 0 || !m.scripts.closesTime() {
+	if now.Wall <= 0 || !m.scripts.closesTime() || m.scripts.clock.isHeld() {
 		return
 	}
 	m.scripts.clock.agenda.Review(now.Wall.Milliseconds(), now.Mono, func(after, through int64) int64 {

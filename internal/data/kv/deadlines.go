@@ -317,6 +317,9 @@ func reap(c *call) error {
 		if c.op.isClear && int64(numberOf(entry)) > c.op.machine.ClosedTime() { // It has no marks, and time has been set back.
 			continue
 		}
+		if int64(numberOf(entry)) > c.op.clock && c.scripts.clock.isHeld() { // Its maker went by the new time.
+			continue
+		}
 		if deadline, old := int64(numberOf(entry)), c.head(i); old.deadline == deadline && deadline != 0 {
 			c.remove(i, old)
 			c.raise(i, eventExpired)

@@ -159,7 +159,13 @@ func (o *op) escrowRefusal() []byte {
 	return nil
 }
 
-func (o *op) escrowTime() int64 { return max(o.clock, o.guessedTime()) }
+// escrowTime is that by which a key's held elements expire. No step of the clocks may drop them.
+func (o *op) escrowTime() int64 {
+	if o.machine.scripts.clock.isHeld() {
+		return o.clock
+	}
+	return max(o.clock, o.guessedTime())
+}
 
 // escrowWork is what Work has beyond the op's command.
 func (o *op) escrowWork() int { return workPerHeldPop * o.escrow.judgement.Parts }

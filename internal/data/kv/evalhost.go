@@ -321,6 +321,7 @@ func (h *scriptHost) setTime(command *Command, words [][]byte) error {
 	}
 	use := command.usesTime(words, now)
 	c.scriptTime = now.late
+	c.usedTime = c.usedTime || use != 0
 	switch {
 	case use != 0 && c.op.time == 0: // A lock would end in 1970, and a second client would get it.
 		c.op.lackedTime = true

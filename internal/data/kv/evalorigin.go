@@ -66,10 +66,13 @@ func (c *Command) ReadOnlyForm() *Command { return Lookup([]byte(c.Name + "_RO")
 
 // Date is Command.Date for a command that may have scripts. Any goroutine may call it.
 //
-// The log undoes an undated script that turns out to need the time, but cannot say TRYAGAIN, since the commands
-// behind it have their slots by then. So its origin refuses one that looks as if it will. Others go on.
+// The log refuses a script that turns out to need a time which it may not use: see timeRefusal. Below version.HeldTime it
+// cannot say TRYAGAIN, and overlooks a time that must go back. So its origin refuses one that looks as if it will need it.
 func (m *Machine) Date(command *Command, args [][]byte, dating calendar.Dating, now wire.Time) (wire.Time, error) {
 	date, err := command.Date(args, dating, now)
+	if m.holdsTime() {
+		return date, err
+	}
 	if err == nil && dating.InDoubt(now) && m.seemsToNeedTime(command, args) {
 		return date, machine.ErrClocksInDoubt
 	}

@@ -189,7 +189,7 @@ func (r *logFreezer) record(command []byte) {
 		if d.Connection != 0 && !d.Follows {
 			r.record(r.Resume(d.Connection))
 		}
-		if !d.IsInDoubt { // Its origin refuses such a command.
+		if d.Refusal == nil { // Its origin refuses such a command.
 			d.Outgrew = false // It then has the largest allowance, which its origin would have granted.
 			r.record(r.PrepareAgain(d.command, d.Deferral))
 		}

@@ -68,7 +68,7 @@ func (o *op) namesDoubtfulKey() bool {
 }
 
 // refuseInDoubt leaves a write without any effect. Its origin refuses it, and those behind it on its connection.
-func (o *op) refuseInDoubt() {
+func (o *op) refuseInDoubt(why error) {
 	o.entry, o.changes = nil, nil
-	o.deferral = &machine.Deferral{Connection: o.connection, IsInDoubt: true}
+	o.deferral = &machine.Deferral{Connection: o.connection, Refusal: why}
 }

@@ -21,7 +21,7 @@ func (n *node) isRefusedInDoubt(command []byte) bool {
 	n.slot++
 	result, changes := n.Parse(Owner(0).Meter(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
-	return result.Deferral != nil && result.Deferral.IsInDoubt
+	return result.Deferral != nil && result.Deferral.Refusal != nil
 }
 
 func newNodeWithAKeyUntil1100(t *testing.T, level wire.Level) *node {

@@ -336,6 +336,8 @@ func (p *parser) parse(command []byte) staged {
 		return resumeOp{machine: m, connection: numberOf(command)}
 	case form == formSetClock && (size == setClockSize || size == setClockSize+8):
 		return m.scripts.clock.parseSetClock(command)
+	case form == formMotion && size == motionSize:
+		return motionOp{machine: m, motion: parseMotion(command[1:])}
 	case form == formClose && size == numberSize:
 		return closing{clock: &m.scripts.clock, time: int64(numberOf(command))}
 	case form == formTrim && (size == numberSize || size == numberSize+8):
@@ -346,6 +348,9 @@ func (p *parser) parse(command []byte) staged {
 
 // Chores implements machine.Machine.
 func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
+	if m.scripts.clock.isHeld() { // This node may not have noticed yet.
+		now.Wall = 0
+	}
 	m.retries.Sweep()
 	m.turns.Age(now.Wall)
 	m.watches.sweep(m.horizon, sweptPerChores)

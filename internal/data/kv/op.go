@@ -289,7 +289,7 @@ func (o *op) call() []byte {
 		}
 	}
 	if o.namesDoubtfulKey() {
-		o.refuseInDoubt()
+		o.refuseInDoubt(machine.ErrDeadlineInDoubt)
 		return replyDeferred
 	}
 	if o.escrow != nil || o.retry.form == formOnceSession {
@@ -314,9 +314,12 @@ func (o *op) call() []byte {
 		o.changes = nil
 		o.deferOverdraft(granted)
 	}
-	if c.metDoubtfulKey && o.command.Kind == Write {
-		o.refuseInDoubt()
-	} else if c.metDoubtfulKey {
+	switch {
+	case c.usedTime && o.timeRefusal() != nil:
+		o.refuseInDoubt(o.timeRefusal())
+	case c.metDoubtfulKey && o.command.Kind == Write:
+		o.refuseInDoubt(machine.ErrDeadlineInDoubt)
+	case c.metDoubtfulKey:
 		reply = append(reply[:0], replyDeadlineInDoubt...)
 	}
 	if c.hidden != nil {

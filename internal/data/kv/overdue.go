@@ -274,6 +274,7 @@ func (o *op) endHiddenKeys(reply []byte) []byte {
 type deadlineState struct {
 	firstDeadline  int64 // the earliest of the keys that a read has shown, or zero
 	setsDeadline   bool
+	usedTime       bool // see timeRefusal
 	metDoubtfulKey bool // see guessedTime
 
 	hidden *hiddenKeys // usually nil

@@ -14,6 +14,7 @@ func (m *Machine) ExpiryChores(now wire.Time) [][]byte {
 	if now.Wall == 0 {
 		return nil
 	}
+	now = m.scripts.clock.heldBack(now)
 	m.deadlines.passOver(m.Spreading().Seed, m.LostBins())
 	m.brake.Review(m.deadlines.review(m.state, max(now.Wall.Milliseconds(), m.ClosedTime()), m.stream.last))
 	return m.reapChores(now, roundLimit)
@@ -35,7 +36,7 @@ func (m *Machine) MoreChores(now wire.Time) [][]byte {
 	if now.Wall == 0 || m.deadlines.resume == nil {
 		return nil
 	}
-	return m.reapChores(now, stepLimit)
+	return m.reapChores(m.scripts.clock.heldBack(now), stepLimit)
 }
 
 // noteLifetime tells the agenda, the pace and the brake of a change that is settled.

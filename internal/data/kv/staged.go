@@ -59,6 +59,9 @@ func (s single) apply(result *machine.Result, wantReply bool, changes []machine.
 func (s single) carryOut(result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
 	m, o := s.machine, opOf(s.staged)
 	if o != nil {
+		if m.scripts.clock.isHeld() {
+			o.distrustDate()
+		}
 		if d := o.deferralBeforeRun(); d != nil {
 			*result = machine.Result{Reply: replyDeferred, User: o.user, Work: o.entryWork(), Size: s.size, Keys: len(o.keys), Deferral: d}
 			return m.suspend(changes, d)

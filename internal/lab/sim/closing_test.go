@@ -391,7 +391,11 @@ func setAllClocks(w *World, ahead time.Duration) {
 
 // One closing would end them all at once. The chore takes seconds, and an operator or the clocks may be quicker.
 func TestAJumpOfAllClocksEndsKeysNoFasterThanTheChore(t *testing.T) {
-	playSeeds(t, 1, newest(Options{Voters: 3, RoundTrip: 200 * ms, NoClockBound: true}), func(w *World) {
+	withAndWithoutHolds(t, Options{Voters: 3, RoundTrip: 200 * ms, NoClockBound: true}, jumpAllClocks)
+}
+
+func jumpAllClocks(t *testing.T, options Options) {
+	playSeeds(t, 1, options, func(w *World) {
 		leader, _ := w.castWithExactClocks()
 		const keys = 2000
 		name := func(i int) string { return fmt.Sprint(i, strings.Repeat("k", 4000)) }
@@ -400,7 +404,7 @@ func TestAJumpOfAllClocksEndsKeysNoFasterThanTheChore(t *testing.T) {
 			w.Run(2 * ms)
 		}
 		w.Run(time.Second)
-		setAllClocks(w, 365*24*time.Hour)
+		w.stepAllClocks(leader, year)
 		w.Await("a key has ended", 20*time.Second, func() bool { return leader.process.peek("EXISTS", name(0)) == ":0\r\n" })
 		if p := leader.process; p.machine.ClosedTime() != 0 || p.peek("EXISTS", name(keys-1)) != ":1\r\n" {
 			w.Failf("wrong answer: all keys have ended at once")
@@ -409,10 +413,14 @@ func TestAJumpOfAllClocksEndsKeysNoFasterThanTheChore(t *testing.T) {
 }
 
 func TestKeysAreClosedAgainOnceAllClocksAreSetBack(t *testing.T) {
-	scenario(t, newest(Options{Voters: 3, RoundTrip: 20 * ms, NoClockBound: true}), func(w *World) {
+	withAndWithoutHolds(t, Options{Voters: 3, RoundTrip: 20 * ms, NoClockBound: true}, setAllClocksBack)
+}
+
+func setAllClocksBack(t *testing.T, options Options) {
+	scenario(t, options, func(w *World) {
 		leader, others := w.castWithExactClocks()
 		for _, ahead := range []time.Duration{time.Hour, 0} {
-			setAllClocks(w, ahead)
+			w.stepAllClocks(leader, ahead)
 			w.Run(15 * time.Second)
 			due := w.setExpiring(leader)
 			for w.Run(lifetime / 2); w.Now() < due+100*ms; w.Run(7 * ms) {

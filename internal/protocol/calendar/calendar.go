@@ -81,6 +81,14 @@ func NewCalendar(now wire.Time, links []*Link, voter bool, since time.Duration) 
 
 func (c Calendar) near(other Calendar) bool { return time.Duration(c-other).Abs() <= calendarSlack }
 
+// IsDisputed reports whether some voter's clock is more than a step away.
+func (c Calendar) IsDisputed(now wire.Time, links []*Link) bool {
+	return slices.ContainsFunc(links, func(l *Link) bool {
+		theirs, ok := l.reading(now, c, 0)
+		return ok && time.Duration(theirs.Calendar-c).Abs() > MaxStep
+	})
+}
+
 // reading returns the peer's calendar, by the quickest recent exchange. A queue on one way
 // shifts that by half the wait, so own is taken unless they differ by more than the round trip.
 func (l *Link) reading(now wire.Time, own Calendar, since time.Duration) (theirs TimeOfDay, ok bool) {

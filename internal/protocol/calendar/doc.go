@@ -4,4 +4,6 @@
 //	link.go      a peer's round trip, and how far its clock is off
 //	calendar.go  the time of day, from the voters' clocks
 //	dating.go    whether a node is sure of it
+//	witness.go   how a node notices that most clocks have stepped
+//	hold.go      what the log then does
 package calendar

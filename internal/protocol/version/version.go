@@ -110,6 +110,9 @@ const FenceWatches = Repaired
 // HeldPops keeps the reply of each pop in the log's state, until its holder has delivered it or put it back: see putback.Escrow.
 const HeldPops = Repaired
 
+// HeldTime has the log hold its time after most clocks have stepped, and judge which writes may use the time (R41).
+const HeldTime = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 

@@ -3,6 +3,7 @@
 //	clocks.go     whether they keep within their bound, so that stop times can rely on them (R9, R17)
 //	slowest.go    how long a reply waits for a clock that is wrong by too little to be distrusted
 //	timeofday.go  the cluster's time, by which keys expire
+//	hold.go       whether that has stepped
 //	skew.go       how far the dates of writes may be from that, for the backups
 //
 // The rules are in packages clocktrust and calendar. This one gives them their evidence, and logs their verdicts.
@@ -41,6 +42,10 @@ type Clocks struct {
 	dating     calendar.Dating
 	confirmer  calendar.Confirmer
 	lowerBound calendar.LowerBound
+
+	witness     calendar.Witness
+	held        calendar.Hold
+	firstSureAt time.Duration
 }
 
 // New returns the Clocks of a process that has just started. It trusts none yet.

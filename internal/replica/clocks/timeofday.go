@@ -17,8 +17,15 @@ func (c *Clocks) Dating() calendar.Dating { return c.dating }
 // Suspect is that of Dating, without a copy of all that for each write.
 func (c *Clocks) Suspect(now wire.Time) wire.Time { return c.dating.Suspect(now) }
 
-// SetTimeOfDay takes that from the voters' clocks, once a beat.
-func (c *Clocks) SetTimeOfDay(now wire.Time) {
+// SetTimeOfDay takes that from the voters' clocks, once a beat. It is told what machine.Machine.Hold returns.
+func (c *Clocks) SetTimeOfDay(now wire.Time, logged calendar.Hold, mayHold bool) {
+	isSure := c.readTimeOfDay(now)
+	if mayHold {
+		c.watchForSteps(now, logged, isSure)
+	}
+}
+
+func (c *Clocks) readTimeOfDay(now wire.Time) (isSure bool) {
 	links := c.linksToVoters()
 	isVoter := c.peers.Self().IsVoter()
 	read, sure := calendar.NewCalendar(now, links, isVoter, 0)
@@ -34,11 +41,13 @@ func (c *Clocks) SetTimeOfDay(now wire.Time) {
 	case c.knowsTheVoters() && c.confirmer.Confirms(read.Calendar, now, links, isVoter):
 		c.dating = calendar.Dating{TimeOfDay: read, SureUntil: now.Mono + sureFor}
 		c.weighDating(now)
+		return true
 	case c.dating.InDoubt(now):
 		c.dating.TimeOfDay = read // as a guess
 	default:
 		// What this node was last sure of holds for the rest of sureFor.
 	}
+	return false
 }
 
 func (c *Clocks) linksToVoters() (links []*calendar.Link) {
@@ -67,8 +76,13 @@ func (c *Clocks) knowsTheVoters() bool {
 	return true
 }
 
-// LowerBound returns a time that has surely passed although the voters' clocks disagree, or zero.
-func (c *Clocks) LowerBound(now wire.Time) wire.Time { return c.lowerBound.Passed(now) }
+// LowerBound returns a time that has surely passed although the voters' clocks disagree or have stepped, or zero.
+func (c *Clocks) LowerBound(now wire.Time) wire.Time {
+	if c.held.IsOn() {
+		return wire.Time{Mono: now.Mono, Wall: c.held.Passed()}
+	}
+	return c.lowerBound.Passed(now)
+}
 
 // ForgetLowerBound starts the measuring of that again. Only a leader has use for it.
 func (c *Clocks) ForgetLowerBound() { c.lowerBound = calendar.LowerBound{} }

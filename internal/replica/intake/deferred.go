@@ -73,8 +73,8 @@ func (in *Intake) MayRerun(v *View, q *Queue, d machine.Deferral, done machine.D
 		in.Break(v, q)
 	case s != nil && s.isBroken:
 		in.refuseReturned(v, q, done, ErrBehindLost)
-	case d.IsInDoubt:
-		in.refuseReturned(v, q, done, machine.ErrDeadlineInDoubt)
+	case d.Refusal != nil:
+		in.refuseReturned(v, q, done, d.Refusal)
 	default:
 		return true
 	}

@@ -97,7 +97,7 @@ func init() {
 			{"calendar.Confirmer.Confirms", `now.Mono-together`, `0`},
 		}},
 		{"expiry/old_voters_date_nothing", "sim.TestAReaderThatMissedAChangeOfVotersDatesNoBan", wrongAnswer, []patch{
-			{"clocks.Clocks.SetTimeOfDay", `c.knowsTheVoters() && `, ``},
+			{"clocks.Clocks.readTimeOfDay", `c.knowsTheVoters() && `, ``},
 		}},
 		{"R1/holder_allows_for_slews", "sim.TestR1LeasesAllowForOppositeSlews", wrongAnswer, []patch{
 			{"lease.Holder.Granted", `usable(g.Length)`, `g.Length`},

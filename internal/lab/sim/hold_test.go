@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	levels "github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+const year = 365 * 24 * time.Hour
+
+// withBan plays a script on a cluster that has a ban of 30 days.
+func withBan(t *testing.T, voters int, script func(w *World, leader *Node, others []*Node)) {
+	scenario(t, newest(even(voters, 0, replica.Tuning{})), func(w *World) {
+		leader, others := w.castWithExactClocks()
+		leader.mustRun(strings.Fields("SET ban cheating PX 2592000000"))
+		w.Run(time.Second)
+		script(w, leader, others)
+	})
+}
+
+func setClocks(ahead time.Duration, nodes ...*Node) {
+	for _, n := range nodes {
+		n.SetWallError(ahead)
+	}
+}
+
+// pester has every node meet the ban for a while. None may find it gone.
+func (w *World) pester(span time.Duration) {
+	for end := w.Now() + span; w.Now() < end; w.Run(50 * ms) {
+		for _, n := range w.nodes {
+			for _, command := range []string{"GET ban", "SET ban other NX"} {
+				if !n.Up() {
+					continue
+				}
+				n.Send(command).Then(func(r *Request) {
+					if command == "GET ban" && r.Reply == "$-1\r\n" || r.Reply == "+OK\r\n" {
+						w.Failf("wrong answer: the ban has 30 days left: %v", r)
+					}
+				})
+			}
+		}
+	}
+}
+
+func (w *World) awaitTime(limit time.Duration) {
+	w.Await("every node is sure of the time", limit, func() bool {
+		for _, n := range w.nodes {
+			if n.Up() && (n.Status().SureUntil == 0 || !n.Serving()) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (w *World) mustStillHaveBan() {
+	w.awaitTime(8 * time.Second)
+	w.Run(2 * time.Second)
+	for _, n := range w.nodes {
+		n.mustSeeBan(true)
+		n.mustRun(strings.Fields("SET lock x PX 500"))
+	}
+}
+
+func (n *Node) mustDoubt(command string) {
+	if r := n.Send(command).Wait(); r.OK() {
+		n.world.Failf("wrong answer: the two times disagree on %v", r)
+	}
+}
+
+func (n *Node) confirmStep(step time.Duration) (err error) {
+	err = machine.ErrUnknown
+	replica.ConfirmStep(n.process.replica, n.Status().Hold.Serial, step, func(_ []byte, e error) { err = e })
+	n.world.Await("the order has its answer", 3*time.Second, func() bool { return !errors.Is(err, machine.ErrUnknown) })
+	return err
+}
+
+// stepAllClocks has the cluster believe a new time as soon as it can. Below version.HeldTime that needs no operator.
+func (w *World) stepAllClocks(leader *Node, ahead time.Duration) {
+	step := ahead - leader.wallError
+	setAllClocks(w, ahead)
+	if leader.Status().Level < levels.HeldTime {
+		return
+	}
+	w.Await("the step is logged", 3*time.Second, func() bool { h, _ := leader.process.machine.Hold(); return h.IsOn() })
+	if err := leader.confirmStep(step); err != nil {
+		w.Failf("%v", err)
+	}
+}
+
+func withAndWithoutHolds(t *testing.T, options Options, play func(*testing.T, Options)) {
+	t.Run("with holds", func(t *testing.T) { play(t, newest(options)) })
+	options.Build = Build{Newest: levels.Grown}
+	t.Run("without holds", func(t *testing.T) { play(t, newest(options)) })
+}
+
+func TestR41ABriefStepOfMostClocksEndsNoKey(t *testing.T) {
+	for name, step := range map[string]func(leader *Node, others []*Node){
+		"followers":   func(_ *Node, others []*Node) { setClocks(year, others...) },
+		"leader":      func(leader *Node, others []*Node) { setClocks(year, leader, others[0]) },
+		"all":         func(leader *Node, others []*Node) { setClocks(year, leader, others[0], others[1]) },
+		"differently": func(leader *Node, others []*Node) { setClocks(year, leader); setClocks(2*year, others[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+				step(leader, others)
+				w.pester(8 * time.Second)
+				setAllClocks(w, 0)
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+func TestR41AHoldOutlastsARestartOfEveryNode(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			withBan(t, voters, func(w *World, _ *Node, _ []*Node) {
+				setAllClocks(w, year)
+				for _, ahead := range []time.Duration{year, 2 * year, 0} {
+					w.pester(6 * time.Second)
+					for _, n := range w.nodes {
+						n.Crash()
+					}
+					w.Run(5 * time.Second)
+					setAllClocks(w, ahead)
+					for _, n := range w.nodes {
+						n.Start()
+					}
+				}
+				w.Run(3 * time.Second)
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+func TestR41OneWitnessIsEnough(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+		for _, n := range []*Node{leader, others[0]} {
+			n.Crash()
+			n.SetWallError(year)
+			n.Start()
+			w.pester(4 * time.Second)
+		}
+		w.pester(6 * time.Second)
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
+func TestR41NodesThatStartWithWrongClocksWaitForAWitness(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+		for _, n := range []*Node{leader, others[0]} {
+			n.Crash()
+			n.SetWallError(year)
+			n.Start()
+		}
+		w.pester(10 * time.Second)
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
+func TestR41KeysOnWhichBothTimesAgreeAreServedAndEnded(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+		leader.mustRun(strings.Fields("SET lock x PX 6000"))
+		leader.mustRun(strings.Fields("SET session x PX 600000"))
+		setAllClocks(w, time.Hour)
+		w.Run(4 * time.Second)
+		for _, n := range w.nodes {
+			n.mustDoubt("GET lock")
+		}
+		leader.Crash()
+		w.Run(4 * time.Second)
+		for _, n := range others {
+			n.mustSeeBan(true)
+			n.mustRun(strings.Fields("INCR plain"))
+			n.mustDoubt("GET session")
+			n.mustDoubt("SET new x PX 60000")
+			if r := n.Send("EXISTS lock").Wait(); r.Reply != ":0\r\n" {
+				w.Failf("the lock has ended by both times: %v", r)
+			}
+		}
+	})
+}
+
+func TestR41AStepIsBelievedOnceItHasLasted(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, -20 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+				setAllClocks(w, step)
+				w.Run(8 * time.Second)
+				leader.Crash() // The time that it has lasted is in the log.
+				leader.Start()
+				w.Run(11 * time.Second)
+				others[0].mustDoubt("SET lock x PX 500")
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+func TestR41AnOperatorConfirmsACorrection(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+		others[0].Pause() // It sees the step only after the verdict.
+		setAllClocks(w, year)
+		w.Run(5 * time.Second)
+		if err := leader.confirmStep(time.Hour); err == nil {
+			w.Failf("another step than the operator's was not refused: %v", err)
+		}
+		if err := leader.confirmStep(year); err != nil {
+			w.Failf("%v", err)
+		}
+		others[0].Wake()
+		w.awaitTime(5 * time.Second)
+		for range 3 {
+			for _, n := range w.nodes {
+				n.mustSeeBan(false)
+				n.mustRun(strings.Fields("SET lock x PX 500"))
+			}
+		}
+	})
+}
+
+func TestR41NoKeyGetsItsDeadlineFromClocksThatHaveSteppedBack(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		setAllClocks(w, -year)
+		for range 30 {
+			w.Run(200 * ms)
+			leader.Send("SET ban cheating PX 2592000000")
+		}
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}

@@ -1,0 +1,69 @@
+package clocks
+
+import (
+	"errors"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// witnessTime is enough for a node that has seen a step to confirm it, and to have it logged.
+const witnessTime = 3 * time.Second
+
+// watchForSteps follows the reading of the clocks, and leaves the time in doubt while it is held (R41).
+func (c *Clocks) watchForSteps(now wire.Time, logged calendar.Hold, isSure bool) {
+	wasHeld := c.held.IsOn()
+	c.witness.NoteLog(now.Mono, logged)
+	switch {
+	case !isSure:
+		c.witness.NotePassed(now.Mono, c.lowerBound.Passed(now).Wall)
+	case c.awaitsWitnesses(now):
+		c.dating.SureUntil = 0
+	default:
+		c.witness.NoteSure(now.Mono, c.dating.Calendar)
+	}
+	c.held = calendar.Hold{}
+	if c.witness.IsHolding() {
+		c.held = c.witness.Hold(now.Mono)
+		later := calendar.Calendar(max(c.held.Old, c.held.New) - now.Mono)
+		c.dating = calendar.Dating{TimeOfDay: calendar.TimeOfDay{Calendar: later}}
+	}
+	switch isHeld := c.held.IsOn(); {
+	case isHeld && !wasHeld:
+		c.log.Warn("most voters' clocks have stepped, so no key gets a lifetime, and none ends by the new time: put the clocks back, or run `perch clocks confirm` if they are right now",
+			"step", c.held.Step().Round(time.Second), "believed_in", c.held.Left().Round(time.Second))
+	case wasHeld && !isHeld && logged.Verdict == calendar.Believed:
+		c.log.Info("the voters' new time is believed")
+	case wasHeld && !isHeld:
+		c.log.Info("the voters' clocks have stepped back")
+	}
+}
+
+// awaitsWitnesses is for a node that has only just learned the time. A voter whose clock differs may be the only one to remember
+// the right time, as when the others have restarted with wrong clocks.
+func (c *Clocks) awaitsWitnesses(now wire.Time) bool {
+	if c.firstSureAt == 0 {
+		c.firstSureAt = now.Mono
+	}
+	return !c.witness.HasWatched() && now.Mono < c.firstSureAt+witnessTime && c.dating.Calendar.IsDisputed(now, c.linksToVoters())
+}
+
+// Hold returns the hold on time as this node sees it. It is zero unless one is on.
+func (c *Clocks) Hold() calendar.Hold { return c.held }
+
+// Motion returns what this node has to tell the log of a step, if anything.
+func (c *Clocks) Motion(now wire.Time, isLeader bool) (_ calendar.Motion, isDue bool) {
+	return c.witness.Motion(now.Mono, isLeader)
+}
+
+// Confirmation returns the motion for an operator who says that a step has led to the right time.
+func (c *Clocks) Confirmation(now wire.Time, serial uint64, step time.Duration) (calendar.Motion, error) {
+	switch held := c.witness.Hold(now.Mono); {
+	case !c.witness.IsSure():
+		return calendar.Motion{}, errors.New("the voters' clocks do not agree on a new time: mend them first")
+	case c.held.Serial == serial && (held.Step()-step).Abs() > calendar.MaxStep:
+		return calendar.Motion{}, errors.New("the clocks have stepped again: see perch status")
+	}
+	return calendar.Motion{Serial: serial, Verdict: calendar.Believed}, nil
+}

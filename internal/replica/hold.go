@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file joins a node's view of the clocks to the log's hold on time (R41).
+
+// tellTime runs once a beat. Any node may be the only one to have seen the clocks step, so any may propose a motion.
+func tellTime(r *Replica) {
+	logged, mayHold := r.cfg.Machine.Hold()
+	r.clocks.SetTimeOfDay(r.now, logged, mayHold)
+	motion, isDue := r.clocks.Motion(r.now, r.leader != nil)
+	if isDue && r.hasLeader() && r.life.motions.Due(r.awake, choreInterval) {
+		r.proposeQuietly(wire.Write{Command: r.cfg.Machine.MoveHold(motion)})
+	}
+}
+
+// ConfirmStep has the log believe a step of the clocks, if that is still as the operator has seen it.
+func ConfirmStep(r *Replica, serial uint64, step time.Duration, done machine.Done) {
+	r.readClock()
+	motion, err := r.clocks.Confirmation(r.now, serial, step)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	r.propose(wire.Write{Command: r.cfg.Machine.MoveHold(motion)}, writeTimeout, done)
+}
