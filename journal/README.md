@@ -154,6 +154,7 @@ After [the design](../docs/design.md), in this order:
 | page | what it decided or found |
 |---|---|
 | [Types, TTLs and watches](commands.md) | They cost a plain key one byte. |
+| [Held time](held-time.md) | After most clocks step, the log believes neither time for a while. |
 | [Closed time](closed-time.md) | The leader ends due keys a write ahead, so their reads need no entry. |
 | [Overdue keys](overdue-keys.md) | Only the log ends a key, so a read that meets one waits for it. |
 | [Deferred commands](deferred-commands.md) | The log puts off a command that its origin misjudged, with the rest of its connection. |

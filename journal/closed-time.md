@@ -25,7 +25,7 @@ One slot, a *closing*, ends all keys that are due by its time. It is rule R33 of
 | May it show a key until the closing arrives? | No. | That is linearizable, but showed keys up to 0.8 s late. |
 | When does the leader close? | Only near a deadline, about every 10 ms. | Closing always makes an idle cluster log for ever, and slows every unstamped write. |
 | Does clearing mark its keys? | No. A read looks again if the state's time has passed a deadline that it showed. | Marks would hold reads of keys that are already absent. |
-| What if most clocks jump a year ahead for a moment? | Closings are withheld while any deadline is over 2 s past, after a jump or a start. | One closing would end every key with a TTL. |
+| What if most clocks jump a year ahead for a moment? | The log [holds its time](held-time.md). Once a step is believed, and after a start, closings are withheld while any deadline is over 2 s past. | One closing would end every key with a TTL. |
 | How fast are closed keys cleared? | From 32,768 a second up, while every node has time to spare. Never slower than twice the rate of new TTLs. | See below for no pace. A fixed one caps the rate of writes with TTLs. |
 
 ## Figures
@@ -125,15 +125,15 @@ The first suspect was the date of a local read. That was wrong: it is the node's
 - **Clearing could run flat out, since it marks nothing.** Appliers fell behind, nodes lost their leases, and reads took seconds.
 - **Regional writes would need a list of keys in place of a closing.** A notice for the closing was enough.
 - **Judges could go on ending keys at `EXPIRED`.** One nil then seems to prove every entry up to it, and thousands of right reads look stale.
-- **Writes could go on while time waited to go back.** With clocks mended after an hour's lead, and closed keys still to clear, a lock of 500 ms lasted an hour, and a key with ten minutes to live was absent at once. Origins now answer `TRYAGAIN`. A script that hides its use of time still gets through.
+- **Writes could go on while time waited to go back.** With clocks mended after an hour's lead, and closed keys still to clear, a lock of 500 ms lasted an hour, and a key with ten minutes to live was absent at once. Origins then answered `TRYAGAIN`, but [a script could hide its use of time](bugs/script-sets-an-hours-lock-after-a-clock-is-mended.md). The log now decides.
 - **A closed key always gets its `EXPIRED`.** `FLUSHALL` may remove it first. Seed 83 found that, in the judge.
 
 ## What remains
 - Without a clock bound, a closing cannot be ordered ahead. A read of a key that has just fallen due waits a write's time, as does one whose TTL was shorter than about two writes.
 - `EXPIRED`, keyspace events and `CLIENT TRACKING` follow the clearing. After a mass expiry they trail by seconds.
 - A renewal must be sent a takeover and two writes before the deadline, or it may find the key gone.
-- Withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
+- Below level 5, which [holds the time](held-time.md), withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
 - Below level 4, each read of a due key takes a slot, so a hot key may again get `NOLEASE` until the upgrade is finished.
 - At an edge, a `TIME` and the read behind it may go to two nodes. They can disagree by the clock bound.
-- A write in flight when the clocks are set back can raise the state's clock again. Keys that commands meet may then end early, until the next chore sets it back. The closed time is not raised. This is by reading.
+- Below level 5, a write in flight when the clocks are set back can raise the state's clock again. Keys that commands meet may then end early, until the next chore sets it back. The closed time is not raised. This is by reading.
 - An idle node gives no space back for expired keys: 300 MB of lists left its state at 585 MiB for two minutes. `DEL` left 588, so that is the store's way, and not expiry's.

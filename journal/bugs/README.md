@@ -210,6 +210,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Clocks and expiry
 
+- [A brief step of most clocks deletes every key with a TTL](clock-step-deletes-every-key-with-a-ttl.md)
+- [A lock of 500 ms lasts an hour after the clocks are mended](script-sets-an-hours-lock-after-a-clock-is-mended.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A far node showed a key just past its deadline](far-node-shows-a-key-just-past-its-deadline.md)

@@ -1,10 +1,10 @@
 # Wrong clocks end keys early
 
-Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it. A clock that is provably wrong no longer counts.
+Status: an assumption. [The guarantees](../../docs/guarantees.md#what-no-system-can-avoid) state it. A clock that is provably wrong no longer counts, and [a step of most clocks](clock-step-deletes-every-key-with-a-ttl.md) is not believed until it has lasted.
 
 Found by a review of the manual, which admits it. On real processes, a clock that was 240 ms slow ended one key of three 88 ms early.
 
-**How it shows.** A lock ends before its TTL is over: by up to 250 ms if a minority of the voters' clocks is wrong, and by their whole error if most are.
+**How it shows.** A lock ends before its TTL is over: by up to 250 ms if a minority of the voters' clocks is wrong, and by their whole error if most are, and the cluster has come to believe them.
 
 **Cause.** A node goes by its own clock while that is within 125 ms of what the voters' clocks allow. A TTL counts from one node's date and ends by another's, so each can cost that much. Nothing but the voters' clocks tells the time.
 
@@ -13,6 +13,6 @@ Found by a review of the manual, which admits it. On real processes, a clock tha
 
 **What was mended.** A clock outside the interval that the voters' clocks allow is provably wrong, and is now clamped to it (`calendar.TimeOfDay.Best`). That never moves a right clock. So a minority costs no more than the width of that interval, which is about a round trip.
 
-No fix was tried for a wrong majority. To ignore a step that most clocks make would also ignore their correction. A second reader agreed, and Redis too ends keys at once if its clock jumps.
+We first tried no fix for a wrong majority, since to ignore a step would also ignore its correction. That overlooked a third choice, which is to believe neither time for a while: see [held time](../held-time.md). What is left is an error of under 2 s, one that is slewed in or has lasted, and one with which every node has started.
 
 **Tests.** `sim.TestAClockThatIsProvablySlowEndsNoKeyEarly`; for a majority, `TestMostClocksGoingAheadEndKeysByTheirErrorAtMost` and `TestAJumpOfAllClocksEndsKeysNoFasterThanTheChore`.

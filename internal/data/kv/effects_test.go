@@ -39,6 +39,9 @@ var movingSteps = []string{
 	"RPUSH l + M", "RENAME l l", "RENAME l s", "LPOP l", "PEXPIRE s T", "PERSIST K", "HSET h + M V", "HDEL h + M", "RENAME h h", "ZADD z + I M", "RENAME z z",
 }
 
+// longStringSteps change a part of a string that is too long to be sent whole.
+var longStringSteps = slices.Repeat([]string{"SETRANGE K 1100 V", "APPEND K V"}, 4)
+
 // eachStepScript runs the steps in ARGV, each after the number of its words.
 const eachStepScript = "local i = 1 while i <= #ARGV do redis.pcall(unpack(ARGV, i+1, i+ARGV[i])) i = i+ARGV[i]+1 end"
 
@@ -50,7 +53,7 @@ func TestEffectsAloneKeepAMirror(t *testing.T) {
 	for seed := range *effectSeeds {
 		d := newDifferential(t, seed)
 		d.steps = [][]string{
-			randomSteps, slices.Concat(randomSteps, collectionSteps, collectionSteps), collectionSteps, listSteps, movingSteps, movingSteps,
+			slices.Concat(randomSteps, longStringSteps), slices.Concat(randomSteps, collectionSteps, collectionSteps), collectionSteps, listSteps, movingSteps, movingSteps,
 		}[seed%6]
 		d.Retention.StreamBytes = math.MaxInt64
 		listsAll := seed%6 != 5

@@ -12,7 +12,6 @@ type Witness struct {
 	// steady follows the voters' calendar no faster than clocks are slewed. It is zero if this node has none to go by.
 	steady       Calendar
 	steadyAt     time.Duration
-	steadySerial uint64        // of the log's Hold at that moment
 	watchedSince time.Duration // the time of day at which it was first set
 
 	reading Calendar // the last that most voters' clocks have shown
@@ -61,7 +60,7 @@ func (w *Witness) follow(now time.Duration, reading Calendar) {
 	default:
 		return
 	}
-	w.steadyAt, w.steadySerial = now, w.logged.Serial
+	w.steadyAt = now
 	if w.logged.IsOn() && !w.isBack() && !w.refutes() { // It started after the step, and before it had heard of the hold.
 		w.steady = 0
 	}
@@ -71,11 +70,13 @@ func (w *Witness) seesStep() bool {
 	return w.steady != 0 && time.Duration(w.reading-w.steady).Abs() > MaxStep
 }
 
-// isBelieved reports whether the log has come to believe the step that this node sees.
+// isBelieved reports whether the log has come to believe the step that this node sees. Old readings may have hidden it until after the verdict.
 func (w *Witness) isBelieved(now time.Duration) bool {
-	sinceVerdict := now + time.Duration(w.reading) - w.logged.New
-	return w.logged.Verdict == Believed && w.logged.Serial != w.steadySerial &&
-		sinceVerdict >= -MaxStep && sinceVerdict <= now-w.steadyAt+maxSlew(now-w.steadyAt)+MaxStep
+	if w.logged.Verdict != Believed || w.steadyAt > w.loggedAt+readingLife {
+		return false
+	}
+	sinceVerdict, most := now+time.Duration(w.reading)-w.logged.New, now-min(w.steadyAt, w.loggedAt)
+	return sinceVerdict >= -MaxStep && sinceVerdict <= most+maxSlew(most)+MaxStep
 }
 
 // isBack reports whether the clocks show the log's old time. That has stood still for any outage, so they may be well beyond it.

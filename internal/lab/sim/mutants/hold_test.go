@@ -1,0 +1,42 @@
+package mutants
+
+// These are the guards of a hold on time (R41).
+func init() {
+	const (
+		brief    = "sim.TestR41ABriefStepOfMostClocksEndsNoKey"
+		unaware  = "kv.TestNothingThatGoesByTheNewTimeEndsAKeyDuringAHold"
+		goesBack = "kv.TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack"
+	)
+	table = append(table, []mutant{
+		{"R41/a_step_is_seen", brief + "/followers", wrongAnswer, []patch{{"calendar.Witness.seesStep", `w.steady != 0 && `, `false && `}}},
+		{"R41/unequal_steps_are_seen", brief + "/differently", wrongAnswer, []patch{{"calendar.Witness.NotePassed", `w.steady != 0 && `, `false && `}}},
+		{"R41/a_step_back_is_seen", "sim.TestR41NoKeyGetsItsDeadlineFromClocksThatHaveSteppedBack", wrongAnswer, []patch{
+			{"calendar.Witness.seesStep", `.Abs()`, ``},
+		}},
+		{"R41/a_hold_is_saved", "sim.TestR41AHoldOutlastsARestartOfEveryNode/1", wrongAnswer, []patch{
+			{"kv.motionOp.Settle", `record))`, `record))[:len(changes)]`},
+		}},
+		{"R41/a_newcomer_refutes_nothing", "sim.TestR41OneWitnessIsEnough", wrongAnswer, []patch{
+			{"calendar.Witness.refutes", ` && w.watchedSince <= w.logged.Began`, ``},
+			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
+		}},
+		{"R41/newcomers_wait_for_a_witness", "sim.TestR41NodesThatStartWithWrongClocksWaitForAWitness", wrongAnswer, []patch{
+			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
+		}},
+		{"R41/small_steps_add_up", "calendar.TestSlewingIsNoStepButManySmallStepsAre", unitTest, []patch{
+			{"calendar.Witness.follow", `2 * maxSlew(now-w.steadyAt)`, `MaxStep`},
+		}},
+		{"R41/a_further_step_waits_anew", "calendar.TestAFurtherStepMustLastAsLong", unitTest, []patch{{"calendar.Hold.After", `h.Since = m.Old`, ``}}},
+		{"R41/a_verdict_covers_one_step", "calendar.TestAVerdictCoversNoLaterStep", unitTest, []patch{
+			{"calendar.Witness.isBelieved", `w.steadyAt > w.loggedAt+readingLife`, `false`},
+		}},
+		{"R41/a_late_motion_is_void", "calendar.TestAMotionThatHasMissedAVerdictChangesNothing", unitTest, []patch{
+			{"calendar.Hold.After", `m.Serial != h.Serial, `, ``},
+		}},
+		{"R41/dates_are_guesses", unaware, unitTest, []patch{{"kv.single.carryOut", `m.scripts.clock.isHeld()`, `false`}}},
+		{"R41/nothing_is_closed", unaware, unitTest, []patch{{"kv.closing.Order", `c.clock.isHeld()`, `false`}}},
+		{"R41/chores_end_no_key_early", unaware, unitTest, []patch{{"kv.reap", `c.scripts.clock.isHeld()`, `false`}}},
+		{"R41/a_quick_date_is_taken_back", unaware, unitTest, []patch{{"kv.motionOp.Settle", `newest = c.closed.Load()`, ``}}},
+		{"R41/no_lifetime_before_time_goes_back", goesBack, unitTest, []patch{{"kv.op.timeRefusal", ` && o.clock-o.time <= maxClockLead`, ``}}},
+	}...)
+}
