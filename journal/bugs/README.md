@@ -212,6 +212,9 @@ No system can avoid these. Each has a test of its bound.
 
 - [A brief step of most clocks deletes every key with a TTL](clock-step-deletes-every-key-with-a-ttl.md)
 - [A lock of 500 ms lasts an hour after the clocks are mended](script-sets-an-hours-lock-after-a-clock-is-mended.md)
+- [A clock that the status names still gives stale reads](named-clock-gives-stale-reads.md)
+- [A later write is acknowledged while the slots from a disk are in doubt](later-reply-vouches-for-slots-in-doubt.md)
+- [Under a wrong clock, the simulator excuses a missed `DEL`](simulator-excuses-a-missed-delete.md)
 - [A clock a little outside its bound lets two reads disagree](slightly-wrong-clock-lets-two-reads-disagree.md)
 - [Two readers whose clocks erred in opposite ways gave stale reads, and said that all was well](clocks-50ms-from-true-time.md)
 - [A far node showed a key just past its deadline](far-node-shows-a-key-just-past-its-deadline.md)

@@ -1,6 +1,6 @@
 # A clock a little outside its bound lets two reads disagree
 
-Status: fixed. That holds for a clock that is over 6 ms outside its bound. The bug is what [an earlier fix](unseen-bad-clock-gives-stale-reads.md) left.
+Status: fixed. That holds for a clock that is over 6 ms outside its bound, and [on even links from 2 ms](named-clock-gives-stale-reads.md). The bug is what [an earlier fix](unseen-bad-clock-gives-stale-reads.md) left.
 
 Found by the author of that fix, from its design.
 

@@ -86,7 +86,7 @@ The checks are a defence, and the bound remains your promise. A read can be stal
 to a majority of voters since it last stepped. That leaves these cases:
 
 - **An excess within the margin**, which is 15 ms across a round trip of 260. Between two readers it is the sum of their margins to a voter.
-  [Replies wait for it](../bugs/unseen-bad-clock-gives-stale-reads.md), so it hides only writes that are not yet acknowledged. That fails if the origin has no bound itself, or if the wrong daemon is another reader's.
+  A node that seems out against most voters [allows for that itself](../bugs/named-clock-gives-stale-reads.md). Otherwise [replies wait for it](../bugs/unseen-bad-clock-gives-stale-reads.md), so it hides only writes that are not yet acknowledged. That fails if the origin has no bound itself, or if the wrong daemon is another reader's.
 - **Lopsided links.** A measurement is wrong by half the difference between a link's two ways. That can hide a bad clock, on the direct link or on those of a third voter, so an excess of under half a round trip may go unseen. It can also [make a good one seem bad](../bugs/lopsided-links-pass-for-bad-clocks.md). A clock that has once been proved wrong is not cleared by a change of route.
 - **Two nodes that do not measure each other**, while each is close to a majority. That takes a voter, and another node that is cut off from it. Their clocks can then be
   about two bounds and two margins apart.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Each error is within the margin that the nodes' check of each other's clocks allows on such links.
@@ -50,6 +52,30 @@ func TestR9AClockWithinTheChecksMarginLetsNoTwoReadsDisagree(t *testing.T) {
 			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, DaemonError: ms / 2}, func(w *World) {
 				_, others := w.cast()
 				others[0].restartWithDaemonAhead(ahead * 5 / 6)
+				readAfterEachRead(w)
+			})
+		})
+	}
+}
+
+// On a busy machine a queue on one way hides the error now and then, from the node itself and from the write's origin.
+func TestR9NoReadIsStaleOnceAClockIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, ahead := range map[string]time.Duration{"slow": -5 * ms, "fast": 5 * ms} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 260 * ms, MaxClockOffset: ms}, func(w *World) {
+				agreeClocks(w)
+				_, others := w.cast()
+				wrong := others[0]
+				wrong.restartWith(ms, ahead)
+				w.Await("the clock is named", recoverWithin, func() bool { return wrong.Status().Clock.Ahead != 0 })
+				queued := wrong.Outbound()
+				if ahead < 0 {
+					queued = wrong.Inbound()
+				}
+				queued.Slow(2*ahead.Abs(), wire.ControlLane)
+				readAfterEachWrite(w, 6*time.Second)
+				queued.Mend()
 				readAfterEachRead(w)
 			})
 		})

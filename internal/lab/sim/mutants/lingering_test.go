@@ -20,6 +20,15 @@ func init() {
 		{"R9/a_fast_clock_releases_later", named + "fast", wrongAnswer, []patch{
 			{"clocktrust.Judge.ForRelease", `j.lead()`, `0`},
 		}},
+		{"R9/a_named_clock_is_allowed_for", "sim.TestR9NoReadIsStaleOnceAClockIsNamed/slow", wrongAnswer, []patch{
+			{"clocktrust.excursion.allowance", `e.size() == 0`, `e.size() <= ordinaryLean`},
+		}},
+		{"R9/a_queue_acquits_no_clock", "sim.TestR9NoReadIsStaleOnceAClockIsNamed/slow", wrongAnswer, []patch{
+			{"clocktrust.excursion.note", `e.newer = max(e.newer, size)`, `e.older, e.newer = 0, size`},
+		}},
+		{"R9/a_clock_is_named_after_its_old_marks", "clocktrust.TestAClockIsNamedOnlyOnceItsEarlierMarksAreOver", unitTest, []patch{
+			{"clocktrust.excursion.named", `now < e.beganAt+horizon.Longest`, `now < e.beganAt+0*horizon.Longest`},
+		}},
 		{"R17/a_slow_daemon_holds_reads_earlier", named + "slow_daemon", wrongAnswer, []patch{
 			{"clocktrust.Judge.Ceiling", `j.lag()`, `0`},
 		}},
