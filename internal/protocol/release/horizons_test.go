@@ -108,3 +108,15 @@ func TestSlotsFromADiskAreNotProvedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// The reply to a write vouches for all writes before it.
+func TestNoSlotIsProvedBeforeThoseFromADisk(t *testing.T) {
+	for proved, want := range map[wire.Slot]time.Duration{0: longestProof, 1: 0} {
+		x := newAbsence(0)
+		x.Tracker, x.proved = NewTracker(1), proved
+		x.Add(2, Needs{})
+		if got := x.when(func() bool { return x.IsProved(2) }); got != want {
+			t.Errorf("with a peer's word for %d: proved at %v, want %v", proved, got, want)
+		}
+	}
+}

@@ -25,10 +25,7 @@ type proofs struct {
 // IsProved reports whether a released slot may be acknowledged.
 func (t *Tracker) IsProved(slot wire.Slot) bool {
 	p := &t.proofs
-	if slot <= p.start {
-		return !p.inDoubt
-	}
-	return len(p.waiters) == 0 || slot < p.waiters[0].slot
+	return !p.inDoubt && (len(p.waiters) == 0 || slot < p.waiters[0].slot)
 }
 
 // Proved returns a slot through which all are released and proved.

@@ -161,6 +161,7 @@ func init() {
 		{"a_second_clock_is_recent", "horizon.TestASecondClockMustBeTrustedAndRecent", patch{"horizon.Node.SecondClock", `n.Clock.now.Mono > n.second.at+maxSecondAge`, `false`}},
 		{"proof_needs_a_statement", "release.TestAHolderThatHasStatedNoClockProvesNothing", patch{"release.Evidence.untilProved", `if !known {`, `if !known { continue }; if false {`}},
 		{"receipts_start_the_limits_of_R9", "release.TestALateReceiptStartsTheLimitOfAStopTime", patch{"release.Tracker.Advance", `w.hasReceipts(evidence)`, `false`}},
+		{"no_proof_overtakes_a_disks_slots", "release.TestNoSlotIsProvedBeforeThoseFromADisk", patch{"release.Tracker.IsProved", `!p.inDoubt`, `(slot > p.start || !p.inDoubt)`}},
 		{"a_disk_proves_nothing", "release.TestSlotsFromADiskAreNotProvedAtOnce", patch{"release.NewTracker", `inDoubt: true`, `inDoubt: false`}},
 		{"doubt_ends_with_the_lease", inDoubt + "IsRefusedWhenTheLeaseEnds", patch{"gate.permit.mustWait", `now < p.Until`, `true`}},
 		{"a_new_ticket_has_the_new_marks", inDoubt + "WaitsForTheMarksThatComeMeanwhile", patch{"gate.Gate.retake", `return t`, `if t.slot != inDoubt { t.slot = 0 }; return t`}},
