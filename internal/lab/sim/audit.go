@@ -158,6 +158,7 @@ func (w *World) audit() {
 		w.checkConsumer(members[0], log)
 		return
 	}
+	w.clockRecord.noteLog(log, w.requests)
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
 		var alone []history.Op

@@ -1,16 +1,10 @@
 package sim
 
 import (
-	"bytes"
-	"cmp"
 	"io"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/protocol/horizon"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file has the random runs for R32. They leave policy out, and draw each node's plan, since any plan must be safe.
@@ -75,35 +69,3 @@ func (n *nemesis) shiftPlans() {
 
 // coasting is how long a node goes on counting horizons after its clock has stepped.
 const coasting = 750 * time.Millisecond
-
-// missesAcknowledged reports whether a read of one key shows a value from before a SET that had been acknowledged.
-// A clock that cannot be noticed excuses that only if the key has had a stop time.
-func (c *clockRecord) missesAcknowledged(read history.Op) bool {
-	words := strings.Fields(read.Reply)
-	if len(read.Args) != 2 || len(words) == 0 {
-		return false
-	}
-	_, shown := c.slotsWith(words[len(words)-1])
-	return shown != 0 && slices.ContainsFunc(c.requests, func(write *Request) bool {
-		isSet := len(write.Args) == 3 && write.Args[0] == "SET" && write.Args[1] == read.Args[1]
-		if !isSet || !write.OK() || write.Return >= read.Call {
-			return false
-		}
-		first, _ := c.slotsWith(write.Args[2])
-		return first > shown
-	})
-}
-
-// slotsWith returns the first and last slots whose commands have a unique word, or zeros.
-func (w *World) slotsWith(word string) (first, last wire.Slot) {
-	if !strings.HasPrefix(word, "v") {
-		return 0, 0
-	}
-	// A word that begins like a later one only widens the answer.
-	for slot, command := range w.ledger.commands {
-		if bytes.Contains(command.value, []byte(word)) {
-			first, last = min(cmp.Or(first, slot), slot), max(last, slot)
-		}
-	}
-	return first, last
-}

@@ -67,9 +67,13 @@ func (b *rollback) mayHaveLost(r *Request) bool {
 
 // checkBesideLosses checks the record of a run in which recoveries may have used old disks.
 func (w *World) checkBesideLosses(log []history.Entry) {
+	isKept := func(r *Request) bool {
+		return !r.OK() || !slices.ContainsFunc(w.rollbacks, func(b *rollback) bool { return b.mayHaveLost(r) })
+	}
+	w.clockRecord.noteLog(log, where(w.requests, isKept))
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
-		if r.OK() && slices.ContainsFunc(w.rollbacks, func(b *rollback) bool { return b.mayHaveLost(r) }) {
+		if !isKept(r) {
 			w.probes["answer excused for an old disk"]++
 			ops[i] = r.Op
 			ops[i].Outcome = history.Unknown

@@ -202,6 +202,7 @@ func (ls *listeners) judge() {
 	}
 	ls.Run(100 * ms)
 	log := ls.Members()[0].stream()
+	ls.clockRecord.noteLog(log, ls.requests)
 	log = log[:ls.Members()[0].position("last")+1]
 	for _, r := range ls.readsAfter {
 		position := min(int(ls.heardBefore(r)), len(log))

@@ -91,6 +91,23 @@ type version struct {
 	isClosed bool // so only DBSIZE counts it
 }
 
+// replay returns the past of the keys that some requests may have read.
+func (w *World) replay(ops []history.Op, log []history.Entry) *past {
+	matters := func(history.Entry) bool { return true }
+	if w.unrecorded { // The other commands may be costly to replay, or unknown to the model.
+		matters = mentionsAKeyOf(ops)
+	}
+	var closings []closing
+	for _, slot := range slices.Sorted(maps.Keys(w.closings)) {
+		closings = append(closings, w.closings[slot])
+	}
+	p, err := pastOf(log, closings, matters)
+	if err != nil {
+		w.Failf("a consumer cannot follow the log: %v", err)
+	}
+	return p
+}
+
 // pastOf replays the entries that matter.
 func pastOf(log []history.Entry, closings []closing, matters func(history.Entry) bool) (*past, error) {
 	p := &past{versions: map[string][]version{}, ofEntry: map[uint64]uint64{}}
@@ -194,22 +211,12 @@ type glimpse struct {
 // checkReadsSeeAPrefix gives each read the earliest position that fits, which leaves the later
 // reads the most room. So it fails only if no choice of positions would do.
 func (w *World) checkReadsSeeAPrefix(ops []history.Op, log []history.Entry) {
-	matters := func(history.Entry) bool { return true }
-	if w.unrecorded { // The other commands may be costly to replay, or unknown to the model.
-		matters = mentionsAKeyOf(ops)
-	} else {
+	p := w.replay(ops, log)
+	if !w.unrecorded {
 		ops = slices.Clip(ops)
 		for _, scan := range w.scans {
 			ops = append(ops, *scan)
 		}
-	}
-	var closings []closing
-	for _, slot := range slices.Sorted(maps.Keys(w.closings)) {
-		closings = append(closings, w.closings[slot])
-	}
-	p, err := pastOf(log, closings, matters)
-	if err != nil {
-		w.Failf("a consumer cannot follow the log: %v", err)
 	}
 	byCall := glimpsesOf(ops, log)
 	for _, s := range byCall {

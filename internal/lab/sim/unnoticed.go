@@ -35,6 +35,7 @@ type clockRecord struct {
 
 	hasTimedGrants bool
 	stampedSlots   map[wire.Slot]bool
+	acknowledged   *acknowledged // see noteLog
 
 	parser   *kv.Machine
 	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
@@ -45,8 +46,8 @@ type clockRecord struct {
 
 // A tally is an excused EXISTS that found only some of its keys, and does not say which.
 type tally struct {
-	whole history.Op
-	keys  []history.Op // a read of each, without a reply
+	whole  history.Op
+	excess time.Duration
 }
 
 // A dispute is an unbroken run of exchanges, each of which showed a node's clock too far from that of a
@@ -374,12 +375,6 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 		return op, nil
 	}
 	c.probes["read excused for a clock that cannot be noticed"]++
-	backdated := func(part history.Op) history.Op {
-		if c.readsStamped(part) || c.hasTimedGrants && !c.missesAcknowledged(part) {
-			part.Call -= int64(excess)
-		}
-		return part
-	}
 	for i, part := range splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return}) {
 		if len(r.parents) > 1 { // Each key of a cached MGET has only the excuse of its own parent.
 			hit := *r
@@ -387,18 +382,21 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 			excess = min(c.excess(&hit), stampLife)
 		}
 		if part.Args[0] != "EXISTS" || len(part.Args) == 2 {
-			alone = append(alone, backdated(part))
+			alone = append(alone, c.backdated(part, excess))
 			continue
 		}
-		t := tally{whole: part}
-		for _, key := range part.Args[1:] {
-			part.Args = []string{"EXISTS", key}
-			t.keys = append(t.keys, backdated(part))
-		}
-		c.tallies = append(c.tallies, t)
+		c.tallies = append(c.tallies, tally{part, excess})
 	}
 	op.Outcome = history.Refused
 	return op, alone
+}
+
+// backdated takes a read of one key. Only a stop time lets that miss a write that had been acknowledged.
+func (c *clockRecord) backdated(read history.Op, excess time.Duration) history.Op {
+	if c.readsStamped(read) || c.hasTimedGrants && !c.acknowledged.isMissedBy(read) {
+		read.Call -= int64(excess)
+	}
+	return read
 }
 
 // checkTallies demands that enough keys of each tally could have been present, and enough absent, beside a record that
@@ -410,15 +408,17 @@ func (c *clockRecord) checkTallies(ops []history.Op, options history.Options) er
 	tallies := c.tallies
 	c.tallies = nil
 	for _, t := range tallies {
+		keys := t.whole.Args[1:]
 		couldGet := func(reply string) int {
-			return len(where(t.keys, func(read history.Op) bool {
-				read.Reply = reply
-				return history.Check(append(slices.Clip(ops), read), options).Verdict != history.Violation
+			return len(where(keys, func(key string) bool {
+				read := t.whole
+				read.Args, read.Reply = []string{"EXISTS", key}, reply
+				return history.Check(append(slices.Clip(ops), c.backdated(read, t.excess)), options).Verdict != history.Violation
 			}))
 		}
 		c.probes["excused EXISTS checked by its count"]++
 		found, err := strconv.Atoi(strings.Trim(t.whole.Reply, ":\r\n"))
-		if err != nil || couldGet(":1\r\n") < found || couldGet(":0\r\n") < len(t.keys)-found {
+		if err != nil || couldGet(":1\r\n") < found || couldGet(":0\r\n") < len(keys)-found {
 			return fmt.Errorf("wrong answer: no choice of keys explains %v", t.whole)
 		}
 	}

@@ -50,6 +50,46 @@ func TestTheExcuseForClocksIsNarrow(t *testing.T) {
 	}
 }
 
+// Under timed grants a read of an unstamped key may miss a write in flight, but none that was acknowledged, of whatever kind.
+func TestNoClockExcusesAMissedAcknowledgement(t *testing.T) {
+	const call, null, old = 10 * time.Second, "$-1\r\n", "$2\r\nv1\r\n"
+	for name, c := range map[string]struct {
+		writes []string
+		reply  string // as before the last of them
+	}{
+		"SET":          {[]string{"SET k v1", "SET k v2"}, old},
+		"DEL":          {[]string{"SET k v1", "DEL k"}, old},
+		"a second DEL": {[]string{"DEL k", "SET k v1", "DEL k"}, old},
+		"MSET":         {[]string{"SET k v1", "MSET j v2 k v3"}, old},
+		"INCR":         {[]string{"INCR k", "INCR k"}, "$1\r\n1\r\n"},
+		"a null":       {[]string{"SET k v1"}, null},
+	} {
+		for lastReturns, want := range map[time.Duration]time.Duration{call - ms: 0, call + ms: 30 * ms} {
+			slow, fast := &Node{}, &Node{}
+			record := newClockRecord(&World{probes: map[string]int{}})
+			record.hasTimedGrants = true
+			record.spans = []*credit{
+				{node: slow, to: never, wallError: -40 * ms, bound: 50 * ms},
+				{node: fast, to: never, wallError: 40 * ms, bound: 50 * ms},
+			}
+			var log []history.Entry
+			var writes []*Request
+			store := history.Store{}
+			for i, write := range c.writes {
+				op := history.Op{Args: strings.Fields(write), Return: int64(lastReturns) - int64(len(c.writes)-1-i)*int64(time.Second)}
+				op.Reply, _ = store.Do(op.Args)
+				writes = append(writes, &Request{Op: op})
+				log = append(log, history.Entry{Position: uint64(i + 1), Args: op.Args, Result: op.Reply})
+			}
+			record.noteLog(log, writes)
+			read := &Request{node: slow, Path: Local, Op: history.Op{Args: []string{"GET", "k"}, Reply: c.reply, Call: int64(call), Return: int64(call)}}
+			if _, alone := record.excuse(read); call-time.Duration(alone[0].Call) != want {
+				t.Errorf("%s, acknowledged at %v: a read at %v that misses it counts as begun at %v", name, lastReturns, call, time.Duration(alone[0].Call))
+			}
+		}
+	}
+}
+
 // The cache had one key from a node whose clock is slow, and the other from one whose clock is not.
 func TestEachKeyOfACachedReadHasOnlyItsOwnParentsExcuse(t *testing.T) {
 	const call = 10 * time.Second
