@@ -67,6 +67,23 @@ It missed those that need a true pause of a process, an exact instant of a power
 
 Without a mutant it found no wrong answer in about 1,000 seeds, half of them with late packets. Five seeds failed through the search itself: three on go-redis's mutex, and two because it took a node's farewell for a result.
 
+### With shares
+The search had only whole nodes, so it could not find [flushed keys that came back](bugs/flushed-keys-return-at-a-keeper.md). And [a check from outside](runs/outside-check-22.md) missed builds that take a keeper's answer that is too old or too new.
+`TestSeedsWithShares` adds seeds with seven nodes, of which a third have no whole node. The older seeds are unchanged. A `node.Probe` makes tables of 256 or 512 KiB and windows of 16 or 64 KiB, so both turn over all the time.
+Applications use 300 keys, look up absent ones, and run `FLUSHALL` every few seconds. Every other episode stalls a disk and starves some appliers. A seed takes about 25 s of one core.
+
+| build | seed 1 finds it in | by |
+|---|---|---|
+| flushed keys come back, with the assertions off | 8 runs of 8 | a fork, a wrong reply or a wrong fill |
+| a fact that is too old is taken | 8 of 8 | 11 to 39 wrong fills |
+| a fact that is too new is taken | 8 of 8 | 16 to 37 wrong fills |
+
+Each is a mutant. The last two took some tries:
+
+- **Replies alone showed no fact that was too new,** since the gate holds the reads of a key that is being written, and the window overrides an input. So the probe also shows what the table has after each fill, and the search holds that to the log at the node's position. Facts that are too old showed in replies too.
+- **Distances made no fact too new.** We put a region next to its keepers and far from a responder, and none of 2,000 facts was ahead of its asker. Probably a keeper's reports bring the release as fast as its answer. It takes an applier that is late.
+- That same region made every write wait for it, and so left few facts to be overtaken by a `FLUSHALL`. One far region without a keeper does that.
+
 ## What it found
 - [An edge's standoff outlasted a shortage of memory](bugs/standoff-outlasts-a-shortage.md), and go-redis ran a write twice. The test for it had passed on real sockets.
 - An edge took a client that read steadily for stalled, since a full buffer showed the same size at each look. It now notes its own writes.

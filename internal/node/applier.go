@@ -18,11 +18,12 @@ type applier struct {
 	*apply.Applier
 	bell    queue.Bell
 	courier *courier
+	probe   Probe
 }
 
 func (n *node) newApplier(m *kv.Machine) *applier {
 	m.ReuseSaved(func() wire.Slot { return n.disk.copied() }, int(min(n.memory.heapSize/heapPerSpare, kv.MaxSpare)))
-	a := &applier{bell: queue.NewBell(), courier: newCourier()}
+	a := &applier{bell: queue.NewBell(), courier: newCourier(), probe: n.opts.Probe}
 	started := time.Now()
 	host := apply.Host{
 		Wake:  a.bell.Ring,
@@ -34,7 +35,7 @@ func (n *node) newApplier(m *kv.Machine) *applier {
 				n.bell.Ring()
 			}
 		},
-		MayBlock:   func() bool { return !n.store.AllInMemory() },
+		MayBlock:   func() bool { return !n.store.AllInMemory() || a.probe.stepTime() > 0 },
 		DiskBehind: func() bool { return n.disk.behind() },
 		Stopwatch:  func() time.Duration { return time.Since(started) },
 	}
@@ -60,6 +61,7 @@ func (a *applier) start() (stop func()) {
 
 func (a *applier) run(ctx context.Context) {
 	for ctx.Err() == nil {
+		time.Sleep(a.probe.stepTime())
 		if a.Step() {
 			continue
 		}

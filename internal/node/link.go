@@ -32,7 +32,7 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 		Gate: n.gate, Views: views, Clock: n.now, Keeps: n.store.Keeps, LastChange: n.store.LastChange, Memory: n.store.GetAtOnce, Disk: n.store.GetFromDisk,
 		Load: n.loadForPeer, Aside: n.asides.run,
 	}
-	n.fetcher = facts.NewFetcher(host, n.caller, n.store, m)
+	n.fetcher = facts.NewFetcher(host, n.caller, n.opts.Probe.watch(n.store, m), m)
 	if !n.store.Share().IsWhole() {
 		n.loaders.Keepers = n.fetcher
 	}

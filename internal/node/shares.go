@@ -21,7 +21,7 @@ import (
 // SpreadKeys implements admin.Node.
 func (n *node) SpreadKeys() admin.Operation {
 	return func(r *replica.Replica, done machine.Done) {
-		command, err := n.machine.SpreadCommand(keyshare.Seed(rand.Uint64()|1), 0)
+		command, err := n.machine.SpreadCommand(keyshare.Seed(rand.Uint64()|1), n.opts.Probe.WindowHalf)
 		if err != nil { // The state machine reaches a level a moment after the cluster.
 			done(nil, fmt.Errorf("%w: %w", machine.ErrTryAgain, err))
 			return

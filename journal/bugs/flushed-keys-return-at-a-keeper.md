@@ -14,7 +14,7 @@ Only a save unpins. So no read, and no catalog, can reach the disk before that h
 
 `store/invariants.go` asserts that misses and catalogs go only to files that have the `Clear`, and that the save of its slot does delete every key. `kv/invariants.go` asserts that no change or page that is held back outlives a flush or its slot.
 
-**Tests.** `store.TestClearedKeysStayAbsentWhileTheDiskStillHasThem` covers spread keys, common keys, pages and the catalog. It and `TestAClosedTableSaysNothingOfAClearedView` each have a mutant.
+**Tests.** `store.TestClearedKeysStayAbsentWhileTheDiskStillHasThem` covers spread keys, common keys, pages and the catalog. It and `TestAClosedTableSaysNothingOfAClearedView` each have a mutant. [The seeded search](../bubble.md#with-shares) finds the bug when the fix is taken out.
 
 **Cost.** None for a read that finds its key. A miss at a node with more data than memory takes one more atomic load.
 

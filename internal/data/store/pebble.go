@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (o Options) fileSize() int64 { return min(max(o.memtableSize(), o.layerSize
 // fenceWidth gives a large set's keys about eight files.
 func (o Options) fenceWidth() int64 { return max(o.layerSize()/16, 2<<20) }
 
-func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
+func (o Options) tableSize() int64 { return cmp.Or(o.TableSize, o.Memory-o.cacheSize()) }
 
 // summedFS is the one through which sorted files must be written and read.
 func (s *Store) summedFS() pagesum.FS { return pagesum.FS{FS: s.folder.fs} }

@@ -47,6 +47,9 @@ type Options struct {
 	// the process needs its own share. The default is 4 GiB.
 	Memory int64
 
+	// TableSize is for tests. Unless zero, it replaces the table's part of Memory.
+	TableSize int64
+
 	// MaxReplay, unless zero, is the most that Open may read back into write buffers. Only a run
 	// with much more Memory that did not call EmptyBuffers leaves more. See ReplayError.
 	MaxReplay int64

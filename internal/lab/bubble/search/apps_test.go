@@ -22,6 +22,11 @@ type habit int
 const (
 	mixed   habit = iota // reads and writes, alone, in pipelines and in transactions
 	polling              // the same few reads, often enough for a cache
+
+	// These are for shares.
+	roaming
+	browsing
+	flushing
 )
 
 // An app is one goroutine of an application. It waits for each answer.
@@ -38,11 +43,20 @@ type app struct {
 }
 
 func (a *app) run(ctx context.Context) {
-	rest := map[habit]time.Duration{mixed: 150 * time.Millisecond, polling: 20 * time.Millisecond}[a.habit]
+	rest := map[habit]time.Duration{
+		mixed: 150 * time.Millisecond, polling: 20 * time.Millisecond,
+		roaming: 300 * time.Millisecond, browsing: 100 * time.Millisecond, flushing: time.Second,
+	}[a.habit]
 	for clock.Sleep(ctx, upTo(a.random, rest)) {
 		switch draw := a.random.IntN(8); {
 		case a.habit == polling:
 			a.send([]string{"GET", pick(a.random, "calm", "calm", "a:1")})
+		case a.habit == roaming:
+			a.roam()
+		case a.habit == browsing:
+			a.browse()
+		case a.habit == flushing:
+			a.flush()
 		case draw == 0 && a.library.pipelines():
 			a.transact(a.commands(3))
 		case draw <= 2 && a.library.pipelines():

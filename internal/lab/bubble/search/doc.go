@@ -6,5 +6,7 @@
 // A seed fixes the cluster, the faults and each client's commands, but not the order of goroutines. So a
 // failure prints its faults and the nodes' log, and may take several runs to come back:
 //
-//	go test ./internal/lab/bubble/search -first 17 -seeds 1 -count 20
+//	go test ./internal/lab/bubble/search -run 'TestSeeds$' -first 17 -seeds 1 -count 20
+//
+// TestSeedsWithShares adds nodes with shares, stalled disks, evictions and FLUSHALL.
 package search

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,18 +37,25 @@ func (r *record) addPipeline(ops []history.Op) {
 // judge reads every key and the whole log at every node, and holds the record to promises 1 to 4.
 func (r *run) judge() {
 	time.Sleep(10 * time.Second) // A write that was given up may still land.
+	keys := registers
+	if r.withShares != nil {
+		keys = slices.Concat(keys, coldKeys)
+	}
 	logs := map[string][]history.Entry{}
 	for _, n := range r.Nodes {
 		reader := r.withoutRetries(n.Client)
 		auditor := &app{name: "the audit at " + n.Name, library: reader, record: r.record}
 		r.Await("every key can be read at "+n.Name, func() bool {
-			auditor.send(append([]string{"MGET", counter}, registers...))
+			auditor.send(slices.Concat([]string{"MGET", counter}, keys))
 			return auditor.answeredAt.Load() > 0
 		})
 		logs[n.Name] = r.readLog(reader.Client)
 	}
 	ops := r.record.ops
 	log, result := history.MergeLogs(logs)
+	if result.OK() && r.fills != nil && !r.judgeFills(log) {
+		return // It could take minutes to explain what the clients saw of those.
+	}
 	if result.OK() {
 		result = history.Check(ops, history.Options{Log: log})
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,12 +25,14 @@ import (
 
 var (
 	first = flag.Uint64("first", 1, "the first seed")
-	seeds = flag.Uint64("seeds", 12, "how many seeds to play; -short plays the start of one")
+	seeds = flag.Uint64("seeds", 12, "how many seeds to play, and a quarter as many with shares; -short plays the start of one")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, *seeds, newWholeRun) }
+
+func playSeeds(t *testing.T, count uint64, newRun func(*testing.T, uint64) *run) {
 	logging.Disable()
-	count, episodes := *seeds, 6
+	episodes := 6
 	if testing.Short() {
 		count, episodes = 1, 1
 	}
@@ -54,6 +57,10 @@ type run struct {
 
 	apps     []*app
 	appHosts []*bubble.Host // of the Go clients
+
+	withShares []*cluster.Node
+	starved    atomic.Pointer[cluster.Node]
+	fills      *fills // nil unless some nodes have shares
 }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
@@ -63,24 +70,34 @@ func upTo(random *rand.Rand, most time.Duration) time.Duration {
 }
 
 func newRun(t *testing.T, seed uint64) *run {
-	random := rand.New(rand.NewPCG(seed, 0))
-	r := &run{t: t, seed: seed, random: random, record: &record{began: time.Now()}}
+	return &run{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), record: &record{began: time.Now()}}
+}
+
+func skewOf(seed uint64, name string, bound time.Duration) clock.Skew {
+	return clock.Skew{Offset: upTo(rand.New(rand.NewPCG(seed, uint64(name[len(name)-1]))), bound/2)}
+}
+
+func newWholeRun(t *testing.T, seed uint64) *run {
+	r := newRun(t, seed)
+	random := r.random
 	bound := pick(random, 0, 2*time.Millisecond, 2*time.Millisecond)
 	options := cluster.Options{
 		Voters:    pick(random, []string{"a", "b", "c"}, []string{"a", "b", "c"}, []string{"a", "a", "b", "b", "c"}),
 		Readers:   pick(random, nil, []string{"a"}, []string{"a", "b"}),
 		RoundTrip: pick(random, 2*time.Millisecond, 40*time.Millisecond, 90*time.Millisecond, 160*time.Millisecond),
 		File:      func(file *config.Cluster) { file.MaxClockOffset = bound },
-		Node: func(o *node.Options) {
-			o.Skew = clock.Skew{Offset: upTo(rand.New(rand.NewPCG(seed, uint64(o.Name[len(o.Name)-1]))), bound/2)}
-		},
+		Node:      func(o *node.Options) { o.Skew = skewOf(seed, o.Name, bound) },
 	}
 	t.Logf("voters in %v and readers in %v, %v apart; clocks within %v", options.Voters, options.Readers, options.RoundTrip, bound)
-	r.Cluster = cluster.Start(t, options)
+	r.start(options)
+	return r
+}
+
+func (r *run) start(options cluster.Options) {
+	r.Cluster = cluster.Start(r.t, options)
 	r.steadyEdge = r.StartEdge("a", edge.Options{Cache: client.NewCache(1 << 20)})
 	r.fragileEdge = r.StartEdge("b", edge.Options{Cache: client.NewCache(1 << 20)})
 	r.addApps()
-	return r
 }
 
 func (r *run) addApps() {
@@ -124,9 +141,13 @@ func (r *run) play(episodes int) {
 	for _, a := range r.apps {
 		running.Go(func() { a.run(ctx) })
 	}
-	for range episodes {
+	for i := range episodes {
 		time.Sleep(upTo(r.random, 2*time.Second))
-		r.playEpisode()
+		if r.withShares != nil && i%2 == 0 {
+			r.playStalls()
+		} else {
+			r.playEpisode()
+		}
 	}
 	r.AwaitHealth()
 	healedAt := r.record.now()
