@@ -26,12 +26,12 @@ func TestExportsUndoABadDeploy(t *testing.T) {
 	c.must("backup", c.path("file.perch"))
 	do("HDEL", "ent:1", "sword")
 	do("SET", "ent:junk", "1")
-	c.must("export", "--prefix", "ent:", c.path("after.jsonl"))
 	do("HSET", "ent:1", "bought", "1")
 
 	c.mustOffline("export", "--from", c.path("file.perch"), "--prefix", "ent:", c.path("file.jsonl"))
 	c.awaitBackups()
 	c.mustOffline("export", "--from", to, "--key", key, "--unsigned", "--position", "2", "--prefix", "ent:", c.path("before.jsonl"))
+	c.mustOffline("export", "--from", to, "--key", key, "--unsigned", "--position", "4", "--prefix", "ent:", c.path("after.jsonl"))
 	if keysOf("file.jsonl") != keysOf("live.jsonl") || keysOf("before.jsonl") != keysOf("live.jsonl") {
 		t.Errorf("these differ:\n%s%s%s", read("live.jsonl"), read("file.jsonl"), read("before.jsonl"))
 	}

@@ -5,6 +5,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
 - [Three voters with one damaged disk do not restart by themselves](damaged-disk-holds-up-a-restart.md)

@@ -3,6 +3,8 @@ package bulk
 import (
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 func TestAFirstRowThatCouldBeAHeaderIsRefused(t *testing.T) {
@@ -58,4 +60,12 @@ func TestAHeaderThatPutsTheKeySecondIsNeverIgnored(t *testing.T) {
 			t.Errorf("%s without --header: got %s", header, got)
 		}
 	}
+}
+
+func TestAHeaderOfUnknownWordsIsNoKey(t *testing.T) {
+	knownbug.Shows(t, "import-loads-a-header-like-its-rows", "it has loaded", func(t *testing.T) {
+		if got := read(asCSV, "spieler,grund\nalice,cheating\nbob,spam\n"); strings.HasPrefix(got, "[") {
+			t.Errorf("it has loaded %s", got)
+		}
+	})
 }

@@ -205,7 +205,12 @@ func (l fitfulLink) Send(ctx context.Context, command *client.Command, handler c
 
 func TestAnUndoAmidRandomWritesLosesNoneAndHidesNothing(t *testing.T) {
 	eachExportSeed(t, func(t *testing.T, seed uint64) {
-		c := Start(t, Options{Voters: []string{"a", "b", "c"}[:1+2*(seed%2)]})
+		var c *Cluster
+		if seed%4 == 1 {
+			c = startSplit(t)
+		} else {
+			c = Start(t, Options{Voters: []string{"a", "b", "c"}[:1+2*(seed%2)]})
+		}
 		soon := time.Now().Add(40*time.Second + time.Duration(seed%3)*10*time.Second)
 		var writers []*unitWriter
 		for i := range uint64(12) {
@@ -274,7 +279,7 @@ func TestAnUndoAmidRandomWritesLosesNoneAndHidesNothing(t *testing.T) {
 		isOver.Store(true)
 		writing.Wait()
 		late.Wait()
-		time.Sleep(time.Until(soon.Add(2 * time.Second)))
+		time.Sleep(max(time.Until(soon), 0) + 2*time.Second)
 		_, named := c.undo(u.Before, u.After)
 
 		now, setBack := states(), 0
