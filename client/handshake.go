@@ -68,13 +68,25 @@ func greet(socket net.Conn) greeting {
 
 // ask returns the reply to the first command.
 func (g greeting) ask(commands ...*Command) (Reply, error) {
+	if err := g.send(commands...); err != nil {
+		return Reply{}, err
+	}
+	return g.answer()
+}
+
+func (g greeting) send(commands ...*Command) (err error) {
 	var packet []byte
 	for _, cmd := range commands {
 		packet = cmd.AppendTo(packet)
 	}
-	if _, err := g.socket.Write(packet); err != nil {
-		return Reply{}, err
+	if len(packet) > 0 {
+		_, err = g.socket.Write(packet)
 	}
+	return err
+}
+
+// answer returns the next reply, which it makes into an error if it is one.
+func (g greeting) answer() (Reply, error) {
 	reply, err := g.replies.next()
 	if err == nil && reply.Kind == Error {
 		err = ServerError(reply.Bytes)
@@ -82,8 +94,8 @@ func (g greeting) ask(commands ...*Command) (Reply, error) {
 	return reply, err
 }
 
-// logIn leaves a deadline on the socket.
-func (cn *conn) logIn(ctx context.Context, g greeting) error {
+// logIn also sends some commands, in the same round trip. The caller reads their replies. It leaves a deadline on the socket.
+func (cn *conn) logIn(ctx context.Context, g greeting, first ...*Command) error {
 	opts := &cn.client.opts
 	if err := g.socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return err
@@ -96,10 +108,13 @@ func (cn *conn) logIn(ctx context.Context, g greeting) error {
 	if sendsPassword {
 		hello.AddString("AUTH").AddString(cmp.Or(opts.Username, access.DefaultUser)).AddString(opts.Password)
 	}
-	if err := cn.prove(ctx, g.socket); err != nil || !sendsPassword && !opts.RESP3 {
+	if err := cn.prove(ctx, g.socket); err != nil {
 		return err
 	}
-	_, err := g.ask(hello)
+	if !sendsPassword && !opts.RESP3 {
+		return g.send(first...)
+	}
+	_, err := g.ask(append([]*Command{hello}, first...)...)
 	return err
 }
 

@@ -130,26 +130,26 @@ func (l *Line) dial(ctx context.Context) (net.Conn, error) {
 	l.conn.mu.Lock()
 	l.socket = socket
 	l.conn.mu.Unlock()
-	g := greet(socket)
-	if err := l.conn.logIn(ctx, g); err != nil {
-		return nil, err
-	}
-	if err := l.prepare(g); err != nil {
+	if err := l.prepare(ctx, greet(socket)); err != nil {
 		return nil, err
 	}
 	return socket, socket.SetDeadline(time.Time{})
 }
 
-// prepare makes the connection strict and checks its log, usually in one round trip.
-func (l *Line) prepare(g greeting) error {
+// prepare logs in, makes the connection strict and checks its log, usually in one round trip.
+func (l *Line) prepare(ctx context.Context, g greeting) error {
 	if l.isLax {
-		return nil
+		return l.conn.logIn(ctx, g)
 	}
-	if current, _ := l.conn.client.opts.Bond.current(time.Time{}); current.Cluster == 0 { // No node names its log.
-		_, err := g.ask(strict)
+	first := []*Command{strict, logID}
+	current, _ := l.conn.client.opts.Bond.current(time.Time{})
+	if current.Cluster == 0 { // No node names its log.
+		first = first[:1]
+	}
+	if err := l.conn.logIn(ctx, g, first...); err != nil {
 		return err
 	}
-	if _, err := g.ask(strict, logID); err != nil {
+	if _, err := g.answer(); err != nil || current.Cluster == 0 {
 		return err
 	}
 	reply, err := g.replies.next()

@@ -134,6 +134,6 @@ The first suspect was the date of a local read. That was wrong: it is the node's
 - A renewal must be sent a takeover and two writes before the deadline, or it may find the key gone.
 - Below level 5, which [holds the time](held-time.md), withholding only slows a jump's damage. With all clocks a year ahead for 1 s, 6,288 keys of 12,000 were lost, as at level 3. After 2 s, all were.
 - Below level 4, each read of a due key takes a slot, so a hot key may again get `NOLEASE` until the upgrade is finished.
-- At an edge, a `TIME` and the read behind it may go to two nodes. They can disagree by the clock bound.
+- At an edge, a `TIME` and the read behind it may go to two nodes. [Without a clock bound](bugs/time-at-an-edge-runs-ahead-of-its-reads.md), they can disagree.
 - Below level 5, a write in flight when the clocks are set back can raise the state's clock again. Keys that commands meet may then end early, until the next chore sets it back. The closed time is not raised. This is by reading.
 - An idle node gives no space back for expired keys: 300 MB of lists left its state at 585 MiB for two minutes. `DEL` left 588, so that is the store's way, and not expiry's.

@@ -17,12 +17,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
-- [At an edge, a scan with a write behind it fails with its node](scan-between-writes-fails-with-its-node.md)
 - [A slow disk keeps a bare majority changing leaders](slow-disk-keeps-a-bare-majority-changing-leaders.md)
-- [An edge that must turn to a far region fails a pipeline](far-move-fails-an-edges-pipeline.md)
-- [An `EXEC` that waits for another connection's watch uses up its pipeline's time](contested-exec-uses-up-a-pipelines-time.md)
-- [At an edge, large reads between a pipeline's writes fail with no fault](large-reads-between-writes-fail.md)
-- [A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
 - [Some libraries need commands that are left out](some-libraries-need-commands-that-are-left-out.md)
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
@@ -246,6 +241,7 @@ No system can avoid these. Each has a test of its bound.
 - [Steady writes outran expiry, ever further](steady-writes-outrun-expiry.md)
 - [`TIME` showed a key to be due that was still there](time-shows-a-key-due-that-is-still-there.md)
 - [At a node that doubted the time, a `TIME` between writes told the moment of its reply](time-in-doubt-tells-the-moment-of-its-reply.md)
+- [At an edge, `TIME` showed that a key was due, and the next read found it](time-at-an-edge-runs-ahead-of-its-reads.md)
 - [A clock a little outside its bound gives stale reads, and nothing warns](unseen-bad-clock-gives-stale-reads.md)
 - [A `WATCH` of a key that had just expired aborted its `EXEC`](watch-of-an-expired-key-aborts-exec.md)
 - [A watched key was shown after its deadline had stopped a transaction](watched-key-outlives-the-exec-that-it-stopped.md)
@@ -414,6 +410,13 @@ No system can avoid these. Each has a test of its bound.
 - [A pipeline's `SCAN`, `DBSIZE` and `XLEN` ran one after another](pipelined-scans-run-one-after-another.md)
 - [After SIGUSR2, an edge sent a client's invalidations to another connection](successor-redirects-invalidations-to-a-stranger.md)
 - [A pipeline of reads that were pinned to two regions was mostly refused](pipeline-of-pinned-reads-is-refused.md)
+- [At an edge, large reads between a pipeline's writes failed with no fault](large-reads-between-writes-fail.md)
+- [At an edge, a scan with a write behind it failed with its node](scan-between-writes-fails-with-its-node.md)
+- [An edge that had to turn to a far region failed a pipeline](far-move-fails-an-edges-pipeline.md)
+- [An `EXEC` that waited for another connection's watch used up its pipeline's time](contested-exec-uses-up-a-pipelines-time.md)
+- [A `ONCE` write behind an edge's first `AUTH` got `UNKNOWN too old`](token-behind-an-edges-first-login-is-too-old.md)
+- [A script's own `NOAUTH` error failed its pipeline at an edge](scripts-noauth-error-closes-an-edges-connection.md)
+- [An edge spelled `TRYAGAIN` so that redis-py did not know it](edge-hides-tryagain-from-redis-py.md)
 - [At an edge, a write ran behind a refusal in its pipeline](tracked-read-lets-a-write-pass-a-refusal.md)
 - [A tracked read stretches an edge's deadline](tracked-read-stretches-an-edges-deadline.md)
 - [A tracking client pinned its last large command](tracking-client-pins-its-large-command.md)

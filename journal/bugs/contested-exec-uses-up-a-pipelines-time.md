@@ -1,6 +1,6 @@
-# An `EXEC` that waits for another connection's watch uses up its pipeline's time
+# An `EXEC` that waited for another connection's watch used up its pipeline's time
 
-Status: open.
+Status: fixed for this pipeline, at up to 400 ms between regions.
 
 First seen while nodes were replaced: an `EXEC` took 2.5 s, and two reads behind it got `NOLEASE` from their edge. The replacement is not needed.
 
@@ -18,6 +18,8 @@ The `EXEC` is [rightly stopped](../lost-watches.md). But the client seems to hav
 **Cause, by reading.** Each try of the `EXEC` goes through the log. The 750 ms of `contestTime` begin with the first try's reply. One try may straddle their end, and the last comes after that.
 So the `EXEC` takes 750 ms and up to three writes' time, and the node does not know the edge's deadline. No answer is wrong.
 
-**What was considered.** Leaving out the try that would straddle the end saves one write's time, and delays an innocent `EXEC` by as much. A shorter wait stops more innocent ones. Neither was built.
+**Fix.** The pipeline's first write also [went alone](far-move-fails-an-edges-pipeline.md), which cost the rest a write's time. It now takes the line with them. The `EXEC` waits as long as before.
 
-**Test.** `cluster.TestReadsBehindAnExecThatWaitsForAnothersWatchAreAnswered` is expected to fail. It failed in 12 runs of 12.
+**Rejected.** Leaving out the try that would straddle the end saves one write's time, and delays an innocent `EXEC` by as much. A shorter wait stops more innocent ones.
+
+**Test.** `cluster.TestReadsBehindAnExecThatWaitsForAnothersWatchAreAnswered`.

@@ -1,6 +1,6 @@
-# An edge that must turn to a far region fails a pipeline
+# An edge that had to turn to a far region failed a pipeline
 
-Status: open.
+Status: fixed for one move between regions that are 300 ms apart.
 
 Seen in [a check from outside](../runs/outside-check-21.md#what-failed), while nodes were replaced on starved cores. Another tester then showed it on simulated time.
 
@@ -16,8 +16,18 @@ Seen in [a check from outside](../runs/outside-check-21.md#what-failed), while n
 
 So the replacement is not the cause. Starved nodes freeze, and that is enough.
 
-**Cause, by reading.** The edge finds the node silent, opens a line to another region, and sends the pipeline again. Each step now costs a round trip between regions, and the commands have only `profile.AnswerBy` from their arrival. The steps were not timed apart.
+**Cause.** The commands have 2.75 s from their arrival. A trace of the edge's packets showed three needless steps in that time:
 
-**What was considered.** A line that is kept open to a far node would save the handshake, at the price of a connection for each of the edge's. A pipeline could be given its client's whole time-out, where today only waits and long pipelines get that. Neither was built.
+| step | cost | now |
+|---|---|---|
+| A line sent `HELLO`, and only then its other greetings. | One far round trip. | They go together. |
+| A pipeline's last read waited for its writes, and was then sent, and perhaps forwarded. | One far round trip or more. | After a move, the log keeps it with the writes. |
+| A pipeline's first write went alone, if its connection had not pipelined in the last second. The rest waited for its reply, which took 1.3 s in the freeze, and only then opened a line. | 1.3 s, and a write's time even with no fault. | A write with input behind it takes the line. |
 
-**Test.** `cluster.TestAnEdgeFailsNoPipelineWhenItMustTurnToAFarRegion` is expected to fail. It failed at its first moment in 24 runs of 24.
+The first alone mended the first of 65 moments of the freeze, but not the second. With the first two, 23 still failed, and with all three none.
+
+**Rejected.** To give a pipeline its library's whole time-out would break the promise that 3 s covers any short one. A line that is kept open to a far node costs a connection for each of the edge's.
+
+**What is left.** Nodes that freeze again and again can still use up the time, and TLS with a password takes more round trips. Neither was measured again.
+
+**Test.** `cluster.TestAnEdgeFailsNoPipelineWhenItMustTurnToAFarRegion`.

@@ -1,6 +1,6 @@
-# At an edge, large reads between a pipeline's writes fail with no fault
+# At an edge, large reads between a pipeline's writes failed with no fault
 
-Status: open.
+Status: fixed.
 
 Seen by a tester of the edge, and traced by another.
 
@@ -14,6 +14,13 @@ Seen by a tester of the edge, and traced by another.
 
 They cannot run again, since they would show later writes. The error used to say that the read's node was lost. It now names the cause.
 
-**What was considered.** The edge could limit how many such reads are on a line. It knows no sizes in advance, so a safe limit is some tens, and each batch would cost a write's round trip. Long pipelines of small reads would then run out of time. A limit that follows the sizes of earlier replies might serve both. Neither was built.
+**Fix.** The node limits the reads that are in the log together, since it knows which keys hold over 1 KiB (`server/largereplies.go`). It takes each such reply for 1 MiB until one of the pipeline's has come, and then goes by the recent ones.
+Reads of small keys are not limited at all. The same bound serves a node's own clients, and far reads.
 
-**Test.** `cluster.TestLargeReadsBetweenAPipelinesWritesAreAnswered` is expected to fail.
+**Cost.** A pipeline with over 48 such reads between its writes takes one write's time more, and a small node has room for fewer.
+
+**Rejected.** A limit at the edge knows no sizes, so it would slow long pipelines of small reads too.
+
+**What is left.** A pipeline whose replies jump from a few KiB to megabytes can still outrun the guess, as can one that itself makes its keys large.
+
+**Test.** `cluster.TestLargeReadsBetweenAPipelinesWritesAreAnswered`.

@@ -1,6 +1,6 @@
-# At an edge, a scan with a write behind it fails with its node
+# At an edge, a scan with a write behind it failed with its node
 
-Status: open.
+Status: fixed.
 
 Found by the edge's author, and later shown on real processes.
 
@@ -8,6 +8,8 @@ Found by the edge's author, and later shown on real processes.
 
 **Cause.** Another node might show the read that later write. The log keeps the replies of quick reads between writes, but a scan does not go through the log.
 
-**What was considered.** To hold the write until the scan ends would cost it a round trip and the scan's time, out of its 2.75 s. Writes would then fail with no fault. That was not built.
+**Fix.** The write waits at the edge until the scan is answered, so the scan can move like any other read (`wouldTrapASlowRead`). Pipelines with a deadline already did that.
 
-**Test.** `relay.TestAScanBetweenTwoWritesOutlivesItsNode` is expected to fail.
+**A wrong guess** had kept this open: that the wait would cost the write the scan's time. The node holds it back for that long anyway. It costs only one trip between the edge and its node.
+
+**Test.** `relay.TestAScanBetweenTwoWritesOutlivesItsNode`.

@@ -1,6 +1,6 @@
-# A `ONCE` write behind an edge's first `AUTH` gets `UNKNOWN too old`
+# A `ONCE` write behind an edge's first `AUTH` got `UNKNOWN too old`
 
-Status: open.
+Status: fixed.
 
 Found by the edge's author, and later shown on real processes.
 
@@ -8,6 +8,9 @@ Found by the edge's author, and later shown on real processes.
 
 **Cause.** A token without `TICK` is dated by a tick that the edge knew before it arrived (R16). The edge knows none until a login has succeeded. One that was given `--user` logs in at its start.
 
-**What was considered.** To use the first tick that it learns would let a copy that had waited in a frozen edge run twice. It could count back from that tick by its own clock, but would have to know how long the connection was in the listen queue. That changes a rule of safety, and was not built.
+**Fix.** The edge notes when it last saw its listen queue empty, by the clock that runs through a pause. No connection is older than that. From the first tick that it learns, it counts back as many as can have passed since then (`once.Rule.CountBack`).
+A connection that had waited for over 10 s before its login, or was in the queue before the edge first looked, still gets the error.
 
-**Test.** `edge.TestATokenBehindAnEdgesFirstLoginIsYoung` is expected to fail.
+**Rejected.** To use the first tick as it is would let a copy that had waited in a frozen edge run twice.
+
+**Test.** `edge.TestATokenBehindAnEdgesFirstLoginIsYoung`, and `once.TestCountingBackNeverGivesATickThatCameLater`.

@@ -3,6 +3,7 @@ package edge
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -275,16 +276,18 @@ func TestARefusalIsWordedAsANodeWouldWordIt(t *testing.T) {
 	const loading = "-LOADING catching up\r\n"
 	full := "-TRYAGAIN " + machine.ErrDisksFull.Error() + "\r\n"
 	for _, test := range []struct {
-		request       *request
-		refusal, want string
+		request                *request
+		library, refusal, want string
 	}{
-		{&request{}, loading, "-TRYAGAIN\tcatching up\r\n"},
-		{&request{header: []byte("tag")}, loading, loading},
-		{&request{isWatched: true}, loading, "*-1\r\n"},
-		{&request{isWatched: true}, full, "-OOM "},
-		{&request{isWatched: true, hasToken: true}, full, "-TRYAGAIN\t"},
+		{&request{}, "", loading, "-TRYAGAIN\tcatching up\r\n"},
+		{&request{}, "redis-py", loading, "-TRYAGAIN catching up\r\n"},
+		{&request{header: []byte("tag")}, "", loading, loading},
+		{&request{isWatched: true}, "", loading, "*-1\r\n"},
+		{&request{isWatched: true}, "", full, "-OOM "},
+		{&request{isWatched: true, hasToken: true}, "", full, "-TRYAGAIN\t"},
 	} {
-		test.request.upstream = &upstream{login: anonymous}
+		test.request.upstream, test.request.conn = &upstream{login: anonymous}, new(conn)
+		test.request.conn.parting.library.NoteInfo([]byte("LIB-NAME"), []byte(cmp.Or(test.library, "go-redis")))
 		if got := test.request.reword([]byte(test.refusal)); !strings.HasPrefix(string(got), test.want) {
 			t.Errorf("%q became %q, not %q", test.refusal, got, test.want)
 		}

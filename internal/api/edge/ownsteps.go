@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
+	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
 // A CLIENT or a HELLO inside a transaction is about the application's connection, so it is a redisconn.LocalStep.
@@ -49,7 +50,8 @@ func (c *conn) execWithOwnSteps(r *request, steps []redisconn.LocalStep) {
 	c.addInOrder(r)
 	c.order.Expect(true) // Otherwise a refusal would hold the EXEC back for the next command, which waits for the EXEC.
 	if !c.awaitIdle() || !c.Alive() {
-		c.ending = true // Nobody knows whether the steps have changed the connection.
+		wasDiscarded := r.relayed.Kind == relay.Discard
+		c.ending = c.ending || !wasDiscarded // Nobody knows whether the steps have changed the connection.
 		return
 	}
 	c.lane.relay.Reconnect()

@@ -95,8 +95,8 @@ func (c *conn) limitLoneMove(r *request) {
 
 // outwaitTimeOut runs without the lock, for a pop that has been called.
 func (p *blockedPop) outwaitTimeOut() {
-	if left := time.Until(p.timeOut); left < profile.Margin+profile.WriteTime && left > -profile.HangUpTime {
-		clock.Sleep(p.wanted, left+profile.HangUpTime)
+	if wait := profile.TimeToOutwait(p.timeOut, time.Now()); wait > 0 {
+		clock.Sleep(p.wanted, wait)
 	}
 }
 
@@ -172,7 +172,7 @@ func (c *conn) skip(args [][]byte) {
 
 // lateWords are the replies to the commands that were skipped, and to any behind them.
 func (c *conn) lateWords() string {
-	const short = "-TRYAGAIN\ttoo late\r\n"
+	short := "-" + c.parting.library.Refusal("too late") + "\r\n"
 	replies := strings.Repeat(short, c.overflow.skipped)
 	return strings.Replace(replies, "too late", profile.TooLate, 1) + c.parting.library.Overflow(profile.TooLate)
 }

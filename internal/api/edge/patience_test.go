@@ -424,7 +424,8 @@ func TestAPipelineThatChangesItsConnectionIsNotLeftUnanswered(t *testing.T) {
 	for script, replies := range map[string]string{
 		"SET a 1; BLPOP 9s 0; MULTI; CLIENT ID; EXEC; PING": "+OK -TRYAGAIN + + -NOLEASE -NOLEASE",
 		"SET never 1; RESET; PING":                          "-UNKNOWN -TRYAGAIN -ERR UNKNOWN",
-		"SET never 1; MULTI; CLIENT ID; EXEC; PING":         "-UNKNOWN + + - -ERR UNKNOWN",
+		"SET never 1; MULTI; CLIENT ID; EXEC; PING":         "-UNKNOWN + + -NOLEASE -NOLEASE",
+		"MULTI; CLIENT ID; SET never 1; EXEC; PING":         "+ + + -UNKNOWN -ERR UNKNOWN",
 		"SET a 1; QUIT; PING":                               "+OK +OK -ERR UNKNOWN",
 	} {
 		bubble.Test(t, func(t *testing.T) {

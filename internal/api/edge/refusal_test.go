@@ -29,7 +29,7 @@ func refusedTransaction(t *testing.T, refusal string) string {
 		}
 		return run()
 	})
-	a := h.dial().say("MULTI; SET a 1; EXEC")
+	a := h.dialAs("go-redis").say("MULTI; SET a 1; EXEC")
 	a.expect("+OK", "+QUEUED")
 	reply, err := a.in.ReadString('\n')
 	check(t, err)

@@ -371,9 +371,7 @@ func (r *request) reword(refusal []byte) []byte {
 	case r.header != nil, r.mayBeRetried:
 		return bytes.Clone(refusal)
 	}
-	// Some clients send a whole pipeline again if a reply begins with "TRYAGAIN " or "LOADING ".
-	// Other writes of that pipeline may have taken effect.
-	return resp.AppendError(nil, "TRYAGAIN\t"+reason)
+	return resp.AppendError(nil, r.conn.parting.library.Refusal(reason)) // never LOADING, after which redis-py resends a whole pipeline
 }
 
 // Reply implements sequence.Command.

@@ -99,6 +99,9 @@ func (c *conn) addInOrder(r *request) {
 	action := c.admit(r)
 	r.relayed.IsHeld = action != drain.Start
 	r.isPlain = !r.isHeld && r.pop == nil && r.undo == nil
+	if r.pop == nil && r.writes && len(c.in.unused()) > 0 { // If it went alone, the rest of its pipeline would wait for its reply.
+		r.relayed.Taggable = false
+	}
 	r.lane = c.lane
 	r.Kind = sequence.Relayed
 	if r.writes {

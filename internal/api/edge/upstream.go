@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -37,7 +38,7 @@ const (
 	refusalLinger = time.Second
 )
 
-const errNoAuth = client.ServerError("NOAUTH Authentication required.")
+const errNoAuth = client.ServerError(outcome.NoAuth)
 
 var errNoNodeInTime = errors.New("none answered in time")
 

@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -29,7 +30,7 @@ const (
 
 // Redis's own texts, as far as clients match on them.
 var (
-	errNoAuth     = errors.New("NOAUTH Authentication required.") //nolint:staticcheck
+	errNoAuth     = errors.New(outcome.NoAuth) //nolint:staticcheck
 	errNoPassword = errors.New("ERR AUTH called without any password configured: connect without one")
 )
 

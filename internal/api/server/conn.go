@@ -111,7 +111,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	}
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
-	c.order.MayBeLarge = (*pending).mayHaveLargeReply
+	c.order.MayBeLarge, c.order.MaxLarge = func(p *pending) bool { return c.mayHaveLargeReply(&p.request) }, c.maxLargeReplies
 	c.order.Silence, c.order.HasEnoughWork = c.silence, c.hasEnoughWork
 	if s.options.Forwarder != nil {
 		c.order.HasResponder = s.options.Forwarder.HasResponder
@@ -372,7 +372,7 @@ func (c *conn) answer(r *request) bool {
 	if !r.tagged && (r.is(kv.Write) || outcome.IsRefusal(r.err)) {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
-	if r.heldMulti || r.isLogID() && c.provesLogByBarrier() {
+	if r.heldMulti || r.isLogID() && c.provesLogByBarrier() || r.isTime() && c.timeToOutwait(r) > 0 {
 		return false
 	}
 	if r.locals != nil && r.is(kv.Read) {

@@ -14,6 +14,7 @@ import (
 // This file keeps the dates of a connection's commands in step with what TIME tells it.
 //
 //   - TIME tells this node's clock, or the state's time if that is later. No later command finds a key that is due by either (R33).
+//   - An edge or a Go client is told that only after the clock bound, so it holds at every node.
 //   - A command is dated on arrival, and again when it leaves for the log or another node, if it has waited.
 //   - A lifetime counts from a late estimate of the time. Its write is not answered before that has come.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
@@ -83,6 +84,21 @@ func (p *pending) timeUntilLifetime() time.Duration {
 }
 
 func (r *request) isTime() bool { return r.err == nil && r.local != nil && r.local.name == "TIME" }
+
+// timeToOutwait returns how long the reply to a TIME must wait. An edge or a Go client may send its next
+// command to a node whose clock is behind this one's. That must find no key which is due by the time that was told.
+func (c *conn) timeToOutwait(r *request) time.Duration {
+	if !r.tagged && !c.order.IsStrict() {
+		return 0
+	}
+	return c.server.options.Backend.Status().Clock.Wait
+}
+
+// tellTimeLate is for a TIME whose turn has come, and that has a timeToOutwait.
+func (c *conn) tellTimeLate(p *pending) {
+	p.date.toTell = c.server.options.timeToTell(c.now())
+	time.AfterFunc(c.timeToOutwait(&p.request), func() { p.done(nil, nil) })
+}
 
 // Every release can run this.
 var timeInLog = [][]byte{[]byte("EVAL_RO"), []byte("local t = redis.call('TIME') return t[1] * 1000 + t[2] / 1000"), []byte("0")}

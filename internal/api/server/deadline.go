@@ -54,7 +54,7 @@ func (c *conn) notePacket(bytes int) {
 	beginsCommand := in.start == in.end && !in.parser.Skipping()
 	if p.NotePacket(c, &c.library, profile.Packet{At: now, BeginsCommand: beginsCommand, FillsBuffer: bytes == len(in.space())}) {
 		assert(p.workUnderWay == 0, "a pipeline begins with no write under way")
-		p.workDone = 0
+		p.workDone, c.large.size = 0, 0
 	}
 	if !c.wouldRepeat() {
 		return
@@ -100,6 +100,32 @@ func (c *conn) notePipelined(p *pending) {
 	if p.blocks() && !isBriefMove {
 		c.pipeline.NoteWait(c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end)
 	}
+	if p.pop != nil && p.undo == nil {
+		c.limitLoneMove(p)
+	}
+}
+
+// limitLoneMove is for a blocking pop that cannot be put back: see profile.TimeToOutwait.
+func (c *conn) limitLoneMove(p *pending) {
+	timeOut, isLikely := c.pipeline.LoneWaitTimeOut(&c.library, p.pop.series.Deadline)
+	if timeOut.IsZero() {
+		return
+	}
+	if isLikely {
+		p.pop.timeOut = timeOut
+	}
+	c.After(time.Until(timeOut)-profile.Margin, func() {
+		if isLikely || c.age()-p.taken > profile.TakingTime { // Its attempt is held up by an outage.
+			p.giveUp()
+		}
+	})
+}
+
+// giveUp does nothing unless the backend has the command.
+func (p *pending) giveUp() {
+	if p.work > 0 {
+		p.doneOnce(nil, errCutOff)
+	}
 }
 
 func (p *pending) blocks() bool {
@@ -114,6 +140,9 @@ func (c *conn) noteAnswered(p *pending) {
 	c.pipeline.workUnderWay -= p.work
 	c.pipeline.workDone += p.work
 	assert(c.pipeline.workUnderWay >= 0, "a write's work is done once")
+	if p.work > 0 && p.hasLargeReply {
+		c.noteLargeReply(p)
+	}
 	if c.library.MayTimeOut() && c.order.HasOnly(p) {
 		c.pipeline.NoteLastReply(c, &c.library)
 	}
@@ -150,12 +179,16 @@ func (c *conn) noteWork(p *pending) {
 	if !p.tagged && p.work == 0 {
 		p.work = profile.Work(len(p.encoded), p.takesData && !p.once)
 		c.pipeline.workUnderWay += p.work
+		c.expectReply(p)
 	}
 }
 
 // hasEnoughWork is the sequence.Queue's HasEnoughWork. Writes that are too late need not wait to be refused.
 func (c *conn) hasEnoughWork() bool {
 	p := &c.pipeline
+	if c.hasEnoughLargeReplies() {
+		return true
+	}
 	if p.workUnderWay < profile.LongPipeline || !c.wouldRepeat() {
 		return false
 	}
@@ -195,9 +228,7 @@ func (c *conn) watchDeadline() {
 // cutOff gives up the commands that have started. Reads of keys have timers of their own: see timeForRead.
 func (c *conn) cutOff() {
 	for p := range c.order.Started() {
-		if p.work > 0 { // If the backend no longer has it, this does nothing.
-			p.doneOnce(nil, errCutOff)
-		}
+		p.giveUp()
 	}
 	if c.barrierRead != nil {
 		c.barrierRead.giveUp(errReadTooLate)

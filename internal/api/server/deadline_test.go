@@ -288,6 +288,39 @@ func TestTheRestOfAnEndlessPipelineIsDiscardedInTime(t *testing.T) {
 	})
 }
 
+// redis-py 8 sends even a lone BLMOVE again after 5 s, and its element cannot be put back.
+func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		pushAt, answeredAt time.Duration
+		reply              string
+	}{
+		"in an outage":   {3100 * ms, 4500 * ms, "-UNKNOWN..."},
+		"well before it": {3900 * ms, 3900 * ms, "job"},
+		"just before it": {4900 * ms, 5100 * ms, "job"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				n := startNode(t, Options{})
+				c := n.dial()
+				c.send("CLIENT SETINFO LIB-NAME redis-py; CLIENT SETINFO LIB-VER 8.1.0").expect("+OK", "+OK")
+				began := time.Now()
+				c.send("BLMOVE jobs taken LEFT LEFT 0")
+				time.Sleep(test.pushAt)
+				n.manual.Store(true)
+				n.dial().send("RPUSH jobs job")
+				push := n.nextCall()
+				n.manual.Store(test.reply != "job")
+				n.carryOut(push)
+				if c.expect(test.reply); (time.Since(began) - test.answeredAt).Abs() > 20*ms {
+					t.Errorf("it took %v", time.Since(began))
+				}
+			})
+		})
+	}
+}
+
 // delayCalls has each call of the backend take so long.
 func (n *node) delayCalls(d time.Duration) (stop func()) {
 	stopped := make(chan struct{})

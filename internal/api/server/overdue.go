@@ -38,11 +38,3 @@ func (c *conn) awaitVouching(p *pending, args [][]byte) (waits bool) {
 	look()
 	return true
 }
-
-// mayHaveLargeReply is the sequence.Queue's MayBeLarge.
-func (p *pending) mayHaveLargeReply() bool {
-	if p.command == nil { // TIME
-		return false
-	}
-	return p.command.RunsScript(p.args) || !kv.HoldsLittle(p.conn.server.options.State, p.keys, p.hashes, smallReply)
-}

@@ -52,7 +52,8 @@ var (
 type backlog struct {
 	pending      int
 	pendingBytes int
-	blocking     int           // those of the commands that may wait for later writes
+	blocking     int // those of the commands that may wait for later writes
+	large        largeReplies
 	fetching     int           // keys of the untagged reads that wait for the disk
 	shedsUntil   time.Duration // see shedTime
 
@@ -118,6 +119,7 @@ type pending struct {
 	awaitsVouching bool // see overdue.go
 	isFetchedAhead bool // see fetchAhead
 	isUnloaded     bool // its keys could not be fetched
+	hasLargeReply  bool // or may: see largereplies.go
 	hasBlocked     bool // it has waited for a later write
 }
 
@@ -173,7 +175,7 @@ func (c *conn) postpone(r *request) {
 	c.noteHabits(p, r)
 	p.number = c.drain.Take(p.taken)
 	p.Kind = p.kind()
-	p.Keys = p.keys
+	p.Keys, p.StaysHere = p.keys, p.isTime()
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
 	}
@@ -209,6 +211,7 @@ func (c *conn) keep(r *request) *pending {
 	}
 	switch {
 	case p.is(kv.Write):
+		p.hasLargeReply = len(r.keys) > 0 && c.mayHaveLargeReply(r) // Only a kept read has its keys.
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking
@@ -354,8 +357,10 @@ func (c *conn) launch(p *pending) {
 		c.launchBarrierRead(p, p.awaitKeys)
 	case p.isLogID():
 		c.launchBarrierRead(p, p.proveLog)
-	case p.isTime():
+	case p.isTime() && p.Between():
 		c.askLogForTime(p)
+	case p.isTime():
+		c.tellTimeLate(p)
 	case p.Between():
 		c.submit(p, p.encoded)
 	case p.Forwarded():
@@ -405,10 +410,10 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	}
 }
 
-// waitOf returns how much of its time a command has used up. A read that goes through the log since one has lapsed may
-// have been behind a blocked pop, and was promised no time. So it has as long as the first write behind it.
+// waitOf returns how much of its time a command has used up. A far or lapsed read that goes through the log may have been
+// behind a blocked pop or a slow client, and was promised no time. So it has as long as the first write behind it.
 func (c *conn) waitOf(p *pending) time.Duration {
-	if p.tagged || p.Kind != sequence.Read || !c.order.JoinsLapsed(p) {
+	if p.tagged || p.Kind != sequence.Read || !c.order.GoesTogether(p) {
 		return c.now().Mono - p.arrived
 	}
 	if limit, found := c.timeForNextWrite(); found {

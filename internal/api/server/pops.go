@@ -13,9 +13,11 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/profile"
 	"github.com/perchdb/perch/internal/protocol/redisconn"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // This file makes the attempts of a blocking pop, and waits between them: see package blocking.
@@ -43,7 +45,8 @@ type blockedPop struct {
 
 	atFront chan struct{} // if set, it is closed once the commands before the pop have been answered
 
-	isCalled bool // in its last wait
+	isCalled bool      // in its last wait
+	timeOut  time.Time // see limitLoneMove
 }
 
 // keepPop follows keep, for a write.
@@ -178,6 +181,9 @@ func (c *conn) startWait(p *pending) {
 		defer cancel()
 		var failure error
 		pop.isCalled, failure = p.awaitTurn(ctx)
+		if wait := profile.TimeToOutwait(pop.timeOut, time.Now()); pop.isCalled && wait > 0 {
+			clock.Sleep(ctx, wait)
+		}
 		p.done(resp.V3.AppendNull(nil), failure)
 	})
 }

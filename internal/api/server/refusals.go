@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/perchdb/perch/internal/protocol/outcome"
-	"github.com/perchdb/perch/internal/protocol/profile"
 )
 
 // Two stock clients send a whole pipeline again, by themselves, when one of its replies is a refusal:
@@ -16,12 +15,10 @@ import (
 // it cannot know where a pipeline begins and ends. So it never sends those words to those clients.
 // The one exception is errMoved. No write behind it runs, so if it is the first reply, none of its pipeline has.
 
-// wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
-// application, whose test for the prefix still holds. Only the client port has writes to protect.
+// wording is for any error. Only the client port has writes to protect.
 func (c *conn) wording(err error) string {
-	reason, isRefusal := errors.AsType[outcome.Refusal](err)
-	if isRefusal && c.library.Resender() == profile.GoRedis && c.port == ClientPort {
-		return "TRYAGAIN\t" + string(reason)
+	if reason, isRefusal := errors.AsType[outcome.Refusal](err); isRefusal && c.port == ClientPort {
+		return c.library.Refusal(string(reason))
 	}
 	return err.Error()
 }

@@ -104,7 +104,7 @@ func (h *scriptHost) run(compiled *script.Script, request script.Request) error 
 	case err != nil:
 		return undone{err}
 	}
-	c.out = version.AppendReply(c.out, withoutReservedError(reply))
+	c.out = version.AppendReply(c.out, c.withoutReservedError(reply))
 	if err := c.withinLimits(); err != nil {
 		return undone{err}
 	}

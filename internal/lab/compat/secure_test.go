@@ -19,6 +19,7 @@ import (
 
 const (
 	secureUser     = "game"
+	narrowUser     = "shop" // It has only the keys of the stock clients' drivers.
 	securePassword = "correct-horse-battery-staple"
 )
 
@@ -38,6 +39,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	check(t, err)
 	c.file = &config.Cluster{Name: "secure", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: secureUser, PasswordHash: hash, Write: []string{""}},
+		{Name: narrowUser, PasswordHash: hash, Write: stockClients},
 		{Name: "viewer", PasswordHash: hash, Read: []string{"a"}},
 		{Name: "counter", PasswordHash: hash, Write: []string{"n"}},
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},

@@ -396,7 +396,7 @@ func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {
 	skipIfShort(t)
 	cluster := startSecureCluster(t)
 	j := lightJob()
-	j.User = secureUser
+	j.User = narrowUser
 	j.Password = securePassword
 	j.CA = cluster.authority()
 	s := newStage(t, cluster, cluster.file, j)

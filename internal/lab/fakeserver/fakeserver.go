@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -157,7 +158,7 @@ func (n *Node) accept(listener net.Listener) {
 func (n *Node) serve(socket net.Conn) {
 	defer func() { _ = socket.Close() }()
 	in, out := bufio.NewReaderSize(socket, 64<<10), bufio.NewWriterSize(socket, 64<<10)
-	for {
+	for owesReply := false; ; {
 		args, err := readCommand(in)
 		if err != nil {
 			return
@@ -167,6 +168,9 @@ func (n *Node) serve(socket net.Conn) {
 		n.running.RUnlock()
 		if reply == HangUp {
 			return
+		}
+		if isUntagged := args[0] != "TAGGED"; isUntagged && (owesReply || reply == Withhold) { // Replies keep their order.
+			owesReply, reply = true, Withhold
 		}
 		_, _ = out.WriteString(reply) // an error stays until Flush
 		if in.Buffered() == 0 && out.Flush() != nil {
@@ -202,7 +206,7 @@ func (n *Node) answer(args []string) string {
 		return n.once("", args)
 	}
 	if args[0] != "TAGGED" {
-		return n.throughHook(args, func() string { return n.once("", args) })
+		return n.throughHook(args, func() string { return n.once(cutOnce(args)) })
 	}
 	tag, token, args := args[1], "", args[2:]
 	if args[0] == "ONCE" {
@@ -232,6 +236,16 @@ func (n *Node) answer(args []string) string {
 		return reply
 	}
 	return "*2\r\n" + bulk(tag) + reply
+}
+
+// cutOnce is for an untagged command, whose tick and floor are not checked.
+func cutOnce(args []string) (token string, command []string) {
+	for ; len(args) > 2 && slices.Contains([]string{"ONCE", "TICK", "SEQ", "FLOOR"}, args[0]); args = args[2:] {
+		if args[0] == "ONCE" || args[0] == "SEQ" {
+			token += ":" + args[1]
+		}
+	}
+	return strings.TrimPrefix(token, ":"), args
 }
 
 func (n *Node) throughHook(args []string, run func() string) string {

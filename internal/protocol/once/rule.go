@@ -61,6 +61,11 @@ func (r Rule) Understate(known Tick) Tick {
 	return known - min(known, r.ForSlew)
 }
 
+// CountBack returns a tick that the log had reached some time before it had another, even if the leader's clock runs an eleventh fast.
+func (r Rule) CountBack(known Tick, ago time.Duration) Tick {
+	return known - min(known, 1+Tick(ago*12/11/r.Interval))
+}
+
 // Assume returns the tick of a write whose client states none, given the tick that its
 // origin wrote into it.
 func (r Rule) Assume(known Tick) Tick {

@@ -29,6 +29,9 @@ const (
 	Forfeited                 // FORFEIT has used the token, so the write never runs
 )
 
+// NoAuth is Redis's own text for a connection that must log in.
+const NoAuth = "NOAUTH Authentication required."
+
 // The first row that a text begins with counts.
 var beginnings = []struct {
 	text    []byte
@@ -38,7 +41,7 @@ var beginnings = []struct {
 	{[]byte("LOADING"), Refused},
 	{[]byte("NOLEASE"), NoLease},
 	{[]byte("NOPERM User"), Forbidden},
-	{[]byte("NOAUTH"), Forbidden},
+	{[]byte(NoAuth), Forbidden},
 	{[]byte(once.BelowFloor), BelowFloor},
 	{[]byte("UNKNOWN too old"), TooOld},
 	{[]byte("UNKNOWN"), Unknown},

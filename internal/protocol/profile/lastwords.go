@@ -19,6 +19,16 @@ var goRedisFarewell = "-READONLY" + notRun + strings.Repeat("-"+cutShort, 63) + 
 // A client whose pipeline has stalled takes them for an error that it does not retry. An idle one discards the connection.
 func (p *Profile) Farewell() string { return p.traits().farewell }
 
+// Refusal returns the text of a TRYAGAIN. go-redis sends a whole pipeline again if its first reply begins with that word and a space,
+// although other writes of it may have run. So it gets a tab, and passes the error to the application, whose test for the prefix still holds.
+// Other libraries know the error only by the space.
+func (p *Profile) Refusal(reason string) string {
+	if p.Resender() == GoRedis {
+		return "TRYAGAIN\t" + reason
+	}
+	return "TRYAGAIN " + reason
+}
+
 // Why the rest of a pipeline has not run.
 const (
 	TooLarge = "the pipeline is too large, so read its replies sooner"

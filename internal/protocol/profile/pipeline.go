@@ -165,6 +165,15 @@ func (p *Pipeline) Deadline(client *Profile) time.Time {
 	return p.beganAt.Add(max(client.TimeOut()-Margin, AnswerBy))
 }
 
+// TimeToOutwait is for a lone BLMOVE that is about to take an element, which cannot be put back. Near its LoneWaitTimeOut,
+// it first waits to see whether its client stays. An attempt that is still in doubt a Margin before that time is given up.
+func TimeToOutwait(timeOut, now time.Time) time.Duration {
+	if left := timeOut.Sub(now); !timeOut.IsZero() && left < Margin+WriteTime {
+		return max(left+HangUpTime, 0)
+	}
+	return 0
+}
+
 // LoneWaitTimeOut returns when a client may give up on a blocking command that it has sent by itself, and send it again; or zero.
 // That is no Deadline. Programs that wait for long set another time-out, and a command that only waits may be repeated.
 //

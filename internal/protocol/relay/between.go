@@ -11,12 +11,24 @@ import "github.com/perchdb/perch/internal/protocol/outcome"
 //   - A read between two writes cannot hold up the second, or each write would wait for the one before it to
 //     cross the world. A node would send it through the log. The relay gives it a number as well, so the log
 //     keeps its reply like a write's (R27). From then on it is treated as one, and its repeats get that reply.
+//   - A slow read, such as a scan, cannot be kept. So a write waits for it here, as it would at the node.
 //
-// A read that is slow, or has a token of the application's own, is not kept. move.go has what becomes of those.
+// A read that has a token of the application's own is not kept either. move.go has what becomes of that.
 
 // awaitsItsPlace reports whether a command is a read behind a write, with none behind it so far.
 func (r *Relay) awaitsItsPlace(c *Command) bool {
-	return c.isQuickRead() && r.line.writes > 0 && c.serial > r.lastWrite
+	return c.isQuickRead() && r.line.writes > 0 && c.serial > r.lastWrite && !r.isCatchingUp()
+}
+
+// isCatchingUp reports whether a short pipeline is being sent again after a move. That has used much of its time, and may have led to
+// a far node. So even its last reads are kept, which saves them two more trips.
+func (r *Relay) isCatchingUp() bool {
+	return r.line.fresh && r.trouble.failures > 0 && len(r.queue) < LongPipeline
+}
+
+// wouldTrapASlowRead reports whether a command would go on the line as a write, behind a slow read that then could not move.
+func (r *Relay) wouldTrapASlowRead(c *Command) bool {
+	return r.line.slowReads > 0 && (c.isNewWrite() || c.isQuickRead() && r.line.writes > 0)
 }
 
 // keepIfBetween comes just before a command goes on the line.

@@ -70,7 +70,7 @@ func (r *Relay) wouldStartLate(c *Command) bool {
 		return false
 	}
 	now := r.host.Now()
-	return r.line.slowReads > 0 || profile.HasEnoughWork(r.line.work, r.cutOff.workDone, now.Sub(r.cutOff.since), r.cutOff.at.Sub(now))
+	return profile.HasEnoughWork(r.line.work, r.cutOff.workDone, now.Sub(r.cutOff.since), r.cutOff.at.Sub(now))
 }
 
 func (c *Command) takes() bool { return c.Takes || c.IsPop }

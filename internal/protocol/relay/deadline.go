@@ -215,10 +215,22 @@ func (r *Relay) spareFloor() {
 }
 
 // expire gives up the commands whose time is up. It leaves no line busy with one of them, unless others need that line.
-func (r *Relay) expire() {
+func (r *Relay) expire() { r.expireFrom(0) }
+
+// expireNewest spares each of a long run of late commands the search through those before it.
+func (r *Relay) expireNewest() {
+	if last := len(r.queue) - 1; last > 0 && !r.queue[last-1].givenUpAt.IsZero() {
+		r.expireFrom(last)
+	} else {
+		r.expire()
+	}
+}
+
+func (r *Relay) expireFrom(first int) {
 	now := r.host.Now()
 	mustMove, mayMove := false, false
-	for i, c := range r.queue {
+	for i := first; i < len(r.queue); i++ {
+		c := r.queue[i]
 		if now.Before(r.Deadline(c.Arrived)) && !c.done {
 			break
 		}

@@ -204,7 +204,7 @@ func (r *Relay) Add(c *Command) {
 	case c.done, !now.Before(deadline):
 		r.caching.lineThrough = c.serial
 		c.Cached = nil
-		r.expire()
+		r.expireNewest()
 		r.dispatch()
 		return
 	case deadline.Before(r.lookAt):
@@ -329,7 +329,7 @@ func (r *Relay) mustWait(c *Command) bool {
 		return !c.isForfeit
 	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
 		return true
-	case r.awaitsItsPlace(c), r.wouldStartLate(c):
+	case r.awaitsItsPlace(c), r.wouldTrapASlowRead(c), r.wouldStartLate(c):
 		return true
 	case c.isQuickRead() && r.line.writes > 0: // It will be kept, and so counts as a write.
 	case !c.Kind.Writes() || c.inDoubt:

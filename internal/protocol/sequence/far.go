@@ -16,9 +16,8 @@ const (
 	// Reads go together if one at a time would take this long. That is well over a write's time.
 	worthTheLog = 600 * time.Millisecond
 
-	// The replies to so many small reads, and to so many of the largest values, fit in what a node keeps for a connection.
-	maxTogether      = 8192
-	maxLargeTogether = 48
+	// The replies to so many small reads fit in what a node keeps for a connection.
+	maxTogether = 8192
 )
 
 type farReads struct {
@@ -26,18 +25,17 @@ type farReads struct {
 	isAway    bool
 	lastTrip  time.Duration // of the last that was answered
 	through   uint64        // the reads up to this number go together
-	isLapsed  bool          // they do so since the first has lapsed
 }
 
 // planRead is for a read that starts at the front of the queue. It reports whether that goes through the log.
 func (q *Queue[C]) planRead(first *Place) bool {
 	f := &q.far
 	f.through = 0
-	if f.isLapsed = first.HasLapsed; f.isLapsed {
+	if first.HasLapsed {
 		f.through = q.lastToJoinLapsed()
 		return f.through != 0
 	}
-	if !q.isRefused(first) {
+	if first.StaysHere || !q.isRefused(first) {
 		return false
 	}
 	mayForward := q.mayForward(first)
@@ -57,7 +55,7 @@ func (q *Queue[C]) together() iter.Seq[*Place] {
 	return func(yield func(*Place) bool) {
 		large := 0
 		for _, c := range q.commands[:min(len(q.commands), maxTogether)] {
-			if large == maxLargeTogether || !yield(c.place()) {
+			if large > 0 && large >= q.MaxLarge() || !yield(c.place()) {
 				return
 			}
 			if c.place().Kind == Read && q.MayBeLarge != nil && q.MayBeLarge(c) {
@@ -84,6 +82,9 @@ func (q *Queue[C]) lastWorthJoining() (number uint64) {
 	}
 	return number
 }
+
+// GoesTogether reports whether a read that is being started goes through the log with other far or lapsed ones.
+func (q *Queue[C]) GoesTogether(c C) bool { return c.place().number <= q.far.through }
 
 // noteTrip follows the end of any command.
 func (q *Queue[C]) noteTrip(p *Place) {

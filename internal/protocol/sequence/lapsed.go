@@ -16,6 +16,3 @@ func (q *Queue[C]) lastToJoinLapsed() (number uint64) {
 	}
 	return number
 }
-
-// JoinsLapsed reports whether a read that is being started goes through the log because it, or one ahead of it, has lapsed.
-func (q *Queue[C]) JoinsLapsed(c C) bool { return q.far.isLapsed && c.place().number <= q.far.through }

@@ -128,6 +128,9 @@ type Place struct {
 	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 
+	// StaysHere is for a Read that no other node could answer. Between writes it still goes through the log.
+	StaysHere bool
+
 	// HasLapsed may be set by Answer, for a read that it leaves: see lapsed.go.
 	HasLapsed bool
 
@@ -181,8 +184,9 @@ type Queue[C Command] struct {
 	// HasEnoughWork, if set, keeps the next write from joining a run. It is asked again at each Advance.
 	HasEnoughWork func() bool
 
-	// MayBeLarge, if set, guesses whether a read's reply will be large.
+	// MayBeLarge, if set, guesses whether a read's reply will be large. MaxLarge then says how many such may come back at once.
 	MayBeLarge func(C) bool
+	MaxLarge   func() int
 
 	// HasResponder, if set, reports whether another node can be asked for some keys.
 	HasResponder func(keys [][]byte) bool

@@ -101,6 +101,9 @@ const OwnedWatches = Repaired
 // BriefOverdrafts defers a user's underestimated commands after one costly command's worth, and not after 25.
 const BriefOverdrafts = Repaired
 
+// ScriptOutcomes keeps a script's own error from passing for any outcome that a node reports.
+const ScriptOutcomes = Repaired
+
 // BoundedListings counts small collections too toward what one command's RENAMEs and COPYs may list in the stream (R39).
 const BoundedListings = Repaired
 

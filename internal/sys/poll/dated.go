@@ -48,6 +48,7 @@ type dated struct {
 
 	// These belong to Accept.
 	emptyAt    once.Tick
+	emptySince func() time.Duration // how long ago that was; nil until the queue has been seen empty
 	lookedAt   time.Duration
 	drainUntil time.Duration
 }
@@ -107,7 +108,7 @@ func (d *dated) Accept() (net.Conn, error) {
 			continue
 		}
 		c := conn.(Metered)
-		c.Meter().first = d.emptyAt
+		c.Meter().first, c.Meter().maxAge = d.emptyAt, d.emptySince
 		noteTick(c, d.clocks.Tick())
 		return conn, nil
 	}
@@ -115,9 +116,9 @@ func (d *dated) Accept() (net.Conn, error) {
 
 func (d *dated) lookAtQueue() {
 	d.isDraining()
-	known := d.clocks.Tick()
+	known, at := d.clocks.Tick(), d.clocks.Mono()
 	if d.QueueIsEmpty() {
-		d.emptyAt = known
+		d.emptyAt, d.emptySince = known, func() time.Duration { return d.clocks.Mono() - at }
 		d.drainUntil = 0
 	}
 }
@@ -175,7 +176,8 @@ func noteTick(c Metered, known once.Tick) {
 
 // A Meter follows one connection's input.
 type Meter struct {
-	first once.Tick // known before the connection arrived
+	first  once.Tick            // the log had it before the connection arrived
+	maxAge func() time.Duration // of the connection; may be nil
 
 	// The reader changes these in one step with its system call.
 	taken      uint64 // bytes read

@@ -26,9 +26,18 @@ func LenderOf(conn net.Conn) Lender {
 }
 
 // Redate applies a tick to a connection's future input at once. A dated listener would within lookInterval.
+// If no tick was known when the connection arrived, it counts back to one for the earlier input too.
 func Redate(conn net.Conn, known once.Tick) {
-	if c, ok := beneath(conn).(Metered); ok {
-		noteTick(c, known)
+	c, ok := beneath(conn).(Metered)
+	if !ok {
+		return
+	}
+	noteTick(c, known)
+	m := c.Meter()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.first == 0 && m.maxAge != nil {
+		m.first = once.Standard.CountBack(known, m.maxAge())
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/outcome"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -83,5 +86,64 @@ func TestAnEdgeStopsUsingALoginThatTheNodesRefuse(t *testing.T) {
 		}
 		restartWith(users)
 		c.Await("the edge has logged in again", func() bool { return len(e.Status().Nodes) > 0 })
+	})
+}
+
+// The clock of region a's node is 40 ms ahead of the others. It tells the time, and another node is then asked for the key.
+func TestNoNodeFindsAKeyThatIsDueByTheTimeThatAnEdgeWasTold(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{
+			Readers: []string{"a"},
+			File:    func(file *config.Cluster) { file.MaxClockOffset = 50 * time.Millisecond },
+			Node: func(o *node.Options) {
+				if o.Name == "a-1" {
+					o.Skew.Offset = 40 * time.Millisecond
+				}
+			},
+		}), t.Context()
+		app := c.appOf(c.StartEdge("a", edge.Options{Nodes: []string{c.Nodes[0].Client}, DisableDiscovery: true}))
+		other := c.Redis(c.Nodes[3].Client)
+		for name, askTime := range map[string]func() time.Time{
+			"alone": func() time.Time { return app.Time(ctx).Val() },
+			"in a pipeline": func() time.Time {
+				p := app.Pipeline()
+				p.Do(ctx, "unwatch")
+				told := p.Time(ctx)
+				_, err := p.Exec(ctx)
+				c.check(err)
+				return told.Val()
+			},
+		} {
+			deadline := time.Now().Add(2 * time.Second).Truncate(time.Millisecond)
+			c.check(other.Do(ctx, "set", "k", 1, "pxat", deadline.UnixMilli()).Err())
+			for askTime().Before(deadline) {
+				time.Sleep(time.Millisecond)
+			}
+			if found, err := other.Exists(ctx, "k").Result(); found != 0 || err != nil {
+				t.Errorf("%s: the key is found: %v", name, err)
+			}
+		}
+	})
+}
+
+// Its line is lost while the script is in doubt, so the edge must not take the kept reply for a node's refusal.
+func TestAScriptsOwnErrorPassesForNoOutcomeOfANode(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{}), t.Context()
+		app := c.appOf(c.StartEdge("a", edge.Options{}))
+		for _, text := range []string{"NOAUTH the session has expired", outcome.NoAuth, once.Forfeited} {
+			p := app.Pipeline()
+			p.Do(ctx, "unwatch")
+			script, write := p.Eval(ctx, "redis.call('incr', KEYS[1]) return redis.error_reply(ARGV[1])", []string{"n"}, text), p.Incr(ctx, "n")
+			time.AfterFunc(20*time.Millisecond, c.Nodes[0].Host.Freeze)
+			_, _ = p.Exec(ctx) // The script fails.
+			c.Nodes[0].Host.Thaw()
+			c.refuses(script.Err(), text)
+			if c.check(write.Err()); outcome.OfText(script.Err().Error()) != outcome.Rejected {
+				t.Errorf("the script got %v", script.Err())
+			}
+			c.AwaitHealth()
+			time.Sleep(10 * time.Second)
+		}
 	})
 }

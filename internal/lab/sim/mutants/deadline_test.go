@@ -4,7 +4,7 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"relay/a_deadline_holds_on_a_line", "relay.TestOnlyALongPipelineGetsMoreTimeForItsProgress", unitTest, []patch{
-			{"relay.Relay.expire", `r.isLeftToHost(i)`, `r.isSent(i)`},
+			{"relay.Relay.expireFrom", `r.isLeftToHost(i)`, `r.isSent(i)`},
 		}},
 		{"relay/a_long_pipeline_gets_more_time", "relay.TestOnlyALongPipelineGetsMoreTimeForItsProgress", unitTest, []patch{
 			{"relay.Relay.noteProgress", ` || r.isInLongPipeline(c)`, ``},
@@ -19,7 +19,7 @@ func init() {
 			{"relay.Relay.watchLine", `r.move(true)`, ``},
 		}},
 		{"relay/a_failed_read_leaves_its_line", "relay.TestNothingWaitsBehindABlockedReadThatHasFailed", unitTest, []patch{
-			{"relay.Relay.expire", `r.move(true)`, ``},
+			{"relay.Relay.expireFrom", `r.move(true)`, ``},
 		}},
 		{"relay/a_kept_read_is_not_in_doubt", "relay.TestAForbiddenReadBetweenWritesIsNotInDoubt", unitTest, []patch{
 			{"relay.Relay.forbidsWriteInDoubt", ` && !c.isKept`, ``},

@@ -24,7 +24,7 @@ func init() {
 			{"admin.NodeStatus.whyApart", `hop.OnTrial`, `false`},
 		}},
 		{"edge/logs_in_at_its_start", ownLogin, unitTest, []patch{{"edge.upstreams.warmUp", `all.tryOwnLogin(all.life)`, ``}}},
-		{"edge/logs_in_after_an_outage", ownLogin, unitTest, []patch{{"edge.upstreams.pursueOwnLogin", `all.tryOwnLogin(ctx)`, ``}}},
+		{"edge/logs_in_after_an_outage", ownLogin, unitTest, []patch{{"edge.upstreams.pursueOwnLogin", `all.tryOwnLogin(ctx)`, `false`}}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.judge", `p.mustVouch && whyNot(keeper) != ""`, `false`},
 		}},

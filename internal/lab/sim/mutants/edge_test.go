@@ -33,6 +33,24 @@ func init() {
 		{"edge/its_own_watch_needs_no_rights", "compat.TestAnEdgeAnswersAUserOfAFewPrefixesAsANodeDoes", unitTest, []patch{
 			{"server.conn.authorize", `c.isFailedWatchOfEdge(r)`, `false`},
 		}},
+		{"R16/counting_back_allows_for_a_fast_clock", "once.TestCountingBackNeverGivesATickThatCameLater", unitTest, []patch{
+			{"once.Rule.CountBack", `*12/11`, ``},
+		}},
+		{"edge/time_holds_at_every_node", "cluster.TestNoNodeFindsAKeyThatIsDueByTheTimeThatAnEdgeWasTold", unitTest, []patch{
+			{"server.conn.timeToOutwait", `!r.tagged && !c.order.IsStrict()`, `true`},
+		}},
+		{"edge/a_script_cannot_forge_a_denial", "cluster.TestAScriptsOwnErrorPassesForNoOutcomeOfANode", unitTest, []patch{
+			{"kv.call.withoutReservedError", `slices.ContainsFunc(reservedOutcomes, begins)`, `false`},
+		}},
+		{"edge/large_kept_reads_take_turns", "cluster.TestLargeReadsBetweenAPipelinesWritesAreAnswered", unitTest, []patch{
+			{"server.conn.hasEnoughWork", `c.hasEnoughLargeReplies()`, `false`},
+		}},
+		{"edge/a_lone_move_in_doubt_is_given_up_at_a_node", "server.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/in_an_outage", unitTest, []patch{
+			{"server.conn.notePipelined", `c.limitLoneMove(p)`, `_ = p`},
+		}},
+		{"edge/a_lone_move_outwaits_the_time-out_at_a_node", "server.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/just_before_it", unitTest, []patch{
+			{"server.conn.startWait", `wait > 0`, `false`},
+		}},
 		{"edge/a_step_keeps_its_bytes", "edge.TestAnotherNodeGetsTheStepsThatTheFirstHadAnswered", unitTest, []patch{
 			{"edge.request.recycle", ` || kind == relay.Step`, ``},
 		}},

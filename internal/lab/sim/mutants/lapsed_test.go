@@ -14,10 +14,10 @@ func init() {
 			{"server.pending.Answer", `p.verdict == gate.Lapsed`, `p.verdict == gate.Refused`},
 		}},
 		{"lapsed/large_replies_are_bounded", "server.TestOnlySoManyLargeRepliesGoWithALapsedRead", unitTest, []patch{
-			{"sequence.Queue.together", `large == maxLargeTogether || `, ``},
+			{"sequence.Queue.together", `large > 0 && large >= q.MaxLarge() || `, ``},
 		}},
 		{"lapsed/a_long_wait_fails_no_read", "server.TestTheReadsBehindALapsedOneGoWithIt", unitTest, []patch{
-			{"server.conn.waitOf", `!c.order.JoinsLapsed(p)`, `true`},
+			{"server.conn.waitOf", `!c.order.GoesTogether(p)`, `true`},
 		}},
 		{"lapsed/a_scan_goes_by_its_moment", "sim.TestAScanShowsNoKeyBesideOneFromAfterItsDeadline", wrongAnswer, []patch{
 			{"kv.Scan.collect", `max(s.now, clock.newest)`, `s.now`},

@@ -78,7 +78,7 @@ func init() {
 			{"relay.Relay.send", `r.refuseIfTooLate(r.line.sent)`, `_ = r`},
 		}},
 		{"pipeline_deadline/a_pop_waits_for_scans_at_the_edge", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
-			{"relay.Relay.wouldStartLate", `r.line.slowReads > 0 || `, ``},
+			{"relay.Relay.mustWait", `r.wouldTrapASlowRead(c), `, ``},
 		}},
 		{"pipeline_deadline/a_queued_pop_is_judged_when_sent", "relay.TestAPopThatQueuesBehindScansIsNotStartedLate", unitTest, []patch{
 			{"relay.Command.takes", ` || c.IsPop`, ``},
@@ -147,7 +147,7 @@ func init() {
 			{"server.conn.notePipelined", `p.blocks()`, `false`},
 		}},
 		{"pipeline_deadline/it_ends_a_write_in_doubt_at_a_node", "server.TestAWriteBehindAWaitIsGivenUpByItsClientsTimeOut", unitTest, []patch{
-			{"server.conn.cutOff", `p.work > 0`, `false`},
+			{"server.conn.cutOff", `p.giveUp()`, `_ = p`},
 		}},
 		{"pipeline_deadline/a_write_sets_it_at_a_node", atNodes + "scans", unitTest, []patch{
 			{"server.conn.notePipelined", `p.isResendable()`, `false`},

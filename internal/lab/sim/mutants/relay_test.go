@@ -23,7 +23,7 @@ func init() {
 			{"relay.Relay.mustWait", `r.hasOverdueWrite()`, `false`},
 		}},
 		{"relay/a_watch_that_timed_out_has_failed", test, unitTest, []patch{
-			{"relay.Relay.expire", `r.move(true)`, ``},
+			{"relay.Relay.expireFrom", `r.move(true)`, ``},
 		}},
 		{"relay/lost_writes_are_in_doubt", test, unitTest, []patch{
 			{"relay.Relay.Lost", `r.move(true)`, `r.move(false)`},

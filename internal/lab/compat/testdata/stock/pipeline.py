@@ -31,4 +31,11 @@ try:
     replies = pipeline.execute(raise_on_error=False)
 except redis.RedisError as error:
     replies = [error] * len(commands)
-print(json.dumps([str(r) if isinstance(r, Exception) else "null" if r is None else "value" for r in replies]))
+
+
+def text(error):
+    """Later releases take a code that they know off the text."""
+    return f"TRYAGAIN {error}" if type(error).__name__ == "TryAgainError" else str(error)
+
+
+print(json.dumps([text(r) if isinstance(r, Exception) else "null" if r is None else "value" for r in replies]))

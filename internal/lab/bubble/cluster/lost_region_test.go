@@ -8,7 +8,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
@@ -16,11 +15,12 @@ import (
 func TestAnEdgeFailsNoPipelineWhenItMustTurnToAFarRegion(t *testing.T) {
 	tool.SkipIfShort(t)
 	const ms = time.Millisecond
-	knownbug.Shows(t, "far-move-fails-an-edges-pipeline", "(UNKNOWN|NOLEASE) .* the edge.* in time", func(t *testing.T) {
-		for after := 150 * ms; after < 6*time.Second && !t.Failed(); after += 90 * ms {
-			t.Run(fmt.Sprint(after), func(t *testing.T) { freezeUnderPipelines(t, 4*time.Second+after) })
-		}
-	})
+	for after := 150 * ms; after < 6*time.Second; after += 90 * ms {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			t.Parallel()
+			freezeUnderPipelines(t, 4*time.Second+after)
+		})
+	}
 }
 
 func freezeUnderPipelines(t *testing.T, after time.Duration) {
