@@ -96,11 +96,12 @@ func (c *conn) notePipelined(p *pending) {
 	if p.isResendable() {
 		c.pipeline.NoteWrite()
 	}
-	isBriefMove := p.pop != nil && p.undo == nil && c.library.HasTimeToWait(p.pop.Timeout) // It cannot be put back, so it keeps the deadline.
+	isMove := p.pop != nil && p.undo == nil
+	isBriefMove := isMove && c.library.HasTimeToWait(p.pop.Timeout) // It cannot be put back, so it keeps the deadline.
 	if p.blocks() && !isBriefMove {
 		c.pipeline.NoteWait(c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end)
 	}
-	if p.pop != nil && p.undo == nil {
+	if isMove {
 		c.limitLoneMove(p)
 	}
 }
