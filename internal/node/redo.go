@@ -13,7 +13,7 @@ import (
 )
 
 func (n *node) newMachine(s *store.Store) *kv.Machine {
-	return kv.NewMachineWithin(s, kv.TokenRoom{Memory: n.memory.tokens, Scratch: n.scratchFile})
+	return kv.NewMachineWithin(s, kv.TokenRoom{Memory: n.memory.tokens, Scratch: n.scratchFile, CanSpare: s.CanSpare})
 }
 
 // redo is a store.Options' Redo. The node goes on with the same machine, which may have taken seconds to load.

@@ -121,6 +121,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Disks and upgrades
 
+- [The window's spill used up the headroom, and writes stayed refused](spill-fills-the-disk.md)
 - [A sole voter took a missing count for zero](sole-voter-trusts-a-missing-count.md)
 - [A keeper that changed its replica during an audit counted twice](a-moved-keeper-counts-twice.md)
 - [A power cut could take a file's checksums, and an earlier release's findings were not missed](companions-of-old-and-new-files-are-lost.md)

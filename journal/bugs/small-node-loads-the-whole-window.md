@@ -13,7 +13,7 @@ So did one that restarted with less memory, or caught up through log from before
 That one rule serves a load and a running window. The file is a hash table that is only appended to, with 4 MiB of buckets and filters in memory. It goes when its half is dropped. Sizes count as before, so no result changes, and no feature level is needed.
 The reader now takes 162 MiB.
 
-If the disk cannot take a spill, the half stays in memory. If the file is damaged, the node stops, and its next start loads the saved window again.
+If the disk cannot [spare the room](spill-fills-the-disk.md), the rest stays in memory, and the node passes its bound as before. If the file is damaged, the node stops, and its next start loads the saved window again.
 
 **Tests.** `window.TestNoResultDependsOnTheRoom` compares a small window with an unbounded one, through restarts, flushes and a full disk. `TestADamagedSpillStopsTheNode` and `kv.TestARestartWithLessMemoryKnowsAllOfTheWindow` do what they say. Seven mutants rest on these.
 

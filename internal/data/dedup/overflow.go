@@ -90,7 +90,7 @@ func (o *overflow) add(hash uint64, slot wire.Slot) {
 
 // moveToFile leaves the open index in memory if the disk cannot take it.
 func (o *overflow) moveToFile(index *diskIndex) {
-	if o.room.Scratch == nil {
+	if o.room.Scratch == nil || o.room.CanSpare != nil && !o.room.CanSpare(int64(len(o.open))) {
 		return
 	}
 	file, err := o.room.Scratch()

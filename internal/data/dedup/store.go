@@ -67,6 +67,9 @@ type Room struct {
 
 	// Scratch, if set, returns an empty file that goes away when it is closed.
 	Scratch func() (*os.File, error)
+
+	// CanSpare, if set, reports whether the disk has room for so many more bytes of such files.
+	CanSpare func(bytes int64) bool
 }
 
 // A Store is the part of the replicated state that makes a write take effect once.

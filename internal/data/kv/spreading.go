@@ -38,7 +38,7 @@ func (m *Machine) windowRoom() int { return windowHalfFor(m.ticks.memory) }
 
 // loadWindow gives a half what it would have if this node were the smallest, and what the slot that fills it may add.
 func (m *Machine) loadWindow() {
-	m.window.Room = window.Room{Half: windowHalfFor(m.tokenRoom.Memory) + inputsPerTry, Scratch: m.tokenRoom.Scratch}
+	m.window.Room = window.Room{Half: windowHalfFor(m.tokenRoom.Memory) + inputsPerTry, Scratch: m.tokenRoom.Scratch, CanSpare: m.tokenRoom.CanSpare}
 	m.window.Load(m.state, m.windowRoom())
 }
 

@@ -124,14 +124,26 @@ func (s *Store) available(free int64) int64 {
 	return free + s.space.used.Load() + s.space.logged.Load()
 }
 
+// headroomOf returns what a large disk would keep free, and what this one does.
+func (s *Store) headroomOf(free, total int64) (wanted, headroom int64) {
+	// That is for the writes in flight, for the write buffers and their compaction, and for
+	// compactions further down, which grow with the data.
+	wanted = 256<<20 + 16*s.options.memtableSize() + s.space.used.Load()/10
+	return wanted, min(wanted, max(s.available(free)/3, minHeadroom), total/3)
+}
+
+// CanSpare reports whether a scratch file may take so many more bytes of the disk, without the store's having to give way.
+func (s *Store) CanSpare(bytes int64) bool {
+	free, total := s.diskUsage()
+	_, headroom := s.headroomOf(free, total)
+	return total == 0 || free-bytes >= 2*headroom
+}
+
 // measureSpace returns the size of the disk, or zero.
 func (s *Store) measureSpace() (total int64) {
 	free, total := s.diskUsage()
-	// That is for the writes in flight, for the write buffers and their compaction, and for
-	// compactions further down, which grow with the data.
-	wanted := 256<<20 + 16*s.options.memtableSize() + s.space.used.Load()/10
+	wanted, headroom := s.headroomOf(free, total)
 	available := s.available(free)
-	headroom := min(wanted, max(available/3, minHeadroom), total/3)
 	was, room := s.Room(), machine.Ample
 	switch {
 	case free < headroom/exhaustedShare:

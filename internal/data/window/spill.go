@@ -26,6 +26,9 @@ type Room struct {
 
 	// Scratch returns an empty file that goes away when it is closed.
 	Scratch func() (*os.File, error)
+
+	// CanSpare, if set, is asked before that grows. Only writes end a spill, so it must never be what gets them refused.
+	CanSpare func(bytes int64) bool
 }
 
 // A spill is a hash table in a file that is only appended to. Each bucket is a chain of items, newest first:
@@ -70,6 +73,10 @@ func (h *half) fit(room Room) {
 	if room.Scratch == nil || h.held() < h.unspillable+room.Half {
 		return
 	}
+	if room.CanSpare != nil && !room.CanSpare(int64(h.held())) {
+		h.unspillable = h.held()
+		return
+	}
 	if h.spill == nil {
 		if file, err := room.Scratch(); err == nil {
 			h.spill = &spill{file: file, seed: maphash.MakeSeed(), buckets: make([]bucket, bucketCount)}
@@ -101,11 +108,8 @@ func (s *spill) take(h *half) error {
 		next.add(out, kindMarks, slotKey(marks[0].Slot), value)
 		next.marks = append(next.marks, marks[0].Slot)
 	}
-	if err := out.Flush(); err != nil {
-		return err
-	}
-	if next.size/placeUnit >= math.MaxUint32 {
-		return errors.New("the file is full")
+	if err := out.Flush(); err != nil || next.size/placeUnit >= math.MaxUint32 {
+		return errors.Join(errors.New("the file is full"), err, s.file.Truncate(s.size))
 	}
 	*s = next
 	return nil

@@ -78,7 +78,7 @@ func TestNoResultDependsOnTheRoom(t *testing.T) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scratch := &scratchFiles{dir: t.TempDir(), isFull: func() bool { return seed%2 == 1 && random.IntN(3) == 0 }}
-		large, small, saved := new(Window), &Window{Room: Room{room, scratch.create}}, records{}
+		large, small, saved := new(Window), &Window{Room: Room{Half: room, Scratch: scratch.create}}, records{}
 		both := []*Window{large, small}
 		var marks []Mark
 		for slot := wire.Slot(1); slot < 6000; slot++ {
@@ -129,7 +129,7 @@ func TestNoResultDependsOnTheRoom(t *testing.T) {
 func TestADamagedSpillStopsTheNode(t *testing.T) {
 	for _, at := range []int64{0, 4, itemHeader + 1} {
 		scratch := &scratchFiles{dir: t.TempDir(), isFull: func() bool { return false }}
-		w, key := &Window{Room: Room{1, scratch.create}}, []byte("k")
+		w, key := &Window{Room: Room{Half: 1, Scratch: scratch.create}}, []byte("k")
 		w.Open(1, 7, 0, largeRoom)
 		w.Put(key, gate.Hash(key), []byte("v"))
 		seal(w, 1)
@@ -144,5 +144,27 @@ func TestADamagedSpillStopsTheNode(t *testing.T) {
 			}()
 			w.Find(key, gate.Hash(key))
 		}()
+	}
+}
+
+func TestASpillTakesOnlyWhatTheDiskCanSpare(t *testing.T) {
+	const spare = 100 << 10
+	scratch := &scratchFiles{dir: t.TempDir(), isFull: func() bool { return false }}
+	w := &Window{Room: Room{Half: 16 << 10, Scratch: scratch.create}}
+	taken := func() int64 {
+		if w.newer.spill == nil {
+			return 0
+		}
+		return w.newer.spill.size
+	}
+	w.Room.CanSpare = func(bytes int64) bool { return taken()+bytes <= spare }
+	w.Open(1, 7, 0, largeRoom)
+	for slot := wire.Slot(1); slot < 1000; slot++ {
+		key := fmt.Append(nil, slot)
+		w.Put(key, gate.Hash(key), make([]byte, Bulky))
+		seal(w, slot)
+	}
+	if taken() < spare/2 || taken() > spare {
+		t.Errorf("the file has %d bytes, of %d that could be spared", taken(), spare)
 	}
 }

@@ -11,7 +11,8 @@ func init() {
 		{"memory/only_last_entries_spill", same, unitTest, []patch{{"window.half.lastEntries", `== (i+1)<<blockBits|at`, `!= (i+1)<<blockBits|at`}}},
 		{"memory/spilled_marks_count", same, unitTest, []patch{{"window.half.hasMark", `h.spill.hasMark(mark)`, `false`}}},
 		{"memory/spilled_records_count_once", same, unitTest, []patch{{"window.half.setBulky", `h.bulkyOf(key)`, `h.bulky[name]`}}},
-		{"memory/a_failed_spill_drops_nothing", same, unitTest, []patch{{"window.spill.take", `out.Flush(); err != nil`, `out.Flush(); err != nil && false`}}},
+		{"memory/a_failed_spill_drops_nothing", same, unitTest, []patch{{"window.spill.take", `err != nil || `, ``}}},
+		{"memory/a_spill_leaves_the_headroom", "window.TestASpillTakesOnlyWhatTheDiskCanSpare", unitTest, []patch{{"window.half.fit", `room.CanSpare != nil && `, `false && `}}},
 		{"memory/a_spill_is_checked", "window.TestADamagedSpillStopsTheNode", unitTest, []patch{{"window.mustMatch", `!= sum`, `!= sum && false`}}},
 	}...)
 }
