@@ -208,7 +208,7 @@ func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
 	b.touched = state.read + state.written + len(reply)
 	b.reply = string(reply[:min(len(reply), 100)])
 	b.charged = parsed.Work()
-	b.waived, b.listed = opOf(parsed).waivedWork(), m.desk.call.excusedWork
+	b.waived, b.listed = opOf(parsed).waivedWork(), m.call.excusedWork
 	b.changes = state.changes
 	b.mutations = len(mutations)
 	b.overdrawn = opOf(parsed).overdrawn
