@@ -32,6 +32,10 @@ These were weighed by reasoning. Only the chosen ones were built.
 | What of many small steps? | A node's own idea of the time follows the clocks no faster than two daemons can slew apart. So steps add up. | A test of each step alone passes 1.9 s every beat. |
 | Are there closings meanwhile? | No. The leader's motion raises the log's clock four times a second, and chores end the keys. | The log would have to judge each closing against a time that is always a little behind. The leader does not repeat one that is wrongly ignored. |
 
+## Wrong guesses
+- **A node that starts during a hold can take the time afresh when that ends.** Its readings may be older than those of the node that saw the clocks go back. It then took the wrong time for the old one, and held the right one for 10 minutes. Now it stays in doubt until it sees them back too.
+- **A verdict covers a step if the node had not seen that verdict before the step.** Old readings can hide the step until afterwards. It now goes by whether the verdict's time fits.
+
 ## What it costs
 - After a true correction of over 2 s, no TTL can be set for up to 10 minutes, unless an operator confirms it. That includes a sole voter whose host hides a long pause.
 - During a hold a key is refused for a moment after it is due by both times, until the log's clock has passed it. The log takes four small entries a second.
@@ -40,6 +44,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 
 ## What remains
 - If every node starts with most clocks wrong, nobody has seen a step. Nothing on a disk can tell that from a long outage.
+- A newcomer waits only for a voter whose clock differs. If the sole witness is a reader, or has a wrong clock too, its motion races with the new leader's first chores.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.
 - [On nearly full disks](../docs/guarantees.md#what-the-one-order-promises), a key that a believed wrong time has hidden returns when the clocks are mended. To refuse such reads would refuse every expired key after a restart on full disks, with right clocks. To keep the key hidden would mean deleting, by a time known to be wrong, all keys that are due before it.

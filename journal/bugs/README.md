@@ -208,6 +208,7 @@ No system can avoid these. Each has a test of its bound.
 ## Clocks and expiry
 
 - [A brief step of most clocks deletes every key with a TTL](clock-step-deletes-every-key-with-a-ttl.md)
+- [With time daemons, a far leader's fast wall clock ends keys too early](fast-wall-clock-closes-keys-early.md)
 - [A lock of 500 ms lasts an hour after the clocks are mended](script-sets-an-hours-lock-after-a-clock-is-mended.md)
 - [A clock that the status names still gives stale reads](named-clock-gives-stale-reads.md)
 - [A later write is acknowledged while the slots from a disk are in doubt](later-reply-vouches-for-slots-in-doubt.md)

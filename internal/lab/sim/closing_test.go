@@ -433,3 +433,25 @@ func setAllClocksBack(t *testing.T, options Options) {
 		}
 	})
 }
+
+// With time daemons a leader goes on ordering closings ahead, although its wall clock is wrong.
+func TestAFarLeadersFastWallClockClosesNoKeyEarly(t *testing.T) {
+	scenario(t, newest(Options{Voters: 3, RoundTrip: 400 * ms, DaemonError: goodClock}), func(w *World) {
+		leader, others := w.castWithExactClocks()
+		leader.SetWallError(240 * ms)
+		w.Run(30 * time.Second)
+		settleDaemons(w)
+		others[0].mustRun(strings.Fields("SET k:ban v PX 4000"))
+		w.Run(time.Second)
+		due := leader.dueOf("k:ban")
+		for w.Now() < due-135*ms {
+			others[0].Send("EXISTS k:ban").Then(func(r *Request) {
+				if r.Reply == ":0\r\n" {
+					w.Failf("wrong answer: the key is due at %v: %v", due, r)
+				}
+			})
+			w.Run(5 * ms)
+		}
+		w.Run(time.Second)
+	})
+}

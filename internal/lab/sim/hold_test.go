@@ -102,10 +102,16 @@ func withAndWithoutHolds(t *testing.T, options Options, play func(*testing.T, Op
 
 func TestR41ABriefStepOfMostClocksEndsNoKey(t *testing.T) {
 	for name, step := range map[string]func(leader *Node, others []*Node){
-		"followers":   func(_ *Node, others []*Node) { setClocks(year, others...) },
-		"leader":      func(leader *Node, others []*Node) { setClocks(year, leader, others[0]) },
-		"all":         func(leader *Node, others []*Node) { setClocks(year, leader, others[0], others[1]) },
-		"differently": func(leader *Node, others []*Node) { setClocks(year, leader); setClocks(2*year, others[0]) },
+		"followers": func(_ *Node, others []*Node) { setClocks(year, others...) },
+		"leader":    func(leader *Node, others []*Node) { setClocks(year, leader, others[0]) },
+		"all":       func(leader *Node, others []*Node) { setClocks(year, leader, others[0], others[1]) },
+		"differently": func(leader *Node, others []*Node) { // so that no node is sure of any time
+			others[1].Crash()
+			leader.world.Run(12 * time.Second)
+			setClocks(year, leader)
+			setClocks(2*year, others[0])
+			leader.world.After(8*time.Second, others[1].Start)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withBan(t, 3, func(w *World, leader *Node, others []*Node) {
@@ -155,14 +161,18 @@ func TestR41OneWitnessIsEnough(t *testing.T) {
 	})
 }
 
-func TestR41NodesThatStartWithWrongClocksWaitForAWitness(t *testing.T) {
-	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
-		for _, n := range []*Node{leader, others[0]} {
+func TestR41MostVotersThatRestartWithWrongClocksEndNoKey(t *testing.T) {
+	withBan(t, 5, func(w *World, leader *Node, others []*Node) {
+		others[3].Inbound().Slow(300 * ms) // so that it lacks a write, and does not lead
+		leader.Send("SET other 1")
+		w.Run(150 * ms)
+		for _, n := range []*Node{leader, others[0], others[1], others[2]} {
 			n.Crash()
 			n.SetWallError(year)
 			n.Start()
 		}
 		w.pester(10 * time.Second)
+		others[3].Links().Mend()
 		setAllClocks(w, 0)
 		w.mustStillHaveBan()
 	})

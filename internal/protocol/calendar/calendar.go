@@ -170,6 +170,11 @@ func (t TimeOfDay) NotTooLate(now wire.Time) wire.Time {
 	return now
 }
 
+// NotTooLateKnowing is NotTooLate for a node that has another way to tell that some time has passed.
+func (t TimeOfDay) NotTooLateKnowing(now wire.Time, passed time.Duration) time.Duration {
+	return max(t.NotTooLate(now).Wall, min(t.Best(now).Wall, passed+dateSlack))
+}
+
 // Passed returns a time that has certainly passed. The leader ends keys by it.
 func (t TimeOfDay) Passed(now wire.Time) wire.Time {
 	now = t.Calendar.Correct(now)

@@ -20,13 +20,14 @@ type Witness struct {
 
 	logged     Hold
 	loggedAt   time.Duration // when its Serial was first seen
+	wasHeld    bool          // this node has seen the one before it on
 	fromLogged Calendar      // its old time, or somewhat less, since the log is always behind
 }
 
 // NoteLog takes the log's Hold, once a beat.
 func (w *Witness) NoteLog(now time.Duration, logged Hold) {
 	if logged.Serial != w.logged.Serial {
-		w.loggedAt, w.fromLogged = now, Calendar(logged.Old-now)
+		w.loggedAt, w.wasHeld, w.fromLogged = now, w.logged.IsOn(), Calendar(logged.Old-now)
 	}
 	w.logged, w.isFresh, w.isSure = logged, false, false
 	w.fromLogged = max(w.fromLogged, Calendar(logged.Old-now))
@@ -48,7 +49,7 @@ func (w *Witness) NoteSure(now time.Duration, reading Calendar) {
 func (w *Witness) follow(now time.Duration, reading Calendar) {
 	w.reading, w.isFresh = reading, true
 	switch {
-	case w.steady == 0 && w.logged.IsOn():
+	case w.steady == 0 && w.logged.IsOn(), w.lagsBehindUndoing(now):
 		return
 	case w.steady == 0:
 		w.steady, w.watchedSince = reading, now+time.Duration(reading)
@@ -68,6 +69,11 @@ func (w *Witness) follow(now time.Duration, reading Calendar) {
 
 func (w *Witness) seesStep() bool {
 	return w.steady != 0 && time.Duration(w.reading-w.steady).Abs() > MaxStep
+}
+
+// lagsBehindUndoing reports whether a node that has started during a hold may have yet to see the clocks go back.
+func (w *Witness) lagsBehindUndoing(now time.Duration) bool {
+	return w.steady == 0 && w.wasHeld && w.logged.Verdict == Undone && now < w.loggedAt+readingLife && !w.isBack()
 }
 
 // isBelieved reports whether the log has come to believe the step that this node sees. Old readings may have hidden it until after the verdict.
@@ -99,7 +105,9 @@ func (w *Witness) IsSure() bool { return w.isSure }
 func (w *Witness) Hold(now time.Duration) Hold { return w.logged.After(w.hold(now)) }
 
 // IsHolding reports whether there are two times.
-func (w *Witness) IsHolding() bool { return w.logged.IsOn() || w.seesStep() }
+func (w *Witness) IsHolding(now time.Duration) bool {
+	return w.logged.IsOn() || w.seesStep() || w.lagsBehindUndoing(now)
+}
 
 // hold returns the motion that begins a hold or renews it.
 func (w *Witness) hold(now time.Duration) Motion {

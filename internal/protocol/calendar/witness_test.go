@@ -44,7 +44,7 @@ func (p *panel) expect(t *testing.T, verdict Verdict, serial uint64) {
 		t.Fatalf("the log has %+v, want verdict %d as number %d", p.log, verdict, serial)
 	}
 	for i := range p.witnesses {
-		if p.witnesses[i].IsHolding() != (verdict == Held) {
+		if p.witnesses[i].IsHolding(p.now-p.hidden[i]) != (verdict == Held) {
 			t.Fatalf("witness %d differs from the log's %+v", i, p.log)
 		}
 	}
@@ -97,6 +97,21 @@ func TestAVerdictCoversNoLaterStep(t *testing.T) {
 		p.run(time.Second, 2*time.Minute)
 		p.expect(t, Held, 3)
 	}
+}
+
+func TestANewcomerThatIsLastToSeeTheClocksGoBackDoesNotTakeTheirWrongTime(t *testing.T) {
+	p := newPanel(2)
+	p.run(time.Minute, time.Hour)
+	newcomer := &p.witnesses[1]
+	*newcomer = Witness{}
+	p.run(time.Minute, time.Hour)
+	p.log = p.log.After(Motion{Serial: p.log.Serial, Verdict: Undone})
+	newcomer.NoteLog(p.now, p.log)
+	if newcomer.NoteSure(p.now, rightToday+Calendar(time.Hour)); !newcomer.IsHolding(p.now) {
+		t.Error("it goes by the time that was undone")
+	}
+	p.run(time.Second, 0)
+	p.expect(t, Undone, 2)
 }
 
 func TestAMotionThatHasMissedAVerdictChangesNothing(t *testing.T) {

@@ -24,7 +24,7 @@ func (c *Clocks) watchForSteps(now wire.Time, logged calendar.Hold, isSure bool)
 		c.witness.NoteSure(now.Mono, c.dating.Calendar)
 	}
 	c.held = calendar.Hold{}
-	if c.witness.IsHolding() {
+	if c.witness.IsHolding(now.Mono) {
 		c.held = c.witness.Hold(now.Mono)
 		later := calendar.Calendar(max(c.held.Old, c.held.New) - now.Mono)
 		c.dating = calendar.Dating{TimeOfDay: calendar.TimeOfDay{Calendar: later}}

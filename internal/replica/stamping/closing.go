@@ -85,8 +85,11 @@ func (t *Turn) closingStop(v View) (stop, due time.Duration) {
 }
 
 // dateOfStop returns the time of day at a stop time. With time daemons, that is on another clock.
+//
+// Keys end by it, so it is the early estimate. Where the voters are far, the clock bound keeps that from lagging.
 func (t *Turn) dateOfStop(v View, stop time.Duration) time.Duration {
-	return t.clocks.Dating().Best(v.Clock).Wall + stop - t.clocks.StampTime(v.Clock)
+	now := t.clocks.StampTime(v.Clock)
+	return t.clocks.Dating().NotTooLateKnowing(v.Clock, now-t.clocks.Doubt()) + stop - now
 }
 
 func (t *Turn) closeWithNotice(v View) (c Closing, wake time.Duration) {

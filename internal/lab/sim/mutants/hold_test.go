@@ -20,7 +20,7 @@ func init() {
 			{"calendar.Witness.refutes", ` && w.watchedSince <= w.logged.Began`, ``},
 			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
 		}},
-		{"R41/newcomers_wait_for_a_witness", "sim.TestR41NodesThatStartWithWrongClocksWaitForAWitness", wrongAnswer, []patch{
+		{"R41/newcomers_wait_for_a_witness", "clocks.TestANodeThatHasJustStartedWaitsForAVoterWhoseClockDiffers", unitTest, []patch{
 			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
 		}},
 		{"R41/small_steps_add_up", "calendar.TestSlewingIsNoStepButManySmallStepsAre", unitTest, []patch{
@@ -29,6 +29,12 @@ func init() {
 		{"R41/a_further_step_waits_anew", "calendar.TestAFurtherStepMustLastAsLong", unitTest, []patch{{"calendar.Hold.After", `h.Since = m.Old`, ``}}},
 		{"R41/a_verdict_covers_one_step", "calendar.TestAVerdictCoversNoLaterStep", unitTest, []patch{
 			{"calendar.Witness.isBelieved", `w.steadyAt > w.loggedAt+readingLife`, `false`},
+		}},
+		{"R33/closings_go_by_the_early_estimate", "sim.TestAFarLeadersFastWallClockClosesNoKeyEarly", wrongAnswer, []patch{
+			{"stamping.Turn.dateOfStop", `now-t.clocks.Doubt()`, `math.MaxInt64/2`},
+		}},
+		{"R41/an_undone_time_is_not_taken", "calendar.TestANewcomerThatIsLastToSeeTheClocksGoBackDoesNotTakeTheirWrongTime", unitTest, []patch{
+			{"calendar.Witness.lagsBehindUndoing", `w.wasHeld`, `false`},
 		}},
 		{"R41/a_late_motion_is_void", "calendar.TestAMotionThatHasMissedAVerdictChangesNothing", unitTest, []patch{
 			{"calendar.Hold.After", `m.Serial != h.Serial, `, ``},

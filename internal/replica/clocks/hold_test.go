@@ -1,0 +1,31 @@
+package clocks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// timeUntilSure returns how long a voter that has just started gives no date, if one other voter's clock differs from the rest.
+func timeUntilSure(difference time.Duration) (waited time.Duration) {
+	c := among(wire.Member{Node: "self", Voter: true}, wire.Member{Node: "like", Voter: true}, wire.Member{Node: "witness", Voter: true})
+	for ; waited < time.Minute; waited += 100 * time.Millisecond {
+		now := trueTimeAfter(waited)
+		c.peers.Get("like").Link.Observe(now, 0, now.Wall)
+		c.peers.Get("witness").Link.Observe(now, 0, now.Wall+difference)
+		if c.SetTimeOfDay(now, calendar.Hold{}, true); !c.Dating().InDoubt(now) {
+			break
+		}
+	}
+	return waited
+}
+
+func TestANodeThatHasJustStartedWaitsForAVoterWhoseClockDiffers(t *testing.T) {
+	for difference, want := range map[time.Duration]time.Duration{0: 0, time.Second: 0, -time.Hour: witnessTime, time.Hour: witnessTime} {
+		if waited := timeUntilSure(difference); waited != want {
+			t.Errorf("with a difference of %v it waits for %v, want %v", difference, waited, want)
+		}
+	}
+}
