@@ -98,7 +98,11 @@ func TestKeysEndOnceBothClocksOfABareMajorityHavePassedThem(t *testing.T) {
 }
 
 func TestClocksThatGoWrongInTurnBesideADeadVoterEndNoBan(t *testing.T) {
-	scenario(t, newest(even(3, 0, replica.Tuning{})), func(w *World) {
+	withAndWithoutHolds(t, even(3, 0, replica.Tuning{}), spoilClocksInTurnBesideADeadVoter)
+}
+
+func spoilClocksInTurnBesideADeadVoter(t *testing.T, options Options) {
+	scenario(t, options, func(w *World) {
 		leader, others := w.cast()
 		leader.Send("SET ban cheating PX 600000").Wait()
 		others[1].Crash()
