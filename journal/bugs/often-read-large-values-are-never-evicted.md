@@ -10,6 +10,7 @@ Found by a tester of the limits on memory, on real processes.
 So a sweep met few entries and spared them all, and reads flagged each again before the hand came back. Pinned entries can use up the steps in the same way.
 
 **Fix.** Pieces have a slab of their own, which no hand passes. And a sweep spares nothing once the table is over its limit by more than the evictor's slack, which is a 64th of it and 8 MiB at most (`Table.chances`).
+An eviction that finds nothing in one shard goes on to the next. Chance can empty a shard of large values, and four draws of that shard in a row left the table over its limit in one run of the test in four.
 The node now peaks at 442 MiB.
 
 **Tests.** `table.TestNoReadsKeepATableOverItsLimit` and `TestATableOverItsLimitSparesNothingAmongPins`, each with a mutant.

@@ -34,22 +34,28 @@ func (t *Table) reclaim(written int) {
 }
 
 // evict frees up to so many bytes, while the table has less than slack to spare. It draws shards
-// as keys fall on them, so each keeps its share.
+// as keys fall on them, so each keeps its share. After one that has nothing to give it takes the
+// next, since chance may empty a shard of large values, and would then draw that again.
 func (t *Table) evict(want int, slack int64) (freedAll bool) {
-	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > -slack; {
+	for fruitless, next := 0, -1; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > -slack; {
 		if freed := t.orphans.free(1); freed > 0 {
 			want -= freed
 			continue
 		}
-		s := t.shardOf(rand.Uint64())
+		if next < 0 {
+			next = t.placeOf(rand.Uint64())
+		}
+		s := &t.shards[next]
 		s.prefetchVictims(t.probationSize())
 		s.mu.Lock()
 		freed := s.evict(min(want, sweepBytes), t.probationSize(), t.chances(), &t.pins, &t.score)
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
+			next = -1
 		} else {
 			fruitless++
+			next = (next + 1) % len(t.shards)
 		}
 		s.mu.Unlock()
 		want -= freed
