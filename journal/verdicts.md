@@ -132,7 +132,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | It starts over if an end restarts. | **Open, not tried**. A start removes both the image and what has arrived. |
 | row 53 | Large reads wait for as long as a disk hangs. | [Fixed](bugs/hung-disk-holds-gets-of-keys-in-memory.md): `server.TestAHungDiskHoldsNoLargeReadOfMemory`. |
 | | Hits wait behind misses in order, and writes behind a cold script. | **[Open](cold-reads.md#what-is-left)**. |
-| row 54 | Requests had no reply for 40 s at an edge on starved nodes. | **Open, not tried**. |
+| row 54 | Requests had no reply for 40 s at an edge on starved nodes. | [Traced](runs/tracing-late-and-repeated-requests.md) to queueing on a shared connection. **Open**. |
 | | Pipelines of large values got `UNKNOWN` with no fault. | [Tried, did not show](bugs/edge-never-stays-at-a-busy-node.md). A likely cause is fixed. |
 | row 55 | A panic hangs on a full log pipe. | [Fixed](bugs/crashed-node-hangs-on-a-full-log-pipe.md): `node.TestANodeThatCrashesWithAFullPipeForItsLogExits`. |
 | | A repeated `member add` waits for ever. | [Fixed](bugs/repeated-member-add-waits-for-ever.md): `admin.TestAnAddEndsWithoutTheLeadersStatusOnceItIsSaved`. |

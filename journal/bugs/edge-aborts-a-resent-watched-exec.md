@@ -19,3 +19,4 @@ Waits, put-backs and the first stage of a blocking read name only their client's
 **Rejected.** A tagged `WATCH` without keys would work at old nodes, but its reply comes out of turn, which the relay cannot count.
 
 **Test.** `compat.TestAnEdgeAnswersAUserOfAFewPrefixesAsANodeDoes` compares 500 random pipelines of such a user at an edge and at a node.
+`cluster.TestTheGoClientNeedsOnlyItsUsersFewPrefixes` covers the Go client, and the stock libraries' test with TLS now runs as such a user.

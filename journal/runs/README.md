@@ -85,6 +85,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Testing overloads, idle paths and the keepers' pace](testing-the-pace.md)
 - [A second reading of the changed tests and the shorter manual](second-reading-of-0.11.md)
 - [Testing the edge's workers, the undo, and four failures of stock clients](testing-the-edges-workers.md)
+- [Tracing requests without a reply, and a repeated write](tracing-late-and-repeated-requests.md)
 - [Testing collections, large values, gathered saves and the table's loan](testing-collections-and-memory.md)
 - [Testing reused memory, and a sole voter's copies](testing-reused-memory.md)
 

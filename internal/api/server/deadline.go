@@ -96,12 +96,10 @@ func (c *conn) notePipelined(p *pending) {
 	if p.isResendable() {
 		c.pipeline.NoteWrite()
 	}
-	isMove := p.pop != nil && p.undo == nil
-	isBriefMove := isMove && c.library.HasTimeToWait(p.pop.Timeout) // It cannot be put back, so it keeps the deadline.
-	if p.blocks() && !isBriefMove {
+	if p.blocks() {
 		c.pipeline.NoteWait(c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end)
 	}
-	if isMove {
+	if p.pop != nil && p.undo == nil {
 		c.limitLoneMove(p)
 	}
 }

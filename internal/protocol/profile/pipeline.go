@@ -186,8 +186,3 @@ func (p *Pipeline) LoneWaitTimeOut(client *Profile, waitsUntil time.Time) (timeO
 	timeOut = p.beganAt.Add(client.TimeOut())
 	return timeOut, timesWaits || waitsUntil.Before(timeOut)
 }
-
-// HasTimeToWait reports whether a pop that waits for so long could make all its attempts before a pipeline's Deadline.
-func (p *Profile) HasTimeToWait(wait time.Duration) bool {
-	return wait+TakingTime+ReplyTime <= max(p.TimeOut()-Margin, AnswerBy)
-}

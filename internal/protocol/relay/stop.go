@@ -4,7 +4,7 @@ import "slices"
 
 // This file is for a host that is about to end the client's connection.
 
-var replyStopping = []byte("-TRYAGAIN the command had no effect: the edge is stopping\r\n")
+var replyStopping = []byte("-TRYAGAIN the command had no effect: the edge is stopping, or must end this connection\r\n")
 
 // Unhold lets a held write go.
 func (r *Relay) Unhold(c *Command) {

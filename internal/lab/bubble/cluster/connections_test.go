@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/node"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -145,5 +148,48 @@ func TestAScriptsOwnErrorPassesForNoOutcomeOfANode(t *testing.T) {
 			c.AwaitHealth()
 			time.Sleep(10 * time.Second)
 		}
+	})
+}
+
+// Waits, leases, put-backs and the first stage of a blocking read are commands that Perch adds to the user's own.
+func TestTheGoClientNeedsOnlyItsUsersFewPrefixes(t *testing.T) {
+	password, hash, err := access.DrawPassword()
+	if err != nil {
+		t.Fatal(err)
+	}
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{Login: access.Login{User: "default", Password: password}, File: func(file *config.Cluster) {
+			file.MaxClockOffset = time.Millisecond
+			file.Users = []access.User{{Name: "default", PasswordHash: hash, Admin: []string{""}}, {Name: "game", PasswordHash: hash, Write: []string{"game:"}}}
+		}, RoundTrip: 100 * time.Millisecond}), t.Context()
+		app := c.Client(client.Options{Region: "a", Username: "game", Password: password})
+		for _, wait := range [][]string{{"BLPOP", "game:jobs", "5"}, {"XREAD", "BLOCK", "5000", "STREAMS", "perch:log:game:", "$"}} {
+			pushed := make(chan error)
+			time.AfterFunc(time.Second, func() {
+				_, err := app.Do(ctx, "RPUSH", "game:jobs", "job")
+				pushed <- err
+			})
+			reply, err := app.Do(ctx, wait[0], wait[1:]...)
+			if c.check(errors.Join(err, <-pushed)); len(reply.Elems) == 0 {
+				t.Errorf("%s got nothing", wait[0])
+			}
+		}
+
+		leaving, leave := context.WithTimeout(ctx, 60*time.Millisecond)
+		defer leave()
+		if _, err := app.Do(leaving, "LPOP", "game:jobs"); err == nil {
+			t.Fatal("the pop was answered before its caller left")
+		}
+		time.Sleep(5 * time.Second)
+		if reply, err := app.Do(ctx, "LLEN", "game:jobs"); reply.Int != 1 {
+			t.Errorf("%d jobs were put back: %v", reply.Int, err)
+		}
+		c.Await("a read is cached", func() bool {
+			for range 20 {
+				_, _, err := app.Get(ctx, "game:ban")
+				c.check(err)
+			}
+			return app.CacheStats().Hits > 0
+		})
 	})
 }

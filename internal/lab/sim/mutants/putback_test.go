@@ -69,7 +69,6 @@ func init() {
 		{"an_endless_pop_gets_no_null", "cluster.TestAPopWithoutATimeOutIsRefusedAtAStop", patch{"redisconn.Pop.Woken", `case p.IsEndless:`, `case false:`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
-		{"a_brief_move_keeps_a_nodes_deadline", "cluster.TestOneCallOfBLMOVEMovesOneJobInAnOutage/node", patch{"server.conn.notePipelined", `p.undo == nil`, `p.undo != nil`}},
 		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
 		{"a_stopping_node_waits", stops + "/node", patch{"server.Server.Retire", `context.Background(), patience`, `context.Background(), 0`}},
 		{"a_stopping_edge_waits", stops + "/edge", patch{"edge.upstreams.putBacksUntil", `clock.Sleep(patient, stopPatience)`, `clock.Sleep(patient, 0)`}},
