@@ -358,10 +358,13 @@ func TestAPopWithoutATimeOutIsRefusedAtAStop(t *testing.T) {
 // go-redis gives Do its usual time-out, and then sends the command again.
 func TestOneCallOfBLMOVEMovesOneJobInAnOutage(t *testing.T) {
 	atEachDoor(t, func(t *testing.T, door string) {
-		l := startJobList(t, Options{}, 5)
+		l := startJobList(t, Options{}, 0)
 		app := l.RedisOn(l.Network.Local, &redis.Options{Addr: l.doors[door], ReadTimeout: 3 * time.Second, ClientName: "timeout=3s"})
 		l.check(app.Ping(t.Context()).Err())
-		l.deafen()
+		time.AfterFunc(700*time.Millisecond, func() {
+			l.Redis(l.Nodes[0].Client).RPush(t.Context(), "jobs", 1, 2, 3, 4, 5)
+			l.deafen()
+		})
 		time.AfterFunc(3100*time.Millisecond, l.Network.Heal)
 		err := app.Do(t.Context(), "blmove", "jobs", "taken", "left", "right", 1).Err()
 		time.Sleep(10 * time.Second)
