@@ -176,7 +176,7 @@ After [the design](../docs/design.md), in this order:
 | [Faults at the edge](edge-faults.md) | Subscribers take turns to move, a second socket judges a silent one, and large replies travel apart. |
 | [The cache](cache.md) | Replies live in segments that never change, so a hit takes no lock. |
 | [What a client knows of its cluster](client-witnesses.md) | It chooses on evidence, never goes back in the log, and follows a restore only when told. |
-| [Putting back](putting-back.md) | The only holder of a pop's reply returns its elements, and the log judges that push. |
+| [Putting back](putting-back.md) | The log holds a pop's reply until its node, edge or Go client has delivered it or put it back. |
 | [A pipeline's deadline](pipeline-deadline.md) | Prevent the copy of a pipeline, in place of recognising it. |
 | [Lost watches](lost-watches.md) | A watch outlives its connection, and a token says that it is watched. |
 | [Finishing connections](finishing-connections.md) | Shorten a slow reader's replies, and hand the port to a new edge, in place of logging fingerprints. |

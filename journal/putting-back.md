@@ -5,57 +5,62 @@
 A pop in the log cannot be called back. If an outage delayed it until its client had got `UNKNOWN` or hung up, its elements were [lost](bugs/pop-in-doubt-loses-its-element.md).
 Each fix for repeated pipelines made that likelier, since it answers pops sooner. To withhold `UNKNOWN` had been tried, and made go-redis repeat writes.
 
-The earlier argument against a push was that nobody can tell an edge that died before it passed a reply on from one that died after. That holds for a third party.
-The one who holds the reply knows, for as long as it lives.
+Nobody can tell an edge that died before it passed a reply on from one that died after. That holds for a third party. The pop's *holder* knows, for as long as it lives: a node, an edge or the Go client.
+
+Release 0.11 built on that, and testers found twelve ways in which it still lost jobs. They had one cause. The only copy of an element was in a goroutine, and the log kept a lossy history of hashes to judge its return.
 
 ## The design
 
-Whoever holds the only copy of a pop's reply either writes it to the client or pushes its elements back. `putback.Claim` has those states.
-
-| who | how it learns a late outcome |
+| | |
 |---|---|
-| a node, for a pop without a token | The replica passes on the reply after its time-out. |
-| an edge or the Go client, for its own numbers | It gives up the session, so that nodes keep the reply, and sends `FORFEIT` under the pop's number. That fetches the reply, or keeps the pop from ever running. |
+| One queue | Each holder has a `putback.Queue` for each user, and opens a claim there for each attempt of a pop. A round first learns what all abandoned pops have taken, and then pushes that back in one ordered pipeline, newest first. Stops, `Close` and hand-overs wait for it. A queue that owes 64 MiB lets no pop start. |
+| No guess | A hang-up before the reply counts as gone, be it a FIN, a reset or TLS's alert. The reply is an error. |
+| Escrow, from level 5 | The log keeps each pop's reply under the holder's name and number. `FORFEIT` fetches it, at any age. `RETURN` is a push that lists the pops which it undoes, and each part runs once. `SETTLEPOPS` releases pops, once a second or for each MiB. |
+| Sources | The escrow follows each key that has held pops, by the key itself: its deadline, even while it is empty, its renames, and its deletion. |
 
-The push has a token of its own, so it can be sent until it is answered. The token carries a receipt: a hash of the pop's first element and its token, or a nonce if it has none.
-The log keeps a history of recent pops, and runs the push only if it finds that receipt with no deletion behind it.
+Level 4 keeps the history, and has a push for each pop. So do the pops of 0.11's edges and Go clients at any level, since those never settle.
 
 ## Attacks on the design, and what they changed
 
+The first plan had the origin's floor release the escrow, and `RETURN numbers keys` push from the log's own copy.
+
 | attack | answer |
 |---|---|
-| A client that has hung up may still read, as `nc -N` does. | A hang-up proves nothing. One byte of the reply is written, which holds no element. Only a reset in answer counts as gone. |
-| A rule by time instead: withhold the reply if the pop took over a second. | Rejected. It misses a client that leaves during a takeover, and fails a slow half-closed one. |
-| A recovery loses the pop, another worker takes the same element, and the push arrives. | A receipt of the element alone would match, and the job would come twice. So the receipt has the token. |
-| `DEL` finds no key, since the pop has emptied it. | It changes nothing, so watches miss it. The history notes it all the same. |
-| The pop emptied a key that had a TTL. | The push would make an immortal key. The history keeps the deadline. |
-| Judge by dates, or by ticks, in place of a history. | Rejected: a `DEL` that is dated before the pop may be ordered after it. Ticks are 5 s wide, so `DEL; RPUSH; LPOP` would lose. |
-| One number for each of 65,536 buckets of keys. | Rejected by arithmetic: 10,000 expiries a second touch a third of them in 3 s, and each would be a loss. |
-| Give every pop at a node a session's number too. | Rejected. It would also survive a snapshot, but each reply would be kept twice, and a slow reader would hold the floor down. |
-| A reply has 16 MiB, and a command only 4. | Several pushes, in order. |
+| A session's floor passes a pop once the edge has its reply, which may then wait for a slow reader. To hold the floor would keep every later reply, and an idle holder states no floor at all. | Pops are settled by name, in a command of their own. |
+| A return without its elements has no size. Its origin could not estimate it or gather its pages, and the stream would need another kind of entry. | It carries the elements, and is an ordinary push with a judge. It may push at most twice the bytes of its pops' replies. |
+| After a `RENAME`, the elements belong in a key that the return has not named. | It has no effect, and replies with the new name. The holder sends it again, with the user's rights. That shows a user the new name of a key that it could write. |
+| At a node of 256 MiB, 27 replies of 1 MB would fill the account. | A reply of over 256 bytes leaves memory once it is saved, and counts a sixteenth. Only the origin of a question reads it back. |
+| An edge does not know the cluster's level, and 0.11's nodes do not tell it. | A pop names its holder by its session, `held~…`, which any node takes. A return that is an unknown command is followed by the old push. |
+| A node's pop has no token, so `FORFEIT` cannot cancel it. | It is asked about only after the replica has timed it out, and so has it in its order. The first build also asked after a time-out of the server's own, which reading the code showed. |
+| Programs that exit without `Close` leave a second's pops each. Held for a day, those could fill the account. | A user who is halfway to a refusal loses pops after half an hour. No other user does. |
+| A return is turned away for one cleared pop, and the next one to that key passes it. | Each names the last part of the one before. |
+| Many pops in one push may be too much work. | The holder halves it. |
+| One key takes no writes, as when its share is down. | It goes last, and holds up no other. |
+| Full disks would take any push with a forged receipt. | From level 5 they take only returns. At level 4 a user can so add data until the disks are exhausted. |
+| At level 4, let one push carry many pops under the oldest one's receipt. | Rejected. An edge does not know their order in the log, and a recovery may have kept only some. |
 | The application has the token. | It may fetch the reply at any node, so nothing is put back. |
+
+An edge still puts a reply back if the socket has taken some of it, but not its last byte. No library hands out a part of a reply, and [an evicted reader](bugs/evicted-reader-loses-its-pops.md) would otherwise lose all of it.
 
 ## What it gains and costs
 
-Thirty workers popped at three real nodes and an edge, alone, in pipelines and in transactions. Five times, two voters were frozen for 5.7 s, in which workers hung up at random.
-
-| build | jobs received | hang-ups; `UNKNOWN`s | lost | twice |
-|---|---|---|---|---|
-| a24aee12 | 12,765 | 166; 49 | **261** | 0 |
-| with put-backs, two runs | 13,681 and 13,254 | 150 and 169; 57 and 51 | **0** | 0 |
-
-In the state machine, a push and a pop took 2.2 to 2.5 µs without the history, and 2.5 to 2.9 µs with it (`kv.BenchmarkPop`, four runs on a busy machine).
-Each slot with a pop also saves one more record, of 17 bytes for each. The history takes up to about 20 MB.
+RESULTS
 
 ## What is not undone
 
 `GETDEL`, `GETSET`, `SET … GET`, scripts, and transactions with any write but a pop, of which a push would undo only a part. A value that came back after others had found it absent would revive a revoked token or a released lock, and a later write may have replaced it.
 An element that rejoins its queue is what any worker that gives up a job does. `LMOVE` and `GETEX` lose nothing.
-A transaction of pops and reads is undone, since that is what redis-py makes of a pipeline of pops by default.
+A transaction of pops, reads and commands such as `PING` is undone, since that is what redis-py makes of a pipeline of pops by default.
+
+A holder gives up, with an error in its log, if it is stopped in an outage that outlasts the stop, if it is removed from the cluster, or if its user has lost the right to the key.
+The log still has those elements for a day. It never pushes them by itself, since it cannot tell them from delivered ones.
 
 ## What failed
 
-- The first build waited for the reset under the connection's lock. That stops the clock of a test on simulated time, so both hosts now hold their output back instead.
-- It passed every test with a stand-in for the replica, and lost every element at a real node: the applier makes no reply for a slot whose callers have all timed out. `TestEachJobComesExactlyOnceThroughOutages` showed that.
-- Its tester revived a cleared queue in four ways, on real processes. A pop without a token had only its element for a receipt, so a later pop of an equal one stood in for it. `LTRIM key 1 0`, `SET` and then `GETDEL`, and `EXPIRE key -1` of an emptied key were not seen as deletions.
+- **The probe** of 0.11 wrote one byte to a client that had hung up, and waited for a reset. A proxy acknowledges that byte. The price of dropping it is that `nc -N` can no longer pop.
+- **The history** of 0.11 had receipts for two minutes, and keys by their hashes. Its tester revived a cleared queue in four ways: by an equal element, `LTRIM key 1 0`, `SET` and then `GETDEL`, and `EXPIRE key -1` of an emptied key. The escrow keeps those rules.
   Any trim that empties a list could have counted. But `LRANGE` and `LTRIM key 100 -1` is how batches are taken, and that would lose the element.
+- **A pipeline of single pushes was slower than expected.** Each push to a small list is estimated as costly, so about 300 went in a round trip, and the rest were refused after a second. 4,000 took 2.2 s. That is why a return joins up to 10,000 elements.
+- **To abandon a pop as soon as its client was seen to have gone** reversed a list, since a later pop of the same pipeline ran before the push. A connection's pops are now abandoned together, at its end.
+- **The receiver's own read** was thought enough to see the end of TLS. The seeded search showed that it does not read while a command waits behind a blocking pop.
+- **To end every attempt at its pop's time-out** let the write behind it start, and outlast go-redis. A pipeline that has a deadline keeps that.

@@ -378,6 +378,21 @@ No system can avoid these. Each has a test of its bound.
 - [After a node's crash, ioredis ran its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [A watched EXEC that was resent under ONCE ran unwatched](once-resends-a-watched-exec-unwatched.md)
 - [A pop whose outcome nobody learned lost its element](pop-in-doubt-loses-its-element.md)
+- [The Go client's `Close` lost the elements of pops in flight](go-clients-close-loses-popped-elements.md)
+- [A node that stopped cleanly dropped its put-backs](stopping-node-drops-its-put-backs.md)
+- [An edge that was replaced in an outage dropped the pops that it owed](replaced-edge-drops-its-put-backs.md)
+- [An edge put back only 125 pops a second, and lost the rest](edge-puts-back-too-slowly.md)
+- [Full disks took pops, but refused to put their elements back](full-disks-take-pops-but-refuse-put-backs.md)
+- [A cut of a few minutes lost popped elements](long-cut-loses-popped-elements.md)
+- [A node that caught up by a snapshot lost popped elements](snapshot-loses-popped-elements.md)
+- [A queue whose TTL was kept renewed lost a popped element](renewed-queue-loses-its-put-back.md)
+- [Behind a proxy, a pop whose client had hung up was lost](proxy-hides-a-hang-up-and-loses-the-pop.md)
+- [A pop was lost when Python's asyncio hung up over TLS](tls-hang-up-of-asyncio-loses-the-pop.md)
+- [A user destroyed jobs in a queue over which it had no right](colliding-key-destroys-anothers-jobs.md)
+- [Pops that were put back reversed a queue](put-back-reverses-a-queue.md)
+- [One user's small pushes held up all writes for seconds](put-back-tokens-hold-up-all-writes.md)
+- [One call of `BLMOVE` moved two jobs, and a pop outlasted its time-out](one-blmove-moves-two-jobs.md)
+- [A pop without a time-out replied null at a stop](endless-pop-replies-null-at-a-stop.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)
 - [A pop or write that started late outlasted its client's time-out](late-pop-outlasts-its-pipeline.md)

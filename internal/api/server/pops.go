@@ -47,6 +47,8 @@ type blockedPop struct {
 
 	isCalled bool      // in its last wait
 	timeOut  time.Time // see limitLoneMove
+
+	seemsEmpty bool // its last wait has ended early, before any attempt, and this node has none of its keys
 }
 
 // keepPop follows keep, for a write.
@@ -138,7 +140,7 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	case next == redisconn.Attempt:
 		c.attemptAgain(p)
 		return true
-	case next == redisconn.Refuse:
+	case next == redisconn.Refuse, next == redisconn.EndUntried && !pop.seemsEmpty:
 		p.failure = errWaitEnded
 		p.End(sequence.Refused)
 	}
@@ -184,6 +186,7 @@ func (c *conn) startWait(p *pending) {
 		if wait := profile.TimeToOutwait(pop.timeOut, time.Now()); pop.isCalled && wait > 0 {
 			clock.Sleep(ctx, wait)
 		}
+		pop.seemsEmpty = !pop.isCalled && pop.series.IsInLine() && !pop.series.IsDue(time.Now()) && p.findsNoKey(pop.Keys)
 		p.done(resp.V3.AppendNull(nil), failure)
 	})
 }
@@ -313,6 +316,13 @@ func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
 	now := make(chan struct{})
 	close(now)
 	return now
+}
+
+func (p *pending) findsNoKey(keys [][]byte) bool {
+	return !slices.ContainsFunc(keys, func(key []byte) bool {
+		kind, _, err := p.conn.server.poppable(p.owner.User(), key)
+		return err != nil || kind != blocking.Missing
+	})
 }
 
 func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {

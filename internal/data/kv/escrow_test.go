@@ -372,14 +372,14 @@ func TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes(t *testing.T) {
 		if n.tick(tenMinutes); n.heldPops() != fmt.Sprint(count+2, 0) {
 			t.Errorf("held and expired after ten minutes: %s", n.heldPops())
 		}
-		if n.tick(anHour); n.heldPops() != fmt.Sprint(0, count+2) || n.run("LLEN q") != fmt.Sprint(":", 5000-count-2) {
+		if n.tick(anHour); n.heldPops() != fmt.Sprint(2, count) || n.run("LLEN q") != fmt.Sprint(":", 5000-count-2) {
 			t.Errorf("held and expired after an hour: %s", n.heldPops())
 		}
 		n.holdOne(greedy, count+3)
-		if n.tick(23 * anHour); n.heldPops() != fmt.Sprint(1, count+2) {
+		if n.tick(22 * anHour); n.heldPops() != fmt.Sprint(3, count) {
 			t.Errorf("held and expired where there is room: %s", n.heldPops())
 		}
-		n.tick(anHour)
+		n.tick(2 * anHour)
 		n.putBack()
 	})
 }

@@ -21,8 +21,7 @@ const (
 	// A source is charged so much besides its key.
 	sourceCost = 96
 
-	// No holder has settled a pop of this age, in ticks of 5 s: a day, or half an hour while half of the account is in use.
-	// Its holder is taken to have ended.
+	// The holder of a pop of this age is taken to have ended. In ticks of 5 s, that is a day, or half an hour if its user is crowded.
 	maxAge, maxCrowdedAge = 17_280, 360
 
 	// A tick ends at most so many pops of each user.
@@ -105,7 +104,14 @@ type Limits struct {
 // HasRoom reports whether a user's next pop may run. Each user has a floor, whatever the others hold.
 func (e *Escrow) HasRoom(user User, l Limits) bool {
 	a := e.accounts[user]
-	return a == nil || e.used < l.Bytes || a.used < l.Bytes/2/int64(max(l.Users, 1))
+	return a == nil || e.used < l.Bytes || a.used < l.floor()
+}
+
+func (l Limits) floor() int64 { return l.Bytes / 2 / int64(max(l.Users, 1)) }
+
+// isCrowded reports whether a user is halfway to having no room.
+func (e *Escrow) isCrowded(a *account, l Limits) bool {
+	return e.used >= l.Bytes/2 && a.used >= l.floor()/2
 }
 
 // Counts returns how many pops are held, and how many have expired since this node started. Any goroutine may call it.
@@ -258,12 +264,11 @@ func (e *Escrow) Settle(user User, holder, numbers []byte, save Saver) {
 
 // Expire is for each tick. It gives up the pops of holders that have ended. Their clients may have got the elements.
 func (e *Escrow) Expire(now once.Tick, l Limits, save Saver) {
-	age := once.Tick(maxAge)
-	if e.used >= l.Bytes/2 {
-		age = maxCrowdedAge
-	}
 	for _, user := range slices.Sorted(maps.Keys(e.accounts)) {
-		a := e.accounts[user]
+		a, age := e.accounts[user], once.Tick(maxAge)
+		if e.isCrowded(a, l) {
+			age = maxCrowdedAge
+		}
 		for i := 0; i < expiredPerTick && a.oldest != nil && a.oldest.tick+age <= now; i++ {
 			e.release(a.oldest, save)
 			e.expired.Add(1)

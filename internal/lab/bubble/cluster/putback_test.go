@@ -23,6 +23,8 @@ import (
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/node"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // The pops' replies wait behind one that is too large for the kernel. Each push then takes a round trip between regions.
@@ -370,6 +372,49 @@ func TestOneCallOfBLMOVEMovesOneJobInAnOutage(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if left := l.left(); len(left) != 4 || err == nil || !strings.HasPrefix(err.Error(), "UNKNOWN") {
 			t.Errorf("the call got %v, and left %v", err, left)
+		}
+	})
+}
+
+func TestAnEdgePutsBackUnderItsUsersNewPassword(t *testing.T) {
+	var passwords, hashes [2]string
+	for i := range passwords {
+		var err error
+		if passwords[i], hashes[i], err = access.DrawPassword(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		usersWith := func(hash string) []access.User {
+			return []access.User{{Name: "default", PasswordHash: hashes[0], Admin: []string{""}}, {Name: "game", PasswordHash: hash, Write: []string{"jobs"}}}
+		}
+		c := Start(t, Options{Login: access.Login{User: "default", Password: passwords[0]}, File: func(file *config.Cluster) { file.Users = usersWith(hashes[0]) }})
+		e := c.StartEdge("a", edge.Options{})
+		logIn := func(password string) *redis.Client {
+			return c.RedisOn(e.Host, &redis.Options{Addr: e.Address, Username: "game", Password: password})
+		}
+		app := logIn(passwords[0])
+		c.check(app.RPush(t.Context(), "jobs", "job").Err())
+		for _, n := range c.Nodes {
+			c.Network.CutOneWay(n.Host, e.Host)
+		}
+		if err := app.LPop(t.Context(), "jobs").Err(); err == nil || !strings.HasPrefix(err.Error(), "UNKNOWN") {
+			t.Fatal(err)
+		}
+		c.Network.Isolate(e.Host)
+		c.File.Users = usersWith(hashes[1])
+		for _, n := range c.Nodes {
+			n.Stop()
+			n.Start()
+			c.AwaitHealth()
+		}
+		c.Network.Heal()
+		time.Sleep(20 * time.Second)
+		app = logIn(passwords[1])
+		c.Await("the job is back", func() bool { return app.LLen(t.Context(), "jobs").Val() == 1 })
+		if back := app.InfoMap(t.Context()).Item("Edge", "perch_edge_pops_put_back"); back != "1" {
+			t.Errorf("%q pops were put back", back)
 		}
 	})
 }

@@ -66,6 +66,7 @@ func init() {
 		{"a_node_looks_behind_a_pop", overTLS + "/node_blocked", patch{"server.conn.lookForEnd", `c.blockedBy == nil`, `c.blockedBy != nil`}},
 		{"an_edge_looks_behind_a_pop", overTLS + "/edge_blocked", patch{"edge.conn.sendElements", `c.lookForEnd()`, ``}},
 		{"a_look_ahead_dates_nothing", "edge.TestATokenKeepsItsDateWhenTheEdgeLooksForTheEndOfTLS", patch{"edge.conn.lookForEnd", `c.knownBeforeInput(), true`, `0, false`}},
+		{"an_untried_pop_gets_no_false_null", "server.TestAPopThatEndsInLineRepliesNullOnlyIfItsKeysAreAbsent", patch{"server.conn.startNextStage", `!pop.seemsEmpty`, `false`}},
 		{"an_endless_pop_gets_no_null", "cluster.TestAPopWithoutATimeOutIsRefusedAtAStop", patch{"redisconn.Pop.Woken", `case p.IsEndless:`, `case false:`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
@@ -91,7 +92,8 @@ func init() {
 		{"a_return_is_no_larger_than_it_says", honest, patch{"putback.Escrow.Judge", `elementBytes(args[2:]) <= stated`, `stated >= 0`}},
 		{"a_return_is_no_larger_than_its_pops", honest, patch{"putback.Escrow.Judge", `> 2*h.size`, `< 0`}},
 		{"a_full_escrow_refuses", full, patch{"kv.op.escrowRefusal", `isHeld && isPop`, `isHeld && !isPop`}},
-		{"each_user_has_a_floor", full, patch{"putback.Escrow.HasRoom", `a.used < l.Bytes/2`, `a.used < 0/l.Bytes`}},
+		{"each_user_has_a_floor", full, patch{"putback.Escrow.HasRoom", `l.floor()`, `0`}},
+		{"only_a_crowded_user_loses_pops_early", full, patch{"putback.Escrow.isCrowded", ` && a.used >= l.floor()/2`, ``}},
 	} {
 		table = append(table, mutant{"putback/" + m.name, m.test, unitTest, []patch{m.patch}})
 	}
