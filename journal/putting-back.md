@@ -44,7 +44,26 @@ An edge still puts a reply back if the socket has taken some of it, but not its 
 
 ## What it gains and costs
 
-RESULTS
+| check | result |
+|---|---|
+| `cluster.TestEveryJobIsAccountedFor`: twelve workers hang up at any moment, behind proxies and TLS, through stops, hand-overs, full disks, a cut of ten minutes, a snapshot, a rename and an upgrade | In twelve seeds, each with 700 to 1,600 pops in doubt or without a worker, no job was lost or came twice. |
+| A record on six real nodes with shares, through 37 faults. Its judge no longer excuses a clean stop, a snapshot or a renewed TTL. | 1,330 jobs were put back. Those that were lost had a cleared key (37), a killed node or edge (5), or a reply on its way (9). |
+| 100,000 pops of the Go client in doubt, at round trips of 250 ms, on simulated time | They were back after 2.7 s at level 5, and 18 s at level 4. |
+| A real edge, at the same distance | 54,182 were back within 5 s. With 0.11's nodes, 78,804 took about 17 s. 0.11's own edge put back 130 a second. |
+
+Three nodes and an edge shared four cores of a busy machine. Twenty connections of `redis-benchmark` pipelined 50 `LPOP`s of 64 bytes. Each figure is the range of six alternating runs.
+
+| | 0.11 | level 5 |
+|---|---|---|
+| pops a second at a node | 96,000 to 110,000 | 62,000 to 69,000, and once 30,000 |
+| CPU of each node for one | 9.8 to 11.5 µs | 16.8 to 20.1 µs |
+| pops a second at the edge | 71,000 to 89,000 | 58,000 to 74,000 |
+| CPU of each node for one | 10.8 to 13.5 µs | 13.3 to 16.6 µs |
+
+The slow run was not explained. `RPUSH` and the edge's own CPU did not change beyond the noise. Much of the cost is the record that each pop saves and deletes. One record for a slot would save some, but could go only when its last pop is settled.
+In the state machine alone, a push and a pop took 4.9 to 5.9 µs at level 4, and 6.7 to 9.3 µs at level 5 (`kv.BenchmarkPop`).
+A worker that pops less than once a second doubles its writes to the log, since each pop is settled by itself.
+The escrow may take half as much memory as tokens do, and a quarter more for users' floors.
 
 ## What is not undone
 

@@ -13,4 +13,4 @@ A first try ended attempts inside pipelines too, and so let the write behind one
 
 **Tests.** `edge.TestALonePopInDoubtEndsByItsOwnTimeOutAndItsClients` and `cluster.TestOneCallOfBLMOVEMovesOneJobInAnOutage`.
 
-**Cost.** A move that outwaited an outage now gets `UNKNOWN`, and its job may be in the target. `Do` can still move two if it asks to wait beyond its time-out and a job comes in the last 2 s, or at a node if it asks for nearly that long.
+**Cost.** A move that outwaited an outage now gets `UNKNOWN`, and its job may be in the target. `Do` can still move two if it asks to wait beyond its time-out and a job comes in the last 2 s.

@@ -57,8 +57,7 @@ func saverTo(changes *[]machine.Mutation) putback.Saver {
 
 // escrowNotes is what an op has to do with the escrow. Most have none.
 type escrowNotes struct {
-	id        putback.ID // from formHeldPop
-	list      []byte     // from formReturn
+	list      []byte // from formReturn
 	judgement putback.Judgement
 	keyEvents []keyEvent // in their order
 }
@@ -102,23 +101,27 @@ func AsReturn(command, list []byte) []byte {
 }
 
 func heldPop(command []byte, id putback.ID) []byte {
-	return slices.Concat(binary.BigEndian.AppendUint64(appendField([]byte{formHeldPop}, id.Holder), id.Number), command)
+	named := append(make([]byte, 0, 2+len(id.Holder)+8+len(command)), formHeldPop)
+	return append(binary.BigEndian.AppendUint64(appendField(named, id.Holder), id.Number), command...)
 }
 
 func (p *parser) parseForEscrow(command []byte) staged {
 	field, rest, ok := cutField(command[1:])
-	notes := &escrowNotes{list: field}
+	var name []byte
 	if command[0] == formHeldPop {
 		if ok = ok && putback.IsHolder(field) && len(rest) >= 8; ok {
-			notes, rest = &escrowNotes{id: putback.ID{Holder: string(field), Number: binary.BigEndian.Uint64(rest)}}, rest[8:]
+			end := len(command) - len(rest) + 8
+			name, rest = command[end-8-len(field):end], rest[8:]
 		}
 	}
 	if !ok || len(field) == 0 || len(rest) == 0 || isMeter(rest[0]) || rest[0] == formHeldPop || rest[0] == formReturn {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := p.parse(rest)
-	if o := opOf(parsed); o != nil {
-		o.escrow = notes
+	if o := opOf(parsed); o != nil && name != nil {
+		o.heldName = name
+	} else if o != nil {
+		o.escrowNotes().list = field
 	}
 	return parsed
 }
@@ -127,8 +130,8 @@ func (o *op) isReturn() bool { return o.escrow != nil && o.escrow.list != nil }
 
 // heldID returns the name that a holder has given to the op, or to the pop that it asks about.
 func (o *op) heldID() (_ putback.ID, isHeld bool) {
-	if o.escrow != nil && o.escrow.id.Holder != "" {
-		return o.escrow.id, true
+	if size := len(o.heldName) - 8; size > 0 {
+		return putback.ID{Holder: string(o.heldName[:size]), Number: binary.BigEndian.Uint64(o.heldName[size:])}, true
 	}
 	if o.retry.form != formOnceSession || o.machine.Level() < version.HeldPops {
 		return putback.ID{}, false

@@ -292,7 +292,7 @@ func (o *op) call() []byte {
 		o.refuseInDoubt(machine.ErrDeadlineInDoubt)
 		return replyDeferred
 	}
-	if o.escrow != nil || o.retry.form == formOnceSession {
+	if o.escrow != nil || o.heldName != nil || o.retry.form == formOnceSession {
 		if refusal := o.escrowRefusal(); refusal != nil {
 			o.entry = nil
 			return refusal

@@ -24,6 +24,7 @@ const workPerEvent = 4
 // popNotes is what an op has to do with the history and the escrow.
 type popNotes struct {
 	nonce     []byte // see NamePop
+	heldName  []byte // the holder and the number of formHeldPop
 	hasPopped bool
 	reply     []byte   // valid until the next op runs
 	cleared   []uint64 // the hashes of those keys that the history follows
