@@ -42,7 +42,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | The same for a pop that is sent straight to a node, or whose client leaves. | [Fixed](bugs/pop-in-doubt-loses-its-element.md), unless the node or edge itself ends. |
 | row 11 | A backup from folders counts an emptied voter without a word. | [Fixed](bugs/backup-of-too-few-folders-is-silent.md): `node.TestABackupFromFoldersSaysIfItMayLackAcknowledgedWrites`. |
 | | `--skip-log` and `--salvage` can lack acknowledged writes. | [Impossible](bugs/backup-of-too-few-folders-is-silent.md). They are on no disk that those can read. |
-| row 12 | Most disks are rolled back together, and a reader's last copy of a write is set aside. | **[Open](bugs/rollback-of-the-voters-loses-a-readers-write.md)**. A restart would have to wait for every reader. |
+| row 12 | Most disks are rolled back together, and a reader's last copy of a write is set aside. | [Fixed](bugs/rollback-of-the-voters-loses-a-readers-write.md): the voters stop when that reader returns. |
 | row 13 | A snapshot replaces differing data after 64 changes of leader. | [Fixed](bugs/snapshot-replaces-data-that-cannot-be-compared.md): `sim.TestR21ASnapshotSetsAsideWhatItCannotBeComparedWith`. |
 | row 14 | After a full disk, one run counted 1,323 keys of 12,500. | [Tried, did not show](runs/ten-minutes-on-full-disks.md). None of 7,701 writes was lost. [A wrong estimate](bugs/info-keyspace-misses-most-keys.md) may explain the count. |
 | row 15 | `init` or `restore` makes a second cluster of an emptied member that is cut off. | [Impossible](founding.md#what-we-got-wrong-and-what-is-left). |

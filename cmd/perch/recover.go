@@ -29,7 +29,8 @@ The command is safe to interrupt, to repeat, and to run twice at once. Once it h
 sealed the voters, run it again until it succeeds, even if the absent ones return.
 
 If a fork has stopped both of its sides, --keep chooses the one that goes on. The
-writes that only the other side took stay in its folders.`,
+writes that only the other side took stay in its folders. Give it a voter if a reader
+has stopped the voters, by showing writes that their restart from old disks had lost.`,
 		Args: cobra.NoArgs,
 	}
 	// --yes lets a script recover with nobody to answer; there is no gain to measure. It is off because a recovery on

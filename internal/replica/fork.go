@@ -44,10 +44,15 @@ func (r *Replica) isForked(from *peers.Peer, m *wire.Message) bool {
 		from.Evidence.Forget()
 		r.takeover.knownChosen = 0
 	}
-	if report, ok := m.Body.(*wire.Report); !ok || !from.Fork.Hear(report) {
+	if !own.MissesChangeOf(m.Log) { // Otherwise its Proof comes first, which may stop this side for good.
+		judgeRestarts(r, m)
+	}
+	if report, ok := m.Body.(*wire.Report); !ok || r.phase.IsStopped() || !from.Fork.Hear(report) {
 		return true
 	}
-	against := func(p *peers.Peer) bool { return hasForked(p) && p.Fork.RunsWith(from.Fork, own) }
+	against := func(p *peers.Peer) bool {
+		return hasForked(p) && p.Fork.RunsWith(from.Fork, own) && (r.self.IsVoter() || p.Fork.Hears(r.self.Node))
+	}
 	if r.peers.CountVoters(against) >= own.View.Majority() {
 		r.stopForFork("they have chosen other writes", true)
 	} else {
@@ -70,6 +75,20 @@ func (r *Replica) stopForFork(why string, isOtherLog bool) {
 	r.applier.Halt()
 	handBack(r)
 	r.updatePermit()
+}
+
+// judgeRestarts stops this voter if the sender of a message has chosen slots that a restart has lost.
+func judgeRestarts(r *Replica, m *wire.Message) {
+	stop := r.restarts.Judge(r.ownLog(), m.From.Node, m.Log, r.kept)
+	if stop != nil && r.takesWordOf(m) && !r.phase.IsStopped() {
+		r.cfg.Log.Error("a reader has writes that the voters lost when they restarted from their disks", "reader", m.From.Node, "through", m.Log.Through)
+		r.stopServing(stop)
+	}
+}
+
+// reviewRestarts runs once a beat.
+func reviewRestarts(r *Replica) {
+	r.restarts.Review(r.ownLog(), func(node wire.NodeID) wire.ChosenLog { return r.peers.GetOrAdd(node).Log }, r.kept)
 }
 
 // sign runs once a beat.
@@ -103,6 +122,9 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 	case *wire.Proof:
 		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.phase.JoinSlot(), r.shutsOut))
 		r.contest(m, b)
+		if !b.Serves {
+			judgeRestarts(r, m)
+		}
 		return true
 	case *wire.Stop:
 		_, isMember := r.chosen.view.Member(m.From.Node)
@@ -110,6 +132,7 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 		if counts && r.takesWordOf(m) && !r.kept.Settles(b.Undecided) && r.ownLog().IsStoppedBy(b) {
 			r.stopServing(b)
 		}
+		r.restarts.NoteStop(b, r.ownLog(), m.Log, r.awake)
 		return true
 	}
 	return false
@@ -172,7 +195,7 @@ func (r *Replica) lastingStop() *wire.Stop {
 // side names this node's side in a fork that an operator must settle, or has settled. It is zero if there is none.
 func (r *Replica) side() uint64 {
 	if r.phase.IsStopped() {
-		return r.ownLog().SideOf(r.phase.WhyStopped().Undecided)
+		return r.ownLog().SideStoppedBy(r.phase.WhyStopped())
 	}
 	return r.ownLog().SideOf(r.kept)
 }

@@ -58,9 +58,9 @@ func (r *Replica) reviewResults() {
 
 // unsavedFindings returns the Findings for a Save, or nil.
 func (r *Replica) unsavedFindings() *wire.Findings {
-	if r.findings.Stop == r.lastingStop() && slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
+	if r.findings.Stop == r.lastingStop() && slices.Equal(r.findings.Disputes, r.tally.Disputes()) && r.restarts.Equal(r.findings.Restarts) {
 		return nil
 	}
-	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.lastingStop(), Kept: r.kept}
+	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.lastingStop(), Kept: r.kept, Restarts: r.restarts.Open()}
 	return new(r.findings)
 }

@@ -37,7 +37,6 @@ No system can avoid these. Each has a test of its bound.
 - [An old disk with an old cluster file serves alone](old-disk-with-an-old-file-serves-alone.md)
 - [An old disk and a removed voter pass for a majority](removed-voter-and-old-disk-pass-for-a-majority.md)
 - [An old side that can check no signature may serve on after it meets the cluster](old-side-without-evidence-serves-on.md)
-- [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
 - [A value that was altered on disk with its checksums is served](altered-value-is-served.md)
 - [A pause that the host hides from the clock outlasts a lease](hidden-pause-outlasts-a-lease.md)
 - [A rollback during `perch upgrade` stops all nodes](rollback-during-an-upgrade-stops-all-nodes.md)
@@ -58,6 +57,7 @@ No system can avoid these. Each has a test of its bound.
 - [Beside an old side on an earlier release, only the true cluster stopped](fork-with-an-earlier-release-stops-only-the-true-cluster.md)
 - [A node whose log had forked was taken back, and answered from it for good](forked-node-serves-for-ever.md)
 - [A recovery of former voters made the running majority set its data aside](former-voters-replace-a-running-majority.md)
+- [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
 - [A recovery that never started lost a write that a returned voter had](killed-recovery-on-an-old-disk-loses-a-write.md)
 - [A second recovery on an old disk can give one era two logs](late-consent-forks-an-era.md)
 - [An order to recover that was held up could start a recovery long afterwards](late-order-to-recover.md)

@@ -95,6 +95,7 @@ func TestR21NodeReturnsAfterAMajorityWasRolledBack(t *testing.T) {
 			scenario(t, even(3, 1, lenient), func(w *World) {
 				rollBackVoters(w, writes.lost, writes.new)
 				reader := w.Nodes()[3]
+				acceptLossShownBy(reader, w.Voters()...)
 				w.expectFork(reader)
 				reader.Links().Mend()
 				reader.mustLoseFork(time.Second, "k", "lost")
@@ -116,6 +117,7 @@ func TestR21NodeReturnsAfterAMajorityWasRolledBack(t *testing.T) {
 func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
 	scenario(t, even(3, 1, lenient), func(w *World) {
 		rollBackVoters(w, 2, 1)
+		acceptLossShownBy(w.Nodes()[3], w.Voters()...)
 		reader, leader := w.Nodes()[3], w.AwaitLeader()
 		stop := withhold(reader, sentBy(anything, w.Others(leader)...))
 		Between(reader, leader).Mend()

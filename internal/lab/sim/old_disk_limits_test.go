@@ -60,19 +60,3 @@ func TestAnOldSideThatHasRemovedTheClusterTakesNothingFromIt(t *testing.T) {
 		}
 	})
 }
-
-// Nothing tells the voters that their disks are old. The reader that has more sets that aside, and all agree again.
-func TestARollbackOfAllVotersLosesOnlyTheLaterWrites(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		reader := rollBackAllVoters(w, func() {})
-		w.awaitServing(w.Voters()...)
-		reader.Start()
-		w.Run(5 * time.Second)
-		w.awaitServing(reader)
-		for _, n := range w.Nodes() {
-			if !n.readsValue("outdated") {
-				w.Failf("wrong answer: %s does not have the state of the disks' day", n)
-			}
-		}
-	})
-}

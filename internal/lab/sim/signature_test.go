@@ -385,7 +385,7 @@ func TestR21AProcessThatACopyHasReplacedStopsNobody(t *testing.T) {
 	})
 }
 
-// The later voters are gone for good, and the operator has put an old disk back on purpose. A reader of the lost days returns.
+// The later voters are gone for good, and the operator has put an old disk back on purpose, and accepted the loss. A reader of the lost days returns.
 func TestR21AStaleReaderStopsNoClusterThatWasRolledBack(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
 		first, disk, promoted := outgrowACopy(w)
@@ -395,8 +395,8 @@ func TestR21AStaleReaderStopsNoClusterThatWasRolledBack(t *testing.T) {
 			n.halted = true
 		}
 		links := first.goOnAlone(disk)
-		first.forked = false
 		w.Run(3 * time.Second)
+		acceptLossShownBy(reader, first)
 		links.Mend()
 		w.Run(5 * time.Second)
 		first.set("k", "other")
@@ -424,6 +424,7 @@ func TestR21AMajorityThatWasRolledBackOutvotesALaterVoter(t *testing.T) {
 		}
 		w.awaitServing(old...)
 		w.Run(3 * time.Second)
+		acceptLossShownBy(later, old...)
 		stop := withhold(later, sentBy(anything, old[1:]...)) // It shows the first its signature before it is outvoted.
 		w.Links().Mend()
 		w.Run(time.Second)

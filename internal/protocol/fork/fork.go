@@ -7,11 +7,15 @@
 //	a majority of its own voters runs the other log   it sets its data aside, and copies theirs
 //	each side has a majority of its own               one side stops or both do, and keep their data: see verdict.go
 //
+// A reader that has what a restart from old disks has lost is not outvoted. The voters stop instead: see restarts.go.
+//
 // The first cannot happen to a majority, since any two majorities share a voter. The evidence for the second is
 // the word of a name that is not shut out, or the node's own signature: see package signature.
 package fork
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -94,6 +98,10 @@ func (r *Rival) Report() *wire.Report { return &r.report }
 func (r *Rival) RunsWith(other *Rival, own Log) bool {
 	return r.report.Flags.Has(wire.HasJoined) && !own.Differ(r.log, other.log)
 }
+
+// Hears reports whether a rival goes on although it hears a node, and so knows that node's log. A reader
+// waits for that before it gives way, since the voters may have to stop for what it has.
+func (r *Rival) Hears(node wire.NodeID) bool { return !slices.Contains(r.report.Silent, node) }
 
 // Supersedes returns why this node must stop, if the rival's side runs and has changed its members since the logs
 // parted, and this side has not. Call it right after a report that was news. A rival that has a lease for longer than

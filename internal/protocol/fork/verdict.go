@@ -51,6 +51,11 @@ func (s Side) departure(from Side) wire.Run {
 	return wire.Run{}
 }
 
+// MissesChangeOf reports whether another log has a change of members that this one lacks.
+func (l Log) MissesChangeOf(other wire.ChosenLog) bool {
+	return Side{Log: other}.departure(Side{Log: l.ChosenLog}).First != 0
+}
+
 func (s Side) claim(against Side) claim {
 	if s.departure(against).First == 0 {
 		return unchanged
@@ -109,6 +114,10 @@ func (l Log) SideOf(f *wire.Fork) uint64 {
 		return isListed || slices.Contains(l.Archive.Digests, digest)
 	}
 	switch {
+	case isLossAtRestart(f):
+		if !slices.ContainsFunc(l.Lineage, func(run wire.Run) bool { return run.Digest == f.Sides[1] }) {
+			return 0
+		}
 	case f == nil || has(f.Sides[0]) == has(f.Sides[1]):
 		return 0
 	case has(f.Sides[0]):

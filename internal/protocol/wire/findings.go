@@ -6,6 +6,16 @@ type Findings struct {
 	Disputes []Dispute `json:"disputes,omitempty"`
 	Stop     *Stop     `json:"stop,omitempty"`
 	Kept     *Fork     `json:"kept,omitempty"` // the last in which an operator has kept this node's side
+	Restarts []Restart `json:"restarts,omitempty"`
+}
+
+// A Restart is one from disks (R14), which some reader could yet show to have lost chosen slots. It is never changed in place.
+type Restart struct {
+	Era     Era      `json:"era"`
+	Base    Slot     `json:"base"`    // the last slot that was known to be chosen before it
+	Slot    Slot     `json:"slot"`    // the first that it wrote itself
+	Voters  []NodeID `json:"voters"`  // at that slot
+	Unheard []NodeID `json:"unheard"` // the readers of that day that have not been seen to have that slot
 }
 
 // A Dispute says that a voter's result differed from this node's at a slot, and that no majority
