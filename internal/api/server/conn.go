@@ -170,6 +170,7 @@ func (c *conn) run() {
 	c.scouting.running.Wait()
 	c.releaseAllWatches()
 	c.abandonPops()
+	c.leaveRoom()
 	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
 	c.input.releaseWide()

@@ -60,9 +60,10 @@ type backlog struct {
 	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
 	watchingInbox bool          // see watchInbox
 
-	barrierRead *barrierRead // nil unless one is running
-	queuedPops  []*pending   // see atFront
-	forwarded   *link.Order  // of the latest run of forwarded reads
+	barrierRead *barrierRead             // nil unless one is running
+	queuedPops  []*pending               // see atFront
+	inRoom      map[*blockedPop]struct{} // the pops that have a waiter
+	forwarded   *link.Order              // of the latest run of forwarded reads
 
 	tellsTime, keptTime, lastTold time.Duration // see answerTime
 }

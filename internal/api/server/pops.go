@@ -59,7 +59,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.copyArgs(r.args)
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
-	pop.Keys = p.payForPlaces(pop.Keys, pop.Kind)
+	pop.Keys = blocking.Distinct(pop.Keys)
 	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout), IsEndless: pop.Timeout == blocking.Forever}, writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
@@ -73,19 +73,20 @@ func (p *pending) keepAwait() {
 		p.err = errTooManyAwaited
 		return
 	}
-	round, _ := blocking.ParseRound(p.args[last])
-	p.awaited = p.payForPlaces(p.args[1:last], round.Kind)
+	p.awaited = blocking.Distinct(p.args[1:last])
 }
 
-// payForPlaces charges a command for what the room would keep, and returns the keys to wait for.
-func (p *pending) payForPlaces(keys [][]byte, kind blocking.Kind) [][]byte {
-	keys = blocking.Distinct(keys)
-	if size := blocking.Memory(keys, kind); size <= allowance || p.conn.share.buffered.hasRoom(p.size+size) {
-		p.size += size
-	} else {
-		p.refusal = errNoRoomToWait
+// enterRoom returns nil unless the user has memory for all that the waiter could take. The room charges the user, and not
+// the connection: an edge has all its clients' waits on a few of those.
+func (c *conn) enterRoom(keys [][]byte, kind blocking.Kind, enter func(blocking.Payer) *blocking.Waiter) *blocking.Waiter {
+	memory := c.share.buffered
+	if most := blocking.Memory(keys, kind); most > allowance {
+		if !memory.take(most) {
+			return nil
+		}
+		defer memory.add(-most)
 	}
-	return keys
+	return enter(memory.add)
 }
 
 // awaitPop keeps the receiver from taking the commands behind an untagged pop, as Redis does. They would
@@ -118,7 +119,19 @@ func (c *conn) continuePop(p *pending) bool {
 	if p.pop.waiter != nil {
 		c.room().Leave(p.pop.waiter)
 	}
+	delete(c.inRoom, p.pop)
 	return false
+}
+
+// leaveRoom is for a connection that has ended. If it has died, its pops are never finished.
+func (c *conn) leaveRoom() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for pop := range c.inRoom {
+		if pop.waiter != nil {
+			c.room().Leave(pop.waiter)
+		}
+	}
 }
 
 func (c *conn) startNextStage(p *pending) (started bool) {
@@ -174,7 +187,11 @@ func (c *conn) room() *blocking.Room { return c.server.options.Machine.Waiters()
 func (c *conn) startWait(p *pending) {
 	pop := p.pop
 	if pop.waiter == nil {
-		pop.waiter = c.room().Join(pop.Keys, pop.Kind)
+		if c.inRoom == nil {
+			c.inRoom = map[*blockedPop]struct{}{}
+		}
+		c.inRoom[pop] = struct{}{}
+		pop.waiter = c.enterRoom(pop.Keys, pop.Kind, func(payer blocking.Payer) *blocking.Waiter { return c.room().Join(pop.Keys, pop.Kind, payer) })
 	} else {
 		c.room().Return(pop.waiter)
 	}
@@ -200,6 +217,9 @@ func (p *pending) awaitTurn(ctx context.Context) (isCalled bool, failure error) 
 		case <-ctx.Done():
 			return false, nil
 		}
+	}
+	if pop.waiter == nil {
+		return false, errNoRoomToWait
 	}
 	round := blocking.Round{Timeout: time.Until(pop.series.Deadline), Kind: pop.Kind, IsUntried: pop.series.IsInLine()}
 	return p.awaitElements(ctx, pop.waiter, pop.Keys, round)
@@ -244,14 +264,20 @@ func (p *pending) awaitRound(keys [][]byte, round blocking.Round) (called bool, 
 	c, room := p.conn, p.conn.room()
 	switch {
 	case round.Name == "":
-		onlooker := room.Watch(keys)
+		onlooker := c.enterRoom(keys, blocking.Missing, func(payer blocking.Payer) *blocking.Waiter { return room.Watch(keys, payer) })
+		if onlooker == nil {
+			return false, errNoRoomToWait
+		}
 		defer room.Leave(onlooker)
 		return p.awaitElements(p.wanted, onlooker, keys, round)
 	case round.Kind == blocking.Missing:
 		room.Dismiss(round.Name)
 		return false, nil
 	}
-	waiter := room.BeginRound(keys, round)
+	waiter := c.enterRoom(keys, round.Kind, func(payer blocking.Payer) *blocking.Waiter { return room.BeginRound(keys, round, payer) })
+	if waiter == nil {
+		return false, errNoRoomToWait
+	}
 	called, failure = p.awaitElements(p.wanted, waiter, keys, round)
 	if failure != nil || c.hasGone() {
 		room.Leave(waiter)

@@ -396,6 +396,7 @@ func (s *Server) Retire(ctx context.Context, patience time.Duration) error {
 	defer s.abandon()
 	cancel := context.AfterFunc(ctx, s.abandon)
 	s.running.Wait()
+	s.options.Machine.Waiters().DismissAll()
 	if !cancel() {
 		return ctx.Err()
 	}

@@ -8,6 +8,7 @@ type lineName struct {
 // A line has the waiters for one kind of collection at one key.
 type line struct {
 	name      lineName
+	payer     Payer
 	queue     queue
 	members   int // in the queue or not
 	size      int // of the collection, when last noted

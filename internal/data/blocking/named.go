@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -14,7 +16,7 @@ import (
 const (
 	maxNameSize = 64
 
-	// Between its rounds a waiter is charged to no connection. So all such waiters together may keep only this much.
+	// Between its rounds a waiter belongs to no connection. So all such waiters together may keep only this much.
 	maxAwayBytes = 16 << 20
 	waiterSize   = 256 // beside its places
 )
@@ -63,18 +65,13 @@ type remote struct {
 }
 
 // BeginRound finds or adds the waiter with a name. EndRound must follow.
-//
-// A round's connection pays for the round's keys. So it replaces a waiter whose keys have another size.
-func (r *Room) BeginRound(keys [][]byte, round Round) *Waiter {
+func (r *Room) BeginRound(keys [][]byte, round Round, payer Payer) *Waiter {
 	bytes := Memory(keys, round.Kind)
 	r.lock()
 	defer r.unlock()
 	w := r.named[round.Name]
-	for ; w != nil && w.bytes != bytes; w = r.named[round.Name] {
-		r.remove(w)
-	}
 	if w == nil {
-		w = r.add()
+		w = r.add(payer)
 		w.remote = remote{name: round.Name, bytes: bytes, rounds: 1}
 		r.named[w.name] = w
 		r.enqueue(w, keys, round.Kind)
@@ -137,4 +134,13 @@ func (r *Room) Dismiss(name string) {
 func (r *Room) forgetName(w *Waiter) {
 	r.endAbsence(w)
 	delete(r.named, w.name)
+}
+
+// DismissAll is for a node that serves no more rounds.
+func (r *Room) DismissAll() {
+	r.lock()
+	defer r.unlock()
+	for _, w := range slices.Collect(maps.Values(r.named)) {
+		r.remove(w)
+	}
 }

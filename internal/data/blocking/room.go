@@ -17,9 +17,20 @@ const (
 	// stride is the most places that anyone handles for one hold of the room's lock.
 	stride = 16
 
-	// placeSize is about what a place takes beside its key, if nobody else is in its line.
-	placeSize = 256
+	// These are about what a place takes, and a line beside its key.
+	placeSize = 48
+	lineSize  = 208
 )
+
+// A Payer is charged for the memory that its waiters take, and gets negative charges as that is freed. It may be nil.
+// A line is charged to the one that began it, until its last member has left.
+type Payer func(bytes int)
+
+func (pay Payer) charge(bytes int) {
+	if pay != nil {
+		pay(bytes)
+	}
+}
 
 // A Room is where a node's clients wait for lists and sorted sets to get elements. The zero value is empty.
 //
@@ -50,6 +61,7 @@ type Room struct {
 // A Waiter is one blocking command, through all its attempts.
 type Waiter struct {
 	serial   uint64
+	payer    Payer
 	called   chan struct{}
 	isCalled bool
 	onlooks  bool // it takes nothing, and so gets no turn
@@ -72,10 +84,10 @@ func Distinct(keys [][]byte) [][]byte {
 	return slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
 }
 
-// Memory is about what the room keeps for a waiter. An onlooker, whose kind is Missing, has two places for each key.
+// Memory is the most that a waiter can be charged. An onlooker, whose kind is Missing, has two places for each key.
 func Memory(keys [][]byte, kind Kind) (size int) {
 	for _, key := range keys {
-		size += placeSize + len(key)
+		size += placeSize + lineSize + len(key)
 	}
 	if kind == Missing {
 		return 2 * size
@@ -121,33 +133,33 @@ func (r *Room) HasLine(p Pop) bool {
 }
 
 // Join adds a waiter, which must Leave in the end.
-func (r *Room) Join(keys [][]byte, kind Kind) *Waiter {
+func (r *Room) Join(keys [][]byte, kind Kind, payer Payer) *Waiter {
 	r.lock()
 	defer r.unlock()
-	w := r.add()
+	w := r.add(payer)
 	r.enqueue(w, keys, kind)
 	return w
 }
 
 // Watch adds a waiter that is called for an element of either kind, and keeps it from nobody.
-func (r *Room) Watch(keys [][]byte) *Waiter {
+func (r *Room) Watch(keys [][]byte, payer Payer) *Waiter {
 	r.lock()
 	defer r.unlock()
-	w := r.add()
+	w := r.add(payer)
 	w.onlooks = true
 	r.enqueue(w, keys, List)
 	r.enqueue(w, keys, SortedSet)
 	return w
 }
 
-func (r *Room) add() *Waiter {
+func (r *Room) add(payer Payer) *Waiter {
 	if r.lines == nil {
 		r.lines = map[lineName]*line{}
 		r.named = map[string]*Waiter{}
 	}
 	r.serial++
 	r.present.Add(1)
-	return &Waiter{serial: r.serial, called: make(chan struct{})}
+	return &Waiter{serial: r.serial, payer: payer, called: make(chan struct{})}
 }
 
 func (r *Room) enqueue(w *Waiter, keys [][]byte, kind Kind) {
@@ -155,16 +167,18 @@ func (r *Room) enqueue(w *Waiter, keys [][]byte, kind Kind) {
 		if r.pace(); w.hasLeft {
 			return
 		}
-		p := &place{waiter: w, line: r.lineFor(lineName{string(key), kind})}
+		p := &place{waiter: w, line: r.lineFor(lineName{string(key), kind}, w.payer)}
+		w.payer.charge(placeSize)
 		p.line.members++
 		heap.Push(&p.line.queue, p)
 		w.places = append(w.places, p)
 	}
 }
 
-func (r *Room) lineFor(name lineName) *line {
+func (r *Room) lineFor(name lineName, payer Payer) *line {
 	if r.lines[name] == nil {
-		r.lines[name] = &line{name: name}
+		r.lines[name] = &line{name: name, payer: payer}
+		payer.charge(lineSize + len(name.key))
 	}
 	return r.lines[name]
 }
@@ -221,7 +235,9 @@ func (r *Room) remove(w *Waiter) {
 		if p.index != dropped {
 			heap.Remove(&l.queue, p.index)
 		}
+		w.payer.charge(-placeSize)
 		if l.members--; l.members == 0 {
+			l.payer.charge(-lineSize - len(l.name.key))
 			delete(r.lines, l.name)
 		}
 	}

@@ -13,7 +13,10 @@ type scene struct {
 	Room
 	t       *testing.T
 	waiters []*Waiter
+	charged int
 }
+
+func (s *scene) pay(bytes int) { s.charged += bytes }
 
 var keys = bytes.Fields([]byte("a b a"))
 
@@ -24,15 +27,15 @@ func play(t *testing.T, story func(*scene)) {
 		for _, w := range s.waiters {
 			s.Leave(w)
 		}
-		if s.Len()+len(s.lines)+len(s.named)+len(s.overdue)+s.awayBytes != 0 {
-			t.Errorf("%d waiters, %d lines, %d names and %d bytes are left", s.Len(), len(s.lines), len(s.named), s.awayBytes)
+		if s.Len()+len(s.lines)+len(s.named)+len(s.overdue)+s.awayBytes != 0 || s.charged != 0 {
+			t.Errorf("%d waiters, %d lines, %d names and %d bytes are left", s.Len(), len(s.lines), len(s.named), s.awayBytes+s.charged)
 		}
 	})
 }
 
 func (s *scene) join(count int) {
 	for range count {
-		s.waiters = append(s.waiters, s.Join(keys, List))
+		s.waiters = append(s.waiters, s.Join(keys, List, s.pay))
 	}
 }
 
@@ -97,17 +100,17 @@ func TestANamedWaiterKeepsItsPlaceUntilItStaysAway(t *testing.T) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		first := s.BeginRound(keys, round)
+		first := s.BeginRound(keys, round, s.pay)
 		s.waiters = append(s.waiters, first)
 		s.join(2)
 		for range 3 {
 			s.EndRound(first, false)
-			s.BeginRound(keys, round)
+			s.BeginRound(keys, round, s.pay)
 			time.Sleep(turnTime)
 		}
 		s.expect("a", 1, 1)
 		s.EndRound(first, true)
-		s.BeginRound(keys, round)
+		s.BeginRound(keys, round, s.pay)
 		s.expect("a", 0, 0)
 		s.EndRound(first, false)
 		time.Sleep(turnTime)
@@ -169,21 +172,10 @@ func TestTheApplierGetsInWhileAWideWaiterComesOrGoes(t *testing.T) {
 	}
 	var cameIn, wentIn bool
 	for try := 0; try < 50 && (!cameIn || !wentIn); try++ { // A busy machine may not run the applier meanwhile.
-		cameIn = getsIn(func() { w = r.Join(wide, List) }) || cameIn
+		cameIn = getsIn(func() { w = r.Join(wide, List, nil) }) || cameIn
 		wentIn = getsIn(func() { r.Leave(w) }) || wentIn
 	}
 	if !cameIn || !wentIn {
 		t.Errorf("it got in while the waiter came: %t, and while it went: %t", cameIn, wentIn)
 	}
-}
-
-func TestANarrowRoundKeepsNoWideWaiterAlive(t *testing.T) {
-	play(t, func(s *scene) {
-		round := Round{Kind: List, Name: "name"}
-		s.EndRound(s.BeginRound(keys, round), false)
-		s.waiters = append(s.waiters, s.BeginRound(keys[:1], round))
-		if len(s.lines) != 1 {
-			s.t.Errorf("a round on one key has %d lines", len(s.lines))
-		}
-	})
 }

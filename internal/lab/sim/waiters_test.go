@@ -60,7 +60,7 @@ func (l *jobLine) attempt(worker *jobWorker) {
 
 func (l *jobLine) wait(worker *jobWorker) {
 	if worker.waiter == nil {
-		worker.waiter = l.room.Join(popOfJobs.Keys, popOfJobs.Kind)
+		worker.waiter = l.room.Join(popOfJobs.Keys, popOfJobs.Kind, nil)
 	} else {
 		l.room.Return(worker.waiter)
 	}

@@ -31,14 +31,14 @@ func init() {
 		{"R31/a_wide_waiter_lets_the_applier_in", "blocking.TestTheApplierGetsInWhileAWideWaiterComesOrGoes", unitTest, []patch{
 			{"blocking.Room.pace", `r.handled%stride == 0`, `r.handled < 0`},
 		}},
-		{"R31/a_round_pays_for_its_waiter", "blocking.TestANarrowRoundKeepsNoWideWaiterAlive", unitTest, []patch{
-			{"blocking.Room.BeginRound", `w.bytes != bytes`, `w.bytes < bytes`},
+		{"R31/a_dead_connection_leaves_the_room", "server.TestAConnectionThatDiesLeavesNoWaiter", unitTest, []patch{
+			{"server.conn.leaveRoom", `pop.waiter != nil`, `false`},
 		}},
 		{"R31/a_wait_pays_for_its_places", "server.TestWaitsPayForEachDifferentKey", unitTest, []patch{
-			{"server.pending.payForPlaces", `p.size += size`, ``},
+			{"server.conn.enterRoom", `enter(memory.add)`, `enter(nil)`},
 		}},
 		{"R31/a_repeated_key_has_one_place", "server.TestWaitsPayForEachDifferentKey", unitTest, []patch{
-			{"server.pending.payForPlaces", `keys = blocking.Distinct(keys)`, ``},
+			{"server.conn.keepPop", `blocking.Distinct(pop.Keys)`, `pop.Keys`},
 		}},
 		{"R31/a_change_calls_waiters", inTurn, noProgress, []patch{
 			{"kv.Machine.callWaiters", `m.waiters.IsEmpty()`, `true`},
