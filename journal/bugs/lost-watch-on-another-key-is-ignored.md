@@ -12,6 +12,8 @@ Found by a review of the known limits, on real processes.
 
 **Tests.** `cluster.TestASilentLibrarysFirstTransactionIsStoppedWhateverItsKeysAndAddress` and `kv.TestASilentLibrarysHeirHasNoCountEvenIfItsWatchWasMerged`.
 
+**A bug of the fix.** A tester found that a first transaction which only read used up the guard, so the first that wrote ran unjudged. Each of the two kinds is now judged once.
+
 **What is left.**
 
 - A client that sends no `CLIENT SETINFO` keeps the older rule. It cannot be told from a program that the strict one would stop.

@@ -37,7 +37,8 @@ const (
 
 // An inheritance is what a connection knows of its client's earlier ones.
 type inheritance struct {
-	heirship heirship
+	heirship      heirship
+	hasJudgedRead bool // That spares only later reads. The first EXEC that writes is judged all the same.
 
 	// These are for an edge's line, which stands for the connection of the edge's client.
 	isAnonymous bool          // an edge of an earlier release does not say for whom
@@ -96,7 +97,7 @@ func (c *conn) isSilent() bool { return c.watcher.isSilent || c.library.Reconnec
 
 // mayHaveLostWatch reports whether even a transaction that only reads must be judged. It stays local while this node knows of no watch that could stop it.
 func (c *conn) mayHaveLostWatch() bool {
-	return c.watcher.heirship == heir && c.isSilent() && c.server.options.Machine.HasSilentWatches(c.owner)
+	return c.watcher.heirship == heir && !c.watcher.hasJudgedRead && c.isSilent() && c.server.options.Machine.HasSilentWatches(c.owner)
 }
 
 // watchSource dates a WATCH no later than it came.
@@ -153,7 +154,11 @@ func (c *conn) inherited(p *pending, command []byte) []byte {
 // retryContested takes an heir's EXEC that has finished, and reports whether it will be sent again.
 func (c *conn) retryContested(p *pending) bool {
 	if !kv.IsContested(p.reply) {
-		if p.failure == nil && p.err == nil {
+		switch {
+		case p.failure != nil, p.err != nil:
+		case p.isHeirsRead:
+			c.watcher.hasJudgedRead = true
+		default:
 			c.watcher.heirship = judged
 		}
 		return false

@@ -135,7 +135,8 @@ func (c *conn) exec(r *request) error {
 	r.once = len(once) > 0
 	r.unwatched = guard == redisconn.Unwatched
 	m.locals.others = m.steps.Len()
-	needsLog := !r.unwatched || m.steps.Len() > 0 && c.mayHaveLostWatch()
+	r.isHeirsRead = r.unwatched && m.steps.Len() > 0 && !m.steps.Writes() && c.mayHaveLostWatch()
+	needsLog := !r.unwatched || r.isHeirsRead
 	r.command, r.args = m.steps.Command(needsLog)
 	if m.locals.hasTime && r.once && (r.is(kv.Write) || c.keepsRead(r.command, once)) {
 		c.server.options.Machine.KeepTime(&m.steps)

@@ -48,10 +48,11 @@ type request struct {
 	command *kv.Command
 
 	// watches is what a WATCH adds to, and what its EXEC depends on.
-	watches    *watchList
-	lastWatch  *redisconn.LastWatch
-	mayInherit bool // it is an EXEC of a connection that may be an heir
-	unwatched  bool // it is a write or an EXEC, and has none
+	watches     *watchList
+	lastWatch   *redisconn.LastWatch
+	mayInherit  bool // it is an EXEC of a connection that may be an heir
+	isHeirsRead bool // it goes through the log only for that reason
+	unwatched   bool // it is a write or an EXEC, and has none
 
 	user   *access.User // whose rights its scripts have
 	writer uint64       // see cutNoLoop

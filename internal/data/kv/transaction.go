@@ -67,6 +67,9 @@ func (t *Transaction) Add(command *Command, args [][]byte) error {
 // Len returns the number of steps.
 func (t *Transaction) Len() int { return t.count }
 
+// Writes reports whether any step does.
+func (t *Transaction) Writes() bool { return t.writes }
+
 // Memory is about what the steps take.
 func (t *Transaction) Memory() int {
 	const perArg = 32

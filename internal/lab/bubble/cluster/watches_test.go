@@ -170,7 +170,7 @@ func TestASilentLibrarysFirstTransactionIsStoppedWhateverItsKeysAndAddress(t *te
 				}
 				s.elsewhere(asIoredis+forge, aborted)
 				s.dial(1).ask(asIoredis+"WATCH price; "+forge, null)
-				s.dial(1).ask(asIoredis+"PING", "+PONG").ask("MULTI; GET price; EXEC", aborted)
+				s.dial(1).ask(asIoredis+"PING", "+PONG").ask("MULTI; GET price; EXEC", aborted).ask("MULTI; GET price; EXEC", "*1").ask(forge, aborted)
 				s.dial(1).ask(asIoredis+"MULTI; DISCARD; HELLO 3; "+forge, aborted) // An edge opens another line for that.
 				s.elsewhere("EXISTS sword", ":0")
 

@@ -60,6 +60,7 @@ func init() {
 		{"an_edge_says_so_on_each_line", silent + "/close/edge", patch{"relay.Relay.preamble", `r.isSilent`, `false`}},
 		{"a_silent_heirs_read_is_judged", silent + "/close/node", patch{"server.conn.mayHaveLostWatch", `== heir`, `== disclaimed`}},
 		{"a_read_is_no_stray", "kv.TestLogsOfUsersWhoseLabelsCollideHaveOneResult", patch{"kv.heirsClaim.judges", `case h.onlyReads:`, `case false:`}},
+		{"a_read_spares_no_write", silent + "/close/node", patch{"server.conn.retryContested", `case p.isHeirsRead:`, `case false:`}},
 		{"silence_is_saved", merged, patch{"kv.loadSources", `>= sourceSize`, `> sourceSize`}},
 		{"silence_outlasts_a_merge", merged, patch{"kv.loseOp.Order", ` || l.watches[0].source.isSilent`, ``}},
 		{"a_failed_watch_gives_no_null", failed + "/node", patch{"redisconn.LastWatch.CheckNull", `w.isConfirmed`, `true`}},
