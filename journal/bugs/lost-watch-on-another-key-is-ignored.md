@@ -1,6 +1,6 @@
 # A transaction ran although the key that it had watched had changed
 
-Status: fixed at feature level 5, for libraries that give their names.
+Status: fixed, at feature level 5, for libraries that give their names.
 
 Found by a review of the known limits, on real processes.
 
