@@ -15,7 +15,7 @@ Release 0.11 built on that, and testers found twelve ways in which it still lost
 |---|---|
 | One queue | Each holder has a `putback.Queue` for each user, and opens a claim there for each attempt of a pop. A round first learns what all abandoned pops have taken, and then pushes that back in one ordered pipeline, newest first. Stops, `Close` and hand-overs wait for it. A queue that owes 64 MiB lets no pop start. |
 | No guess | A hang-up before the reply counts as gone, be it a FIN, a reset or TLS's alert. The reply is an error. |
-| Escrow, from level 5 | The log keeps each pop's reply under the holder's name and number. `FORFEIT` fetches it, at any age. `RETURN` is a push that lists the pops which it undoes, and each part runs once. `SETTLEPOPS` releases pops, once a second or for each MiB. |
+| Escrow, from level 5 | The log keeps each pop's reply under the holder's name and number. `FORFEIT` fetches it, at any age. `RETURN` is a push that lists the pops which it undoes, and each part runs once. `SETTLEPOPS` releases pops, once a second, or sooner if they are many or large. |
 | Sources | The escrow follows each key that has held pops, by the key itself: its deadline, even while it is empty, its renames, and its deletion. |
 
 Level 4 keeps the history, and has a push for each pop. So do the pops of 0.11's edges and Go clients at any level, since those never settle.
@@ -29,7 +29,7 @@ The first plan had the origin's floor release the escrow, and `RETURN numbers ke
 | A session's floor passes a pop once the edge has its reply, which may then wait for a slow reader. To hold the floor would keep every later reply, and an idle holder states no floor at all. | Pops are settled by name, in a command of their own. |
 | A return without its elements has no size. Its origin could not estimate it or gather its pages, and the stream would need another kind of entry. | It carries the elements, and is an ordinary push with a judge. It may push at most twice the bytes of its pops' replies. |
 | After a `RENAME`, the elements belong in a key that the return has not named. | It has no effect, and replies with the new name. The holder sends it again, with the user's rights. That shows a user the new name of a key that it could write. |
-| At a node of 256 MiB, 27 replies of 1 MB would fill the account. | A reply of over 256 bytes leaves memory once it is saved, and counts a sixteenth. Only the origin of a question reads it back. |
+| At a node of 256 MiB, 27 replies of 1 MB would fill the account. | A reply leaves memory once it is saved, and counts a sixteenth. Only the origin of a question reads it back. The first build kept small ones, and [a slow reader filled it](bugs/one-slow-reader-at-an-edge-stops-all-pops.md). |
 | An edge does not know the cluster's level, and 0.11's nodes do not tell it. | A pop names its holder by its session, `held~…`, which any node takes. A return that is an unknown command is followed by the old push. |
 | A node's pop has no token, so `FORFEIT` cannot cancel it. | It is asked about only after the replica has timed it out, and so has it in its order. The first build also asked after a time-out of the server's own, which reading the code showed. |
 | Programs that exit without `Close` leave a second's pops each. Held for a day, those could fill the account. | A user who is halfway to a refusal loses pops after half an hour. No other user does. |

@@ -378,6 +378,7 @@ No system can avoid these. Each has a test of its bound.
 - [After a node's crash, ioredis ran its transaction unwatched](ioredis-loses-its-watch-in-a-crash.md)
 - [A watched EXEC that was resent under ONCE ran unwatched](once-resends-a-watched-exec-unwatched.md)
 - [A pop whose outcome nobody learned lost its element](pop-in-doubt-loses-its-element.md)
+- [One slow reader at an edge stopped all of its user's pops](one-slow-reader-at-an-edge-stops-all-pops.md)
 - [The Go client's `Close` lost the elements of pops in flight](go-clients-close-loses-popped-elements.md)
 - [A node that stopped cleanly dropped its put-backs](stopping-node-drops-its-put-backs.md)
 - [An edge that was replaced in an outage dropped the pops that it owed](replaced-edge-drops-its-put-backs.md)

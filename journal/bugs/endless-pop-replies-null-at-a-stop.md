@@ -8,10 +8,9 @@ Found by a tester, on real processes of release 0.11.
 
 **Cause.** A stop ended a wait as a time-out does.
 
-**Fix.** Such a pop gets `TRYAGAIN`. One with a time-out still gets null, which its caller expects. Two tests of the edge's stop expected the null, and now give their pops a time-out.
+**Fix.** A pop that ends before its time-out gets `TRYAGAIN`. Two tests of the edge's stop expected the null, and were changed.
+The first fix kept the null for a pop with a time-out. Two records on real processes then showed a stopping node give that null after 1 ms, while the list had elements.
 
-A record on real processes then showed a stopping node reply null to a pop that had waited in line, and made no attempt, although its list had elements. That gets `TRYAGAIN` too, as it did at an edge.
+**Tests.** `cluster.TestAStopGivesNoPopAnEarlyNull`.
 
-**Tests.** `cluster.TestAPopWithoutATimeOutIsRefusedAtAStop` and `server.TestAPopThatEndsInLineRepliesNullOnlyIfItsKeysAreAbsent`.
-
-**Cost.** The writes behind it in its pipeline are refused too. `XREAD BLOCK 0` still replies null at a stop.
+**Cost.** A worker whose library does not retry `TRYAGAIN` now sees an error at each stop of its node or edge. The writes behind the pop in its pipeline are refused too. `XREAD BLOCK 0` still replies null at a stop.

@@ -272,7 +272,9 @@ func isSlow(flush func()) bool {
 
 // mayRunAhead reports whether there is memory for more replies that the client does not take. Most libraries read
 // nothing until they have sent a whole pipeline. If the edge waited for them, they would time out and send it again.
-func (c *conn) mayRunAhead() bool { return c.out.Size() < maxUnsent && c.edge.memory.isPlentiful() }
+func (c *conn) mayRunAhead() bool {
+	return c.out.Size() < maxUnsent && c.out.Parcels() < maxUndelivered && c.edge.memory.isPlentiful()
+}
 
 // A departure is what has to be sent once the lock has been let go.
 type departure struct {

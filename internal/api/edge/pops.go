@@ -66,7 +66,7 @@ func (c *conn) notePop(r *request, w *words) {
 		words:  words{args: cloneWords(c.listening.marked(w).args), undo: w.undo},
 		keys:   cloneWords(pop.Keys),
 		waiter: r.upstream.NewWaiter(cloneWords(w.args)),
-		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout), IsEndless: pop.Timeout == blocking.Forever},
+		Pop:    redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)},
 		wanted: c.alive,
 	}
 	r.relayed.IsPop = true

@@ -22,6 +22,9 @@ import (
 // One that has a successor waits until they are done.
 const stopPatience = 50 * time.Second
 
+// maxUndelivered bounds the pops whose replies wait for one client. The log holds them all, and its smallest account must have room beside them.
+const maxUndelivered = 350_000
+
 var replyHungUp = resp.AppendError(nil, putback.ErrHungUp.Error())
 
 // noteUndo is for a new write. Whoever has given a pop a token can still fetch its reply, and so answers for it.

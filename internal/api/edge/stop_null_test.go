@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
@@ -36,34 +37,22 @@ func TestAStopGivesNoNullThatNoNodeHasVouchedFor(t *testing.T) {
 	}
 }
 
-// The second pop goes behind the first without an attempt.
-func TestAStopGivesNoNullToAPopThatHasNotLooked(t *testing.T) {
+// The second pop is too late to make an attempt.
+func TestAPopThatHasNotLookedGetsNullOnlyIfItsKeysAreAbsent(t *testing.T) {
 	t.Parallel()
 	for want, count := range map[string]string{"*-1": ":0\r\n", "-TRYAGAIN": ":1\r\n"} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				h := start(t, Options{})
-				var firstHasTried, firstWaits, secondWaits atomic.Bool
+				a, node := h.dialAs("go-redis 9.24.0"), &timedNode{began: time.Now()}
 				h.hook(func(args []string, run func() string) string {
-					switch {
-					case slices.Contains(args, "EXISTS"):
+					if slices.Contains(args, "EXISTS") {
 						return count
-					case args[0] == "AWAITKEYS" && slices.Contains(args, "more"):
-						secondWaits.Store(true)
-					case slices.Contains(args, "BLPOP"):
-						firstHasTried.Store(true)
-					case args[0] == "AWAITKEYS" && firstHasTried.Load():
-						firstWaits.Store(true)
 					}
-					return agreeToAll(args, run)
+					return node.serve(args, run)
 				})
-				h.dial().say("BLPOP jobs 0")
-				h.eventually("the first pop waits", firstWaits.Load)
-				second := h.dial().say("BLPOP jobs more 600")
-				h.eventually("the second pop waits", secondWaits.Load)
-				h.stop()
-				second.expect(want)
+				a.say("BLPOP 9s 3.1; BLPOP 9s 0.1").expect("$-1", want)
 			})
 		})
 	}

@@ -81,6 +81,13 @@ func (o *Outbox) AddParcel(p Parcel, parts ...[]byte) {
 	o.receipts = append(o.receipts, receipt{p, o.finished + o.size()})
 }
 
+// Parcels returns how many are yet to be delivered.
+func (o *Outbox) Parcels() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.receipts)
+}
+
 // AbandonParcels gives up those that have not been delivered, newest first. It must come after Seal.
 func (o *Outbox) AbandonParcels() {
 	o.mu.Lock()

@@ -47,8 +47,6 @@ type blockedPop struct {
 
 	isCalled bool      // in its last wait
 	timeOut  time.Time // see limitLoneMove
-
-	seemsEmpty bool // its last wait has ended early, before any attempt, and this node has none of its keys
 }
 
 // keepPop follows keep, for a write.
@@ -60,7 +58,7 @@ func (c *conn) keepPop(p *pending, r *request) {
 	p.size += goroutineSize
 	pop, _ := blocking.Parse(p.args)
 	pop.Keys = blocking.Distinct(pop.Keys)
-	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout), IsEndless: pop.Timeout == blocking.Forever}, writer: r.writer}
+	p.pop = &blockedPop{Pop: pop, series: redisconn.Pop{Deadline: time.Now().Add(pop.Timeout)}, writer: r.writer}
 	if !p.tagged {
 		c.blockedBy = p
 	}
@@ -153,7 +151,7 @@ func (c *conn) startNextStage(p *pending) (started bool) {
 	case next == redisconn.Attempt:
 		c.attemptAgain(p)
 		return true
-	case next == redisconn.Refuse, next == redisconn.EndUntried && !pop.seemsEmpty:
+	case next == redisconn.Refuse, next == redisconn.EndUntried:
 		p.failure = errWaitEnded
 		p.End(sequence.Refused)
 	}
@@ -203,7 +201,6 @@ func (c *conn) startWait(p *pending) {
 		if wait := profile.TimeToOutwait(pop.timeOut, time.Now()); pop.isCalled && wait > 0 {
 			clock.Sleep(ctx, wait)
 		}
-		pop.seemsEmpty = !pop.isCalled && pop.series.IsInLine() && !pop.series.IsDue(time.Now()) && p.findsNoKey(pop.Keys)
 		p.done(resp.V3.AppendNull(nil), failure)
 	})
 }
@@ -342,13 +339,6 @@ func (p *pending) whenCurrent(keys [][]byte) <-chan struct{} {
 	now := make(chan struct{})
 	close(now)
 	return now
-}
-
-func (p *pending) findsNoKey(keys [][]byte) bool {
-	return !slices.ContainsFunc(keys, func(key []byte) bool {
-		kind, _, err := p.conn.server.poppable(p.owner.User(), key)
-		return err != nil || kind != blocking.Missing
-	})
 }
 
 func (p *pending) hasOtherKind(keys [][]byte, wanted blocking.Kind) bool {

@@ -362,19 +362,3 @@ func TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack(t *testing.T) {
 		}
 	})
 }
-
-// The element is kept for the first waiter, whose attempt is on its way.
-func TestAPopThatEndsInLineRepliesNullOnlyIfItsKeysAreAbsent(t *testing.T) {
-	for push, want := range map[string]string{"RPUSH jobs a": "-TRYAGAIN...", "RPUSH other a": "*-1"} {
-		bubble.Test(t, func(t *testing.T) {
-			n, _ := startWithEdge(t)
-			n.dial().send("BLPOP jobs 0")
-			n.awaitWaiters(1)
-			second := n.dial().send("BLPOP jobs 60")
-			n.awaitWaiters(2)
-			n.carryOut(n.beginOutage(n.dial(), push))
-			check(t, second.CloseWrite())
-			second.expect(want)
-		})
-	}
-}

@@ -302,7 +302,7 @@ func (o *op) oldDeadlines() func(key []byte) int64 {
 	return func(key []byte) int64 { return byKey[string(key)] }
 }
 
-// shedEscrow frees the large replies that can be read back from the disk.
+// shedEscrow frees the replies that can be read back from the disk.
 func (m *Machine) shedEscrow() {
 	if m.escrow.HasUnsaved() && m.spare.saved != nil {
 		m.escrow.NoteSaved(m.spare.saved())

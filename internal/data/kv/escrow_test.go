@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -353,14 +354,14 @@ func TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes(t *testing.T) {
 		n.Retention.TokenMemory = func() int64 { return 1 << 20 }
 		n.Retention.Users.Store(2)
 		n.tick(1)
-		n.run("RPUSH q" + strings.Repeat(" a", 5000))
+		n.run("RPUSH q" + strings.Repeat(" a", 20_000))
 		var count uint64
 		for reply, _ := n.holdOne(greedy, 1); reply[0] == '$'; reply, _ = n.holdOne(greedy, count+1) {
 			count++
 		}
 		n.restart()
 		refusal, _ := n.holdOne(greedy, count+2)
-		if left := n.run("LLEN q"); !bytes.Equal(refusal, replyEscrowFull) || left != fmt.Sprint(":", 5000-count) {
+		if left := n.run("LLEN q"); !bytes.Equal(refusal, replyEscrowFull) || left != fmt.Sprint(":", 20_000-count) {
 			t.Fatalf("after %d pops came %q, and %s are left", count, refusal, left)
 		}
 		for number := range uint64(2) {
@@ -372,7 +373,7 @@ func TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes(t *testing.T) {
 		if n.tick(tenMinutes); n.heldPops() != fmt.Sprint(count+2, 0) {
 			t.Errorf("held and expired after ten minutes: %s", n.heldPops())
 		}
-		if n.tick(anHour); n.heldPops() != fmt.Sprint(2, count) || n.run("LLEN q") != fmt.Sprint(":", 5000-count-2) {
+		if n.tick(anHour); n.heldPops() != fmt.Sprint(2, count) || n.run("LLEN q") != fmt.Sprint(":", 20_000-count-2) {
 			t.Errorf("held and expired after an hour: %s", n.heldPops())
 		}
 		n.holdOne(greedy, count+3)
@@ -397,5 +398,53 @@ func TestAKeyWithTheSameHashChangesNoHeldPop(t *testing.T) {
 				t.Errorf("after %q, the queue has %q and the TTL %s", meanwhile, n.elements(queue), n.run("TTL "+queue))
 			}
 		})
+	}
+}
+
+// A client of an edge may leave 64 MiB of replies unread, and that edge may then be killed.
+func TestTheSmallestEscrowHasRoomBesideASlowReadersPops(t *testing.T) {
+	const tokenMemory, replySize = 55 << 20, 192
+	var e putback.Escrow
+	pop, _ := putback.Parse(words("LPOP q"))
+	taking := putback.Taking{ID: putback.ID{Holder: once.RandomName()}, Pop: pop, Reply: resp.AppendBulk(nil, make([]byte, replySize-8))}
+	for taking.ID.Number = range 64 << 20 / replySize {
+		e.Hold(&taking, func([]byte) int64 { return 0 }, func(_, _ []byte) {})
+		e.NoteSaved(0)
+	}
+	if !e.HasRoom(0, putback.Limits{Bytes: tokenMemory / tokenMemoryPerEscrow}) {
+		t.Error("it is full")
+	}
+}
+
+// Saves come late and at random, and some pops are asked about before theirs.
+func TestAHeldReplyIsFoundWhetherOrNotItIsSaved(t *testing.T) {
+	var e putback.Escrow
+	random := rand.New(rand.NewPCG(1, 2))
+	pop, _ := putback.Parse(words("LPOP q"))
+	var changes [][][2][]byte // by slot
+	disk, replies, saved := map[string][]byte{}, map[uint64][]byte{}, 0
+	for slot := range 50_000 {
+		changes = append(changes, nil)
+		save := func(key, value []byte) { changes[slot] = append(changes[slot], [2][]byte{key, value}) }
+		id := putback.ID{Holder: "edge", Number: random.Uint64N(127)}
+		switch n := random.IntN(100); {
+		case n < 50:
+			replies[id.Number] = resp.AppendBulk(nil, strings.Repeat(fmt.Sprint(slot), 1+slot/40_000*4000))
+			e.Hold(&putback.Taking{ID: id, Pop: pop, Reply: replies[id.Number], Slot: wire.Slot(slot)}, func([]byte) int64 { return 0 }, save)
+		case n < 70:
+			e.Settle(0, []byte(id.Holder), []byte{byte(id.Number)}, save)
+			delete(replies, id.Number)
+		case n < 73 && slot < 40_000:
+			for through := slot - random.IntN(50); saved < through; saved++ {
+				for _, change := range changes[saved] {
+					disk[string(change[0])] = change[1]
+				}
+				e.NoteSaved(wire.Slot(saved))
+			}
+		case replies[id.Number] != nil:
+			if got := e.Reply(0, id, func(key []byte) []byte { return disk[string(key)] }); !bytes.Equal(got, replies[id.Number]) {
+				t.Fatalf("slot %d: got %.20q, want %.20q", slot, got, replies[id.Number])
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package putback
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -13,10 +14,13 @@ import (
 
 // These decide results, so they are part of the log's format.
 const (
-	// A pop is charged popCost, runCost for each run, and its reply. Beyond keptReply that is only on the disk, and counts for less.
-	popCost, runCost = 224, 32
-	keptReply        = 256
+	// A pop is charged popCost, runCost for each run but its first, and a part of its reply, which is only on the disk.
+	popCost, runCost = 48, 40
 	diskDiscount     = 16
+
+	// A holder's pops with near numbers share a block, which is charged so much besides its name.
+	blockBits = 6
+	blockCost = 112
 
 	// A source is charged so much besides its key.
 	sourceCost = 96
@@ -39,41 +43,91 @@ type Saver func(key, value []byte)
 //
 // It must be used in log order. The zero value is empty. Its records are in records.go.
 type Escrow struct {
-	pops     map[string]*held   // by the key of their record
 	sources  map[string]*source // by the key that they now have
 	accounts map[User]*account
 	used     int64
 
-	unsaved []*held // whose large replies are still in memory, oldest first
-	name    []byte  // scratch
+	unsaved unsaved
+	name    []byte // scratch
 
 	// These are for other goroutines.
-	largeSizes sync.Map // of the replies, like pops
+	largeSizes sync.Map // of the replies, by the keys of their records
 	count      atomic.Int64
 	expired    atomic.Uint64
 }
 
+// A block has some pops of one holder, in no order. A slow reader may leave hundreds of thousands, so each must take little memory.
+type block struct {
+	name    string // the key of the record that its lowest number would have
+	account *account
+	pops    []held
+}
+
 // A held is a pop that has taken elements.
 type held struct {
-	name         string
-	account      *account
-	older, newer *held
-
-	number uint64 // of its command in the log
-	tick   once.Tick
-	runs   []heldRun
-	size   int    // of its reply
-	record []byte // ends with that; nil once a large one has been saved
-	slot   wire.Slot
-
-	returned int // bytes
-	oneRun   [1]heldRun
+	first  heldRun
+	more   *moreRuns // nil if it has only one
+	size   uint32    // of its reply
+	packed uint32    // its tick, and then the low blockBits of its number
 }
 
 type heldRun struct {
 	source   *source
 	pieces   uint32 // that have been returned
 	returned uint32 // their bytes
+}
+
+type moreRuns struct {
+	runs     []heldRun
+	returned int // their bytes
+}
+
+const blockMask = 1<<blockBits - 1
+
+// age goes by the tick's low bits, which wrap after ten years.
+func (h *held) age(now once.Tick) uint32 {
+	return (uint32(now)<<blockBits - h.packed&^blockMask) >> blockBits
+}
+
+func (h *held) runCount() int {
+	if h.more == nil {
+		return 1
+	}
+	return 1 + len(h.more.runs)
+}
+
+func (h *held) run(i int) *heldRun {
+	if i == 0 {
+		return &h.first
+	}
+	return &h.more.runs[i-1]
+}
+
+func (h *held) addRun(s *source) {
+	s.runs++
+	switch {
+	case h.first.source == nil:
+		h.first.source = s
+	case h.more == nil:
+		h.more = &moreRuns{runs: []heldRun{{source: s}}}
+	default:
+		h.more.runs = append(h.more.runs, heldRun{source: s})
+	}
+}
+
+// returned is the bytes of all its runs.
+func (h *held) returned() int {
+	if h.more == nil {
+		return int(h.first.returned)
+	}
+	return int(h.first.returned) + h.more.returned
+}
+
+func (h *held) noteReturned(run int, pieces, bytes uint32) {
+	h.run(run).pieces = pieces
+	if h.run(run).returned += bytes; run > 0 {
+		h.more.returned += int(bytes)
+	}
 }
 
 // A source is a collection that has lost elements to pops. It outlives its key if they have emptied that.
@@ -90,9 +144,12 @@ type source struct {
 type sourceID struct{ number, run uint64 }
 
 type account struct {
-	user           User
-	used           int64
-	oldest, newest *held
+	user   User
+	used   int64
+	blocks map[string]*block
+
+	// No pop of the account expires before this tick. No result depends on it.
+	safeUntil once.Tick
 }
 
 // Limits are those of the whole account, as the latest tick states them.
@@ -130,44 +187,65 @@ type Taking struct {
 
 // Hold keeps a pop's reply. deadlineOf returns the deadline that one of its keys had, or zero.
 func (e *Escrow) Hold(t *Taking, deadlineOf func(key []byte) int64, save Saver) {
-	if earlier := e.find(t.User, t.ID); earlier != nil { // Only a holder that reuses a number gets here.
-		e.release(earlier, save)
-	}
-	h := &held{name: string(e.name), account: e.accountOf(t.User), number: t.Number, tick: t.Tick, size: len(t.Reply), slot: t.Slot}
-	h.runs = h.oneRun[:0]
+	e.release(t.User, t.ID, save) // It is there only if a holder reuses a number.
+	a, h := e.accountOf(t.User), held{size: uint32(len(t.Reply))}
+	last := -1
 	t.Pop.runs(t.Reply, func(run int, s step, _ []byte) {
-		if run < len(h.runs) {
+		if run == last {
 			return
 		}
+		last = run
 		src := e.sources[string(s.key)]
 		if src == nil {
-			src = &source{id: sourceID{t.Number, uint64(run)}, key: string(s.key), deadline: deadlineOf(s.key), account: h.account}
+			src = &source{id: sourceID{t.Number, uint64(run)}, key: string(s.key), deadline: deadlineOf(s.key), account: a}
 			e.addSource(src)
 			save(src.encode())
 		}
-		src.runs++
-		h.runs = append(h.runs, heldRun{source: src})
+		h.addRun(src)
 	})
-	h.record = h.encode(t.Reply)
-	save([]byte(h.name), h.record)
-	if e.add(h); h.size > keptReply {
-		e.NoteSaved(0) // which drops those that have been released
-		e.unsaved = append(e.unsaved, h)
-	}
+	key, record := h.encode(t)
+	save(key, record)
+	e.add(a, t.ID, t.Tick, h)
+	e.unsaved.add(unsavedRecord{key, record, t.Slot})
+	e.unsaved.prune(e)
 }
 
-// find leaves the pop's name in e.name.
-func (e *Escrow) find(user User, id ID) *held {
+// blockOf returns nil if there is none, and leaves its name in e.name.
+func (e *Escrow) blockOf(user User, id ID) *block {
+	id.Number &^= blockMask
 	e.name = appendName(e.name[:0], user, id)
-	return e.pops[string(e.name)]
+	if a := e.accounts[user]; a != nil {
+		return a.blocks[string(e.name)]
+	}
+	return nil
+}
+
+func (b *block) indexOf(number uint64) int {
+	if b != nil {
+		for i := range b.pops {
+			if uint64(b.pops[i].packed)&blockMask == number&blockMask {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+// find returns nil unless the pop is held. The result is valid until a pop is added or released.
+func (e *Escrow) find(user User, id ID) *held {
+	b := e.blockOf(user, id)
+	if i := b.indexOf(id.Number); i >= 0 {
+		return &b.pops[i]
+	}
+	return nil
 }
 
 func (e *Escrow) accountOf(user User) *account {
 	if e.accounts == nil {
-		e.pops, e.sources, e.accounts = map[string]*held{}, map[string]*source{}, map[User]*account{}
+		e.sources, e.accounts = map[string]*source{}, map[User]*account{}
 	}
 	if e.accounts[user] == nil {
-		e.accounts[user] = &account{user: user}
+		e.accounts[user] = &account{user: user, blocks: map[string]*block{}}
 	}
 	return e.accounts[user]
 }
@@ -177,54 +255,56 @@ func (e *Escrow) charge(a *account, bytes int) {
 	e.used += int64(bytes)
 }
 
-func (h *held) cost() int {
-	return popCost + len(h.name) + runCost*len(h.runs) + min(h.size, keptReply) + h.size/diskDiscount
-}
+func (h *held) cost() int { return popCost + runCost*(h.runCount()-1) + int(h.size)/diskDiscount }
 
-func (e *Escrow) add(h *held) {
-	a := h.account
-	if h.older = a.newest; h.older == nil {
-		a.oldest = h
-	} else {
-		h.older.newer = h
+func (e *Escrow) add(a *account, id ID, tick once.Tick, h held) {
+	b := e.blockOf(a.user, id)
+	if b == nil {
+		b = &block{name: string(e.name), account: a}
+		a.blocks[b.name] = b
+		e.charge(a, blockCost+len(b.name))
 	}
-	a.newest = h
-	e.pops[h.name] = h
+	h.packed = uint32(tick)<<blockBits | uint32(id.Number&blockMask)
+	b.pops = append(b.pops, h)
+	a.safeUntil = min(a.safeUntil, tick+maxCrowdedAge)
 	e.charge(a, h.cost())
 	e.count.Add(1)
 	if h.size > largeReply {
-		e.largeSizes.Store(h.name, h.size)
+		e.largeSizes.Store(string(appendName(nil, a.user, id)), int(h.size))
 	}
 }
 
-func (e *Escrow) release(h *held, save Saver) {
-	a := h.account
-	if h.older == nil {
-		a.oldest = h.newer
-	} else {
-		h.older.newer = h.newer
+func (e *Escrow) release(user User, id ID, save Saver) {
+	b := e.blockOf(user, id)
+	i := b.indexOf(id.Number)
+	if i < 0 {
+		return
 	}
-	if h.newer == nil {
-		a.newest = h.older
-	} else {
-		h.newer.older = h.older
+	h, key := b.pops[i], appendName(make([]byte, 0, nameOverhead+len(id.Holder)), user, id)
+	last := len(b.pops) - 1
+	b.pops[i], b.pops[last] = b.pops[last], held{}
+	switch b.pops = b.pops[:last]; {
+	case last == 0:
+		delete(b.account.blocks, b.name)
+		e.charge(b.account, -blockCost-len(b.name))
+	case 3*last < cap(b.pops):
+		b.pops = slices.Clone(b.pops)
 	}
-	delete(e.pops, h.name)
-	e.charge(a, -h.cost())
+	e.charge(b.account, -h.cost())
 	e.count.Add(-1)
 	if h.size > largeReply {
-		e.largeSizes.Delete(h.name)
+		e.largeSizes.Delete(string(key))
 	}
-	save([]byte(h.name), nil)
-	for i, run := range h.runs {
+	save(key, nil)
+	for i := range h.runCount() {
+		run := h.run(i)
 		if run.pieces > 0 {
-			save(h.progressKey(i), nil)
+			save(progressKey(user, id, i), nil)
 		}
 		if run.source.runs--; run.source.runs == 0 {
 			e.drop(run.source, save)
 		}
 	}
-	*h = held{}
 }
 
 func (e *Escrow) addSource(s *source) {
@@ -256,29 +336,49 @@ func (e *Escrow) Settle(user User, holder, numbers []byte, save Saver) {
 			return
 		}
 		id.Number, numbers = id.Number+step, numbers[size:]
-		if h := e.find(user, id); h != nil {
-			e.release(h, save)
-		}
+		e.release(user, id, save)
 	}
 }
 
 // Expire is for each tick. It gives up the pops of holders that have ended. Their clients may have got the elements.
 func (e *Escrow) Expire(now once.Tick, l Limits, save Saver) {
 	for _, user := range slices.Sorted(maps.Keys(e.accounts)) {
-		a, age := e.accounts[user], once.Tick(maxAge)
+		a, age := e.accounts[user], uint32(maxAge)
 		if e.isCrowded(a, l) {
 			age = maxCrowdedAge
 		}
-		for i := 0; i < expiredPerTick && a.oldest != nil && a.oldest.tick+age <= now; i++ {
-			e.release(a.oldest, save)
+		old := a.popsOfAge(now, age)
+		for _, id := range old[:min(len(old), expiredPerTick)] {
+			e.release(user, id, save)
 			e.expired.Add(1)
 		}
 	}
 }
 
+// popsOfAge returns those that have reached it, in a fixed order.
+func (a *account) popsOfAge(now once.Tick, age uint32) (ids []ID) {
+	if now < a.safeUntil {
+		return nil
+	}
+	var oldest uint32
+	for _, name := range slices.Sorted(maps.Keys(a.blocks)) {
+		b, from := a.blocks[name], len(ids)
+		for i := range b.pops {
+			h := &b.pops[i]
+			if oldest = max(oldest, h.age(now)); h.age(now) >= age {
+				_, id := parseName([]byte(name))
+				ids = append(ids, ID{id.Holder, id.Number | uint64(h.packed&blockMask)})
+			}
+		}
+		slices.SortFunc(ids[from:], func(a, b ID) int { return cmp.Compare(a.Number, b.Number) })
+	}
+	a.safeUntil = now + maxCrowdedAge - once.Tick(min(oldest, maxCrowdedAge))
+	return ids
+}
+
 // Clear empties the Escrow. Its records must be dropped, or loaded again.
 func (e *Escrow) Clear() {
-	e.pops, e.sources, e.accounts, e.unsaved, e.used = nil, nil, nil, nil, 0
+	e.sources, e.accounts, e.unsaved, e.used = nil, nil, unsaved{}, 0
 	e.largeSizes.Clear()
 	e.count.Store(0)
 }
@@ -340,28 +440,23 @@ func (e *Escrow) LargeSize(user User, id ID) int {
 // Size returns that of a pop's reply, or zero if the pop is not held.
 func (e *Escrow) Size(user User, id ID) int {
 	if h := e.find(user, id); h != nil {
-		return h.size
+		return int(h.size)
 	}
 	return 0
 }
 
 // Reply is for a pop that is held. It calls read for a record that is no longer in memory.
 func (e *Escrow) Reply(user User, id ID, read func(key []byte) []byte) []byte {
-	h := e.find(user, id)
-	record := h.record
+	key := appendName(nil, user, id)
+	record := e.unsaved.find(key)
 	if record == nil {
-		record = read([]byte(h.name))
+		record = read(key)
 	}
-	return record[len(record)-h.size:]
+	return record[len(record)-e.Size(user, id):]
 }
 
 // HasUnsaved reports whether NoteSaved may free some memory.
-func (e *Escrow) HasUnsaved() bool { return len(e.unsaved) > 0 }
+func (e *Escrow) HasUnsaved() bool { return len(e.unsaved.records) > 0 }
 
 // NoteSaved says through which slot the records can be read back. No result depends on it.
-func (e *Escrow) NoteSaved(slot wire.Slot) {
-	for len(e.unsaved) > 0 && e.unsaved[0].slot <= slot {
-		e.unsaved[0].record, e.unsaved[0] = nil, nil
-		e.unsaved = e.unsaved[1:]
-	}
-}
+func (e *Escrow) NoteSaved(slot wire.Slot) { e.unsaved.dropThrough(slot) }

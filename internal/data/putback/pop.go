@@ -25,7 +25,7 @@
 //	push.go     the names of pops, and the pushes that undo them; returns.go joins many of those
 //	claim.go    the fate of one pop, at its holder
 //	queue.go    all that a holder owes; round.go pays it, and settle.go tells the log
-//	escrow.go   the log's side, and records.go how it is saved
+//	escrow.go   the log's side; records.go saves it, and unsaved.go bridges the time until then
 //	history.go  the same at feature level 4, and index.go how it is searched
 package putback
 

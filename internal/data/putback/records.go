@@ -1,8 +1,6 @@
 package putback
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -12,7 +10,7 @@ import (
 // Record begins the key of each of an Escrow's records. Numbers are varints, unless they have a size:
 //
 //	Record | 'k' | number:64 | run:32                       ->  user | deadline | key                              a source
-//	Record | 'p' | user:32 | size:8 | holder | n:64         ->  number | tick | runs | (number | run)… | reply     a pop, with its sources
+//	Record | 'p' | user:32 | size:8 | holder | n:64         ->  tick | runs | (number | run)… | reply     a pop, with its sources
 //	Record | 'p' | user:32 | size:8 | holder | n:64 | run:32  ->  pieces | bytes                                   what has been returned
 //
 // A source that is gone has no record.
@@ -27,6 +25,12 @@ func appendName(dst []byte, user User, id ID) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, Record, recordPop), uint32(user))
 	dst = append(append(dst, byte(len(id.Holder))), id.Holder...)
 	return binary.BigEndian.AppendUint64(dst, id.Number)
+}
+
+// parseName undoes appendName, whatever follows.
+func parseName(key []byte) (User, ID) {
+	holder := key[7:][:key[6]]
+	return User(binary.BigEndian.Uint32(key[2:])), ID{string(holder), binary.BigEndian.Uint64(key[7+len(holder):])}
 }
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
@@ -57,23 +61,24 @@ func (s *source) encode() (key, value []byte) {
 	return key, append(appendNumbers(nil, uint64(s.account.user), uint64(s.deadline)), s.key...)
 }
 
-func (h *held) encode(reply []byte) []byte {
-	record := appendNumbers(make([]byte, 0, 12+8*len(h.runs)+len(reply)), h.number, uint64(h.tick), uint64(len(h.runs)))
-	for _, run := range h.runs {
-		record = appendNumbers(record, run.source.id.number, run.source.id.run)
+func (h *held) encode(t *Taking) (key, value []byte) {
+	both := make([]byte, 0, nameOverhead+len(t.ID.Holder)+8+8*h.runCount()+len(t.Reply))
+	key = slices.Clip(appendName(both, t.User, t.ID))
+	value = appendNumbers(both[len(key):len(key)], uint64(t.Tick), uint64(h.runCount()))
+	for i := range h.runCount() {
+		value = appendNumbers(value, h.run(i).source.id.number, h.run(i).source.id.run)
 	}
-	return append(record, reply...)
+	return key, append(value, t.Reply...)
 }
 
-func (h *held) progressKey(run int) []byte {
-	return binary.BigEndian.AppendUint32([]byte(h.name), uint32(run))
+func progressKey(user User, id ID, run int) []byte {
+	return binary.BigEndian.AppendUint32(appendName(nil, user, id), uint32(run))
 }
 
 // Load replaces the Escrow by its records, which scan must visit in order.
 func (e *Escrow) Load(scan func(visit func(key, value []byte) bool)) {
 	e.Clear()
 	sources := map[sourceID]*source{}
-	var pops []*held
 	scan(func(key, value []byte) bool {
 		c := cursor{rest: value}
 		switch {
@@ -83,30 +88,21 @@ func (e *Escrow) Load(scan func(visit func(key, value []byte) bool)) {
 			s.key, sources[s.id] = string(c.rest), s
 			e.addSource(s)
 		case len(key) == nameOverhead+int(key[6]):
-			h := &held{name: string(key), account: e.accountOf(User(binary.BigEndian.Uint32(key[2:]))), number: c.next(), tick: once.Tick(c.next())}
-			h.runs = h.oneRun[:0]
+			var h held
+			tick := once.Tick(c.next())
 			for range c.next() {
 				id := sourceID{c.next(), c.next()}
 				if sources[id] == nil {
 					sources[id] = &source{id: id, isGone: true}
 				}
-				sources[id].runs++
-				h.runs = append(h.runs, heldRun{source: sources[id]})
+				h.addRun(sources[id])
 			}
-			if h.size = len(c.rest); h.size <= keptReply {
-				h.record = bytes.Clone(c.rest)
-			}
-			pops = append(pops, h)
+			h.size = uint32(len(c.rest))
+			user, id := parseName(key)
+			e.add(e.accountOf(user), id, tick, h)
 		default:
-			h := pops[len(pops)-1]
-			run := &h.runs[binary.BigEndian.Uint32(key[len(key)-4:])]
-			run.pieces, run.returned = uint32(c.next()), uint32(c.next())
-			h.returned += int(run.returned)
+			e.find(parseName(key)).noteReturned(int(binary.BigEndian.Uint32(key[len(key)-4:])), uint32(c.next()), uint32(c.next()))
 		}
 		return true
 	})
-	slices.SortFunc(pops, func(a, b *held) int { return cmp.Compare(a.number, b.number) })
-	for _, h := range pops {
-		e.add(h)
-	}
 }

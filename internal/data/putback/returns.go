@@ -152,21 +152,21 @@ func (e *Escrow) Judge(user User, list []byte, args [][]byte, now int64) Judgeme
 	for i, p := range j.parts {
 		var h *held
 		if fates[i], h = e.fateOf(user, p.Part, args[1], now); fates[i] == fateMoved {
-			if key := h.runs[p.Run].source.key; moved == nil {
+			if key := h.run(p.Run).source.key; moved == nil {
 				moved = []byte(key)
 			} else if key != string(moved) {
 				fates[i] = fateOwed
 			}
 			isOwed = false
 		}
-		if isOwed = isOwed && fates[i] == fateOwed && p.Piece == int(h.runs[p.Run].pieces); !isOwed {
+		if isOwed = isOwed && fates[i] == fateOwed && p.Piece == int(h.run(p.Run).pieces); !isOwed {
 			continue
 		}
 		// The two versions of the protocol may spell a score differently.
-		if byPop[h] += p.bytes; h.returned+byPop[h] > 2*h.size {
+		if byPop[h] += p.bytes; h.returned()+byPop[h] > 2*int(h.size) {
 			return j
 		}
-		stated, j.Deadline = stated+p.bytes, h.runs[p.Run].source.deadline
+		stated, j.Deadline = stated+p.bytes, h.run(p.Run).source.deadline
 	}
 	switch {
 	case !isOwed:
@@ -188,10 +188,10 @@ func isPush(args [][]byte) bool {
 
 func (e *Escrow) fateOf(user User, p Part, key []byte, now int64) (fate, *held) {
 	h := e.find(user, p.ID)
-	if h == nil || p.Run >= len(h.runs) {
+	if h == nil || p.Run >= h.runCount() {
 		return fateUnknown, nil
 	}
-	switch run := h.runs[p.Run]; {
+	switch run := h.run(p.Run); {
 	case p.Piece < int(run.pieces):
 		return fateReturned, h
 	case run.source.isGone, run.source.hasExpired(now):
@@ -206,8 +206,7 @@ func (e *Escrow) fateOf(user User, p Part, key []byte, now int64) (fate, *held) 
 func (e *Escrow) Returned(j *Judgement, save Saver) {
 	for _, p := range j.parts {
 		h := e.find(j.user, p.ID)
-		run := &h.runs[p.Run]
-		run.pieces, run.returned, h.returned = uint32(p.Piece+1), run.returned+uint32(p.bytes), h.returned+p.bytes
-		save(h.progressKey(p.Run), appendNumbers(nil, uint64(run.pieces), uint64(run.returned)))
+		h.noteReturned(p.Run, uint32(p.Piece+1), uint32(p.bytes))
+		save(progressKey(j.user, p.ID, p.Run), appendNumbers(nil, uint64(p.Piece+1), uint64(h.run(p.Run).returned)))
 	}
 }

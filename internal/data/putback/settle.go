@@ -17,8 +17,9 @@ import (
 const SettleCommand = "SETTLEPOPS"
 
 const (
-	// A holder settles its pops after so long, or once they take so much of the account.
+	// A holder settles its pops after so long, or once it has so many, or their replies so many bytes.
 	settleDelay = time.Second
+	settleCount = 4096
 	settleBytes = 1 << 20
 
 	// Queue.Close waits so long for that. No element is at stake.
@@ -50,7 +51,7 @@ func (q *Queue) settleLater(id ID, replySize int) {
 	}
 	s.numbers[id.Holder] = append(s.numbers[id.Holder], id.Number)
 	s.count++
-	if s.bytes += popCost + replySize; s.bytes >= settleBytes {
+	if s.bytes += replySize; s.bytes >= settleBytes || s.count >= settleCount {
 		q.settle()
 	}
 }

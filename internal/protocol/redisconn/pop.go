@@ -23,9 +23,8 @@ const (
 // Any of them may lead to over. Only an attempt can say that the keys are empty. So a pop that is in line makes one at
 // its deadline, and no wait or null comes while an attempt is in doubt. One that ends in doubt is for package putback.
 type Pop struct {
-	Deadline  time.Time
-	IsEndless bool // it has no time-out, so its client takes no null
-	state     popState
+	Deadline time.Time
+	state    popState
 }
 
 // A Stage is what a pop's host must do next.
@@ -37,7 +36,7 @@ const (
 	Wait                    // for its turn or its deadline, and then call Woken
 	End                     // with the last attempt's reply
 	EndUntried              // it has made no attempt and may make none, so the keys may have elements
-	Refuse                  // it is endless, has taken nothing, and may not go on
+	Refuse                  // it has taken nothing and may not go on, but a null would say that its time-out has passed
 )
 
 // IsFresh reports whether Begin is still to come.
@@ -76,7 +75,7 @@ func (p *Pop) Woken(now time.Time, isCalled, mayAttempt bool) Stage {
 	switch {
 	case mayAttempt && (isCalled || p.state == inLine && p.IsDue(now)):
 		return p.enter(attempting, Attempt)
-	case p.IsEndless:
+	case !p.IsDue(now):
 		return p.enter(over, Refuse)
 	case p.state == inLine:
 		return p.enter(over, EndUntried)

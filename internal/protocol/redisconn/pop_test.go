@@ -8,16 +8,17 @@ import (
 
 func TestBlockingPops(t *testing.T) {
 	const misuse = "misuse"
-	stages := [...]string{"attempt", "wait", "end", "untried"}
+	stages := [...]string{"attempt", "wait", "end", "untried", "refuse"}
 	for _, transcript := range []string{
 		"first => attempt; element => end; null => misuse",
 		"first => attempt; null => wait; called => attempt; null => wait; due; woken => end",
 		"first => attempt; due; null => end",
-		"first => attempt; null => wait; gone => end",
+		"first => attempt; null => wait; gone => refuse",
+		"first => attempt; null => wait; due; gone => end",
 		"first => attempt; woken => misuse",
 		"behind => wait; called => attempt; element => end",
 		"behind => wait; due; woken => attempt; null => end",
-		"behind => wait; woken => untried",
+		"behind => wait; woken => refuse",
 		"behind => wait; due; gone => untried",
 		"behind => wait; null => misuse",
 	} {

@@ -339,15 +339,15 @@ func (c *Cluster) expectHeld(atMost int) {
 	}
 }
 
-func TestAPopWithoutATimeOutIsRefusedAtAStop(t *testing.T) {
+func TestAStopGivesNoPopAnEarlyNull(t *testing.T) {
 	atEachDoor(t, func(t *testing.T, door string) {
 		l := startJobList(t, Options{}, 0)
-		for pop, want := range map[string]string{"BLPOP jobs 0": "-TRYAGAIN", "BLMOVE jobs taken LEFT LEFT 0": "-TRYAGAIN", "BLPOP jobs 60": "*-1"} {
+		for _, pop := range []string{"BLPOP jobs 0", "BLMOVE jobs taken LEFT LEFT 0", "BLPOP jobs 60", "BLPOP other 60"} {
 			worker := l.dial(door)
 			_, err := io.WriteString(worker, pop+"\r\n")
 			l.check(err)
 			defer func() {
-				if reply, _ := io.ReadAll(worker); !bytes.HasPrefix(reply, []byte(want)) {
+				if reply, _ := io.ReadAll(worker); !bytes.HasPrefix(reply, []byte("-TRYAGAIN")) {
 					t.Errorf("%s got %q", pop, reply)
 				}
 			}()
