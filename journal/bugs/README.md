@@ -444,6 +444,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Users, security and overload
 
+- [One user's fence watches stalled all writes](fence-watches-stall-all-writes.md)
 - [One small script tripled every node's memory](renaming-script-exhausts-every-nodes-memory.md)
 - [Large values that were read often were never evicted](often-read-large-values-are-never-evicted.md)
 - [A small node loaded the large nodes' whole window](small-node-loads-the-whole-window.md)

@@ -44,12 +44,17 @@ type fenceWatch struct {
 	position uint64 // of the stream, when it began
 	names    []byte
 	id       int64
+	spared   uint64 // the last visit whose key it did not cover
 }
 
 type fenceWatches struct {
 	held   []*fenceWatch // oldest first
 	byName map[Name][]*fenceWatch
 	namer  namer
+
+	// A visit is to one key of an entry. No account pays for it, so it looks up each name once, and asks each watch once.
+	visits    uint64
+	questions uint64 // for tests
 }
 
 // IsFenceWatch reports whether the command is FENCEWATCH. Its fourth word is a prefix, of whose writes it tells.
@@ -169,9 +174,30 @@ func (t *fenceWatches) noteEntry(changes []machine.Mutation, position uint64, en
 	if oldest := t.held[0]; position-oldest.position > maxFenceWatchAge { // Its run has been killed.
 		changes = t.end(changes, oldest)
 	}
+	var visited []byte
+	var looked map[Name]bool
 	t.namer.each(entry, func(name Name, key []byte) {
-		changes = t.endEach(changes, t.byName[name], func(w *fenceWatch) bool { return w.covers(key, t.namer.lastWord()) })
+		if len(t.byName[name]) == 0 {
+			return
+		}
+		if key == nil || visited == nil || !bytes.Equal(key, visited) {
+			visited, looked = key, map[Name]bool{}
+			t.visits++
+		}
+		if !looked[name] {
+			looked[name] = true
+			changes = t.endEach(changes, t.byName[name], func(w *fenceWatch) bool { return t.isEndedBy(w, key) })
+		}
 	})
 	clear(t.namer.args)
 	return changes
+}
+
+func (t *fenceWatches) isEndedBy(w *fenceWatch, key []byte) bool {
+	if w.spared == t.visits {
+		return false
+	}
+	t.questions++
+	w.spared = t.visits
+	return w.covers(key, t.namer.lastWord())
 }

@@ -133,3 +133,20 @@ func TestNamesStopAtAGapInTheStream(t *testing.T) {
 		t.Errorf("it has read on: %q", reply)
 	}
 }
+
+func TestAWriteAsksEachFenceWatchOnceForEachKey(t *testing.T) {
+	n, k := newNodeAt(t, version.FenceWatches), NamesOf([]byte("k"))
+	const watches = 100
+	var spared string
+	for range watches {
+		spared = n.watchFence("other", k.Member([]byte("a")), k.Member([]byte("b")))
+	}
+	second := n.watchFence("l", NamesOf([]byte("l")).Member([]byte("a")), k.Member([]byte("a")))
+	n.send("SADD k" + strings.Repeat(" a b", 1000))
+	if asked := n.fenceWatches.questions; asked != watches+1 || !n.isWatching(spared) || !n.isWatching(second) {
+		t.Errorf("%d watches were asked %d times, or have ended", watches+1, asked)
+	}
+	if n.send("EXEC 3 SADD k a 3 SADD l a"); n.isWatching(second) {
+		t.Error("a watch that one key has spared was not asked about the next")
+	}
+}
