@@ -10,6 +10,6 @@ Found by a test of the backups on real processes, by someone who did not write t
 
 **Fix.** `Replica.PassBarrier` passes admission altogether, and has 30 s to be settled. Full backups and `perch backup` use it too.
 
-**Tests.** `sim.TestAFloodDoesNotKeepABackupsBarrierOut`, with the mutant `barrier/no_load_keeps_it_out`.
+**Tests.** `sim.TestAFloodDoesNotKeepABackupsBarrierOut`, and `TestAFullNodeDoesNotKeepABackupsBarrierOut` with the mutant `barrier/no_load_keeps_it_out`.
 
 **Cost.** A node may hold one more tiny write than its bound, for each backup that is beginning.

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/replica/intake"
 )
 
 // passBarrier does what a backup does first.
@@ -53,6 +57,30 @@ func TestAFloodDoesNotKeepABackupsBarrierOut(t *testing.T) {
 			if _, err := passBarrier(others[0]); err != nil {
 				w.Failf("no progress: %v", err)
 			}
+		}
+		stop()
+	})
+}
+
+// One user's flood leaves the light users their reserve, so it takes those too to fill a node.
+func TestAFullNodeDoesNotKeepABackupsBarrierOut(t *testing.T) {
+	takesLong(t)
+	const flight = 256 << 10
+	scenario(t, Options{Voters: 3, RoundTrip: 100 * ms, Tuning: replica.Tuning{FlightBytes: flight}}, func(w *World) {
+		_, others := w.cast()
+		stop := flood(others[0])
+		w.Run(time.Second)
+		isFull := false
+		for i := range 4 {
+			others[0].SendAs(kv.OwnerNamed(fmt.Sprint("light", i)), 0, []string{"SET", w.unique(), strings.Repeat("v", flight)}, func([]byte, error) {})
+		}
+		w.Run(5 * ms)
+		others[0].process.replica.AddMember(others[0].member(), func(_ []byte, err error) { isFull = errors.Is(err, intake.ErrOverloaded) })
+		if !isFull {
+			w.Failf("the node still takes an operator's order")
+		}
+		if _, err := passBarrier(others[0]); err != nil {
+			w.Failf("no progress: %v", err)
 		}
 		stop()
 	})
