@@ -28,6 +28,7 @@ func TestWaitsPayForEachDifferentKey(t *testing.T) {
 		wide := n.block("AWAITKEYS"+different.String()+" 0", 4)
 		n.dial().send("AWAITKEYS" + different.String() + " 0.001").expect("-NOLEASE the command had no effect: this node has no memory to spare for a wait...")
 		n.dial().send("BLPOP" + different.String() + " 0.1").expect("-TRYAGAIN the command had no effect: this node has no memory to spare for a wait...")
+		n.dial().send("BLPOP" + repeated + " 0.1").expect("*-1")
 		n.dial().send("BLPOP k1 0.001; RPUSH k0 a; RPUSH k9 b").expect("*-1", ":1", ":1")
 		first.expect("[k0 a]")
 		wide.expect(":1")
