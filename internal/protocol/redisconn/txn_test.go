@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 var actionNames = [...]string{"run", "open", "queue", "spoil", "execute", "discard", "watch", "failwatch", "unwatch", "ignore"}
@@ -15,6 +17,9 @@ func play(t *Txn, command string) string {
 	code, rest, isRejected := strings.Cut(command, ": ")
 	if isRejected {
 		words, err := bytes.Fields([]byte(rest)), errors.New(code+" User")
+		if code == "NOAUTH" { // Only the whole text counts, since a script may reply with any code.
+			err = errors.New(outcome.NoAuth)
+		}
 		t.RejectWatch(words, err)
 		action, err := t.Reject(words, err, code == "NOAUTH")
 		return actionNames[action] + " " + strings.Fields(err.Error())[0]
