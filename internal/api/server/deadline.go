@@ -113,7 +113,9 @@ func (c *conn) limitLoneMove(p *pending) {
 	if isLikely {
 		p.pop.timeOut = timeOut
 	}
-	c.After(time.Until(timeOut)-profile.Margin, func() {
+	p.pop.timer = time.AfterFunc(time.Until(timeOut)-profile.Margin, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		if isLikely || c.age()-p.taken > profile.TakingTime { // Its attempt is held up by an outage.
 			p.giveUp()
 		}
@@ -139,6 +141,9 @@ func (c *conn) noteAnswered(p *pending) {
 	c.pipeline.workUnderWay -= p.work
 	c.pipeline.workDone += p.work
 	assert(c.pipeline.workUnderWay >= 0, "a write's work is done once")
+	if p.pop != nil && p.pop.timer != nil {
+		p.pop.timer.Stop() // It would keep the reply in memory.
+	}
 	if p.work > 0 && p.hasLargeReply {
 		c.noteLargeReply(p)
 	}

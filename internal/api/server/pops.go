@@ -45,8 +45,9 @@ type blockedPop struct {
 
 	atFront chan struct{} // if set, it is closed once the commands before the pop have been answered
 
-	isCalled bool      // in its last wait
-	timeOut  time.Time // see limitLoneMove
+	isCalled bool        // in its last wait
+	timeOut  time.Time   // see limitLoneMove
+	timer    *time.Timer // likewise
 }
 
 // keepPop follows keep, for a write.
