@@ -59,6 +59,8 @@ Now both servers feed one `profile.Pipeline`. A node checks each command as it s
 |---|---|
 | Shorten each write's own time, as the copy did | Each write of a client with 3 s would need a timer, and could not be recycled. Not built. |
 | Limit the work under way as commands are read | Thousands of scripts that queue behind a scan would then start at once. So the limit is asked as each write starts, and the connection is not read meanwhile. |
+| Pace by the work done so far, as an edge does | That took distance for slowness. A tester's 6,000 pops from a client with 3 s lost a third to `TRYAGAIN`, where 0.11 took 0.4 s. A node now also goes by its last write's time and the work ahead of it (`profile.Lap`). An edge still starts slowly. |
+| Let plain words make a client nameless, as at an edge | A hand-over then spared clients that it had held before. At a node they only lift the deadline. |
 | Count an edge's lines and plain words as clients too | A line spells `multi` as its client does, and a file for `redis-cli --pipe` may be in lower case. Neither resends, so both are spared. |
 
 The search now has every kind of command, and plays at nodes too. With go-redis, 200 seeds passed at nodes and 200 at edges.

@@ -1,6 +1,6 @@
 # An `EXEC` that waited for another connection's watch used up its pipeline's time
 
-Status: fixed for this pipeline, at up to 400 ms between regions.
+Status: fixed, for this pipeline, at up to 400 ms between regions.
 
 First seen while nodes were replaced: an `EXEC` took 2.5 s, and two reads behind it got `NOLEASE` from their edge. The replacement is not needed.
 

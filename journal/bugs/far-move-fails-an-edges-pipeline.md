@@ -1,6 +1,6 @@
 # An edge that had to turn to a far region failed a pipeline
 
-Status: fixed for one move between regions that are 300 ms apart.
+Status: fixed, for one move between regions that are 300 ms apart.
 
 Seen in [a check from outside](../runs/outside-check-21.md#what-failed), while nodes were replaced on starved cores. Another tester then showed it on simulated time.
 

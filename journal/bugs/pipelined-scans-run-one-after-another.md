@@ -1,6 +1,6 @@
 # A pipeline's `SCAN`, `DBSIZE` and `XLEN` ran one after another
 
-Status: fixed at nodes that store all keys.
+Status: fixed, at nodes that store all keys.
 
 Found by the review that listed the bugs of c38c3840, on real processes.
 

@@ -1,6 +1,6 @@
 # At an edge, `TIME` showed that a key was due, and the next read found it
 
-Status: fixed for clusters with a clock bound.
+Status: fixed, for clusters with a clock bound.
 
 Known from the design of closed time, and raised again by the review of 0.11.
 

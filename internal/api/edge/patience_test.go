@@ -171,6 +171,14 @@ func TestAPipelineThatHasWrittenIsAnsweredBeforeItsClientsTimeOut(t *testing.T) 
 	}
 }
 
+func TestAPopThatIsCalledTooLateIsToldWhy(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a, _ := startTimed(t, "go-redis 9.24.0")
+		a.say("SET a 1; BLPOP 3.1s! 9").expect("+OK", "-TRYAGAIN\tthe command had no effect: "+profile.TooLate)
+	})
+}
+
 func TestEachPipelineOfAConnectionHasItsOwnTime(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

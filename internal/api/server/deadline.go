@@ -34,11 +34,15 @@ type pipeline struct {
 	isCut   bool               // its unread rest is discarded
 	endWait context.CancelFunc // of the last pop that has waited; may be nil
 
-	workUnderWay, workDone int // see profile.Work
+	workUnderWay, workDone int         // see profile.Work
+	lap                    profile.Lap // of the last write that was answered
 }
 
 // wouldRepeat is false of an edge's line. That spells its commands as its own client does, but never repeats a write.
-func (c *conn) wouldRepeat() bool { return c.pipeline.WouldRepeat(&c.library) && !c.order.IsStrict() }
+// Nor does a file of plain words in lower case. A hand-over still takes that for a resender, which costs it little.
+func (c *conn) wouldRepeat() bool {
+	return c.pipeline.WouldRepeat(&c.library) && !c.order.IsStrict() && (!c.input.hasPlainWords || c.library.HasSpoken())
+}
 
 // timeNow reads only the monotonic clock.
 func (c *conn) timeNow() time.Time { return c.opened.Add(c.ageOfRun()) }
@@ -54,7 +58,7 @@ func (c *conn) notePacket(bytes int) {
 	beginsCommand := in.start == in.end && !in.parser.Skipping()
 	if p.NotePacket(c, &c.library, profile.Packet{At: now, BeginsCommand: beginsCommand, FillsBuffer: bytes == len(in.space())}) {
 		assert(p.workUnderWay == 0, "a pipeline begins with no write under way")
-		p.workDone, c.large.size = 0, 0
+		p.workDone, p.lap, c.large.size = 0, profile.Lap{}, 0
 	}
 	if !c.wouldRepeat() {
 		return
@@ -144,6 +148,9 @@ func (c *conn) noteAnswered(p *pending) {
 	if p.pop != nil && p.pop.timer != nil {
 		p.pop.timer.Stop() // It would keep the reply in memory.
 	}
+	if p.workAhead >= profile.LongPipeline && p.failure == nil && c.wouldRepeat() {
+		c.pipeline.lap = profile.Lap{Work: p.workAhead, Took: c.age() - p.startedAt}
+	}
 	if p.work > 0 && p.hasLargeReply {
 		c.noteLargeReply(p)
 	}
@@ -183,6 +190,7 @@ func (c *conn) noteWork(p *pending) {
 	if !p.tagged && p.work == 0 {
 		p.work = profile.Work(len(p.encoded), p.takesData && !p.once)
 		c.pipeline.workUnderWay += p.work
+		p.workAhead, p.startedAt = c.pipeline.workUnderWay, c.ageOfRun()
 		c.expectReply(p)
 	}
 }
@@ -198,7 +206,10 @@ func (c *conn) hasEnoughWork() bool {
 	}
 	now := c.timeNow()
 	left := p.Deadline(&c.library).Sub(now)
-	return !profile.IsTooLate(left, false) && profile.HasEnoughWork(p.workUnderWay, p.workDone, p.Age(now), left)
+	if profile.IsTooLate(left, false) || p.lap.Allows(p.workUnderWay, left) {
+		return false
+	}
+	return profile.HasEnoughWork(p.workUnderWay, p.workDone, p.Age(now), left)
 }
 
 // untilDeadline returns the context of a pop's wait.

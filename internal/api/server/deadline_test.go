@@ -234,6 +234,22 @@ func TestALongPipelineLeavesNoScriptInDoubtAtItsDeadline(t *testing.T) {
 	})
 }
 
+// Each write takes 280 ms, however many there are. The client has 3 s, so a pop must start within 1.25 s.
+func TestDistanceAloneDoesNotMakeALongPipelineLate(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const pops = 16_000
+		n := startNode(t, Options{})
+		c := n.dial()
+		c.send("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
+		defer n.delayCalls(280 * time.Millisecond)()
+		go func() { _, _ = c.Write(bytes.Repeat(packet("LPOP none"), pops)) }()
+		for range pops {
+			c.expect("$-1")
+		}
+	})
+}
+
 func TestLargeRepliesDoNotMakeAPipelineLate(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

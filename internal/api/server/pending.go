@@ -107,8 +107,13 @@ type pending struct {
 	number uint64
 	taken  time.Duration // the connection's age at its arrival
 	work   int           // see noteWork
-	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
-	ended  atomic.Bool   // see doneOnce
+
+	// These begin its profile.Lap.
+	workAhead int
+	startedAt time.Duration
+
+	sent  bool        // the backend has it, and a stock client would resend it or a write that waits for its reply
+	ended atomic.Bool // see doneOnce
 
 	backendsDone machine.Done // doneByBackend, kept from one use to the next
 	hasTimer     bool         // see doneWithin

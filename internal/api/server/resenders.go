@@ -20,9 +20,7 @@ func (c *conn) noteLibrary() {
 }
 
 func (c *conn) noteSpelling(name []byte) {
-	if c.library.NoteSpelling(name); c.input.hasPlainWords {
-		c.library.NotePlainWords()
-	}
+	c.library.NoteSpelling(name)
 	c.noteLibrary()
 }
 

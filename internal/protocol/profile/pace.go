@@ -32,3 +32,15 @@ func HasEnoughWork(underWay, done int, elapsed, left time.Duration) bool {
 	rate := float64(assumedWork+done) / (elapsed + time.Second).Seconds()
 	return float64(underWay) > rate*left.Seconds()/2
 }
+
+// A Lap is how long a write took, and how much work was under way when it started, its own included.
+// All of that was done in that time. So a Lap shows a high rate sooner than the total does, most of whose time may be distance.
+type Lap struct {
+	Work int
+	Took time.Duration
+}
+
+// Allows reports whether some work is likely to be done in half of the time that is left.
+func (l Lap) Allows(underWay int, left time.Duration) bool {
+	return float64(underWay)*l.Took.Seconds() < float64(l.Work)*left.Seconds()/2
+}

@@ -188,3 +188,6 @@ func (p *Profile) MayTimeOut() bool { return p.TimeOut() != 0 }
 
 // HasStatedTimeOut reports whether TimeOut is the client's own word. Otherwise the client may have set as little as MinTimeOut.
 func (p *Profile) HasStatedTimeOut() bool { return p.hasStated }
+
+// HasSpoken reports whether the client has named its library or its time-out, so that neither is guessed from its spelling.
+func (p *Profile) HasSpoken() bool { return p.named != nil || p.hasStated }

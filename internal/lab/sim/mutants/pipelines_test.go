@@ -65,7 +65,7 @@ func init() {
 		{"pipeline_deadline/a_late_pop_waits_first", cases + "a_late_pop_of_an_empty_list", unitTest, []patch{
 			{"edge.request.mustWaitFirst", `r.isTooLate()`, `false`},
 		}},
-		{"pipeline_deadline/a_late_call_is_refused", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
+		{"pipeline_deadline/a_late_call_is_refused", "edge.TestAPopThatIsCalledTooLateIsToldWhy", unitTest, []patch{
 			{"edge.request.awaitTurn", `called || !r.pop.IsDue(now)`, `false`},
 		}},
 		{"pipeline_deadline/an_attempt_outlasts_a_takeover", cases + "a_pop_that_is_called_too_late", unitTest, []patch{
@@ -162,7 +162,7 @@ func init() {
 			{"server.conn.wouldRepeat", ` && !c.order.IsStrict()`, ``},
 		}},
 		{"pipeline_deadline/plain_words_have_none_at_a_node", atNodes + "plain_words", unitTest, []patch{
-			{"server.conn.noteSpelling", `c.input.hasPlainWords`, `false`},
+			{"server.conn.wouldRepeat", `!c.input.hasPlainWords`, `true`},
 		}},
 		{"pipeline_deadline/a_node_starts_no_more_than_it_can_finish", "server.TestALongPipelineLeavesNoScriptInDoubtAtItsDeadline", unitTest, []patch{
 			{"server.conn.hasEnoughWork", `!c.wouldRepeat()`, `true`},
@@ -181,6 +181,9 @@ func init() {
 		}},
 		{"scans/a_barrier_shows_less_than_a_scan", "server.TestNoReadOfARunShowsLessThanItMust/behind_a_scan", unitTest, []patch{
 			{"server.pending.scanOnce", `p.run.isOvertaken = true`, `_ = p`},
+		}},
+		{"pipeline_deadline/distance_is_no_lack_of_throughput", "server.TestDistanceAloneDoesNotMakeALongPipelineLate", unitTest, []patch{
+			{"server.conn.hasEnoughWork", `p.lap.Allows(p.workUnderWay, left)`, `false`},
 		}},
 		{"slow_reader/a_node_grants_a_reprieve", "server.TestASlowReaderLosesTheRepliesToItsReadsAndNotItsConnection", unitTest, []patch{
 			{"server.outgoing.dropWorst", `c.wrote.Load()`, `false`},
