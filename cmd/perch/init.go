@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/api/admin"
@@ -17,8 +19,11 @@ If it is interrupted, run it again with the same nodes in the file.`,
 		Args: cobra.NoArgs,
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
+		before := c.Survey(cmd.Context())
+		// A new cluster has no release to go back to. One that an earlier run has formed and raised may.
+		isNew := before.Level == 0 || !slices.ContainsFunc(before.Nodes, func(n admin.NodeStatus) bool { return n.Started })
 		err := c.Init(cmd.Context())
-		if err == nil && version.Build.Newest > 0 && c.Survey(cmd.Context()).Level == 0 { // A new cluster has no release to go back to.
+		if err == nil && version.Build.Newest > 0 && isNew {
 			if _, err := c.Upgrade(cmd.Context()); err != nil {
 				cmd.PrintErrln("Newer features stay off until you run perch upgrade:", err)
 			}
