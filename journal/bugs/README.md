@@ -121,6 +121,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Disks and upgrades
 
+- [`perch init` left a new cluster with shares at feature level 4](init-with-shares-stays-at-level-4.md)
 - [The window's spill used up the headroom, and writes stayed refused](spill-fills-the-disk.md)
 - [A sole voter took a missing count for zero](sole-voter-trusts-a-missing-count.md)
 - [A keeper that changed its replica during an audit counted twice](a-moved-keeper-counts-twice.md)
@@ -497,6 +498,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Imports, backups and restores
 
+- [With `--accept-gap`, an undo left the keys that a deploy's TTL had ended](undo-with-a-gap-leaves-expired-keys-lost.md)
 - [`perch check` passed a file with which the node did not start](check-passes-a-file-that-stops-the-node.md)
 - [A repeated restore left out the readers with shares](repeated-restore-leaves-out-readers-with-shares.md)
 - [A restore into shares needed three times the data, and let go of its hold](restore-into-shares-needs-thrice-the-data.md)

@@ -111,8 +111,10 @@ type keyDifference struct {
 
 func (d keyDifference) add(ctx context.Context) error {
 	// A deadline that has passed proves that the key has ended only if nobody can have renewed it.
-	now := d.undoer.now
-	if d.after.isDue(now) && d.undoer.later.provesNone(append(d.key.wholeNames(), d.key.names.Deadline())) {
+	// Across a gap, it may also be assumed of a key that is to come back, since that write finds out whether the key is there.
+	now, later, renewals := d.undoer.now, d.undoer.later, append(d.key.wholeNames(), d.key.names.Deadline())
+	comesBack := d.before.kind != "" && !d.before.isDue(now)
+	if d.after.isDue(now) && (later.provesNone(renewals) || comesBack && !later.hasAny(renewals)) {
 		d.after.drop()
 	}
 	if d.before.isDue(now) && d.before.kind != d.after.kind {
