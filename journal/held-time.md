@@ -35,16 +35,18 @@ These were weighed by reasoning. Only the chosen ones were built.
 ## Wrong guesses
 - **A node that starts during a hold can take the time afresh when that ends.** Its readings may be older than those of the node that saw the clocks go back. It then took the wrong time for the old one, and held the right one for 10 minutes. Now it stays in doubt until it sees them back too.
 - **A verdict covers a step if the node had not seen that verdict before the step.** Old readings can hide the step until afterwards. It now goes by whether the verdict's time fits.
+- **A verdict need not move the log's clock, since the next write does.** That write may come from a node that has just woken, and goes by the old time. Its key would end at once. The verdict now raises the clock, so the log refuses that write.
 
 ## What it costs
 - After a true correction of over 2 s, no TTL can be set for up to 10 minutes, unless an operator confirms it. That includes a sole voter whose host hides a long pause.
 - During a hold a key is refused for a moment after it is due by both times, until the log's clock has passed it. The log takes four small entries a second.
 - A write that sets a TTL gets `TRYAGAIN` if it reaches the log over 3 s behind the log's clock. That cannot be told from a date by clocks that were set back.
-- The applier loads one more pointer for each command. A local read has one more store, and only if it asks for the time.
+- The applier loads one more pointer for each command. `kv.BenchmarkWrite` took 0.88 to 1.51 µs after, and 0.85 to 1.47 before, in three turns on a machine too busy to resolve that. A local read has one more store, and only if it asks for the time.
 
 ## What remains
 - If every node starts with most clocks wrong, nobody has seen a step. Nothing on a disk can tell that from a long outage.
 - A newcomer waits only for a voter whose clock differs. If the sole witness is a reader, or has a wrong clock too, its motion races with the new leader's first chores.
+- If an operator confirms a step back, a node that was paused throughout may go by the old time for a moment, and raise the log's clock again. This is by reading.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.
 - [On nearly full disks](../docs/guarantees.md#what-the-one-order-promises), a key that a believed wrong time has hidden returns when the clocks are mended. To refuse such reads would refuse every expired key after a restart on full disks, with right clocks. To keep the key hidden would mean deleting, by a time known to be wrong, all keys that are due before it.

@@ -14,6 +14,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A huge collection that is renamed into a prefix has no members in the feed](a-huge-rename-has-no-members-in-the-feed.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
+- [In a pipeline, `TIME` can tell less than a script ahead of it was told](time-falls-behind-a-scripts.md)
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)

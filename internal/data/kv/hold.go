@@ -85,6 +85,8 @@ func (o motionOp) Settle(changes []machine.Mutation) []machine.Mutation {
 		}
 		c.newest.Store(max(newest, h.Passed().Milliseconds()))
 		c.agenda.Forget()
+	} else if h.Verdict == calendar.Believed { // A node that wakes may still date a lifetime by the old time: see timeRefusal.
+		c.newest.Store(max(c.newest.Load(), (h.New - calendar.MaxStep).Milliseconds()))
 	}
 	record := appendWords(nil, int64(h.Serial), int64(h.Verdict), int64(h.Old), int64(h.New), int64(h.Began), int64(h.Since))
 	return append(changes, m.record(recordHold, 0, record))

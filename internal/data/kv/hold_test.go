@@ -53,6 +53,16 @@ func TestAHoldEndsTheKeysThatAreDueByBothTimes(t *testing.T) {
 	n.expectAt(anHour+7500, "INCR bull:ban", ":1")
 }
 
+func TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved(t *testing.T) {
+	n := newNodeWithABanUntil9000(t)
+	n.move(calendar.Held, 2000, anHour)
+	n.move(calendar.Believed, 0, 0)
+	if !n.isRefusedInDoubt(n.dated(2500, 0, "SET session 1 EX 600")) {
+		t.Error("a key has got a deadline that has passed")
+	}
+	n.expectAt(anHour, "SET session 1 EX 600", "+OK")
+}
+
 func TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack(t *testing.T) {
 	n := newNodeWithABanUntil9000(t)
 	n.apply(Close(anHour))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	levels "github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -48,10 +49,16 @@ func (w *World) pester(span time.Duration) {
 	}
 }
 
+// loggedHold is up to a beat ahead of the node's status.
+func (n *Node) loggedHold() calendar.Hold {
+	hold, _ := n.process.machine.Hold()
+	return hold
+}
+
 func (w *World) awaitTime(limit time.Duration) {
 	w.Await("every node is sure of the time", limit, func() bool {
 		for _, n := range w.nodes {
-			if n.Up() && (n.Status().SureUntil == 0 || !n.Serving()) {
+			if n.Up() && (n.Status().SureUntil == 0 || !n.Serving() || n.loggedHold().IsOn()) {
 				return false
 			}
 		}
@@ -88,7 +95,8 @@ func (w *World) stepAllClocks(leader *Node, ahead time.Duration) {
 	if leader.Status().Level < levels.HeldTime {
 		return
 	}
-	w.Await("the step is logged", 3*time.Second, func() bool { h, _ := leader.process.machine.Hold(); return h.IsOn() })
+	w.Await("the step is logged", 3*time.Second, func() bool { return leader.loggedHold().IsOn() })
+	w.Run(time.Second) // for the leader to see it too
 	if err := leader.confirmStep(step); err != nil {
 		w.Failf("%v", err)
 	}
@@ -229,6 +237,7 @@ func TestR41AnOperatorConfirmsACorrection(t *testing.T) {
 			w.Failf("%v", err)
 		}
 		others[0].Wake()
+		w.Run(2 * time.Second) // Until its readings are new, the log refuses its lifetimes.
 		w.awaitTime(5 * time.Second)
 		for range 3 {
 			for _, n := range w.nodes {

@@ -36,6 +36,9 @@ func init() {
 		{"R41/an_undone_time_is_not_taken", "calendar.TestANewcomerThatIsLastToSeeTheClocksGoBackDoesNotTakeTheirWrongTime", unitTest, []patch{
 			{"calendar.Witness.lagsBehindUndoing", `w.wasHeld`, `false`},
 		}},
+		{"R41/the_old_time_gives_no_lifetime", "kv.TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved", unitTest, []patch{
+			{"kv.motionOp.Settle", `h.Verdict == calendar.Believed`, `false`},
+		}},
 		{"R41/a_late_motion_is_void", "calendar.TestAMotionThatHasMissedAVerdictChangesNothing", unitTest, []patch{
 			{"calendar.Hold.After", `m.Serial != h.Serial, `, ``},
 		}},
