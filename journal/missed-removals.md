@@ -3,7 +3,7 @@
 **The problem.** A node that was cut off or down during a removal [gave the removed key all its data](bugs/node-that-is-behind-trusts-a-removed-key.md).
 That page argued that no rule at the node can help, since it must serve a restart or a recovery. But both of those need a majority of the voters in reach, and one of any majority knows of the removal.
 
-**The rule.** A node gives its log or a snapshot only if a majority of its voters has answered it in the last 5 s, none with later members than it has. A node that a recovery has sealed is exempt.
+**The rule.** A node gives its log or a snapshot only if a majority of its voters has answered it in the last 5 s, none with later members than it has. A node that a recovery has sealed is exempt, and [a process that has joined](bugs/survivors-do-not-share-their-log.md) still gets the log.
 Every answer to a renewal already carried the version of the members, and even an empty voter answers. So there is no new message, and no feature level.
 
 | option | outcome |

@@ -24,7 +24,7 @@ func (r *Replica) updateDoor() {
 
 func (r *Replica) shutsOut(node wire.NodeID) bool { return r.door.ShutsOut(node) }
 
-// mayMissRemovals reports whether this node must give nobody its log or a snapshot. A recovery is an operator's order to.
+// mayMissRemovals reports whether this node must give nobody a snapshot, and no new process its log. A recovery is an operator's order to.
 func (r *Replica) mayMissRemovals() bool {
 	members, vouchers := r.newestMembers(), 0
 	for _, v := range r.chosen.view.Voters {

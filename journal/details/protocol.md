@@ -274,7 +274,7 @@ acceptor, which never restarts and so never forgets. A node's restart is a chang
   A promotion waits while some voter's disk lacks both an earlier promotion and another voter's addition. So a cluster grows by one voter at most while another is down.
   **The log never adds a name that it has removed.** A node that has seen a removal released **shuts that name out**. It drops all that the name sends or passes on, except signatures (R21).
   It sends the name only answers to its reports, and the name's own signatures. A joined incarnation stops when such an answer shows later members, which a running majority has on disk.
-  A node gives out its log or a snapshot only in a recovery, or if a majority of voters has answered it in the last 5 s. A voter that has later members from a running leader does not count.
+  A node gives out its log or a snapshot only in a recovery, or if a majority of voters has answered it in the last 5 s. A voter that has later members from a running leader does not count. A process that has joined gets the log regardless.
 
 The slots that a new leader must recover may themselves change the voters. So for each slot it needs promises from a majority of the
 voters as of that slot. Where it lacks them, it proposes the slots before, waits until those are chosen, and goes on.

@@ -90,6 +90,23 @@ func TestR15VotersThatWaitForARestartStillShareTheirLog(t *testing.T) {
 	})
 }
 
+// Three voters of five are lost while a fourth is away. The last writes must not stay on the fifth's disk alone.
+func TestR15SurvivorsWithoutAMajorityStillShareTheirLog(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		behind, lost := others[0], others[1:]
+		behind.Links().Cut(Drop)
+		leader.set("k", "v")
+		written := leader.Status().Chosen
+		for _, n := range lost {
+			n.Crash()
+		}
+		w.Run(10 * time.Second)
+		behind.Links().Mend()
+		w.Await("it has the log", recoverWithin, func() bool { return behind.disk.last() >= written })
+	})
+}
+
 // Only the reader's disk says that a write was chosen, so the voters wait for its log. They have received a later
 // change of members, which the reader lacks, and which nobody can settle before the restart.
 func TestR15AChangeThatWasNeverChosenKeepsNoLogFromARestart(t *testing.T) {

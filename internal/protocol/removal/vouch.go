@@ -4,6 +4,7 @@ import "time"
 
 // A node that is cut off, or has just started, cannot know whom the others have removed. So it gives its log and
 // snapshots only while a majority of the voters vouches for its members. One of any majority has received each removal.
+// A process that has joined is exempt for the log, since it holds its key by right: see feeding.Feeder.Feed.
 //
 // That must hold up no catch-up that matters. Without a majority in reach of the giver, neither node could serve or restart.
 // And later members count against the giver only while a leader's log flows, since that will bring them. Otherwise

@@ -61,8 +61,10 @@ func (s *subscription) acknowledge(received wire.Slot) {
 }
 
 // Feed returns what this node should send of the log now. The slice is valid until the next call.
-// Unless mayGive is set, it has only heartbeats (R15).
-func (f *Feeder) Feed(v *View, mayGive bool) []Delivery {
+//
+// Unless isVouched is set, a name may have been removed without this node's knowledge, and its key stolen (R15). Only a
+// process that this node's log shows to have joined then gets more than heartbeats. It was a member when those slots were ordered.
+func (f *Feeder) Feed(v *View, isVouched bool) []Delivery {
 	clear(f.deliveries)
 	f.deliveries, f.lastBatch = f.deliveries[:0], nil
 	for _, p := range f.peers.Others() {
@@ -70,12 +72,12 @@ func (f *Feeder) Feed(v *View, mayGive bool) []Delivery {
 			f.subscribers.Of(p).namedAt = v.Now
 		}
 		if f.shouldFeed(v, p) {
-			f.feedPeer(v, p, mayGive)
+			f.feedPeer(v, p, isVouched || p.Member().Incarnation == p.Incarnation)
 		} else {
 			f.Drop(p)
 		}
 	}
-	if mayGive {
+	if isVouched {
 		f.passOnTail(v)
 	}
 	return f.deliveries

@@ -43,5 +43,8 @@ func init() {
 		{"R15/no_log_without_a_majoritys_word", "sim.TestR15ANodeThatMissedARemovalSendsNoLog", wrongAnswer, []patch{
 			{"replica.Replica.feed", `!r.mayMissRemovals()`, `true`},
 		}},
+		{"R15/a_process_that_has_joined_gets_the_log", "sim.TestR15SurvivorsWithoutAMajorityStillShareTheirLog", noProgress, []patch{
+			{"feeding.Feeder.Feed", ` || p.Member().Incarnation == p.Incarnation`, ``},
+		}},
 	}...)
 }
