@@ -194,6 +194,7 @@ After [the design](../docs/design.md), in this order:
 | [Security](security.md) | TLS, and one check of rights where a request arrives. |
 | [Proving a password](proved-passwords.md) | SCRAM, bound to TLS, and why an old hash is not enough for it. |
 | [A node that has missed a removal](missed-removals.md) | It gives no data without a majority's word. The backups stop a restart from old disks. |
+| [Three losses that we choose to risk](silent-witnesses.md) | An outage of the backups blocks no restart and no write, and an edge needs no disk. |
 | [The limits of security](security-limits.md) | Three are serious, and it says why the rest are not. |
 | [Strangers and greedy users](strangers.md) | A lobby before login, and a share for each user after it. |
 | [Reloading](live-changes.md) | SIGHUP changes users and certificates. |
