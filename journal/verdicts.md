@@ -14,7 +14,7 @@ Each gets a verdict below, and one with several clauses gets several. Bugs that 
 | | **Known: lost data** | |
 | row 1 | A recovery on an old disk is killed, and a write that a returning voter has is lost. | [Fixed](bugs/killed-recovery-on-an-old-disk-loses-a-write.md): `sim.TestR14ARepeatedRecoveryKeepsAWriteThatAReturnedVoterHas`. That is for an attempt that never started. |
 | | The same, if the attempt has started, or an absent voter may have started it. | [Impossible](details/guarantees.md#what-no-system-can-avoid). The displaced write is now reported. |
-| | The same, if the attempt took over an unacknowledged entry for that slot. | **[Open](bugs/killed-recovery-on-an-old-disk-loses-a-write.md)**. A fix needs a new format of the log. |
+| | The same, if the attempt took over an unacknowledged entry for that slot. | [Fixed](bugs/killed-recovery-ranks-a-proposal-over-a-write.md). |
 | row 2 | A removed voter and an old disk pass for a majority in `perch recover`. | [Impossible](bugs/removed-voter-and-old-disk-pass-for-a-majority.md). A second reader agrees. |
 | | So does a replaced voter's folder, if no node in reach knows better. | [Impossible](details/guarantees.md#what-no-system-can-avoid). |
 | | So does one that was replaced under 4277865, and has no `PROCESSES`. | Tried, did not show. A voter was replaced under 4277865, and its old folder put back, with and without `PROCESSES`. `perch recover --yes` refused both. A folder of a still earlier release was not tried. |

@@ -58,9 +58,10 @@ func (r *Replica) reviewResults() {
 
 // unsavedFindings returns the Findings for a Save, or nil.
 func (r *Replica) unsavedFindings() *wire.Findings {
-	if r.findings.Stop == r.lastingStop() && slices.Equal(r.findings.Disputes, r.tally.Disputes()) && r.restarts.Equal(r.findings.Restarts) {
+	saved := &r.findings
+	if saved.Stop == r.lastingStop() && saved.Commit == r.seal.LastCommit() && slices.Equal(saved.Disputes, r.tally.Disputes()) && r.restarts.Equal(saved.Restarts) {
 		return nil
 	}
-	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.lastingStop(), Kept: r.kept, Restarts: r.restarts.Open()}
+	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.lastingStop(), Kept: r.kept, Restarts: r.restarts.Open(), Commit: r.seal.LastCommit()}
 	return new(r.findings)
 }

@@ -59,6 +59,8 @@ No system can avoid these. Each has a test of its bound.
 - [A node whose log had forked was taken back, and answered from it for good](forked-node-serves-for-ever.md)
 - [A recovery of former voters made the running majority set its data aside](former-voters-replace-a-running-majority.md)
 - [A rollback of the voters' disks loses a write that a reader still has](rollback-of-the-voters-loses-a-readers-write.md)
+- [A killed recovery lets a mere proposal displace an acknowledged write](killed-recovery-ranks-a-proposal-over-a-write.md)
+- [Voters without a majority leave the last writes on one disk](survivors-do-not-share-their-log.md)
 - [A recovery that never started lost a write that a returned voter had](killed-recovery-on-an-old-disk-loses-a-write.md)
 - [A second recovery on an old disk can give one era two logs](late-consent-forks-an-era.md)
 - [An order to recover that was held up could start a recovery long afterwards](late-order-to-recover.md)

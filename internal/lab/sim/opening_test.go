@@ -79,6 +79,48 @@ func TestR14ARepeatedRecoveryKeepsAWriteThatAReturnedVoterHas(t *testing.T) {
 	}
 }
 
+// A leader that is cut off proposes a write, and the others acknowledge another in that slot. One of those forgets it,
+// and is recovered with the first, as far as the commit.
+func TestR14AKilledRecoveryLetsNoProposalOutrankAWrite(t *testing.T) {
+	for name, c := range map[string]struct{ restarts, repeats int }{"at once": {}, "after restarts": {1, 0}, "killed again": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				deposed, others := w.cast()
+				forgetful, holder := others[0], others[1]
+				deposed.set("k", "outdated")
+				w.Run(time.Second)
+				disk, checkpoints := forgetful.CopyDisk(), len(holder.disk.steps)
+				split([]*Node{deposed}, others)
+				for range 20 {
+					deposed.send("SET", "k", "proposed")
+					w.Run(5 * ms)
+				}
+				w.Run(3 * time.Second)
+				deposed.Crash()
+				forgetful.set("k", "new")
+				holder.disk.steps = holder.disk.steps[:checkpoints] // A crash may take back all that are not firm.
+				holder.Crash()
+				w.expectFork()
+				forgetful.SwapDisk(disk)
+				w.Run(500 * ms) // for what is on its way to arrive
+				w.Links().Mend()
+				deposed.Start()
+				forgetful.Start()
+				w.Run(3 * time.Second)
+				for range 1 + c.repeats {
+					w.PerchRecover().failAt(recovery.Committed, deposed, forgetful)
+					for range c.restarts {
+						deposed.restart()
+						forgetful.restart()
+						w.Run(2 * time.Second)
+					}
+				}
+				mustRecoverWith(w, holder)
+			})
+		})
+	}
+}
+
 func TestSalvageKeepsAWriteBehindARecoveryThatNeverStarted(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		founders, holders := killARecoveryOnAnOldDisk(w, recovery.Committed)

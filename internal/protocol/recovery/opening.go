@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/paxos"
@@ -19,6 +20,10 @@ import (
 // An opening is chosen only by a start, and the first founder to start is a voter that has saved that. So a
 // later attempt that includes every such voter needs no vote for an opening. If it was chosen, a founder
 // says so. The tails of that attempt leave it out, and the write is found.
+//
+// The attempt may also have taken over a proposal for the write's slot, which was never chosen. Its commit gave that a
+// ballot above the write's. So a founder saves the ballots at which the plan found its slots, and where a tail leaves
+// the opening out, it gives those. Each is the highest that the plan counted there, so a chosen value keeps its rank.
 
 // openings finds the openings with which a log ends.
 type openings struct {
@@ -58,7 +63,8 @@ func WithoutOpenings(entries []wire.Entry, before lineage.Lineage, chosen wire.S
 }
 
 // lastVote returns the last slot that this node's tail must describe to an attempt with the given founders.
-func (s *Seal) lastVote(founders []wire.Peer, chosen Chosen) wire.Slot {
+// If that leaves out an opening, it also returns the commit whose ranks the tail gives, if the folder has one.
+func (s *Seal) lastVote(founders []wire.Peer, chosen Chosen) (wire.Slot, *wire.Commit) {
 	isAbsent := func(node wire.NodeID) bool {
 		return !slices.ContainsFunc(founders, func(f wire.Peer) bool { return f.Node == node })
 	}
@@ -74,14 +80,34 @@ func (s *Seal) lastVote(founders []wire.Peer, chosen Chosen) wire.Slot {
 			voters = append(voters, roster.VotersOf(view.Members)...)
 		}
 	}
-	if !slices.ContainsFunc(voters, isAbsent) {
-		return last - found.count
+	if found.count == 0 {
+		return last, nil
 	}
-	// A process that committed the last opening itself knows which voters could have started it.
-	if plan := s.committed; plan != nil && found.count > 0 && last == plan.end() {
-		if starters, _ := plan.Attendance(); !slices.ContainsFunc(starters, isAbsent) {
-			return plan.Last
+	if !slices.ContainsFunc(voters, isAbsent) {
+		return last - found.count, s.committed
+	}
+	// A folder that committed the last opening itself knows which voters could have started it.
+	if c := s.committed; c != nil && last == c.End && s.log.At(last).Ballot == firstBallot(c.Attempt) {
+		if !slices.ContainsFunc(c.Starters, isAbsent) {
+			return c.Last, c
 		}
 	}
-	return last
+	return last, nil
 }
+
+// rankOf returns the ballot that an entry had before a commit took it over. The commit may be nil.
+func rankOf(e *wire.Entry, c *wire.Commit) wire.Ballot {
+	if c == nil || e.Ballot != firstBallot(c.Attempt) {
+		return e.Ballot
+	}
+	if i := sort.Search(len(c.Ranks), func(i int) bool { return c.Ranks[i].Last >= e.Slot }); i < len(c.Ranks) {
+		return c.Ranks[i].Ballot
+	}
+	return e.Ballot
+}
+
+// LastCommit returns this folder's, or nil. It must be saved no later than that commit's entries.
+func (s *Seal) LastCommit() *wire.Commit { return s.committed }
+
+// Recall takes the commit that the disk has.
+func (s *Seal) Recall(c *wire.Commit) { s.committed = c }

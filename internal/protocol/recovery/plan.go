@@ -32,6 +32,7 @@ type Plan struct {
 
 	Last   wire.Slot
 	Source wire.NodeID
+	Ranks  []wire.Rank `json:",omitempty"` // of that part; a command of an earlier release gives none
 
 	// These are for shares. Archive, if set, supplies the slots through Base in place of the Keeper. Trimmed is the last slot
 	// that the supplier lacks. The voters that are further behind can have snapshots from the Lenders, except a Stranded one.
@@ -201,6 +202,7 @@ func (p *Plan) findTail(counting []*Tail, view *roster.View) (*roster.View, erro
 		}
 		p.Last = slot
 		p.Source = source.Of.Node
+		p.rank(slot, source.at(slot).Ballot)
 
 		next := view.WithMembership(source.changeAt(slot))
 		if next == view {
@@ -211,6 +213,14 @@ func (p *Plan) findTail(counting []*Tail, view *roster.View) (*roster.View, erro
 			return nil, err
 		}
 	}
+}
+
+func (p *Plan) rank(slot wire.Slot, ballot wire.Ballot) {
+	if n := len(p.Ranks); n > 0 && p.Ranks[n-1].Ballot == ballot {
+		p.Ranks[n-1].Last = slot
+		return
+	}
+	p.Ranks = append(p.Ranks, wire.Rank{Last: slot, Ballot: ballot})
 }
 
 // highestAt returns the tail that has accepted a slot at the highest ballot, or nil if none has the slot.

@@ -50,7 +50,7 @@ func tailsOf(logs ...string) (tails []*Tail) {
 	for i, text := range logs {
 		log, chosen := logOf(text)
 		chosen.Log.Era = wire.Era(i)
-		tails = append(tails, describe(peer(string(rune('a'+i))), log, chosen, log.Highest()))
+		tails = append(tails, describe(peer(string(rune('a'+i))), log, chosen, log.Highest(), nil))
 	}
 	return tails
 }
@@ -229,7 +229,7 @@ func TestATailEndsBeforeItsFirstVoidEntry(t *testing.T) {
 	if !paxos.IsVoid(log.At(3)) {
 		t.Fatal("the entry is not void")
 	}
-	if runs := describe(peer("a"), log, chosen, log.Highest()).Runs; len(runs) != 1 || runs[0].Last != 2 {
+	if runs := describe(peer("a"), log, chosen, log.Highest(), nil).Runs; len(runs) != 1 || runs[0].Last != 2 {
 		t.Errorf("the runs are %+v, and should end at slot 2", runs)
 	}
 }

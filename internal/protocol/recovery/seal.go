@@ -94,8 +94,8 @@ type Seal struct {
 	started wire.Era  // the era whose start that slot shows
 	saved   wire.Vote // what a restart would find
 
-	part      *part // nil unless this process is frozen
-	committed *Plan // the last that this process has committed
+	part      *part        // nil unless this process is frozen
+	committed *wire.Commit // the last of this folder: see opening.go
 
 	described *Tail // the latest, which Describe uses again
 	logState  [3]wire.Slot
@@ -211,7 +211,8 @@ func (s *Seal) seal(o Order) error {
 	s.sealed = true
 	s.chosen = s.log.Chosen()
 	chosen := s.host.Chosen()
-	s.part = &part{founders: o.Founders, tail: s.describe(chosen, s.lastVote(o.Founders, chosen))}
+	last, unstarted := s.lastVote(o.Founders, chosen)
+	s.part = &part{founders: o.Founders, tail: s.describe(chosen, last, unstarted)}
 	s.host.Freeze()
 	return nil
 }
@@ -233,7 +234,8 @@ func (s *Seal) commit() error {
 		s.host.Accept(&entries[i])
 	}
 	s.part.committed = true
-	s.committed = stage.plan
+	starters, _ := stage.plan.Attendance()
+	s.committed = &wire.Commit{Attempt: s.attempt, Last: stage.plan.Last, End: stage.plan.end(), Starters: starters, Ranks: stage.plan.Ranks}
 	stage.fetched = nil
 	return nil
 }
@@ -315,8 +317,8 @@ func (s *Seal) Status(withTail bool) Status {
 }
 
 // describe also finds where the log begins, if the plan may need that.
-func (s *Seal) describe(chosen Chosen, last wire.Slot) *Tail {
-	t := describe(s.self, s.log, chosen, last)
+func (s *Seal) describe(chosen Chosen, last wire.Slot, unstarted *wire.Commit) *Tail {
+	t := describe(s.self, s.log, chosen, last, unstarted)
 	if chosen.View.UsesShares() {
 		t.Trimmed = wire.Slot(sort.Search(int(s.log.Base()), func(slot int) bool { return len(s.host.Archived(wire.Slot(slot)+1, 1)) > 0 }))
 	}
@@ -328,7 +330,7 @@ func (s *Seal) presentTail() *Tail {
 	chosen := s.host.Chosen()
 	state := [...]wire.Slot{s.log.Chosen(), s.log.Received(), chosen.Saved}
 	if s.described == nil || s.described.Ballot != s.log.Ballot() || state != s.logState {
-		s.described = s.describe(chosen, s.log.Highest())
+		s.described = s.describe(chosen, s.log.Highest(), nil)
 		s.logState = state
 	}
 	return s.described

@@ -66,8 +66,8 @@ type Chosen struct {
 	Share share.Share
 }
 
-// describe returns the tail of a log, as far as a slot.
-func describe(self wire.Peer, log *paxos.Log, chosen Chosen, last wire.Slot) *Tail {
+// describe returns the tail of a log, as far as a slot. A commit that never started may give it other ballots: see opening.go.
+func describe(self wire.Peer, log *paxos.Log, chosen Chosen, last wire.Slot, unstarted *wire.Commit) *Tail {
 	t := &Tail{
 		Of: self, Ballot: log.Ballot(), Log: chosen.Log, Saved: chosen.Saved, Share: chosen.Share,
 		Version: chosen.View.Version, Members: chosen.View.Members,
@@ -77,12 +77,12 @@ func describe(self wire.Peer, log *paxos.Log, chosen Chosen, last wire.Slot) *Ta
 		if paxos.IsVoid(e) {
 			break
 		}
-		t.add(e)
+		t.add(e, rankOf(e, unstarted))
 	}
 	return t
 }
 
-func (t *Tail) add(e *wire.Entry) {
+func (t *Tail) add(e *wire.Entry, ballot wire.Ballot) {
 	if e.Join != nil || e.Members != nil {
 		t.Changes = append(t.Changes, Change{Slot: e.Slot, Join: e.Join, Members: e.Members})
 	}
@@ -92,12 +92,12 @@ func (t *Tail) add(e *wire.Entry) {
 	}
 	if n := len(t.Runs); n > 0 {
 		last := &t.Runs[n-1]
-		if last.Ballot == e.Ballot && last.Author == e.Author {
+		if last.Ballot == ballot && last.Author == e.Author {
 			last.Last = e.Slot
 			return
 		}
 	}
-	t.Runs = append(t.Runs, Run{Last: e.Slot, Ballot: e.Ballot, Author: e.Author})
+	t.Runs = append(t.Runs, Run{Last: e.Slot, Ballot: ballot, Author: e.Author})
 }
 
 const hashSize = 8

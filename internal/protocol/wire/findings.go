@@ -7,6 +7,24 @@ type Findings struct {
 	Stop     *Stop     `json:"stop,omitempty"`
 	Kept     *Fork     `json:"kept,omitempty"` // the last in which an operator has kept this node's side
 	Restarts []Restart `json:"restarts,omitempty"`
+	Commit   *Commit   `json:"commit,omitempty"`
+}
+
+// A Commit is what a founder remembers of the last recovery that it has committed, which may never start (R14). It is never changed.
+type Commit struct {
+	Attempt  Era      `json:"attempt"`
+	Last     Slot     `json:"last"`     // before its opening
+	End      Slot     `json:"end"`      // of its opening
+	Starters []NodeID `json:"starters"` // the voters among its founders
+
+	// Ranks are the ballots at which it found the slots that it took over, in log order.
+	Ranks []Rank `json:"ranks,omitempty"`
+}
+
+// A Rank is for the slots after those of the one before.
+type Rank struct {
+	Last   Slot   `json:"last"`
+	Ballot Ballot `json:"ballot"`
 }
 
 // A Restart is one from disks (R14), which some reader could yet show to have lost chosen slots. It is never changed in place.

@@ -4,7 +4,13 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R14/unstarted_opening_is_left_out", "sim.TestR14ARepeatedRecoveryKeepsAWriteThatAReturnedVoterHas", wrongAnswer, []patch{
-			{"recovery.Seal.seal", `s.lastVote(o.Founders, chosen)`, `s.log.Highest()`},
+			{"recovery.Seal.seal", `s.lastVote(o.Founders, chosen)`, `s.log.Highest(), s.committed`},
+		}},
+		{"R14/unstarted_plan_keeps_its_ranks", "sim.TestR14AKilledRecoveryLetsNoProposalOutrankAWrite", wrongAnswer, []patch{
+			{"recovery.describe", `rankOf(e, unstarted)`, `rankOf(e, nil)`},
+		}},
+		{"R14/ranks_are_saved", "sim.TestR14AKilledRecoveryLetsNoProposalOutrankAWrite/after_restarts", wrongAnswer, []patch{
+			{"recovery.Seal.Recall", `s.committed = c`, ``},
 		}},
 		{"R14/salvage_leaves_out_openings", "sim.TestSalvageKeepsAWriteBehindARecoveryThatNeverStarted", wrongAnswer, []patch{
 			{"recovery.WithoutOpenings", `return entries[:end]`, `return entries`},
@@ -16,7 +22,7 @@ func init() {
 			{"recovery.Seal.lastVote", `!slices.ContainsFunc(voters, isAbsent)`, `len(voters) > 0`},
 		}},
 		{"R14/opening_counts_without_a_founder", "sim.TestR14AnOpeningThatWasChosenStays", fork, []patch{
-			{"recovery.Seal.lastVote", `!slices.ContainsFunc(starters, isAbsent)`, `len(starters) > 0`},
+			{"recovery.Seal.lastVote", `!slices.ContainsFunc(c.Starters, isAbsent)`, `len(c.Starters) > 0`},
 		}},
 		{"R14/displaced_writes_are_counted", "sim.TestR14TheOperatorIsToldOfDisplacedWrites", wrongAnswer, []patch{
 			{"replica.Replica.displacedWrites", `r.displaced += len(writes)`, ``},
