@@ -81,7 +81,11 @@ func (r *Replica) save() {
 	vote := wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt}
 	r.seal.Record(&vote)
 	r.custody.Record(&vote, r.awake, r.log.Chosen(), r.phase.JoinSlot())
-	r.restarts.Record(&vote, r.log.Chosen())
+	if r.self.IsVoter() {
+		r.restarts.Record(&vote, r.log.Chosen())
+	} else {
+		r.restarts.RecordAtReader(&vote, r.log.Chosen(), r.awake)
+	}
 	if vote != d.vote {
 		d.vote, save.Vote = vote, new(vote)
 	}

@@ -35,7 +35,8 @@ func (s rollbackScript) play(w *World) (voters, readers []*Node) {
 		split(voters, readers)
 	} else {
 		for _, n := range readers {
-			n.crashAfterSync()
+			n.disk.steps = n.disk.steps[:max(n.disk.firm, 1)] // A power cut takes back every checkpoint that it may.
+			n.Crash()
 		}
 	}
 	for i, n := range voters {

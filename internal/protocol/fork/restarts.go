@@ -2,6 +2,7 @@ package fork
 
 import (
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
@@ -31,8 +32,14 @@ type Restarts struct {
 	base    wire.Slot
 	isNoted bool
 
+	// These are for a reader.
+	noted          wire.Slot
+	notes          awake.Timer
 	isWitnessUntil awake.Time
 }
+
+// noteInterval bounds both the extra syncs of a reader, and what a crash makes it forget.
+const noteInterval = time.Second
 
 // NewRestarts takes what a disk has.
 func NewRestarts(saved []wire.Restart) Restarts { return Restarts{open: saved} }
@@ -51,6 +58,15 @@ func (rs *Restarts) Record(vote *wire.Vote, chosen wire.Slot) {
 	for _, restart := range rs.open {
 		vote.Chosen = max(vote.Chosen, min(restart.Slot, chosen))
 	}
+}
+
+// RecordAtReader has a reader's vote say how far its log is chosen. Its checkpoint is synced only now and then, so after a
+// power cut it would take the slots that it has for mere proposals, and let a restart's overwrite them.
+func (rs *Restarts) RecordAtReader(vote *wire.Vote, chosen wire.Slot, now awake.Time) {
+	if chosen > rs.noted && rs.notes.Due(now, noteInterval) {
+		rs.noted = chosen
+	}
+	vote.Chosen = max(vote.Chosen, min(rs.noted, chosen))
 }
 
 // NoteChosen takes each slot that a voter sees chosen while it follows the ballot of a restart, with the members before that slot.

@@ -399,7 +399,7 @@ type Vote struct {
 	// wait for voters that have been thrown away.
 	Released Slot
 
-	// Chosen is a slot through which the saved entries are chosen. A recovery moves it, and so do a restart (R21) and a node
+	// Chosen is a slot through which the saved entries are chosen. A recovery moves it, and so do a restart and a reader (R21), and a node
 	// of a cluster with shares (R37). The saved checkpoint may be older, and a restart that went by that
 	// alone would take the era for an attempt that had failed, or chosen slots for proposals (R14).
 	Chosen Slot

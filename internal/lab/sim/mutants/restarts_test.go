@@ -9,6 +9,9 @@ func init() {
 		{"R21/restart/a_reader_stops_the_voters", stops + "hot_copies", wrongAnswer, []patch{
 			{"fork.Restarts.Judge", `own.partsAt(&restart, other)`, `false`},
 		}},
+		{"R21/restart/a_reader_saves_what_is_chosen", stops + "hot_copies", wrongAnswer, []patch{
+			{"fork.Restarts.RecordAtReader", `rs.noted = chosen`, ``},
+		}},
 		{"R21/restart/is_saved", stops + "another_restart", wrongAnswer, []patch{
 			{"fork.NewRestarts", `open: saved`, ``},
 		}},
