@@ -25,6 +25,9 @@ func mustBeStopped(nodes ...*Node) {
 		if !n.hasStopped() || n.Leased() {
 			n.world.Failf("wrong answer: %s still serves its own log", n)
 		}
+		if n.disk.findings.Stop.Undecided != nil {
+			n.world.Failf("wrong answer: an operator could let %s go on with its own log", n)
+		}
 		if n.send("SET", "k", "lost").Wait().Outcome != history.Refused {
 			n.world.Failf("wrong answer: %s still takes writes", n)
 		}

@@ -100,17 +100,24 @@ const ordinaryLean = 3 * measurementNoise
 
 // doubt returns by how much a right clock may seem to break the bound. That is less where circles show the links to be even.
 func doubt(links []*comparison) time.Duration {
+	if lacksWitness(links) {
+		return ordinaryLean
+	}
 	most := measurementNoise
 	for _, c := range links {
-		if len(c.leans) < len(links)-1 { // A witness has yet to be heard.
-			return ordinaryLean
-		}
 		for _, l := range c.leans {
 			most = max(most, l.size.Abs()-circleNoise)
 		}
 	}
 	return min(most, ordinaryLean)
 }
+
+func lacksWitness(links []*comparison) bool {
+	return slices.ContainsFunc(links, func(c *comparison) bool { return len(c.leans) < len(links)-1 })
+}
+
+// witnessPatience is in how many exchanges the witnesses of a link are heard, if they ever are.
+const witnessPatience = 6 * window
 
 // measureOut notes whether this clock seems to break the bound with most of the other voters, all in one
 // direction. While queues spoil most measurements, it notes nothing.
@@ -124,8 +131,11 @@ func (j *Judge) measureOut(voters []Voter) {
 	}
 	now, margin := j.steps.last.Mono, doubt(links)
 	var ahead, behind []time.Duration
-	measured := 0
+	var measured, seasoned int
 	for _, c := range links {
+		if c.count >= witnessPatience {
+			seasoned++
+		}
 		s, ok := c.current(now)
 		if !ok {
 			continue
@@ -142,6 +152,9 @@ func (j *Judge) measureOut(voters []Voter) {
 	most := len(links)/2 + 1
 	if measured < most {
 		return
+	}
+	if seasoned < most && lacksWitness(links) { // A lean may yet explain it, so it is neither named nor remembered.
+		j.fast, j.slow = excursion{}, excursion{}
 	}
 	agreed := func(offsets []time.Duration) time.Duration {
 		if len(offsets) < most {
