@@ -25,6 +25,7 @@ After [the design](../docs/design.md), in this order:
 |---|---|
 | [Runs](runs/README.md) | Measurements, reviews and checks from outside. |
 | [Bugs](bugs/README.md) | One page for each: how it showed, its cause, its fix and its test. |
+| [Open bugs without a test](untested-bugs.md) | Shown on real processes, each with its cause. |
 | [Promises](promises.md) | One checkable sentence for everything that Perch promises. |
 | [Contradictions](contradictions.md) | Where the manual disagreed with itself or the brief, and how each was settled. |
 | [Suspected faults](suspected.md) | What we tried to show, and could not. |
