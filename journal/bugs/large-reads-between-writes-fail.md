@@ -14,13 +14,14 @@ Seen by a tester of the edge, and traced by another.
 
 They cannot run again, since they would show later writes. The error used to say that the read's node was lost. It now names the cause.
 
-**Fix.** The node limits the reads that are in the log together, since it knows which keys hold over 1 KiB (`server/largereplies.go`). It takes each such reply for 1 MiB until one of the pipeline's has come, and then goes by the recent ones.
+**Fix.** The node limits the reads that are in the log together, since it knows which keys hold over 1 KiB (`server/largereplies.go`). Up to 32 KiB it goes by the keys' size. It takes a larger one for 1 MiB until one of the pipeline's has come, and then goes by the recent ones.
+A first version took every such read for the largest recent one. A tester's pipeline of 2 KB reads, with one of 500 KB in 200, then ran out of time.
 Reads of small keys are not limited at all. The same bound serves a node's own clients, and far reads.
 
-**Cost.** A pipeline with over 48 such reads between its writes takes one write's time more, and a small node has room for fewer.
+**Cost.** A pipeline with over 48 reads of 32 KiB or more between its writes takes one write's time more, and a small node has room for fewer.
 
 **Rejected.** A limit at the edge knows no sizes, so it would slow long pipelines of small reads too.
 
-**What is left.** A pipeline whose replies jump from a few KiB to megabytes can still outrun the guess, as can one that itself makes its keys large.
+**What is left.** A pipeline whose replies jump from tens of KiB to megabytes can still outrun the guess, as can one that itself makes its keys large.
 
-**Test.** `cluster.TestLargeReadsBetweenAPipelinesWritesAreAnswered`.
+**Test.** `cluster.TestLargeReadsBetweenAPipelinesWritesAreAnswered` and `TestAFewLargeReadsDoNotSlowTheOthers`.

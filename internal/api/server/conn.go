@@ -111,7 +111,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	}
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
-	c.order.MayBeLarge, c.order.MaxLarge = func(p *pending) bool { return c.mayHaveLargeReply(&p.request) }, c.maxLargeReplies
+	c.order.MayBeLarge, c.order.MaxLarge = (*pending).mayHaveLargeReply, c.maxLargeReplies
 	c.order.Silence, c.order.HasEnoughWork = c.silence, c.hasEnoughWork
 	if s.options.Forwarder != nil {
 		c.order.HasResponder = s.options.Forwarder.HasResponder

@@ -58,7 +58,7 @@ func (c *conn) notePacket(bytes int) {
 	beginsCommand := in.start == in.end && !in.parser.Skipping()
 	if p.NotePacket(c, &c.library, profile.Packet{At: now, BeginsCommand: beginsCommand, FillsBuffer: bytes == len(in.space())}) {
 		assert(p.workUnderWay == 0, "a pipeline begins with no write under way")
-		p.workDone, p.lap, c.large.size = 0, profile.Lap{}, 0
+		p.workDone, p.lap, c.large = 0, profile.Lap{}, largeReplies{}
 	}
 	if !c.wouldRepeat() {
 		return
@@ -151,7 +151,7 @@ func (c *conn) noteAnswered(p *pending) {
 	if p.workAhead >= profile.LongPipeline && p.failure == nil && c.wouldRepeat() {
 		c.pipeline.lap = profile.Lap{Work: p.workAhead, Took: c.age() - p.startedAt}
 	}
-	if p.work > 0 && p.hasLargeReply {
+	if p.work > 0 && p.replyGuess >= smallReply {
 		c.noteLargeReply(p)
 	}
 	if c.library.MayTimeOut() && c.order.HasOnly(p) {

@@ -47,7 +47,7 @@ func TestAPipelineWithAPopIsAnsweredBeforeItsClientsTimeOut(t *testing.T) {
 		replies []string
 		seconds float64 // by when
 	}{
-		"a pop that waits":              {"INCR a; BLPOP none 5", []string{":1", refused}, 4.52},
+		"a pop that waits":              {"INCR a; BLPOP none 5", []string{":1", "-TRYAGAIN\t" + errTooLate.Error()}, 4.52},
 		"a pop that ends in time":       {"BLPOP none 4; INCR a", []string{"*-1", ":1"}, 4.01},
 		"a pop before a write":          {"BLPOP none 5; INCR a", []string{refused, refused}, 4.52},
 		"a write that starts too late":  {"BLPOP none 4.2; INCR a", []string{"*-1", refused}, 4.22},

@@ -108,6 +108,8 @@ type pending struct {
 	taken  time.Duration // the connection's age at its arrival
 	work   int           // see noteWork
 
+	replyGuess int // see largereplies.go
+
 	// These begin its profile.Lap.
 	workAhead int
 	startedAt time.Duration
@@ -125,7 +127,6 @@ type pending struct {
 	awaitsVouching bool // see overdue.go
 	isFetchedAhead bool // see fetchAhead
 	isUnloaded     bool // its keys could not be fetched
-	hasLargeReply  bool // or may: see largereplies.go
 	hasBlocked     bool // it has waited for a later write
 }
 
@@ -217,7 +218,9 @@ func (c *conn) keep(r *request) *pending {
 	}
 	switch {
 	case p.is(kv.Write):
-		p.hasLargeReply = len(r.keys) > 0 && c.mayHaveLargeReply(r) // Only a kept read has its keys.
+		if len(r.keys) > 0 { // Only a kept read has its keys.
+			p.replyGuess = c.guessReply(r, unmeasured)
+		}
 		c.keepPop(p, r)
 		if p.takesData = p.command.MayTakeData(r.args); p.takesData {
 			p.Refusal = c.refuseTaking

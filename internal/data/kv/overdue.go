@@ -336,17 +336,17 @@ func (o *op) mayAskForEnding() bool {
 	return o.meter == formWaryRead && o.machine.isMended() || o.runsScripts && o.machine.scripts.closesTime()
 }
 
-// HoldsLittle reports whether some keys are in memory, and have less than so many bytes in all.
-func HoldsLittle(memory Memory, keys [][]byte, hashes []uint64, bytes int) bool {
+// SizeBelow returns how many bytes some keys have in all, if they are in memory and that is below a limit. Otherwise it returns the limit.
+func SizeBelow(memory Memory, keys [][]byte, hashes []uint64, limit int) (bytes int) {
 	var record []byte
 	for i, key := range keys {
 		var isKnown bool
-		record, _, isKnown = memory.GetFromMemory(record[:0], key, hashes[i], bytes)
-		if bytes -= len(record); !isKnown || bytes <= 0 || parseRecord(record).isLarge() {
-			return false
+		record, _, isKnown = memory.GetFromMemory(record[:0], key, hashes[i], limit-bytes)
+		if bytes += len(record); !isKnown || bytes >= limit || parseRecord(record).isLarge() {
+			return limit
 		}
 	}
-	return true
+	return bytes
 }
 
 // Expiry returns the first deadline of the last read's keys, or zero, and when that comes on the monotonic clock.

@@ -34,3 +34,20 @@ func TestLargeReadsBetweenAPipelinesWritesAreAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewLargeReadsDoNotSlowTheOthers(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, ctx := Start(t, Options{RoundTrip: 250 * time.Millisecond, Node: func(o *node.Options) { o.Memory = node.MinMemory }}), t.Context()
+		app := c.Redis(c.Nodes[0].Client)
+		c.check(app.MSet(ctx, "large", strings.Repeat("x", 500_000), "small", strings.Repeat("x", 2000)).Err())
+		pipe := app.Pipeline()
+		for i := range 2000 {
+			pipe.Incr(ctx, "count")
+			pipe.Get(ctx, map[bool]string{true: "large", false: "small"}[i%200 == 0])
+		}
+		began := time.Now()
+		if _, err := pipe.Exec(ctx); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it took %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -51,6 +51,9 @@ func init() {
 		{"edge/a_lone_move_outwaits_the_time-out_at_a_node", "server.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/just_before_it", unitTest, []patch{
 			{"server.conn.startWait", `wait > 0`, `false`},
 		}},
+		{"edge/large_kept_reads_slow_no_others", "cluster.TestAFewLargeReadsDoNotSlowTheOthers", unitTest, []patch{
+			{"server.largeReplies.count", `guess == unmeasured`, `guess >= smallReply`},
+		}},
 		{"edge/a_step_keeps_its_bytes", "edge.TestAnotherNodeGetsTheStepsThatTheFirstHadAnswered", unitTest, []patch{
 			{"edge.request.recycle", ` || kind == relay.Step`, ``},
 		}},
