@@ -181,7 +181,7 @@ func (d *doubts) ofWhole() error {
 		err = fmt.Errorf("every key has a semicolon or a tab, as %.60q does, so those may separate the columns: save the file with commas, or pass --format tsv for tabs%s", first.key, orLiteral)
 	case d.spacedValues > 0 && d.tightValues == 0:
 		err = errors.New("from here on, every value without quotes begins with a space: remove the spaces after the commas" + orLiteral)
-	case d.headerIsGone && (isBlank(d.header.value) || d.first.hasUsualLabels()):
+	case d.headerIsGone && (isBlank(d.header.value) || d.first.hasUsualLabels() && !d.header.isSpeltLikeAHeader()):
 		return atLine(d.header.line, fmt.Errorf("--header skips %.60q, which may be a title above the header: remove that line, or add --literal if it is the header", d.header.key))
 	case d.headerIsGone:
 	case d.first.couldBeHeader():

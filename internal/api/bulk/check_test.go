@@ -83,6 +83,8 @@ func TestWhatEachFormatMeans(t *testing.T) {
 		{asCSV, "k,v\nk,v\na;b, c\n", "[k=v][k=v][a;b= c]"},
 		{literal(asCSV), "k,old\nk,new\n", "[k=old][k=new]"},
 		{header(asCSV), "\uFEFFplayer,reason\nk,v\n", "[k=v]"},
+		{header(asCSV), "key,value\nrole,user\nk,v\n", "[role=user][k=v]"},
+		{header(asCSV), "country,name\nde,Germany\n", "[de=Germany]"},
 		{header(asCSV), "Column1,Column2\nban:1,v\n", "[ban:1=v]"},
 		{literal(header(asCSV)), "0,1\n7,v\n", "[7=v]"},
 		{asJSON, `{"key": 7, "value": 12345678901234567890.50}`, "[7=12345678901234567890.50]"},

@@ -12,7 +12,7 @@ var columnWords = [][]string{
 	{"value", "val", "v"},
 	strings.Fields("amount balance body comment content count data description json level message note payload point price rank reason score state status text"),
 	nil,
-	strings.Fields("account customer email field item login mail member name nick player product session setting token user"),
+	strings.Fields("account customer email field item login mail member nick player product session setting token user"),
 	strings.Fields("guid id identifier sku uid uuid"),
 	{"key", "k"},
 }

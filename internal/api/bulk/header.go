@@ -74,7 +74,11 @@ func (f *firstRow) compare(below *record) {
 }
 
 func (f *firstRow) hasUsualLabels() bool {
-	return f.couldBeLabels && usualLabel.Match(f.key) && usualLabel.Match(f.value)
+	return f.couldBeLabels && f.isSpeltLikeAHeader()
+}
+
+func (r *record) isSpeltLikeAHeader() bool {
+	return usualLabel.Match(r.key) && usualLabel.Match(r.value)
 }
 
 func (f *firstRow) couldBeHeader() bool {
