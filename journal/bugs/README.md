@@ -5,6 +5,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
 - [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
@@ -501,6 +502,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Imports, backups and restores
 
+- [An import took the header `key,value` for a title](key-value-header-is-taken-for-a-title.md)
 - [With `--accept-gap`, an undo left the keys that a deploy's TTL had ended](undo-with-a-gap-leaves-expired-keys-lost.md)
 - [`perch check` passed a file with which the node did not start](check-passes-a-file-that-stops-the-node.md)
 - [A repeated restore left out the readers with shares](repeated-restore-leaves-out-readers-with-shares.md)

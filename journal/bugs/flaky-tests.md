@@ -181,6 +181,6 @@ And a machine that keeps clients from settling for 2 minutes still fails them, a
 ## Counts of the whole process
 `TestCostOfLocalReads` failed once under the race detector, on an oversubscribed machine, and its output was not kept. Thousands of runs on crowded cores, some with pauses, did not bring that back.
 By reading, both of its counts can include other goroutines: the connection that set the key reads the same clock, and allocations are counted for the whole process, in which earlier tests may have left something running.
-It now waits in a bubble until that connection is idle, and takes the least of up to 20 counts of allocations. An allocation on the path of a read is in every one of them.
+It now waits in a bubble until that connection is idle, and takes the least of up to 5 of its old counts of allocations. A second reader found counts of single runs weaker.
 
 `TestAnIdleClusterTakesAllOfOneLongPipeline` failed on that machine too. It passed 3 runs on two cores beside three busy loops. It is unchanged, since refusals under starvation are Perch's own fault.

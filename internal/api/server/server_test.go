@@ -349,8 +349,8 @@ func TestCostOfLocalReads(t *testing.T) {
 			t.Errorf("a packet took %d clock readings and %d writes", readings, socket.writes)
 		}
 		least := math.Inf(1) // The count is of the whole process, so what other tests have left running can only add to it.
-		for try := 0; try < 20 && least > 0; try++ {
-			least = min(least, testing.AllocsPerRun(1, func() { serve(); serveMany() }))
+		for try := 0; try < 5 && least > 0; try++ {
+			least = min(least, testing.AllocsPerRun(100, func() { serve(); serveMany() }))
 		}
 		if least != 0 {
 			t.Errorf("%v allocations", least)
