@@ -78,7 +78,7 @@ func (c *conn) doubt(claim *putback.Claim) {
 func (c *conn) abandonClaims() {
 	for claim := range c.claims {
 		c.doubt(claim)
-		c.strays.Add(claim, 0)
+		c.strays.Add(claim)
 	}
 	c.strays.Abandon()
 	c.out.AbandonParcels()
@@ -90,7 +90,7 @@ func (c *conn) sendElements(r *request) {
 	c.lookForEnd()
 	hasGone := c.isGone || c.hasHungUp.Load() || c.departure.HasHappened(c.lender)
 	if hasGone && !r.upstream.all.levelTest.hasFailed.Load() {
-		c.strays.Add(r.claim, len(r.reply))
+		c.strays.Add(r.claim)
 		c.out.Add(r.header, replyHungUp)
 	} else {
 		c.out.AddParcel(r.claim, r.header, r.reply)

@@ -67,7 +67,7 @@ func (c *conn) deliverElements(p *pending) bool {
 		p.claim.Deliver()
 		return true
 	}
-	c.strays.Add(p.claim, len(p.reply))
+	c.strays.Add(p.claim)
 	p.claim = nil
 	return false
 }
@@ -77,7 +77,7 @@ func (c *conn) abandonPops() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for p := range c.order.Started() {
-		c.strays.Add(p.claim, 0)
+		c.strays.Add(p.claim)
 	}
 	c.strays.Abandon()
 }

@@ -350,7 +350,7 @@ func TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken(t *testing.T) {
 
 func TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes(t *testing.T) {
 	playWithEscrow(t, func(n *escrowNode) {
-		const greedy, modest = Owner(1), Owner(2)
+		const modest, greedy = Owner(1), Owner(2) // A tick takes them in this order.
 		n.Retention.TokenMemory = func() int64 { return 1 << 20 }
 		n.Retention.Users.Store(2)
 		n.tick(1)

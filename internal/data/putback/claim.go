@@ -41,6 +41,8 @@ type Claim struct {
 	state       knowledge
 	abandonedAt time.Time // zero while its client waits
 	reply       []byte    // only while taken
+	isStray     bool      // see Strays
+	weight      int       // toward its queue's being full
 
 	// These belong to the queue's goroutine.
 	pushes   []Push // nil until the first is sent; those that are over have no Args
@@ -71,9 +73,7 @@ func (c *Claim) learn(pop Pop, reply []byte) {
 	case c.state > inDoubt: // The pop's own reply and the log's answer are the same.
 	case pop.Took(reply):
 		c.state, c.pop, c.reply = taken, pop, reply
-		if c.isAbandoned() {
-			c.queue.weigh(len(reply))
-		}
+		c.reweigh()
 	default:
 		c.end(empty)
 	}
@@ -120,12 +120,26 @@ func (c *Claim) abandon() {
 	if c.isOpen() && !c.isAbandoned() {
 		c.abandonedAt = time.Now()
 		c.queue.owe(c)
+		c.reweigh()
 	}
 }
 
 func (c *Claim) end(state knowledge) {
 	c.queue.noteEnd(c, state)
 	c.state, c.reply = state, nil
+	c.reweigh()
+}
+
+// reweigh follows each change of a claim. It counts from when it is known that no client will get its elements.
+func (c *Claim) reweigh() {
+	weight := 0
+	if c.isOpen() && (c.isStray || c.isAbandoned()) {
+		weight = claimSize + len(c.reply)
+	}
+	if weight != c.weight {
+		c.queue.weigh(weight - c.weight)
+		c.weight = weight
+	}
 }
 
 func newestFirst(a, b *Claim) int { return cmp.Compare(b.place, a.place) }
@@ -137,15 +151,14 @@ type Strays struct {
 	bytes  int
 }
 
-// maxStrayBytes is the most that waits where Queue.IsFull does not count it.
-const maxStrayBytes = 1 << 20
-
-// Add takes a claim, which may be nil, and the size of its reply.
-func (s *Strays) Add(c *Claim, size int) {
-	if c == nil {
-		return
-	}
-	if s.claims, s.bytes = append(s.claims, c), s.bytes+size; s.bytes > maxStrayBytes {
+// Add takes a claim, which may be nil. Those that fill a queue go at once, since no pop of their user starts until they have.
+func (s *Strays) Add(c *Claim) {
+	c.locked(func() {
+		c.isStray = true
+		c.reweigh()
+		s.claims, s.bytes = append(s.claims, c), s.bytes+c.weight
+	})
+	if s.bytes >= fullBytes {
 		s.Abandon()
 	}
 }

@@ -49,7 +49,7 @@ type Queue struct {
 	opened    uint64
 	open      int      // claims
 	abandoned []*Claim // that no round has yet
-	bytes     int      // of all that are abandoned
+	bytes     int      // see Claim.reweigh
 	isFull    atomic.Bool
 	isRunning bool
 	counts    Counts
@@ -83,7 +83,6 @@ func (q *Queue) OpenOwn(pop Pop) *Claim {
 // owe takes a claim that has just been abandoned. The caller holds the lock.
 func (q *Queue) owe(c *Claim) {
 	q.counts.Owed++
-	q.weigh(claimSize + len(c.reply))
 	q.abandoned = append(q.abandoned, c)
 	if !q.isRunning && q.life.Err() == nil {
 		q.isRunning = true
@@ -99,7 +98,6 @@ func (q *Queue) noteEnd(c *Claim, state knowledge) {
 	}
 	if c.isAbandoned() {
 		q.counts.Owed--
-		q.weigh(-claimSize - len(c.reply))
 	}
 }
 

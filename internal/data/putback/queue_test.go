@@ -20,21 +20,33 @@ import (
 type scriptedLog struct {
 	*Queue
 	answer func(push [][]byte) string // if it is not empty, the push has no effect
-	text   bytes.Buffer
 
 	mu       sync.Mutex
 	returned []string
+	text     bytes.Buffer
 }
 
 func playQueue(t *testing.T, play func(*scriptedLog)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &scriptedLog{answer: func([][]byte) string { return "" }}
-		l.Queue = NewQueue(l, slog.New(slog.NewTextHandler(&l.text, nil)))
+		l.Queue = NewQueue(l, slog.New(slog.NewTextHandler(l, nil)))
 		play(l)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		l.Close(ctx)
 	})
+}
+
+func (l *scriptedLog) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(line)
+}
+
+func (l *scriptedLog) logged() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
 }
 
 func (*scriptedLog) Tick() once.Tick                       { return 0 }
@@ -103,8 +115,8 @@ func TestAnOlderPopWaitsForTheOutcomeOfANewerOne(t *testing.T) {
 		var strays Strays
 		older, newer := l.pop("q"), l.pop("q")
 		older.Learn([]byte("$1\r\na\r\n"))
-		strays.Add(older, 0)
-		strays.Add(newer, 0)
+		strays.Add(older)
+		strays.Add(newer)
 		strays.Abandon()
 		time.Sleep(time.Second)
 		newer.Learn([]byte("$1\r\nb\r\n"))
@@ -123,8 +135,8 @@ func TestAKeyThatTakesNoPushHoldsUpNoOther(t *testing.T) {
 		if got := l.after(2 * time.Second); got != "a" || l.Counts() != (Counts{Owed: 2, PutBack: 1}) {
 			t.Errorf("got %q and %+v", got, l.Counts())
 		}
-		if l.after(Lifetime); l.Counts() != (Counts{PutBack: 1, GivenUp: 2}) || !strings.Contains(l.text.String(), "level=ERROR") {
-			t.Errorf("a day later the counts are %+v, and the log has %q", l.Counts(), &l.text)
+		if l.after(Lifetime); l.Counts() != (Counts{PutBack: 1, GivenUp: 2}) || !strings.Contains(l.logged(), "level=ERROR") {
+			t.Errorf("a day later the counts are %+v, and the log has %q", l.Counts(), l.logged())
 		}
 	})
 }
@@ -141,8 +153,8 @@ func TestAReturnThatIsTooMuchWorkIsSplit(t *testing.T) {
 		for i := range 99 {
 			l.lose("q", fmt.Sprint(i))
 		}
-		if l.after(time.Second); l.Counts() != (Counts{PutBack: 99, GivenUp: 1}) || !strings.Contains(l.text.String(), "too much work") {
-			t.Errorf("the counts are %+v, and the log has %q", l.Counts(), &l.text)
+		if l.after(time.Second); l.Counts() != (Counts{PutBack: 99, GivenUp: 1}) || !strings.Contains(l.logged(), "too much work") {
+			t.Errorf("the counts are %+v, and the log has %q", l.Counts(), l.logged())
 		}
 	})
 }
@@ -157,6 +169,22 @@ func TestAQueueIsFullUntilItHasPaid(t *testing.T) {
 		wasFull := l.IsFull()
 		if time.Sleep(3 * time.Second); !wasFull || l.IsFull() {
 			t.Errorf("it was full: %t, and is: %t", wasFull, l.IsFull())
+		}
+	})
+}
+
+func TestLargeStraysRegainTheirOrder(t *testing.T) {
+	playQueue(t, func(l *scriptedLog) {
+		var strays Strays
+		for _, name := range "abcd" {
+			c := l.pop("q")
+			c.Learn(resp.AppendBulk(nil, string(name)+strings.Repeat("-", 1<<20)))
+			strays.Add(c)
+			time.Sleep(time.Second)
+		}
+		strays.Abandon()
+		if got := strings.ReplaceAll(l.after(time.Second), "-", ""); got != "d c b a" {
+			t.Errorf("the pushes were %q", got)
 		}
 	})
 }

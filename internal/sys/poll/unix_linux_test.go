@@ -43,7 +43,13 @@ func TestADepartureShowsAtAUnixSocket(t *testing.T) {
 		if seems := new(Departure).HasHappened(LenderOf(socket)); seems != hasGone {
 			t.Errorf("gone: %t, and seems so: %t", hasGone, seems)
 		}
-		_, _ = client.Close(), socket.Close()
+		if LenderOf(socket).IsReset() {
+			t.Error("a client that may still read seems to have closed its socket")
+		}
+		if _ = client.Close(); !LenderOf(socket).IsReset() {
+			t.Error("a client that has closed its socket seems to read")
+		}
+		_ = socket.Close()
 	}
 }
 
