@@ -157,6 +157,7 @@ func (p Pop) takings(reply []byte) iter.Seq2[step, []byte] {
 			first, rest, found := cutText(reply)
 			if s.key == nil {
 				s.key, reply = first, rest
+				_, _, found = cutText(rest)
 			}
 			return s.push == "" || !found || yield(s, reply)
 		}

@@ -110,6 +110,18 @@ func TestAClaimEitherDeliversOrPutsBack(t *testing.T) {
 	}
 }
 
+func TestAReplyWithOnlyAKeyIsOwedNothing(t *testing.T) {
+	playQueue(t, func(l *scriptedLog) {
+		pop, _ := Parse(words("BLPOP", "q", "0"))
+		c := l.OpenOwn(pop)
+		c.Learn([]byte("$1\r\nq\r\n"))
+		c.Abandon()
+		if got := l.after(time.Second); got != "" || !l.IsIdle() {
+			t.Errorf("put back %q, and left %+v", got, l.Counts())
+		}
+	})
+}
+
 func TestAnOlderPopWaitsForTheOutcomeOfANewerOne(t *testing.T) {
 	playQueue(t, func(l *scriptedLog) {
 		var strays Strays
