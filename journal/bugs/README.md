@@ -28,6 +28,24 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)
 - [A new `ONCE` write behind a long blocking pop gets `UNKNOWN too old`](token-behind-a-blocked-pop-is-too-old.md)
+- [An edited heartbeat keeps a healthy cluster down](edited-heartbeat-keeps-a-cluster-down.md)
+- [A removed node copies the log from a voter that was just cut off](removed-node-copies-from-a-voter-just-cut-off.md)
+- [One user takes all of an edge's connections](one-user-fills-an-edge.md)
+- [One user takes every place for exports](one-user-takes-every-export.md)
+- [An `MGET` is refused, although every keeper that it asks answers](far-mget-is-refused-though-keepers-answer.md)
+- [With shares, a write that reads 20 MB never runs beside other writes](large-inputs-never-arrive-beside-other-writes.md)
+- [With shares, a healthy node refuses pipelined reads while keys expire](shares-refuse-pipelined-reads-among-ttls.md)
+- [With a keeper down, writes to lately deleted keys are refused](deleted-keys-stall-writes-without-a-near-keeper.md)
+- [The horizon stays long while a voter is down](horizon-stays-long-while-a-voter-is-down.md)
+- [Writes wait for a drained slow voter for another 30 s](drained-slow-voter-holds-writes-for-30s.md)
+- [A slow reader without a lease slows all announced writes](leaseless-slow-reader-slows-announced-writes.md)
+- [Writes resume after over 1 s at a node that distrusts its clock](node-without-a-clock-bound-breaks-promise-5.md)
+- [With shares, scans take turns at the log](scans-with-shares-take-turns-at-the-log.md)
+- [One follower's `XREAD` triples its node's memory](follower-exhausts-its-nodes-memory.md)
+- [While keepers are down, reads use up the voters' disks](reads-fill-the-disks-while-keepers-are-down.md)
+- [Collections that are replaced quickly outrun their freeing](replaced-collections-outrun-their-freeing.md)
+- [A node that returns after a bulk load takes three times its memory](returning-node-holds-a-bulk-load-in-memory.md)
+- [Readers that return together take a voter past its memory](returning-readers-fill-a-voters-memory.md)
 
 ## Assumptions
 
@@ -451,6 +469,7 @@ No system can avoid these. Each has a test of its bound.
 
 - [One user's fence watches stalled all writes](fence-watches-stall-all-writes.md)
 - [One small script tripled every node's memory](renaming-script-exhausts-every-nodes-memory.md)
+- [A follower at an edge could never get past a large entry](large-entry-never-passes-an-edge.md)
 - [Large values that were read often were never evicted](often-read-large-values-are-never-evicted.md)
 - [A small node loaded the large nodes' whole window](small-node-loads-the-whole-window.md)
 - [One `LREM` stopped the followers of every prefix](one-lrem-stops-every-follower.md)
