@@ -51,7 +51,7 @@ func (r *Replica) isForked(from *peers.Peer, m *wire.Message) bool {
 		return true
 	}
 	against := func(p *peers.Peer) bool {
-		return hasForked(p) && p.Fork.RunsWith(from.Fork, own) && (r.self.IsVoter() || p.Fork.Hears(r.self.Node))
+		return hasForked(p) && p.Fork.RunsWith(from.Fork, own) && (r.self.IsVoter() || p.Fork.Hears(r.self.Node) && !p.Fork.MayAwaitProof(own, r.awake))
 	}
 	if r.peers.CountVoters(against) >= own.View.Majority() {
 		r.stopForFork("they have chosen other writes", true)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -12,6 +13,7 @@ import (
 // A rollbackScript has every voter go back to a copy of its disk. The readers then lack nothing.
 type rollbackScript struct {
 	isCold  bool // the copies are from a stop of the whole cluster, so both logs go on with a restart
+	removes bool // the lost slots remove the last reader
 	staysUp bool // the readers are only cut off
 }
 
@@ -27,6 +29,10 @@ func (s rollbackScript) play(w *World) (voters, readers []*Node) {
 	}
 	if s.isCold {
 		restartAll(w.Nodes()...)
+	}
+	if s.removes {
+		readers[len(readers)-1].Crash()
+		leader.disown(readers[len(readers)-1:])
 	}
 	w.AwaitLeader().set("k", "new")
 	w.Run(2 * time.Second)
@@ -157,6 +163,31 @@ func TestR21AReaderKeepsItsWritesUntilTheVotersHaveHeardOfThem(t *testing.T) {
 		w.Run(5 * time.Second)
 		w.Links().Mend()
 		mustStopForTheReader(readers[0], voters)
+		mustGoOnWithoutTheWrite(w, voters)
+	})
+}
+
+// The voters then judge by the reader's Proof, which is late here.
+func TestR21AReaderWithOtherMembersKeepsItsWritesUntilItsProofHasArrived(t *testing.T) {
+	scenario(t, even(3, 2, replica.Tuning{}), func(w *World) {
+		voters, readers := rollbackScript{removes: true}.play(w)
+		var stops []func()
+		for _, n := range voters {
+			stops = append(stops, withhold(n, is[*wire.Proof]))
+		}
+		readers[0].Start()
+		w.Run(time.Second)
+		for _, stop := range stops {
+			stop()
+		}
+		if !readers[0].forked {
+			w.Failf("wrong answer: the reader has set the only copy of a write aside")
+		}
+		mustStopForTheReader(readers[0], voters)
+		for _, n := range readers {
+			n.SwapDisk(&Disk{})
+		}
+		w.ledger.newest = voters[0].disk.checkpoint()
 		mustGoOnWithoutTheWrite(w, voters)
 	})
 }

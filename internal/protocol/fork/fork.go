@@ -103,6 +103,12 @@ func (r *Rival) RunsWith(other *Rival, own Log) bool {
 // waits for that before it gives way, since the voters may have to stop for what it has.
 func (r *Rival) Hears(node wire.NodeID) bool { return !slices.Contains(r.report.Silent, node) }
 
+// MayAwaitProof reports whether a rival that hears this node may yet stop for it. If this log has a change of members
+// which the rival's lacks, that judges by the Proof that answers its reports, and not by the first message.
+func (r *Rival) MayAwaitProof(own Log, now awake.Time) bool {
+	return Log{ChosenLog: r.log}.MissesChangeOf(own.ChosenLog) && now < r.since.Add(lease.Longest)
+}
+
 // Supersedes returns why this node must stop, if the rival's side runs and has changed its members since the logs
 // parted, and this side has not. Call it right after a report that was news. A rival that has a lease for longer than
 // any grant lasts is getting new grants, and only a majority with its own log gives those.

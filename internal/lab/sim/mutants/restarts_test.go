@@ -12,6 +12,9 @@ func init() {
 		{"R21/restart/a_reader_saves_what_is_chosen", stops + "hot_copies", wrongAnswer, []patch{
 			{"fork.Restarts.RecordAtReader", `rs.noted = chosen`, ``},
 		}},
+		{"R21/restart/a_reader_waits_for_its_proof", "sim.TestR21AReaderWithOtherMembersKeepsItsWritesUntilItsProofHasArrived", wrongAnswer, []patch{
+			{"fork.Rival.MayAwaitProof", `lease.Longest`, `0*lease.Longest`},
+		}},
 		{"R21/restart/is_saved", stops + "another_restart", wrongAnswer, []patch{
 			{"fork.NewRestarts", `open: saved`, ``},
 		}},
