@@ -5,6 +5,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
+- [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
 - [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
 - [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)

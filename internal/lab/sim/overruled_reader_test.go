@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -13,6 +14,7 @@ import (
 // A rollbackScript has every voter go back to a copy of its disk. The readers then lack nothing.
 type rollbackScript struct {
 	isCold  bool // the copies are from a stop of the whole cluster, so both logs go on with a restart
+	adds    bool // the lost slots add a reader
 	removes bool // the lost slots remove the last reader
 	staysUp bool // the readers are only cut off
 }
@@ -29,6 +31,9 @@ func (s rollbackScript) play(w *World) (voters, readers []*Node) {
 	}
 	if s.isCold {
 		restartAll(w.Nodes()...)
+	}
+	if s.adds {
+		readers = append(readers, leader.enlist())
 	}
 	if s.removes {
 		readers[len(readers)-1].Crash()
@@ -189,6 +194,16 @@ func TestR21AReaderWithOtherMembersKeepsItsWritesUntilItsProofHasArrived(t *test
 		}
 		w.ledger.newest = voters[0].disk.checkpoint()
 		mustGoOnWithoutTheWrite(w, voters)
+	})
+}
+
+func TestR21AReaderThatWasAddedAfterTheCopiesStopsTheVoters(t *testing.T) {
+	knownbug.Shows(t, "reader-added-after-the-copies-is-overruled", "answers from old data", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			voters, readers := rollbackScript{adds: true}.play(w)
+			readers[0].Start()
+			mustStopForTheReader(readers[0], voters)
+		})
 	})
 }
 
