@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -17,11 +19,19 @@ func (n *node) inDoubt(guess int64, line string) []byte {
 	return ForScripts(command, nil, n.Doubt(wire.Time{}, calendar.Dating{}, wallAt(guess)))
 }
 
-func (n *node) isRefusedInDoubt(command []byte) bool {
+// refusal returns the error with which the log refuses a write, or nil.
+func (n *node) refusal(command []byte) error {
 	n.slot++
 	result, changes := n.Parse(Owner(0).Meter(command)).Apply(n.slot, true, nil)
 	n.state.Apply(changes)
-	return result.Deferral != nil && result.Deferral.Refusal != nil
+	if result.Deferral == nil {
+		return nil
+	}
+	return result.Deferral.Refusal
+}
+
+func (n *node) isRefusedInDoubt(command []byte) bool {
+	return errors.Is(n.refusal(command), machine.ErrDeadlineInDoubt)
 }
 
 func newNodeWithAKeyUntil1100(t *testing.T, level wire.Level) *node {
@@ -42,7 +52,7 @@ func TestTheLogRefusesAWriteThatMeetsAKeyWhichSeemsOverdue(t *testing.T) {
 		}
 		n.expectAt(1050, "MGET bull:k other", "*2 $1 5 _") // The guess has ended nothing.
 		n.expectStream("SET@1000")
-		if n.isRefusedInDoubt(n.inDoubt(1099, line)) {
+		if n.refusal(n.inDoubt(1099, line)) != nil {
 			t.Errorf("%s is refused before the deadline", line)
 		}
 	}
@@ -67,7 +77,7 @@ func TestAGuessRefusesNoPlainSetAndNoRepeat(t *testing.T) {
 	n := newNodeWithAKeyUntil1100(t, version.Timed)
 	n.expectAt(1000, "ONCE token INCR bull:k", ":6")
 	for _, line := range []string{"ONCE token INCR bull:k", "SET bull:k new"} {
-		if n.isRefusedInDoubt(n.inDoubt(2000, line)) {
+		if n.refusal(n.inDoubt(2000, line)) != nil {
 			t.Errorf("%s is refused", line)
 		}
 	}

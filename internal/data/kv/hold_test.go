@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/version"
 )
@@ -34,9 +36,12 @@ func TestNothingThatGoesByTheNewTimeEndsAKeyDuringAHold(t *testing.T) {
 		n.applySlot(chore)
 	}
 	n.expectAt(anHour, "SET plain 1", "+OK")
-	for _, line := range []string{"INCR bull:ban", "SET new 1 PX 500", "PEXPIREAT plain 5000", "EVAL " + relay + " 1 bull:other INCR bull:ban"} {
-		if !n.isRefusedInDoubt(n.dated(anHour, 0, line)) {
-			t.Errorf("%s has run", line)
+	for line, want := range map[string]error{
+		"INCR bull:ban": machine.ErrDeadlineInDoubt, "EVAL " + relay + " 1 bull:other INCR bull:ban": machine.ErrDeadlineInDoubt,
+		"SET new 1 PX 500": machine.ErrClocksInDoubt, "PEXPIREAT plain 5000": machine.ErrClocksInDoubt,
+	} {
+		if got := n.refusal(n.dated(anHour, 0, line)); !errors.Is(got, want) {
+			t.Errorf("%s gets %v, want %v", line, got, want)
 		}
 	}
 	reply, _ := n.applySlot(n.PrepareRead(n.dated(anHour, 0, "GET bull:ban"), true))
@@ -57,7 +62,7 @@ func TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved(t *testing.T) {
 	n := newNodeWithABanUntil9000(t)
 	n.move(calendar.Held, 2000, anHour)
 	n.move(calendar.Believed, 0, 0)
-	if !n.isRefusedInDoubt(n.dated(2500, 0, "SET session 1 EX 600")) {
+	if !errors.Is(n.refusal(n.dated(2500, 0, "SET session 1 EX 600")), machine.ErrTimeGoingBack) {
 		t.Error("a key has got a deadline that has passed")
 	}
 	n.expectAt(anHour, "SET session 1 EX 600", "+OK")
@@ -67,7 +72,7 @@ func TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack(t *testing.T) {
 	n := newNodeWithABanUntil9000(t)
 	n.apply(Close(anHour))
 	for _, line := range []string{"SET lock 1 PX 500", "SET lock 1 PXAT 5000", execOf("SET other 1", "SETEX lock 1 1"), "EVAL " + relay + " 1 bull:lock SET bull:lock 1 PX 500"} {
-		if !n.isRefusedInDoubt(n.dated(2000, 0, line)) {
+		if !errors.Is(n.refusal(n.dated(2000, 0, line)), machine.ErrTimeGoingBack) {
 			t.Errorf("%s has run", line)
 		}
 	}
