@@ -14,6 +14,7 @@ A hold adds no new way to refuse. A node that doubted the time already sent its 
 | Seeing a step, and what to propose | `protocol/calendar/witness.go` |
 | What the log makes of a motion | `protocol/calendar/hold.go` |
 | A node's doubt | `replica/clocks/hold.go` |
+| A newcomer's wait for a witness | `replica/clocks/newcomer.go` |
 | Dates, closings and chores during a hold | `data/kv/hold.go` |
 | `perch clocks confirm` | `api/admin/clockstep.go` |
 
@@ -25,7 +26,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 | Where is the hold kept? | In the log's state. | A node that restarts forgets it, and one of its writes would move the log's clock for all. |
 | Who may begin one? | Any node that sees most voters' clocks step. | The leader may have restarted with the wrong clock, and so may most voters. The one node that kept running is then the only witness. |
 | What if that node is mistaken? | Any node that has run since the old time, and seen no step, ends the hold. | A pause that a host hides looks just like a step of all clocks. It would cost 10 minutes of TTLs. |
-| What about a node that starts with the wrong time? | If a voter's clock differs, it gives no date for 3 s, so that a witness comes first. | One round of its chores deletes 16,000 keys. |
+| What about a node that starts with the wrong time? | If a voter's clock differs, it gives no date and ends no key until the log has run for 3 s, so that a witness comes first. | One round of its chores deletes 16,000 keys. |
 | How long? | As long as the step is large, from 10 s to 10 minutes. | A fixed 10 minutes punishes a correction of 3 s. To wait for an operator alone would leave an unattended cluster without TTLs for good. |
 | Is a step back held too? | Yes. | A ban that is set while the clocks are a year behind ends when they are mended. Also, dates by the old time that are in flight would raise the log's clock after it was set back. |
 | May a write set a TTL meanwhile? | No. | Counted from the earlier time, it ends at once if the later is right. Counted from the later, a lock may last a year. To move deadlines afterwards would rewrite keys and their followers' copies. |
@@ -46,6 +47,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 ## What remains
 - If every node starts with most clocks wrong, nobody has seen a step. Nothing on a disk can tell that from a long outage.
 - A newcomer waits only for a voter whose clock differs. If the sole witness is a reader, or has a wrong clock too, its motion races with the new leader's first chores.
+- Nor does it wait for a witness that is away, if the log runs without that one.
 - If an operator confirms a step back, a node that was paused throughout may go by the old time for a moment, and raise the log's clock again. This is by reading.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica/clocks"
 )
 
 // This file joins a node's view of the clocks to the log's hold on time (R41).
@@ -12,7 +13,7 @@ import (
 // tellTime runs once a beat. Any node may be the only one to have seen the clocks step, so any may propose a motion.
 func tellTime(r *Replica) {
 	logged, mayHold := r.cfg.Machine.Hold()
-	r.clocks.SetTimeOfDay(r.now, logged, mayHold)
+	r.clocks.SetTimeOfDay(r.now, clocks.Log{Hold: logged, MayHold: mayHold, IsRunning: r.hasLeader() && r.phase.JoinSlot() != 0})
 	motion, isDue := r.clocks.Motion(r.now, r.leader != nil)
 	if isDue && r.hasLeader() && r.life.motions.Due(r.awake, choreInterval) {
 		r.proposeQuietly(wire.Write{Command: r.cfg.Machine.MoveHold(motion)})

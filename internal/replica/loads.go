@@ -68,7 +68,6 @@ func (l *choreLine) outrunsLoaders() bool {
 func (l *choreLine) advance(r *Replica) {
 	if r.leader == nil {
 		*l = choreLine{isAsking: l.isAsking}
-		r.clocks.ForgetLowerBound()
 	}
 	l.chores = slices.DeleteFunc(l.chores, func(c *chore) bool {
 		if c.toLoad != nil {

@@ -232,6 +232,9 @@ No system can avoid these. Each has a test of its bound.
 ## Clocks and expiry
 
 - [A brief step of most clocks deletes every key with a TTL](clock-step-deletes-every-key-with-a-ttl.md)
+- [A witness that was briefly away comes too late, and every key with a TTL is deleted](witness-that-was-away-comes-too-late.md)
+- [Only a leader sees unequal steps, and every key with a TTL is deleted](only-a-leader-sees-unequal-steps.md)
+- [One reader's fast clock makes the whole cluster refuse TTLs](one-readers-fast-clock-refuses-all-ttls.md)
 - [With time daemons, a far leader's fast wall clock ends keys too early](fast-wall-clock-closes-keys-early.md)
 - [A lock of 500 ms lasts an hour after the clocks are mended](script-sets-an-hours-lock-after-a-clock-is-mended.md)
 - [A clock that the status names still gives stale reads](named-clock-gives-stale-reads.md)

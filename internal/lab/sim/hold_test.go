@@ -259,3 +259,71 @@ func TestR41NoKeyGetsItsDeadlineFromClocksThatHaveSteppedBack(t *testing.T) {
 		w.mustStillHaveBan()
 	})
 }
+
+// Nothing is ordered until the witness is back, so the others have long agreed on their time by then.
+func TestR41AWitnessThatWasAwayComesFirst(t *testing.T) {
+	for _, away := range []time.Duration{2500 * ms, 4 * time.Second, 4020 * ms, 7 * time.Second} {
+		t.Run(away.String(), func(t *testing.T) {
+			withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+				w.Run(4 * time.Second)
+				others[1].Pause()
+				for _, n := range []*Node{leader, others[0]} {
+					n.Crash()
+					n.SetWallError(year)
+					n.Start()
+				}
+				w.Run(away)
+				others[1].Wake()
+				w.pester(8 * time.Second)
+				setAllClocks(w, 0)
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+// No node is sure of any time, and the leader has never been.
+func TestR41AFollowerWitnessesUnequalSteps(t *testing.T) {
+	withBan(t, 5, func(w *World, leader *Node, others []*Node) {
+		others[3].Crash()
+		w.Run(11 * time.Second)
+		for i, n := range others[:3] {
+			if i == 2 {
+				leader.MoveLeader(others[1]).Must()
+			}
+			n.Crash()
+			n.SetWallError(time.Duration(i+1) * year)
+			n.Start()
+			w.Run(5 * time.Second)
+		}
+		w.pester(8 * time.Second)
+		if w.Leader() != others[1] {
+			w.Failf("%s no longer leads", others[1])
+		}
+		setAllClocks(w, 0)
+		others[3].Start()
+		w.mustStillHaveBan()
+	})
+}
+
+func TestR41TheVotersRefuteAReaderWhoseClockHasDrifted(t *testing.T) {
+	for name, drift := range map[string]float64{"fast": 0.07, "slow": -0.07} {
+		playCase(t, name, newest(even(3, 1, replica.Tuning{})), func(w *World) {
+			leader, _ := w.castWithExactClocks()
+			reader := w.nodes[3]
+			reader.SetDrift(drift)
+			w.Run(6 * time.Second)
+			reader.Pause()
+			w.Run(36 * time.Second)
+			reader.Wake()
+			var held time.Duration
+			for range 1500 {
+				if w.Run(10 * ms); leader.loggedHold().IsOn() {
+					held += 10 * ms
+				}
+			}
+			w.atMost("a mistaken hold", held, 500*ms)
+			w.awaitTime(time.Second)
+		})
+	}
+}

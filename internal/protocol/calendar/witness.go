@@ -91,8 +91,11 @@ func (w *Witness) isBack() bool {
 }
 
 // refutes reports whether this node has seen the clocks go from the old time to the new without a step.
+// It must have watched, before the hold began, for as long as the step is large.
 func (w *Witness) refutes() bool {
-	return w.steady != 0 && !w.seesStep() && !w.isBack() && w.logged.Step() > 0 && w.watchedSince <= w.logged.Began
+	step := w.logged.Step()
+	beganByNewTime := w.logged.Began + step
+	return w.steady != 0 && !w.seesStep() && !w.isBack() && w.watchedSince <= beganByNewTime-step.Abs()
 }
 
 // HasWatched reports whether this node would see a step.

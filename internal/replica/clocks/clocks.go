@@ -4,6 +4,7 @@
 //	slowest.go    how long a reply waits for a clock that is wrong by too little to be distrusted
 //	timeofday.go  the cluster's time, by which keys expire
 //	hold.go       whether that has stepped
+//	newcomer.go   when a node that has just started may go by it
 //	skew.go       how far the dates of writes may be from that, for the backups
 //
 // The rules are in packages clocktrust and calendar. This one gives them their evidence, and logs their verdicts.
@@ -43,9 +44,9 @@ type Clocks struct {
 	confirmer  calendar.Confirmer
 	lowerBound calendar.LowerBound
 
-	witness     calendar.Witness
-	held        calendar.Hold
-	firstSureAt time.Duration
+	witness  calendar.Witness
+	held     calendar.Hold
+	newcomer newcomer
 }
 
 // New returns the Clocks of a process that has just started. It trusts none yet.

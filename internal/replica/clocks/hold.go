@@ -8,20 +8,28 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// witnessTime is enough for a node that has seen a step to confirm it, and to have it logged.
-const witnessTime = 3 * time.Second
+// Log is what a node knows of the log.
+type Log struct {
+	Hold    calendar.Hold
+	MayHold bool // as machine.Machine.Hold returns them
+
+	// IsRunning says that there is a leader, and that this process has seen its own Join chosen. The leader on its disk may be long gone.
+	IsRunning bool
+}
 
 // watchForSteps follows the reading of the clocks, and leaves the time in doubt while it is held (R41).
-func (c *Clocks) watchForSteps(now wire.Time, logged calendar.Hold, isSure bool) {
+func (c *Clocks) watchForSteps(now wire.Time, log Log, isSure bool) {
 	wasHeld := c.held.IsOn()
-	c.witness.NoteLog(now.Mono, logged)
+	c.witness.NoteLog(now.Mono, log.Hold)
+	c.newcomer.isWaiting = c.awaitsWitnesses(now, log, isSure)
 	switch {
 	case !isSure:
 		c.witness.NotePassed(now.Mono, c.lowerBound.Passed(now).Wall)
-	case c.awaitsWitnesses(now):
-		c.dating.SureUntil = 0
-	default:
+	case c.witness.HasWatched(), !c.newcomer.isWaiting:
 		c.witness.NoteSure(now.Mono, c.dating.Calendar)
+	}
+	if c.newcomer.isWaiting {
+		c.dating.SureUntil = 0
 	}
 	c.held = calendar.Hold{}
 	if c.witness.IsHolding(now.Mono) {
@@ -33,20 +41,11 @@ func (c *Clocks) watchForSteps(now wire.Time, logged calendar.Hold, isSure bool)
 	case isHeld && !wasHeld:
 		c.log.Warn("most voters' clocks have stepped, so no key gets a lifetime, and none ends by the new time: put the clocks back, or run `perch clocks confirm` if they are right now",
 			"step", c.held.Step().Round(time.Second), "believed_in", c.held.Left().Round(time.Second))
-	case wasHeld && !isHeld && logged.Verdict == calendar.Believed:
+	case wasHeld && !isHeld && log.Hold.Verdict == calendar.Believed:
 		c.log.Info("the voters' new time is believed")
 	case wasHeld && !isHeld:
 		c.log.Info("the voters' clocks have stepped back")
 	}
-}
-
-// awaitsWitnesses is for a node that has only just learned the time. A voter whose clock differs may be the only one to remember
-// the right time, as when the others have restarted with wrong clocks.
-func (c *Clocks) awaitsWitnesses(now wire.Time) bool {
-	if c.firstSureAt == 0 {
-		c.firstSureAt = now.Mono
-	}
-	return !c.witness.HasWatched() && now.Mono < c.firstSureAt+witnessTime && c.dating.Calendar.IsDisputed(now, c.linksToVoters())
 }
 
 // Hold returns the hold on time as this node sees it. It is zero unless one is on.

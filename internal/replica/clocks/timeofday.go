@@ -17,11 +17,11 @@ func (c *Clocks) Dating() calendar.Dating { return c.dating }
 // Suspect is that of Dating, without a copy of all that for each write.
 func (c *Clocks) Suspect(now wire.Time) wire.Time { return c.dating.Suspect(now) }
 
-// SetTimeOfDay takes that from the voters' clocks, once a beat. It is told what machine.Machine.Hold returns.
-func (c *Clocks) SetTimeOfDay(now wire.Time, logged calendar.Hold, mayHold bool) {
+// SetTimeOfDay takes that from the voters' clocks, once a beat.
+func (c *Clocks) SetTimeOfDay(now wire.Time, log Log) {
 	isSure := c.readTimeOfDay(now)
-	if mayHold {
-		c.watchForSteps(now, logged, isSure)
+	if log.MayHold {
+		c.watchForSteps(now, log, isSure)
 	}
 }
 
@@ -30,7 +30,7 @@ func (c *Clocks) readTimeOfDay(now wire.Time) (isSure bool) {
 	isVoter := c.peers.Self().IsVoter()
 	read, sure := calendar.NewCalendar(now, links, isVoter, 0)
 	if sure || !c.knowsTheVoters() {
-		c.ForgetLowerBound()
+		c.lowerBound = calendar.LowerBound{}
 	} else {
 		c.lowerBound.Note(now, links, isVoter)
 	}
@@ -81,11 +81,11 @@ func (c *Clocks) LowerBound(now wire.Time) wire.Time {
 	if c.held.IsOn() {
 		return wire.Time{Mono: now.Mono, Wall: c.held.Passed()}
 	}
+	if c.newcomer.isWaiting {
+		return wire.Time{Mono: now.Mono}
+	}
 	return c.lowerBound.Passed(now)
 }
-
-// ForgetLowerBound starts the measuring of that again. Only a leader has use for it.
-func (c *Clocks) ForgetLowerBound() { c.lowerBound = calendar.LowerBound{} }
 
 // Passed returns a time by which keys may end now, or zero.
 func (c *Clocks) Passed(now wire.Time) wire.Time {

@@ -4,6 +4,7 @@ package mutants
 func init() {
 	const (
 		brief    = "sim.TestR41ABriefStepOfMostClocksEndsNoKey"
+		unequal  = "sim.TestR41AFollowerWitnessesUnequalSteps"
 		unaware  = "kv.TestNothingThatGoesByTheNewTimeEndsAKeyDuringAHold"
 		goesBack = "kv.TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack"
 	)
@@ -17,11 +18,25 @@ func init() {
 			{"kv.motionOp.Settle", `record))`, `record))[:len(changes)]`},
 		}},
 		{"R41/a_newcomer_refutes_nothing", "sim.TestR41OneWitnessIsEnough", wrongAnswer, []patch{
-			{"calendar.Witness.refutes", ` && w.watchedSince <= w.logged.Began`, ``},
-			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
+			{"calendar.Witness.refutes", `beganByNewTime-step.Abs()`, `max(w.watchedSince, beganByNewTime)`},
+			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
 		}},
 		{"R41/newcomers_wait_for_a_witness", "clocks.TestANodeThatHasJustStartedWaitsForAVoterWhoseClockDiffers", unitTest, []patch{
-			{"clocks.Clocks.awaitsWitnesses", `!c.witness.HasWatched()`, `false`},
+			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
+		}},
+		{"R41/the_wait_needs_a_running_log", "sim.TestR41AWitnessThatWasAwayComesFirst/4s", wrongAnswer, []patch{
+			{"clocks.Clocks.awaitsWitnesses", `!log.IsRunning || time.`, `time.`},
+		}},
+		{"R41/a_saved_leader_does_not_count", "sim.TestR41AWitnessThatWasAwayComesFirst", wrongAnswer, []patch{
+			{"replica.tellTime", ` && r.phase.JoinSlot() != 0`, ``},
+		}},
+		{"R41/a_returning_voter_is_read", "clocks.TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt", unitTest, []patch{
+			{"clocks.Clocks.awaitsWitnesses", ` || !p.IsSilent()`, ``},
+		}},
+		{"R41/a_lower_bound_waits_for_a_witness", unequal, wrongAnswer, []patch{{"clocks.Clocks.LowerBound", `c.newcomer.isWaiting`, `false`}}},
+		{"R41/a_follower_is_a_witness", unequal, wrongAnswer, []patch{{"replica.tellTime", `isDue && `, `isDue && r.leader != nil && `}}},
+		{"R41/a_step_back_is_refuted", "sim.TestR41TheVotersRefuteAReaderWhoseClockHasDrifted/fast", timing, []patch{
+			{"calendar.Witness.refutes", `w.steady != 0 && `, `step > 0 && w.steady != 0 && `},
 		}},
 		{"R41/small_steps_add_up", "calendar.TestSlewingIsNoStepButManySmallStepsAre", unitTest, []patch{
 			{"calendar.Witness.follow", `2 * maxSlew(now-w.steadyAt)`, `MaxStep`},
