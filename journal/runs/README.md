@@ -88,6 +88,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 - [Tracing requests without a reply, and a repeated write](tracing-late-and-repeated-requests.md)
 - [Testing collections, large values, gathered saves and the table's loan](testing-collections-and-memory.md)
 - [Testing reused memory, and a sole voter's copies](testing-reused-memory.md)
+- [The first repairs of 0.12](first-repairs-of-0.12.md)
 
 ## Checks from outside
 
