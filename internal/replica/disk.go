@@ -84,7 +84,7 @@ func (r *Replica) save() {
 	if r.self.IsVoter() {
 		r.restarts.Record(&vote, r.log.Chosen())
 	} else {
-		r.restarts.RecordAtReader(&vote, r.log.Chosen(), r.awake)
+		r.restarts.RecordAtReader(&vote, r.log.Chosen(), r.awake, save.Entries != nil)
 	}
 	if vote != d.vote {
 		d.vote, save.Vote = vote, new(vote)

@@ -184,3 +184,7 @@ By reading, both of its counts can include other goroutines: the connection that
 It now waits in a bubble until that connection is idle, and takes the least of up to 5 of its old counts of allocations. A second reader found counts of single runs weaker.
 
 `TestAnIdleClusterTakesAllOfOneLongPipeline` failed on that machine too. It passed 3 runs on two cores beside three busy loops. It is unchanged, since refusals under starvation are Perch's own fault.
+
+## Two more tests that pass by their seed
+A reader's new note of its chosen slot took a sync of its own each second. That moved the simulator's draws, and failed the one seed of `TestTheLinkFromTheNearestVoterIsReadyForTheLog` and of `TestR32BystandersNoticeNoLeadersFault/kestrel/10/leader-frozen` (writes resumed after 1,031 ms).
+Under load the note now goes with a save of slots, which costs no sync, and both pass. That hides nothing new, but mends nothing either: before the note, they failed on 2 and 1 of eight other seeds. The second is a breach of promise 5, and is not traced.

@@ -49,6 +49,8 @@ Seven testers wrote none of the code that they tested. Three tested 0.11, and fo
 - `TIME` at an edge can run ahead of its reads where there is no clock bound.
 - One user's underestimated writes can hold up others for 0.6 s, where the aim is 250 ms.
 - `perch recover --keep` hangs if the lost slots changed the members and the reader that showed them still runs.
+- With a frozen leader and horizons, one simulated seed in eight [resumes writes after just over 1 s](../bugs/flaky-tests.md#two-more-tests-that-pass-by-their-seed).
+- If most voters start with wrong clocks, and can write while the only witness is away, keys with a TTL are still deleted.
 - [Two stalls](../untested-bugs.md) need a narrow link or an overload.
 
 ## Leads

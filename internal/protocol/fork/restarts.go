@@ -35,6 +35,7 @@ type Restarts struct {
 	// These are for a reader.
 	noted          wire.Slot
 	notes          awake.Timer
+	slotsAt        awake.Time // when it last saved any
 	isWitnessUntil awake.Time
 }
 
@@ -62,8 +63,13 @@ func (rs *Restarts) Record(vote *wire.Vote, chosen wire.Slot) {
 
 // RecordAtReader has a reader's vote say how far its log is chosen. Its checkpoint is synced only now and then, so after a
 // power cut it would take the slots that it has for mere proposals, and let a restart's overwrite them.
-func (rs *Restarts) RecordAtReader(vote *wire.Vote, chosen wire.Slot, now awake.Time) {
-	if chosen > rs.noted && rs.notes.Due(now, noteInterval) {
+// While slots keep coming, the note goes with their save, so that none of them waits behind a sync of its own.
+func (rs *Restarts) RecordAtReader(vote *wire.Vote, chosen wire.Slot, now awake.Time, savesSlots bool) {
+	if savesSlots {
+		rs.slotsAt = now
+	}
+	isFree := savesSlots || now >= rs.slotsAt.Add(noteInterval/2)
+	if chosen > rs.noted && isFree && rs.notes.Due(now, noteInterval) {
 		rs.noted = chosen
 	}
 	vote.Chosen = max(vote.Chosen, min(rs.noted, chosen))
