@@ -328,6 +328,7 @@ func TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken(t *testing.T) {
 		honest := putback.List(nil, &pushes[0])
 		greedy := pushes[0]
 		greedy.Args = words("LPUSH q " + strings.Repeat("x", 100))
+		n.restart() // The disk must know whose pop it is too.
 		n.runAs(theirs, words(putback.SettleCommand+" edge \x01"), func(command []byte) []byte { return command })
 		for _, reply := range []string{
 			n.sendReturn(theirs, honest, "LPUSH q a"),
