@@ -100,6 +100,7 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/tail_that_contradicts_is_dropped", "sim.TestR14LeftoversInATailOutrankNothing", wrongAnswer, []patch{
 		{"recovery.NewPlan", `!log.Differs(keeper.Log.Lineage, p.Base)`, `(true || log != nil)`},
+		withoutRanks,
 	}},
 	{"R14/tail_counts_until_it_differs", "recovery.TestNewPlan", unitTest, []patch{
 		{"recovery.Plan.findTail", `held != planned`, `held != planned && false`},
@@ -139,6 +140,7 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/void_is_not_planned", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"paxos.Log.voidFrom", `e.Ballot = void`, ``},
+		withoutRanks,
 	}},
 	{"R14/empty_disk_is_no_founder", "sim.TestR14RecoverCountsNoDiskThatBeganEmpty", wrongAnswer, []patch{
 		{"admin.describe", `r.Flags.Has(wire.WholeDisk)`, `r.Cluster != 0`},
@@ -202,9 +204,11 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"paxos.Log.voidFrom", `l.unsaved = append(l.unsaved, *e)`, ``},
+		withoutRanks,
 	}},
 	{"R14/leftovers_after_a_snapshot", "sim.TestR14LeftoversOutrankNothingAfterASnapshot", wrongAnswer, []patch{
 		{"replica.Replica.PrepareRestore", `r.log.Compare(c.Lineage, c.Slot)`, ``},
+		withoutRanks,
 	}},
 	{"R14/only_a_founders_snapshot", "recovery.TestAFrozenProcessTakesOnlyAFoundersSnapshot", unitTest, []patch{
 		{"recovery.Seal.MayCopy", `source != nil && `, `source == nil || `},
@@ -414,3 +418,7 @@ var recoveryMutants = []mutant{
 		{"replica.Side.Replaces", `s.Version < o.Version`, `false`},
 	}},
 }
+
+// withoutRanks removes a second guard against the leftovers of a recovery that never started. A tail gives them the
+// ballots that they had before its commit, and those outrank nothing. A commit by an earlier release saved none.
+var withoutRanks = patch{"recovery.describe", `rankOf(e, unstarted)`, `rankOf(e, nil)`}

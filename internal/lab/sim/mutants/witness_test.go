@@ -15,6 +15,8 @@ func init() {
 		}},
 		{"witness/a_readers_tail_is_not_enough", "sim.TestR14TheBackupsStopARollbackOfAllVoters", wrongAnswer, []patch{
 			{"restart.Judge.isLostToARestart", `p.IsVoter() && `, ``},
+			// A reader notes how far its log is chosen, which leaves only its last second of writes to that guard.
+			{"fork.Restarts.RecordAtReader", `rs.noted = chosen`, ``},
 		}},
 		{"witness/the_heartbeat_stops_a_recovery", "sim.TestR14TheBackupsStopARecoveryOfAnOldDiskAndARemovedVoter", wrongAnswer, []patch{
 			{"admin.Survey.witnessOfLaterLog", `n.BackedUp > highest`, `false`},
