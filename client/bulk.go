@@ -73,6 +73,15 @@ func (cn *conn) sideConns() []*conn {
 	return nil
 }
 
+// flushSides is part of cn's own flush, so that the commands of a Queue share packets there too.
+func (cn *conn) flushSides() {
+	if cn.sidesUnflushed.Load() && cn.sidesUnflushed.Swap(false) {
+		for _, side := range cn.sideConns() {
+			side.flush()
+		}
+	}
+}
+
 // isDialling reports whether attempts wait for a connection's first handshake. It cannot probe its node itself.
 func (cn *conn) isDialling() bool {
 	cn.mu.Lock()
@@ -116,7 +125,7 @@ func (cn *conn) enqueueAtNode(k *call) error {
 	case err == ErrUnavailable:
 		return cn.enqueue(k)
 	default:
-		carrier.flush()
+		cn.sidesUnflushed.Store(true)
 	}
 	return err
 }

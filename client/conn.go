@@ -51,8 +51,11 @@ type conn struct {
 	tick          uint64 // the last that the node gave
 	disprovedTick uint64 // one that the log turned out not to have reached
 
-	unflushed atomic.Bool   // something was queued since the writer was last woken
-	wake      chan struct{} // holds at most one signal for the writer
+	unflushed      atomic.Bool   // something was queued since the writer was last woken
+	sidesUnflushed atomic.Bool   // likewise, at one of its sides
+	wake           chan struct{} // holds at most one signal for the writer
+
+	lastError errorReply // belongs to whoever reads the socket
 
 	leaseTag atomic.Uint64 // of an unanswered question about the lease, or zero; set under mu
 
@@ -188,7 +191,11 @@ func (cn *conn) queue(cmd *Command, k *call) uint64 {
 
 // flush wakes the writer if anything has been queued. cn may be nil.
 func (cn *conn) flush() {
-	if cn != nil && cn.takeUnflushed() {
+	if cn == nil {
+		return
+	}
+	cn.flushSides()
+	if cn.takeUnflushed() {
 		cn.wakeWriter()
 	}
 }
@@ -207,6 +214,7 @@ func (cn *conn) flushHere() {
 	if cn.takeUnflushed() && !cn.tryWrite() {
 		cn.wakeWriter()
 	}
+	cn.flushSides()
 }
 
 // tryWrite never waits. It reports whether it has written all.
@@ -305,22 +313,22 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		k.settle(cn, answered, reply, nil)
 		return
 	}
-	err := ServerError(reply.Bytes)
+	err, boxed := cn.lastError.of(reply.Bytes)
 	if tick, ok := err.tooOld(); ok {
 		cn.noteLogsTick(tick)
-		k.settle(cn, k.startOver(), Reply{}, err)
+		k.settle(cn, k.startOver(), Reply{}, boxed)
 		return
 	}
 	if err.isBelowFloor() {
 		k.noteBelowFloor()
-		k.settle(cn, unknowable, Reply{}, err)
+		k.settle(cn, unknowable, Reply{}, boxed)
 		return
 	}
 	v := err.verdict()
 	if v != answered && v != rejected {
 		cmp.Or(cn.twin, cn).shun(k.mutates)
 	}
-	k.settle(cn, v, Reply{}, err)
+	k.settle(cn, v, Reply{}, boxed)
 }
 
 // drop marks the connection down and gives up its attempts as lost.
@@ -351,7 +359,14 @@ func (cn *conn) expire(now time.Time) {
 	opts, doubtful := &cn.client.opts, cn.lapsed.Load()
 	overdue := now.Add(opts.Timeout - overdueAfter) // as a deadline
 	isClosing := cn.client.closed.Load()
-	cn.visitPending(func(a *attempt) {
+	by := overdue
+	switch {
+	case isClosing:
+		by = now.Add(2 * maxTimeout)
+	case opts.DisableHedging:
+		by = now
+	}
+	cn.visitIfDue(by, func(a *attempt) {
 		if (!isClosing || !a.call.isClosed()) && !now.After(a.deadline) && a.ctx.Err() == nil {
 			doubtful = doubtful || a.deadline.Before(overdue)
 		} else {

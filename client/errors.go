@@ -32,6 +32,20 @@ func (e ServerError) Code() string {
 	return code
 }
 
+// An errorReply makes one error of a run of equal replies. An overloaded node refuses writes by the hundred thousand.
+type errorReply struct {
+	text ServerError
+	err  error
+}
+
+func (e *errorReply) of(text []byte) (ServerError, error) {
+	if e.err == nil || string(e.text) != string(text) {
+		e.text = ServerError(text)
+		e.err = e.text
+	}
+	return e.text, e.err
+}
+
 // A verdict is what the end of one attempt says about its command.
 type verdict uint8
 

@@ -3,7 +3,12 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
+
+// Writes are answered in the order of their tags, by which time their calls have left the processor's caches.
+const lookAhead = 2
 
 type attempt struct {
 	call   *call // nil if the attempt is absent
@@ -27,6 +32,18 @@ type pending struct {
 	count      int
 	writeBytes int    // of the calls that write
 	lastTag    uint64 // never reused, so a late reply matches nothing
+
+	// These spare most looks at every attempt.
+	cancellable int       // attempts whose context may end
+	earliest    time.Time // no attempt has an earlier deadline; zero if there has been none since it was cleared
+}
+
+func isCancellable(ctx context.Context) bool { return ctx != context.Background() }
+
+func (p *pending) noteDeadline(deadline time.Time) {
+	if p.earliest.IsZero() || deadline.Before(p.earliest) {
+		p.earliest = deadline
+	}
 }
 
 func (p *pending) cell(tag uint64) *attempt { return &p.cells[tag&uint64(len(p.cells)-1)] }
@@ -44,6 +61,10 @@ func (p *pending) add(k *call) (tag uint64) {
 	}
 	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag, ctx: k.ctx, deadline: k.deadline}
 	p.count++
+	p.noteDeadline(k.deadline)
+	if isCancellable(k.ctx) {
+		p.cancellable++
+	}
 	if k.mutates {
 		p.writeBytes += k.cmd.Size()
 	}
@@ -66,12 +87,36 @@ func (p *pending) take(tag uint64) *call {
 		return nil
 	}
 	k := p.cell(tag).call
+	if isCancellable(p.cell(tag).ctx) {
+		p.cancellable--
+	}
 	*p.cell(tag) = attempt{}
+	if soon := p.cell(tag + lookAhead).call; soon != nil {
+		cpucache.FetchValueToWrite(soon)
+	}
 	p.count--
 	if k.mutates {
 		p.writeBytes -= k.cmd.Size()
 	}
 	return k
+}
+
+// visitIfDue is visitPending, unless it is certain that every attempt has a live context, and a deadline after by.
+func (cn *conn) visitIfDue(by time.Time, visit func(*attempt)) {
+	cn.mu.Lock()
+	p := &cn.pending
+	isDue := p.cancellable > 0 || !p.earliest.After(by)
+	if isDue {
+		p.earliest = time.Time{}
+	}
+	cn.mu.Unlock()
+	if isDue {
+		cn.visitPending(func(a *attempt) {
+			if visit(a); a.call != nil {
+				p.noteDeadline(a.deadline)
+			}
+		})
+	}
 }
 
 // visitPending calls visit under cn.mu for each attempt that waits throughout, at least

@@ -4,8 +4,8 @@
 package outcome
 
 import (
-	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -34,19 +34,19 @@ const NoAuth = "NOAUTH Authentication required."
 
 // The first row that a text begins with counts.
 var beginnings = []struct {
-	text    []byte
+	text    string
 	outcome Outcome
 }{
-	{[]byte("TRYAGAIN"), Refused},
-	{[]byte("LOADING"), Refused},
-	{[]byte("NOLEASE"), NoLease},
-	{[]byte("NOPERM User"), Forbidden},
-	{[]byte(NoAuth), Forbidden},
-	{[]byte(once.BelowFloor), BelowFloor},
-	{[]byte("UNKNOWN too old"), TooOld},
-	{[]byte("UNKNOWN"), Unknown},
-	{[]byte("REPLYLOST"), ReplyLost},
-	{[]byte(once.Forfeited), Forfeited},
+	{"TRYAGAIN", Refused},
+	{"LOADING", Refused},
+	{"NOLEASE", NoLease},
+	{"NOPERM User", Forbidden},
+	{NoAuth, Forbidden},
+	{once.BelowFloor, BelowFloor},
+	{"UNKNOWN too old", TooOld},
+	{"UNKNOWN", Unknown},
+	{"REPLYLOST", ReplyLost},
+	{once.Forfeited, Forfeited},
 }
 
 // Of takes a reply as it is on the wire. An empty one counts as Answered.
@@ -57,12 +57,12 @@ func Of(reply []byte) Outcome {
 	return OfText(reply[1:])
 }
 
-// OfText takes the text of an error reply.
+// OfText takes the text of an error reply. It copies no string, since an overload brings a million refusals a second.
 func OfText[T ~string | ~[]byte](text T) Outcome {
 	for _, row := range beginnings {
 		switch {
-		case !bytes.HasPrefix([]byte(text), row.text):
-		case row.outcome == Refused && bytes.Contains([]byte(text), []byte(machine.ErrDisksFull.Error())):
+		case len(text) < len(row.text) || string(text[:len(row.text)]) != row.text:
+		case row.outcome == Refused && strings.Contains(string(text), machine.ErrDisksFull.Error()):
 			return DisksFull
 		default:
 			return row.outcome
