@@ -5,6 +5,7 @@ package resp
 import (
 	"bytes"
 	"strconv"
+	"strings"
 )
 
 // Version is the protocol that a client has asked for. The replies that differ
@@ -156,18 +157,20 @@ func AppendStatus(dst []byte, status string) []byte {
 	return append(append(append(dst, '+'), status...), '\r', '\n')
 }
 
-// AppendError appends an error, whose text starts with a code such as ERR. Line
+// AppendError appends an error, whose text starts with a code such as ERR, and may come in parts. Line
 // breaks become spaces, since the text may quote a client.
-func AppendError(dst []byte, text string) []byte {
+func AppendError(dst []byte, text ...string) []byte {
 	dst = append(dst, '-')
-	for _, b := range []byte(text) {
-		if b == '\r' || b == '\n' {
-			b = ' '
+	for _, part := range text {
+		if strings.IndexByte(part, '\r') >= 0 || strings.IndexByte(part, '\n') >= 0 {
+			part = oneLine.Replace(part)
 		}
-		dst = append(dst, b)
+		dst = append(dst, part...)
 	}
 	return append(dst, '\r', '\n')
 }
+
+var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
 
 // AppendInt appends an integer.
 func AppendInt(dst []byte, n int64) []byte { return appendHeader(dst, ':', n) }

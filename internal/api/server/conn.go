@@ -431,8 +431,6 @@ func (c *conn) waitedForOthers() {
 	c.lag.crowded = true
 }
 
-func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, c.wording(err)) }
-
 // now returns a time after the arrival of every request in hand. It reads the
 // clock once for a packet, and again after anything that may have blocked.
 func (c *conn) now() wire.Time { return c.order.Now() }

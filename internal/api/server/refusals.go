@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
@@ -15,10 +16,11 @@ import (
 // it cannot know where a pipeline begins and ends. So it never sends those words to those clients.
 // The one exception is errMoved. No write behind it runs, so if it is the first reply, none of its pipeline has.
 
-// wording is for any error. Only the client port has writes to protect.
-func (c *conn) wording(err error) string {
+// fail is for any error. Only the client port has writes to protect. A refusal allocates nothing, since they come in floods.
+func (c *conn) fail(err error) {
 	if reason, isRefusal := errors.AsType[outcome.Refusal](err); isRefusal && c.port == ClientPort {
-		return c.library.Refusal(string(reason))
+		c.out = resp.AppendError(c.out, c.library.RefusalCode(), string(reason))
+	} else {
+		c.out = resp.AppendError(c.out, err.Error())
 	}
-	return err.Error()
 }

@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	errFull   = outcome.Refusal("the command had no effect: this node has too many writes waiting")
+	errFull   = error(outcome.Refusal("the command had no effect: this node has too many writes waiting"))
 	errNoRoom = outcome.Refusal("this node has no memory to spare for a large command")
 
 	errNoRoomToWrite = outcome.Refusal("the command had no effect: this node has no memory for more that wait")

@@ -22,11 +22,14 @@ func (p *Profile) Farewell() string { return p.traits().farewell }
 // Refusal returns the text of a TRYAGAIN. go-redis sends a whole pipeline again if its first reply begins with that word and a space,
 // although other writes of it may have run. So it gets a tab, and passes the error to the application, whose test for the prefix still holds.
 // Other libraries know the error only by the space.
-func (p *Profile) Refusal(reason string) string {
+func (p *Profile) Refusal(reason string) string { return p.RefusalCode() + reason }
+
+// RefusalCode returns what comes before the reason.
+func (p *Profile) RefusalCode() string {
 	if p.Resender() == GoRedis {
-		return "TRYAGAIN\t" + reason
+		return "TRYAGAIN\t"
 	}
-	return "TRYAGAIN " + reason
+	return "TRYAGAIN "
 }
 
 // Why the rest of a pipeline has not run.

@@ -30,7 +30,7 @@ func init() {
 			{"sequence.Queue.lookForPause", `r.intervals >= minIntervals`, `true`},
 		}},
 		{"pipeline/go-redis_does_not_resend", "server.TestGoRedisResendsNoPipelineHoweverLateItsPackets", unitTest, []patch{
-			{"profile.Profile.Refusal", `p.Resender() == GoRedis`, `false`},
+			{"profile.Profile.RefusalCode", `p.Resender() == GoRedis`, `false`},
 		}},
 		{"pipeline/redis-py_does_not_resend", "server.TestOnlyATaggedWriteIsRefusedWithLoading", unitTest, []patch{
 			{"server.pending.withCode", `p.tagged && `, ``},
