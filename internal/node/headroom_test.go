@@ -45,7 +45,7 @@ func TestWhatIsNotObjectsLeavesTheCollectorRoom(t *testing.T) {
 	debug.SetMemoryLimit(1)
 	running.Go(func() { leaveHeadroom(ctx, 1, func(int64) {}) })
 	awaitCollecting(t, "there is room for garbage", func() bool {
-		return sumMetrics("/gc/heap/goal:bytes") > sumMetrics("/gc/heap/live:bytes")+16<<20
+		return collector.Sum("/gc/heap/goal:bytes") > collector.Sum("/gc/heap/live:bytes")+16<<20
 	})
 }
 
@@ -64,7 +64,7 @@ func awaitCollecting(t *testing.T, what string, holds func() bool) {
 func TestASmallHeapFullOfPointersGetsOnlyTheLeastRoom(t *testing.T) {
 	backlog := make([]*byte, 96<<20/8)
 	runtime.GC()
-	live := sumMetrics("/gc/heap/live:bytes")
+	live := collector.Sum("/gc/heap/live:bytes")
 	if room := garbageRoom(new(collector.Meter).Read()); room > max(collector.MinGarbage, live/3) {
 		t.Errorf("%d MiB that live get %d more", live>>20, room>>20)
 	}

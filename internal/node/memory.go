@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -15,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/collector"
+	"github.com/perchdb/perch/internal/sys/hugeheap"
 )
 
 // MinMemory is the least within which a node stays. The executable alone takes about 50 MiB.
@@ -55,8 +55,8 @@ const usualGrowth, leastGrowth = 400, 50
 type memory struct {
 	bound int64 // on the whole process
 	store int64
-	heap  heapBlock // empty if the heap is small
-	limit int64     // on Go's memory: see leaveHeadroom
+	heap  hugeheap.Block // empty if the heap is small
+	limit int64          // on Go's memory: see leaveHeadroom
 
 	// The rest are parts of the heap.
 	buffers, tokens int64
@@ -88,49 +88,13 @@ func (m *memory) claim() {
 	returnLargeBlocks()
 	m.limit = m.heapSize
 	if m.heapSize >= hugeHeap {
-		m.heap = reserveHeap(min(m.heapSize-m.heapSize/8, machineMemory()/4)) // the runtime has other needs too
+		m.heap = hugeheap.Reserve(min(m.heapSize-m.heapSize/8, machineMemory()/4)) // the runtime has other needs too
 		m.limit -= hugeSlack
 	}
 	debug.SetMemoryLimit(m.limit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(usualGrowth)
 	}
-}
-
-// A heapBlock is the addresses that Go's heap grows into, lowest first.
-type heapBlock struct {
-	start uintptr
-	size  int64
-}
-
-// faultAhead keeps memory under the heap a little beyond what is in use.
-//
-// The loop allocates most, so it would otherwise be the one to wait for each new page. A
-// page can take long: the kernel may have to free it first, and the host of a virtual machine
-// to supply it. Each pass starts from the beginning, for what Go has given back meanwhile.
-// Go gives back only what it has used, so the lead is small, and a quiet node takes none.
-func (b heapBlock) faultAhead(ctx context.Context) {
-	const interval, busy, lead = 100 * time.Millisecond, 2 << 20, 96 << 20
-	for last := int64(0); b.size > 0 && clock.Beat(ctx, interval); {
-		allocated := sumMetrics("/gc/heap/allocs:bytes")
-		if allocated-last >= busy {
-			used := sumMetrics("/memory/classes/heap/objects:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes")
-			b.populate(min(used+lead, sumMetrics("/gc/heap/goal:bytes")/4*5))
-		}
-		last = allocated
-	}
-}
-
-func sumMetrics(names ...string) (sum int64) {
-	samples := make([]metrics.Sample, len(names))
-	for i, name := range names {
-		samples[i].Name = name
-	}
-	metrics.Read(samples)
-	for _, sample := range samples {
-		sum += int64(sample.Value.Uint64())
-	}
-	return sum
 }
 
 // discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens or of the window (R34),
@@ -141,7 +105,7 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 		return
 	}
 	for growth := usualGrowth; clock.Sleep(ctx, time.Second); {
-		if next := heapGrowth(sumMetrics("/gc/heap/live:bytes"), tokenBytes()); next != growth {
+		if next := heapGrowth(collector.Sum("/gc/heap/live:bytes"), tokenBytes()); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)
 		}
@@ -151,9 +115,9 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 // heapNeeded is what is live, room for garbage, and what the runtime takes beside the objects: stacks, tables and the unused parts of spans.
 // The last grows with the cores, to 35 MiB with 32 of them.
 func heapNeeded(meter *collector.Meter) int64 {
-	others := sumMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	others := collector.Sum("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
 	live, wanted := meter.Read()
-	return live + garbageRoom(live, wanted) + sumMetrics("/memory/classes/total:bytes") - others
+	return live + garbageRoom(live, wanted) + collector.Sum("/memory/classes/total:bytes") - others
 }
 
 // garbageRoom bounds what the collector wants, which is twice a heap that is full of pointers. No store could lend so much.

@@ -49,7 +49,7 @@ func (ownProcess) tend(ctx context.Context, n *node) error {
 		return err
 	}
 	go n.turnstile.watch(ctx, n.now, goRound)
-	go n.memory.heap.faultAhead(ctx)
+	go n.memory.heap.FaultAhead(ctx)
 	go leaveHeadroom(ctx, n.memory.limit, n.store.Lend)
 	go discountTokens(ctx, n.tokenBytes)
 	go widen(ctx, &n.disk.volume)

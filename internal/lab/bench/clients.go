@@ -142,7 +142,10 @@ func poolSize(conns float64) int { return max(int(math.Ceil(conns)), minPoolConn
 // taggedClients are Go clients.
 type taggedClients []*client.Client
 
-func (t taggedClients) queue(cmd *client.Command, r *request) { t[r.client].Queue(r.load.ctx, cmd, r) }
+// queue gives no context that could end, which the client would have to look at for each write in flight. It is closed instead.
+func (t taggedClients) queue(cmd *client.Command, r *request) {
+	t[r.client].Queue(context.Background(), cmd, r)
+}
 
 func (t taggedClients) flush() {
 	for _, c := range t {

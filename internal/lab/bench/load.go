@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/sys/hugeheap"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/priority"
 	"github.com/perchdb/perch/internal/sys/progress"
@@ -20,6 +21,9 @@ const (
 
 	// With fewer cores, what a higher priority gave the generator would be taken from the nodes.
 	manyCores = 8
+
+	// A heavy load's requests in flight, and the checker's records, lie scattered over this much.
+	hugeHeapSize = 2 << 30
 )
 
 // A load is a running workload. It flows without a break from start to stop,
@@ -100,6 +104,10 @@ func (l *load) start() (err error) {
 	}
 	if l.monitor, err = startMonitor(l.ctx, l.opts, &l.tasks); err != nil {
 		return err
+	}
+	if l.opts.OwnsProcess && !l.exact {
+		heap := hugeheap.Reserve(hugeHeapSize)
+		l.tasks.Go(func() { heap.FaultAhead(l.ctx) })
 	}
 	runtime.GC() // so that the garbage of loading is not collected while timing
 	if l.opts.OwnsProcess && runtime.NumCPU() >= manyCores {

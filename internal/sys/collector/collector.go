@@ -60,3 +60,16 @@ func (m *Meter) Read() (live, room int64) {
 	live = int64(samples[0].Value.Uint64())
 	return live, live/8 + max(MinGarbage, 2*min(m.scanned, live))
 }
+
+// Sum adds some of the runtime's metrics.
+func Sum(names ...string) (sum int64) {
+	samples := make([]metrics.Sample, len(names))
+	for i, name := range names {
+		samples[i].Name = name
+	}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		sum += int64(sample.Value.Uint64())
+	}
+	return sum
+}

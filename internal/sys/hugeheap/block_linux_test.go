@@ -1,4 +1,4 @@
-package node
+package hugeheap
 
 import (
 	"os"
@@ -13,7 +13,7 @@ func TestTheHeapGrowsIntoWhatIsPopulated(t *testing.T) {
 		t.Skip("this kernel cannot populate")
 	}
 	const size = 256 << 20
-	block := reserveHeap(size)
+	block := Reserve(size)
 	block.populate(size / 2)
 	resident := make([]byte, size/os.Getpagesize())
 	if _, _, err := unix.Syscall(unix.SYS_MINCORE, block.start, size, uintptr(unsafe.Pointer(&resident[0]))); err != 0 {

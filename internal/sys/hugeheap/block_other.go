@@ -1,7 +1,8 @@
 //go:build !linux
 
-package node
+package hugeheap
 
-func reserveHeap(int64) heapBlock { return heapBlock{} }
+// Reserve does nothing here.
+func Reserve(int64) Block { return Block{} }
 
-func (heapBlock) populate(int64) {}
+func (Block) populate(int64) {}
