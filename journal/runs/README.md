@@ -11,6 +11,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 | [The proof load, on 0.11](proof-load-0.11.md) | Thirty servers with shares, for 15 minutes and through faults. |
 | [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
 | [Where the time goes](where-the-time-goes.md) | Each phase of a write on 30 machines, beside its limit, and who was last. |
+| [Full load](full-load-0.12.md) | The same table before and after the work on overloads, and what stands in the way. |
 | [Lapses beyond memory](lapses-beyond-memory.md) | Why leases lapsed in those runs. |
 | [Writes on separate machines](writes-on-separate-machines.md) | 275,000 a second, with all keys in memory. |
 | [Ten times the data](ten-times-the-data.md) | How costs grow, and the arithmetic for 3.2 TB. |

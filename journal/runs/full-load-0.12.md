@@ -1,0 +1,36 @@
+# Where the time goes at full load, on the way to 0.12
+
+The method is that of [the earlier tables](where-the-time-goes.md#method): 30 servers and five generators of eight cores, with the round trips of `kestrel`, and a time server.
+One machine cannot run 30 nodes at these rates, which take about 80 cores.
+
+## Before any work on speed: 24b9a6be
+**The questions.** What do 30 servers carry today, with whole nodes and with three shares? Which stage of which node gives way first? And what does an offer of three times that do to reads, leases and the leader?
+
+Each column is one run of 20 s. Whole nodes had 4 million keys, default settings, 500,000 reads a second, and writes under `ONCE`. With shares there were 30 million keys, `--memory 1GiB` in a control group of 1,250 MiB, and 250,000 reads a second.
+Clients were `in-order`, except `tagged` at 825,000. Hosts took 0.1 to 0.5 cores from the median server, and up to 3.3 from the worst. Most generators were over 1 ms late, and at 825,000 by 100 ms or more. No answer was wrong.
+Times are in ms, for the typical request or slot and for the slowest 1%. Requests are those of the worst region.
+
+| writes offered a second | limit | 100,000 | 275,000 | 825,000 | shares, by edges: 100,000 | 200,000 |
+|---|---|---|---|---|---|---|
+| carried | all | all | **212,000** | 259,000 | all | **94,000** |
+| a read | 2 | 2.3; 197 | 310; ∞ | 3,138; ∞ | 12; 299 | 958; ∞ |
+| `PING` there | 2 | 2.2; 9.2 | 3.2; 65 | 2,937; 4,069 | 5.6; 90 | 3.7; 15 |
+| a write | 267 | 285; 422 | ∞ | ∞ | 285; 393 | ∞ |
+| received by half of the nodes | 40 | 60; 81 | **541**; 720 | 485; 771 | 57; 80 | 90; 455 |
+| by 90% | 75 | 94; 154 | 1,604; 1,835 | 1,489; 1,794 | 87; 117 | 172; 658 |
+| by the last | 75 | 103; 245 | 3,221; 3,547 | 2,154; 2,645 | 95; 124 | 1,007; 1,347 |
+| released by half | 185 | 225; 237 | 705; 892 | 686; 914 | 232; 240 | 465; 764 |
+| by 90% | 205 | 229; 242 | 1,611; 1,839 | 1,579; 1,840 | 238; 264 | 585; 854 |
+| by the last | 205 | 250; 416 | 3,330; 3,595 | 2,213; 2,650 | 257; 317 | 1,091; 1,435 |
+| leases that lapsed | none | 0 | 13 | 11 | 1 | 2 |
+| slots a second | | 13,300 | 4,300 | 3,800 | 7,800 | 1,200 |
+| the leader: cores computing; in the kernel; idle | | 2.3; 2.4; 2.6 | 2.8; 2.5; 2.3 | 2.8; 2.3; 2.1 | 2.7; 2.3; 2.4 | 2.8; 2.1; 2.5 |
+| its loop; sending thread; applier; tunnel, each of one core | | 0.46; 0.39; 0.37; **0.82** | 0.51; 0.64; 0.57; **0.88** | | 0.44; 0.39; 0.35; 0.79 | 0.35; 0.37; 0.58; 0.70 |
+| it sends, MB a second | 45; 125 | 91 | **219** | 186 | 72 | 110 |
+| the median reader: cores computing; in the kernel; idle | | 1.3; 1.3; 5.1 | 1.9; 1.7; 3.9 | 1.9; 1.6; 3.7 | 2.1; 1.8; 3.2 | 2.0; 1.7; 3.5 |
+| it writes to disk, MB a second; its time spent saving the log | | 56; 10% | 143; 14% | 158; 13% | 102; 12% | 116; 13% |
+| reads that waited behind another on their connections | none | 0.9%, 76 | 22%, 354 | | 43%, 7 | 49%, 189 |
+| the last, and why | | a slow voter, for half of the slots | that voter, whose applier was 84% busy | two readers of one region | that voter | that voter, 87% busy |
+
+**The machines mostly waited, and first for the leader's way out.** At 275,000, half of the nodes got a slot half a second after it was ordered. The leader sent seven copies of 135 bytes a write, since readers turned to it just when it was the one that was late.
+Then one voter with a slow core stopped taking the log, and its whole region lapsed with it. By way of edges an overload collapsed: writes queued for 3 to 5 s and timed out, where they should have been refused.
