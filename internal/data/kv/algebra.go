@@ -60,6 +60,14 @@ type algebra struct {
 	limit      int64
 }
 
+// contributors takes the operands' keys, and returns those whose members may be in the result.
+func (a *algebra) contributors(keys [][]byte) [][]byte {
+	if a.rule == difference {
+		return keys[:1]
+	}
+	return keys
+}
+
 // combining makes such a command.
 func combining(kind byte, rule mergeRule, outcome outcome, event *notice.Event) func(*call) error {
 	return func(c *call) error {
@@ -77,7 +85,7 @@ func combining(kind byte, rule mergeRule, outcome outcome, event *notice.Event) 
 		result := c.collectScored(kind, members)
 		switch {
 		case outcome == stored:
-			return c.storeResult(result, event)
+			return c.storeResult(result, event, a.contributors(c.keys[1:]))
 		case kind == typeSet:
 			return cmp.Or(smembers(c, result), c.withinLimits())
 		}
@@ -316,10 +324,11 @@ func (c *call) replace(i int, old value, s collection, deadline int64) error {
 	return c.save(s)
 }
 
-// storeResult gives the first key a new collection, and replies with its size.
-func (c *call) storeResult(s collection, event *notice.Event) error {
+// storeResult gives the first key a new collection, and replies with its size. If it is one of the keys whose members those are, it is only changed.
+func (c *call) storeResult(s collection, event *notice.Event, from [][]byte) error {
 	old, n := c.head(0), c.count(s)
-	c.noteCleared(0)
+	isKept := slices.ContainsFunc(from, func(key []byte) bool { return bytes.Equal(key, c.keys[0]) })
+	c.noteWrittenWhole(0, !isKept)
 	if n == 0 {
 		event = eventDel
 	}

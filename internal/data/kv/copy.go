@@ -49,7 +49,7 @@ func copyKey(c *call) error {
 	if target.exists() { // Valkey deletes it first.
 		c.raise(1, eventNew)
 	}
-	c.noteCleared(1)
+	c.noteWrittenWhole(1, replaces)
 	if !source.isLarge() {
 		if !c.noteCopied(source) {
 			c.notes.Unlisted(c.keys[1])

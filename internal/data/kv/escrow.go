@@ -65,6 +65,7 @@ type escrowNotes struct {
 // A keyEvent is something that an op has done to a key which the escrow follows.
 type keyEvent struct {
 	kind                  keyEventKind
+	trimmed               putback.Kind
 	key, newKey           []byte
 	oldDeadline, deadline int64
 }
@@ -73,6 +74,7 @@ type keyEventKind uint8
 
 const (
 	keyCleared keyEventKind = iota
+	keyTrimmedAway
 	keyStored
 	keyRenamed
 )
@@ -267,10 +269,12 @@ func (o *op) settleEscrow(changes []machine.Mutation) (_ []machine.Mutation, isH
 			switch e.kind {
 			case keyCleared:
 				m.escrow.Cleared(e.key, save)
+			case keyTrimmedAway:
+				m.escrow.TrimmedAway(e.key, e.trimmed, save)
 			case keyStored:
 				m.escrow.Stored(e.key, e.oldDeadline, e.deadline, o.escrowTime(), save)
 			case keyRenamed:
-				m.escrow.Renamed(e.key, e.newKey, m.escrowLimits(), save)
+				m.escrow.Renamed(e.key, e.newKey, o.escrowTime(), m.escrowLimits(), save)
 			}
 		}
 	}

@@ -182,7 +182,7 @@ func TestHeldElementsFollowTheirKey(t *testing.T) {
 		{"RPUSH q a", "EXPIRE q -1", "||-2"},
 		{"RPUSH q a", "EXPIRE q -1 XX", "a||-1"},
 		{"RPUSH q a", "RPUSH r c; RENAME r q", "c||-1"},
-		{"RPUSH q a", "RPUSH r c; COPY r q", "c|c|-1"},
+		{"RPUSH q a", "RPUSH r c; COPY r q REPLACE", "c|c|-1"},
 		{"RPUSH q a b", "SET q text; GETDEL q", "||-2"},
 		{"RPUSH q a b", "LTRIM q 1 0", "||-2"},
 		{"RPUSH q a", "DEL q; RPUSH q a; LPOP q", "||-2"},
@@ -233,6 +233,65 @@ func TestHeldElementsFollowTheirKey(t *testing.T) {
 				isReturn := func(e Entry) bool { return e.Args[0] == "LPUSH" }
 				if !strings.Contains(c[2], "a") && slices.ContainsFunc(Entries(n.state), isReturn) {
 					t.Errorf("%q: the element has gone somewhere", c)
+				}
+			})
+		}
+	}
+}
+
+// In each case the pops that begin with "?" are lost. Then comes what the key q has once they are back.
+func TestHeldElementsEndOnlyWithWhatWouldHaveDeletedThem(t *testing.T) {
+	const list, set, sorted = "RPUSH q a; ?LPOP q; ", "SADD q a; ?SPOP q; SADD r b; ", "ZADD q 1 a; ?ZPOPMIN q; ZADD r 2 b; "
+	const joined = list + "RPUSH r b c; ?LPOP r; RENAMENX r q; "
+	for _, c := range [][2]string{
+		{list + "ZREMRANGEBYRANK q 0 -1", "a"},
+		{list + "ZREMRANGEBYSCORE q -inf +inf", "a"},
+		{list + "ZADD q 1 b; ZREMRANGEBYLEX q - +", "a"},
+		{list + "LTRIM q 1 0", ""},
+		{set + "LTRIM q 1 0; ZREMRANGEBYRANK q 0 -1", "a"},
+		{sorted + "LTRIM q 1 0", "a"},
+		{sorted + "ZREMRANGEBYRANK q 0 -1", ""},
+
+		{set + "SUNIONSTORE q r q", "a b"},
+		{set + "SDIFFSTORE q q r", "a"},
+		{set + "SDIFFSTORE q r q", "b"},
+		{set + "SUNIONSTORE q r", "b"},
+		{sorted + "ZUNIONSTORE q 2 q r", "a b"},
+		{sorted + "ZRANGESTORE q q 0 99", "a"},
+		{sorted + "ZRANGESTORE q r 0 99", "b"},
+
+		{list + "RPUSH r b; COPY r q", "a b"},
+		{list + "RPUSH r b; RENAMENX r q", "a b"},
+		{list + "RPUSH r b c; ?LPOP r; RENAME r q", "b c"},
+		{list + "EXPIRE q 5; +5; RPUSH r b c; ?LPOP r; RENAMENX r q", "b c"},
+		{joined + "EXPIRE q 500", "a b c"},
+		{joined + "DEL q", ""},
+		{joined + "EXPIRE q 5; +5", ""},
+		{joined + "RENAME q r; RPUSH q d; ?LPOP q; RENAMENX r q", "d a b c"},
+		{joined + "?LPOP q; RPUSH r d e; ?LPOP r; RENAMENX r q; LTRIM q 1 0", ""},
+		{joined + "?LPOP q; RPUSH r d e; ?LPOP r; RENAMENX r q", "a b c d e"},
+	} {
+		for _, restarts := range []bool{false, true} {
+			playWithEscrow(t, func(n *escrowNode) {
+				for line := range strings.SplitSeq(c[0], "; ") {
+					switch seconds, _ := resp.ParseInt([]byte(line[1:])); line[0] {
+					case '+':
+						n.now += int(seconds)
+					case '?':
+						n.loseAll(line[1:])
+					default:
+						n.run(line)
+					}
+					if restarts {
+						n.restart()
+					}
+				}
+				n.putBack()
+				n.run("PERSIST q") // A write ends the key if it is overdue.
+				look := map[byte]string{'R': "LRANGE q 0 -1", 'S': "SMEMBERS q", 'Z': "ZRANGE q 0 -1"}[c[0][0]]
+				got := slices.DeleteFunc(strings.Fields(n.run(look)), func(word string) bool { return word[0] < 'a' })
+				if want := strings.Fields(c[1]); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+					t.Errorf("%s: got %q, want %q", c[0], got, want)
 				}
 			})
 		}

@@ -101,7 +101,7 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 	if source.isLarge() {
 		c.setOwner(source.summary().generation, source.kind, c.keys[1])
 	}
-	c.noteCleared(1)
+	c.noteWrittenWhole(1, overwrite)
 	c.noteRenamed()
 	c.noteMoved(source)
 	c.store(1, target, source)

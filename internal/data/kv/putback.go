@@ -108,6 +108,23 @@ func (c *call) noteCleared(i int) {
 	c.noteClearedHash(i)
 }
 
+// noteWrittenWhole is for a key that gets a whole new value. Its held elements stay unless the command is meant to replace what it had.
+func (c *call) noteWrittenWhole(i int, replaces bool) {
+	if replaces {
+		c.noteCleared(i)
+	} else {
+		c.noteClearedHash(i)
+	}
+}
+
+// noteEmptied is noteCleared for a command that works on one kind of collection.
+func (c *call) noteEmptied(kind putback.Kind) {
+	if c.op.follows(c.keys[0]) {
+		c.op.noteKeyEvent(keyEvent{kind: keyTrimmedAway, key: c.keys[0], trimmed: kind})
+	}
+	c.noteClearedHash(0)
+}
+
 // noteClearedHash tells only the history.
 func (c *call) noteClearedHash(i int) {
 	if c.op.machine.pops.Follows(c.hashes[i]) {
@@ -127,7 +144,7 @@ func (c *call) noteTrimmedAway() {
 	start, _ := resp.ParseInt(c.args[2])
 	stop, _ := resp.ParseInt(c.args[3])
 	if start > stop && (start < 0) == (stop < 0) || start == -1 && stop == 0 {
-		c.noteCleared(0)
+		c.noteEmptied(putback.OfList)
 	}
 }
 
@@ -138,7 +155,7 @@ func (c *call) noteRemovedAll(by measure) {
 	case by == byRank && string(from) == "0" && string(to) == "-1",
 		by == byScore && resp.Is(from, "-INF") && resp.Is(bytes.TrimPrefix(to, []byte("+")), "INF"),
 		by == byName && string(from) == "-" && string(to) == "+":
-		c.noteCleared(0)
+		c.noteEmptied(putback.OfSortedSet)
 	}
 }
 

@@ -305,5 +305,5 @@ func zrangeStore(c *call) error {
 		return err
 	}
 	c.keepOnly(&z, ranks)
-	return c.storeResult(z, eventZrangeStore)
+	return c.storeResult(z, eventZrangeStore, c.keys[1:])
 }

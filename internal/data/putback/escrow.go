@@ -104,7 +104,7 @@ func (h *held) run(i int) *heldRun {
 }
 
 func (h *held) addRun(s *source) {
-	s.runs++
+	s.uses++
 	switch {
 	case h.first.source == nil:
 		h.first.source = s
@@ -129,19 +129,6 @@ func (h *held) noteReturned(run int, pieces, bytes uint32) {
 		h.more.returned += int(bytes)
 	}
 }
-
-// A source is a collection that has lost elements to pops. It outlives its key if they have emptied that.
-type source struct {
-	id       sourceID
-	key      string
-	deadline int64 // zero for none
-	account  *account
-	runs     int
-	isGone   bool // its elements would have been deleted, or have expired
-}
-
-// A sourceID is the command and the run of its first pop.
-type sourceID struct{ number, run uint64 }
 
 type account struct {
 	user   User
@@ -199,6 +186,9 @@ func (e *Escrow) Hold(t *Taking, deadlineOf func(key []byte) int64, save Saver) 
 		if src == nil {
 			src = &source{id: sourceID{t.Number, uint64(run)}, key: string(s.key), deadline: deadlineOf(s.key), account: a}
 			e.addSource(src)
+		}
+		if kind := s.kind(); src.kind != kind {
+			src.kind = kind
 			save(src.encode())
 		}
 		h.addRun(src)
@@ -301,30 +291,7 @@ func (e *Escrow) release(user User, id ID, save Saver) {
 		if run.pieces > 0 {
 			save(progressKey(user, id, i), nil)
 		}
-		if run.source.runs--; run.source.runs == 0 {
-			e.drop(run.source, save)
-		}
-	}
-}
-
-func (e *Escrow) addSource(s *source) {
-	e.sources[s.key] = s
-	e.charge(s.account, sourceCost+len(s.key))
-}
-
-func (e *Escrow) removeSource(s *source) {
-	delete(e.sources, s.key)
-	e.charge(s.account, -sourceCost-len(s.key))
-}
-
-// drop takes a source, which may be nil, out of its key.
-func (e *Escrow) drop(s *source, save Saver) {
-	if s != nil && !s.isGone {
-		s.isGone = true
-		e.removeSource(s)
-		key, _ := s.encode()
-		save(key, nil)
-		s.key = ""
+		e.leave(run.source, save)
 	}
 }
 
@@ -381,50 +348,6 @@ func (e *Escrow) Clear() {
 	e.sources, e.accounts, e.unsaved, e.used = nil, nil, unsaved{}, 0
 	e.largeSizes.Clear()
 	e.count.Store(0)
-}
-
-// Follows reports whether a key is that of a source.
-func (e *Escrow) Follows(key []byte) bool { return len(e.sources) > 0 && e.sources[string(key)] != nil }
-
-// Cleared notes that a key has been deleted or replaced as a whole, or would have been if it had existed.
-func (e *Escrow) Cleared(key []byte, save Saver) { e.drop(e.sources[string(key)], save) }
-
-// Stored notes that a key has got a value. One that was absent, or had no deadline, has zero for the old one.
-func (e *Escrow) Stored(key []byte, oldDeadline, deadline, now int64, save Saver) {
-	switch s := e.sources[string(key)]; {
-	case s == nil:
-	case oldDeadline == 0 && s.hasExpired(now):
-		e.drop(s, save)
-	case s.deadline != deadline:
-		s.deadline = deadline
-		save(s.encode())
-	}
-}
-
-// DeadlineOf returns that of a key's source, which is zero if it has none.
-func (e *Escrow) DeadlineOf(key []byte) int64 {
-	if s := e.sources[string(key)]; s != nil {
-		return s.deadline
-	}
-	return 0
-}
-
-func (s *source) hasExpired(now int64) bool { return s.deadline != 0 && s.deadline <= now }
-
-// Renamed follows Cleared for the new key. A longer key costs more, so the source is dropped if that would overdraw the account by far.
-func (e *Escrow) Renamed(from, to []byte, l Limits, save Saver) {
-	s := e.sources[string(from)]
-	if s == nil {
-		return
-	}
-	if len(to) > len(from) && s.account.used > 2*l.Bytes {
-		e.drop(s, save)
-		return
-	}
-	e.removeSource(s)
-	s.key = string(to)
-	e.addSource(s)
-	save(s.encode())
 }
 
 // largeReply is the size from which a question about a pop counts as costly.

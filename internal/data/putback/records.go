@@ -9,7 +9,8 @@ import (
 
 // Record begins the key of each of an Escrow's records. Numbers are varints, unless they have a size:
 //
-//	Record | 'k' | number:64 | run:32                       ->  user | deadline | key                              a source
+//	Record | 'k' | number:64 | run:32                       ->  user | kind | height | deadline | key              a source
+//	Record | 'k' | number:64 | run:32                       ->  user | 0 | number | run                            one that has joined another
 //	Record | 'p' | user:32 | size:8 | holder | n:64         ->  tick | runs | (number | run)… | reply     a pop, with its sources
 //	Record | 'p' | user:32 | size:8 | holder | n:64 | run:32  ->  pieces | bytes                                   what has been returned
 //
@@ -58,7 +59,11 @@ func (c *cursor) next() uint64 {
 
 func (s *source) encode() (key, value []byte) {
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{Record, recordSource}, s.id.number), uint32(s.id.run))
-	return key, append(appendNumbers(nil, uint64(s.account.user), uint64(s.deadline)), s.key...)
+	value = appendNumbers(nil, uint64(s.account.user), uint64(s.kind))
+	if s.joined != nil {
+		return key, appendNumbers(value, s.joined.id.number, s.joined.id.run)
+	}
+	return key, append(appendNumbers(value, uint64(s.height), uint64(s.deadline)), s.key...)
 }
 
 func (h *held) encode(t *Taking) (key, value []byte) {
@@ -79,23 +84,30 @@ func progressKey(user User, id ID, run int) []byte {
 func (e *Escrow) Load(scan func(visit func(key, value []byte) bool)) {
 	e.Clear()
 	sources := map[sourceID]*source{}
+	sourceOf := func(id sourceID) *source {
+		if sources[id] == nil {
+			sources[id] = &source{id: id, isGone: true}
+		}
+		return sources[id]
+	}
 	scan(func(key, value []byte) bool {
 		c := cursor{rest: value}
 		switch {
 		case key[1] == recordSource:
-			s := &source{id: sourceID{binary.BigEndian.Uint64(key[2:]), uint64(binary.BigEndian.Uint32(key[10:]))}}
-			s.account, s.deadline = e.accountOf(User(c.next())), int64(c.next())
-			s.key, sources[s.id] = string(c.rest), s
+			s := sourceOf(sourceID{binary.BigEndian.Uint64(key[2:]), uint64(binary.BigEndian.Uint32(key[10:]))})
+			if s.account, s.kind, s.isGone = e.accountOf(User(c.next())), Kind(c.next()), false; s.kind == 0 {
+				s.joined = sourceOf(sourceID{c.next(), c.next()})
+				s.joined.uses++
+			} else {
+				s.height, s.deadline = uint8(c.next()), int64(c.next())
+				s.key = string(c.rest)
+			}
 			e.addSource(s)
 		case len(key) == nameOverhead+int(key[6]):
 			var h held
 			tick := once.Tick(c.next())
 			for range c.next() {
-				id := sourceID{c.next(), c.next()}
-				if sources[id] == nil {
-					sources[id] = &source{id: id, isGone: true}
-				}
-				h.addRun(sources[id])
+				h.addRun(sourceOf(sourceID{c.next(), c.next()}))
 			}
 			h.size = uint32(len(c.rest))
 			user, id := parseName(key)

@@ -152,7 +152,7 @@ func (e *Escrow) Judge(user User, list []byte, args [][]byte, now int64) Judgeme
 	for i, p := range j.parts {
 		var h *held
 		if fates[i], h = e.fateOf(user, p.Part, args[1], now); fates[i] == fateMoved {
-			if key := h.run(p.Run).source.key; moved == nil {
+			if key := h.run(p.Run).source.root().key; moved == nil {
 				moved = []byte(key)
 			} else if key != string(moved) {
 				fates[i] = fateOwed
@@ -166,7 +166,7 @@ func (e *Escrow) Judge(user User, list []byte, args [][]byte, now int64) Judgeme
 		if byPop[h] += p.bytes; h.returned()+byPop[h] > 2*int(h.size) {
 			return j
 		}
-		stated, j.Deadline = stated+p.bytes, h.run(p.Run).source.deadline
+		stated, j.Deadline = stated+p.bytes, h.run(p.Run).source.root().deadline
 	}
 	switch {
 	case !isOwed:
@@ -191,12 +191,13 @@ func (e *Escrow) fateOf(user User, p Part, key []byte, now int64) (fate, *held) 
 	if h == nil || p.Run >= h.runCount() {
 		return fateUnknown, nil
 	}
-	switch run := h.run(p.Run); {
+	run := h.run(p.Run)
+	switch src := run.source.root(); {
 	case p.Piece < int(run.pieces):
 		return fateReturned, h
-	case run.source.isGone, run.source.hasExpired(now):
+	case src.isGone, src.hasExpired(now):
 		return fateCleared, h
-	case run.source.key != string(key):
+	case src.key != string(key):
 		return fateMoved, h
 	}
 	return fateOwed, h

@@ -13,6 +13,7 @@ func init() {
 		stops     = "cluster.TestAStopOutwaitsAnOutageForItsPutBacks"
 		held      = "kv.TestEveryKindOfHeldPopIsReturnedOnce"
 		follows   = "kv.TestHeldElementsFollowTheirKey"
+		whole     = "kv.TestHeldElementsEndOnlyWithWhatWouldHaveDeletedThem"
 		honest    = "kv.TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken"
 		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
 		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
@@ -45,9 +46,9 @@ func init() {
 		{"what_is_delivered_stays_delivered", delivered, patch{"putback.Claim.Deliver", `c.end(passed)`, ``}},
 		{"a_push_is_judged", cleared, patch{"kv.op.callOnce", `o.stopped || !mayRun`, `o.stopped && !mayRun`}},
 		{"DEL_clears", cleared, patch{"kv.deleteKeys", `c.noteCleared(i)`, ``}},
-		{"RENAME_clears", cleared, patch{"kv.call.move", `c.noteCleared(1)`, ``}},
-		{"COPY_clears", cleared, patch{"kv.copyKey", `c.noteCleared(1)`, ``}},
-		{"a_stored_result_clears", cleared, patch{"kv.call.storeResult", `c.noteCleared(0)`, ``}},
+		{"RENAME_clears", cleared, patch{"kv.call.move", `c.noteWrittenWhole(1, overwrite)`, ``}},
+		{"COPY_clears", cleared, patch{"kv.copyKey", `c.noteWrittenWhole(1, replaces)`, ``}},
+		{"a_stored_result_clears", cleared, patch{"kv.call.storeResult", `c.noteWrittenWhole(0, !isKept)`, `_ = isKept`}},
 		{"a_past_deadline_clears", cleared, patch{"kv.call.storeUntil", `c.noteCleared(0)`, ``}},
 		{"a_past_deadline_clears_an_emptied_key", cleared, patch{"kv.expire", `c.noteClearedHash(0)`, ``}},
 		{"another_type_clears", cleared, patch{"kv.call.storeQuietly", `c.noteRetyped(i, v.kind)`, ``}},
@@ -79,15 +80,20 @@ func init() {
 		{"a_held_pop_answers_late", held, patch{"kv.op.answerQuestion", `size == 0`, `size >= 0`}},
 		{"a_part_returns_once", held, patch{"kv.op.settleEscrow", `m.escrow.Returned(&o.escrow.judgement, save)`, ``}},
 		{"returns_keep_their_order", "kv.TestAReturnDoesNotPassTheOneBeforeIt", patch{"putback.Escrow.Judge", `fate != fateOwed`, `fate != 0`}},
-		{"a_source_is_cleared", follows, patch{"putback.Escrow.fateOf", `run.source.isGone,`, ``}},
-		{"a_source_expires", follows, patch{"putback.Escrow.fateOf", `, run.source.hasExpired(now)`, ``}},
+		{"a_source_is_cleared", follows, patch{"putback.Escrow.fateOf", `src.isGone,`, ``}},
+		{"a_source_expires", follows, patch{"putback.Escrow.fateOf", `, src.hasExpired(now)`, ``}},
 		{"an_expired_source_is_not_renewed", follows, patch{"putback.Escrow.Stored", `oldDeadline == 0 &&`, `oldDeadline < 0 &&`}},
 		{"a_source_follows_its_deadline", follows, patch{"kv.call.storeQuietly", `c.noteDeadline(key, old, v)`, ``}},
 		{"an_emptied_source_is_renewed", follows, patch{"kv.expire", `c.noteAbsentDeadline(options, deadline, false)`, ``}},
 		{"a_source_is_renamed", follows, patch{"kv.call.move", `c.noteRenamed()`, ``}},
+		{"a_trim_has_a_type", whole, patch{"putback.Escrow.TrimmedAway", ` && s.kind == kind`, ``}},
+		{"a_key_is_only_changed", whole, patch{"kv.call.noteWrittenWhole", `if replaces`, `if true`}},
+		{"a_key_is_replaced", whole, patch{"kv.call.noteWrittenWhole", `if replaces`, `if false`}},
+		{"a_joined_source_is_saved", whole, patch{"putback.Escrow.join", `save(lower.encode())`, ``}},
+		{"an_expired_source_joins_none", whole, patch{"putback.Escrow.Renamed", `other.hasExpired(now)`, `false`}},
 		{"a_renamed_source_is_followed_at_once", follows, patch{"kv.op.follows", ` || o.hasRenamedSource`, ``}},
 		{"a_return_needs_the_right", follows, patch{"putback.round.noteReturn", `!r.queue.log.MayWrite(newKey)`, `false`}},
-		{"a_return_writes_its_own_key", honest, patch{"putback.Escrow.fateOf", `run.source.key != string(key)`, `false`}},
+		{"a_return_writes_its_own_key", honest, patch{"putback.Escrow.fateOf", `src.key != string(key)`, `false`}},
 		{"a_pop_is_its_users", honest, patch{"putback.appendName", `uint32(user)`, `0`}},
 		{"a_return_is_no_larger_than_it_says", honest, patch{"putback.Escrow.Judge", `elementBytes(args[2:]) <= stated`, `stated >= 0`}},
 		{"a_return_is_no_larger_than_its_pops", honest, patch{"putback.Escrow.Judge", `> 2*int(h.size)`, `< 0`}},
