@@ -1,29 +1,35 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/blocking"
 )
 
-// readFromEnd returns nil unless a command is a blocking XREAD from "$".
-func readFromEnd(cmd *Command) *blocking.Read {
-	if cmd.effect != reads || !bytes.Contains(cmd.body, []byte("$1\r\n$\r\n")) {
+// lingering is how long a node keeps a read after its caller's deadline.
+const lingering = time.Second
+
+// blockingRead returns nil unless a command is a blocking XREAD.
+func blockingRead(cmd *Command) *blocking.Read {
+	if cmd.isFollowed || !cmd.waits() {
 		return nil
 	}
-	if read := blocking.ParseRead(cmd.cloneWords()); read != nil && read.NeedsPosition() {
-		return read
+	if name, _ := cutWord(cmd.body); !resp.Is(name, "XREAD") {
+		return nil
 	}
-	return nil
+	return blocking.ParseRead(cmd.cloneWords())
 }
 
 // follow turns "$" into a position before the read blocks, so that a retry at another node skips nothing.
+// The connection outlasts the call, so the node is asked to wait little longer than the caller will.
 func (c *Client) follow(ctx context.Context, read *blocking.Read, h Handler) {
 	ctx, cancel := context.WithTimeout(ctx, c.opts.Timeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
+	read.Limit(deadline.Add(lingering))
 	var reply Reply
 	var err error
 	var asked *conn
@@ -38,7 +44,16 @@ func (c *Client) follow(ctx context.Context, read *blocking.Read, h Handler) {
 			return
 		}
 	}
-	h.Handle(c.runStep(ctx, new(Spelled(read.First(time.Now()), true))))
+	for tries := 2; ; tries++ {
+		step := Spelled(read.First(time.Now()), true)
+		step.isFollowed = true
+		reply, err = c.runStep(ctx, &step)
+		if isEarly := err == nil && reply.Kind == Null && read.IsLimited(); !isEarly { // as when its node stops
+			h.Handle(reply, err)
+			return
+		}
+		time.Sleep(backoff(tries))
+	}
 }
 
 func (c *Client) isWorthAnotherNode(ctx context.Context, err error) bool {
@@ -52,8 +67,9 @@ func (c *Client) isWorthAnotherNode(ctx context.Context, err error) bool {
 // findPosition takes a read through its first stages at one node. That may be nil.
 func (c *Client) findPosition(ctx context.Context, read *blocking.Read, cn *conn) (Reply, error) {
 	var o handled
+	var raw []byte
 	done := make(stepWaiter, 1)
-	for wire := read.First(time.Now()); wire != nil && read.NeedsPosition(); wire = read.Next(o.reply.Raw, time.Now()) {
+	for wire := read.First(time.Now()); wire != nil && read.NeedsPosition(); wire = read.Next(raw, time.Now()) {
 		cmd := Spelled(wire, true)
 		k := c.newCall(ctx, &cmd, done)
 		k.home = cn
@@ -61,7 +77,10 @@ func (c *Client) findPosition(ctx context.Context, read *blocking.Read, cn *conn
 		k.spell(&cmd)
 		k.dispatch(cn)
 		cn.flush()
-		if o = <-done; o.err != nil {
+		o = <-done
+		if refusal, fromNode := errors.AsType[ServerError](o.err); fromNode {
+			raw = resp.AppendError(nil, string(refusal))
+		} else if raw = o.reply.Raw; o.err != nil {
 			break
 		}
 	}

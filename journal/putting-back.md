@@ -40,7 +40,7 @@ The first plan had the origin's floor release the escrow, and `RETURN numbers ke
 | At level 4, let one push carry many pops under the oldest one's receipt. | Rejected. An edge does not know their order in the log, and a recovery may have kept only some. |
 | The application has the token. | It may fetch the reply at any node, so nothing is put back. |
 
-An edge still puts a reply back if the socket has taken some of it, but not its last byte. No library hands out a part of a reply, and [an evicted reader](bugs/evicted-reader-loses-its-pops.md) would otherwise lose all of it.
+Of a reply that [an evicted reader](bugs/evicted-reader-loses-its-pops.md) has got in part, an edge puts back [the elements that had not begun to leave](bugs/half-sent-reply-is-put-back.md).
 
 ## What it gains and costs
 

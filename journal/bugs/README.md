@@ -419,6 +419,10 @@ No system can avoid these. Each has a test of its bound.
 - [A user destroyed jobs in a queue over which it had no right](colliding-key-destroys-anothers-jobs.md)
 - [Pops that were put back reversed a queue](put-back-reverses-a-queue.md)
 - [One user's small pushes held up all writes for seconds](put-back-tokens-hold-up-all-writes.md)
+- [Commands that would have deleted nothing dropped a held job](harmless-commands-drop-held-pops.md)
+- [An edge put back elements that it had begun to send](half-sent-reply-is-put-back.md)
+- [`XREAD BLOCK 0` replied null](endless-read-replies-null.md)
+- [Behind an edge, the Go client could read from before `$`, and left its reads at the node](go-client-follows-from-a-lagging-node.md)
 - [One call of `BLMOVE` moved two jobs, and a pop outlasted its time-out](one-blmove-moves-two-jobs.md)
 - [A pop without a time-out replied null at a stop](endless-pop-replies-null-at-a-stop.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)

@@ -10,7 +10,7 @@ It takes a client that [no reprieve](../finishing-connections.md#slow-readers) h
 **Cause.** `edge.conn.sendElements` counted the elements as delivered when their reply entered the outbox. A node does so just before it writes, and lost none under the same load.
 
 **Fix.** The outbox keeps a receipt for each such reply, and the elements are delivered when the socket has taken its last byte. The others are put back when the connection ends.
-A client cannot use a reply without its last byte, so no element comes twice. What the kernel has taken may have arrived, and is never put back.
+What the kernel has taken may have arrived, and is never put back, [even if it is only a part of a reply](half-sent-reply-is-put-back.md).
 An edge that stops [waits for the pushes](../runs/testing-changed-tests-and-transport.md#found-and-mended).
 
 **Tests.** `server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack`, and `outbox.TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte`, which fails the socket at each byte.

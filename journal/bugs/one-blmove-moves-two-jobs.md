@@ -13,4 +13,8 @@ A first try ended attempts inside pipelines too, and so let the write behind one
 
 **Tests.** `edge.TestALonePopInDoubtEndsByItsOwnTimeOutAndItsClients` and `cluster.TestOneCallOfBLMOVEMovesOneJobInAnOutage`.
 
-**Cost.** A move that outwaited an outage now gets `UNKNOWN`, and its job may be in the target. `Do` can still move two if it asks to wait beyond its time-out and a job comes in the last 2 s.
+**Cost.** A move that outwaited an outage now gets `UNKNOWN`, and its job may be in the target.
+
+**A second way.** That fix spared moves that ask to wait beyond the time-out, since most come from the method `BLMove`, which has a longer one. By `Do`, a job that came just before the time-out still moved two.
+The two look the same, so both now follow redis-py's rule, and the special case is gone. `cluster.TestOneCallOfBLMOVEMovesOneJobNearItsClientsTimeOut` shows it.
+The method pays for that. A job that comes in the last 0.9 s before the library's usual time-out waits for up to 1 s, once in each call. An attempt that is still in doubt 0.5 s before that time gets `UNKNOWN`.

@@ -74,18 +74,15 @@ func (c *conn) notePipelined(r *request) {
 
 // limitLoneMove is for BLMOVE and BRPOPLPUSH, which cannot be put back. If one is sent by itself, no attempt of it
 // may be in doubt when its client times out. Just before that, it waits to see whether the client stays.
-// Where such a time-out is unlikely, only an attempt that an outage holds up is ended.
 func (c *conn) limitLoneMove(r *request) {
-	timeOut, isLikely := c.pipeline.LoneWaitTimeOut(&c.parting.library, r.pop.Deadline)
+	timeOut := c.pipeline.LoneWaitTimeOut(&c.parting.library)
 	if timeOut.IsZero() {
 		return
 	}
-	if isLikely {
-		r.pop.timeOut = timeOut
-	}
+	r.pop.timeOut = timeOut
 	timer := time.AfterFunc(time.Until(timeOut)-profile.Margin, func() {
 		c.visit(func() {
-			if r.pop != nil && !r.pop.IsWaiting() && (isLikely || time.Since(r.pop.attemptedAt) > profile.TakingTime) {
+			if r.pop != nil && !r.pop.IsWaiting() {
 				c.lane.relay.CutOff(time.Now())
 			}
 		})

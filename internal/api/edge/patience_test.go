@@ -456,7 +456,8 @@ func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
 		"well before it":       {"redis-py 8.1.0", "4s", "+job", 4},
 		"just before it":       {"redis-py 8.1.0", "4.9s", "+job", 5.1},
 		"of a patient client":  {"redis-py 8.1.0", "9s", "+job", 9},
-		"of one that has none": {"go-redis 9.24.0", "4.9s", "+job", 4.9},
+		"of one that has none": {"ioredis 6.2.0", "4.9s", "+job", 4.9},
+		"of go-redis's Do":     {"go-redis 9.24.0", "4.9s", "+job", 5.1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -38,8 +38,7 @@ type blockedPop struct {
 	keys   [][]byte
 	waiter *client.Waiter
 
-	timeOut     time.Time // of its client, or zero: see limitLoneMove
-	attemptedAt time.Time // the last time
+	timeOut time.Time // of its client, or zero: see limitLoneMove
 
 	// wanted ends when its pipeline must be answered.
 	wanted context.Context
@@ -278,7 +277,6 @@ func (r *request) attemptAgain() {
 
 func (r *request) attempt() {
 	r.beginTaking()
-	r.pop.attemptedAt = time.Now()
 	// Its pipeline's deadline ends it otherwise. Where nothing is put back, to end it would lose its element.
 	if (r.header != nil || !r.conn.wouldRepeat()) && !r.upstream.all.levelTest.hasFailed.Load() {
 		r.relayed.PopDue = r.pop.Deadline

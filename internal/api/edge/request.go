@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/slowreader"
+	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/putback"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/outcome"
@@ -326,6 +327,9 @@ func (r *request) Done(reply []byte, refused bool) {
 		return
 	}
 	r.endIfGone()
+	if read, isBlocking := r.relayed.Stages.(*blocking.Read); isBlocking {
+		reply = read.Result(reply)
+	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}

@@ -99,7 +99,10 @@ func TestAStopWaitsLongerForTheRestOfACommand(t *testing.T) {
 
 func TestAStopEndsTheWaitsInAPipeline(t *testing.T) {
 	t.Parallel()
-	for command, null := range map[string]string{"BLPOP jobs 600": "-TRYAGAIN", "BLPOP jobs 0": "-TRYAGAIN", "XREAD BLOCK 0 STREAMS perch:log 7": "*-1"} {
+	for command, null := range map[string]string{
+		"BLPOP jobs 600": "-TRYAGAIN", "BLPOP jobs 0": "-TRYAGAIN",
+		"XREAD BLOCK 600000 STREAMS perch:log 7": "*-1", "XREAD BLOCK 0 STREAMS perch:log 7": "-NOLEASE",
+	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {

@@ -50,14 +50,17 @@ type Parcel interface {
 	// Deliver says that the socket has taken its last byte. It is called under the outbox's lock.
 	Deliver()
 
-	// Abandon says that the socket never will.
-	Abandon()
+	// AbandonAfter says that the socket never will, and has taken so many.
+	AbandonAfter(bytes int)
 }
 
 type receipt struct {
 	Parcel
-	end int // as finished counts
+	end        int // as finished counts
+	size, sent int
 }
+
+func (r receipt) isDelivered() bool { return r.sent == r.size }
 
 // New returns an empty outbox. It tells count of the memory that it takes or frees, and calls fail if the socket fails.
 func New(count func(bytes int), socket io.Writer, fail func()) *Outbox {
@@ -74,11 +77,11 @@ func (o *Outbox) Add(parts ...[]byte) {
 }
 
 // AddParcel is Add for a reply whose fate matters. AbandonParcels must follow in the end.
-func (o *Outbox) AddParcel(p Parcel, parts ...[]byte) {
+func (o *Outbox) AddParcel(p Parcel, header, reply []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.add(parts)
-	o.receipts = append(o.receipts, receipt{p, o.finished + o.size()})
+	o.add([][]byte{header, reply})
+	o.receipts = append(o.receipts, receipt{Parcel: p, end: o.finished + o.size(), size: len(reply)})
 }
 
 // Parcels returns how many are yet to be delivered.
@@ -95,7 +98,7 @@ func (o *Outbox) AbandonParcels() {
 	o.receipts = nil
 	o.mu.Unlock()
 	for _, r := range slices.Backward(undelivered) {
-		r.Abandon()
+		r.AbandonAfter(r.sent)
 	}
 }
 
@@ -104,13 +107,13 @@ func (o *Outbox) noteWritten(from, taken int) {
 	if len(o.receipts) == 0 || o.socket == io.Discard {
 		return
 	}
-	o.receipts = slices.DeleteFunc(o.receipts, func(r receipt) bool {
-		isDelivered := from < r.end && r.end <= from+taken
-		if isDelivered {
+	for i := 0; i < len(o.receipts) && o.receipts[i].end-o.receipts[i].size < from+taken; i++ {
+		r := &o.receipts[i]
+		if r.sent += max(min(r.end, from+taken)-max(r.end-r.size, from), 0); r.isDelivered() {
 			r.Deliver()
 		}
-		return isDelivered
-	})
+	}
+	o.receipts = slices.DeleteFunc(o.receipts, receipt.isDelivered)
 }
 
 func (o *Outbox) add(parts [][]byte) {

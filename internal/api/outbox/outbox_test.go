@@ -29,10 +29,10 @@ func TestAnOutboxWritesOverNoBytesThatItWasGiven(t *testing.T) {
 	}
 }
 
-type parcel struct{ deliveries, abandonments int }
+type parcel struct{ deliveries, abandonments, sent int }
 
-func (p *parcel) Deliver() { p.deliveries++ }
-func (p *parcel) Abandon() { p.abandonments++ }
+func (p *parcel) Deliver()               { p.deliveries++ }
+func (p *parcel) AbandonAfter(bytes int) { p.abandonments, p.sent = p.abandonments+1, bytes }
 
 // A fullSocket takes so many bytes, and then fails.
 type fullSocket struct {
@@ -50,23 +50,26 @@ func (s *fullSocket) Write(p []byte) (int, error) {
 
 func TestAParcelIsDeliveredOnlyIfTheSocketTakesItsLastByte(t *testing.T) {
 	const first = chunkSize + 100
-	for room := first - 1; room < first+30; room++ {
+	for room := first - 1; room < first+33; room++ {
 		socket := &fullSocket{room: room}
 		o := New(func(int) {}, socket, func() {})
 		parcels := map[string]*parcel{"<a>": {}, "<b>": {}, "<c>": {}, "<late>": {}}
 		o.Add(make([]byte, first))
 		for _, text := range []string{"<a>", "<b>", "<c>"} {
-			o.AddParcel(parcels[text], []byte(text))
+			o.AddParcel(parcels[text], []byte("#"), []byte(text))
 			o.AddRead([]byte("tag"), make([]byte, 1000))
 		}
 		o.Shorten([]byte("-NO"))
 		o.Drain()
 		o.Seal()
-		o.AddParcel(parcels["<late>"], []byte("<late>"))
+		o.AddParcel(parcels["<late>"], nil, []byte("<late>"))
 		o.Drain()
 		o.AbandonParcels()
 		for text, p := range parcels {
 			want := parcel{abandonments: 1}
+			if i := strings.Count(socket.String(), "#") - 1; i >= 0 && text == []string{"<a>", "<b>", "<c>"}[i] {
+				want.sent = socket.Len() - strings.LastIndex(socket.String(), "#") - 1
+			}
 			if strings.Contains(socket.String(), text) {
 				want = parcel{deliveries: 1}
 			}

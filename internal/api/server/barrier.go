@@ -30,6 +30,7 @@ const (
 
 var (
 	errGaveWay  = errors.New("the read was given up, since a write behind it on its connection had to be answered")
+	errCutShort = errors.New("the read cannot wait any longer on this connection, which is ending or has too many commands waiting; send it again")
 	errNotSaved = errors.New("this node's disk is too far behind for a scan or a read of the log; try again, or ask another node")
 )
 
@@ -181,8 +182,9 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 	o := &p.conn.server.options
 	timeout, blocks := p.query.Blocks()
 	var expired <-chan time.Time
+	early := errCutShort // A read without a time-out never replies null.
 	if timeout > 0 {
-		expired = time.After(timeout)
+		expired, early = time.After(timeout), nil
 	}
 	var rest time.Duration
 	for checks := time.Tick(leaseCheck); ; {
@@ -206,15 +208,15 @@ func (p *pending) follow(look func() (grown <-chan struct{})) error {
 		case <-expired:
 			return nil
 		case <-p.conn.drained.Done():
-			return nil
+			return early
 		case <-p.wanted.Done():
 			if cause := context.Cause(p.wanted); errors.Is(cause, errReadTooLate) {
 				return cause
 			}
-			return nil
+			return early
 		case <-checks:
 			if p.conn.hasGone() || p.conn.isStalled() || p.holdsUpAHandover() {
-				return nil
+				return early
 			}
 			if o.Gate.Leased(o.Backend.Now()) {
 				continue

@@ -110,19 +110,15 @@ func (c *conn) notePipelined(p *pending) {
 
 // limitLoneMove is for a blocking pop that cannot be put back: see profile.TimeToOutwait.
 func (c *conn) limitLoneMove(p *pending) {
-	timeOut, isLikely := c.pipeline.LoneWaitTimeOut(&c.library, p.pop.series.Deadline)
+	timeOut := c.pipeline.LoneWaitTimeOut(&c.library)
 	if timeOut.IsZero() {
 		return
 	}
-	if isLikely {
-		p.pop.timeOut = timeOut
-	}
+	p.pop.timeOut = timeOut
 	p.pop.timer = time.AfterFunc(time.Until(timeOut)-profile.Margin, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if isLikely || c.age()-p.taken > profile.TakingTime { // Its attempt is held up by an outage.
-			p.giveUp()
-		}
+		p.giveUp()
 	})
 }
 

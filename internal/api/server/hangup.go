@@ -15,7 +15,7 @@ import (
 // The receiver learns that a client has gone by reading the end of its stream. But it does
 // not read while the connection has too much pending, and the end may be stuck behind data
 // that the client could not send. So no command may wait without limit while the receiver
-// is stalled. Only a blocked XREAD could, and it gives up instead, as if it had timed out.
+// is stalled. Only a blocked XREAD could, and it gives up instead.
 // Its reply then draws a reset from a client that has gone, and the next write fails.
 type presence struct {
 	// alive ends once no more replies can be sent. Work for the connection then stops,

@@ -72,7 +72,7 @@ func (c *conn) age() time.Duration { return time.Since(c.opened) }
 // isResendable reports whether an untagged command would apply twice if it were sent again.
 func (p *pending) isResendable() bool { return p.is(kv.Write) && !p.once }
 
-// holdsUpAHandover tells a blocked read to give up, as if it had timed out. It needs no lock.
+// holdsUpAHandover tells a blocked read to give up. It needs no lock.
 func (p *pending) holdsUpAHandover() bool { return !p.tagged && p.conn.owing.Load() }
 
 func (p *pending) role() drain.Role {

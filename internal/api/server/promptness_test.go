@@ -88,14 +88,14 @@ func TestAHoldKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 func TestASlowReadKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 	for read, want := range map[string]string{
 		"SCAN 0": "-NOLEASE", "KEYS *": "-NOLEASE", "DBSIZE": "-NOLEASE", "XLEN perch:log": "-NOLEASE",
-		"XREAD BLOCK 0 STREAMS perch:log $": "*-1",
+		"XREAD BLOCK 0 STREAMS perch:log $": "-NOLEASE", "XREAD BLOCK 3600000 STREAMS perch:log $": "*-1",
 	} {
 		for _, gap := range []time.Duration{0, 2 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				n := newNode(t, Options{})
 				defer n.followTime()()
 				n.gate.Open(time.Hour, roster.Keys{{}})
-				n.manual.Store(want == "-NOLEASE")
+				n.manual.Store(!strings.HasPrefix(read, "XREAD"))
 				c := n.dialPipe()
 				c.exchange(0, gap, packet(read), packet("INCR n"))
 				time.Sleep(promised)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -361,4 +362,30 @@ func TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack(t *testing.T) {
 			t.Errorf("the element is lost: its client got %d bytes, and the list begins with %q", len(replies), left)
 		}
 	})
+}
+
+func TestAnEdgePutsBackOnlyTheElementsThatItHasNotBegunToSend(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 2, 3} {
+		bubble.Test(t, func(t *testing.T) {
+			n, dials := startWithJobs(t)
+			const size = 1<<20 - 100
+			for i := range 12 {
+				n.dial().send("RPUSH large " + string(rune('A'+i)) + strings.Repeat("x", size)).expect(fmt.Sprint(":", i+1))
+			}
+			c := dials["edge"]()
+			c.send(strings.Repeat(fmt.Sprintf("LPOP large %d; ", count), 12/count) + "QUIT")
+			time.Sleep(time.Minute)
+			check(t, c.SetDeadline(time.Now().Add(time.Minute)))
+			replies, _ := io.ReadAll(c.in)
+			begun := strings.Count(string(replies), fmt.Sprintf("$%d\r\n", size+1))
+			if begun == 0 || begun == 12 {
+				t.Fatalf("the connection did not end inside the replies, but with %.200q", replies)
+			}
+			n.dial().send("LLEN large").expect(fmt.Sprint(":", 12-begun))
+			if next := n.dial().send("LINDEX large 0").reply(); next[0] != byte('A'+begun) {
+				t.Errorf("%d elements began to leave, and the list begins with %.1s", begun, next)
+			}
+		})
+	}
 }

@@ -132,7 +132,7 @@ func TestABlockedReadEndsWithItsRight(t *testing.T) {
 		c.send("XREAD BLOCK 0 STREAMS perch:log $").sync()
 		n.game.Read = nil
 		n.reload(n.root, n.game)
-		c.expect("*-1", "EOF")
+		c.expect("-NOLEASE...", "EOF")
 	})
 }
 

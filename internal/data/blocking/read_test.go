@@ -38,11 +38,14 @@ func TestOnlyALimitedWaitIsShortened(t *testing.T) {
 	}
 }
 
+var replyOfOldNode = []byte("-ERR unknown subcommand 'END'\r\n")
+
 // A node that has not passed the first stage may be behind.
 func TestThePositionComesFromANodeThatHasCaughtUp(t *testing.T) {
 	r, now := ParseRead(bytes.Fields([]byte("XREAD BLOCK 0 STREAMS s $"))), time.Unix(1, 0)
 	for range 2 {
-		expectCommand(t, r.First(now), "XREAD STREAMS s $")
+		expectCommand(t, r.First(now), "XINFO END s")
+		expectCommand(t, r.Next(replyOfOldNode, now), "XREAD STREAMS s $")
 		expectCommand(t, r.Next([]byte("*-1\r\n"), now), "INFO perch")
 	}
 	expectCommand(t, r.Next(resp.AppendBulk(nil, "# Perch\r\nperch_position:7\r\n"), now), "XREAD BLOCK 0 STREAMS s 7")
@@ -54,7 +57,8 @@ func TestThePositionComesFromANodeThatHasCaughtUp(t *testing.T) {
 // A prefix's reader looks beyond its barrier, so even a read from "$" may find an entry.
 func TestWhatTheFirstStageFindsIsNotTheReadsReply(t *testing.T) {
 	r, now := ParseRead(bytes.Fields([]byte("XREAD BLOCK 0 STREAMS a b 3 $"))), time.Unix(1, 0)
-	expectCommand(t, r.First(now), "XREAD STREAMS a $")
+	expectCommand(t, r.First(now), "XINFO END a")
+	expectCommand(t, r.Next(replyOfOldNode, now), "XREAD STREAMS a $")
 	expectCommand(t, r.Next([]byte("*1\r\n*2\r\n$1\r\na\r\n*1\r\n*2\r\n$3\r\n8-0\r\n*0\r\n"), now), "INFO perch")
 	expectCommand(t, r.Next(resp.AppendBulk(nil, "# Perch\r\nperch_position:8\r\n"), now), "XREAD BLOCK 0 STREAMS a b 3 8")
 }

@@ -289,7 +289,7 @@ func TestHeldElementsEndOnlyWithWhatWouldHaveDeletedThem(t *testing.T) {
 				n.putBack()
 				n.run("PERSIST q") // A write ends the key if it is overdue.
 				look := map[byte]string{'R': "LRANGE q 0 -1", 'S': "SMEMBERS q", 'Z': "ZRANGE q 0 -1"}[c[0][0]]
-				got := slices.DeleteFunc(strings.Fields(n.run(look)), func(word string) bool { return word[0] < 'a' })
+				got := slices.DeleteFunc(strings.Fields(n.run(look)), func(word string) bool { return word[0] < 'a' || word[0] > 'z' })
 				if want := strings.Fields(c[1]); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 					t.Errorf("%s: got %q, want %q", c[0], got, want)
 				}

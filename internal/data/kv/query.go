@@ -68,6 +68,7 @@ const (
 	asLength
 	asRead
 	asInfo
+	asEnd // XINFO END, which is the position that "$" stands for
 )
 
 // A cursor is a query's place in one stream.
@@ -95,7 +96,8 @@ func ParseQuery(args [][]byte) (q *Query, err error) {
 	case resp.Is(args[0], "XREAD"):
 		q.form, err = asRead, q.parseRead(args[1:])
 	case resp.Is(args[0], "XINFO"):
-		q.form, err = asInfo, q.parseInfo(args[1:])
+		q.form = asInfo
+		err = q.parseInfo(args[1:])
 	case bytes.HasPrefix(args[1], []byte(prefixStream)):
 		err = errPrefixRead
 	case resp.Is(args[0], "XLEN"):
@@ -134,7 +136,9 @@ func (q *Query) parseInfo(args [][]byte) error {
 	if resp.Is(args[0], "NAMES") {
 		return q.parseNames(args[1:])
 	}
-	if !resp.Is(args[0], "GROUPS") {
+	if resp.Is(args[0], "END") && len(args) == 2 {
+		q.form = asEnd
+	} else if !resp.Is(args[0], "GROUPS") {
 		return fmt.Errorf("ERR unknown subcommand '%.128s': Perch has only XINFO GROUPS", args[0])
 	}
 	if len(args) != 2 {
@@ -276,6 +280,9 @@ func (q *Query) Bound(reply []byte) (_ wire.Slot, err error) {
 	if q.bounds, err = ParseBounds(reply); err != nil {
 		return 0, err
 	}
+	if q.form == asEnd {
+		return 0, nil
+	}
 	if q.form == asInfo {
 		return q.bounds.Slot, nil
 	}
@@ -383,6 +390,8 @@ func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ [
 	switch first := q.cursors[0]; {
 	case q.form == asLength:
 		return resp.AppendInt(dst, int64(first.remaining())), false
+	case q.form == asEnd:
+		return resp.AppendInt(dst, int64(q.bounds.Last)), false
 	case q.names != nil:
 		return q.names.appendReply(dst, state, q.bounds), false
 	case q.form == asInfo:

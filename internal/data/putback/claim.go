@@ -41,6 +41,7 @@ type Claim struct {
 	state       knowledge
 	abandonedAt time.Time // zero while its client waits
 	reply       []byte    // only while taken
+	sent        int       // bytes of the reply that may have reached the client
 	isStray     bool      // see Strays
 	weight      int       // toward its queue's being full
 
@@ -115,6 +116,14 @@ func (c *Claim) Pass(reply []byte) {
 
 // Abandon says that nothing more will be delivered. After Deliver it does nothing.
 func (c *Claim) Abandon() { c.locked(c.abandon) }
+
+// AbandonAfter is Abandon for a reply of which some bytes have left. No element that has begun to is put back, since the client may have acted on it.
+func (c *Claim) AbandonAfter(bytes int) {
+	c.locked(func() {
+		c.sent = bytes
+		c.abandon()
+	})
+}
 
 func (c *Claim) abandon() {
 	if c.isOpen() && !c.isAbandoned() {

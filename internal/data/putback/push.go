@@ -164,7 +164,13 @@ func (p Pop) runs(reply []byte, visit func(run int, s step, elements []byte)) {
 }
 
 // Pushes takes the same as Receipts. If they run in order, a list's elements regain theirs.
-func (p Pop) Pushes(id ID, token, reply []byte) (pushes []Push) {
+func (p Pop) Pushes(id ID, token, reply []byte) []Push {
+	pushes, _ := p.pushesFrom(0, id, token, reply)
+	return pushes
+}
+
+// pushesFrom leaves out the elements that begin before an offset in the reply, and reports whether there are any.
+func (p Pop) pushesFrom(offset int, id ID, token, reply []byte) (pushes []Push, leavesOut bool) {
 	type element struct {
 		step
 		run     int
@@ -181,7 +187,11 @@ func (p Pop) Pushes(id ID, token, reply []byte) (pushes []Push) {
 				score, rest, _ = cutText(rest)
 				words = [][]byte{score, name}
 			}
-			all = append(all, element{s, run, receipt, words})
+			if cap(reply)-cap(name) < offset {
+				leavesOut = true
+			} else {
+				all = append(all, element{s, run, receipt, words})
+			}
 		}
 	})
 	part := Part{ID: id, Run: -1}
@@ -199,7 +209,7 @@ func (p Pop) Pushes(id ID, token, reply []byte) (pushes []Push) {
 		count, size = count+1, size+len(e.words[len(e.words)-1])
 		push.elements = count
 	}
-	return pushes
+	return pushes, leavesOut
 }
 
 func (s step) pushWords() [][]byte {

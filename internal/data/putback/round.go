@@ -209,7 +209,7 @@ type owedPush struct {
 func (r *round) push(claims []*Claim) {
 	var all, held []owedPush
 	for _, c := range claims {
-		c.preparePushes()
+		r.preparePushes(c)
 		for i := range c.pushes {
 			if c.pushes[i].Args != nil {
 				all = append(all, owedPush{&c.pushes[i], c})
@@ -323,8 +323,8 @@ func hasOutgrown(reply []byte) bool {
 	return bytes.HasPrefix(reply, []byte("-ERR the command outgrew")) || bytes.HasPrefix(reply, []byte("-ERR the command's values grew"))
 }
 
-// preparePushes needs no lock, since nobody else changes a claim that is abandoned and has its elements.
-func (c *Claim) preparePushes() {
+// preparePushes reads the reply without the lock, since nobody else changes a claim that is abandoned and has its elements.
+func (r *round) preparePushes(c *Claim) {
 	if c.pushes != nil {
 		return
 	}
@@ -332,8 +332,15 @@ func (c *Claim) preparePushes() {
 	if name == nil {
 		name = c.id.token()
 	}
-	c.pushes = c.pop.Pushes(c.id, name, c.reply)
-	c.unpushed = len(c.pushes)
+	var isCut bool
+	c.pushes, isCut = c.pop.pushesFrom(c.sent, c.id, name, c.reply)
+	if c.unpushed = len(c.pushes); isCut {
+		c.locked(func() {
+			if r.giveUp(c, "the connection ended inside the reply, whose first elements its client may have read"); c.unpushed == 0 {
+				c.end(passed)
+			}
+		})
+	}
 	for i := range c.pushes {
 		if p := &c.pushes[i]; p.Piece > 0 {
 			c.pushes[i-1].next = p

@@ -177,12 +177,10 @@ func TimeToOutwait(timeOut, now time.Time) time.Duration {
 // LoneWaitTimeOut returns when a client may give up on a blocking command that it has sent by itself, and send it again; or zero.
 // That is no Deadline. Programs that wait for long set another time-out, and a command that only waits may be repeated.
 //
-// go-redis does so only if the command is sent by Do, which looks the same. That is unlikely of one that asks to wait until then.
-func (p *Pipeline) LoneWaitTimeOut(client *Profile, waitsUntil time.Time) (timeOut time.Time, isLikely bool) {
-	timesWaits := client.traits().timesWaits
-	if !p.isLoneWait || !client.MayTimeOut() || !timesWaits && !client.Resender().IsGoRedis() {
-		return time.Time{}, false
+// go-redis does so only if the command is sent by Do, which looks the same.
+func (p *Pipeline) LoneWaitTimeOut(client *Profile) time.Time {
+	if !p.isLoneWait || !client.MayTimeOut() || !client.traits().timesWaits && !client.Resender().IsGoRedis() {
+		return time.Time{}
 	}
-	timeOut = p.beganAt.Add(client.TimeOut())
-	return timeOut, timesWaits || waitsUntil.Before(timeOut)
+	return p.beganAt.Add(client.TimeOut())
 }

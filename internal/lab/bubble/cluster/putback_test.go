@@ -357,6 +357,63 @@ func TestAStopGivesNoPopAnEarlyNull(t *testing.T) {
 	})
 }
 
+func TestAStopGivesNoEndlessReadANull(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, door string) {
+		l := startJobList(t, Options{}, 0)
+		for _, stream := range []string{"perch:log:quiet", "perch:log"} {
+			reader := l.dial(door)
+			time.Sleep(3 * time.Second) // for the writes that dial has caused
+			_, err := io.WriteString(reader, "XREAD BLOCK 0 STREAMS "+stream+" $\r\n")
+			l.check(err)
+			defer func() {
+				if reply, _ := io.ReadAll(reader); !bytes.HasPrefix(reply, []byte("-NOLEASE")) {
+					t.Errorf("a read of %s got %q", stream, reply)
+				}
+			}()
+		}
+		time.Sleep(2 * time.Second)
+		map[string]func(){"node": l.Nodes[0].Stop, "edge": l.edge.Stop}[door]()
+	})
+}
+
+func TestTheGoClientReadsFromTheEndOfTheLog(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, door string) {
+		l := startJobList(t, Options{}, 3)
+		app := l.Client(client.Options{Region: "a", Addrs: []string{l.doors[door]}, DisableDiscovery: true})
+		end, err := app.Do(t.Context(), "XINFO", "END", "perch:log:jobs")
+		l.check(err)
+		time.AfterFunc(time.Second, func() { l.Redis(l.Nodes[1].Client).RPush(t.Context(), "jobs", "new") })
+		reply, err := app.Do(t.Context(), "XREAD", "BLOCK", "0", "STREAMS", "perch:log", "$")
+		l.check(err)
+		stream := reply.Elems[0]
+		if reply.Kind != client.Array {
+			stream = reply
+		}
+		if entries := stream.Elems[1].Elems; len(entries) != 1 || string(entries[0].Elems[0].Bytes) != fmt.Sprint(end.Int+1, "-0") {
+			t.Errorf("the log ended at %d, and the read got %v", end.Int, reply)
+		}
+	})
+}
+
+// The job comes so late that go-redis times out, and sends the command again, before a move could be answered.
+func TestOneCallOfBLMOVEMovesOneJobNearItsClientsTimeOut(t *testing.T) {
+	atEachDoor(t, func(t *testing.T, door string) {
+		l := startJobList(t, Options{}, 0)
+		app := l.RedisOn(l.Network.Local, &redis.Options{Addr: l.doors[door], ReadTimeout: 3 * time.Second, ClientName: "timeout=3s"})
+		pusher := l.Redis(l.Nodes[0].Client)
+		for at := 2 * time.Second; at < 3*time.Second; at += 50 * time.Millisecond {
+			l.check(app.Del(t.Context(), "jobs", "taken").Err())
+			time.Sleep(time.Second)
+			time.AfterFunc(at, func() { pusher.RPush(t.Context(), "jobs", 1, 2, 3) })
+			job, err := app.Do(t.Context(), "blmove", "jobs", "taken", "left", "right", 0).Text()
+			time.Sleep(2 * time.Second)
+			if left := l.left(); job != "1" || len(left) != 2 {
+				t.Errorf("with a push after %v, the call got %q and %v, and left %v", at, job, err, left)
+			}
+		}
+	})
+}
+
 // go-redis gives Do its usual time-out, and then sends the command again.
 func TestOneCallOfBLMOVEMovesOneJobInAnOutage(t *testing.T) {
 	atEachDoor(t, func(t *testing.T, door string) {

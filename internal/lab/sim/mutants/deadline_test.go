@@ -37,7 +37,7 @@ func init() {
 			{"sequence.Queue.planRead", `f.lastTrip >= farTrip`, `false`},
 		}},
 		{"edge/a_go_clients_blocked_read_keeps_its_start", "client.TestABlockingReadThatMovesKeepsItsStart", unitTest, []patch{
-			{"client.readFromEnd", `read.NeedsPosition()`, `false`},
+			{"client.Client.follow", `0; read.NeedsPosition();`, `0; false;`},
 		}},
 	}...)
 }

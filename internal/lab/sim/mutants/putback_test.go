@@ -14,6 +14,7 @@ func init() {
 		held      = "kv.TestEveryKindOfHeldPopIsReturnedOnce"
 		follows   = "kv.TestHeldElementsFollowTheirKey"
 		whole     = "kv.TestHeldElementsEndOnlyWithWhatWouldHaveDeletedThem"
+		endless   = "cluster.TestAStopGivesNoEndlessReadANull"
 		honest    = "kv.TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken"
 		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
 		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
@@ -37,7 +38,8 @@ func init() {
 		{"an_edge_looks_for_a_hang-up", halfOpen + "/edge", patch{"edge.conn.sendElements", `c.hasHungUp.Load() || c.departure.HasHappened(c.lender)`, `false`}},
 		{"an_edge_follows_the_pops_of_a_closed_connection", leaves + "/edge_RPOP_jobs_2_closed", patch{"edge.conn.release", `c.abandonClaims()`, ``}},
 		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonClaims", `c.out.AbandonParcels()`, ``}},
-		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `r.end <= from+taken`, `r.end <= from+taken+1`}},
+		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `min(r.end, from+taken)`, `min(r.end, from+taken+1)`}},
+		{"a_begun_element_stays_gone", "server.TestAnEdgePutsBackOnlyTheElementsThatItHasNotBegunToSend", patch{"putback.Claim.AbandonAfter", `c.sent = bytes`, ``}},
 		{"a_sealed_outbox_delivers_nothing", parcels, patch{"outbox.Outbox.noteWritten", ` || o.socket == io.Discard`, ``}},
 		{"a_shortened_reply_moves_those_behind_it", parcels, patch{"outbox.Outbox.Shorten", `r.end -= saved`, ``}},
 		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.conn.doubt", `c.claims[claim].Abandon()`, ``}},
@@ -69,6 +71,8 @@ func init() {
 		{"a_look_ahead_dates_nothing", "edge.TestATokenKeepsItsDateWhenTheEdgeLooksForTheEndOfTLS", patch{"edge.conn.lookForEnd", `c.knownBeforeInput(), true`, `0, false`}},
 		{"an_edge_bounds_what_the_log_holds_for_a_client", "edge.TestAClientThatReadsNoPopsIsNotReadForEver", patch{"edge.conn.mayRunAhead", ` && c.out.Parcels() < maxUndelivered`, ``}},
 		{"no_null_comes_early", "cluster.TestAStopGivesNoPopAnEarlyNull", patch{"redisconn.Pop.Woken", `case !p.IsDue(now):`, `case false:`}},
+		{"no_endless_read_is_null_at_a_node", endless + "/node", patch{"server.pending.follow", `early := errCutShort`, `var early error`}},
+		{"no_endless_read_is_null_at_an_edge", endless + "/edge", patch{"blocking.Read.Result", `r.isEndless`, `false`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
 		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
