@@ -79,7 +79,19 @@ func (r *Replica) stopForFork(why string, isOtherLog bool) {
 
 // judgeRestarts stops this voter if the sender of a message has chosen slots that a restart has lost.
 func judgeRestarts(r *Replica, m *wire.Message) {
-	stop := r.restarts.Judge(r.ownLog(), m.From.Node, m.Log, r.kept)
+	stopForLoss(r, m, r.restarts.Judge(r.ownLog(), m.From.Node, m.Log, r.kept))
+}
+
+// judgeSignedLoss does so for a sender that this voter may not know.
+func judgeSignedLoss(r *Replica, m *wire.Message, proof *wire.Proof) {
+	own := r.ownLog()
+	mayJudge := r.self.IsVoter() && r.phase.HasJoined() && !r.phase.IsStopped() && r.takesWordOf(m)
+	if mayJudge && r.signer.HasForgotten(m, proof, own) {
+		stopForLoss(r, m, r.restarts.JudgeSigned(own, m.From.Node, m.Log, proof.Voters, r.kept))
+	}
+}
+
+func stopForLoss(r *Replica, m *wire.Message, stop *wire.Stop) {
 	if stop != nil && r.takesWordOf(m) && !r.phase.IsStopped() {
 		r.cfg.Log.Error("a reader has writes that the voters lost when they restarted from their disks", "reader", m.From.Node, "through", m.Log.Through)
 		r.stopServing(stop)
@@ -120,10 +132,14 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 			}
 		}
 	case *wire.Proof:
+		if !b.Serves && r.ownLog().HasGivenUp(m.Log, r.kept) { // Its signatures would keep this node out of the restart that follows.
+			return true
+		}
 		r.stopServing(r.signer.Judge(m, b, r.ownLog(), r.phase.JoinSlot(), r.shutsOut))
 		r.contest(m, b)
 		if !b.Serves {
 			judgeRestarts(r, m)
+			judgeSignedLoss(r, m, b)
 		}
 		return true
 	case *wire.Stop:

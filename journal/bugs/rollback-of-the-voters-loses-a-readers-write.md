@@ -31,8 +31,8 @@ If the reader has a change of members that the voters lack, its signatures are j
 - A voter that crashed just after its stop came back without the restart's slots as chosen. After `--keep` it followed the reader, while others did not, and the voters forked. The vote now says that such a restart is chosen.
 - A tester found that a reader whose lost slots change the members emptied itself in 6 runs of 16: the voters heard it, but still waited for its signatures. It now gives them 2 s.
 
-**What stays.** Clients get old answers until the reader returns. A reader that was added after the copies is no member to the voters, and [is still overruled](reader-added-after-the-copies-is-overruled.md). Its disk must know the slots to be chosen. A checkpoint may stay unsynced for long, so a reader notes that in its vote once a second, and a crash leaves out only the last second. After a change of voters, or 64 changes of leader, it sets its data aside as before, and raises the alert.
-A reader that ran in a copy of the stopped cluster, and comes here before the true one has, leaves the same disks as a rollback, and does stop the voters. If the lost slots changed the members, `--keep` waits until that reader is stopped, as its note asks. Voters of 0.11 ignore the stop, and a reader of 0.11 may set its data aside all the same, where `perch backup folder` still reads it.
+**What stays.** Clients get old answers until the reader returns. A reader that was added after the copies is no member to the voters, and [needs their signatures](reader-added-after-the-copies-is-overruled.md). A reader's disk must know the slots to be chosen. A checkpoint may stay unsynced for long, so a reader notes that in its vote once a second, and a crash leaves out only the last second. After a change of voters, or 64 changes of leader, it sets its data aside as before, and raises the alert.
+A reader that ran in a copy of the stopped cluster, and comes here before the true one has, leaves the same disks as a rollback, and does stop the voters. Voters of 0.11 ignore the stop, and a reader of 0.11 may set its data aside all the same, where `perch backup folder` still reads it.
 
 **Cost.** In a cluster with readers, a restart from disks writes `FINDINGS` a few times. A reader syncs its log up to once more in a second. A forked reader that most voters hear only through a relay keeps its data and serves nothing, until a link is mended. No message has changed, so it needs no feature level.
 

@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -198,12 +198,75 @@ func TestR21AReaderWithOtherMembersKeepsItsWritesUntilItsProofHasArrived(t *test
 }
 
 func TestR21AReaderThatWasAddedAfterTheCopiesStopsTheVoters(t *testing.T) {
-	knownbug.Shows(t, "reader-added-after-the-copies-is-overruled", "answers from old data", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			voters, readers := rollbackScript{adds: true}.play(w)
-			readers[0].Start()
+	for name, c := range map[string]struct {
+		rollbackScript
+		voters int
+	}{
+		"hot copies":   {voters: 3},
+		"cold copies":  {voters: 3, rollbackScript: rollbackScript{isCold: true}},
+		"a sole voter": {voters: 1},
+		"cut off":      {voters: 3, rollbackScript: rollbackScript{staysUp: true}},
+	} {
+		playCase(t, name, even(c.voters, 0, replica.Tuning{}), func(w *World) {
+			c.adds = true
+			voters, readers := c.play(w)
+			if c.staysUp {
+				w.Links().Mend()
+			} else {
+				readers[0].Start()
+			}
 			mustStopForTheReader(readers[0], voters)
+			for _, n := range voters {
+				n.restart()
+			}
+			mustStopForTheReader(readers[0], voters)
+			mustKeepVotersBeside(readers[0], voters)
 		})
+	}
+}
+
+func TestR21AForgedSignatureStopsNoVoterThatHasRestarted(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		voters, readers := rollbackScript{adds: true}.play(w)
+		for _, n := range voters {
+			defer alter(n, func(p *wire.Proof) {
+				p.Signatures = slices.Clone(p.Signatures)
+				for i := range p.Signatures {
+					p.Signatures[i].MAC[0]++
+				}
+			})()
+		}
+		readers[0].Start()
+		w.Run(5 * time.Second)
+		readers[0].Crash()
+		w.ledger.newest = voters[0].disk.checkpoint()
+		w.awaitServing(voters...)
+	})
+}
+
+// mustKeepVotersBeside has the operator accept the loss of slots that changed the members, while the reader that has them still runs.
+func mustKeepVotersBeside(reader *Node, voters []*Node) {
+	w := reader.world
+	w.ledger.newest = voters[0].disk.checkpoint()
+	w.perchKeep(FileOf(voters, nil), voters[0]).Must()
+	w.Run(5 * time.Second)
+	w.awaitServing(voters...)
+	for _, n := range voters {
+		if n.hasStopped() || !n.readsValue("outdated") {
+			w.Failf("no progress: %s does not serve the voters' data", n)
+		}
+	}
+	reader.Crash()
+}
+
+func TestR21TheLossOfAChangeOfMembersCanBeAcceptedWhileItsWitnessRuns(t *testing.T) {
+	scenario(t, even(3, 2, replica.Tuning{}), func(w *World) {
+		voters, readers := rollbackScript{removes: true}.play(w)
+		readers[0].Start()
+		mustStopForTheReader(readers[0], voters)
+		readers[1].SwapDisk(&Disk{})
+		readers[1].Start()
+		mustKeepVotersBeside(readers[0], voters)
 	})
 }
 

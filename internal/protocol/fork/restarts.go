@@ -22,6 +22,9 @@ import (
 // One reader's word can do that only in just this case. It must have been a member at a restart that this voter saw, and
 // not have been seen to follow it. Its log must be this one up to that restart, and differ there. And the voters must be
 // those of that day, since otherwise the reader may have followed an old disk that had missed the change.
+//
+// A reader that was added in the lost slots is no member here. But the voters have signed that change, and their own
+// signatures count in place of its membership.
 
 // Restarts are those that a voter has seen, and that some reader has yet to confirm. In a whole cluster there are none.
 type Restarts struct {
@@ -119,6 +122,39 @@ func (rs *Restarts) Judge(own Log, peer wire.NodeID, other wire.ChosenLog, kept 
 		}
 	}
 	return nil
+}
+
+// JudgeSigned is Judge for a peer that has shown this voter a signature of its own folder, which its log lacks. voters are the peer's.
+func (rs *Restarts) JudgeSigned(own Log, peer wire.NodeID, other wire.ChosenLog, voters []wire.NodeID, kept *wire.Fork) *wire.Stop {
+	ownRun, hasParted := firstRunOutside(own.Lineage, other.Lineage)
+	if !hasParted || slices.Contains(voters, peer) {
+		return nil
+	}
+	restart := wire.Restart{Era: own.Era, Base: ownRun.First - 1, Slot: ownRun.First, Voters: voters, Unheard: []wire.NodeID{peer}}
+	if theirs, ok := firstRunOutside(other.Lineage, own.Lineage); ok {
+		restart.Base = min(restart.Base, theirs.First-1)
+	}
+	shown := Restarts{open: []wire.Restart{restart}}
+	stop := shown.Judge(own, peer, other, kept)
+	if stop != nil {
+		rs.open = append(slices.Clip(rs.open), restart) // for Record
+	}
+	return stop
+}
+
+func firstRunOutside(runs, others lineage.Lineage) (wire.Run, bool) {
+	for _, run := range runs {
+		if !others.HasDropped(run.First) && !runs.HasDropped(run.First-1) && !slices.Contains(others, run) {
+			return run, true
+		}
+	}
+	return wire.Run{}, false
+}
+
+// HasGivenUp reports whether an operator has kept this log, and accepted the loss of what another has in place of its restart.
+func (l Log) HasGivenUp(other wire.ChosenLog, kept *wire.Fork) bool {
+	isKept := isLossAtRestart(kept) && l.SideOf(kept) != 0
+	return isKept && l.Era == other.Era && l.Differ(other, l.ChosenLog) && Log{ChosenLog: other}.SideOf(kept) == 0
 }
 
 // NoteStop takes a peer's Stop, and the peer's log.

@@ -143,6 +143,11 @@ func isMissing(signed *wire.Signature, own fork.Log) bool {
 	return own.Through < signed.Slot || own.Lacks(signed)
 }
 
+// HasForgotten reports whether a Proof has a signature that this folder has made, and that its log lacks.
+func (s *Signer) HasForgotten(m *wire.Message, proof *wire.Proof, own fork.Log) bool {
+	return s.findForgotten(m, proof, own) != nil
+}
+
 // findForgotten returns a signature that this folder has made and its log lacks, or nil.
 func (s *Signer) findForgotten(m *wire.Message, proof *wire.Proof, own fork.Log) *wire.Signature {
 	// A log has one signature for each folder. To check no more keeps a thief from wasting this node's time.

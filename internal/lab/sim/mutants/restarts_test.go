@@ -9,6 +9,15 @@ func init() {
 		{"R21/restart/a_reader_stops_the_voters", stops + "hot_copies", wrongAnswer, []patch{
 			{"fork.Restarts.Judge", `own.partsAt(&restart, other)`, `false`},
 		}},
+		{"R21/restart/a_signature_counts_as_membership", "sim.TestR21AReaderThatWasAddedAfterTheCopiesStopsTheVoters/hot_copies", wrongAnswer, []patch{
+			{"replica.judgeSignedLoss", `mayJudge && `, `false && mayJudge && `},
+		}},
+		{"R21/restart/a_stranger_needs_a_signature", "sim.TestR21AForgedSignatureStopsNoVoterThatHasRestarted", noProgress, []patch{
+			{"replica.judgeSignedLoss", `r.signer.HasForgotten(m, proof, own)`, `true`},
+		}},
+		{"R21/restart/an_accepted_loss_holds_up_no_restart", "sim.TestR21TheLossOfAChangeOfMembersCanBeAcceptedWhileItsWitnessRuns", noProgress, []patch{
+			{"fork.Log.HasGivenUp", `return isKept && `, `return false && isKept && `},
+		}},
 		{"R21/restart/a_reader_saves_what_is_chosen", stops + "hot_copies", wrongAnswer, []patch{
 			{"fork.Restarts.RecordAtReader", `rs.noted = chosen`, ``},
 		}},
