@@ -63,6 +63,9 @@ type Machine interface {
 	// Any goroutine may call it.
 	Hold() (_ calendar.Hold, isOffered bool)
 
+	// Past is what a node that has just started compares the clocks with. Any goroutine may call it.
+	calendar.Past
+
 	// MoveHold returns the command for a motion.
 	MoveHold(calendar.Motion) []byte
 

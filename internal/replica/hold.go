@@ -13,7 +13,10 @@ import (
 // tellTime runs once a beat. Any node may be the only one to have seen the clocks step, so any may propose a motion.
 func tellTime(r *Replica) {
 	logged, mayHold := r.cfg.Machine.Hold()
-	r.clocks.SetTimeOfDay(r.now, clocks.Log{Hold: logged, MayHold: mayHold, IsRunning: r.hasLeader() && r.phase.JoinSlot() != 0})
+	r.clocks.SetTimeOfDay(r.now, clocks.Log{
+		Hold: logged, MayHold: mayHold || r.life.hasHeldTail, IsRunning: r.hasLeader() && r.phase.JoinSlot() != 0,
+		Past: r.cfg.Machine, IsWhole: r.phase.JoinSlot() != 0 && r.disk.saved >= r.phase.JoinSlot(), HasTail: r.life.hasHeldTail,
+	})
 	motion, isDue := r.clocks.Motion(r.now, r.leader != nil)
 	if isDue && r.hasLeader() && r.life.motions.Due(r.awake, choreInterval) {
 		r.proposeQuietly(wire.Write{Command: r.cfg.Machine.MoveHold(motion)})

@@ -5,7 +5,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
-- [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
 - [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
 - [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
@@ -16,6 +15,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A huge collection that is renamed into a prefix has no members in the feed](a-huge-rename-has-no-members-in-the-feed.md)
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
+- [Clocks that all start hours ahead end keys early](clocks-that-start-hours-ahead-end-keys.md)
 - [In a pipeline, `TIME` can tell less than a script ahead of it was told](time-falls-behind-a-scripts.md)
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
@@ -232,6 +232,10 @@ No system can avoid these. Each has a test of its bound.
 ## Clocks and expiry
 
 - [A brief step of most clocks deletes every key with a TTL](clock-step-deletes-every-key-with-a-ttl.md)
+- [A start with wrong clocks deletes every key with a TTL](start-with-wrong-clocks-deletes-keys.md)
+- [A verdict believes a time that the clocks have left](verdict-believes-a-time-that-the-clocks-have-left.md)
+- [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
+- [`perch recover --keep` hangs beside the reader that showed the loss](keep-hangs-beside-its-witness.md)
 - [A witness that was briefly away comes too late, and every key with a TTL is deleted](witness-that-was-away-comes-too-late.md)
 - [Only a leader sees unequal steps, and every key with a TTL is deleted](only-a-leader-sees-unequal-steps.md)
 - [One reader's fast clock makes the whole cluster refuse TTLs](one-readers-fast-clock-refuses-all-ttls.md)

@@ -31,6 +31,18 @@ func (m *Machine) Hold() (_ calendar.Hold, isOffered bool) {
 	return *m.scripts.clock.hold.Load(), m.holdsTime()
 }
 
+// LastDate implements calendar.Past.
+func (m *Machine) LastDate() time.Duration { return sinceEpoch(m.scripts.clock.newest.Load()) }
+
+// HasDeadlineIn implements calendar.Past. It sees only what is saved.
+func (m *Machine) HasDeadlineIn(after, through time.Duration) (has bool) {
+	m.state.Scan(machine.Records, indexAt(after.Milliseconds()+1), indexAt(through.Milliseconds()+1), func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has
+}
+
 // MoveHold implements machine.Machine.
 func (*Machine) MoveHold(m calendar.Motion) []byte {
 	return appendWords([]byte{formMotion}, int64(m.Serial), int64(m.Verdict), int64(m.Old), int64(m.New))

@@ -61,7 +61,7 @@ func TestAHoldEndsTheKeysThatAreDueByBothTimes(t *testing.T) {
 func TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved(t *testing.T) {
 	n := newNodeWithABanUntil9000(t)
 	n.move(calendar.Held, 2000, anHour)
-	n.move(calendar.Believed, 0, 0)
+	n.move(calendar.Believed, 2000, anHour)
 	if !errors.Is(n.refusal(n.dated(2500, 0, "SET session 1 EX 600")), machine.ErrTimeGoingBack) {
 		t.Error("a key has got a deadline that has passed")
 	}

@@ -327,3 +327,45 @@ func TestR41TheVotersRefuteAReaderWhoseClockHasDrifted(t *testing.T) {
 		})
 	}
 }
+
+func TestR41ConfirmingClocksThatWereMendedEndsNoKey(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			withBan(t, voters, func(w *World, _ *Node, _ []*Node) {
+				setAllClocks(w, year)
+				w.Run(6 * time.Second)
+				w.restartWithClocks(time.Second, 0, 0, 0)
+				w.awaitServing(w.nodes...)
+				leader := w.AwaitLeader()
+				w.Await("the leader knows of the hold", 3*time.Second, func() bool { return leader.Status().Hold.IsOn() })
+				replica.ConfirmStep(leader.process.replica, leader.Status().Hold.Serial, year, func(_ []byte, err error) {
+					if err == nil {
+						w.Failf("wrong answer: a time that no clock shows was confirmed")
+					}
+				})
+				w.pester(2 * time.Second)
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+// The outage is so long that the mended clocks are nearer to the new time than to the old. The witness has seen no step, and ends the hold.
+func TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+		leader.mustRun(strings.Fields("SET ban cheating PX 38000"))
+		split(others[1:], []*Node{leader, others[0]})
+		setClocks(40*time.Second, leader, others[0])
+		w.Await("the step is logged", 5*time.Second, func() bool { return leader.loggedHold().IsOn() })
+		w.Run(time.Second)
+		leader.Crash()
+		others[0].Crash()
+		w.Run(22 * time.Second)
+		w.Links().Mend()
+		setAllClocks(w, 0)
+		leader.Start()
+		others[0].Start()
+		w.pester(6 * time.Second)
+		w.mustStillHaveBan()
+	})
+}

@@ -5,5 +5,6 @@
 //	calendar.go  the time of day, from the voters' clocks
 //	dating.go    whether a node is sure of it
 //	witness.go   how a node notices that most clocks have stepped
+//	gap.go       how one that has just started finds that they may have
 //	hold.go      what the log then does
 package calendar

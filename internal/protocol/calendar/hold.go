@@ -68,6 +68,9 @@ func (h Hold) After(m Motion) Hold {
 	case m.Verdict != Held:
 		h.Serial++
 		h.Verdict = m.Verdict
+		if m.Verdict == Believed { // The clocks may have gone back since the last motion.
+			h.New = min(h.New, m.New)
+		}
 		return h
 	case m.Old < h.Old:
 		return h

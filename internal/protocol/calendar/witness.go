@@ -104,6 +104,12 @@ func (w *Witness) HasWatched() bool { return w.steady != 0 }
 // IsSure reports whether the clocks agree now.
 func (w *Witness) IsSure() bool { return w.isSure }
 
+// Confirmation returns the motion that believes what the clocks show now. There is none if that is the old time.
+func (w *Witness) Confirmation(now time.Duration, serial uint64) (_ Motion, isNew bool) {
+	isBack := w.logged.IsOn() && w.isBack()
+	return Motion{Serial: serial, Verdict: Believed, New: now + time.Duration(w.reading)}, !isBack
+}
+
 // Hold returns the two times as this node has them now. The log may not know of the step yet.
 func (w *Witness) Hold(now time.Duration) Hold { return w.logged.After(w.hold(now)) }
 

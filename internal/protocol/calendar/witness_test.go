@@ -123,3 +123,12 @@ func TestAMotionThatHasMissedAVerdictChangesNothing(t *testing.T) {
 	p.log = p.log.After(late)
 	p.expect(t, Held, 3)
 }
+
+func TestAVerdictBelievesNoLaterTimeThanItsMakerReads(t *testing.T) {
+	held := Hold{}.After(Motion{Verdict: Held, Old: time.Hour, New: 9 * time.Hour})
+	for read, want := range map[time.Duration]time.Duration{2 * time.Hour: 2 * time.Hour, 20 * time.Hour: 9 * time.Hour} {
+		if got := held.After(Motion{Serial: held.Serial, Verdict: Believed, New: read}).New; got != want {
+			t.Errorf("with clocks at %v it believes %v, want %v", read, got, want)
+		}
+	}
+}

@@ -15,6 +15,11 @@ type Log struct {
 
 	// IsRunning says that there is a leader, and that this process has seen its own Join chosen. The leader on its disk may be long gone.
 	IsRunning bool
+
+	// These are as in calendar.Gap.
+	Past    calendar.Past
+	IsWhole bool
+	HasTail bool
 }
 
 // watchForSteps follows the reading of the clocks, and leaves the time in doubt while it is held (R41).
@@ -22,6 +27,7 @@ func (c *Clocks) watchForSteps(now wire.Time, log Log, isSure bool) {
 	wasHeld := c.held.IsOn()
 	c.witness.NoteLog(now.Mono, log.Hold)
 	c.newcomer.isWaiting = c.awaitsWitnesses(now, log, isSure)
+	c.weighGap(now, log)
 	switch {
 	case !isSure:
 		c.witness.NotePassed(now.Mono, c.lowerBound.Passed(now).Wall)
@@ -39,7 +45,7 @@ func (c *Clocks) watchForSteps(now wire.Time, log Log, isSure bool) {
 	}
 	switch isHeld := c.held.IsOn(); {
 	case isHeld && !wasHeld:
-		c.log.Warn("most voters' clocks have stepped, so no key gets a lifetime, and none ends by the new time: put the clocks back, or run `perch clocks confirm` if they are right now",
+		c.log.Warn("most voters' clocks have stepped, or a start has found them far from the log's last date, so no key gets a lifetime, and none ends by the new time: put the clocks back, or run `perch clocks confirm` if they are right now",
 			"step", c.held.Step().Round(time.Second), "believed_in", c.held.Left().Round(time.Second))
 	case wasHeld && !isHeld && log.Hold.Verdict == calendar.Believed:
 		c.log.Info("the voters' new time is believed")
@@ -53,16 +59,22 @@ func (c *Clocks) Hold() calendar.Hold { return c.held }
 
 // Motion returns what this node has to tell the log of a step, if anything.
 func (c *Clocks) Motion(now wire.Time, isLeader bool) (_ calendar.Motion, isDue bool) {
+	if m := c.newcomer.motion; m.Verdict == calendar.Held {
+		return m, true
+	}
 	return c.witness.Motion(now.Mono, isLeader)
 }
 
 // Confirmation returns the motion for an operator who says that a step has led to the right time.
 func (c *Clocks) Confirmation(now wire.Time, serial uint64, step time.Duration) (calendar.Motion, error) {
+	motion, isNew := c.witness.Confirmation(now.Mono, serial)
 	switch held := c.witness.Hold(now.Mono); {
 	case !c.witness.IsSure():
 		return calendar.Motion{}, errors.New("the voters' clocks do not agree on a new time: mend them first")
+	case !isNew:
+		return calendar.Motion{}, errors.New("the clocks are back at the old time, so there is nothing to confirm: the wait ends by itself within seconds")
 	case c.held.Serial == serial && (held.Step()-step).Abs() > calendar.MaxStep:
 		return calendar.Motion{}, errors.New("the clocks have stepped again: see perch status")
 	}
-	return calendar.Motion{Serial: serial, Verdict: calendar.Believed}, nil
+	return motion, nil
 }

@@ -14,7 +14,7 @@ func timeUntilSure(difference time.Duration) (waited time.Duration) {
 		now := trueTimeAfter(waited)
 		c.peers.Get("like").Link.Observe(now, 0, now.Wall)
 		c.peers.Get("witness").Link.Observe(now, 0, now.Wall+difference)
-		if c.SetTimeOfDay(now, Log{MayHold: true, IsRunning: true}); !c.Dating().InDoubt(now) {
+		if c.SetTimeOfDay(now, Log{Past: noPast{}, MayHold: true, IsRunning: true}); !c.Dating().InDoubt(now) {
 			break
 		}
 	}
@@ -36,7 +36,7 @@ func TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt(t *testing.T) {
 		elapsed += 100 * time.Millisecond
 		now := trueTimeAfter(elapsed)
 		c.peers.Get("like").Link.Observe(now, 0, now.Wall)
-		c.SetTimeOfDay(now, Log{MayHold: true, IsRunning: isRunning})
+		c.SetTimeOfDay(now, Log{Past: noPast{}, MayHold: true, IsRunning: isRunning})
 		return !c.Dating().InDoubt(now)
 	}
 	for elapsed < 2*witnessTime {
@@ -55,3 +55,9 @@ func TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt(t *testing.T) {
 		t.Error("it waits though all clocks agree")
 	}
 }
+
+// noPast is the state of a new cluster.
+type noPast struct{}
+
+func (noPast) LastDate() time.Duration               { return 0 }
+func (noPast) HasDeadlineIn(_, _ time.Duration) bool { return false }

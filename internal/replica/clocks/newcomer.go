@@ -20,6 +20,9 @@ type newcomer struct {
 
 	isWaiting bool
 	isSettled bool // It has a time that no witness has contradicted, and will see any step for itself.
+
+	weighed calendar.Calendar // a time that the log's state has not contradicted, or zero
+	motion  calendar.Motion   // zero unless it has
 }
 
 // awaitsWitnesses runs once a beat. It reports whether no key may end yet by the time that this node has found.
@@ -43,6 +46,30 @@ func (c *Clocks) awaitsWitnesses(now wire.Time, log Log, isSure bool) bool {
 	// A voter's return may start the log before its clock has been read, and the writes that wait for a leader keep their dates.
 	mayYetDispute := func(p *peers.Peer) bool { return isUnread(p) && (!log.IsRunning || !p.IsSilent()) }
 	return !hasWaited && (isDisputed || slices.ContainsFunc(c.peers.Others(), mayYetDispute))
+}
+
+// weighGap follows awaitsWitnesses. If the log's state speaks against the time that this node has found, it waits on, and asks for a hold.
+func (c *Clocks) weighGap(now wire.Time, log Log) {
+	n := &c.newcomer
+	n.motion = calendar.Motion{}
+	found := c.timeFound(now)
+	isWeighed := n.weighed != 0 && (c.witness.HasWatched() || time.Duration(found-n.weighed).Abs() <= calendar.MaxStep)
+	if isWeighed || found == 0 || c.witness.IsHolding(now.Mono) {
+		return
+	}
+	gap := calendar.Gap{
+		Past: log.Past, IsWhole: log.IsWhole, HasTail: log.HasTail, Logged: log.Hold, Found: now.Mono + time.Duration(found),
+		Clocks: calendar.VotersClocks(now, c.linksToVoters(), c.peers.Self().IsVoter()),
+	}
+	old, mayBeStep := gap.OldTime()
+	n.isWaiting = n.isWaiting || mayBeStep
+	switch {
+	case !log.IsWhole:
+	case mayBeStep:
+		n.motion = calendar.Motion{Serial: log.Hold.Serial, Verdict: calendar.Held, Old: old, New: gap.Found}
+	case !n.isWaiting:
+		n.weighed = found
+	}
 }
 
 func (c *Clocks) timeFound(now wire.Time) calendar.Calendar {

@@ -8,6 +8,7 @@ func init() {
 		unaware  = "kv.TestNothingThatGoesByTheNewTimeEndsAKeyDuringAHold"
 		goesBack = "kv.TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack"
 	)
+	noGaps := patch{"clocks.Clocks.weighGap", `isWeighed || `, `true || isWeighed || `}
 	table = append(table, []mutant{
 		{"R41/a_step_is_seen", brief + "/followers", wrongAnswer, []patch{{"calendar.Witness.seesStep", `w.steady != 0 && `, `false && `}}},
 		{"R41/unequal_steps_are_seen", brief + "/differently", wrongAnswer, []patch{{"calendar.Witness.NotePassed", `w.steady != 0 && `, `false && `}}},
@@ -18,6 +19,7 @@ func init() {
 			{"kv.motionOp.Settle", `record))`, `record))[:len(changes)]`},
 		}},
 		{"R41/a_newcomer_refutes_nothing", "sim.TestR41OneWitnessIsEnough", wrongAnswer, []patch{
+			noGaps,
 			{"calendar.Witness.refutes", `beganByNewTime-step.Abs()`, `max(w.watchedSince, beganByNewTime)`},
 			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
 		}},
@@ -25,16 +27,18 @@ func init() {
 			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
 		}},
 		{"R41/the_wait_needs_a_running_log", "sim.TestR41AWitnessThatWasAwayComesFirst/4s", wrongAnswer, []patch{
+			noGaps,
 			{"clocks.Clocks.awaitsWitnesses", `!log.IsRunning || time.`, `time.`},
 		}},
 		{"R41/a_saved_leader_does_not_count", "sim.TestR41AWitnessThatWasAwayComesFirst", wrongAnswer, []patch{
+			noGaps,
 			{"replica.tellTime", ` && r.phase.JoinSlot() != 0`, ``},
 		}},
 		{"R41/a_returning_voter_is_read", "clocks.TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt", unitTest, []patch{
 			{"clocks.Clocks.awaitsWitnesses", ` || !p.IsSilent()`, ``},
 		}},
-		{"R41/a_lower_bound_waits_for_a_witness", unequal, wrongAnswer, []patch{{"clocks.Clocks.LowerBound", `c.newcomer.isWaiting`, `false`}}},
-		{"R41/a_follower_is_a_witness", unequal, wrongAnswer, []patch{{"replica.tellTime", `isDue && `, `isDue && r.leader != nil && `}}},
+		{"R41/a_lower_bound_waits_for_a_witness", unequal, wrongAnswer, []patch{noGaps, {"clocks.Clocks.LowerBound", `c.newcomer.isWaiting`, `false`}}},
+		{"R41/a_follower_is_a_witness", unequal, wrongAnswer, []patch{noGaps, {"replica.tellTime", `isDue && `, `isDue && r.leader != nil && `}}},
 		{"R41/a_step_back_is_refuted", "sim.TestR41TheVotersRefuteAReaderWhoseClockHasDrifted/fast", timing, []patch{
 			{"calendar.Witness.refutes", `w.steady != 0 && `, `step > 0 && w.steady != 0 && `},
 		}},
@@ -53,6 +57,26 @@ func init() {
 		}},
 		{"R41/the_old_time_gives_no_lifetime", "kv.TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved", unitTest, []patch{
 			{"kv.motionOp.Settle", `h.Verdict == calendar.Believed`, `false`},
+		}},
+		{"R41/a_start_weighs_the_gap", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{noGaps}},
+		{"R41/a_start_waits_for_its_hold", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{
+			{"clocks.Clocks.weighGap", `n.isWaiting || mayBeStep`, `n.isWaiting`},
+		}},
+		{"R41/a_tail_may_have_the_first_dates", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/a_sole_voter", wrongAnswer, []patch{
+			{"calendar.Gap.OldTime", `g.HasTail && `, `false && `},
+		}},
+		{"R41/a_tail_may_have_the_keys", "calendar.TestWhichGapsMayBeSteps", unitTest, []patch{{"calendar.Gap.mayEndKeyAfter", `!g.IsWhole || `, ``}}},
+		{"R41/one_clock_in_the_gap_counts", "sim.TestR41OneRightClockAtAStartSavesAShortLifetime", wrongAnswer, []patch{
+			{"calendar.Gap.OldTime", `clock >= last-logLag`, `false`},
+		}},
+		{"R41/a_start_behind_the_log_is_a_step", "sim.TestR41NoKeyGetsItsDeadlineFromClocksThatStartBehindTheLog", wrongAnswer, []patch{
+			{"calendar.Gap.OldTime", `!g.isBelieved()`, `false`},
+		}},
+		{"R41/the_old_time_is_not_confirmed", "sim.TestR41ConfirmingClocksThatWereMendedEndsNoKey", wrongAnswer, []patch{
+			{"calendar.Witness.Confirmation", `w.logged.IsOn() && `, `false && `},
+		}},
+		{"R41/a_verdict_goes_by_the_clocks", "sim.TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft", wrongAnswer, []patch{
+			{"calendar.Hold.After", `h.New = min(h.New, m.New)`, ``},
 		}},
 		{"R41/a_late_motion_is_void", "calendar.TestAMotionThatHasMissedAVerdictChangesNothing", unitTest, []patch{
 			{"calendar.Hold.After", `m.Serial != h.Serial, `, ``},

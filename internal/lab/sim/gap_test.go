@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+)
+
+// These are for starts after which no running node has seen the clocks step (R41).
+
+const day = 24 * time.Hour
+
+// restartWithClocks stops all nodes, and starts each with its clock that far ahead.
+func (w *World) restartWithClocks(outage time.Duration, ahead ...time.Duration) {
+	for _, n := range w.nodes {
+		n.Crash()
+	}
+	w.Run(outage)
+	for i, n := range w.nodes {
+		n.SetWallError(ahead[i])
+		n.Start()
+	}
+}
+
+func TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey(t *testing.T) {
+	for name, ahead := range map[string][]time.Duration{
+		"a sole voter": {year},
+		"all":          {year, year, year},
+		"most":         {year, 0, year},
+		"differently":  {year, 2 * year, 3 * year},
+		"five":         {31 * day, 31 * day, 0, 31 * day, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBan(t, len(ahead), func(w *World, _ *Node, _ []*Node) {
+				w.restartWithClocks(5*time.Second, ahead...)
+				w.pester(12 * time.Second)
+				setAllClocks(w, 0)
+				w.mustStillHaveBan()
+			})
+		})
+	}
+}
+
+func TestR41AKeyThatIsOnlyInTheLogOutlastsAStartWithWrongClocks(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		leader.mustRun(strings.Fields("DEL ban"))
+		restartAll(w.nodes...)
+		w.awaitTime(5 * time.Second)
+		leader.mustRun(strings.Fields("SET ban cheating PX 2592000000"))
+		for _, n := range w.nodes {
+			n.disk.steps = n.disk.steps[:max(n.disk.firm, 1)] // A power cut takes back every checkpoint that it may.
+		}
+		w.restartWithClocks(time.Second, year, year, year)
+		w.pester(8 * time.Second)
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
+func TestR41OneRightClockAtAStartSavesAShortLifetime(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		leader.mustRun(strings.Fields("SET ban cheating PX 600000"))
+		w.Run(time.Second)
+		w.restartWithClocks(5*time.Second, time.Hour, time.Hour, 0)
+		w.pester(12 * time.Second)
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
+func TestR41NoKeyGetsItsDeadlineFromClocksThatStartBehindTheLog(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		w.restartWithClocks(5*time.Second, -year, -year, -year)
+		for range 50 {
+			w.Run(200 * ms)
+			leader.Send("SET ban cheating PX 2592000000")
+		}
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
+// To the nodes, clocks that are ahead look just like an outage of that length.
+func TestR41AnOrdinaryOutageHoldsNothing(t *testing.T) {
+	for name, ahead := range map[string][]time.Duration{
+		"a night":         {12 * time.Hour, 12 * time.Hour, 12 * time.Hour},
+		"a week":          {7 * day, 7 * day, 7 * day},
+		"one clock wrong": {time.Hour, time.Hour, -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+				leader.mustRun(strings.Fields("SET session x PX 600000"))
+				w.restartWithClocks(time.Second, ahead...)
+				w.mustStillHaveBan()
+				if r := leader.Send("EXISTS session").Wait(); r.Reply != ":0\r\n" || leader.loggedHold().Serial != 0 {
+					w.Failf("no progress: the time is not believed: %v, %+v", r, leader.loggedHold())
+				}
+			})
+		})
+	}
+}
+
+func TestR41AnOperatorConfirmsALongOutage(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		w.restartWithClocks(time.Second, year, year, year)
+		w.pester(6 * time.Second)
+		if err := leader.confirmStep(leader.loggedHold().Step()); err != nil {
+			w.Failf("%v", err)
+		}
+		w.awaitTime(5 * time.Second)
+		w.Run(3 * time.Second)
+		for _, n := range w.nodes {
+			n.mustSeeBan(false)
+			n.mustRun(strings.Fields("SET lock x PX 500"))
+		}
+	})
+}
+
+func TestR41ClocksThatAllStartAnHourAheadEndNoKey(t *testing.T) {
+	knownbug.Shows(t, "clocks-that-start-hours-ahead-end-keys", "wrong answer: the ban", func(t *testing.T) {
+		withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+			leader.mustRun(strings.Fields("SET ban cheating PX 600000"))
+			w.restartWithClocks(5*time.Second, time.Hour, time.Hour, time.Hour)
+			w.pester(8 * time.Second)
+			setAllClocks(w, 0)
+			w.mustStillHaveBan()
+		})
+	})
+}
