@@ -31,8 +31,8 @@ func (e *edgeFlags) openPorts(cmd *cobra.Command, server *edge.Edge, proxy poll.
 		return nil, err
 	}
 	context.AfterFunc(cmd.Context(), upgrader.Stop) // It has a second descriptor of each port.
-	if upgrader.HasParent() && !server.HasReachedANode() {
-		return nil, errors.New("the new edge reaches no node, so the old one keeps the port")
+	if err := server.StartFailure(); err != nil && upgrader.HasParent() {
+		return nil, fmt.Errorf("the new edge reaches no node, so the old one keeps the port: %w", err)
 	}
 	closeAdminPort, err := e.serveAdminPort(cmd, upgrader, server)
 	if err != nil {

@@ -20,6 +20,15 @@ func (n *node) listing(machine *kv.Machine) func() *wire.Listing {
 	}
 }
 
+// knownAddresses has those of former members too. A list of seeds that is out of date then still shows that it means this cluster.
+func (n *node) knownAddresses() []string {
+	addresses, err := n.store.NoteAddresses(n.opts.Cluster.ClientAddresses())
+	if err != nil {
+		n.opts.Log.Warn("cannot save the cluster file's client addresses", "error", err)
+	}
+	return addresses
+}
+
 // memberList is what edges and Go clients follow. A member's own word on its address comes before this node's file.
 func (n *node) memberList() contacts.List {
 	status := n.Status()

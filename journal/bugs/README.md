@@ -6,6 +6,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 ## Open
 
 - [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
+- [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
 - [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)
@@ -427,6 +428,8 @@ No system can avoid these. Each has a test of its bound.
 - [An edge put back elements that it had begun to send](half-sent-reply-is-put-back.md)
 - [`XREAD BLOCK 0` replied null](endless-read-replies-null.md)
 - [Behind an edge, the Go client could read from before `$`, and left its reads at the node](go-client-follows-from-a-lagging-node.md)
+- [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
+- [SIGUSR2 handed the port to an edge that could not serve](successor-that-cannot-serve-takes-the-port.md)
 - [One call of `BLMOVE` moved two jobs, and a pop outlasted its time-out](one-blmove-moves-two-jobs.md)
 - [A pop without a time-out replied null at a stop](endless-pop-replies-null-at-a-stop.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)

@@ -1,6 +1,6 @@
 # An edge that starts with one seed left serves nothing
 
-Status: open.
+Status: fixed.
 
 Found by a tester who followed the manual's steps for replacing nodes, on real processes. 0.11 has it too.
 
@@ -8,6 +8,9 @@ Found by a tester who followed the manual's steps for replacing nodes, on real p
 
 **Cause.** `claims.isMeant` takes a node whose file lacks most of the list for [a namesake](../client-witnesses.md#the-first-choice). Nothing that the node tells shows that the other seeds were once its peers.
 
-**No fix was tried.** To drop that rule would let an edge use another cluster of the same name, which is worse. A node would have to remember the client addresses of former members, and the log has only their names.
+**Fix.** A node keeps the client addresses of its earlier cluster files in `data/ADDRESSES`, and tells them with today's. That is the evidence that a node with an old file has always given, so edges and Go clients need no change.
+To drop the rule would let an edge use another cluster of the same name. To count the log's removed names was rejected too, since a namesake may have some. A start that joined no cluster leaves no address, as it may have had the wrong file.
 
-**Test.** `cluster.TestAnEdgeStartsWithOneSeedLeft` is expected to fail.
+**Test.** `cluster.TestAnEdgeStartsWithOneSeedLeft`.
+
+**What is left.** The last seed knows nothing if its folder has been emptied since, or if it never ran this release with the old file. The list must then be corrected.

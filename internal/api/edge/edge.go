@@ -119,9 +119,9 @@ type Edge struct {
 
 	counters counters
 
-	hasReachedANode bool
-	retired         context.Context
-	retire          context.CancelFunc
+	startFailure error
+	retired      context.Context
+	retire       context.CancelFunc
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -140,13 +140,13 @@ func New(o Options) *Edge {
 	e.keyRoom.Store(e.memory.limit / 4)
 	e.strangers = lobby.New(o.MaxConnections)
 	e.upstreams = newUpstreams(&e.options)
-	e.hasReachedANode = e.upstreams.warmUp()
+	e.startFailure = e.upstreams.warmUp()
 	e.retired, e.retire = context.WithCancel(context.Background())
 	return e
 }
 
-// HasReachedANode reports whether New did.
-func (e *Edge) HasReachedANode() bool { return e.hasReachedANode }
+// StartFailure returns why New found no node to use, or nil. Without a login of its own, any that asks for a password counts.
+func (e *Edge) StartFailure() error { return e.startFailure }
 
 // Retire says that another edge has the ports too. Serve accepts no more, and lets its connections finish before it stops.
 func (e *Edge) Retire() { e.retire() }

@@ -22,3 +22,16 @@ func TestATokenBehindAnEdgesFirstLoginIsYoung(t *testing.T) {
 		a.expect("+OK", ":0", fmt.Sprint("+ONCE new TICK ", backdated(firstTick)/10)) // A tick or two earlier would do.
 	})
 }
+
+// A successor keeps away from the port if it has a StartFailure.
+func TestANodeThatOnlyAsksForAPasswordDoesNotShowThatAnEdgeCanServe(t *testing.T) {
+	for password, fails := range map[string]bool{"": false, "secret": true} {
+		bubble.Test(t, func(t *testing.T) {
+			cluster := fakeserver.Start(t, "a")
+			cluster.RefusesInfo.Store(true)
+			if err := startAt(t, cluster, Options{Password: password}).StartFailure(); (err != nil) != fails {
+				t.Errorf("with the password %q, the failure is %v", password, err)
+			}
+		})
+	}
+}

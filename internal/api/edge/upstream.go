@@ -116,21 +116,22 @@ func newUpstreams(o *Options) *upstreams {
 }
 
 // warmUp learns the region and the tick before the first client comes, if the nodes want no password or the edge has one.
-func (all *upstreams) warmUp() (hasReachedANode bool) {
+// It returns why the edge cannot serve, as far as it can tell.
+func (all *upstreams) warmUp() error {
 	err := all.reach(all.life)
 	if err != nil && !isFromNode(err) {
 		all.options.Log.Warn("cannot reach any node yet; check --nodes", "error", err)
 	}
-	if isFromNode(err) {
-		all.tryOwnLogin(all.life)
+	if isFromNode(err) { // Any node asks for a password, even one that must not be used.
+		err = all.tryOwnLogin(all.life)
 	}
-	return err == nil || isFromNode(err)
+	return err
 }
 
 // pursueOwnLogin logs in whenever the edge has no client: after a start at which it could not, or once the last one's login has been revoked.
 func (all *upstreams) pursueOwnLogin(ctx context.Context) {
 	for rest := ownLoginRest; all.options.Password != "" && clock.Sleep(ctx, rest); {
-		if len(all.nodes()) == 0 && all.tryOwnLogin(ctx) {
+		if len(all.nodes()) == 0 && isFromNode(all.tryOwnLogin(ctx)) {
 			rest = min(2*rest, maxOwnLoginRest)
 		} else {
 			rest = ownLoginRest
@@ -139,18 +140,18 @@ func (all *upstreams) pursueOwnLogin(ctx context.Context) {
 }
 
 // tryOwnLogin leaves a client that stays for as long as it is the last: see closeIfUnused.
-func (all *upstreams) tryOwnLogin(ctx context.Context) (isRefused bool) {
+func (all *upstreams) tryOwnLogin(ctx context.Context) error {
 	if all.options.Password == "" {
-		return false
+		return nil
 	}
-	switch u, err := all.acquireOnce(ctx, login{user: all.options.User, password: all.options.Password, version: resp.V2}); {
+	u, err := all.acquireOnce(ctx, login{user: all.options.User, password: all.options.Password, version: resp.V2})
+	switch {
 	case err == nil:
 		all.release(u)
 	case isFromNode(err):
 		all.options.Log.Warn("the nodes refuse the edge's own login; check --user", "error", err)
-		return true
 	}
-	return false
+	return err
 }
 
 // reach connects without a password.

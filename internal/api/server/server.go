@@ -129,7 +129,7 @@ type Options struct {
 	// SimulatedTime is for tests in a bubble: see queue.Mutex.
 	SimulatedTime bool
 
-	// Addresses are the client addresses in the cluster file. A client tells a stray node by them.
+	// Addresses are the client addresses in the cluster file, and in the node's earlier ones. A client tells a stray node by them.
 	Addresses []string
 
 	// Members, if set, returns the nodes that a client may turn to.

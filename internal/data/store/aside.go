@@ -218,19 +218,44 @@ func (s *Store) noteVoters(c *wire.Checkpoint) error {
 	}
 	s.notedVoters = voters
 	s.log.receipt.isDurable.Store(votesAlone(c, s.options.Node))
-	var line []byte
-	for _, voter := range voters {
-		line = fmt.Appendf(line, "%s ", voter)
-	}
-	return s.folder.write(votersName, withChecksum(line))
+	return writeWords(s.folder, votersName, voters)
 }
 
 // SavedVoters returns the voters as the node that used dir last knew them, or nil if that is not known.
 func SavedVoters(dir string) []string {
-	text, _ := folder{vfs.Default, dir}.read(votersName)
+	return folder{vfs.Default, dir}.readWords(votersName)
+}
+
+// readWords returns nil if the file is missing or damaged.
+func (f folder) readWords(name string) []string {
+	text, _ := f.read(name)
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	if !bytes.Equal(text, withChecksum(line)) {
 		return nil
 	}
 	return strings.Fields(string(line))
+}
+
+func writeWords[W ~string](f folder, name string, words []W) error {
+	var line []byte
+	for _, word := range words {
+		line = fmt.Appendf(line, "%s ", word)
+	}
+	return f.write(name, withChecksum(line))
+}
+
+// NoteAddresses takes the client addresses in the cluster file. It returns them, and then the latest
+// that earlier starts with this data had. The result holds even if it could not be saved.
+func (s *Store) NoteAddresses(present []string) ([]string, error) {
+	const maxFormer = 64
+	saved := s.folder.readWords(addressesName)
+	if s.folder.readWords(votersName) == nil { // The earlier starts joined no cluster, and may have had another's file.
+		saved = nil
+	}
+	former := slices.DeleteFunc(slices.Clone(saved), func(address string) bool { return slices.Contains(present, address) })
+	all := slices.Concat(present, former[:min(len(former), maxFormer)])
+	if slices.Equal(all, saved) {
+		return all, nil
+	}
+	return all, writeWords(s.folder, addressesName, all)
 }

@@ -43,6 +43,7 @@ const (
 	contradictedName = "CONTRADICTED"
 	historyName      = "PROCESSES"
 	votersName       = "VOTERS"
+	addressesName    = "ADDRESSES"
 	copyName         = "copy"
 	logName          = "log"
 	openingSuffix    = ".opening"
@@ -61,6 +62,7 @@ const (
 //	data/UNREADABLE a line for each run that failed to read a file, since the last whole scrub
 //	data/SCRUBBED   the file after which the scrub goes on
 //	data/VOTERS     their names, then a line with their checksum
+//	data/ADDRESSES  the client addresses of its cluster files, past and present, then a line with their checksum
 //	data/PROCESSES  a machine.History, then a line with its checksum
 //	data/SECRET     a wire.Secret in hex, then a line with its checksum
 //	data/FINDINGS   a wire.Findings, then a line with its checksum

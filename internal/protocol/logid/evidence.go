@@ -31,7 +31,7 @@ type Claim struct {
 	IsLeased  bool
 	Position  uint64 // the last that it has applied
 	Trail     Trail
-	Addresses []string  // of all nodes in its cluster file
+	Addresses []string  // of all nodes in its cluster file, and in those of its earlier starts
 	AskedAt   time.Time // the claim is from after this
 }
 

@@ -23,8 +23,8 @@ func init() {
 		{"can-stop/links_pass_large_packets", "cluster.TestALeaderCannotStopIfItsFollowersLinkDropsLargePackets", unitTest, []patch{
 			{"admin.NodeStatus.whyApart", `hop.OnTrial`, `false`},
 		}},
-		{"edge/logs_in_at_its_start", ownLogin, unitTest, []patch{{"edge.upstreams.warmUp", `all.tryOwnLogin(all.life)`, ``}}},
-		{"edge/logs_in_after_an_outage", ownLogin, unitTest, []patch{{"edge.upstreams.pursueOwnLogin", `all.tryOwnLogin(ctx)`, `false`}}},
+		{"edge/logs_in_at_its_start", ownLogin, unitTest, []patch{{"edge.upstreams.warmUp", `all.tryOwnLogin(all.life)`, `nil`}}},
+		{"edge/logs_in_after_an_outage", ownLogin, unitTest, []patch{{"edge.upstreams.pursueOwnLogin", `all.tryOwnLogin(ctx)`, `nil`}}},
 		{"can-stop/a_voter_needs_its_keepers", "cluster.TestAKeeperCanStopOnlyWhenItsVoterCould", unitTest, []patch{
 			{"admin.Survey.judge", `p.mustVouch && whyNot(keeper) != ""`, `false`},
 		}},
