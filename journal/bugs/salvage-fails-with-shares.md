@@ -13,4 +13,4 @@ To exempt the nodes of one replica would have let a removed voter's key read its
 
 **Test.** `cluster.TestOneReplicaOfThreeIsSalvaged`. `node.TestANodeThatMayMissRemovalsBeginsNoTransfer` now has a word for another name.
 
-**Cost.** The command must reach the keepers' admin ports. A keeper in a dispute still gives nothing, and `perch backup folder` is the way there.
+**Cost.** The command must reach the keepers' admin ports. A keeper in a dispute [was mended later](salvage-fails-in-a-dispute.md).

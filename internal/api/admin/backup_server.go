@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/data/store"
 )
 
 // queryFrom and placeIn pass the place where a transfer goes on.
@@ -35,8 +36,11 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	if !r.URL.Query().Has("salvage") {
-		ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
+	ctx := r.Context()
+	if r.URL.Query().Has("salvage") {
+		ctx = store.ForSalvage(ctx)
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 		defer cancel()
 		if err := h.node.AwaitAcknowledged(ctx); err != nil {
 			answer(w, statusNoEffect, "cannot make sure of having every acknowledged write: "+err.Error())
@@ -45,7 +49,7 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	conn := newTransfer(w, r)
-	if err := h.node.WriteBackup(r.Context(), conn, from); err != nil {
+	if err := h.node.WriteBackup(ctx, conn, from); err != nil {
 		h.log.Warn("could not send a backup", "to", r.RemoteAddr, "error", err)
 		if !conn.hasWritten { // as when some keeper is out of reach
 			answer(w, statusCodeOf(err), err.Error())

@@ -65,7 +65,8 @@ type greeting struct {
 	Cut   uint64
 	Still wire.Slot
 
-	IsForAudit bool
+	IsForAudit   bool
+	IsForSalvage bool // see store.ForSalvage
 
 	// These name the asker's log.
 	Cluster uint64

@@ -81,7 +81,7 @@ func (n *Node) checkFit(g *greeting) error {
 		return nil
 	case status.Lead.Ballot.Era != g.Era:
 		return errOtherLog
-	case !isServing(status) && !g.IsForAudit: // Audits are what ends a dispute.
+	case !isServing(status) && !g.IsForAudit && !g.IsForSalvage: // Audits are what ends a dispute.
 		return errors.New(status.Waiting)
 	}
 	return nil
@@ -162,7 +162,7 @@ func (p *part) checkStillFit() error {
 	if p.held == nil {
 		return p.checkFit(&p.greeting)
 	}
-	if status := p.Status(); status.Stopped || status.Flags.Has(wire.Disputed) {
+	if status := p.Status(); !p.greeting.IsForSalvage && (status.Stopped || status.Flags.Has(wire.Disputed)) {
 		return errors.New(status.Waiting)
 	}
 	return nil

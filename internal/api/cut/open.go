@@ -177,6 +177,7 @@ func delayOf(p replica.PeerStatus) time.Duration { return p.RoundTrip + max(p.La
 
 func (n *Node) open(s *Session, status *replica.Status, peers []replica.PeerStatus, usesOwn bool) error {
 	g := greeting{Cluster: status.Cluster, Era: status.Lead.Ballot.Era, Chosen: status.Chosen, Lineage: status.Lineage, IsForAudit: s.isForAudit}
+	g.IsForSalvage = store.IsForSalvage(s.ctx)
 	if usesOwn {
 		if err := n.takePart(s, status, &g); err != nil {
 			return err

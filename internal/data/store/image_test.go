@@ -100,7 +100,7 @@ func TestASweepLeavesTheFilesOfAnImageForLater(t *testing.T) {
 	const keys = 200
 	d, disk := startOnSmallDisk(t)
 	d.settleDown(keys, 40<<10)
-	offer, err := d.takeOffer(backup.Place{}, noHead, d.share)
+	offer, err := d.takeOffer(d.ctx, backup.Place{}, noHead, d.share)
 	must(t, err)
 	d.put(keyOf(keys/2), nil)
 	d.save()

@@ -31,6 +31,16 @@ func (s *Store) GatherWith(open func(ctx context.Context, bins share.Span) (Cut,
 	s.openCut = open
 }
 
+type salvageKey struct{}
+
+// ForSalvage marks a backup for which an operator wants the keepers' data even if it is in dispute (R21).
+func ForSalvage(ctx context.Context) context.Context {
+	return context.WithValue(ctx, salvageKey{}, true)
+}
+
+// IsForSalvage reports whether a context has that mark. The one with which a cut is opened keeps it.
+func IsForSalvage(ctx context.Context) bool { return ctx.Value(salvageKey{}) != nil }
+
 // cutOf returns a share as of the last save or later, until ctx ends.
 func (s *Store) cutOf(ctx context.Context, wanted share.Share) (Cut, error) {
 	switch {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -48,7 +49,7 @@ type offers struct {
 }
 
 // takeOffer returns the offer that can go on from a place, or else a new one.
-func (s *Store) takeOffer(from backup.Place, head Head, wanted share.Share) (*offer, error) {
+func (s *Store) takeOffer(life context.Context, from backup.Place, head Head, wanted share.Share) (*offer, error) {
 	for _, o := range s.offers.matching(func(o *offer) bool { return o.image.header.ID == from.ID && o.image.header.Share == wanted }) {
 		s.offers.take(o)
 		if o.image.hasAllFrom(from) {
@@ -77,7 +78,7 @@ func (s *Store) takeOffer(from backup.Place, head Head, wanted share.Share) (*of
 		im, err = s.makeImage(state, head)
 		s.must(err)
 	} else {
-		im, err = s.startWalk(wanted, head)
+		im, err = s.startWalk(life, wanted, head)
 	}
 	s.offers.mu.Lock()
 	defer s.offers.mu.Unlock()

@@ -17,7 +17,7 @@ const minBackupRate = 16 << 20
 // cores to clients, and goes faster than minBackupRate only if it must to end in about the given time.
 func (s *Store) WritePacedBackup(ctx context.Context, out io.Writer, head Head, within time.Duration) error {
 	return s.transfer(ctx, nil, func(ctx context.Context) error {
-		o, err := s.takeOffer(backup.Place{}, head, share.Whole)
+		o, err := s.takeOffer(s.ctx, backup.Place{}, head, share.Whole)
 		if err != nil {
 			return err
 		}

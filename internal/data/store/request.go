@@ -51,7 +51,7 @@ func readRequest(in io.Reader) (r request, err error) {
 
 // sendShare answers a request if either node has a share: by files if both have the same, and otherwise by a walk.
 func (s *Store) sendShare(ctx context.Context, out io.Writer, r request) error {
-	o, err := s.takeOffer(r.From, nil, r.Share)
+	o, err := s.takeOffer(s.ctx, r.From, nil, r.Share)
 	if err != nil {
 		return s.decline(out, err)
 	}

@@ -42,7 +42,11 @@ func (s *Store) WriteShare(ctx context.Context, conn io.Writer, head Head) error
 
 // send writes a backup or, without a head, a snapshot. It checks the files at so many bytes a second.
 func (s *Store) send(ctx context.Context, out io.Writer, r request, head Head, rate int64) error {
-	o, err := s.takeOffer(r.From, head, r.Share)
+	life := s.ctx // An offer outlasts its transfer.
+	if IsForSalvage(ctx) {
+		life = ForSalvage(life)
+	}
+	o, err := s.takeOffer(life, r.From, head, r.Share)
 	if err != nil {
 		return err
 	}

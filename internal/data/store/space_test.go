@@ -81,7 +81,7 @@ func TestDeletingKeysGivesBackRoom(t *testing.T) {
 
 func TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt(t *testing.T) {
 	deleteDuring(t, func(d *driver) (end func()) {
-		offer, err := d.takeOffer(backup.Place{}, nil, d.share)
+		offer, err := d.takeOffer(d.ctx, backup.Place{}, nil, d.share)
 		must(t, err)
 		return func() {
 			d.offers.putBack(offer)

@@ -60,9 +60,9 @@ type mark struct {
 }
 
 // startWalk returns an image with all that has been saved so far. With a head, it is a backup.
-func (s *Store) startWalk(wanted share.Share, head Head) (im *image, err error) {
+func (s *Store) startWalk(life context.Context, wanted share.Share, head Head) (im *image, err error) {
 	w := &filteredWalk{share: wanted, isOrdered: head != nil || !s.share.Contains(wanted)}
-	w.ctx, w.end = context.WithCancel(s.ctx)
+	w.ctx, w.end = context.WithCancel(life)
 	im = &image{walk: w}
 	if w.cut, err = s.cutOf(w.ctx, wanted); err == nil {
 		im.header, err = w.plan(head)

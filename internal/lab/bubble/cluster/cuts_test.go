@@ -381,6 +381,33 @@ func TestOneReplicaOfThreeIsSalvaged(t *testing.T) {
 	})
 }
 
+func TestEachSideOfADisputeIsSalvaged(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := startSplit(t)
+		data := c.fill(50)
+		c.alterOne(c.Nodes[3])
+		c.Network.SetRoundTrip("b", "c", 80*time.Millisecond)
+		c.empty(c.Nodes[4]) // It copies the wrong value, so no majority can tell.
+		c.Await("the healthy keeper disputes", func() bool { return strings.Contains(c.statusOf(c.Nodes[5]).Waiting, "its data differs") })
+		time.Sleep(5 * time.Second)
+		for voter, wantAltered := range map[*Node]int{c.Nodes[0]: 1, c.Nodes[2]: 0} {
+			path := filepath.Join(t.TempDir(), "backup")
+			_, err := c.Operator.Backup(t.Context(), path, admin.BackupOptions{Salvage: true, Node: voter.Name})
+			c.check(err)
+			next, altered := restored(t, withShares(), path), 0
+			app := next.Redis(next.Nodes[0].Client)
+			for key, value := range data {
+				if app.Get(t.Context(), key).Val() != value {
+					altered++
+				}
+			}
+			if altered != wantAltered {
+				t.Errorf("the side of %s has %d altered values, want %d", voter.Name, altered, wantAltered)
+			}
+		}
+	})
+}
+
 // alterOne changes a value on the disk of a node, which no write will read.
 func (c *Cluster) alterOne(n *Node) {
 	n.Stop()
