@@ -8,6 +8,8 @@ Found by the review that listed the bugs of 09ef4bda, and by variants of sample 
 
 **Cause.** Each of those files is also a right one, with other keys.
 
-**Why it is open.** No reading of the file can tell. To demand `--header`, or a new flag for its absence, would stop every script that imports a plain file today, and would not help with swapped columns.
+**Why it is open.** No reading of the file can tell: `spieler,grund` above `alice,cheating` has the form of `carol,abuse` above it, and that file must load. A list of words in more languages would move the line, and refuse right files whose first key is such a word.
+To demand `--header`, or a new flag for its absence, would stop every script that imports a plain file today, and would not help with swapped columns. Asking only where the first row is two words would still stop every plain list of names.
+What a missed header costs is one more key, and no row is lost.
 
 **Test.** `bulk.TestAHeaderOfUnknownWordsIsNoKey`, which is expected to fail.
