@@ -50,4 +50,4 @@ These were weighed by reasoning. Only the chosen ones were built.
 - If an operator confirms a step back, a node that was paused throughout may go by the old time for a moment, and raise the log's clock again. This is by reading.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.
-- [On nearly full disks](../docs/guarantees.md#what-the-one-order-promises), a key that a believed wrong time has hidden returns when the clocks are mended. To refuse such reads would refuse every expired key after a restart on full disks, with right clocks. To keep the key hidden would mean deleting, by a time known to be wrong, all keys that are due before it.
+- On nearly full disks, [a key that an old or unseen error has hidden returns](bugs/hidden-key-returns.md).

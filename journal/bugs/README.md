@@ -17,7 +17,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Clocks that all start hours ahead end keys early](clocks-that-start-hours-ahead-end-keys.md)
-- [In a pipeline, `TIME` can tell less than a script ahead of it was told](time-falls-behind-a-scripts.md)
+- [A key that full disks have hidden returns](hidden-key-returns.md)
 - [Some answers come late](late-answers.md)
 - [Writes of many keys take leases from nodes that are short of processors](many-keys-take-leases.md)
 - [A new pop at an edge passes those that wait elsewhere](new-pop-passes-waiters-elsewhere.md)
@@ -237,6 +237,8 @@ No system can avoid these. Each has a test of its bound.
 - [A verdict believes a time that the clocks have left](verdict-believes-a-time-that-the-clocks-have-left.md)
 - [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
 - [`perch recover --keep` hangs beside the reader that showed the loss](keep-hangs-beside-its-witness.md)
+- [In a pipeline, `TIME` can tell less than a script ahead of it was told](time-falls-behind-a-scripts.md)
+- [With shares, `perch backup --salvage` fails in a dispute](salvage-fails-in-a-dispute.md)
 - [A witness that was briefly away comes too late, and every key with a TTL is deleted](witness-that-was-away-comes-too-late.md)
 - [Only a leader sees unequal steps, and every key with a TTL is deleted](only-a-leader-sees-unequal-steps.md)
 - [One reader's fast clock makes the whole cluster refuse TTLs](one-readers-fast-clock-refuses-all-ttls.md)

@@ -14,7 +14,7 @@ import (
 // This file keeps the dates of a connection's commands in step with what TIME tells it.
 //
 //   - TIME tells this node's clock, or the state's time if that is later. No later command finds a key that is due by either (R33).
-//   - An edge or a Go client is told that only after the clock bound, so it holds at every node.
+//   - An edge or a Go client is told that only after the clock bound, or with none the measured lead, so it holds at every node.
 //   - A command is dated on arrival, and again when it leaves for the log or another node, if it has waited.
 //   - A lifetime counts from a late estimate of the time. Its write is not answered before that has come.
 //   - The writes behind a queued TIME start before it is answered. So, like a read between writes, it takes its place in the log.
@@ -91,7 +91,7 @@ func (c *conn) timeToOutwait(r *request) time.Duration {
 	if !r.tagged && !c.order.IsStrict() {
 		return 0
 	}
-	return c.server.options.Backend.Status().Clock.Wait
+	return c.server.options.Backend.Status().TimeLead
 }
 
 // tellTimeLate is for a TIME whose turn has come, and that has a timeToOutwait.
@@ -124,6 +124,14 @@ func (p *pending) timeToTell() time.Duration {
 		millis, _ = resp.ParseInt(bytes.Trim(p.reply, ":\r\n"))
 	}
 	return max(p.date.toTell, time.Duration(millis)*time.Millisecond)
+}
+
+// noteScriptsTime bounds what the connection's scripts have been told. A TIME that the log has failed to answer may tell
+// neither less than that, nor more than when it was sent. If it cannot do both, it fails like any read between writes.
+func (c *conn) noteScriptsTime(p *pending) {
+	if p.command != nil && p.failure == nil && (p.command.IsEval() || p.command.IsTransaction()) {
+		c.mostTold = time.Duration(c.server.options.Machine.TimeAt(wire.Time{})) * time.Millisecond
+	}
 }
 
 // timeToTell returns the time by which a read that arrives now finds keys due.

@@ -88,13 +88,14 @@ func (c *conn) sendReply(p *pending) {
 	c.count(p)
 	c.beginReply(&p.request)
 	c.tellsTime = p.timeToTell()
+	c.noteScriptsTime(p)
 	defer func() { c.tellsTime = 0 }()
 	switch {
 	case p.err != nil:
 		c.fail(p.err)
 	case p.failure == nil && p.claim.HasTaken() && !c.deliverElements(p):
 		c.fail(putback.ErrHungUp)
-	case p.isTime():
+	case p.isTime() && (p.failure == nil || c.tellsTime >= c.mostTold):
 		answerTime(c, nil)
 	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):
 		c.fail(errReadTimedOut)

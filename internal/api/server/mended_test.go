@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,21 @@ func TestAScanShowsNoOverdueKey(t *testing.T) {
 		n.wall.Add(int64(time.Second))
 		c.send(line).expect(want)
 	}
+}
+
+func TestAScanLeavesOutNoKeyThatTheLogRefusesToEnd(t *testing.T) {
+	n, c := startWithDueKey(t)
+	n.wall.Add(int64(time.Second))
+	c.send("KEYS *")
+	for {
+		call := n.nextCall()
+		if bytes.Contains(call.command, []byte("k")) {
+			call.done([]byte("-NOLEASE too few of the voters' clocks are seen to agree to tell whether a key has expired\r\n"), nil)
+			break
+		}
+		n.carryOut(call)
+	}
+	c.expect("-NOLEASE the voters' clocks...")
 }
 
 func TestAKeyIsNotLentBeyondItsDeadline(t *testing.T) {

@@ -66,6 +66,7 @@ type backlog struct {
 	forwarded   *link.Order              // of the latest run of forwarded reads
 
 	tellsTime, keptTime, lastTold time.Duration // see answerTime
+	mostTold                      time.Duration // see noteScriptsTime
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/sliced"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/fair"
 )
@@ -40,6 +41,8 @@ func newScanTurns(divisor int) scanTurns {
 	return scanTurns{long: fair.NewTurns(maxLongScans / divisor), steps: fair.NewTurns(maxScanSteps / divisor)}
 }
 
+var errDeadlineInDoubt = errors.New("the voters' clocks leave in doubt whether a key has expired")
+
 // scanKeys has the log end the due keys that the scan has met. Its barrier follows their closing (R33), so there are usually none.
 func (p *pending) scanKeys() (reply []byte, failure error) {
 	o := &p.conn.server.options
@@ -58,7 +61,12 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 			break
 		}
 		ended := make(chan error, 1)
-		o.Backend.Read(ending, func(_ []byte, err error) { ended <- err })
+		o.Backend.Read(ending, func(reply []byte, err error) {
+			if err == nil && kv.IsDeadlineInDoubt(reply) {
+				err = errDeadlineInDoubt
+			}
+			ended <- err
+		})
 		select {
 		case failure = <-ended:
 		case <-p.wanted.Done():

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -16,6 +17,9 @@ import (
 // A guess never ends a key, and never moves the logClock.
 
 var replyDeadlineInDoubt = []byte("-NOLEASE too few of the voters' clocks are seen to agree to tell whether a key has expired\r\n")
+
+// IsDeadlineInDoubt reports whether the log has refused a read for a key that may or may not have expired.
+func IsDeadlineInDoubt(reply []byte) bool { return bytes.Equal(reply, replyDeadlineInDoubt) }
 
 // Doubt returns by how much true time may be before a command's date. Pass it to ForScripts. Any goroutine may call it.
 //

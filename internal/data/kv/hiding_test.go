@@ -3,7 +3,9 @@ package kv
 import (
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 )
 
 // readOnFullDisks fails unless the read marks its keys, and saves only the time.
@@ -36,6 +38,43 @@ func TestAKeyThatFullDisksHideStaysAbsent(t *testing.T) {
 		n.restart()
 		n.expectAt(1000, "PERSIST bull:k", ":0")
 	}
+}
+
+// believeAStep has the clocks go from 2 s to an hour, while a ban lasts until 9 s.
+func believeAStep(t *testing.T) *node {
+	n := newNodeWithABanUntil9000(t)
+	n.move(calendar.Held, 2000, anHour)
+	n.move(calendar.Believed, 2000, anHour)
+	return n
+}
+
+func TestFullDisksHideNoKeyThatWouldReturnIfAStepWereTakenBack(t *testing.T) {
+	for _, line := range []string{"GET bull:ban", "EVAL_RO " + relay + " 1 bull:other GET bull:ban"} {
+		n := believeAStep(t)
+		expectStart(t, n.readOnFullDisks(n.dated(anHour, 0, line)), "-NOLEASE")
+		expectStart(t, n.readOnFullDisks(n.dated(anHour+7000, 0, line)), "_") // It is due by both times.
+	}
+}
+
+func TestFullDisksHideKeysAgainADayAfterAStep(t *testing.T) {
+	n := believeAStep(t)
+	n.expectAt(26*anHour, "SET bull:k 5 PX 100", "+OK")
+	expectStart(t, n.readOnFullDisks(n.dated(26*anHour+100, 0, "GET bull:k")), "_")
+}
+
+func TestAKeyThatFullDisksHideDoesNotReturnAfterDaysOfAWrongTime(t *testing.T) {
+	knownbug.Shows(t, "hidden-key-returns", "the key has returned", func(t *testing.T) {
+		const now = 26 * anHour
+		n := believeAStep(t)
+		n.expectAt(now-100, "SET bull:k 5 PX 100", "+OK")
+		isHidden := n.readOnFullDisks(n.dated(now, 0, "GET bull:k")) == "_"
+		for _, chore := range withoutTicks(n.Chores(wallAt(now - anHour))) {
+			n.applySlot(chore)
+		}
+		if reply, _ := n.applySlot(n.dated(now-anHour, 0, "EXISTS bull:k")); isHidden && reply == ":1" {
+			t.Error("the key has returned")
+		}
+	})
 }
 
 func TestFullDisksAnswerAScan(t *testing.T) {

@@ -112,6 +112,11 @@ func (c *logClock) heldBack(now wire.Time) wire.Time {
 	return now
 }
 
+// mayRevive reports whether a key that is due, and that the log has no room to end, would return if the last step were taken back.
+func (c *logClock) mayRevive(deadline, now int64) bool {
+	return c.hold.Load().MayTakeBack(sinceEpoch(deadline), sinceEpoch(now))
+}
+
 // distrustDate comes first for an op that meets a hold. It leaves the op as an origin in doubt would have sent it.
 func (o *op) distrustDate() {
 	switch {

@@ -309,7 +309,9 @@ func (c *call) hides(i int, deadline int64) bool {
 		c.metDoubtfulKey = true
 	}
 	if o != nil && o.meter == formHidingRead {
-		return deadline <= o.clock
+		isDue := deadline <= o.clock
+		c.metDoubtfulKey = c.metDoubtfulKey || isDue && !isClosed && c.scripts.clock.mayRevive(deadline, o.clock)
+		return isDue
 	}
 	if o != nil && o.mayEndKeys() {
 		if deadline > o.clock || o.isReap {

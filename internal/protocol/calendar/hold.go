@@ -14,6 +14,9 @@ const (
 	// A step is believed once it has lasted for as long as it is large, within these bounds.
 	shortestHold = 10 * time.Second
 	longestHold  = 10 * time.Minute
+
+	// For this long after that, the time is expected to go back. Otherwise a true correction would leave a doubt for ever.
+	probation = 24 * time.Hour
 )
 
 // A Verdict is what has been made of a step.
@@ -56,6 +59,11 @@ func (h Hold) Passed() time.Duration { return min(h.Old, h.New) - calendarSlack 
 // Left returns how much longer the step must last to be believed.
 func (h Hold) Left() time.Duration {
 	return max(min(max(h.Step().Abs(), shortestHold), longestHold)-(h.Old-h.Since), 0)
+}
+
+// MayTakeBack reports whether a deadline has passed only by a step that was believed, and that may yet prove wrong.
+func (h Hold) MayTakeBack(deadline, now time.Duration) bool {
+	return h.Verdict == Believed && deadline > now-h.Step() && deadline <= h.New+probation
 }
 
 // After returns the Hold that follows a motion. One whose maker had missed a verdict changes nothing.

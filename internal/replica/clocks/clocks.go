@@ -44,6 +44,8 @@ type Clocks struct {
 	confirmer  calendar.Confirmer
 	lowerBound calendar.LowerBound
 
+	measuredLead time.Duration // see Lead
+
 	witness  calendar.Witness
 	held     calendar.Hold
 	newcomer newcomer

@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -53,6 +54,31 @@ func (c *Clocks) readerAhead(reader *peers.Peer) (ahead time.Duration) {
 		}
 	}
 	return ahead
+}
+
+// mostLead is how far apart two nodes' dates can be. A clock that is further out is replaced by the voters' time.
+const mostLead = 500 * time.Millisecond
+
+// Lead returns how long it is until every node's date has reached this one's. That is the clock bound or, with none, what is measured.
+func (c *Clocks) Lead() time.Duration { return cmp.Or(c.Wall.Status().Wait, c.measuredLead) }
+
+func (c *Clocks) measureLead(now wire.Time) {
+	if c.measuredLead = 0; c.Wall.Status().Wait != 0 {
+		return
+	}
+	correction := c.dating.Date(now).Wall - now.Wall
+	for _, p := range c.peers.Others() {
+		if p.IsSilent() {
+			continue
+		}
+		ahead := c.peers.Self().OffsetOf(p)
+		if !p.IsVoter() {
+			ahead = c.readerAhead(p)
+		}
+		if lead := correction - ahead; lead <= mostLead {
+			c.measuredLead = max(c.measuredLead, lead.Round(time.Millisecond))
+		}
+	}
 }
 
 // MaxReplyDelay predicts from the surveys how long any node keeps a reply after its slot's release.

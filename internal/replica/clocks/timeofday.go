@@ -23,6 +23,7 @@ func (c *Clocks) SetTimeOfDay(now wire.Time, log Log) {
 	if log.MayHold {
 		c.watchForSteps(now, log, isSure)
 	}
+	c.measureLead(now)
 }
 
 func (c *Clocks) readTimeOfDay(now wire.Time) (isSure bool) {

@@ -94,10 +94,15 @@ func TestAnEdgeStopsUsingALoginThatTheNodesRefuse(t *testing.T) {
 
 // The clock of region a's node is 40 ms ahead of the others. It tells the time, and another node is then asked for the key.
 func TestNoNodeFindsAKeyThatIsDueByTheTimeThatAnEdgeWasTold(t *testing.T) {
+	t.Run("with a bound", func(t *testing.T) { findNoKeyThatIsDueByAnEdgesTime(t, 50*time.Millisecond) })
+	t.Run("with none", func(t *testing.T) { findNoKeyThatIsDueByAnEdgesTime(t, 0) })
+}
+
+func findNoKeyThatIsDueByAnEdgesTime(t *testing.T, bound time.Duration) {
 	inBubble(t, func(t *testing.T) {
 		c, ctx := Start(t, Options{
 			Readers: []string{"a"},
-			File:    func(file *config.Cluster) { file.MaxClockOffset = 50 * time.Millisecond },
+			File:    func(file *config.Cluster) { file.MaxClockOffset = bound },
 			Node: func(o *node.Options) {
 				if o.Name == "a-1" {
 					o.Skew.Offset = 40 * time.Millisecond

@@ -39,6 +39,9 @@ func init() {
 		{"edge/time_holds_at_every_node", "cluster.TestNoNodeFindsAKeyThatIsDueByTheTimeThatAnEdgeWasTold", unitTest, []patch{
 			{"server.conn.timeToOutwait", `!r.tagged && !c.order.IsStrict()`, `true`},
 		}},
+		{"edge/time_holds_without_a_bound", "cluster.TestNoNodeFindsAKeyThatIsDueByTheTimeThatAnEdgeWasTold/with_none", unitTest, []patch{
+			{"clocks.Clocks.measureLead", `lead <= mostLead`, `false`},
+		}},
 		{"edge/a_script_cannot_forge_a_denial", "cluster.TestAScriptsOwnErrorPassesForNoOutcomeOfANode", unitTest, []patch{
 			{"kv.call.withoutReservedError", `slices.ContainsFunc(reservedOutcomes, begins)`, `false`},
 		}},

@@ -78,6 +78,15 @@ func init() {
 		{"R41/a_verdict_goes_by_the_clocks", "sim.TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft", wrongAnswer, []patch{
 			{"calendar.Hold.After", `h.New = min(h.New, m.New)`, ``},
 		}},
+		{"R41/full_disks_hide_no_key_in_doubt", "kv.TestFullDisksHideNoKeyThatWouldReturnIfAStepWereTakenBack", unitTest, []patch{
+			{"calendar.Hold.MayTakeBack", `h.Verdict == Believed`, `false`},
+		}},
+		{"R41/a_scan_heeds_a_refusal", "server.TestAScanLeavesOutNoKeyThatTheLogRefusesToEnd", unitTest, []patch{
+			{"server.pending.scanKeys", `err == nil && `, `false && `},
+		}},
+		{"R33/time_is_not_before_a_scripts", "server.TestATimeThatTheLogFailsToAnswerIsNotBeforeThatOfAScriptAheadOfIt", unitTest, []patch{
+			{"server.conn.sendReply", `c.tellsTime >= c.mostTold`, `true`},
+		}},
 		{"R41/a_late_motion_is_void", "calendar.TestAMotionThatHasMissedAVerdictChangesNothing", unitTest, []patch{
 			{"calendar.Hold.After", `m.Serial != h.Serial, `, ``},
 		}},
