@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/peers"
@@ -15,7 +16,7 @@ import (
 func among(members ...wire.Member) *Clocks {
 	table := peers.New(wire.Peer{Node: "self"}, 0)
 	table.SetView(0, roster.New(0, members, roster.Default()))
-	return &Clocks{peers: table}
+	return &Clocks{Wall: clocktrust.New(0, trueTimeAfter(0)), peers: table}
 }
 
 func hearAtTheStart(c *Clocks, p *peers.Peer) {
