@@ -63,7 +63,7 @@ Three nodes and an edge shared four cores of a busy machine. Twenty connections 
 The slow run was not explained. `RPUSH` and the edge's own CPU did not change beyond the noise. Much of the cost is the record that each pop saves and deletes. One record for a slot would save some, but could go only when its last pop is settled.
 In the state machine alone, a push and a pop took 4.9 to 5.9 µs at level 4, and 6.7 to 9.3 µs at level 5 (`kv.BenchmarkPop`).
 A worker that pops less than once a second doubles its writes to the log, since each pop is settled by itself.
-The escrow may take half as much memory as tokens do, and a quarter more for users' floors.
+The escrow may take half as much memory as tokens do, a quarter more for users' floors, and an eighth more for [holders that hold little](bugs/dead-holders-stop-a-users-pops.md).
 
 ## What is not undone
 

@@ -13,4 +13,4 @@ A share for each holder was rejected: an edge begins a new session whenever a cl
 
 **Tests.** `kv.TestTheSmallestEscrowHasRoomBesideASlowReadersPops`, `kv.TestAHeldReplyIsFoundWhetherOrNotItIsSaved` and `edge.TestAClientThatReadsNoPopsIsNotReadForEver`.
 
-**Cost.** A question about a pop in doubt may wait for its origin's disk. Several such clients together can still fill the account of small nodes, and if their edges are killed, that lasts for half an hour.
+**Cost.** A question about a pop in doubt may wait for its origin's disk. [Several such clients together](dead-holders-stop-a-users-pops.md) could still fill the account of small nodes.

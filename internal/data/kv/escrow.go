@@ -157,8 +157,8 @@ func (o *op) escrowRefusal() []byte {
 	if m.escrow.HasRoom(user, m.escrowLimits()) {
 		return nil
 	}
-	_, isHeld := o.heldID()
-	if _, isPop := o.command.AsPop(o.args); isHeld && isPop {
+	id, isHeld := o.heldID()
+	if _, isPop := o.command.AsPop(o.args); isHeld && isPop && !m.escrow.HasReserveFor(user, id.Holder, m.escrowLimits()) {
 		return replyEscrowFull
 	}
 	return nil

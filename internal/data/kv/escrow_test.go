@@ -461,6 +461,43 @@ func TestAKeyWithTheSameHashChangesNoHeldPop(t *testing.T) {
 	}
 }
 
+func TestHoldersThatHaveDiedStopNoOthersPops(t *testing.T) {
+	playWithEscrow(t, func(n *escrowNode) {
+		const memory = 1 << 20
+		n.Retention.TokenMemory = func() int64 { return memory }
+		n.tick(1)
+		n.run("RPUSH q" + strings.Repeat(" a", 30_000))
+		fill := func(holder string) (count uint64) {
+			name := func(command []byte) []byte { return heldPop(command, putback.ID{Holder: holder, Number: count}) }
+			for n.runAs(n.owner, words("LPOP q"), name)[0] == '$' {
+				count++
+			}
+			return count
+		}
+		total := fill(once.RandomName())
+		for range 8 {
+			total += fill(once.RandomName())
+		}
+		n.restart()
+		n.open(true)
+		for i := range 1000 {
+			claim, reply := n.pop("LPOP q")
+			if claim.Pass(reply); reply[0] != '$' {
+				t.Fatalf("pop %d of a living holder got %q", i, reply)
+			}
+			time.Sleep(20 * time.Millisecond)
+			synctest.Wait()
+		}
+		n.open(false)
+		for range 100 {
+			total += fill(once.RandomName())
+		}
+		if size := 48 * total; size > memory*5/8 {
+			t.Errorf("%d pops are held", total)
+		}
+	})
+}
+
 // A client of an edge may leave 64 MiB of replies unread, and that edge may then be killed.
 func TestTheSmallestEscrowHasRoomBesideASlowReadersPops(t *testing.T) {
 	const tokenMemory, replySize = 55 << 20, 192

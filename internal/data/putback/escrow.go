@@ -22,6 +22,12 @@ const (
 	blockBits = 6
 	blockCost = 112
 
+	// A holder is charged so much besides its name.
+	holderCost = 64
+
+	// A full account has a reserve of this part of its size, of which one holder may take that part.
+	reservePart, holdersPart = 4, 16
+
 	// A source is charged so much besides its key.
 	sourceCost = 96
 
@@ -58,9 +64,17 @@ type Escrow struct {
 
 // A block has some pops of one holder, in no order. A slow reader may leave hundreds of thousands, so each must take little memory.
 type block struct {
-	name    string // the key of the record that its lowest number would have
+	name   string // the key of the record that its lowest number would have
+	holder *holder
+	pops   []held
+}
+
+// A holder is one name's part of an account. It lasts as long as it has a block.
+type holder struct {
+	name    string
 	account *account
-	pops    []held
+	used    int64
+	blocks  int
 }
 
 // A held is a pop that has taken elements.
@@ -131,9 +145,10 @@ func (h *held) noteReturned(run int, pieces, bytes uint32) {
 }
 
 type account struct {
-	user   User
-	used   int64
-	blocks map[string]*block
+	user    User
+	used    int64
+	blocks  map[string]*block
+	holders map[string]*holder
 
 	// No pop of the account expires before this tick. No result depends on it.
 	safeUntil once.Tick
@@ -149,6 +164,13 @@ type Limits struct {
 func (e *Escrow) HasRoom(user User, l Limits) bool {
 	a := e.accounts[user]
 	return a == nil || e.used < l.Bytes || a.used < l.floor()
+}
+
+// HasReserveFor is for a user that has no room. Holders that have died, or whose clients do not read, may have
+// taken it for long. One that holds little needs little, and gives it back soon.
+func (e *Escrow) HasReserveFor(user User, holder string, l Limits) bool {
+	reserve, h := l.Bytes/reservePart, e.accounts[user].holders[holder]
+	return e.used < l.Bytes+reserve && (h == nil || h.used < reserve/holdersPart)
 }
 
 func (l Limits) floor() int64 { return l.Bytes / 2 / int64(max(l.Users, 1)) }
@@ -235,7 +257,7 @@ func (e *Escrow) accountOf(user User) *account {
 		e.sources, e.accounts = map[string]*source{}, map[User]*account{}
 	}
 	if e.accounts[user] == nil {
-		e.accounts[user] = &account{user: user, blocks: map[string]*block{}}
+		e.accounts[user] = &account{user: user, blocks: map[string]*block{}, holders: map[string]*holder{}}
 	}
 	return e.accounts[user]
 }
@@ -245,19 +267,47 @@ func (e *Escrow) charge(a *account, bytes int) {
 	e.used += int64(bytes)
 }
 
+func (e *Escrow) chargeHolder(h *holder, bytes int) {
+	h.used += int64(bytes)
+	e.charge(h.account, bytes)
+}
+
+// addBlock follows blockOf.
+func (e *Escrow) addBlock(a *account, id ID) *block {
+	h := a.holders[id.Holder]
+	if h == nil {
+		h = &holder{name: id.Holder, account: a}
+		a.holders[h.name] = h
+		e.chargeHolder(h, holderCost+len(h.name))
+	}
+	b := &block{name: string(e.name), holder: h}
+	a.blocks[b.name] = b
+	h.blocks++
+	e.chargeHolder(h, blockCost+len(b.name))
+	return b
+}
+
+func (e *Escrow) removeBlock(b *block) {
+	h := b.holder
+	delete(h.account.blocks, b.name)
+	e.chargeHolder(h, -blockCost-len(b.name))
+	if h.blocks--; h.blocks == 0 {
+		delete(h.account.holders, h.name)
+		e.chargeHolder(h, -holderCost-len(h.name))
+	}
+}
+
 func (h *held) cost() int { return popCost + runCost*(h.runCount()-1) + int(h.size)/diskDiscount }
 
 func (e *Escrow) add(a *account, id ID, tick once.Tick, h held) {
 	b := e.blockOf(a.user, id)
 	if b == nil {
-		b = &block{name: string(e.name), account: a}
-		a.blocks[b.name] = b
-		e.charge(a, blockCost+len(b.name))
+		b = e.addBlock(a, id)
 	}
 	h.packed = uint32(tick)<<blockBits | uint32(id.Number&blockMask)
 	b.pops = append(b.pops, h)
 	a.safeUntil = min(a.safeUntil, tick+maxCrowdedAge)
-	e.charge(a, h.cost())
+	e.chargeHolder(b.holder, h.cost())
 	e.count.Add(1)
 	if h.size > largeReply {
 		e.largeSizes.Store(string(appendName(nil, a.user, id)), int(h.size))
@@ -275,12 +325,11 @@ func (e *Escrow) release(user User, id ID, save Saver) {
 	b.pops[i], b.pops[last] = b.pops[last], held{}
 	switch b.pops = b.pops[:last]; {
 	case last == 0:
-		delete(b.account.blocks, b.name)
-		e.charge(b.account, -blockCost-len(b.name))
+		e.removeBlock(b)
 	case 3*last < cap(b.pops):
 		b.pops = slices.Clone(b.pops)
 	}
-	e.charge(b.account, -h.cost())
+	e.chargeHolder(b.holder, -h.cost())
 	e.count.Add(-1)
 	if h.size > largeReply {
 		e.largeSizes.Delete(string(key))

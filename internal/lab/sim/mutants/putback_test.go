@@ -15,6 +15,7 @@ func init() {
 		follows   = "kv.TestHeldElementsFollowTheirKey"
 		whole     = "kv.TestHeldElementsEndOnlyWithWhatWouldHaveDeletedThem"
 		endless   = "cluster.TestAStopGivesNoEndlessReadANull"
+		reserve   = "kv.TestHoldersThatHaveDiedStopNoOthersPops"
 		honest    = "kv.TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken"
 		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
 		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
@@ -102,6 +103,8 @@ func init() {
 		{"a_return_is_no_larger_than_it_says", honest, patch{"putback.Escrow.Judge", `elementBytes(args[2:]) <= stated`, `stated >= 0`}},
 		{"a_return_is_no_larger_than_its_pops", honest, patch{"putback.Escrow.Judge", `> 2*int(h.size)`, `< 0`}},
 		{"a_full_escrow_refuses", full, patch{"kv.op.escrowRefusal", `isHeld && isPop`, `isHeld && !isPop`}},
+		{"a_holder_has_a_part_of_the_reserve", reserve, patch{"putback.Escrow.HasReserveFor", `h.used < reserve/holdersPart`, `true`}},
+		{"the_reserve_has_an_end", reserve, patch{"putback.Escrow.HasReserveFor", `e.used < l.Bytes+reserve`, `true`}},
 		{"each_user_has_a_floor", full, patch{"putback.Escrow.HasRoom", `l.floor()`, `0`}},
 		{"only_a_crowded_user_loses_pops_early", full, patch{"putback.Escrow.isCrowded", ` && a.used >= l.floor()/2`, ``}},
 	} {
