@@ -5,8 +5,8 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 
 ## Open
 
-- [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
 - [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
+- [A pipeline that is cut applies its writes twice](cut-pipeline-applies-twice.md)
 - [An import loads a header that looks like its rows, and columns that are swapped](import-loads-a-header-like-its-rows.md)
 - [With shares, a write spreads one keeper's altered value to every node](an-altered-input-spreads.md)
 - [A backlog crowds out TCP on far links with short queues](a-backlog-crowds-out-tcp-on-far-links.md)

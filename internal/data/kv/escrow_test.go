@@ -495,6 +495,11 @@ func TestHoldersThatHaveDiedStopNoOthersPops(t *testing.T) {
 		if size := 48 * total; size > memory*5/8 {
 			t.Errorf("%d pops are held", total)
 		}
+		for number := range uint64(2) {
+			if reply, _ := n.holdOne(n.owner+1, number+1); reply[0] != '$' {
+				t.Errorf("another user got %q", reply)
+			}
+		}
 	})
 }
 

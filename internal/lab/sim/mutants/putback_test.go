@@ -105,7 +105,7 @@ func init() {
 		{"a_full_escrow_refuses", full, patch{"kv.op.escrowRefusal", `isHeld && isPop`, `isHeld && !isPop`}},
 		{"a_holder_has_a_part_of_the_reserve", reserve, patch{"putback.Escrow.HasReserveFor", `h.used < reserve/holdersPart`, `true`}},
 		{"the_reserve_has_an_end", reserve, patch{"putback.Escrow.HasReserveFor", `e.used < l.Bytes+reserve`, `true`}},
-		{"each_user_has_a_floor", full, patch{"putback.Escrow.HasRoom", `l.floor()`, `0`}},
+		{"each_user_has_a_floor", reserve, patch{"putback.Escrow.HasRoom", `l.floor()`, `0`}},
 		{"only_a_crowded_user_loses_pops_early", full, patch{"putback.Escrow.isCrowded", ` && a.used >= l.floor()/2`, ``}},
 	} {
 		table = append(table, mutant{"putback/" + m.name, m.test, unitTest, []patch{m.patch}})
