@@ -57,6 +57,7 @@ func (a *app) run(ctx context.Context) {
 			a.browse()
 		case a.habit == flushing:
 			a.flush()
+			time.Sleep(2 * time.Second) // The keys grow cold.
 		case draw == 0 && a.library.pipelines():
 			a.transact(a.commands(3))
 		case draw <= 2 && a.library.pipelines():

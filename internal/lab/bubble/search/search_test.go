@@ -59,6 +59,7 @@ type run struct {
 	appHosts []*bubble.Host // of the Go clients
 
 	withShares []*cluster.Node
+	keepers    []keeper
 	starved    atomic.Pointer[cluster.Node]
 	fills      *fills // nil unless some nodes have shares
 }
@@ -129,8 +130,12 @@ func (r *run) addGroup(name string, through library) {
 }
 
 func (r *run) addApp(name string, through library, kind habit) {
-	id := len(r.apps) + 1
-	r.apps = append(r.apps, &app{id: id, name: name, library: through, habit: kind, record: r.record, random: rand.New(rand.NewPCG(r.seed, uint64(id)))})
+	r.apps = append(r.apps, r.newApp(name, through, kind))
+}
+
+func (r *run) newApp(name string, through library, kind habit) *app {
+	id := len(r.apps) + len(r.keepers) + 1
+	return &app{id: id, name: name, library: through, habit: kind, record: r.record, random: rand.New(rand.NewPCG(r.seed, uint64(id)))}
 }
 
 func (r *run) play(episodes int) {

@@ -65,17 +65,29 @@ func newRunWithShares(t *testing.T, seed uint64) *run {
 		for _, kind := range slices.Repeat(habits, map[string]int{"d": 4, "e": 6}[n.Region]+1) {
 			r.addApp("go-redis at "+n.Name, r.withoutRetries(n.Client), kind)
 		}
+		if shares[i] != "all" && shares[i] != "none" {
+			r.keepers = append(r.keepers, keeper{n, r.newApp("go-redis at "+n.Name, r.withoutRetries(n.Client), flushing)})
+		}
 	}
 	r.addApp("go-redis at "+r.Nodes[1].Name, r.withoutRetries(r.Nodes[1].Client), flushing)
 	return r
 }
 
-// playStalls stalls the disk of one node with a share, and starves the appliers of another and of region d. Their keepers are then ahead of them.
+// A keeper is a node that stores a share, with an application that works only while that node's disk stalls.
+type keeper struct {
+	*cluster.Node
+	app *app
+}
+
+// playStalls stalls the disk of one keeper, and starves the appliers of a node with a share and of region d. Their keepers are then ahead of them.
 func (r *run) playStalls() {
-	stalled, starved, length := pick(r.random, r.withShares...), pick(r.random, r.withShares...), 3*time.Second+upTo(r.random, 3*time.Second)
+	stalled, starved, length := pick(r.random, r.keepers...), pick(r.random, r.withShares...), 3*time.Second+upTo(r.random, 3*time.Second)
 	r.note("stall the disk of %s, and starve the appliers of %s and region d, for %v", stalled.Name, starved.Name, length.Round(time.Millisecond))
 	stalled.Host.SetSyncTime(length)
 	r.starved.Store(starved)
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	sweeping.Go(stalled.app.sweep)
 	time.Sleep(length)
 	stalled.Host.SetSyncTime(0)
 	r.starved.Store(nil)
@@ -125,9 +137,13 @@ func (a *app) readCold() []string {
 	return read
 }
 
-// browse reads cold keys. It then looks up long keys that never exist, off the record, so that its node evicts.
 func (a *app) browse() {
 	a.send(a.readCold())
+	a.crowd()
+}
+
+// crowd looks up long keys that never exist, off the record, so that its node evicts.
+func (a *app) crowd() {
 	lookUp := []string{"MGET"}
 	for range 8 {
 		lookUp = append(lookUp, fmt.Sprintf("%03000d", a.random.Uint64()))
@@ -135,7 +151,18 @@ func (a *app) browse() {
 	a.library.send([][]string{lookUp})
 }
 
-// flush then gives most cold keys a value again, and lets them grow cold.
+// sweep flushes, makes its node evict, and reads every cold key there. A disk that has stalled still has the old ones.
+func (a *app) sweep() {
+	a.flush()
+	for range 3 {
+		for range 20 {
+			a.crowd()
+		}
+		a.send(append([]string{"MGET"}, coldKeys...))
+	}
+}
+
+// flush then gives most cold keys a value again.
 func (a *app) flush() {
 	a.send([]string{"FLUSHALL"})
 	a.writes++
@@ -144,7 +171,6 @@ func (a *app) flush() {
 		refill = append(refill, coldKeys[i], strconv.Itoa(100*a.writes+a.id))
 	}
 	a.send(refill)
-	time.Sleep(2 * time.Second)
 }
 
 // A fill is what a node had for a key just after a keeper's answer. A client seldom sees one that is too new,
