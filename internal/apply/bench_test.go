@@ -108,6 +108,10 @@ func BenchmarkFollower(b *testing.B) {
 			}
 			return write
 		},
+		"lifetime": func(key int) string {
+			sequence++
+			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d PX %d", sequence, max(sequence-16_000, 0), key, 32+rand.N(65), key, 1+rand.N(100_000))
+		},
 		"leaderboard": func(key int) string { return fmt.Sprintf("ZINCRBY board %d player:%d", rand.N(10_000), key) },
 	} {
 		b.Run(name, func(b *testing.B) { newFollower(b).measure(b, write) })

@@ -195,6 +195,31 @@ func (s *Store) CanBorrow(w *Write, replySize int) bool {
 func (s *Store) Add(slot wire.Slot, w *Write, reply []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.add(slot, w, reply)
+}
+
+// AddIfNew is Find, Admits and Add for a write whose short reply is known before it runs. It may fail for one that those would take.
+func (s *Store) AddIfNew(slot wire.Slot, w *Write, reply []byte) (isAdded bool) {
+	if !s.hasAmpleRoom(w) {
+		return false
+	}
+	if w.Session == nil {
+		if _, isKnown := s.tokens.find(&w.Token); isKnown {
+			return false
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.Session != nil {
+		if _, status := s.sessions.find(w); status != Unknown {
+			return false
+		}
+	}
+	s.add(slot, w, reply)
+	return true
+}
+
+func (s *Store) add(slot wire.Slot, w *Write, reply []byte) {
 	paid := Charges{Short: w.cost(len(reply))}
 	if len(reply) > w.ShortReply && !w.Borrows {
 		paid = Charges{Short: w.cost(0), Long: paid.Short}

@@ -158,8 +158,10 @@ func (c *call) withinLimits() error {
 func (c *call) pastLegacyLimit() bool { return c.allowance == unmetered && c.handled > legacyLimit }
 
 // entryWork is what an op costs before it runs.
-func (o *op) entryWork() int {
-	return workPerCommandByte*o.size + workPerArgument*len(o.args) + workPerLoggedKey*len(o.keys)
+func (o *op) entryWork() int { return entryWork(o.size, len(o.args), len(o.keys)) }
+
+func entryWork(size, words, keys int) int {
+	return workPerCommandByte*size + workPerArgument*words + workPerLoggedKey*keys
 }
 
 // waivedWork is the part of entryWork that does not count against the allowance. A read that some node could

@@ -3,8 +3,10 @@ package kv
 import (
 	"encoding/binary"
 
+	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -73,34 +75,79 @@ type batchOp struct {
 	tokens    batchTokens
 	window    windowWarmth
 
-	rest  batch.Cursor
-	begun bool
+	rest batch.Cursor
+	next int // the index of the first command in rest
 
-	// loadless has a bit for each command that had no key to load on receipt.
-	loadless [batch.MaxCommands / 64]uint64
+	loadless commandSet // had no key to load on receipt
+	short    commandSet // may take the short path
 
 	hasUnreadable bool // or any other command that is no op
 }
 
-func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
+// A commandSet has a bit for each command of a batch. It leaves out those of a batch that no origin would make.
+type commandSet [batch.MaxCommands / 64]uint64
+
+func (s *commandSet) add(i int) {
+	if i < batch.MaxCommands {
+		s[i/64] |= 1 << (i % 64)
+	}
+}
+
+func (s *commandSet) has(i int) bool { return i < batch.MaxCommands && s[i/64]&(1<<(i%64)) != 0 }
+
+func (m *Machine) newBatchOp(commands batch.Cursor, count int) *batchOp {
 	b := &batchOp{machine: m, rest: commands}
 	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count), Quick: true}
 	b.footprint.Sizes = make([]uint16, 0, count)
-	isSpreading := m.window.View() != nil
+	return b
+}
+
+func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
+	b := m.newBatchOp(commands, count)
 	for i := 0; commands.More(); i++ {
-		parsed := m.parse(commands.Next())
-		if o, ok := parsed.(*op); ok && i < batch.MaxCommands && !o.isDated && o.needsNoRead() {
-			b.loadless[i/64] |= 1 << (i % 64)
+		command := commands.Next()
+		if s := (shortSet{}); s.parse(command) && s.isSound() {
+			b.receiveShort(&s, i, count)
+		} else {
+			b.receive(m.parse(command), i, count)
 		}
-		b.hasUnreadable = b.hasUnreadable || opOf(parsed) == nil
-		b.include(parsed)
-		b.tokens.note(parsed, count)
-		if isSpreading {
-			b.window.note(opOf(parsed))
-		}
-		m.loopParser.recycle(parsed)
 	}
 	return b
+}
+
+// receive takes the i-th of so many commands.
+func (b *batchOp) receive(parsed staged, i, count int) {
+	m, o := b.machine, opOf(parsed)
+	if _, isBare := parsed.(*op); isBare && !o.isDated && o.needsNoRead() {
+		b.loadless.add(i)
+	}
+	b.hasUnreadable = b.hasUnreadable || o == nil
+	b.include(parsed)
+	if o != nil && o.hasToken() {
+		b.tokens.add(o.retry.owner, o.token, count)
+	}
+	if o != nil && !o.blind() && m.window.View() != nil {
+		b.window.noteRead(o.hashes...)
+	}
+	m.loopParser.recycle(parsed)
+}
+
+func (b *batchOp) receiveShort(s *shortSet, i, count int) {
+	m, all, hash := b.machine, &b.footprint, gate.Hash(s.key)
+	b.short.add(i)
+	if s.isBlind() && m.mayOverwriteUnread(hash) {
+		b.loadless.add(i)
+	}
+	all.User, all.Writes = s.user, true
+	all.Keys = append(all.Keys, s.key)
+	all.Hashes = append(all.Hashes, hash)
+	all.Sizes = append(all.Sizes, s.guessRecordSize())
+	if s.hasToken() {
+		b.tokens.add(s.retry.owner, s.token, count)
+	}
+	if !s.isBlind() && m.window.View() != nil {
+		b.window.noteRead(hash)
+	}
 }
 
 // include adds a command's footprint to the batch's. A command that only reads must mark no key.
@@ -140,7 +187,7 @@ func (b *batchOp) Warm() {
 func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 	for i, commands := 0, b.rest; commands.More(); i++ {
 		command := commands.Next()
-		if i < batch.MaxCommands && b.loadless[i/64]&(1<<(i%64)) != 0 {
+		if b.loadless.has(i) {
 			continue
 		}
 		parsed := b.machine.parse(command)
@@ -154,26 +201,51 @@ func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 
 func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (result machine.Result, _ []machine.Mutation) {
 	m := b.machine
-	if b.begun {
+	if b.next > 0 {
 		m.batch.extra++
 	} else {
 		m.beginBatch(slot)
 		m.batch.isShared = true
-		b.begun = true
 	}
 	if m.window.IsOn() {
 		b.window.advance(&m.window, b.footprint.Hashes)
 	}
-	m.applierParser.isChecked = !b.hasUnreadable
-	next := m.applierParser.parseSingle(b.rest.Next())
-	m.applierParser.isChecked = false
-	b.tokens.attach(next.staged)
-	changes = next.apply(&result, wantReply, changes)
-	m.applierParser.recycle(next.staged)
+	command, isDone := b.rest.Next(), false
+	var token *dedup.Fingerprint
+	if b.short.has(b.next) {
+		var s shortSet
+		if s.parse(command); s.hasToken() {
+			token = b.tokens.take(m.retries)
+		}
+		s.retry.fingerprint = token
+		result.Size = len(command)
+		changes, isDone = m.applyShort(&s, &result, wantReply, changes)
+	}
+	if !isDone {
+		changes = b.applyOp(command, token, &result, wantReply, changes)
+	}
+	b.next++
 	b.window.used += result.Keys
 	result.More = b.rest.More()
 	if !result.More {
 		changes = m.endBatch(changes)
 	}
 	return result, changes
+}
+
+// applyOp takes the command's token if the short path has taken that from the batch's.
+func (b *batchOp) applyOp(command []byte, token *dedup.Fingerprint, result *machine.Result, wantReply bool, changes []machine.Mutation) []machine.Mutation {
+	m := b.machine
+	m.applierParser.isChecked = !b.hasUnreadable
+	next := m.applierParser.parseSingle(command)
+	m.applierParser.isChecked = false
+	if o := opOf(next.staged); o != nil && o.hasToken() {
+		if token == nil {
+			token = b.tokens.take(m.retries)
+		}
+		o.retry.fingerprint = token
+	}
+	changes = next.apply(result, wantReply, changes)
+	m.applierParser.recycle(next.staged)
+	return changes
 }

@@ -32,7 +32,7 @@ var (
 
 	survivesCollisions = excuse(map[string]string{
 		"the hash goes on beside its key": `kv.var kv.op.findFootprint kv.scriptHost.admit kv.gathering.look kv.inputs.read kv.call.orphaned
-			kv.freeing.AppendLoads kv.loadRequest.AppendLoads kv.spreadOf window.Window.loadHalf`,
+			kv.freeing.AppendLoads kv.loadRequest.AppendLoads kv.spreadOf window.Window.loadHalf kv.batchOp.receiveShort kv.Machine.applyShort`,
 		"whole keys or tokens are then compared": `kv.call.setPairs window.half.placeOf window.half.add window.half.fit window.spill.locate window.spill.get
 			dedup.var dedup.numberHash dedup.index.candidates dedup.overflow.candidates`,
 		"a collision only costs a look": "kv.keyFilter.mayHave kv.loadDeadlines window.Window.WarmIndex window.Window.WarmEntries",

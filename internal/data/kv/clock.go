@@ -107,6 +107,13 @@ func (c *logClock) at(date int64) int64 {
 	return c.raise(date)
 }
 
+// moveTo seldom stores, since every reader would then miss its cache.
+func (c *logClock) moveTo(time int64) {
+	if time != c.newest.Load() {
+		c.newest.Store(time)
+	}
+}
+
 // earlyDate is the time that the op's origin vouches for, or zero.
 func (o *op) earlyDate() int64 {
 	if o.doubt == totalDoubt {
@@ -134,8 +141,8 @@ func (o *op) orderTime() {
 	switch {
 	case m.isMended():
 		o.clock = clock.at(o.earlyDate())
-		if o.marksKeys() && o.clock != clock.newest.Load() {
-			clock.newest.Store(o.clock)
+		if o.marksKeys() {
+			clock.moveTo(o.clock)
 		}
 		if o.runsScripts {
 			o.toldTime = o.clock
@@ -160,9 +167,13 @@ func (o *op) now() int64 {
 // redateEntry lets a consumer of the stream work out the same deadlines as the op has.
 func (o *op) redateEntry() {
 	if o.entry != nil && o.now() != o.time {
-		_, size := binary.Uvarint(o.entry)
-		o.entry = append(binary.AppendUvarint(nil, uint64(o.now())), o.entry[size:]...)
+		o.entry = appendRedated(nil, o.entry, o.now())
 	}
+}
+
+func appendRedated(dst, entry []byte, time int64) []byte {
+	_, size := cutTime(entry)
+	return append(binary.AppendUvarint(dst, uint64(time)), entry[size:]...)
 }
 
 // readersNow is the time of a read outside the log: its arrival, or the logClock if that is later.

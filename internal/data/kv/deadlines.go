@@ -138,7 +138,9 @@ func (f *keyFilter) add(hash uint64) {
 	if f.bits.Load() == nil {
 		f.bits.Store(new(filterWords))
 	}
-	f.bits.Load()[hash%filterBits/64].Or(1 << (hash % 64))
+	if word, bit := &f.bits.Load()[hash%filterBits/64], uint64(1)<<(hash%64); word.Load()&bit == 0 { // The loop keeps its copy of the line.
+		word.Or(bit)
+	}
 }
 
 func (f *keyFilter) mayHave(hash uint64) bool {

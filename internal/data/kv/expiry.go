@@ -48,11 +48,21 @@ func (f *timeForm) deadline(c *call, arg []byte, least int64) (int64, error) {
 	if !ok {
 		return 0, errNotInteger
 	}
-	origin := f.origin(c)
-	if amount < max(least, math.MinInt64/f.unit) || amount > (math.MaxInt64-origin)/f.unit {
+	deadline, ok := f.add(f.origin(c), amount, least)
+	if !ok {
 		return 0, fmt.Errorf("ERR invalid expire time in '%s' command", bytes.ToLower(c.args[0]))
 	}
-	return origin + amount*f.unit, nil
+	return deadline, nil
+}
+
+// add fails if the amount is below least, or the sum out of range.
+func (f *timeForm) add(origin, amount, least int64) (deadline int64, ok bool) {
+	const small = 1 << 50 // Nothing below this can overflow, which saves two divisions.
+	isSmall := amount > -small && amount < small && origin < small
+	if amount < least || !isSmall && (amount < math.MinInt64/f.unit || amount > (math.MaxInt64-origin)/f.unit) {
+		return 0, false
+	}
+	return origin + amount*f.unit, true
 }
 
 // An expiryOption is what SET or GETEX is told about the deadline: a time, the one
@@ -149,10 +159,10 @@ type lateStarts struct {
 	repeated atomic.Int64 // latest, as of the last repeat of a ONCE write
 }
 
-// note takes an op that has set a deadline. A date that is far behind the latest shows that the clocks were set back.
-func (s *lateStarts) note(o *op) {
-	if o.doubt > 0 && (o.time > s.latest || o.time < s.latest-maxClockLag) {
-		s.latest = o.time
+// note takes the date of a write that has set a deadline. A date that is far behind the latest shows that the clocks were set back.
+func (s *lateStarts) note(date, doubt int64) {
+	if doubt > 0 && (date > s.latest || date < s.latest-maxClockLag) {
+		s.latest = date
 	}
 }
 

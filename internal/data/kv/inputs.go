@@ -196,9 +196,14 @@ func (m *Machine) takeInputs(o *op) {
 	}
 	m.inputs.read(o)
 	for i := range m.inputs.all {
-		if it := &m.inputs.all[i]; deadlineIn(it.record) != 0 { // Nodes' filters differ, and must not if an input is wrong.
-			m.deadlines.keys.add(it.hash)
-		}
+		m.noteInputsDeadline(m.inputs.all[i].record, m.inputs.all[i].hash)
+	}
+}
+
+// noteInputsDeadline is needed since nodes' filters differ, and must not if an input is wrong.
+func (m *Machine) noteInputsDeadline(record []byte, hash uint64) {
+	if deadlineIn(record) != 0 {
+		m.deadlines.keys.add(hash)
 	}
 }
 
@@ -224,15 +229,20 @@ func (m *Machine) findSpread(key []byte, hash uint64) (record []byte, _ depth) {
 	if it == nil {
 		return nil, depthNone
 	}
+	m.useInput(it)
+	return it.record, it.depth
+}
+
+// useInput comes before a result depends on an input.
+func (m *Machine) useInput(it *input) {
 	if m.checker != nil && !it.wasUsed && it.depth >= depthHead {
 		stated, limit := it.record, math.MaxInt
 		if v := parseRecord(stated); it.depth == depthHead && v.exists() && !v.isLarge() {
 			limit = len(stated) - len(v.payload)
 		}
-		m.checker.CompareInput(m.batch.slot, key, hash, stated[:min(len(stated), limit)], limit)
+		m.checker.CompareInput(m.batch.slot, it.key, it.hash, stated[:min(len(stated), limit)], limit)
 	}
 	it.wasUsed = true
-	return it.record, it.depth
 }
 
 // needsInputs is false for a read whose keys no other node looks at.

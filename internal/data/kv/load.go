@@ -28,11 +28,15 @@ func (o *op) readsKeys(wantReply bool) bool {
 
 // needsNoRead reports whether the op only overwrites keys that have no deadline.
 func (o *op) needsNoRead() bool {
-	if !o.blind() || o.machine.Events()&notice.New != 0 {
+	return o.blind() && o.machine.mayOverwriteUnread(o.hashes...)
+}
+
+func (m *Machine) mayOverwriteUnread(hashes ...uint64) bool {
+	if m.Events()&notice.New != 0 {
 		return false
 	}
-	for _, hash := range o.hashes {
-		if o.machine.deadlines.keys.mayHave(hash) {
+	for _, hash := range hashes {
+		if m.deadlines.keys.mayHave(hash) {
 			return false
 		}
 	}

@@ -143,6 +143,7 @@ type Machine struct {
 	applierParser parser
 	spare         spare
 	header        [maxRecordHeader]byte // scratch
+	shortScratch  shortScratch
 
 	// These belong to the loop.
 	_             cpu.CacheLinePad

@@ -54,29 +54,37 @@ func (o *op) replyRoom() int {
 
 // describeOnce fills in an empty Write, but for a token's fingerprint.
 func (o *op) describeOnce(w *dedup.Write) {
-	r := &o.retry
-	w.Owner, w.ShortReply, w.OnlyReads = dedup.Owner(r.owner), o.replyRoom(), o.command.Kind == Read
+	w.ShortReply, w.OnlyReads = o.replyRoom(), o.command.Kind == Read
+	o.retry.describe(w, o.token)
+}
+
+func (r *retry) describe(w *dedup.Write, token []byte) {
+	w.Owner = dedup.Owner(r.owner)
 	switch r.form {
 	case formOnceStated, formOnceAssumed:
 	case formOnceSession:
-		w.Session, w.Number = cutNumber(o.token)
+		w.Session, w.Number = cutNumber(token)
 		w.Floor = w.Number - min(r.aboveFloor, w.Number)
 	default:
-		w.OldOverhead = oldOverhead(r.owner, o.token)
+		w.OldOverhead = oldOverhead(r.owner, token)
 	}
+}
+
+// tickOf returns the tick by which a write's age is judged.
+func (m *Machine) tickOf(r *retry) once.Tick {
+	if r.form == formOnceAssumed || r.form == formOldAssumed {
+		return m.Once.Assume(r.tick)
+	}
+	return r.tick
 }
 
 // admitOnce returns the reply in place of running if the write is unknown, or nil.
 func (o *op) admitOnce(w *dedup.Write) (refusal []byte) {
 	m, r := o.machine, &o.retry
-	tick := r.tick
-	switch r.form {
-	case 0:
+	if r.form == 0 {
 		return nil
-	case formOnceAssumed, formOldAssumed:
-		tick = m.Once.Assume(tick)
 	}
-	switch now := m.ticks.now; {
+	switch tick, now := m.tickOf(r), m.ticks.now; {
 	case !m.Once.Admits(tick, now):
 		return replyTooOld(tick, now)
 	case !r.final && !m.retries.Admits(w):

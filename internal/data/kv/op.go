@@ -350,10 +350,11 @@ func (o *op) call() []byte {
 	}
 	if c.setsDeadline {
 		o.redateEntry()
-		o.machine.lateStarts.note(o)
+		o.machine.lateStarts.note(o.time, o.doubt)
 	}
 	for i := range o.changes {
-		o.change(&o.changes[i])
+		o.machine.show(&o.changes[i], o.number)
+		o.breakWatch(o.changes[i].hash)
 	}
 	if cap(reply) <= keptScratch {
 		o.desk.reply = reply
@@ -361,29 +362,32 @@ func (o *op) call() []byte {
 	return reply
 }
 
-// change makes a record visible.
-func (o *op) change(ch *change) {
-	o.machine.state.Put(o.machine.batch.slot, ch.key, ch.hash, ch.record)
-	if o.machine.isSpread(ch.key) {
-		o.machine.window.Put(ch.key, ch.hash, ch.record)
+// show makes a record visible.
+func (m *Machine) show(ch *change, by number) {
+	m.state.Put(m.batch.slot, ch.key, ch.hash, ch.record)
+	if m.isSpread(ch.key) {
+		m.window.Put(ch.key, ch.hash, ch.record)
 	}
-	o.breakWatch(ch.hash)
-	o.machine.watchTable.noteChange(ch.key, o.number)
-	o.machine.largeHeaders.note(ch)
-	o.machine.callWaiters(ch)
+	m.watchTable.noteChange(ch.key, by)
+	m.largeHeaders.note(ch)
+	m.callWaiters(ch)
 	if deadlineIn(ch.record) != 0 {
-		o.machine.deadlines.keys.add(ch.hash)
+		m.deadlines.keys.add(ch.hash)
 	}
+}
+
+// settleChange appends what must be saved for a change that is visible.
+func (m *Machine) settleChange(changes []machine.Mutation, ch *change, by number) []machine.Mutation {
+	changes = m.deadlines.settle(appendData(changes, ch.key, ch.record), ch, &m.spare)
+	m.noteLifetime(ch)
+	return m.watchTable.saveChange(changes, ch.key, by)
 }
 
 func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	m := o.machine
 	changes = append(changes, o.endings...)
 	for i := range o.changes {
-		ch := &o.changes[i]
-		changes = m.deadlines.settle(appendData(changes, ch.key, ch.record), ch, &m.spare)
-		m.noteLifetime(ch)
-		changes = m.watchTable.saveChange(changes, ch.key, o.number)
+		changes = m.settleChange(changes, &o.changes[i], o.number)
 	}
 	changes = append(changes, o.others...)
 	changes = o.settlePops(changes)
@@ -408,8 +412,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		w.operand = o.args[1]
 	}
 	changes = m.addToStream(changes, &w)
-	o.announce(m.stream.last)
-	m.tip.publish(&m.stream)
+	m.announce(o.news, o.changes, w.flushes)
 	return changes
 }
 

@@ -125,26 +125,28 @@ func (s *scripting) mayPublish(channel []byte) bool {
 	return s.user == nil || s.user.May(access.Write, channel)
 }
 
-// announce is for an op that has just got its position. Position must not show that until announce has returned.
-func (o *op) announce(position uint64) {
-	queue := &o.machine.notices
-	wantsChanges := queue.WantsChanges()
-	if o.news == nil && !wantsChanges {
-		return
+// announce is for a write that has just got its position. Position must not show that before its notice is in the queue.
+func (m *Machine) announce(news *opNews, changes []change, flushes bool) {
+	if wantsChanges := m.notices.WantsChanges(); news != nil || wantsChanges {
+		m.addNotice(news, changes, flushes, wantsChanges)
 	}
-	n := notice.Notice{Position: position}
-	if o.news != nil {
-		n.Messages = o.news.messages
-		n.Writer = o.news.writer
+	m.tip.publish(&m.stream)
+}
+
+func (m *Machine) addNotice(news *opNews, changes []change, flushes, wantsChanges bool) {
+	n := notice.Notice{Position: m.stream.last}
+	if news != nil {
+		n.Messages = news.messages
+		n.Writer = news.writer
 	}
 	if wantsChanges {
-		n.Flushed = o.command.Keys == everything
-		for _, ch := range o.changes {
+		n.Flushed = flushes
+		for _, ch := range changes {
 			n.Changed = n.Changed.With(ch.key)
 		}
 	}
 	if n.Flushed || len(n.Messages)+len(n.Changed) > 0 {
-		queue.Add(n)
+		m.notices.Add(n)
 	}
 }
 

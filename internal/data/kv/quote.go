@@ -72,6 +72,10 @@ func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }
 
+func meteredAllowance(command []byte) int {
+	return (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
+}
+
 func (p *parser) parseMetered(command []byte) staged {
 	if isMeter(command[meterSize]) || isReap(command[meterSize]) {
 		return unreadable{err: errUnreadable}
@@ -82,7 +86,7 @@ func (p *parser) parseMetered(command []byte) staged {
 		o.lax = command[0] == formMeteredLax
 		o.keepsResult = command[0] >= formMetered
 		o.meter = command[0]
-		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
+		o.allowance = meteredAllowance(command)
 	}
 	return parsed
 }

@@ -71,25 +71,19 @@ type batchTokens struct {
 	next int
 }
 
-// note takes each command on receipt.
-func (b *batchTokens) note(parsed staged, commands int) {
-	if o := opOf(parsed); o != nil && o.hasToken() {
-		if b.all == nil {
-			b.all = make([]dedup.Fingerprint, 0, commands)
-		}
-		b.all = append(b.all, o.fingerprint())
+// add takes each token on receipt.
+func (b *batchTokens) add(owner Owner, token []byte, commands int) {
+	if b.all == nil {
+		b.all = make([]dedup.Fingerprint, 0, commands)
 	}
+	b.all = append(b.all, dedup.FingerprintOf(dedup.Owner(owner), token))
 }
 
-// attach takes the same commands again, each just before it runs.
-func (b *batchTokens) attach(parsed staged) {
-	o := opOf(parsed)
-	if o == nil || !o.hasToken() {
-		return
-	}
+// take returns the same tokens again, each just before it runs.
+func (b *batchTokens) take(retries *dedup.Store) *dedup.Fingerprint {
 	if later := b.next + dedup.WarmTogether/4; later%dedup.WarmTogether == 0 && later < len(b.all) {
-		o.machine.retries.Warm(b.all[later:])
+		retries.Warm(b.all[later:])
 	}
-	o.retry.fingerprint = &b.all[b.next]
 	b.next++
+	return &b.all[b.next-1]
 }

@@ -13,11 +13,9 @@ type windowWarmth struct {
 	used, warmed int // about how many of the written keys have run, and how many are ready to
 }
 
-// note takes each command on receipt. It may be nil.
-func (w *windowWarmth) note(o *op) {
-	if o != nil && !o.blind() {
-		w.read = append(w.read, o.hashes[:min(len(o.hashes), warmGroup)]...)
-	}
+// noteRead takes the keys of a command that reads them, on receipt.
+func (w *windowWarmth) noteRead(hashes ...uint64) {
+	w.read = append(w.read, hashes[:min(len(hashes), warmGroup)]...)
 }
 
 // begin comes a few slots before the batch runs.

@@ -10,7 +10,7 @@ func init() {
 			{"kv.Machine.endBatch", `m.batch.current() != m.batch.first`, `false`},
 		}},
 		{"R26/an_unsound_command_is_checked_again", "kv.TestABatchChecksItsCommandsAgainIfOneIsUnsound", unitTest, []patch{
-			{"kv.batchOp.Apply", `!b.hasUnreadable`, `true`},
+			{"kv.batchOp.applyOp", `!b.hasUnreadable`, `true`},
 		}},
 		{"R29/a_head_is_written_below_its_level", "kv.TestAFieldsNewValueLeavesItsHashsHeadUnwritten", unitTest, []patch{
 			{"kv.forest.writeHead", `< version.SteadyHeads`, `< version.SteadyHeads*0`},

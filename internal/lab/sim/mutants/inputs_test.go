@@ -23,7 +23,7 @@ func init() {
 	}{
 		// The window.
 		{"the_window_comes_first", "sim.TestInputSeeds", wrongAnswer, patch{"kv.Machine.findSpread", `hash); isKnown {`, `hash); isKnown && m.inputs.find(key) == nil {`}},
-		{"every_change_joins", differs, unitTest, patch{"kv.op.change", `o.machine.isSpread(ch.key)`, `o.machine.isSpread(ch.key) && ch.record != nil`}},
+		{"every_change_joins", differs, unitTest, patch{"kv.Machine.show", `m.isSpread(ch.key)`, `m.isSpread(ch.key) && ch.record != nil`}},
 		{"the_older_half_counts", "kv.TestAnInputIsIgnoredOnceItsKeyHasChanged", unitTest, patch{"window.Window.Find", `hash); !isKnown {`, `hash); !isKnown && hash == 0 {`}},
 		{"whole_keys_are_compared", differs, unitTest, patch{"window.half.placeOf", `!bytes.Equal(h.keyAt(place), key)`, `false`}},
 		{"twins_are_kept", differs, unitTest, patch{"window.half.add", `old != 0 && `, `old < 0 && `}},

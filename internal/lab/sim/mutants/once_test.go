@@ -11,7 +11,7 @@ var onceMutants = []mutant{
 		{"kv.op.admitOnce", `!m.Once.Admits(tick, now)`, `false`},
 	}},
 	{"R16/never_restamped", shortSeeds, wrongAnswer, []patch{
-		{"kv.op.admitOnce", `m.Once.Assume(tick)`, `m.Once.Assume(m.ticks.now)`},
+		{"kv.Machine.tickOf", `m.Once.Assume(r.tick)`, `m.Once.Assume(m.ticks.now)`},
 	}},
 	{"R16/tick_from_before_arrival", shortSeeds, wrongAnswer, []patch{
 		{"once.Arrivals.KnownBefore", `s.arrived <= offset`, `true`},

@@ -21,7 +21,7 @@ func init() {
 			{"dedup.sessions.expire", `>= all.oldest`, `> all.oldest`},
 		}},
 		{"R27/an_unknown_number_faces_R16", outlives, wrongAnswer, []patch{
-			{"kv.op.admitOnce", `case 0:`, `case 0, formOnceSession:`},
+			{"kv.op.admitOnce", `r.form == 0`, `r.form == 0 || r.form == formOnceSession`},
 		}},
 		{"R27/a_floor_passes_no_unanswered_write", outlives, noProgress, []patch{
 			{"once.Number.Release", ` && s.released[passed]`, ``},
@@ -63,7 +63,7 @@ func init() {
 			{"dedup.tokens.find", `kept == *token`, `kept != (Fingerprint{})`},
 		}},
 		{"tokens/old_entries_keep_their_charges", "kv.TestALogOfFormat5KeepsItsResults", unitTest, []patch{
-			{"kv.op.describeOnce", `oldOverhead(r.owner, o.token)`, `0`},
+			{"kv.retry.describe", `oldOverhead(r.owner, token)`, `0`},
 		}},
 	}...)
 }
