@@ -4,6 +4,8 @@ Status: open. It is what [the fix for larger errors](start-with-wrong-clocks-del
 
 **How it shows.** All voters stop, and start with clocks an hour ahead. A ban of 10 minutes is deleted. No key loses over a day this way.
 
-**Why it is open.** The disks, the clocks and the messages are exactly those of an outage of an hour. So whatever a node does here, it does after every such outage. To hold the time would refuse all locks and sessions for 10 minutes after each, which is far more common than clocks that are wrong together.
+**Why it is open.** After a reboot, the disks, the clocks and the messages are exactly those of an outage of an hour. So whatever a node does here, it does after every such outage. To hold the time would refuse all locks and sessions for 10 minutes after each, which is far more common than clocks that are wrong together.
+
+**Not built.** If only the process restarts, it could save the boot's id with its clocks, and see the step as if it had been paused. That leaves the usual case, a reboot with a wrong hardware clock. A reader that kept running does see the step, but a far one loses the race with the first chores. A restart waits for no reader.
 
 **Test.** `sim.TestR41ClocksThatAllStartAnHourAheadEndNoKey` is expected to fail. `TestR41AnOrdinaryOutageHoldsNothing` demands the opposite of the same input.

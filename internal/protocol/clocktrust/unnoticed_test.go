@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/horizon"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -69,7 +70,8 @@ func TestAQueueDoesNotAcquitAClock(t *testing.T) {
 	}
 }
 
-func TestLopsidedLinksAloneNameNoClock(t *testing.T) {
+// lopsidedMesh has links that make the first voter's clock seem 5 ms out to most others.
+func lopsidedMesh() *mesh {
 	m := newMesh(5)
 	for voter, by := range []time.Duration{1: 5 * ms, 2: 5 * ms, 3: 5 * ms, 4: -10 * ms} {
 		if voter > 0 {
@@ -79,6 +81,33 @@ func TestLopsidedLinksAloneNameNoClock(t *testing.T) {
 	for voter := 1; voter < 4; voter++ {
 		m.lean(voter, 4, -5*ms)
 	}
+	return m
+}
+
+// The second mesh has a wrong clock, and links that lean by that much less. So every exchange is as in the first.
+func TestAClockThatIsJustOutIsNamedOnLopsidedLinks(t *testing.T) {
+	right, wrong := lopsidedMesh(), lopsidedMesh()
+	wrong.ahead[0] = -5 * ms
+	for voter := 1; voter < 5; voter++ {
+		wrong.way[0][voter] -= 5 * ms
+		wrong.way[voter][0] += 5 * ms
+	}
+	right.run(5 * time.Second)
+	wrong.run(5 * time.Second)
+	for voter, c := range right.judges[0].comparisons {
+		if other := wrong.judges[0].comparisons[voter].best; other.offset != c.best.offset || other.roundTrip != c.best.roundTrip {
+			t.Fatalf("the two meshes can be told apart: %+v and %+v", c.best, other)
+		}
+	}
+	knownbug.Shows(t, "lopsided-links-hide-a-small-clock-error", "is not named", func(t *testing.T) {
+		if wrong.judges[0].Status().Ahead == 0 {
+			t.Error("a clock that is 5 ms behind is not named")
+		}
+	})
+}
+
+func TestLopsidedLinksAloneNameNoClock(t *testing.T) {
+	m := lopsidedMesh()
 	for range 3 * time.Second / beat {
 		if m.run(beat); m.judges[0].Relies() && allowance(m.judges[0]) != 0 {
 			t.Fatalf("a right clock is allowed %v", allowance(m.judges[0]))
