@@ -12,7 +12,7 @@ Found by the author of [the hold](../held-time.md), who left it as unavoidable.
 
 | it finds | why that is no plain outage |
 |---|---|
-| The clocks are over 3 s behind the log. | Time does not go back. A ban that was set now would end when they are mended. |
+| The clocks are over a day behind the log. Or most are over 3 s behind it, and one is not. | Time does not go back. A ban that was set now would end when they are mended. |
 | A voter's clock is after the last date, and a key would end that has time left by it. | That voter may be right. One that is behind the log is not. |
 | A key would end that had over a day left. | It may be one. But the choice is between 10 minutes more after a day's outage, and keys lost for good. |
 
@@ -20,7 +20,9 @@ The rule asks for a key, so an idle cluster's old date holds nothing, and neithe
 
 **Rejected, by reasoning.** To hold every gap would follow each outage with as long again without TTLs. To believe the time and only put off the deletions would lift the bans meanwhile.
 
-**A wrong guess.** The saved state was taken to have the last date. After a power cut it may have no date and no feature level yet, with the ban still in the log's tail. The node now waits until its state has that tail.
+**Wrong guesses.** Any start behind the log was held at first. An earlier demonstration then waited in vain for its lock: its operator mends a clock that was an hour ahead, and restarts. A day is now the limit both ways.
+
+The saved state was taken to have the last date. After a power cut it may have no date and no feature level yet, with the ban still in the log's tail. The node now waits until its state has that tail.
 
 **Cost.** After a true outage of over a day, or a restore of a backup that old, no TTL can be set for 10 minutes or until `perch clocks confirm`, if such a key has expired. After any restart beside one slow clock, that can last for as long as the outage did, up to 10 minutes. The loop seeks once in the index of deadlines, and only if the times are that far apart.
 

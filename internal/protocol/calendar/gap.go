@@ -1,6 +1,7 @@
 package calendar
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -9,11 +10,11 @@ import (
 // A node that has just started has seen no step, and all that had may have stopped with it. But the log remembers its last date.
 // The gap between that and the clocks is an outage, a step, or both. It is taken for a step if
 //
-//   - the clocks are behind the log, which no outage explains;
+//   - the clocks are behind the log, and either one voter's is not or they are more than longOutage behind;
 //   - a voter's clock is in the gap, and a key would end that has time left by that clock; or
 //   - a key would end that had more than longOutage left.
 //
-// Any other gap is believed, so that an ordinary restart costs nothing.
+// Any other gap is believed, so that neither an ordinary restart costs anything, nor one that mends the clocks. No key loses more than longOutage by that.
 const (
 	longOutage = 24 * time.Hour
 
@@ -50,12 +51,14 @@ func (g Gap) OldTime() (old time.Duration, mayBeStep bool) {
 	if last == 0 {
 		return 0, g.HasTail && !g.IsWhole
 	}
-	if g.Found < last-logLag {
-		return last, !g.isBelieved()
+	fitsLog := func(clock time.Duration) bool { return clock >= last-logLag }
+	if !fitsLog(g.Found) {
+		isDoubted := g.Found < last-longOutage || slices.ContainsFunc(g.Clocks, fitsLog)
+		return last, isDoubted && !g.isBelieved()
 	}
 	earliest := g.Found
 	for _, clock := range g.Clocks {
-		if clock >= last-logLag {
+		if fitsLog(clock) {
 			earliest = min(earliest, clock)
 		}
 	}

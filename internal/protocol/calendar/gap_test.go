@@ -36,6 +36,8 @@ func TestWhichGapsMayBeSteps(t *testing.T) {
 		"a clock after the deadline":     {found: 2 * hour, otherClock: hour, keyEnds: hour / 2},
 		"a clock behind the log":         {found: 2 * hour, otherClock: -hour, keyEnds: hour},
 		"all behind the log":             {found: -week, otherClock: -week, mayBeStep: true},
+		"all an hour behind":             {found: -hour, otherClock: -hour},
+		"most an hour behind":            {found: -hour, mayBeStep: true},
 		"behind, as was just believed":   {found: -week, otherClock: -week, logged: setBack},
 		"behind, by more than that step": {found: -2 * week, otherClock: -2 * week, logged: setBack, mayBeStep: true},
 	} {
