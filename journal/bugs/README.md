@@ -434,6 +434,7 @@ No system can avoid these. Each has a test of its bound.
 - [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)
 - [SIGUSR2 handed the port to an edge that could not serve](successor-that-cannot-serve-takes-the-port.md)
 - [Slow readers or dead edges stopped their user's pops everywhere](dead-holders-stop-a-users-pops.md)
+- [An edge answered reads after the time-out that their client had stated](stated-time-out-makes-an-edges-reads-late.md)
 - [One call of `BLMOVE` moved two jobs, and a pop outlasted its time-out](one-blmove-moves-two-jobs.md)
 - [A pop without a time-out replied null at a stop](endless-pop-replies-null-at-a-stop.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)

@@ -201,7 +201,7 @@ func (c *conn) runOwn(w *words) ([]byte, error) {
 
 func (c *conn) heedName() {
 	c.parting.library.NoteName(c.hello.Name)
-	c.lane.relay.IsPatient = c.parting.library.HasStatedTimeOut()
+	c.lane.relay.IsPatient, c.lane.relay.Patience = c.parting.library.HasStatedTimeOut(), c.parting.library.Patience()
 }
 
 func (c *conn) reset(args [][]byte) ([]byte, error) {

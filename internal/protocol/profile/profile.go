@@ -189,5 +189,13 @@ func (p *Profile) MayTimeOut() bool { return p.TimeOut() != 0 }
 // HasStatedTimeOut reports whether TimeOut is the client's own word. Otherwise the client may have set as little as MinTimeOut.
 func (p *Profile) HasStatedTimeOut() bool { return p.hasStated }
 
+// Patience returns how long after its arrival any command must be answered. It is zero if there is no such time, or each reply renews it.
+func (p *Profile) Patience() time.Duration {
+	if p.TimeOut() == 0 || p.traits().perReply {
+		return 0
+	}
+	return max(p.TimeOut()-Margin, AnswerBy)
+}
+
 // HasSpoken reports whether the client has named its library or its time-out, so that neither is guessed from its spelling.
 func (p *Profile) HasSpoken() bool { return p.named != nil || p.hasStated }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -88,6 +89,26 @@ func TestAClientThatHasStatedItsTimeOutGetsMoreTimeForEachReply(t *testing.T) {
 		}
 		w.run(time.Minute)
 		w.expect(last, reply)
+	}
+}
+
+func TestReadsGetMoreTimeOnlyWithinAStatedTimeOut(t *testing.T) {
+	for patience, answered := range map[time.Duration]int{Timeout: 5, 4400 * ms: 8, 0: 12} {
+		w := pipelining(t)
+		w.pace = 500 * ms
+		w.relay.IsPatient, w.relay.Patience = true, patience
+		w.excusedUntil = w.now.Add(time.Minute)
+		var reads []*sent
+		for range 12 {
+			reads = append(reads, w.send(Read, "GET"))
+		}
+		w.run(cmp.Or(patience, time.Minute) + 10*ms)
+		for _, read := range reads[:answered] {
+			w.expect(read, ":")
+		}
+		if patience > 0 {
+			w.expect(reads[11], "-NOLEASE")
+		}
 	}
 }
 

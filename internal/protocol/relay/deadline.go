@@ -10,7 +10,7 @@ import (
 // Every command is answered within Timeout of its arrival, whatever it waits for. A stock client that times out
 // sends its whole pipeline again, and the writes in it then apply twice. There are three exceptions:
 //
-//   - A long pipeline gets its time afresh with each reply.
+//   - A long pipeline gets its time afresh with each reply. So does any other, within a time-out that its client has stated.
 //   - A patient read takes as long as its node shows signs of life, and the time of the commands behind it starts
 //     when it ends. It is one that blocks, or a slow one in a pipeline that has no write to repeat.
 //   - An attempt of a blocking pop that may have taken an element waits until that pop is due.
@@ -87,7 +87,20 @@ func (r *Relay) isInLongPipeline(c *Command) bool {
 
 // Deadline returns when a command that arrived at a time must have its reply, as things stand.
 func (r *Relay) Deadline(arrived time.Time) time.Time {
-	return r.cutOff.bound(later(arrived, r.renewedAt).Add(Timeout))
+	return r.cutOff.bound(r.timeIsUpAt(arrived))
+}
+
+// timeIsUpAt is Deadline without the cut-off.
+func (r *Relay) timeIsUpAt(arrived time.Time) time.Time {
+	end := later(arrived, r.renewedAt).Add(Timeout)
+	if !r.IsPatient {
+		return end
+	}
+	extended := r.repliedAt.Add(Timeout)
+	if limit := arrived.Add(r.Patience); r.Patience > 0 && limit.Before(extended) {
+		extended = limit
+	}
+	return later(end, extended)
 }
 
 func later(a, b time.Time) time.Time {
@@ -110,8 +123,10 @@ func (r *Relay) isPatient(c *Command) bool {
 // noteProgress is for a reply to the first command, or a part of one.
 func (r *Relay) noteProgress(bytes int) {
 	r.noteTraffic(bytes)
-	if c := r.queue[0]; r.IsPatient && !c.done || r.isPatient(c) || r.isInLongPipeline(c) {
+	if c := r.queue[0]; r.isPatient(c) || r.isInLongPipeline(c) {
 		r.renew()
+	} else if r.IsPatient && !c.done {
+		r.repliedAt = r.host.Now()
 	}
 }
 
@@ -278,7 +293,7 @@ func (r *Relay) giveUp(index int) {
 	c := r.queue[index]
 	c.givenUpAt = r.host.Now()
 	refusal, failure := r.trouble.lastRefusal, replyNoNode
-	if r.hasLessThan(profile.HangUpTime) && c.givenUpAt.Before(later(c.Arrived, r.renewedAt).Add(Timeout)) {
+	if r.hasLessThan(profile.HangUpTime) && c.givenUpAt.Before(r.timeIsUpAt(c.Arrived)) {
 		refusal, failure = ReplyTooLate, ReplyReadTooLate
 	}
 	switch c.Kind {

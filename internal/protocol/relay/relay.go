@@ -133,7 +133,9 @@ func (l *line) count(c *Command, change int) {
 // have no effect. move.go has what this means for reads.
 type Relay struct {
 	// IsPatient gives any pipeline the time of a long one, since the client has stated its time-out.
+	// Unless Patience is zero, that takes no command beyond so long after its arrival.
 	IsPatient bool
+	Patience  time.Duration
 
 	// Introduce, if set, returns the first command of each line, which tells its node whose it is. The client is
 	// an heir, and may count on a watch of an earlier connection, until it has sent UNWATCH or an EXEC has been answered.
@@ -151,6 +153,7 @@ type Relay struct {
 
 	pipeline  pipeline
 	renewedAt time.Time // no command's time starts before this
+	repliedAt time.Time // likewise, within its Patience; only set if IsPatient
 	cutOff    cutOff
 	lookAt    time.Time // zero unless a timer is set
 

@@ -60,7 +60,7 @@ func init() {
 			{"edge.conn.heedName", `c.parting.library.NoteName(c.hello.Name)`, `_ = c`},
 		}},
 		{"pipeline_deadline/a_stated_time-out_counts_for_short_pipelines", "relay.TestAClientThatHasStatedItsTimeOutGetsMoreTimeForEachReply", unitTest, []patch{
-			{"relay.Relay.noteProgress", `r.IsPatient && !c.done || `, ``},
+			{"relay.Relay.noteProgress", `r.IsPatient && !c.done`, `false`},
 		}},
 		{"pipeline_deadline/a_late_pop_waits_first", cases + "a_late_pop_of_an_empty_list", unitTest, []patch{
 			{"edge.request.mustWaitFirst", `r.isTooLate()`, `false`},

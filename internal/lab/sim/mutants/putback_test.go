@@ -74,6 +74,7 @@ func init() {
 		{"no_null_comes_early", "cluster.TestAStopGivesNoPopAnEarlyNull", patch{"redisconn.Pop.Woken", `case !p.IsDue(now):`, `case false:`}},
 		{"no_endless_read_is_null_at_a_node", endless + "/node", patch{"server.pending.follow", `early := errCutShort`, `var early error`}},
 		{"no_endless_read_is_null_at_an_edge", endless + "/edge", patch{"blocking.Read.Result", `r.isEndless`, `false`}},
+		{"a_stated_time-out_bounds_reads", "relay.TestReadsGetMoreTimeOnlyWithinAStatedTimeOut", patch{"relay.Relay.timeIsUpAt", `r.Patience > 0`, `false`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
 		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
