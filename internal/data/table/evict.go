@@ -46,7 +46,7 @@ func (t *Table) evict(want int, slack int64) (freedAll bool) {
 			next = t.placeOf(rand.Uint64())
 		}
 		s := &t.shards[next]
-		s.prefetchVictims(t.probationSize())
+		s.prefetchVictims(t.probationSize(), &t.pins)
 		s.mu.Lock()
 		freed := s.evict(min(want, sweepBytes), t.probationSize(), t.chances(), &t.pins, &t.score)
 		if freed > 0 {
@@ -81,11 +81,12 @@ func (s *shard) evict(want, lineSize, chances int, pins *pins, score *score) int
 	}
 	p := &s.probation
 	together := max(want, minDismissal)
-	if freed := s.dismiss(&p.written, together, lineSize, pins, score); freed > 0 {
+	written, size := p.nextWritten(lineSize, pins)
+	if freed := s.dismiss(written, together, size, pins, score); freed > 0 {
 		return freed
 	}
 	// Fetched keys borrow the room that written ones leave. When writes begin, they take it back from those, and not from the hot set.
-	borrowed := max(lineSize*3/4-p.written.bytes, 0)
+	borrowed := max(lineSize*3/4-p.writtenBytes(), 0)
 	if freed := s.dismiss(&p.fetched, together, lineSize+borrowed, pins, score); freed > 0 {
 		return freed
 	}

@@ -12,6 +12,7 @@ import (
 type forecast struct {
 	guess
 	shard  *shard
+	line   *line   // that a new key will join
 	record address // the present one, or zero
 	size   int     // of the new one, or zero if that is not known
 }
@@ -60,6 +61,7 @@ func (l *Lookahead) Advance(t *Table, hashes []uint64, keys [][]byte, sizes []ui
 
 func (f *forecast) findShard(burst *cpucache.Burst, t *Table, hash uint64, key []byte, valueSize int) {
 	f.shard, f.fingerprint = t.locate(hash, key)
+	f.line = &f.shard.probation.written[t.pins.current.Load()+1]
 	f.size = 0
 	if valueSize > 0 && valueSize <= pieceSize {
 		f.size = headerSize + len(key) + valueSize
@@ -96,14 +98,14 @@ func (f *forecast) findRecord(burst *cpucache.Burst, a *arena) {
 	} else if f.leaf != nil {
 		cpucache.AddValue(burst, (*int64)(unsafe.Pointer(f.leaf))) // its count
 		cpucache.Add(burst, f.slots(usualRun, usualShift))
-		cpucache.AddValue(burst, &f.shard.probation.written)
+		cpucache.AddValue(burst, f.line)
 	}
 }
 
 //go:norace
 func (f *forecast) findNewPlace(burst *cpucache.Burst, a *arena) {
 	if f.record == 0 {
-		cpucache.AddEnds(burst, f.shard.probation.written.newcomers)
+		cpucache.AddEnds(burst, f.line.newcomers)
 	}
 	to := f.shard.peekSlab(f.size)
 	if to == nil {

@@ -39,13 +39,16 @@ const (
 //
 // That is too slow when all the popular keys change. A [contest] notices it, and the line then keeps everything for a while.
 //
-// Written keys have a line of their own. They go round it while they are pinned, and would hurry the fetched ones out.
+// Written keys would hurry the fetched ones out, so they have lines of their own: one for each generation of [pins].
+// In a single line, thousands that are pinned, or only seem so, would stand before those that may go. The clock's hand would
+// then make the room, and a node that gets all of a cluster's writes and few of its reads would keep no hot set.
 //
 // A line has only fingerprints. If two keys share one, the wrong one may be evicted, which does no harm.
 type probation struct {
-	fetched, written line
-	contest          contest
-	ghosts           []page // with about as many places as the shard had entries
+	fetched line
+	written [generations]line
+	contest contest
+	ghosts  []page // with about as many places as the shard had entries
 }
 
 type line struct {
@@ -84,21 +87,52 @@ func (l *line) pop() newcomer {
 
 func (l *line) exceeds(size int) bool { return l.bytes > size && len(l.newcomers) > minNewcomers }
 
-// admit follows the adding of an entry. A write leaves any ghost alone, since it is no sign that the key will be read.
-func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
-	if l == &s.probation.fetched && s.removeGhost(f) {
-		s.probation.contest.noteReturn()
-		return
+func (p *probation) writtenBytes() (bytes int) {
+	for g := range p.written {
+		bytes += p.written[g].bytes
 	}
-	l.push(newcomer{f, uint32(size + entryOverhead)})
-	for l.exceeds(2 * lineSize) { // The table has room, so they stay.
+	return bytes
+}
+
+// addWritten lets a line's oldest keys stay if the lines take half of the table. That has room then, or too many pins to choose.
+func (p *probation) addWritten(g generation, n newcomer, lineSize int) {
+	l := &p.written[g]
+	l.push(n)
+	others := p.writtenBytes() - l.bytes
+	for l.exceeds(min(probationShare/2*lineSize, 2*maxProbation) - others) {
 		l.pop()
 	}
 }
 
-// dismiss evicts up to want bytes from the front of a line, while that is too long. It returns the bytes evicted.
-func (s *shard) dismiss(l *line, want, lineSize int, pins *pins, score *score) (freed int) {
-	for taken, pinned := 0, 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(lineSize); taken++ {
+// nextWritten returns the line of written keys from which to evict, and the size to which it may shrink.
+func (p *probation) nextWritten(lineSize int, pins *pins) (next *line, size int) {
+	next = &p.written[0] // It is never pinned.
+	for g := generation(1); g < generations; g++ {
+		if l := &p.written[g]; l.bytes > next.bytes && !pins.holds(g) {
+			next = l
+		}
+	}
+	return next, lineSize - (p.writtenBytes() - next.bytes)
+}
+
+// admit follows the adding of an entry. A write leaves any ghost alone, since it is no sign that the key will be read.
+func (s *shard) admit(g generation, f fingerprint, size, lineSize int) {
+	p, n := &s.probation, newcomer{f, uint32(size + entryOverhead)}
+	switch {
+	case g != 0:
+		p.addWritten(g, n, lineSize)
+	case s.removeGhost(f):
+		p.contest.noteReturn()
+	default:
+		for p.fetched.push(n); p.fetched.exceeds(2 * lineSize); { // The table has room, so they stay.
+			p.fetched.pop()
+		}
+	}
+}
+
+// dismiss evicts up to want bytes from the front of a line, while that is over a size. It returns the bytes evicted.
+func (s *shard) dismiss(l *line, want, size int, pins *pins, score *score) (freed int) {
+	for taken, pinned := 0, 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(size); taken++ {
 		n := l.pop()
 		c, found := s.findEntry(n.fingerprint)
 		if !found {
@@ -107,9 +141,7 @@ func (s *shard) dismiss(l *line, want, lineSize int, pins *pins, score *score) (
 		h := s.record(c.slot().address()).header()
 		if pins.holds(h.generation()) {
 			pinned++
-			if written := &s.probation.written; !written.exceeds(2 * lineSize) {
-				written.push(n)
-			}
+			s.probation.written[h.generation()].push(n)
 			continue
 		}
 		if l == &s.probation.fetched && s.reprieve(c, score) {
@@ -131,15 +163,15 @@ func (s *shard) findEntry(f fingerprint) (_ cursor, found bool) {
 }
 
 // prefetchVictims overlaps the cache misses of the next few evictions, and takes them before the shard is locked for those.
-func (s *shard) prefetchVictims(lineSize int) {
+func (s *shard) prefetchVictims(lineSize int, pins *pins) {
 	var room [dismissedTogether]guess
 	guesses := room[:0]
 	s.mu.RLock()
-	l := &s.probation.written
-	if !l.exceeds(lineSize) {
-		l = &s.probation.fetched
+	l, size := s.probation.nextWritten(lineSize, pins)
+	if !l.exceeds(size) {
+		l, size = &s.probation.fetched, lineSize
 	}
-	for i := 0; i < len(room) && l.exceeds(lineSize); i++ {
+	for i := 0; i < len(room) && l.exceeds(size); i++ {
 		f := l.newcomers[i].fingerprint
 		guesses = append(guesses, s.guess(f))
 		if l == &s.probation.fetched {
