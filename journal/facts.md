@@ -25,6 +25,10 @@ A keeper is often a little ahead of its asker. In one region of three nodes, wit
 | The keeper backdates a key that is not pinned | Two thirds of old entries only seem pinned, and a whole keeper unpins at once. Not built. |
 | **The keeper notes each write's slot in 65,536 places by hash, and answers as of the asker's slot if the key has not changed since** | 0.4% wait. It takes 512 KiB and one store for each write, from the first question on. |
 
+Those that still wait are mostly keys that share a place with a recent write, so they grow with the rate: 7% if the keeper is 5,000 writes ahead, which is 20 ms at the target's load. Each holds up its connection's other reads.
+So a place now also has nine bits of its last key's hash, and the distance to the write before. It takes two writes to mislead, and 0.3% do in `TestRecentIsNeverTooEarlyAndSeldomLate`.
+On 30 servers at 100,000 writes a second only 0.1% had waited, so this is for heavier loads, and its gain there was not measured.
+
 ## Found by the simulator
 
 Readers now get shares at random, and each fact is compared with the node's own prefix of the log. No fact was wrong. But **voters could not restart after a power cut** if a reader with a share had seen more chosen than their checkpoints, and lacked that log, as it does after its snapshot.

@@ -62,6 +62,23 @@ The evictor takes 0.9 µs a write on another core. A trace also showed the appli
 
 A blind write must enter the table. Its set is unsorted until it is written, so no read could find it there.
 
+## Many writes and few reads
+
+With shares, a node puts all of the cluster's writes in its table, and gets a thirtieth of the reads. On 30 servers three in five `in-order` reads waited behind a miss, and a quarter of the evictor's time was in the clock's sweep, which even writes should never need.
+
+Written keys had one line. Generations of pins come in runs of thousands, and an old one seems pinned again when its turn comes round. So the line's front was often pinned while plenty behind it could go.
+Each look that failed there made room by the clock's hand, which then came round before a popular key had been read again.
+
+`BenchmarkReadsAmongWrites` has that node's proportions in 32 MiB: 8 or 16 even writes to a read, which stay pinned for one to two seconds. These are the reads that miss in the tenth minute, in percent. One run each.
+
+| | Zipf 0.99: no writes | 8 to a read | 16 | Zipf 0.6: no writes | 8 | 16 |
+|---|---|---|---|---|---|---|
+| one line | 26.9 | 42.6 | 47.6 | 79.8 | 87.3 | 89.6 |
+| one line that may take half of the table, in an earlier draft of the benchmark | 26.3 | 46.6 | | 78.7 | 90.2 | |
+| **a line for each generation** | 26.8 | 28.5 | 29.6 | 79.5 | 79.5 | 80.0 |
+
+Our first guess was that the line overflowed, and the second row tried that. A longer line only had more that seemed pinned. To admit every fetched key, as if the contest were always won, gained one point more without writes, and nothing with them.
+
 ## What failed
 
 - **Counting reads during probation**, as S3-FIFO does, was not built. A fetched key is always read once more, and a record has no spare bit to tell that read from a second.

@@ -27,6 +27,29 @@ type recentNotes struct {
 	latest [recentPlaces]atomic.Uint64
 }
 
+// A note is a place's last write, and how long before it the last one with another tag was, or maxGap if that is less.
+//
+//	| number:46 | tag:9 | gap:9 |
+//
+// So a key seems to have changed only if two writes have fallen on its place. With the number alone, one in twelve would, among the writes of 20 ms at full load.
+type note uint64
+
+const (
+	tagBits, gapBits = 9, 9
+	maxGap           = 1<<gapBits - 1
+)
+
+func tagOf(hash uint64) uint64 { return hash / recentPlaces % (1 << tagBits) }
+
+// bound is for the writes with a hash's tag, or for those with any other.
+func (n note) bound(hash uint64, hasTag bool) uint64 {
+	number := uint64(n) >> (tagBits + gapBits)
+	if isLatest := uint64(n)>>gapBits%(1<<tagBits) == tagOf(hash); isLatest == hasTag {
+		return number
+	}
+	return number - uint64(n)&maxGap
+}
+
 // Note must come before the write can be seen. Numbers never go back.
 func (r *Recent) Note(number, hash uint64) {
 	notes := r.notes.Load()
@@ -37,7 +60,9 @@ func (r *Recent) Note(number, hash uint64) {
 		notes = &recentNotes{since: number}
 		r.notes.Store(notes)
 	}
-	notes.latest[hash%recentPlaces].Store(number)
+	place := &notes.latest[hash%recentPlaces]
+	others := note(place.Load()).bound(hash, false)
+	place.Store(number<<(tagBits+gapBits) | tagOf(hash)<<gapBits | min(number-others, maxGap))
 }
 
 // Warm asks for the memory that Note will write for some keys.
@@ -57,5 +82,5 @@ func (r *Recent) Last(hash uint64) uint64 {
 		r.isWanted.Store(true)
 		return math.MaxUint64
 	}
-	return max(notes.since, notes.latest[hash%recentPlaces].Load())
+	return max(notes.since, note(notes.latest[hash%recentPlaces].Load()).bound(hash, true))
 }

@@ -17,7 +17,8 @@ func init() {
 		{"R35/no_fact_is_dated_ahead", "facts.TestAKeeperThatIsBehindDoesNotAnswerAsOfTheAskersSlot", unitTest, []patch{
 			{"facts.keeper.look", ` && q.applied <= high`, ``},
 		}},
-		{"R35/changes_are_noted", last, unitTest, []patch{{"table.Recent.Note", `.Store(number)`, `.Store(0)`}}},
+		{"R35/changes_are_noted", last, unitTest, []patch{{"table.Recent.Note", `number<<(tagBits+gapBits)`, `0`}}},
+		{"R35/a_displaced_change_is_allowed_for", "table.TestRecentIsNeverTooEarlyAndSeldomLate", unitTest, []patch{{"table.Recent.Note", `min(number-others, maxGap)`, `min(number+0*others, maxGap)`}}},
 		{"R35/earlier_ones_are_allowed_for", last, unitTest, []patch{{"table.Recent.Last", `notes.since`, `0`}}},
 		{"R35/a_new_table_changes_all", last, unitTest, []patch{{"store.Store.LastChange", `s.view.Load().base`, `0`}}},
 		{"R35/low_comes_last", future, unitTest, []patch{{"facts.keeper.look", `max(started, applied)`, `max(high, 0*started*applied)`}}},
