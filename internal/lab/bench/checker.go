@@ -52,11 +52,12 @@ const (
 // never invent one.
 type checker struct {
 	provenance provenance
-	writer     version   // the upper half of this generator's versions; not zero
-	tracked    keyFilter // has every key that a shard has
-	writes     atomic.Uint32
+	writer     version      // the upper half of this generator's versions; not zero
+	tracked    keyFilter    // has every key that a shard has
+	arrays     [][]keyState // by family: see arrange
 	own        ownVersions
-	shards     [1024]shard
+	writes     atomic.Uint32 // the versions that runs have been given
+	shards     *[1024]shard  // by themselves, so that each begins a cache line
 }
 
 // A keyFilter is a set of keys that may claim to have others too. Most reads are of keys
@@ -182,7 +183,7 @@ const (
 
 func newChecker(p provenance) *checker {
 	// The writer does not come from the seed, which a later run may use again.
-	c := &checker{provenance: p, writer: version(rand.Uint32()|1) << 32, tracked: make(keyFilter, filterWords)}
+	c := &checker{provenance: p, writer: version(rand.Uint32()|1) << 32, tracked: make(keyFilter, filterWords), shards: new([1024]shard)}
 	for i := range c.shards {
 		c.shards[i].keys = map[key]keyState{}
 		c.shards[i].versions = map[keyVersion]versionState{}
@@ -191,8 +192,10 @@ func newChecker(p provenance) *checker {
 	return c
 }
 
+func (c *checker) shardOf(k key) *shard { return &c.shards[mix(uint64(k))%uint64(len(c.shards))] }
+
 func (c *checker) lock(k key) *shard {
-	s := &c.shards[mix(uint64(k))%uint64(len(c.shards))]
+	s := c.shardOf(k)
 	s.mu.Lock()
 	return s
 }
@@ -207,7 +210,7 @@ func (c *checker) beginRead(k key, now instant) ticket {
 	}
 	s := c.lock(k)
 	defer s.mu.Unlock()
-	ks := s.keys[k]
+	ks := c.keyState(s, k)
 	return ks.ticket(k, now)
 }
 
@@ -218,7 +221,7 @@ func (c *checker) contended(t *ticket) bool {
 	}
 	s := c.lock(t.key)
 	defer s.mu.Unlock()
-	return s.keys[t.key].begun != t.begun
+	return c.keyState(s, t.key).begun != t.begun
 }
 
 // endRead judges a read that returned v.
@@ -230,10 +233,11 @@ func (c *checker) endRead(t *ticket, v version, now instant) error {
 	}
 	s := c.lock(t.key)
 	defer s.mu.Unlock()
-	ks, tracked := s.keys[t.key]
+	ks := c.keyState(s, t.key)
+	tracked := ks != keyState{}
 	err := c.observe(s, &ks, t, v, now)
 	if tracked || v > loaded {
-		s.keys[t.key] = ks
+		c.setKeyState(s, t.key, ks)
 	}
 	return err
 }
@@ -305,11 +309,11 @@ func (c *checker) see(s *shard, ks *keyState, kv keyVersion, now instant) (insta
 
 // beginWrite starts a DEL if remove is set, and otherwise a write of a new
 // version: a compare-and-set on the newest known one, if the key is a match.
-func (c *checker) beginWrite(k key, remove bool, now instant) change {
+func (c *checker) beginWrite(run *versionRun, k key, remove bool, now instant) change {
 	c.tracked.add(k)
 	s := c.lock(k)
 	defer s.mu.Unlock()
-	ks := s.keys[k]
+	ks := c.keyState(s, k)
 	ch := change{ticket: ks.ticket(k, now)}
 	ks.begun++
 	ks.inFlight++
@@ -317,7 +321,7 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 	if remove {
 		ks.deletes++
 	} else {
-		ch.version = c.writer | version(c.writes.Add(1))
+		ch.version = c.newVersion(run)
 		c.own.add(keyVersion{k, ch.version})
 	}
 	if k.family() >= matches {
@@ -326,7 +330,7 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 	if k.family() == sessions {
 		s.lifespans[k] = s.lifespans[k].withWrite(&ch, ks.inFlight == 1 && ks.inDoubt == 0)
 	}
-	s.keys[k] = ks
+	c.setKeyState(s, k, ks)
 	return ch
 }
 
@@ -346,7 +350,7 @@ func (c *checker) writesAnswered() bool {
 func (c *checker) endWrite(ch *change, e ending, now instant) (err error) {
 	s := c.lock(ch.key)
 	defer s.mu.Unlock()
-	ks := s.keys[ch.key]
+	ks := c.keyState(s, ch.key)
 	ks.inFlight--
 	s.writing--
 	switch {
@@ -371,7 +375,7 @@ func (c *checker) endWrite(ch *change, e ending, now instant) (err error) {
 			err = errSwapFailed
 		}
 	}
-	s.keys[ch.key] = ks
+	c.setKeyState(s, ch.key, ks)
 	return err
 }
 

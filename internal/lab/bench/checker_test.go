@@ -29,8 +29,14 @@ type script struct {
 func (s *script) step() instant { s.clock++; return s.clock }
 
 func (s *script) ask() *ticket { t := s.beginRead(s.key, s.step()); return &t }
-func (s *script) put() *change { ch := s.beginWrite(s.key, false, s.step()); return &ch }
-func (s *script) del() *change { ch := s.beginWrite(s.key, true, s.step()); return &ch }
+func (s *script) put() *change {
+	ch := s.beginWrite(new(versionRun), s.key, false, s.step())
+	return &ch
+}
+func (s *script) del() *change {
+	ch := s.beginWrite(new(versionRun), s.key, true, s.step())
+	return &ch
+}
 
 func (s *script) answer(t *ticket, v version) { s.errs = append(s.errs, s.endRead(t, v, s.step())) }
 
@@ -122,14 +128,17 @@ func TestChecker(t *testing.T) {
 		"another generator overwrites":         {entitlement, shared, func(s *script) { s.ack(s.put()); s.read(foreign) }, nil},
 		"another generator's value returns":    {entitlement, shared, func(s *script) { s.read(foreign, foreign+1, foreign) }, errStale},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := &script{checker: newChecker(tc.provenance), key: tc.key}
-			tc.play(s)
-			last := len(s.errs) - 1
-			if early := errors.Join(s.errs[:last]...); early != nil || !errors.Is(s.errs[last], tc.want) {
-				t.Fatalf("got %v; want only %v at the end", s.errs, tc.want)
-			}
-		})
+		for _, keys := range []keyspace{nil, newKeyspace(minKeys, minKeys, nil, false, steepExponent)} {
+			t.Run(name, func(t *testing.T) {
+				s := &script{checker: newChecker(tc.provenance), key: tc.key}
+				s.arrange(keys)
+				tc.play(s)
+				last := len(s.errs) - 1
+				if early := errors.Join(s.errs[:last]...); early != nil || !errors.Is(s.errs[last], tc.want) {
+					t.Fatalf("got %v; want only %v at the end", s.errs, tc.want)
+				}
+			})
+		}
 	}
 }
 
@@ -153,7 +162,7 @@ func playRandomly(checkers []*checker, k key, rng *rand.Rand, lieEvery int) erro
 				return nil
 			}, func() error { return c.endRead(&t, got, clock) }}
 		}
-		ch, e := c.beginWrite(k, k.family() == bans && rng.IntN(2) == 0, clock), mismatched
+		ch, e := c.beginWrite(new(versionRun), k, k.family() == bans && rng.IntN(2) == 0, clock), mismatched
 		apply := func() error {
 			if ch.expected == absent || ch.expected == current {
 				previous, current, e = current, ch.version, applied

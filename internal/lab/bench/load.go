@@ -109,6 +109,9 @@ func (l *load) start() (err error) {
 		heap := hugeheap.Reserve(hugeHeapSize)
 		l.tasks.Go(func() { heap.FaultAhead(l.ctx) })
 	}
+	if !l.exact {
+		l.checker.arrange(l.workload.keys)
+	}
 	runtime.GC() // so that the garbage of loading is not collected while timing
 	if l.opts.OwnsProcess && runtime.NumCPU() >= manyCores {
 		l.tasks.Go(func() { priority.BoostProcess(l.ctx) })

@@ -51,7 +51,11 @@ type pacer struct {
 	batch batch
 	cmd   client.Command
 	keys  [mgetKeys]key
-	_     cpu.CacheLinePad
+
+	versions versionRun
+	upcoming plannedWrite
+
+	_ cpu.CacheLinePad
 }
 
 // newPacers uses as few pacers as will do, since waking one costs more than
@@ -174,13 +178,36 @@ func (p *pacer) read(r *request) {
 	r.sendRead(&p.cmd, uncontendedReads, p.load.workload.nextRead(p.keys[:0], r.lane.region, p.rng)...)
 }
 
+// A plannedWrite was drawn one write early, so that the checker's memory for its key is at hand.
+type plannedWrite struct {
+	isDrawn bool
+	key     key
+	class   class
+}
+
+func (p *pacer) nextWrite(ln *lane) (key, class) {
+	w := p.load.workload
+	if w.name == Regional { // Only there does a write depend on its region, and on the time.
+		return w.nextWrite(ln.region, p.rng)
+	}
+	next := &p.upcoming
+	if !next.isDrawn {
+		next.isDrawn = true
+		next.key, next.class = w.nextWrite(ln.region, p.rng)
+	}
+	k, c := next.key, next.class
+	next.key, next.class = w.nextWrite(ln.region, p.rng)
+	p.load.checker.expect(next.key)
+	return k, c
+}
+
 func (p *pacer) write(r *request) {
-	k, c := p.load.workload.nextWrite(r.lane.region, p.rng)
+	k, c := p.nextWrite(r.lane)
 	// A read-back would make a regional prefix one that other regions read.
 	if others := len(p.load.regions) - 1; c == globalWrites && others > 0 && p.rng.Float64() < readBackShare {
 		r.readBackIn = (r.lane.region + 1 + p.rng.IntN(others)) % (others + 1)
 	}
-	r.sendWrite(&p.cmd, c, k, k.family() == bans && p.rng.IntN(2) == 0)
+	r.sendWrite(&p.cmd, &p.versions, c, k, k.family() == bans && p.rng.IntN(2) == 0)
 }
 
 // mixedPipeline sends a write that waits for all regions, and behind it one that by itself would not.
@@ -188,7 +215,7 @@ func (p *pacer) mixedPipeline(global *request) {
 	ln := global.lane
 	keys := p.load.workload.keys
 	regional := p.load.newRequest(ln, global.window, global.due, global.sent)
-	global.sendWrite(&p.cmd, mixedWrites, keys.anyWritable(entitlements, p.rng), false)
-	regional.sendWrite(&p.cmd, mixedWrites, keys.anyWritable(firstRegional+family(ln.region), p.rng), false)
+	global.sendWrite(&p.cmd, &p.versions, mixedWrites, keys.anyWritable(entitlements, p.rng), false)
+	regional.sendWrite(&p.cmd, &p.versions, mixedWrites, keys.anyWritable(firstRegional+family(ln.region), p.rng), false)
 	ln.mixer.flush()
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 const noRegion = -1
@@ -87,9 +88,9 @@ func (r *request) beginRead() {
 	}
 }
 
-func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {
+func (r *request) sendWrite(cmd *client.Command, run *versionRun, c class, k key, remove bool) {
 	r.class = c
-	r.change = r.load.checker.beginWrite(k, remove, r.sent)
+	r.change = r.load.checker.beginWrite(run, k, remove, r.sent)
 	if keys := r.load.workload.keys; remove {
 		keys.addName(r.beginWrite(cmd, "DEL"), k)
 	} else {
@@ -132,6 +133,10 @@ func addValue(cmd *client.Command, k key, v version) {
 
 // Handle implements client.Handler.
 func (r *request) Handle(reply client.Reply, err error) {
+	if r.class.isWrite() {
+		r.load.checker.expect(r.change.key)
+		cpucache.FetchValueToWrite(r)
+	}
 	at := now()
 	switch {
 	case r.class.isWrite():

@@ -42,6 +42,19 @@ func (o *ownVersions) find(kv keyVersion) *ownVersion {
 	return &page[kv.version%pageSize]
 }
 
+// A versionRun is the next few versions of one sender. Senders that took turns would share the counter's cache line, and the versions' too.
+type versionRun struct{ last, end uint32 }
+
+func (c *checker) newVersion(run *versionRun) version {
+	const length = 256
+	if run.last == run.end {
+		run.end = c.writes.Add(length)
+		run.last = run.end - length
+	}
+	run.last++
+	return c.writer | version(run.last)
+}
+
 func (c *checker) isOwn(v version) bool { return v>>32 == c.writer>>32 }
 
 // stateOf needs the lock of the key's shard, and so does setState.
