@@ -19,7 +19,9 @@ type quotas struct{ short, long quota }
 
 func (q *quotas) charge(owner Owner, c Charges, tick once.Tick) {
 	q.short.charge(owner, c.Short, tick)
-	q.long.charge(owner, c.Long, tick)
+	if c.Long != 0 {
+		q.long.charge(owner, c.Long, tick)
+	}
 }
 
 // refund gives back early what was charged at a tick that is not yet forgotten.

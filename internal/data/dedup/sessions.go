@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/sys/cpucache"
@@ -14,6 +15,7 @@ const (
 	sessionCost = 256
 
 	numberHeaderSize = 8 + 4 + 1 + 4
+	ownerSize        = 8
 )
 
 // numberCost allows for the slack in a session's buffers.
@@ -46,15 +48,16 @@ type sessions struct {
 //
 // They leave from the front. One below the floor may so have to wait for a higher one before it.
 type session struct {
-	name    string
+	name    string // begins with its owner
+	owner   Owner
 	floor   uint64
 	highest uint64    // that has run
 	tick    once.Tick // of its last write, at which its sessionCost is charged
 
+	room    []byte // has the replies
 	replies []byte
 	head    position // of replies[0]
 	count   int      // zero only if the session is forgotten
-	slack   int      // bytes dropped since replies was last moved
 	index   index
 	indexed position // the replies from here on are not yet in it
 	recent  *recent  // nil until a busy session needs it
@@ -98,12 +101,12 @@ func numberHash(number uint64) uint64 { return maphash.Comparable(indexSeed, num
 
 // lookUp returns a write's session, without what is forgotten. It may be nil, or have no replies.
 func (all *sessions) lookUp(w *Write) *session {
+	if s := all.last; s != nil && s.owner == w.Owner && s.name[ownerSize:] == string(w.Session) {
+		return s
+	}
 	all.name = append(binary.BigEndian.AppendUint64(all.name[:0], uint64(w.Owner)), w.Session...)
-	if all.last == nil || all.last.name != string(all.name) {
-		all.last = all.byName[string(all.name)]
-		if all.last != nil {
-			all.expire(all.last)
-		}
+	if all.last = all.byName[string(all.name)]; all.last != nil {
+		all.expire(all.last)
 	}
 	return all.last
 }
@@ -161,7 +164,8 @@ func (all *sessions) netCost(w *Write, cost int64) int64 {
 // add takes a write that has run, and raises its session's floor.
 func (all *sessions) add(w *Write, reply []byte, paid Charges, now once.Tick, q *quotas) *session {
 	s := all.keep(w, numbered{number: w.Number, tick: now, isLong: paid.Long > 0, reply: reply}, q)
-	for first := s.at(s.head); first.number < s.floor; first = s.at(s.head) {
+	for binary.LittleEndian.Uint64(s.replies) < s.floor {
+		first := s.at(s.head)
 		q.refund(w.Owner, first.refund(), first.tick)
 		all.dropFirst(s, &first)
 	}
@@ -194,7 +198,7 @@ func (all *sessions) replay(w *Write, n numbered, kept int, q *quotas) {
 func (all *sessions) keep(w *Write, n numbered, q *quotas) *session {
 	s, now := all.lookUp(w), n.tick
 	if s == nil {
-		s = &session{name: string(all.name)}
+		s = &session{name: string(all.name), owner: w.Owner}
 		all.byName[s.name] = s
 		all.round = append(all.round, s)
 		all.size += sessionCost
@@ -231,20 +235,24 @@ func (s *session) indexAll(scratch *[]uint64) {
 func (s *session) push(n numbered) {
 	size := numberHeaderSize + len(n.reply)
 	if len(s.replies)+size > cap(s.replies) {
-		s.replies = append(make([]byte, 0, 2*len(s.replies)+size), s.replies...)
-		s.slack = 0
+		if len(s.room) < len(s.replies)*3/2+size { // Otherwise they move to its start, and leave no garbage.
+			s.room = make([]byte, 2*len(s.replies)+size)
+		}
+		s.replies = s.room[:copy(s.room, s.replies)]
 	}
-	var header [numberHeaderSize]byte
-	binary.LittleEndian.PutUint64(header[:], n.number)
-	binary.LittleEndian.PutUint32(header[8:], uint32(n.tick))
+	s.replies = s.replies[:len(s.replies)+size]
+	added := s.replies[len(s.replies)-size:]
+	binary.LittleEndian.PutUint64(added, n.number)
+	binary.LittleEndian.PutUint32(added[8:], uint32(n.tick))
+	added[12] = 0
 	if n.isLong {
-		header[12] = longFlag
+		added[12] = longFlag
 	}
 	if n.isStub {
-		header[12] |= stubFlag
+		added[12] |= stubFlag
 	}
-	binary.LittleEndian.PutUint32(header[13:], uint32(len(n.reply)))
-	s.replies = append(append(s.replies, header[:]...), n.reply...)
+	binary.LittleEndian.PutUint32(added[13:], uint32(len(n.reply)))
+	copy(added[numberHeaderSize:], n.reply)
 	s.count++
 	if s.recent != nil {
 		s.recent.note(n.number, s.highest)
@@ -258,13 +266,12 @@ func (all *sessions) dropFirst(s *session, first *numbered) {
 	all.size -= numberCost(len(first.reply))
 	s.replies = s.replies[size:]
 	s.head += position(size)
-	s.slack += size
 	if s.count--; s.count < minRepliesForRecent/2 {
 		s.recent = nil
 	}
-	if s.slack+cap(s.replies) > 3*len(s.replies) {
-		s.replies = bytes.Clone(s.replies)
-		s.slack = 0
+	if len(s.room) > 3*len(s.replies) {
+		s.room = slices.Clip(bytes.Clone(s.replies))
+		s.replies = s.room
 	}
 	if 8*len(s.index.cells) > 3*perIndexEntry*(s.count+1) {
 		s.index.rebuild(s.head, 1, &all.scratch)

@@ -73,7 +73,7 @@ type batchOp struct {
 	machine   *Machine
 	footprint machine.Footprint
 	tokens    batchTokens
-	window    windowWarmth
+	warmth    batchWarmth
 
 	rest batch.Cursor
 	next int // the index of the first command in rest
@@ -127,7 +127,7 @@ func (b *batchOp) receive(parsed staged, i, count int) {
 		b.tokens.add(o.retry.owner, o.token, count)
 	}
 	if o != nil && !o.blind() && m.window.View() != nil {
-		b.window.noteRead(o.hashes...)
+		b.warmth.noteRead(o.hashes...)
 	}
 	m.loopParser.recycle(parsed)
 }
@@ -146,7 +146,7 @@ func (b *batchOp) receiveShort(s *shortSet, i, count int) {
 		b.tokens.add(s.retry.owner, s.token, count)
 	}
 	if !s.isBlind() && m.window.View() != nil {
-		b.window.noteRead(hash)
+		b.warmth.noteRead(hash)
 	}
 }
 
@@ -180,7 +180,7 @@ func (b *batchOp) Footprint() machine.Footprint { return b.footprint }
 
 func (b *batchOp) Warm() {
 	b.machine.retries.Warm(b.tokens.all)
-	b.window.begin(&b.machine.window, b.footprint.Hashes)
+	b.warmth.begin(b.machine, b.footprint.Hashes)
 }
 
 // AppendLoads lets the op of a command that has loads go with them, since they point into it.
@@ -207,9 +207,7 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 		m.beginBatch(slot)
 		m.batch.isShared = true
 	}
-	if m.window.IsOn() {
-		b.window.advance(&m.window, b.footprint.Hashes)
-	}
+	b.warmth.advance(m, b.footprint.Hashes)
 	command, isDone := b.rest.Next(), false
 	var token *dedup.Fingerprint
 	if b.short.has(b.next) {
@@ -225,7 +223,7 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 		changes = b.applyOp(command, token, &result, wantReply, changes)
 	}
 	b.next++
-	b.window.used += result.Keys
+	b.warmth.used += result.Keys
 	result.More = b.rest.More()
 	if !result.More {
 		changes = m.endBatch(changes)

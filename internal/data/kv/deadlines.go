@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/share"
+	"github.com/perchdb/perch/internal/sys/cpucache"
 )
 
 const (
@@ -143,6 +144,15 @@ func (f *keyFilter) add(hash uint64) {
 	}
 }
 
+// warm asks for the memory of some keys. It is not for writing: most have their bit already, or get none.
+func (f *keyFilter) warm(hashes []uint64) {
+	if bits := f.bits.Load(); bits != nil {
+		for _, hash := range hashes {
+			cpucache.Fetch(bits[hash%filterBits/64:][:1])
+		}
+	}
+}
+
 func (f *keyFilter) mayHave(hash uint64) bool {
 	bits := f.bits.Load()
 	if bits == nil {
@@ -169,9 +179,11 @@ func loadDeadlines(state machine.State) deadlines {
 	return d
 }
 
-func deadlineEntry(deadline int64, key, value []byte, spare *spare) machine.Mutation {
+func appendDeadlineEntry(mutations []machine.Mutation, deadline int64, key, value []byte, spare *spare) []machine.Mutation {
 	indexKey := appendNumber(spare.take(numberSize+len(key)), recordDeadline, uint64(deadline))
-	return machine.Mutation{Space: machine.Records, Key: append(indexKey, key...), Value: value}
+	added := extend(&mutations)
+	added.Space, added.Key, added.Value = machine.Records, append(indexKey, key...), value
+	return mutations
 }
 
 // settle appends what a change does to the index.
@@ -181,14 +193,14 @@ func (d *deadlines) settle(mutations []machine.Mutation, ch *change, spare *spar
 		return mutations
 	}
 	if ch.oldDeadline != 0 {
-		mutations = append(mutations, deadlineEntry(ch.oldDeadline, ch.key, nil, spare))
+		mutations = appendDeadlineEntry(mutations, ch.oldDeadline, ch.key, nil, spare)
 	}
 	if deadline != 0 {
 		if deadline <= d.from {
 			d.front = nil
 		}
 		d.from, d.newer = min(d.from, deadline), min(d.newer, deadline)
-		mutations = append(mutations, deadlineEntry(deadline, ch.key, []byte{}, spare))
+		mutations = appendDeadlineEntry(mutations, deadline, ch.key, []byte{}, spare)
 	}
 	return mutations
 }
@@ -327,7 +339,7 @@ func reap(c *call) error {
 			c.raise(i, eventExpired)
 			ended = append(ended, key)
 		} else {
-			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil, &c.op.machine.spare))
+			c.op.others = appendDeadlineEntry(c.op.others, deadline, key, nil, &c.op.machine.spare)
 		}
 	}
 	c.op.entry = nil

@@ -39,20 +39,24 @@ func (l *Lookahead) Advance(t *Table, hashes []uint64, keys [][]byte, sizes []ui
 	g, burst := &l.groups, &l.burst
 	for i := range g[2] {
 		g[2][i].findNewPlace(burst, t.arena)
+		burst.MakeRoom()
 	}
 	burst.Fetch()
 	for i := range g[1] {
 		g[1][i].findRecord(burst, t.arena)
+		burst.MakeRoom()
 	}
 	burst.Fetch()
 	for i := range g[0] {
 		g[0][i].findSlot(burst)
+		burst.MakeRoom()
 	}
 	burst.Fetch()
 	ready = len(g[2])
 	begun := slices.Grow(g[2][:0], len(keys))[:len(keys)]
 	for i, key := range keys {
 		begun[i].findShard(burst, t, hashes[i], key, int(sizes[i]))
+		burst.MakeRoom()
 	}
 	burst.Fetch()
 	g[0], g[1], g[2] = begun, g[0], g[1]

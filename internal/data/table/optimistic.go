@@ -35,7 +35,7 @@ func succeedsSoon(try func() bool) bool {
 }
 
 func (l *seqlock) Lock() {
-	if !succeedsSoon(l.TryLock) {
+	if !l.TryLock() && !succeedsSoon(l.TryLock) {
 		l.RWMutex.Lock()
 	}
 	l.version.Add(1)

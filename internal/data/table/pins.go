@@ -26,14 +26,23 @@ type pins struct {
 	current atomic.Uint32              // one less than the generation
 
 	mu       sync.Mutex
-	absences []absence // in the order made, which is nearly that of their numbers
+	absences [][]byte // blocks of them, in the order made, which is nearly that of their numbers
 }
 
-// An absence is an entry to be removed once the deletion that made it is saved.
-type absence struct {
-	number, hash uint64
-	key          []byte
-}
+// An absence is an entry to be removed once the deletion that made it is saved:
+//
+//	number:64 | hash:64 | the key's size:16 | key
+type absence []byte
+
+const (
+	absenceHeaderSize = 8 + 8 + 2
+	absenceBlock      = 16 << 10
+)
+
+func (a absence) number() []byte { return a[:8] }
+func (a absence) hash() uint64   { return binary.LittleEndian.Uint64(a[8:]) }
+func (a absence) size() int      { return absenceHeaderSize + int(binary.LittleEndian.Uint16(a[16:])) }
+func (a absence) key() []byte    { return a[absenceHeaderSize:a.size()] }
 
 // join returns the generation for a write. It must come before the write.
 func (p *pins) join(number uint64) generation {
@@ -57,23 +66,38 @@ func (p *pins) turn() {
 	}
 }
 
-// noteAbsence returns the body for an absent entry: the number of its deletion.
+// noteAbsence returns the start of the body for an absent entry: the number of its deletion.
 func (p *pins) noteAbsence(number, hash uint64, key []byte) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.absences = append(p.absences, absence{number, hash, bytes.Clone(key)})
-	return binary.LittleEndian.AppendUint64(nil, number)
+	size, last := absenceHeaderSize+len(key), len(p.absences)-1
+	if last < 0 || size > cap(p.absences[last])-len(p.absences[last]) {
+		p.absences = append(p.absences, make([]byte, 0, max(size, absenceBlock)))
+		last++
+	}
+	block := p.absences[last]
+	start := len(block)
+	block = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(block, number), hash)
+	p.absences[last] = append(binary.LittleEndian.AppendUint16(block, uint16(len(key))), key...)
+	return absence(block[start:]).number()
 }
 
-func (p *pins) takeAbsences(through uint64) (saved []absence) {
+// takeAbsences returns some that are saved, one behind the other, unless there are none.
+func (p *pins) takeAbsences(through uint64) (saved []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := 0
-	for n < len(p.absences) && p.absences[n].number <= through {
-		n++
+	for len(p.absences) > 1 && len(p.absences[0]) == 0 {
+		p.absences[0], p.absences = nil, p.absences[1:]
 	}
-	saved, p.absences = p.absences[:n], p.absences[n:]
-	return saved
+	if len(p.absences) == 0 {
+		return nil
+	}
+	block, end := p.absences[0], 0
+	for end < len(block) && binary.LittleEndian.Uint64(block[end:]) <= through {
+		end += absence(block[end:]).size()
+	}
+	p.absences[0] = block[end:]
+	return block[:end]
 }
 
 // Unpin says that slower storage has all writes with numbers through this one, so
@@ -83,8 +107,8 @@ func (t *Table) Unpin(through uint64) {
 	if t.pins.saved.Swap(through) != through {
 		t.pins.turn()
 	}
-	for _, a := range t.pins.takeAbsences(through) {
-		t.removeAbsence(a)
+	for saved := t.pins.takeAbsences(through); len(saved) > 0; saved = t.pins.takeAbsences(through) {
+		t.removeAbsences(saved)
 	}
 	t.orphans.free(orphanBytesPerUnpin)
 	t.evict(int(t.excess()), 0)
@@ -95,18 +119,34 @@ func (t *Table) PinsAllFrom(number uint64) bool {
 	return t.pins.saved.Load() < number && !t.closed.Load()
 }
 
+func (t *Table) removeAbsences(all []byte) {
+	const together = 16
+	var hashes [together]uint64
+	var keys [together][]byte
+	for len(all) > 0 {
+		count := 0
+		for rest := all; len(rest) > 0 && count < together; count++ {
+			a := absence(rest)
+			hashes[count], keys[count], rest = a.hash(), a.key(), rest[a.size():]
+		}
+		t.Prefetch(hashes[:count], keys[:count])
+		for range count {
+			t.removeAbsence(all)
+			all = all[absence(all).size():]
+		}
+	}
+}
+
 // removeAbsence does nothing if the key has been written since.
 func (t *Table) removeAbsence(a absence) {
-	s, f := t.locate(a.hash, a.key)
+	s, f := t.locate(a.hash(), a.key())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c, ok := s.lookup(f, a.key, 0)
+	c, ok := s.lookup(f, a.key(), 0)
 	if !ok {
 		return
 	}
-	var number [8]byte
-	binary.LittleEndian.PutUint64(number[:], a.number)
-	if r := s.record(c.slot().address()); r.header().has(flagAbsent) && bytes.Equal(r.body(), number[:]) {
+	if r := s.record(c.slot().address()); r.header().has(flagAbsent) && bytes.HasPrefix(r.body(), a.number()) {
 		s.removeEntry(c)
 	}
 }

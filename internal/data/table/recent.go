@@ -70,6 +70,7 @@ func (r *Recent) Warm(hashes []uint64) {
 	if notes := r.notes.Load(); notes != nil {
 		for _, hash := range hashes {
 			cpucache.AddValue(&r.burst, &notes.latest[hash%recentPlaces])
+			r.burst.MakeRoom()
 		}
 		r.burst.Fetch()
 	}

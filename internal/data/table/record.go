@@ -67,7 +67,10 @@ func (r record) header() header     { return header(r.word().Load()) }
 func (r record) set(flags header)   { r.word().Or(uint32(flags)) }
 func (r record) clear(flags header) { r.word().And(^uint32(flags)) }
 
-func (r record) makeHole() { binary.NativeEndian.PutUint32(r, uint32(hole)) }
+// setHeader needs the shard's lock.
+func (r record) setHeader(h header) { binary.NativeEndian.PutUint32(r, uint32(h)) }
+
+func (r record) makeHole() { r.setHeader(hole) }
 
 func (r record) key() []byte { return r[headerSize:][:r.header().keySize()] }
 
@@ -107,7 +110,7 @@ func (d *draft) header() header {
 }
 
 func (d *draft) writeTo(r record) {
-	binary.NativeEndian.PutUint32(r, uint32(d.header()))
+	r.setHeader(d.header())
 	body := r[headerSize+copy(r[headerSize:], d.key):]
 	if d.pieces.count > 0 {
 		binary.LittleEndian.PutUint64(body, d.pieces.first)

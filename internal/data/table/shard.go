@@ -4,25 +4,35 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"unsafe"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
 // record in a slab, but for its holes, has exactly one slot in the index. The methods leave locking
 // to the caller.
 type shard struct {
-	mu seqlock
+	shardFields
+	_ [cacheLine - unsafe.Sizeof(shardFields{})%cacheLine]byte // Each shard begins a cache line.
+}
+
+const cacheLine = 64
+
+type shardFields struct {
+	// Writes change these, which fill one cache line.
+	mu      seqlock
+	entries int    // records that are not pieces
+	gains   int    // how often a put has given a key a value, less how often one has taken that away
+	serial  uint64 // of the next piece
+	closed  bool
+
+	// Every read and write needs the next line. It seldom changes, so each core keeps its copy.
 	index
-	slabs       []slab // see newSlabs; nil until the first write
-	entries     int    // records that are not pieces
-	gains       int    // how often a put has given a key a value, less how often one has taken that away
-	serial      uint64 // of the next piece
+	slabs []slab // see newSlabs; nil until the first write
+
+	orphans     *orphans // the table's
 	hand        hand
 	probation   probation
 	obstruction int // see Table.IsObstructed
-	closed      bool
-	orphans     *orphans // the table's
-
-	_ [64]byte // keeps the next shard's lock off this one's cache lines
 }
 
 func (s *shard) record(at address) record { return s.arena.mem[at:] }
@@ -197,7 +207,10 @@ func (s *shard) replace(c cursor, d *draft) error {
 	}
 	gain := valuesIn(d.flags) - valuesIn(old.header())
 	d.flags |= old.header() & flagReferenced
-	if slab, oldSlab := s.slabFor(d.header()), s.slabFor(old.header()); slab == oldSlab {
+	if h := old.header(); d.flags.has(flagAbsent) && oldPieces.count == 0 && h.bodySize() >= len(d.rest) {
+		d.writeTo(old) // It will soon be removed. To move it first would cost as much again.
+		old.setHeader(makeHeader(d.flags, h.keySize(), h.bodySize()))
+	} else if slab, oldSlab := s.slabFor(d.header()), s.slabFor(h); slab == oldSlab {
 		d.writeTo(old)
 	} else {
 		to, err := slab.place(s.arena)

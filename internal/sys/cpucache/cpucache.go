@@ -69,6 +69,14 @@ func (b *Burst) add(start, size uintptr) {
 	}
 }
 
+// MakeRoom is Fetch if the burst may soon be full. It is for loops that add a few short slices in each turn.
+func (b *Burst) MakeRoom() {
+	const perTurn = 16
+	if b.count > len(b.lines)-perTurn {
+		b.Fetch()
+	}
+}
+
 // Fetch asks for the memory, and empties the burst.
 func (b *Burst) Fetch() {
 	if b.count > 0 {
