@@ -229,6 +229,7 @@ func (o *op) noteKeyEvent(e keyEvent) {
 func (c *call) noteDeadline(key []byte, old, v value) {
 	switch {
 	case !c.op.follows(key):
+	case v.exists() && v.deadline == 0 && c.op.escrow == nil && c.op.machine.escrow.DeadlineOf(key) == 0: // as for most pops and pushes
 	case v.exists():
 		c.op.noteKeyEvent(keyEvent{kind: keyStored, key: key, oldDeadline: old.deadline, deadline: v.deadline})
 	case c.op.isReap:
