@@ -34,7 +34,8 @@ type follower struct {
 
 	last, saved wire.Slot
 
-	receiving, applying time.Duration
+	receiving, applying, computing time.Duration
+	join                           func()
 }
 
 func newFollower(b *testing.B) *follower {
@@ -64,13 +65,17 @@ func (f *follower) take(commands [][]byte) {
 		f.gate.Mark(f.last, op.Footprint().Keys, gate.Stamp{})
 		f.applier.Add(&apply.Slot{Number: f.last, Op: op, Footprint: op.Footprint(), Commands: batch.Count(command), Command: command, IsHashed: true})
 	}
-	received := time.Now()
+	received, used := time.Now(), processorTime()
 	for f.applier.Backlog() > 0 {
 		f.applier.Step()
 		for s := f.applier.Take(); s != nil; s = f.applier.Take() {
 			f.saved = s.Number
 		}
 	}
+	if f.join != nil {
+		f.join()
+	}
+	f.computing += processorTime() - used
 	f.receiving += received.Sub(start)
 	f.applying += time.Since(received)
 }
@@ -138,6 +143,7 @@ func (f *follower) measure(b *testing.B, write func(key int) string) {
 	}
 	f.receiving = 0
 	f.applying = 0
+	f.computing = 0
 	first := f.machine.Position()
 	pprof.Do(b.Context(), pprof.Labels("phase", "timed"), func(context.Context) {
 		for b.Loop() {
@@ -147,5 +153,6 @@ func (f *follower) measure(b *testing.B, write func(key int) string) {
 	writes := float64(f.machine.Position() - first)
 	b.ReportMetric(float64(f.receiving)/writes, "receipt-ns/write")
 	b.ReportMetric(float64(f.applying)/writes, "applier-ns/write")
+	b.ReportMetric(float64(f.computing)/writes, "processor-ns/write")
 	b.ReportMetric(0, "ns/op")
 }
