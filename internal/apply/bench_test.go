@@ -34,8 +34,7 @@ type follower struct {
 
 	last, saved wire.Slot
 
-	receiving, applying, computing time.Duration
-	join                           func()
+	receiving, applying time.Duration
 }
 
 func newFollower(b *testing.B) *follower {
@@ -65,17 +64,13 @@ func (f *follower) take(commands [][]byte) {
 		f.gate.Mark(f.last, op.Footprint().Keys, gate.Stamp{})
 		f.applier.Add(&apply.Slot{Number: f.last, Op: op, Footprint: op.Footprint(), Commands: batch.Count(command), Command: command, IsHashed: true})
 	}
-	received, used := time.Now(), processorTime()
+	received := time.Now()
 	for f.applier.Backlog() > 0 {
 		f.applier.Step()
 		for s := f.applier.Take(); s != nil; s = f.applier.Take() {
 			f.saved = s.Number
 		}
 	}
-	if f.join != nil {
-		f.join()
-	}
-	f.computing += processorTime() - used
 	f.receiving += received.Sub(start)
 	f.applying += time.Since(received)
 }
@@ -143,7 +138,6 @@ func (f *follower) measure(b *testing.B, write func(key int) string) {
 	}
 	f.receiving = 0
 	f.applying = 0
-	f.computing = 0
 	first := f.machine.Position()
 	pprof.Do(b.Context(), pprof.Labels("phase", "timed"), func(context.Context) {
 		for b.Loop() {
@@ -153,6 +147,5 @@ func (f *follower) measure(b *testing.B, write func(key int) string) {
 	writes := float64(f.machine.Position() - first)
 	b.ReportMetric(float64(f.receiving)/writes, "receipt-ns/write")
 	b.ReportMetric(float64(f.applying)/writes, "applier-ns/write")
-	b.ReportMetric(float64(f.computing)/writes, "processor-ns/write")
 	b.ReportMetric(0, "ns/op")
 }
