@@ -112,6 +112,11 @@ func BenchmarkFollower(b *testing.B) {
 			sequence++
 			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d SET ent:%016d %0*d PX %d", sequence, max(sequence-16_000, 0), key, 32+rand.N(65), key, 1+rand.N(100_000))
 		},
+		"mixed": func(key int) string { // None of these takes the short path.
+			sequence++
+			write := []string{"INCR n:%d", "HSET h:%d name value", "EXPIRE n:%d 1000", "DEL h:%d"}[rand.N(4)]
+			return fmt.Sprintf("ONCE session TICK 1 SEQ %d FLOOR %d "+write, sequence, max(sequence-16_000, 0), key)
+		},
 		"leaderboard": func(key int) string { return fmt.Sprintf("ZINCRBY board %d player:%d", rand.N(10_000), key) },
 	} {
 		b.Run(name, func(b *testing.B) { newFollower(b).measure(b, write) })

@@ -35,7 +35,7 @@ var (
 			kv.freeing.AppendLoads kv.loadRequest.AppendLoads kv.spreadOf window.Window.loadHalf kv.batchOp.receiveShort kv.Machine.applyShort`,
 		"whole keys or tokens are then compared": `kv.call.setPairs window.half.placeOf window.half.add window.half.fit window.spill.locate window.spill.get
 			dedup.var dedup.numberHash dedup.index.candidates dedup.overflow.candidates`,
-		"a collision only costs a look": "kv.keyFilter.mayHave kv.keyFilter.warm kv.loadDeadlines window.Window.WarmIndex window.Window.WarmEntries",
+		"a collision only costs a look": "kv.keyFilter.mayHave kv.keyFilter.warm kv.loadDeadlines window.Window.WarmIndex window.half.warmEntry",
 		"it only guides an origin": `kv.call.noteScriptWork kv.estimator.addScript kv.estimator.growthOf kv.addGrowth kv.guardedOp.noteContention
 			kv.Machine.expectsInWindow kv.quote.commitInputs kv.quote.closeInputs window.View.Holds window.hints.note`,
 		"it only notices damage or a fork":                       "kv.runningHash.add window.appendEntry window.spill.add window.mustMatch window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",

@@ -35,7 +35,7 @@ func (w *batchWarmth) advance(m *Machine, written []uint64) {
 func (w *batchWarmth) warmNext(m *Machine, written []uint64) {
 	m.deadlines.keys.warm(groupAt(written, w.warmed+warmGroup))
 	if of := &m.window; of.IsOn() {
-		of.WarmEntries(groupAt(written, w.warmed))
+		of.WarmEntries(groupAt(written, w.warmed), groupAt(w.read, w.warmed))
 		of.WarmIndex(groupAt(written, w.warmed+2*warmGroup), groupAt(w.read, w.warmed+2*warmGroup))
 	}
 	w.warmed += warmGroup

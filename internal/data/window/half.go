@@ -124,6 +124,13 @@ func (h *half) indexOf(hash uint64) *flat.Map[int] { return &h.index[hash>>(64-s
 // at returns the bytes from a place on. Blocks are counted from 1, so that no place is zero.
 func (h *half) at(place int) []byte { return h.blocks[place>>blockBits-1][place&(1<<blockBits-1):] }
 
+func (h *half) warmEntry(burst *cpucache.Burst, hash uint64, size int) {
+	if place := h.indexOf(hash).Get(hash); place != 0 {
+		entry := h.at(place)
+		cpucache.Add(burst, entry[:min(len(entry), size)])
+	}
+}
+
 func (h *half) keyAt(place int) []byte {
 	key, _ := cutField(h.at(place)[1:])
 	return key

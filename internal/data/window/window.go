@@ -125,14 +125,14 @@ func (w *Window) WarmIndex(written, read []uint64) {
 	w.burst.Fetch()
 }
 
-// WarmEntries comes a while later, and asks for the entries that those Puts will replace.
-func (w *Window) WarmEntries(written []uint64) {
-	const usualKey = 32
+// WarmEntries comes a while later, and asks for the entries that those Puts will replace, and those Finds read.
+func (w *Window) WarmEntries(written, read []uint64) {
+	const usualKey, usualEntry = 32, 96
 	for _, hash := range written {
-		if place := w.newer.indexOf(hash).Get(hash); place != 0 {
-			entry := w.newer.at(place)
-			cpucache.Add(&w.burst, entry[:min(len(entry), usualKey)])
-		}
+		w.newer.warmEntry(&w.burst, hash, usualKey)
+	}
+	for _, hash := range read {
+		w.older.warmEntry(&w.burst, hash, usualEntry)
 	}
 	w.burst.Fetch()
 }
