@@ -18,4 +18,7 @@ The judge knew neither exception. No other connection was late.
 
 **Test.** `relay.TestReadsGetMoreTimeOnlyWithinAStatedTimeOut`, with a mutant.
 
+A third record, with the fix and the second's seed, had 153 late of 51,976. Those on connections named `timeout=5s` took at most 4.52 s. Two of the other three connections were late from a `KEYS` on, for up to 4.3 s, and one had two replies after 3.13 s, which was not traced.
+That record's judge also missed ten jobs. A `DEL` had cleared their key just after an outage of 30 s, and it allows only 20 s for that.
+
 **What is left.** A long pipeline still has no limit, and a shared connection that is far behind [looks like one](../runs/tracing-late-and-repeated-requests.md#requests-with-no-reply-for-40-to-100-s).
