@@ -34,3 +34,6 @@ Times are in ms, for the typical request or slot and for the slowest 1%. Request
 
 **The machines mostly waited, and first for the leader's way out.** At 275,000, half of the nodes got a slot half a second after it was ordered. The leader sent seven copies of 135 bytes a write, since readers turned to it just when it was the one that was late.
 Then one voter with a slow core stopped taking the log, and its whole region lapsed with it. By way of edges an overload collapsed: writes queued for 3 to 5 s and timed out, where they should have been refused.
+
+## With first versions of pacing, a budget of slots and a shorter `SET`
+**The questions.** Each was built on the simulator and on five small nodes. On 30 uneven machines, does the pace settle or swing, does it take their noise for an overload, and what gives way next?
