@@ -37,3 +37,18 @@ Then one voter with a slow core stopped taking the log, and its whole region lap
 
 ## With first versions of pacing, a budget of slots and a shorter `SET`
 **The questions.** Each was built on the simulator and on five small nodes. On 30 uneven machines, does the pace settle or swing, does it take their noise for an overload, and what gives way next?
+
+The build had the first version of each, and the hosts were more crowded: one reader and one generator lost 4 to 5 of their eight cores. The loads are those above, with one run each. No answer was wrong.
+
+| writes offered a second | 100,000 | 275,000 | 825,000 | shares, by edges: 100,000 | 275,000 |
+|---|---|---|---|---|---|
+| carried | 97,000 | 241,000 | 267,000 | all | **60,000** in time, of 160,000 |
+| leases that lapsed | 1 | 2 | 2 | 0 | 2 |
+| slots a second | 4,300 | 4,500 | 5,000 | 3,700 | 3,900 |
+| received by half; by 90%, typically | 52; 84 | not sampled | 105; 378 | 52; 89 | 56; 340 |
+| the leader's loop; sending thread; applier; tunnel | 0.32; 0.32; 0.19; 0.78 | 0.54; 0.47; 0.43; 0.89 | 0.46; 0.46; 0.44; 0.87 | | 0.38; 0.35; 0.53; 0.80 |
+
+The pace held steady under 825,000, and a restart with shares no longer lagged. But the runs showed three faults that the simulator had not:
+- At 100,000, one origin after another fell to an allowance of 3,000 a second, with no debt anywhere near it. Write p99 was 1.3 and 1.8 s in two regions.
+- Edges sent writes to only 16 of the 30 nodes, and each of the 30 was allowed an equal share. So the cluster took 160,000 of the 300,000 that it allowed.
+- The rest still queued at the edges, and timed out.
