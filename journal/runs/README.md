@@ -9,6 +9,7 @@ Each page records one set of runs, on the code of its day. [The journal](../READ
 | [Figures for 0.11](figures-0.11.md) | Latency, faults and costs, in turn with 0.10, etcd and Valkey. |
 | [Figures for the release](release-figures.md) | Latency beside 4277865, and 275,000 writes a second. |
 | [The proof load, on 0.11](proof-load-0.11.md) | Thirty servers with shares, for 15 minutes and through faults. |
+| [What shares cost under the proof load](shares-costs.md) | Why in-order reads wait, what a restart loaded in vain, and the floor of bytes to the disk. |
 | [The proof load](proof-load.md) | 100 million keys beyond memory, on separate machines. |
 | [Where the time goes](where-the-time-goes.md) | Each phase of a write on 30 machines, beside its limit, and who was last. |
 | [Full load](full-load-0.12.md) | The same table before and after the work on overloads, and what stands in the way. |

@@ -32,6 +32,8 @@ type view struct {
 	state *stateDB
 	warm  atomic.Bool // every key on disk has been in the table
 
+	isOutsized atomic.Bool // the data seems far too large for that
+
 	base    wire.Slot // the table has had every change after it
 	cleared wire.Slot // of the Clear that made the view, or zero
 

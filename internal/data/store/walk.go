@@ -119,7 +119,7 @@ func (w *filteredWalk) chooseLanes() ([]Range, error) {
 	case w.share == share.None:
 		return append(lanes, commonRanges()...), nil
 	}
-	edges, err := w.cut.Own().state.dataEdges()
+	edges, _, err := w.cut.Own().state.dataEdges()
 	ranges := len(edges) - 1
 	count := min(ranges, maxLanes-1)
 	for i := range count {
