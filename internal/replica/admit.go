@@ -149,7 +149,7 @@ func (r *Replica) advanceIntake() {
 			r.takeStep(&step)
 		}
 	}
-	r.origin.endRound()
+	r.origin.endRound(r.now.Mono)
 }
 
 // takeBackDeferred takes a slot of this node's own, before its proposal is finished. The steps are in intake/deferred.go.

@@ -53,6 +53,7 @@ func sendNotices(r *Replica) {
 		h.line.Drain(r.origin.number)
 		return
 	}
+	r.origin.endBatch() // A held write would pass the commands that are still gathering.
 	for len(h.unannounced) > 0 {
 		if body := nextNotices(r); len(body.Writes) > 0 {
 			sendToAll(r, body)

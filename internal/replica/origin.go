@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/batching"
 	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/version"
@@ -61,7 +62,10 @@ type origin struct {
 	forming *proposal
 	builder batch.Builder
 	callers []caller         // room for its callers, until their number is known
-	widest  *roster.Audience // of this round's commands: see widen
+	widest  *roster.Audience // of the commands since endBatch: see widen
+
+	pace     *batching.Pace
+	sealedAt time.Duration // when a round last ended a batch
 
 	held heldWrites // takes the place of that batch while this node sends notices
 
@@ -106,6 +110,18 @@ func (r *Replica) sendWrites() {
 	if (r.self.IsVoter() || len(o.unchosen) > 0) && o.probes.Due(r.awake, probeInterval) {
 		r.send(to, &wire.Submit{Probe: &wire.Probe{At: r.awake, Sent: o.lastSeq}})
 	}
+}
+
+// leastWriteTime is how long distance makes one of this node's writes take, even if it needs no responder.
+func leastWriteTime(r *Replica) time.Duration {
+	leader := r.peers.Get(r.lead.Leader.Node)
+	if leader == nil {
+		return r.peers.MajorityRoundTrip()
+	}
+	toLeader := r.peers.RoundTripTo(leader)
+	return r.peers.NearestMajority(func(voter *peers.Peer) time.Duration {
+		return (toLeader + r.peers.RoundTrip(leader, voter) + r.peers.RoundTripTo(voter)) / 2
+	})
 }
 
 // addressee returns the leader, if any, or the backup that the voters are about to move to. A

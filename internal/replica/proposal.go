@@ -70,11 +70,29 @@ func (o *origin) widen(view *roster.View, quote machine.Quote) {
 	}
 }
 
-// endRound sends what has come on its way. No command waits for a later one.
-func (o *origin) endRound() {
+// endRound sends what has come on its way, unless the last batch has only just left: see package batching.
+func (o *origin) endRound(now time.Duration) {
+	o.held.endRound()
+	if o.forming == nil {
+		o.widest = nil
+	} else if o.gatherTime(now) == 0 {
+		o.endBatch()
+		o.sealedAt = now
+	}
+}
+
+// gatherTime returns for how much longer the batch that is forming may wait for commands.
+func (o *origin) gatherTime(now time.Duration) time.Duration {
+	if o.forming == nil {
+		return tick
+	}
+	return max(o.sealedAt+o.pace.Gap()-now, 0)
+}
+
+// endBatch is seal, after which any command may begin the next batch.
+func (o *origin) endBatch() {
 	o.seal()
 	o.widest = nil
-	o.held.endRound()
 }
 
 // seal numbers the batch that is forming, if there is one. It never changes afterwards, so every copy that is sent is the same.

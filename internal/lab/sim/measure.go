@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -14,17 +15,18 @@ import (
 type Load struct {
 	world    *World
 	stopped  bool
+	keys     int // after so many they repeat, which makes a heavy load quicker to simulate
 	requests map[*Node][]*Request // in the order in which they were due
 }
 
 // StartLoad has each of the nodes write under the prefix, and read, once every gap.
 func (w *World) StartLoad(prefix string, gap time.Duration, nodes []*Node) *Load {
-	load := &Load{world: w, requests: map[*Node][]*Request{}}
+	load := &Load{world: w, keys: math.MaxInt, requests: map[*Node][]*Request{}}
 	for _, n := range nodes {
 		var tick func()
 		tick = func() {
 			if !load.stopped {
-				write := n.send("SET", prefix+strconv.Itoa(len(w.requests)), "value")
+				write := n.send("SET", prefix+strconv.Itoa(len(w.requests)%load.keys), "value")
 				load.requests[n] = append(load.requests[n], write, n.send("GET", prefix+"quiet"))
 				w.After(gap, tick)
 			}

@@ -2,7 +2,7 @@
 //
 // Ordering, sending, saving, choosing and releasing cost about the same for a slot whatever it
 // holds. So an origin gathers the commands that reach it during one round, and proposes them as one
-// write. It never waits for more: a command that comes alone leaves alone, and at once.
+// write. It waits for more only while the log has very many slots: see package batching.
 //
 // A batch has one sequence number, and never changes once it is sealed. So it is resent, and takes
 // effect once and in its origin's order, like any other write. It is no transaction. Its commands

@@ -24,6 +24,9 @@ func init() {
 		{"R26/a_lone_write_keeps_its_place", "sim.TestR26AWriteThatGoesAlonePassesNoBatch", wrongAnswer, []patch{
 			{"replica.origin.proposeAlone", `o.seal()`, ``},
 		}},
+		{"R26/a_held_write_keeps_its_place", "sim.TestR26AHeldWritePassesNoneThatIsGathering", wrongAnswer, []patch{
+			{"replica.sendNotices", `r.origin.endBatch()`, ``},
+		}},
 		{"R26/each_caller_gets_its_reply", "sim.TestR26WritesOfOneRoundShareSlots", wrongAnswer, []patch{
 			{"replica.proposal.claimInTime", `takeDone(command)`, `takeDone(len(p.callers)-1-command)`},
 		}},
