@@ -216,6 +216,44 @@ func TestTheLeaderSendsItsRegionTwoCopiesOfAHeavyLogAtMost(t *testing.T) {
 	})
 }
 
+// narrowLeader has all the log that the leader sends pass one queue, at so many bytes a second.
+func (c *trial) narrowLeader(rate float64) {
+	var freeAt time.Duration
+	c.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		if from != c.leader || m.Body.Lane() != wire.LogLane {
+			return false, 0
+		}
+		freeAt = max(freeAt, c.Now()) + time.Duration(float64(m.Weight())/rate*float64(time.Second))
+		c.After(freeAt-c.Now(), func() { from.Link(to).carry(m, 0) }) // A filter's own delay would reorder the lane.
+		return true, 0
+	})
+}
+
+// The leader's network carries six copies. Two voters are late for a second, and their regions each ask it for another.
+func TestAFullLeaderSendsEachRegionOneCopy(t *testing.T) {
+	takesLong(t)
+	options := goodClocks.withReaders(10)
+	options.Tuning.Patience = 5 * time.Second // as in an overload, which another leader would not mend
+	playSeeds(t, 1, options, func(w *World) {
+		c, late := newTrial(w, 0), []*Node{w.Node("euw-1"), w.Node("sae-1")}
+		c.writeMuch()
+		c.Run(2 * time.Second)
+		counts := c.countLog()
+		c.narrowLeader(6 * (5 << 20))
+		for i, extra := range []time.Duration{170 * ms, 0} {
+			c.After(time.Duration(i)*time.Second, func() { From([]*Node{c.leader}, late).Slow(extra, wire.LogLane) })
+		}
+		c.Run(5 * time.Second)
+		clear(counts)
+		c.mark()
+		c.Run(2 * time.Second)
+		if copies := counts.over(c.leader.Outbound()) / counts.over(Links{c.leader.Link(w.Node("usw-1"))}); copies > 5.2 {
+			c.Failf("too slow: the leader still sent %.1f copies of the log", copies)
+		}
+		c.atMost("write p99", c.finish(c.Nodes()).WriteP99, c.Floor(c.Nodes())+100*ms)
+	})
+}
+
 // The leader's network carries 1.3 times its five copies, and for a second only a fifth of that. The log is then
 // late everywhere. Nodes that turned to the leader for it would keep it so.
 func TestALateLogBringsNoStampedeOnTheLeader(t *testing.T) {

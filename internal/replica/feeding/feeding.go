@@ -1,14 +1,15 @@
 // Package feeding moves the log between nodes (R12). Each node names one peer as its upstream, in its reports.
 // That peer sends ahead without waiting, and a receiver that finds a gap asks it to rewind.
 //
-//	sender.go    whom this node sends the log, and how much at a time
-//	upstream.go  from whom it takes the log
-//	tree.go      which reader of a region feeds which
-//	haste.go     how it finds the log again in time for its horizons
-//	slowvoter.go when a region takes a second copy, since its voter is late
-//	tutor.go     from whom it takes the log while it is far behind
-//	search.go    which voter still has the log that its upstream has trimmed
-//	catchup.go   from whom it takes a snapshot, once the log that it lacks has been trimmed
+//	sender.go     whom this node sends the log, and how much at a time
+//	upstream.go   from whom it takes the log
+//	tree.go       which reader of a region feeds which
+//	haste.go      how it finds the log again in time for its horizons
+//	slowvoter.go  when a region takes a second copy, since its voter is late
+//	fullleader.go when the leader has no room to send that
+//	tutor.go      from whom it takes the log while it is far behind
+//	search.go     which voter still has the log that its upstream has trimmed
+//	catchup.go    from whom it takes a snapshot, once the log that it lacks has been trimmed
 //
 // Any node may send any other the log of its ballot, so no right answer rests on these choices.
 package feeding
@@ -73,16 +74,17 @@ type Feeder struct {
 	log   *paxos.Log
 	cfg   Config
 
-	upstream  wire.NodeID // as this node's reports name it
-	gaps      peers.Each[gap]
-	catchUp   catchUp
-	tutoring  tutoring
-	search    search
-	isHeavy   bool       // the log is: see weighLog
-	costlyAt  awake.Time // when it last was: see mayLookAfar
-	haste     haste
-	slowVoter slowVoter
-	dueAt     awake.Time // see TakeDue
+	upstream   wire.NodeID // as this node's reports name it
+	gaps       peers.Each[gap]
+	catchUp    catchUp
+	tutoring   tutoring
+	search     search
+	isHeavy    bool       // the log is: see weighLog
+	costlyAt   awake.Time // when it last was: see mayLookAfar
+	haste      haste
+	slowVoter  slowVoter
+	fullLeader fullLeader
+	dueAt      awake.Time // see TakeDue
 
 	subscribers peers.Each[subscriber]
 	lastBatch   []wire.Entry // in this call of Feed; most peers need the same

@@ -48,6 +48,7 @@ func (f *Feeder) ChooseUpstream(v *View, source func() *peers.Peer) {
 	f.weighLog(v)
 	f.reviewDeserted(v)
 	f.reviewVoter(v)
+	f.reviewLeader(v)
 	next := f.pick(v, source)
 	if stalled := f.stalledUpstream(v); stalled != nil && stalled == next {
 		next = f.desert(v, stalled, source)
@@ -78,7 +79,10 @@ func (f *Feeder) pick(v *View, source func() *peers.Peer) (best *peers.Peer) {
 	}
 	leader, parent, mayLookAfar := source(), f.parentPlace(), f.mayLookAfar(v)
 	for _, p := range f.peers.Others() {
-		if f.mayFeedReader(p) && (mayLookAfar || f.peers.IsNeighbour(p)) && !f.hasEnoughChildren(p) && (best == nil || f.compareFeeds(v, parent, leader, p, best) < 0) {
+		if (!mayLookAfar && !f.peers.IsNeighbour(p)) || !f.mayFeedReader(p) || f.hasEnoughChildren(p) || f.hasNoRoomForRegion(p) {
+			continue
+		}
+		if best == nil || f.compareFeeds(v, parent, leader, p, best) < 0 {
 			best = p
 		}
 	}
@@ -132,10 +136,11 @@ func (f *Feeder) isAhead(ballot wire.Ballot, p *peers.Peer) bool {
 // mayFeedReader allows voters, and readers of this region that sort earlier, so
 // that feeds form no cycle and a region without a voter still takes the log once.
 func (f *Feeder) mayFeedReader(p *peers.Peer) bool {
-	if p.IsSilent() || !f.peers.IsInCluster(p) || p.Is(wire.Leaving) || f.peers.IsTooFar(p) {
+	hasRole := p.IsVoter() || p.Is(wire.Leading) || (f.peers.IsNeighbour(p) && p.Node < f.self.Node && !f.bringsLogFromAfar(p))
+	if !hasRole || p.IsSilent() || !f.peers.IsInCluster(p) || p.Is(wire.Leaving) {
 		return false
 	}
-	return p.IsVoter() || p.Is(wire.Leading) || (f.peers.IsNeighbour(p) && p.Node < f.self.Node && !f.bringsLogFromAfar(p))
+	return !f.peers.IsTooFar(p)
 }
 
 // bringsLogFromAfar reports whether a reader is distant, or takes the log from another that is. It
@@ -183,13 +188,15 @@ func (f *Feeder) mayLookAfar(v *View) bool {
 	if v.ByteRate >= costlyRate {
 		f.costlyAt = v.Now
 	}
-	if v.Now > f.costlyAt.Add(costlyMemory) {
+	if !f.isCostly(v) {
 		return !f.regionFetchesTwice()
 	}
 	isRunning := func(p *peers.Peer) bool { return p.IsVoter() && f.isFitNeighbour(p) && !f.isDeserted(p) }
 	keepsUp := func(p *peers.Peer) bool { return p.Is(wire.Current) }
 	return f.isFirstReader() && (!slices.ContainsFunc(f.peers.Others(), isRunning) || f.mostFarVoters(keepsUp))
 }
+
+func (f *Feeder) isCostly(v *View) bool { return v.Now <= f.costlyAt.Add(costlyMemory) }
 
 // isFitNeighbour reports whether a peer may feed this reader from within its region, and is not late by its own fault.
 func (f *Feeder) isFitNeighbour(p *peers.Peer) bool {

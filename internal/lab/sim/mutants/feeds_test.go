@@ -57,6 +57,9 @@ func init() {
 		{"feeds/allowance", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
 			{"feeding.allowance.patience", `float64(used)`, `float64(0*used)`},
 		}},
+		{"feeds/a_full_leader_is_spared", "sim.TestAFullLeaderSendsEachRegionOneCopy", timing, []patch{
+			{"feeding.Feeder.pick", ` || f.hasNoRoomForRegion(p)`, ``},
+		}},
 		{"feeds/no_overlap_between_neighbours", "feeding.TestANeighbourIsFedOnOnlyIfItTurnsAfar", unitTest, []patch{
 			{"feeding.Feeder.shouldFeed", `upstream == nil ||`, `true ||`},
 		}},

@@ -57,7 +57,7 @@ func init() {
 			{"gate.Lease.yields", `l.Yields && !l.isSure(arrival)`, `false`},
 		}},
 		{"R32/a_slow_voter_is_shunned", "sim.TestARegionGetsRoundAVoterThatIsOftenLate", timing, []patch{
-			{"feeding.Feeder.reviewVoter", `s.blame >= shunningBlame`, `false`},
+			{"feeding.Feeder.reviewVoter", `s.blame.time >= standingBlame`, `false`},
 		}},
 		{"R32/a_horizon_needs_its_slots", r32 + "AHorizonCountsOnlyWithItsSlots", wrongAnswer, []patch{
 			{"horizon.marked.covers", `h.Through <= chosen`, `true`},
