@@ -134,6 +134,7 @@ func (o *origin) number(p *proposal) {
 	p.write.Origin = o.self
 	p.write.Seq = o.lastSeq
 	p.write.Level = o.levels.Active // R29
+	p.write.KeepPacking()
 	o.unchosen = append(o.unchosen, p)
 	o.waiting = append(o.waiting, p)
 }

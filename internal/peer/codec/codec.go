@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -28,8 +29,8 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 // other end puts it back, so a replica always gets the whole report (R5). So too with
 // the readers that a node speaks for, and with the lineage that every message carries.
 type Stream struct {
-	// Compressor is nil if commands must be sent as they are. Either form can be parsed without one.
-	Compressor *Compressor
+	// Compresses says that the other end takes compressed commands. Either form can be parsed without it.
+	Compresses bool
 
 	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
 	owesTimed      []wire.Peer // likewise
@@ -49,9 +50,9 @@ func (s *Stream) Append(dst []byte, m *wire.Message) []byte {
 	room := takeRoom()
 	defer room.free()
 	p := s.packMessage(m, room)
-	if s.Compressor != nil {
-		for w := range writesOf(p) {
-			s.Compressor.compress(w)
+	if s.Compresses {
+		for w, packed := range writesOf(m.Body, p) {
+			compress(w, packed)
 		}
 	}
 	return marshal(dst, p)
@@ -67,12 +68,12 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	if err := p.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("malformed message: %w", err)
 	}
-	if err := s.Compressor.expand(&p); err != nil {
-		return nil, fmt.Errorf("malformed message: %w", err)
-	}
 	body := s.unpackBody(&p)
 	if body == nil {
 		return nil, fmt.Errorf("message from %q has no body that this version knows", p.From.GetNode())
+	}
+	if err := expand(writesOf(body, &p)); err != nil {
+		return nil, fmt.Errorf("malformed message: %w", err)
 	}
 	return &wire.Message{
 		Cluster: p.Cluster, From: unpackPeer(p.From),
@@ -81,11 +82,17 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	}, nil
 }
 
-// PutEntries is AppendEntries into the room that its caller finds for so many bytes.
+// PutEntries is AppendEntries into the room that its caller finds for so many bytes. It is for the log on disk.
+// A command that has been compressed for a link stays so, if its level allows that (R29).
 func PutEntries(entries []wire.Entry, roomFor func(size int) []byte) {
 	room := takeRoom()
 	defer room.free()
 	packed := &pb.Entries{Entries: room.packEntries(entries)}
+	for w, p := range writesIn(entries, packed.Entries) {
+		if data, _ := w.Packing.Of(w.Command); w.Level >= version.CompressedLog {
+			useCompressed(p, data)
+		}
+	}
 	marshal(roomFor(packed.SizeVT())[:0], packed)
 }
 
@@ -97,13 +104,17 @@ func AppendEntries(dst []byte, entries []wire.Entry) []byte {
 	return marshal(dst, &pb.Entries{Entries: room.packEntries(entries)})
 }
 
-// ParseEntries decodes what one call of AppendEntries wrote.
+// ParseEntries decodes what one call of AppendEntries or PutEntries wrote.
 func ParseEntries(data []byte) ([]wire.Entry, error) {
 	var p pb.Entries
 	if err := p.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("malformed log entries: %w", err)
 	}
-	return unpackEntries(p.Entries), nil
+	entries := unpackEntries(p.Entries)
+	if err := expand(writesIn(entries, p.Entries)); err != nil {
+		return nil, fmt.Errorf("malformed log entries: %w", err)
+	}
+	return entries, nil
 }
 
 // AppendCheckpoint appends the encoding of c to dst.

@@ -25,7 +25,7 @@ func bodies() []wire.Body {
 // fill sets everything that v holds at random, and leaves each part zero with
 // the given probability.
 func fill(v reflect.Value, rng *rand.Rand, zero float64) {
-	if rng.Float64() < zero {
+	if rng.Float64() < zero || v.Type() == reflect.TypeFor[*wire.Packing]() { // That is no part of a write's meaning.
 		return
 	}
 	switch kind := v.Kind(); {

@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"runtime"
 	"sync"
-	"weak"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
 	// Commands of these sizes are compressed. The second is that of the largest batch. A larger one is a single value,
 	// which would hold up all links while it was compressed.
-	minCompressed, maxCompressed = 256, 32 << 10
+	minCompressed, maxCompressed = wire.MinPacked, 32 << 10
 
 	// One goes as it is unless it loses a part in so many.
 	leastSaving = 16
@@ -25,48 +24,25 @@ const (
 	maxExpanded = 128 << 20
 )
 
-// A Compressor shrinks the commands that a node sends as writes, or as the log. Any goroutine may use it.
-//
-// The commands of a batch repeat their names, their keys' prefixes and their times. A batch crosses a link to each
-// node, so it is compressed once, by its origin. A node that passes it on finds it here as it came.
-//
-// Links may be seconds apart in the log, so that form is kept for as long as the command's memory is in use.
-type Compressor struct {
-	// Commands never change, so the same memory is the same command.
-	known sync.Map // from place to the data, which is nil if it is not worth it
-}
+// The commands of a batch repeat their names, their keys' prefixes and their times. So those that a node sends as
+// writes, or as the log, are compressed. A wire.Packing sees to it that this is done once.
 
-// A place is a write's command in memory. It does not keep that alive.
-type place struct {
-	origin, seq uint64
-	start       weak.Pointer[byte]
-	size        int
-}
-
-func placeOf(w *pb.Write) place {
-	return place{w.Origin, w.Seq, weak.Make(&w.Command[0]), len(w.Command)}
-}
-
-// remember takes data that shares no memory with the command.
-func (c *Compressor) remember(w *pb.Write, data []byte) {
-	at := placeOf(w)
-	c.known.Store(at, data)
-	runtime.AddCleanup(&w.Command[0], func(at place) { c.known.Delete(at) }, at)
-}
-
-func (c *Compressor) compress(w *pb.Write) {
-	size := len(w.Command)
-	if size < minCompressed || size > maxCompressed {
+// compress takes a write and its packed form.
+func compress(w *wire.Write, p *pb.Write) {
+	if size := len(w.Command); size < minCompressed || size > maxCompressed {
 		return
 	}
-	known, isKnown := c.known.Load(placeOf(w))
-	data, _ := known.([]byte)
+	data, isKnown := w.Packing.Of(w.Command)
 	if !isKnown {
 		data = shrink(w.Command)
-		c.remember(w, data)
+		w.Packing.Keep(w.Command, data)
 	}
+	useCompressed(p, data)
+}
+
+func useCompressed(p *pb.Write, data []byte) {
 	if data != nil {
-		w.Command, w.Compressed = nil, data
+		p.Command, p.Compressed = nil, data
 	}
 }
 
@@ -98,37 +74,46 @@ func shrink(command []byte) []byte {
 	return bytes.Clone(room.joined)
 }
 
-// expand undoes compress for a whole message. c may be nil.
-func (c *Compressor) expand(m *pb.Message) error {
+// expand undoes compress for the writes of one message, or of one run of the log.
+func expand(writes iter.Seq2[*wire.Write, *pb.Write]) error {
 	room := maxExpanded
-	for w := range writesOf(m) {
-		if len(w.GetCompressed()) == 0 {
+	for w, p := range writes {
+		if len(p.GetCompressed()) == 0 {
 			continue
 		}
-		size, err := s2.DecodedLen(w.Compressed)
+		size, err := s2.DecodedLen(p.Compressed)
 		if room -= size; err != nil || size < minCompressed || size > maxCompressed || room < 0 {
 			return fmt.Errorf("a compressed command claims %d bytes", size)
 		}
-		if w.Command, err = s2.Decode(nil, w.Compressed); err != nil {
+		if w.Command, err = s2.Decode(nil, p.Compressed); err != nil {
 			return err
 		}
-		if c != nil {
-			c.remember(w, w.Compressed)
-		}
+		w.KeepPacking()
+		w.Packing.Keep(w.Command, p.Compressed)
 	}
 	return nil
 }
 
-// writesOf visits the writes that may be compressed.
-func writesOf(m *pb.Message) iter.Seq[*pb.Write] {
-	return func(yield func(*pb.Write) bool) {
-		for _, w := range m.GetSubmit().GetWrites() {
-			if !yield(w) {
-				return
+// writesOf visits the writes of a body that may be compressed, each with its form in the packed message.
+func writesOf(body wire.Body, m *pb.Message) iter.Seq2[*wire.Write, *pb.Write] {
+	return func(yield func(*wire.Write, *pb.Write) bool) {
+		switch b := body.(type) {
+		case *wire.Submit:
+			for i, p := range m.GetSubmit().GetWrites() {
+				if !yield(&b.Writes[i], p) {
+					return
+				}
 			}
+		case *wire.Append:
+			writesIn(b.Entries, m.GetAppend().GetEntries())(yield)
 		}
-		for _, e := range m.GetAppend().GetEntries() {
-			if !yield(e.GetWrite()) {
+	}
+}
+
+func writesIn(entries []wire.Entry, packed []*pb.Entry) iter.Seq2[*wire.Write, *pb.Write] {
+	return func(yield func(*wire.Write, *pb.Write) bool) {
+		for i, p := range packed {
+			if !yield(&entries[i].Write, p.GetWrite()) {
 				return
 			}
 		}

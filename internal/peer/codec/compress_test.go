@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
-	"runtime"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -33,6 +31,11 @@ func appendOf(writes ...wire.Write) *wire.Message {
 	return &wire.Message{Body: a}
 }
 
+// isSame compares messages but for their writes' Packings.
+func isSame(a, b *wire.Message) bool {
+	return bytes.Equal(AppendMessage(nil, a), AppendMessage(nil, b))
+}
+
 func TestABatchIsCompressedAndArrivesWhole(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
 	random := make([]byte, 1000)
@@ -41,19 +44,19 @@ func TestABatchIsCompressedAndArrivesWhole(t *testing.T) {
 		{Seq: 1, Command: batchOf(rng, 50)}, {Seq: 2, Command: batchOf(rng, 1)}, {Seq: 3, Command: random},
 		{Seq: 4, Command: bytes.Repeat([]byte("v"), maxCompressed)}, {Seq: 5, Command: batchOf(rng, 300)}, {Seq: 6},
 	}
-	origin, leader := Stream{Compressor: new(Compressor)}, Stream{Compressor: new(Compressor)}
+	origin, leader := Stream{Compresses: true}, Stream{Compresses: true}
 	submit := &wire.Message{Body: &wire.Submit{Writes: writes}}
 	data := origin.Append(nil, submit)
 	if saved := len(AppendMessage(nil, submit)) - len(data); saved < maxCompressed*9/10+len(writes[0].Command)/6 {
 		t.Errorf("only %d bytes were saved", saved)
 	}
 	got, err := leader.Parse(data)
-	if err != nil || !reflect.DeepEqual(got, submit) {
+	if err != nil || !isSame(got, submit) {
 		t.Fatalf("the writes came as %+v, %v", got, err)
 	}
 
 	data = leader.Append(nil, appendOf(got.Body.(*wire.Submit).Writes...))
-	if got, err := ParseMessage(data); err != nil || !reflect.DeepEqual(got, appendOf(writes...)) {
+	if got, err := ParseMessage(data); err != nil || !isSame(got, appendOf(writes...)) {
 		t.Fatalf("the log came as %+v, %v", got, err)
 	}
 }
@@ -61,7 +64,7 @@ func TestABatchIsCompressedAndArrivesWhole(t *testing.T) {
 // The origin here uses another encoder, so a batch that was compressed again would have other bytes.
 func TestALateLinkGetsABatchAsItCame(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
-	leader := Stream{Compressor: new(Compressor)}
+	leader := Stream{Compresses: true}
 	var log []wire.Write
 	var came [][]byte
 	for seq := range uint64(5000) {
@@ -73,7 +76,6 @@ func TestALateLinkGetsABatchAsItCame(t *testing.T) {
 		}
 		log, came = append(log, got.Body.(*wire.Submit).Writes...), append(came, data)
 	}
-	runtime.GC()
 	for i, w := range log {
 		if !bytes.Contains(leader.Append(nil, appendOf(w)), came[i]) {
 			t.Fatalf("batch %d was compressed again", i)
@@ -81,21 +83,24 @@ func TestALateLinkGetsABatchAsItCame(t *testing.T) {
 	}
 }
 
-func TestACompressorForgetsCommandsThatAreGone(t *testing.T) {
-	s := Stream{Compressor: new(Compressor)}
-	if _, err := s.Parse(s.Append(nil, appendOf(wire.Write{Seq: 1, Command: batchOf(rand.NewChaCha8([32]byte{}), 50)}))); err != nil {
-		t.Fatal(err)
-	}
-	for range 1000 {
-		runtime.GC()
-		isEmpty := true
-		s.Compressor.known.Range(func(_, _ any) bool { isEmpty = false; return false })
-		if isEmpty {
-			return
+// An earlier build can read only the entries of the levels that it has.
+func TestABatchIsSavedAsItCameIfItsLevelAllows(t *testing.T) {
+	for _, level := range []wire.Level{version.CompressedLog - 1, version.CompressedLog} {
+		want := appendOf(wire.Write{Seq: 1, Level: level, Command: batchOf(rand.NewChaCha8([32]byte{}), 50)}, wire.Write{Seq: 2, Level: level})
+		came, err := ParseMessage((&Stream{Compresses: true}).Append(nil, want))
+		if err != nil {
+			t.Fatal(err)
 		}
-		time.Sleep(10 * time.Millisecond)
+		var saved []byte
+		PutEntries(came.Entries(), func(size int) []byte { saved = make([]byte, size); return saved })
+		if isPlain := bytes.Contains(saved, want.Entries()[0].Command); isPlain != (level < version.CompressedLog) {
+			t.Errorf("at level %d, whether it was saved plain is %v", level, isPlain)
+		}
+		entries, err := ParseEntries(saved)
+		if got := (&wire.Message{Body: &wire.Append{Entries: entries}}); err != nil || !isSame(got, want) {
+			t.Errorf("at level %d it was read as %+v, %v", level, entries, err)
+		}
 	}
-	t.Error("it still holds them")
 }
 
 func TestCommandsAroundTheSizeOfAPieceArriveWhole(t *testing.T) {
@@ -111,10 +116,10 @@ func TestCommandsAroundTheSizeOfAPieceArriveWhole(t *testing.T) {
 func TestACommandIsNeverSentAsAnother(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{})
 	first, other := batchOf(rng, 50), batchOf(rng, 50)
-	s := Stream{Compressor: new(Compressor)}
+	s, shared := Stream{Compresses: true}, new(wire.Packing)
 	for _, command := range [][]byte{first, other, other[:1000]} {
-		want := appendOf(wire.Write{Seq: 1, Command: command})
-		if got, err := ParseMessage(s.Append(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
+		want := appendOf(wire.Write{Seq: 1, Command: command, Packing: shared})
+		if got, err := ParseMessage(s.Append(nil, want)); err != nil || !isSame(got, want) {
 			t.Errorf("a command of %d bytes came as another: %v", len(command), err)
 		}
 	}

@@ -30,22 +30,26 @@ func (p *packer) room(isShard bool) int {
 }
 
 // add adds a frame. One that is longer than maxFrame gets a large packet to itself.
-func (p *packer) add(frame []byte) {
-	if len(frame) > maxFrame {
-		p.addLarge(frame)
+func (p *packer) add(frame []byte) { p.addAfter(frame, nil) }
+
+// addAfter is add for a frame in two parts.
+func (p *packer) addAfter(start, rest []byte) {
+	size := len(start) + len(rest)
+	if size > maxFrame {
+		p.addLarge(start, rest)
 		return
 	}
-	isShard := frame[0] == shardFrame || frame[0] == parityFrame
-	if len(frame) > p.room(isShard) {
+	isShard := start[0] == shardFrame || start[0] == parityFrame
+	if size > p.room(isShard) {
 		p.begin(MaxSize)
 	}
 	p.hasShard = p.hasShard || isShard
-	p.batch.Data = append(p.batch.Data, frame...)
+	p.batch.Data = append(append(p.batch.Data, start...), rest...)
 }
 
-func (p *packer) addLarge(frame []byte) {
+func (p *packer) addLarge(start, rest []byte) {
 	p.begin(LargeSize)
-	p.batch.Data = append(p.batch.Data, frame...)
+	p.batch.Data = append(append(p.batch.Data, start...), rest...)
 	if p.room(false) <= maxLargePadding || p.now >= p.sizer.fullAt+witnessGap {
 		p.pad()
 		p.sizer.fullAt = p.now

@@ -128,11 +128,19 @@ func (e *encoder) open(t tier, number uint64) { e.label = number*uint64(tiers) +
 
 // wrap adds a frame to the block, and appends the shard frame that carries it.
 func (e *encoder) wrap(b, frame []byte, now time.Duration) []byte {
+	return append(e.keep(b, append(e.nextRoom(), frame...), now), frame...)
+}
+
+// nextRoom returns the empty buffer in which the block's next frame should be made.
+func (e *encoder) nextRoom() []byte { return slices.Grow(e.shards[len(e.sent)][:0], maxShard) }
+
+// keep is wrap for a frame that was appended to nextRoom. It appends only what comes before that in the shard frame.
+func (e *encoder) keep(b, frame []byte, now time.Duration) []byte {
 	index := len(e.sent)
 	e.sent = append(e.sent, now)
-	e.shards.set(index, frame)
+	e.shards[index] = frame
 	e.size = max(e.size, len(frame))
-	return append(appendNumbers(b, shardFrame, e.label, uint64(index)), frame...)
+	return appendNumbers(b, shardFrame, e.label, uint64(index))
 }
 
 // roomFor returns the bytes that so many parity frames of the block may take.

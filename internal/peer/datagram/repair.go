@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 )
@@ -47,8 +48,9 @@ type repairer struct {
 	late lateRepairs
 
 	// These are kept for their memory.
-	chunk, lateShard, shard [maxLargeFrame]byte
-	parity                  []byte
+	chunk  [maxLargeFrame]byte
+	header [1 + 2*binary.MaxVarintLen64]byte
+	parity []byte
 }
 
 // parityFor adds a margin on a link that loses packets all the time. It may have 400 blocks and small
@@ -68,20 +70,22 @@ func (r *repairer) send(pieces []piece, priority Priority, isBacklog bool, out *
 	if isSmall && mayRepeat {
 		return r.sendSmall(pieces[0], priority, out)
 	}
-	frame := appendPieces(r.chunk[:0], pieces)
 	repairedBy = out.now + parityBy
 	if isBacklog || r.isTight {
 		repairedBy = out.now + backlogParityBy
 	}
-	if r.late.isOn() {
-		frame = r.late.wrap(r.lateShard[:0], frame, out.now)
+	var frame []byte
+	if room := r.block.nextRoom(); r.late.isOn() {
+		frame = r.late.wrap(room, appendPieces(r.chunk[:0], pieces), out.now)
 		repairedBy = max(repairedBy, r.late.repairedBy())
+	} else {
+		frame = appendPieces(room, pieces)
 	}
 	if r.block.isEmpty() {
 		r.block.open(promptTier, r.blocks)
 		r.blocks++
 	}
-	out.add(r.block.wrap(r.shard[:0], frame, out.now))
+	out.addAfter(r.block.keep(r.header[:0], frame, out.now), frame)
 	if r.block.isFull() {
 		r.closeBlock(out)
 	}

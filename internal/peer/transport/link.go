@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -44,10 +43,10 @@ type link struct {
 	queued queue.Bell
 	called queue.Bell // the peer has dialled us, so it is worth dialling now
 
-	compressor atomic.Pointer[codec.Compressor] // nil until the present connection's verdict allows one
-	encoder    encoder                          // of the present connection
-	isWriting  atomic.Bool                      // messages have left the outbox, and not reached the kernel
-	hasNotes   atomic.Bool                      // the path may have some for this lane
+	compresses atomic.Bool // once the present connection's verdict allows that
+	encoder    encoder     // of the present connection
+	isWriting  atomic.Bool // messages have left the outbox, and not reached the kernel
+	hasNotes   atomic.Bool // the path may have some for this lane
 
 	standby standby
 	losses  losses
@@ -198,7 +197,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 	h.Series = l.peer.series
 	h.First = l.outbox.reconnect()
 	l.encoder = encoder{next: h.First}
-	l.compressor.Store(nil)
+	l.compresses.Store(false)
 	if conn, err = l.peer.greet(ctx, conn, h); err != nil {
 		return false, err
 	}
@@ -212,10 +211,8 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 	if err != nil {
 		return false, err
 	}
-	if v.Compressed {
-		reached.compressor = &l.peer.t.compressor
-		l.compressor.Store(reached.compressor)
-	}
+	reached.compresses = v.Compressed
+	l.compresses.Store(reached.compresses)
 	l.peer.noteVerdict(v)
 	l.noteUp()
 	l.peer.hasAnswered.Store(true)
@@ -265,7 +262,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 		if l.hasNotes.Swap(false) {
 			buf = l.peer.path.appendNotes(buf)
 		}
-		l.encoder.stream.Compressor = l.compressor.Load()
+		l.encoder.stream.Compresses = l.compresses.Load()
 		buf = l.encoder.appendBatch(buf, &batch, l.noteTooLarge)
 		batch.reset()
 		if len(buf) == 0 {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/peer/datagram"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/udp"
@@ -64,7 +64,7 @@ type destination struct {
 	// a relay or an emulator. Loopback would pass large probes, whatever the network behind it takes.
 	isLocal bool
 
-	compressor *codec.Compressor // nil unless the process there takes compressed commands
+	compresses bool // the process there takes compressed commands
 }
 
 func destinationOf(conn net.Conn) destination {
@@ -163,11 +163,13 @@ func (p *path) takeMessages(l *link) {
 	isControl := l.lane == wire.ControlLane
 
 	p.mu.Unlock()
-	data := make([]byte, 0, b.weight)
+	room := p.pump.room
 	if isControl {
-		data = lane.encoder.appendNumber(data, b.first)
+		room = lane.encoder.appendNumber(room, b.first)
 	}
-	data = lane.encoder.appendBatch(data, b, l.noteTooLarge)
+	room = lane.encoder.appendBatch(room, b, l.noteTooLarge)
+	data := bytes.Clone(room) // It is kept for a round trip, in no more memory than it needs, and none that must be cleared first.
+	p.pump.room = reuse(room)
 	p.mu.Lock()
 
 	if p.out != out {

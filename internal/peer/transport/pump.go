@@ -25,6 +25,8 @@ type pump struct {
 	// sleepsUntil is when that goroutine wakes by itself. It is Never while it works.
 	sleepsUntil atomic.Int64
 
+	room []byte // in which that goroutine encodes
+
 	mu        sync.RWMutex
 	sending   []*path // replaced, never changed
 	receiving map[datagram.Session]*path

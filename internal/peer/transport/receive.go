@@ -40,7 +40,7 @@ func (p *peer) newInflow(ctx context.Context, s *series, lane wire.Lane, r io.Re
 	if lane == wire.LogLane {
 		r = counted{r, &p.logReceived}
 	}
-	return &inflow{laneKey: laneKey{node: p.name, lane: lane}, ctx: ctx, opts: &p.t.opts, peer: p, frames: frames{r: r}, merger: &s.mergers[lane], stream: codec.Stream{Compressor: &p.t.compressor}}
+	return &inflow{laneKey: laneKey{node: p.name, lane: lane}, ctx: ctx, opts: &p.t.opts, peer: p, frames: frames{r: r}, merger: &s.mergers[lane]}
 }
 
 type counted struct {

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/perchdb/perch/internal/peer/codec"
 	calls "github.com/perchdb/perch/internal/protocol/link"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/tcp"
@@ -108,13 +107,12 @@ type Security interface {
 // fresh one than by a backlog. So Send never waits, and a message is dropped if
 // its queue is full or its peer cannot be reached.
 type Transport struct {
-	opts       Options
-	ctx        context.Context // ends on Close
-	cancel     context.CancelFunc
-	running    sync.WaitGroup
-	pump       *pump
-	compressor codec.Compressor
-	redials    *semaphore.Weighted // see Options.MaxRedials
+	opts    Options
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	pump    *pump
+	redials *semaphore.Weighted // see Options.MaxRedials
 
 	complained atomic.Int64 // when complain last logged, in Unix nanoseconds
 

@@ -110,7 +110,7 @@ func (p *path) startSending() {
 		p.offer.Acknowledged[lane] = l.outbox.lastAcknowledged()
 	}
 	p.out = &outSession{id: p.offer.Secret.Session()}
-	p.out.lanes[wire.LogLane].encoder.stream.Compressor = p.to.compressor
+	p.out.lanes[wire.LogLane].encoder.stream.Compresses = p.to.compresses
 	p.ask()
 	p.pump.addSender(p)
 	p.hasNews.Store(true)

@@ -116,6 +116,9 @@ const HeldPops = Repaired
 // HeldTime has the log hold its time after most clocks have stepped, and judge which writes may use the time (R41).
 const HeldTime = Repaired
 
+// CompressedLog saves a batch in the compressed form in which it came. An earlier build would find no command there.
+const CompressedLog = Repaired
+
 // Build is this build's range.
 var Build = Range{Oldest: 0, Newest: Repaired}
 

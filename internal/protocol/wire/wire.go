@@ -222,6 +222,8 @@ type Write struct {
 	Sweep     bool // voids the notices from before its slot (R30)
 
 	Notice *Notice // if the origin has announced the command's keys (R30)
+
+	Packing *Packing // may be nil
 }
 
 // IsClosing reports whether the write is a closing (R33). That is the leader's own command, and has no Seq:

@@ -8,10 +8,13 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"compression/only_the_same_memory_is_known", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
-			{"codec.placeOf", `weak.Make(&w.Command[0])`, `weak.Pointer[byte]{}`},
+			{"wire.Packing.Of", ` || &form.command[0] != &command[0]`, ``},
 		}},
 		{"compression/a_shorter_command_is_another", "codec.TestACommandIsNeverSentAsAnother", unitTest, []patch{
-			{"codec.placeOf", `len(w.Command)`, `0`},
+			{"wire.Packing.Of", ` || len(form.command) != len(command)`, ``},
+		}},
+		{"compression/the_log_waits_for_its_level", "codec.TestABatchIsSavedAsItCameIfItsLevelAllows", unitTest, []patch{
+			{"codec.PutEntries", `>= version.CompressedLog`, `>= version.CompressedLog*0`},
 		}},
 		{"compression/the_peer_must_ask", "transport.TestAPeerThatDoesNotAskForCompressionGetsNone", unitTest, []patch{
 			{"transport.link.carry", `v.Compressed`, `true`},
