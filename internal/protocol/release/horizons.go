@@ -53,7 +53,7 @@ func (e *Evidence) untilAgreed(t, bound time.Duration, now wire.Time, own time.D
 	if left := untilPassed(t, bound, bound == 0, now, own, e.Passed); left > 0 {
 		return left
 	}
-	slowest, second := e.Others()
+	slowest, second := e.others()
 	return max(t-slowest, t+max(bound, own)-second)
 }
 

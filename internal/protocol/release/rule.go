@@ -34,6 +34,7 @@ type Evidence struct {
 	Others func() (slowest, second time.Duration)
 
 	notice Notice // see clearedByNotice
+	memo   *memo  // nil unless a Tracker is advancing
 }
 
 // A Notice names the notice of a write. The zero Notice names none.
@@ -90,14 +91,14 @@ func (e *Evidence) receivedBy(holders []wire.Peer, slot wire.Slot, a *roster.Aud
 			return 0
 		}
 		if e.lacksReceipt(holder, a, slot) {
-			slot = e.receipt(holder)
+			slot = e.receiptOf(holder)
 		}
 	}
 	return slot
 }
 
 func (e *Evidence) lacksReceipt(holder wire.Peer, a *roster.Audience, slot wire.Slot) bool {
-	return e.receipt(holder) < slot && a.Includes(holder.Node) && !e.hasNoticed(holder)
+	return e.receiptOf(holder) < slot && a.Includes(holder.Node) && !e.hasNoticed(holder)
 }
 
 // receipt returns the slot through which a holder has marked the chosen writes, and its caches need no more time (R25).

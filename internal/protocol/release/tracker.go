@@ -63,6 +63,7 @@ type Tracker struct {
 	queues  []*queue  // for R5; none is empty
 	stopped []*waiter // cleared, and waiting for a stop time
 	proofs  proofs
+	memo    memo
 }
 
 type waiter struct {
@@ -135,6 +136,9 @@ func (t *Tracker) queue(audience *roster.Audience) *queue {
 // It returns how soon time alone ends a wait, or zero if it ends none.
 func (t *Tracker) Advance(evidence *Evidence, known wire.Slot, now wire.Time, bound time.Duration) time.Duration {
 	t.now = now.Mono
+	t.memo.advance++
+	evidence.memo = &t.memo
+	defer func() { evidence.memo = nil }()
 	soonest := never
 	t.queues = slices.DeleteFunc(t.queues, func(q *queue) bool {
 		soonest = min(soonest, t.advanceQueue(q, evidence, known, now, bound))

@@ -126,7 +126,8 @@ func (v *View) AudienceOf(i int) *Audience { return v.audiences[i] }
 
 // RangeOf returns the index of the range that has a key.
 func (v *View) RangeOf(key []byte) int {
-	return sort.Search(len(v.Ranges), func(i int) bool { return v.Ranges[i].Start > string(key) }) - 1
+	later := v.Ranges[1:] // The first starts before every key, and is often the only one.
+	return sort.Search(len(later), func(i int) bool { return later[i].Start > string(key) })
 }
 
 // Everyone returns the audience in which all members respond.

@@ -19,6 +19,12 @@ func init() {
 		{"R32/release_waits_for_the_bound", r32 + "AWriteOutwaitsTheHorizonOfAHolderThatIsCutOff", wrongAnswer, []patch{
 			{"release.untilPassed", `max(bound, own)`, `0`},
 		}},
+		{"R5/a_kept_receipt_is_one_holders", "release.TestAReceiptStandsForOneHolderAndOneAdvance", unitTest, []patch{
+			{"release.Evidence.receiptOf", ` || known.holder != holder`, ``},
+		}},
+		{"R5/a_kept_receipt_is_one_advances", "release.TestAReceiptStandsForOneHolderAndOneAdvance", unitTest, []patch{
+			{"release.Evidence.receiptOf", `known.advance != m.advance || `, ``},
+		}},
 		{"R32/release_needs_a_majority", r32 + "BothSidesNeedAMajority", wrongAnswer, []patch{
 			{"release.Evidence.untilMajority", `len(waits)/2`, `0`},
 		}},
