@@ -190,7 +190,7 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 		l.peers.Send(m)
 	}
 	for _, way := range out.Standby {
-		l.peers.KeepOpen(way.To, way.Rate)
+		l.peers.KeepOpen(way.To, way.Rate, way.FirstRate)
 	}
 	if out.Save != nil {
 		l.disk.enqueue(out.Save)

@@ -113,7 +113,7 @@ func TestReadersOfAFrozenVoterFindTheLogInOneRoundTrip(t *testing.T) {
 // Over TCP a quiet link starts slowly, so the nearest voter keeps its link to the first reader ready.
 func TestTheLinkFromTheNearestVoterIsReadyForTheLog(t *testing.T) {
 	takesLong(t)
-	playSeeds(t, 1, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
+	playSeeds(t, 7, Options{Geography: "kestrel", Readers: 5, Tuning: hasty}, func(w *World) {
 		c, voter, nearest, reader := newTrial(w, 0), w.Node("apn-1"), w.Node("usw-1"), w.Node("apn-2")
 		nearest.Link(reader).FirstWindow = 14 << 10
 		c.writeMuch()

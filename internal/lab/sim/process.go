@@ -318,7 +318,7 @@ func (p *process) flush() {
 	w.lookout.afterFlush(p, out.Messages)
 	p.sendAfterWork(&out)
 	for _, way := range out.Standby {
-		n.Link(w.Node(way.To)).keepOpen(way.Rate)
+		n.Link(w.Node(way.To)).keepOpen(way.FirstRate)
 	}
 	if out.HangUp && p.store.staged == nil {
 		p.store.fetching = nil

@@ -14,6 +14,8 @@ const minStandbyRate = 2 * firstWindow
 type Standby struct {
 	To   wire.NodeID
 	Rate float64 // bytes a second
+
+	FirstRate float64 // the same for the first round trip, which may have a backlog to carry too
 }
 
 // Roles says who leads, who would next, and how many bytes a second are at stake.
@@ -33,19 +35,21 @@ func (r *Router) Standbys(roles Roles) (standbys []Standby) {
 	}
 	leader, backup := roles.Leader, r.firstHeard(roles.Backups)
 	for _, n := range r.Peers {
-		var rate float64
+		var rate, backlog float64
 		switch {
 		case n.Silent || n == leader || n.isNeighbourOf(r.Self):
 		case r.Self.Voter && n.Voter:
 			rate = roles.LogRate
 		case n == backup:
 			rate = roles.WriteRate
-		case r.Self == backup && n.Region == leader.Region && r.isFirstReader(n),
-			r.isFirstReader(n) && (r.Self == leader || r.isNearestVoterTo(n)):
+		case !r.isFirstReader(n):
+		case r.isNearestVoterTo(n):
+			rate, backlog = roles.LogRate, roles.LogRate // A reader that turns in haste lacks about a round trip of the log.
+		case r.Self == leader, r.Self == backup && n.Region == leader.Region:
 			rate = roles.LogRate
 		}
 		if rate >= minStandbyRate {
-			standbys = append(standbys, Standby{n.Name, rate})
+			standbys = append(standbys, Standby{n.Name, rate, rate + backlog})
 		}
 	}
 	return standbys

@@ -43,7 +43,7 @@ func takeOver(b *testing.B, overUDP bool) {
 	}
 	leader, _ := startBare(b, "leader", peers, overUDP, deliver)
 	for name := range peers {
-		leader.KeepOpen(name, rate)
+		leader.KeepOpen(name, rate, rate)
 	}
 	time.Sleep(time.Second)
 
@@ -54,7 +54,7 @@ func takeOver(b *testing.B, overUDP bool) {
 	for i := range uint64(count) {
 		time.Sleep(time.Until(due(i)))
 		for name := range peers {
-			leader.KeepOpen(name, rate)
+			leader.KeepOpen(name, rate, rate)
 			leader.Send(&wire.Message{To: name, Body: &wire.Append{Epoch: i, Entries: entries}})
 		}
 	}

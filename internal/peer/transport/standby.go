@@ -23,17 +23,18 @@ const filler = "\x00"
 
 var fillerFrame = appendFrame(nil, func(b []byte) []byte { return append(b, filler...) })
 
-// KeepOpen keeps the log lane to a peer ready to carry so many bytes a second.
+// KeepOpen keeps the log lane to a peer ready to carry so many bytes a second, and firstRate in the first round trip.
 //
 // TCP shrinks the window of a quiet connection to ten packets. It counts packets and not
-// bytes, so the lane sends as many tiny ones as that rate would take full ones. UDP need only be told.
-func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
+// bytes, so the lane sends as many tiny ones as that rate would take full ones. UDP need only be told,
+// and allows for a backlog by itself.
+func (t *Transport) KeepOpen(to wire.NodeID, rate, firstRate float64) {
 	p := t.peer(to)
 	if p == nil {
 		return
 	}
 	p.expected.Store(int64(rate))
-	p.links[wire.LogLane].keepOpen(rate)
+	p.links[wire.LogLane].keepOpen(firstRate)
 }
 
 // standBy keeps UDP ready for what KeepOpen was told, and TCP for what UDP carries. The caller holds p.mu.

@@ -364,7 +364,7 @@ func TestKeepOpenSendsFillersThatAreNotDelivered(t *testing.T) {
 	await(t, "every lane", func() bool { return a.Traffic()["b"].Connected })
 	before := b.Traffic()["a"].Received
 	await(t, "a hundred fillers", func() bool {
-		a.KeepOpen("b", 1e9)
+		a.KeepOpen("b", 1e9, 1e9)
 		return b.Traffic()["a"].Received > before+100*(headerSize+1)
 	})
 	a.Send(bulk(7, 10))

@@ -57,6 +57,9 @@ func init() {
 		{"feeds/allowance", "sim.TestHasteDoesNotFloodNoisyMachines", stall, []patch{
 			{"feeding.allowance.patience", `float64(used)`, `float64(0*used)`},
 		}},
+		{"feeds/a_ready_link_has_room_for_the_backlog", "sim.TestTheLinkFromTheNearestVoterIsReadyForTheLog", noProgress, []patch{
+			{"route.Router.Standbys", `rate + backlog`, `rate + 0*backlog`},
+		}},
 		{"feeds/a_full_leader_is_spared", "sim.TestAFullLeaderSendsEachRegionOneCopy", timing, []patch{
 			{"feeding.Feeder.pick", ` || f.hasNoRoomForRegion(p)`, ``},
 		}},
