@@ -42,6 +42,7 @@ After [the design](../docs/design.md), in this order:
 | [Log order](log-order.md) | Commands run strictly in order, and slow ones wait outside the log. |
 | [Batches](batches.md) | One slot holds up to 512 writes. |
 | [Marks and tickets](marks-and-tickets.md) | One rule decides when any read may be answered. |
+| [Larger slots](larger-slots.md) | Origins share a budget of slots, and a full leader sends each region one copy. |
 | [Forwarded reads](forwarded-reads.md) | They go in batches, off the loop, and one responder keeps a connection's order. |
 | [Order on a connection](connection-order.md) | Pipelined reads wait together, by code that the simulator runs too. |
 | [Lease length](lease-length.md) | A grant lasts 180 ms more than the round trip to a majority. |

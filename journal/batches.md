@@ -6,7 +6,7 @@ A prototype without leases, tokens or recovery had held a million durable writes
 
 ## What was built (R26)
 
-An origin seals the commands that reach it in one round of its loop. There is no timer: an idle node seals a batch of one, which is encoded exactly as before. So the log of an earlier release needs no migration, and keeps its charges.
+An origin seals the commands that reach it in one round of its loop. There is no timer, [unless origins are many and busy](larger-slots.md): an idle node seals a batch of one, which is encoded exactly as before. So the log of an earlier release needs no migration, and keeps its charges.
 
 | choice | taken | why not the other |
 |---|---|---|

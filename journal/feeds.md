@@ -57,4 +57,4 @@ The wrong guess was that lateness has a local cause. With one voter starved on o
 It was taken out. From 1 MiB a second, only a region's first reader may go afar, and past a running voter only while the other voters keep up. That depends on little but whether a neighbour is silent. `TestALateLogBringsNoStampedeOnTheLeader` dips the leader's network for a second. [A later rule](late-nodes.md) blames a voter by comparing it with the others.
 
 **Still open.**
-- The sender has no bound of its own, since a reader that it refused would have no way to learn so. The leader can still be asked for nine copies, and for more by an earlier release's readers.
+- The sender has no bound of its own, since a reader that it refused would have no way to learn so. [Readers spare a leader that is full](larger-slots.md#one-copy-for-each-region), but an earlier release's do not.

@@ -288,6 +288,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Takeovers and stalls
 
+- [A link that was kept ready had no room for the backlog](a-ready-link-had-no-room-for-the-backlog.md)
 - [A former leader's writes fail for seconds after its narrow links heal](former-leader-is-throttled-after-its-links-heal.md)
 - [A takeover is slow just after the standby's narrow links heal](takeover-is-slow-after-a-narrow-link-heals.md)
 - [A cut that leaked a few messages passed for a record of freezes](a-cut-passes-for-freezes.md)
@@ -487,6 +488,7 @@ No system can avoid these. Each has a test of its bound.
 
 ## Users, security and overload
 
+- [A late leader was asked for more copies of the log](a-late-leader-is-asked-for-more-copies.md)
 - [One user's fence watches stalled all writes](fence-watches-stall-all-writes.md)
 - [One small script tripled every node's memory](renaming-script-exhausts-every-nodes-memory.md)
 - [A follower at an edge could never get past a large entry](large-entry-never-passes-an-edge.md)

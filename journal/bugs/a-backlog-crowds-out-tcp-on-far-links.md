@@ -15,6 +15,9 @@ Found on simulated time, when a change to idle paths moved the one seed of `Test
 
 So two of that test's cases pass by the luck of their seed, and any change to the timing of packets may fail them.
 
-**Cause.** Not traced. The rules are in `peer/datagram/rivals.go`. No fix was tried.
+**Cause.** The rules are in `peer/datagram/rivals.go`. The backlog's first burst takes the whole link, and leaves TCP a tenth of it or less. Both then follow CUBIC, which evens out shares only when the queue overflows.
+Over 300 ms that is once in 12 s, so in the seed that was traced TCP had a third of the link after 40 s.
+
+**A fix that failed.** With CUBIC's fast convergence, a sender whose share is falling returns to 85% of it. That mended the queue of 25 ms (at most 2.1). At 10 ms, four seeds of ten were still over four, and the two flows used as little as 77% of the link, where 85% is asked. It was not kept.
 
 **Test.** `datagram.TestABacklogSharesAFarLinkWithAShortQueue` is expected to fail.

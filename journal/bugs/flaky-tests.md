@@ -188,3 +188,5 @@ It now waits in a bubble until that connection is idle, and takes the least of u
 ## Two more tests that pass by their seed
 A reader's new note of its chosen slot took a sync of its own each second. That moved the simulator's draws, and failed the one seed of `TestTheLinkFromTheNearestVoterIsReadyForTheLog` and of `TestR32BystandersNoticeNoLeadersFault/kestrel/10/leader-frozen` (writes resumed after 1,031 ms).
 Under load the note now goes with a save of slots, which costs no sync, and both pass. That hides nothing new, but mends nothing either: before the note, they failed on 2 and 1 of eight other seeds. The second is a breach of promise 5, and is not traced.
+
+The first was [a link kept ready for too little](a-ready-link-had-no-room-for-the-backlog.md).
