@@ -15,6 +15,8 @@ Simulated on `kestrel`, with stop times and one seed: `go test ./internal/lab/si
 | 5; 25,000 | 5,000 | 5,000 | 6,300 | 6,300 | 278 | 278 |
 | 30; 25,000 | 25,000 | 6,000 | 31,200 | 12,800 | 286 | 289 |
 
+On 30 machines at 100,000 writes a second, 13,300 slots became 4,300, and the leader's loop went from 0.46 cores to 0.32. Those are single runs on different hosts, with the other changes below and a quicker applier.
+
 The simulator's origins write evenly and have a round each millisecond, so it overstates the gain: real ones made 9,000 slots a second at that rate.
 
 | option | why not |
@@ -41,6 +43,8 @@ In the simulator the leader had room for six copies, and two voters were late fo
 
 So a copy by way of another voter costs every write about 60 ms, since stop times are planned for the last reader. That is why the rule is not simply "never twice from the leader".
 
+On 30 machines, with writes paced, one region still took a second copy for a whole run. The pace kept the leader's queue too short to count as late. So the leader is also spared while over a third of the nodes hold writes back.
+
 A wrong turn: at first the leader seemed to send one voter the log again and again. The test's filter had delayed each message by itself, which reorders a lane, and every gap brought a rewind.
 
 ## The floor of the leader's bytes
@@ -60,8 +64,6 @@ So five copies of 275,000 writes are 170 to 190 MB a second with tokens. Two des
 - **Origins send batches to every voter, and the leader only orders them.** That saves four. But the log would then wait for the slowest of 120 links, and not of four.
 
 ## What each stage costs
-@@BENCH@@
-
 | change | gain by itself |
 |---|---|
 | A write carries its compressed form (`wire.Packing`). A shared map had found it by a weak pointer, for each copy. | Those look-ups were 11 to 13% of the sending thread on 30 machines, and 8 to 15% of the receiving one. |

@@ -10,6 +10,6 @@ Found in a run on 30 machines, at 275,000 writes a second.
 
 **Fix.** A region's first reader [times the voters against the leader's own reports](../larger-slots.md#one-copy-for-each-region).
 
-**Test.** `sim.TestAFullLeaderSendsEachRegionOneCopy`, which has a mutant.
+**Test.** `sim.TestAFullLeaderSendsEachRegionOneCopy`, and the two tests after it. Each has a mutant.
 
 **Cost.** For 12 to 25 s after the leader was last full, a region whose voter is slow or frozen takes the log from another voter. On `kestrel` that is 8 to 80 ms later.

@@ -229,20 +229,19 @@ func (c *trial) narrowLeader(rate float64) {
 	})
 }
 
-// The leader's network carries six copies. Two voters are late for a second, and their regions each ask it for another.
-func TestAFullLeaderSendsEachRegionOneCopy(t *testing.T) {
+// playFullLeader makes two voters late, so that their regions each ask the leader for another copy of the log.
+// It returns after some seconds, in the last two of which the leader must have sent each region only one.
+func playFullLeader(t *testing.T, begin func(c *trial, mend func()), end func(*trial)) {
 	takesLong(t)
 	options := goodClocks.withReaders(10)
 	options.Tuning.Patience = 5 * time.Second // as in an overload, which another leader would not mend
 	playSeeds(t, 1, options, func(w *World) {
-		c, late := newTrial(w, 0), []*Node{w.Node("euw-1"), w.Node("sae-1")}
+		c := newTrial(w, 0)
 		c.writeMuch()
 		c.Run(2 * time.Second)
-		counts := c.countLog()
-		c.narrowLeader(6 * (5 << 20))
-		for i, extra := range []time.Duration{170 * ms, 0} {
-			c.After(time.Duration(i)*time.Second, func() { From([]*Node{c.leader}, late).Slow(extra, wire.LogLane) })
-		}
+		counts, late := c.countLog(), From([]*Node{c.leader}, []*Node{w.Node("euw-1"), w.Node("sae-1")})
+		late.Slow(170*ms, wire.LogLane)
+		begin(c, func() { late.Slow(0, wire.LogLane) })
 		c.Run(5 * time.Second)
 		clear(counts)
 		c.mark()
@@ -250,8 +249,41 @@ func TestAFullLeaderSendsEachRegionOneCopy(t *testing.T) {
 		if copies := counts.over(c.leader.Outbound()) / counts.over(Links{c.leader.Link(w.Node("usw-1"))}); copies > 5.2 {
 			c.Failf("too slow: the leader still sent %.1f copies of the log", copies)
 		}
+		end(c)
+	})
+}
+
+func TestAFullLeaderSendsEachRegionOneCopy(t *testing.T) {
+	playFullLeader(t, func(c *trial, _ func()) { c.narrowLeader(6 * (5 << 20)) }, func(c *trial) { c.load.Stop() })
+}
+
+// A copy by way of another voter would slow every write by about 60 ms.
+func TestAFullLeaderLeavesNoBlameOnVoters(t *testing.T) {
+	begin := func(c *trial, mend func()) {
+		c.narrowLeader(6 * (5 << 20))
+		c.After(time.Second, mend)
+	}
+	playFullLeader(t, begin, func(c *trial) {
+		counts := c.countLog()
+		if c.Run(100 * ms); counts.over(Links{c.Node("euw-1").Link(c.Node("euw-2"))}) == 0 {
+			c.Failf("too slow: a reader still passes its voter by")
+		}
 		c.atMost("write p99", c.finish(c.Nodes()).WriteP99, c.Floor(c.Nodes())+100*ms)
 	})
+}
+
+func TestALeaderSendsEachRegionOneCopyWhileWritesAreHeldBack(t *testing.T) {
+	begin := func(c *trial, _ func()) {
+		c.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if report, ok := m.Body.(*wire.Report); ok && m.From.Node == from.Name {
+				holding := *report
+				holding.Flags |= wire.Refusing
+				m.Body = &holding
+			}
+			return false, 0
+		})
+	}
+	playFullLeader(t, begin, func(c *trial) { c.load.Stop() })
 }
 
 // The leader's network carries 1.3 times its five copies, and for a second only a fifth of that. The log is then

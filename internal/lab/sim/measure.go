@@ -15,7 +15,7 @@ import (
 type Load struct {
 	world    *World
 	stopped  bool
-	keys     int // after so many they repeat, which makes a heavy load quicker to simulate
+	keys     int                  // after so many they repeat, which makes a heavy load quicker to simulate
 	requests map[*Node][]*Request // in the order in which they were due
 }
 

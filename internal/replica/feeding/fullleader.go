@@ -12,7 +12,8 @@ import (
 // their regions' second copies would make the log later for all. Other voters cannot show that by being current,
 // since a slot is chosen only once most have it. So a region's first reader times them against the leader's own reports.
 //
-// While most have lately been late by that measure, the leader sends one copy to each region. A second comes from another voter.
+// While most have lately been late by that measure, or writes are being held back, the leader sends one copy to each region.
+// A second comes from another voter.
 
 type fullLeader struct {
 	lead    wire.Lead
@@ -36,10 +37,22 @@ func (f *Feeder) reviewLeader(v *View) {
 		detour := (t.RoundTrip(leader, p) + t.RoundTripTo(p) - t.RoundTripTo(leader)) / 2
 		return l.ordered.Lag(v.Now, p.Report().Received) <= detour+t.ReportGap()+peers.LateSlack
 	}
-	isFull := v.IsSettled && f.isFirstReader() && !f.mostFarVoters(isPrompt)
-	if l.blame.review(v.Now, isFull); isFull && l.blame.stands { // The voter was not to blame, or not alone.
+	isLate := v.IsSettled && f.isFirstReader() && !f.mostFarVoters(isPrompt)
+	if l.blame.review(v.Now, isLate || f.manyHoldWritesBack()); isLate && l.blame.stands { // The voter was not to blame, or not alone.
 		f.slowVoter = slowVoter{}
 	}
+}
+
+// manyHoldWritesBack reports whether over a third of the nodes do. That keeps the log prompt, however full the leader's
+// way out is. If something else is short, a copy by way of another voter is still quicker than those writes' wait.
+func (f *Feeder) manyHoldWritesBack() bool {
+	holding := 0
+	for _, p := range f.peers.Others() {
+		if !p.IsSilent() && p.Is(wire.Refusing) {
+			holding++
+		}
+	}
+	return 3*holding > len(f.peers.Others())
 }
 
 // hasNoRoomForRegion reports whether a peer is a leader whose way out is full, and that already sends this region the log.

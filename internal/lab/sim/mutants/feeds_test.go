@@ -60,6 +60,12 @@ func init() {
 		{"feeds/a_ready_link_has_room_for_the_backlog", "sim.TestTheLinkFromTheNearestVoterIsReadyForTheLog", noProgress, []patch{
 			{"route.Router.Standbys", `rate + backlog`, `rate + 0*backlog`},
 		}},
+		{"feeds/a_full_leader_excuses_voters", "sim.TestAFullLeaderLeavesNoBlameOnVoters", timing, []patch{
+			{"feeding.Feeder.reviewLeader", `isLate && l.blame.stands`, `false`},
+		}},
+		{"feeds/a_full_leader_is_hidden_by_held_writes", "sim.TestALeaderSendsEachRegionOneCopyWhileWritesAreHeldBack", timing, []patch{
+			{"feeding.Feeder.reviewLeader", ` || f.manyHoldWritesBack()`, ``},
+		}},
 		{"feeds/a_full_leader_is_spared", "sim.TestAFullLeaderSendsEachRegionOneCopy", timing, []patch{
 			{"feeding.Feeder.pick", ` || f.hasNoRoomForRegion(p)`, ``},
 		}},
