@@ -60,7 +60,7 @@ type session struct {
 	count   int      // zero only if the session is forgotten
 	index   index
 	indexed position // the replies from here on are not yet in it
-	recent  *recent  // nil until a busy session needs it
+	recent  recent   // nil until a busy session needs it
 }
 
 // A numbered is one of a session's replies.
@@ -266,7 +266,7 @@ func (all *sessions) dropFirst(s *session, first *numbered) {
 	all.size -= numberCost(len(first.reply))
 	s.replies = s.replies[size:]
 	s.head += position(size)
-	if s.count--; s.count < minRepliesForRecent/2 {
+	if s.count--; s.recent.isTooLargeFor(s.count) {
 		s.recent = nil
 	}
 	if len(s.room) > 3*len(s.replies) {

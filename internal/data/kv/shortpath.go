@@ -256,7 +256,7 @@ func (m *Machine) readOwnShort(key []byte, hash uint64, limit int) (record []byt
 	if m.largeHeaders.find(key) != nil {
 		return nil, false
 	}
-	scratch := &m.desk.call.scratch
+	scratch := &m.call.scratch
 	record, found, ok := m.getOwn((*scratch)[:0], key, hash, limit)
 	if !found {
 		return nil, ok

@@ -39,10 +39,10 @@ func init() {
 			{"dedup.session.push", `s.recent != nil`, `false`},
 		}},
 		{"R27/the_filter_has_the_numbers_before_it", "dedup.TestABusySessionKnowsItsRepeatsInAnyOrder", unitTest, []patch{
-			{"dedup.session.mayHaveRun", `s.highest-kept.number < recentSpan`, `false`},
+			{"dedup.session.makeRecent", `s.highest-kept.number < s.recent.span()`, `false`},
 		}},
 		{"R27/the_filter_says_nothing_of_old_numbers", "dedup.TestABusySessionKnowsItsRepeatsInAnyOrder", unitTest, []patch{
-			{"dedup.session.mayHaveRun", `s.highest-number >= recentSpan ||`, ``},
+			{"dedup.session.mayHaveRun", `s.highest-number >= s.recent.span() ||`, ``},
 		}},
 		{"R27/the_highest_floor_is_saved", model, unitTest, []patch{
 			{"dedup.Record.addNumber", `w.Number-s.floor`, `w.Number-w.Floor`},
