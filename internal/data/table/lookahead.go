@@ -91,7 +91,7 @@ func (f *forecast) findSlot(burst *cpucache.Burst) {
 		cpucache.Add(burst, f.slots(0, usualRun))
 	}
 	if slab := f.shard.peekSlab(f.size); slab != nil {
-		cpucache.AddValue(burst, &slab.last)
+		cpucache.AddValue(burst, slab)
 	}
 }
 
@@ -123,11 +123,11 @@ func (f *forecast) findNewPlace(burst *cpucache.Burst, a *arena) {
 		return
 	}
 	if from != nil {
-		cpucache.AddValue(burst, &from.last)
+		cpucache.AddValue(burst, from)
 	}
 	place := to.last + address(to.size)
-	if to.holeCount > 0 {
-		place = to.firstHole
+	if holes := to.holeCount; holes > 0 {
+		place = to.holes[holes-1]
 	}
 	const enough = 256 // for the processor to go on by itself
 	cpucache.Add(burst, a.peek(place, min(f.size, enough)))

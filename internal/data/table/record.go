@@ -46,7 +46,7 @@ const (
 	generationShift        = 2*sizeBits + 4
 	generationBits  header = (generations - 1) << generationShift
 
-	// hole is in the header of a place in a slab that holds no record.
+	// hole is the header of a place in a slab that holds no record.
 	hole = flagPiece | flagAbsent
 )
 
@@ -70,17 +70,7 @@ func (r record) clear(flags header) { r.word().And(^uint32(flags)) }
 // setHeader needs the shard's lock.
 func (r record) setHeader(h header) { binary.NativeEndian.PutUint32(r, uint32(h)) }
 
-func (h header) isHole() bool { return h&hole == hole }
-
-// makeHole keeps the next hole's address within a granule: its upper bits are in the header.
-func (r record) makeHole(next address) {
-	r.setHeader(hole | header(next/granule>>32))
-	binary.NativeEndian.PutUint32(r[headerSize:], uint32(next/granule))
-}
-
-func (r record) nextHole() address {
-	return (address(r.header()&^hole)<<32 | address(binary.NativeEndian.Uint32(r[headerSize:]))) * granule
-}
+func (r record) makeHole() { r.setHeader(hole) }
 
 func (r record) key() []byte { return r[headerSize:][:r.header().keySize()] }
 

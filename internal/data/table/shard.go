@@ -258,8 +258,9 @@ func (s *shard) removeRecord(c cursor) {
 
 // vacate gives up a place in a slab that no slot names.
 func (s *shard) vacate(slab *slab, at address) {
-	for slab.addHole(s.arena, at); slab.hasTooManyHoles(); slab.pop(s.arena) {
-		if to, last := slab.takeHole(s.arena), slab.last; to != last {
+	s.record(at).makeHole()
+	for slab.addHole(at); slab.hasTooManyHoles(); slab.pop(s.arena) {
+		if to, last := slab.takeHole(), slab.last; to != last {
 			s.cursorOf(last).point(to)
 			copy(s.record(to), s.record(last)[:slab.size])
 		}

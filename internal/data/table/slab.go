@@ -35,20 +35,16 @@ func classOf(size int) int { return int(classIndex[uint(size+granule-1)/granule]
 // another class.
 //
 // A move costs several cache misses, and where values change their size a place is
-// soon wanted again. So a few places are left as holes for the next records. Each hole names the next.
-//
-// Such a write touches two slabs, so each keeps to one cache line.
+// soon wanted again. So a few places are left as holes for the next records.
 type slab struct {
-	last      address // of the last place
-	firstHole address // the newest, if it has any
-	pages     []page  // just enough for count records
+	count   int     // of places, holes included
+	last    address // of the last place
+	size    int     // of one record
+	perPage int
+	pages   []page // just enough for count records
 
-	count     int    // of places, holes included
-	size      uint16 // of one record
-	perPage   uint16
-	holeCount uint16
-
-	_ [8]byte // The allocator may put so much before an array of slabs.
+	holeCount int
+	holes     [maxHoles + 1]address
 }
 
 const (
@@ -60,22 +56,22 @@ const (
 func newSlabs() []slab {
 	slabs := make([]slab, len(classSizes)+1)
 	for i, size := range append(slices.Clone(classSizes), pieceRecord) {
-		slabs[i] = slab{size: uint16(size), perPage: uint16(pageSize / size)}
+		slabs[i] = slab{size: size, perPage: pageSize / size}
 	}
 	return slabs
 }
 
 func (s *slab) address(i int) address {
-	perPage := int(s.perPage)
-	return s.pages[i/perPage].address() + address(i%perPage)*address(s.size)
+	return s.pages[i/s.perPage].address() + address(i%s.perPage*s.size)
 }
 
 // place makes room for one more record.
 func (s *slab) place(a *arena) (address, error) {
 	switch {
 	case s.holeCount > 0:
-		return s.takeFirstHole(a), nil
-	case s.count < len(s.pages)*int(s.perPage):
+		s.holeCount--
+		return s.holes[s.holeCount], nil
+	case s.count < len(s.pages)*s.perPage:
 		s.last += address(s.size)
 	default:
 		p, err := a.alloc()
@@ -88,43 +84,24 @@ func (s *slab) place(a *arena) (address, error) {
 	return s.last, nil
 }
 
-func (s *slab) addHole(a *arena, at address) {
-	record(a.mem[at:]).makeHole(s.firstHole)
-	s.firstHole = at
-	s.holeCount++
-}
+func (s *slab) addHole(at address) { s.holes[s.holeCount], s.holeCount = at, s.holeCount+1 }
 
-func (s *slab) hasTooManyHoles() bool {
-	return int(s.holeCount) > min(maxHoles, s.count/recordsPerHole)
-}
-
-func (s *slab) takeFirstHole(a *arena) address {
-	taken := s.firstHole
-	s.firstHole = record(a.mem[taken:]).nextHole()
-	s.holeCount--
-	return taken
-}
+func (s *slab) hasTooManyHoles() bool { return s.holeCount > min(maxHoles, s.count/recordsPerHole) }
 
 // takeHole returns a hole to be filled from the last place: that place itself, if it is one.
-func (s *slab) takeHole(a *arena) address {
-	last := record(a.mem[s.last:])
-	if s.last == s.firstHole || !last.header().isHole() {
-		return s.takeFirstHole(a)
-	}
-	before := record(a.mem[s.firstHole:])
-	for before.nextHole() != s.last {
-		before = a.mem[before.nextHole():]
-	}
-	before.makeHole(last.nextHole())
+func (s *slab) takeHole() address {
+	i := max(slices.Index(s.holes[:s.holeCount], s.last), 0)
+	taken := s.holes[i]
 	s.holeCount--
-	return s.last
+	s.holes[i] = s.holes[s.holeCount]
+	return taken
 }
 
 // pop forgets the last place.
 func (s *slab) pop(a *arena) {
 	s.count--
 	s.last -= address(s.size)
-	if s.count > (len(s.pages)-1)*int(s.perPage) {
+	if s.count > (len(s.pages)-1)*s.perPage {
 		return
 	}
 	a.free(pop(&s.pages))

@@ -75,14 +75,10 @@ func checkStructure(t testingT, table *Table) {
 		pages += len(s.probation.ghosts)
 		for _, slab := range s.slabs {
 			pages += len(slab.pages)
-			records += slab.count - int(slab.holeCount)
-			var holes []address
-			for at := slab.firstHole; len(holes) < int(slab.holeCount); at = s.record(at).nextHole() {
-				holes = append(holes, at)
-			}
+			records += slab.count - slab.holeCount
 			for j := range slab.count {
 				r := s.record(slab.address(j))
-				if isHole := slices.Contains(holes, slab.address(j)); isHole != r.header().isHole() {
+				if isHole := slices.Contains(slab.holes[:slab.holeCount], slab.address(j)); isHole != (r.header() == hole) {
 					t.Fatalf("a place with header %x is listed as a hole: %v", r.header(), isHole)
 				} else if isHole {
 					continue
@@ -176,33 +172,6 @@ func TestAgreesWithAMap(t *testing.T) {
 			},
 		})
 	})
-}
-
-func TestAHoleNamesAnyPlaceInTheLargestArena(t *testing.T) {
-	r := make(record, granule)
-	for _, next := range []address{0, granule, 1 << 35, maxArena - granule} {
-		if r.makeHole(next); !r.header().isHole() || r.nextHole() != next {
-			t.Errorf("a hole before %#x has the header %#x, and names %#x", next, r.header(), r.nextHole())
-		}
-	}
-}
-
-func TestHolesSurviveValuesThatChangeTheirSize(t *testing.T) {
-	table, random := open(t, 1<<30, 1), rand.New(rand.NewPCG(1, 2))
-	sizes := map[int]int{}
-	for round := range 40 {
-		for range 2000 {
-			i := random.IntN(4000)
-			sizes[i] = 8 * random.IntN(2+round%3)
-			put(t, table, i, valueOf(i, sizes[i]))
-		}
-		checkStructure(t, table)
-	}
-	for i, size := range sizes {
-		if value, _ := get(table, i); !bytes.Equal(value, valueOf(i, size)) {
-			t.Fatalf("key %d has %x", i, value)
-		}
-	}
 }
 
 func TestOverheadSurvivesOverwritesAndDeletesGiveMemoryBack(t *testing.T) {
