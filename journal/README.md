@@ -25,7 +25,6 @@ After [the design](../docs/design.md), in this order:
 |---|---|
 | [Runs](runs/README.md) | Measurements, reviews and checks from outside. |
 | [Bugs](bugs/README.md) | One page for each: how it showed, its cause, its fix and its test. |
-| [Open bugs without a test](untested-bugs.md) | Shown on real processes, each with its cause. |
 | [Promises](promises.md) | One checkable sentence for everything that Perch promises. |
 | [Contradictions](contradictions.md) | Where the manual disagreed with itself or the brief, and how each was settled. |
 | [Suspected faults](suspected.md) | What we tried to show, and could not. |
@@ -209,6 +208,7 @@ After [the design](../docs/design.md), in this order:
 | [Release numbers](release-numbers.md) | Where the number stands, and what installing 0.11 and opening old data showed. |
 | [Diagnosis](diagnosis.md) | `SLOWLOG` says what a command waited for. |
 | [Facts](facts.md) | A miss outside the share goes to a keeper, which answers as of the asker's own slot. |
+| [Held keys](held-keys.md) | A command keeps the keys that it has fetched, and no builder waits for a keeper. |
 | [Readers with shares](shares-operations.md) | A join states its folder's share, and whole voters copy, audit and scan for it. |
 | [No whole node](no-whole-node.md) | A lost or full share stops no other, and heavy writers leave the window time. |
 | [Voters with shares](shares-for-voters.md) | A voter keeps each slot until a majority of replicas has it for every bin. |

@@ -9,7 +9,7 @@ A model had lost answers without each of its guards, and a prototype had shown t
 
 | question | options | chosen, and why |
 |---|---|---|
-| Who waits for a keeper? | A loader, in a lane for each share; or nobody | Nobody. A fetch is a call on the [link](forwarded-reads.md) with a callback, so lanes only bound how many are open. Only a builder does, for a read whose facts do not fit in memory together. |
+| Who waits for a keeper? | A loader, in a lane for each share; or nobody | Nobody. A fetch is a call on the [link](forwarded-reads.md) with a callback, so lanes only bound how many are open. A large read [waits without a builder](held-keys.md). |
 | How long does a change stay pinned? | Until the window's start passes it; while any fetch is open; or for a short trail | A trail of 1 s, or a sixteenth of the table. **The design said the window, which is wrong:** that moves only with spread keys, so writes to common ones would fill the table for ever. Pins for open fetches give a keeper that is 2 ms behind no slack. |
 | Which keepers are too far behind? | Those unsure of their lease; or those before the asker's floor | The floor, which each question states. A fact from a keeper that is 300 ms behind is as good as any. |
 | What does a large value cost? | All of it, always; or only its head | Its head, from 64 KiB, unless a write needs the rest. At first `EXISTS` of 200 keys of 1 MB fetched 200 MB, and failed. |
@@ -48,4 +48,4 @@ No fetch failed, and up to 1.2% of facts waited. **A larger cluster missed the a
 ## Large reads
 
 At first a read of a large value was forwarded to a node with all its keys, and half of six clients' `MGET`s of 15 MB were refused. A forwarded reply waits in the memory for slow clients, and is dropped if that is full.
-[A builder now fetches the values](no-whole-node.md#large-values).
+[The read now fetches the values](held-keys.md).

@@ -26,7 +26,7 @@ They add to the stream and to pages on that disk too. Once it is lower, all are 
 
 ## Large values
 
-A read of a value over 64 KiB used to be forwarded to a node with all its keys. Now a builder fetches each value in turn, as it would read the disk, and a read of a header uses the head that a keeper has sent. Forwarding by bins is gone.
+A read of a value over 64 KiB used to be forwarded to a node with all its keys. Then a builder fetched each value in turn, as it would read the disk ([the read now does so itself](held-keys.md)), and a read of a header uses the head that a keeper has sent. Forwarding by bins is gone.
 
 Nine nodes of 256 MiB shared 32 quiet cores, and held 200 values of 1 MB. Each figure is one run of 3 s, from Python, which checked the start of each value.
 

@@ -12,6 +12,9 @@ type Load struct {
 	// Values says that it needs more of them than their types and deadlines.
 	Values bool
 
+	// SomeHeads says that this is not so for all of them. Keepers are then asked for no large value yet.
+	SomeHeads bool
+
 	// ForReply says that the command is a read, which only its origin runs.
 	ForReply bool
 

@@ -176,6 +176,22 @@ type Shelf interface {
 	Fill(key []byte, hash uint64, value []byte) bool
 }
 
+// A Holder keeps keys in memory for the commands that wait, so that none has to fetch a key twice (R35).
+// Writes go on replacing them, so no right answer rests on it. Any goroutine may call it.
+type Holder interface {
+	// HoldingCost guesses what a hold of so many keys would take, and reports whether there is room for one that is not firm.
+	HoldingCost(keys int) (bytes int64, isWelcome bool)
+
+	// HoldKeys also covers the keys that are yet to come. Unless it is firm, it gives way if holds take too much.
+	HoldKeys(keys [][]byte, hashes []uint64, isFirm bool) Hold
+}
+
+// A Hold must be released once.
+type Hold interface {
+	Bytes() int64
+	Release()
+}
+
 // InputChecker is what a State may offer, so that one node's wrong value does not reach the others unnoticed (R34).
 type InputChecker interface {
 	// CompareInput is told of each input that the applier goes by, before its command changes anything. The record

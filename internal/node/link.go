@@ -44,6 +44,14 @@ func (n *node) assembleLink(views *link.Views, m *kv.Machine) func(from wire.Nod
 	}
 }
 
+// holder is nil for a whole node, which can read any key again by itself.
+func (n *node) holder() machine.Holder {
+	if n.store.Share().IsWhole() {
+		return nil
+	}
+	return n.store
+}
+
 func orHead(m *kv.Machine, get machine.Getter) machine.Getter {
 	return func(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 		if value, found, known = get(dst, key, hash, limit); known {

@@ -35,10 +35,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [A removed node copies the log from a voter that was just cut off](removed-node-copies-from-a-voter-just-cut-off.md)
 - [One user takes all of an edge's connections](one-user-fills-an-edge.md)
 - [One user takes every place for exports](one-user-takes-every-export.md)
-- [An `MGET` is refused, although every keeper that it asks answers](far-mget-is-refused-though-keepers-answer.md)
-- [With shares, a write that reads 20 MB never runs beside other writes](large-inputs-never-arrive-beside-other-writes.md)
-- [With shares, a healthy node refuses pipelined reads while keys expire](shares-refuse-pipelined-reads-among-ttls.md)
-- [With a keeper down, writes to lately deleted keys are refused](deleted-keys-stall-writes-without-a-near-keeper.md)
 - [The horizon stays long while a voter is down](horizon-stays-long-while-a-voter-is-down.md)
 - [Writes wait for a drained slow voter for another 30 s](drained-slow-voter-holds-writes-for-30s.md)
 - [A slow reader without a lease slows all announced writes](leaseless-slow-reader-slows-announced-writes.md)
@@ -489,6 +485,13 @@ No system can avoid these. Each has a test of its bound.
 ## Users, security and overload
 
 - [A late leader was asked for more copies of the log](a-late-leader-is-asked-for-more-copies.md)
+- [An `MGET` is refused, although every keeper that it asks answers](far-mget-is-refused-though-keepers-answer.md)
+- [With shares, a write that reads 20 MB never runs beside other writes](large-inputs-never-arrive-beside-other-writes.md)
+- [With shares, a healthy node refuses pipelined reads while keys expire](shares-refuse-pipelined-reads-among-ttls.md)
+- [With a keeper down, writes to lately deleted keys are refused](deleted-keys-stall-writes-without-a-near-keeper.md)
+- [With shares, one burst of `MGET`s left a node collapsed](burst-of-mgets-leaves-a-keeper-collapsed.md)
+- [With shares, a transaction fetched the large values that it only deleted](a-transaction-fetches-what-it-only-deletes.md)
+- [Replies that nobody awaited blocked forwarded reads long after a burst](dead-replies-block-forwarded-reads.md)
 - [One user's fence watches stalled all writes](fence-watches-stall-all-writes.md)
 - [One small script tripled every node's memory](renaming-script-exhausts-every-nodes-memory.md)
 - [A follower at an edge could never get past a large entry](large-entry-never-passes-an-edge.md)

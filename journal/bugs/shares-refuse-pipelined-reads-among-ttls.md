@@ -1,6 +1,6 @@
 # With shares, a healthy node refuses pipelined reads while keys expire
 
-Status: open.
+Status: fixed.
 
 Found by a tester of shares.
 
@@ -8,4 +8,6 @@ Found by a tester of shares.
 
 **Cause.** By reading: a read between writes takes the log, and `gathering.fill` checks that a foreign key is there, but pins nothing. A deleted key's entry leaves the table a second later, perhaps while the read is on its way.
 
-**Test.** `cluster.TestPipelinedReadsOfDeletedKeysAreAnswered` is expected to fail. [Writes to deleted keys](deleted-keys-stall-writes-without-a-near-keeper.md) suffer from the same removal.
+**Fix.** A pending read [holds its keys in the table](../held-keys.md) until it ends. If holds already take a quarter of the table it gets none, and can still be refused like this.
+
+**Test.** `cluster.TestPipelinedReadsOfDeletedKeysAreAnswered` failed before. [Writes to deleted keys](deleted-keys-stall-writes-without-a-near-keeper.md) suffer from the same removal.

@@ -51,7 +51,7 @@ Seven testers wrote none of the code that they tested. Three tested 0.11, and fo
 - `perch recover --keep` hangs if the lost slots changed the members and the reader that showed them still runs.
 - With a frozen leader and horizons, one simulated seed in eight [resumes writes after just over 1 s](../bugs/flaky-tests.md#two-more-tests-that-pass-by-their-seed).
 - If most voters start with wrong clocks, and can write while the only witness is away, keys with a TTL are still deleted.
-- [Two stalls](../untested-bugs.md) need a narrow link or an overload.
+- Two stalls, of [forwarded reads](../bugs/dead-replies-block-forwarded-reads.md) and of [`MGET`s](../bugs/burst-of-mgets-leaves-a-keeper-collapsed.md), need a narrow link or an overload.
 
 ## Leads
 

@@ -171,6 +171,7 @@ func (c *conn) run() {
 	c.releaseAllWatches()
 	c.abandonPops()
 	c.leaveRoom()
+	c.releaseAllKeys()
 	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
 	c.input.releaseWide()

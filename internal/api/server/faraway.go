@@ -24,16 +24,12 @@ const (
 // therefore reads each key that is not in memory. If that is late, the builder gives up, and its
 // connection waits alone. While one key is late no builder asks for another, so such goroutines stay few.
 //
-// A key outside the node's share is fetched from a keeper likewise (R35), one at a time, so the values need not fit in memory together.
-// Keepers may be far away, so all such waits of one look share its patience.
+// A key outside the node's share that is not in memory ends the look: see haul.go.
 type faraway struct {
 	server   *Server
-	user     machine.User
 	patience time.Duration
 	gaveUpOn *diskRead
-
-	keepersTime time.Duration // spent so far
-	lacksKeeper bool
+	missed   foreignMiss // the first; its key is nil if there is none
 }
 
 type diskRead struct {
@@ -79,39 +75,11 @@ func (f *faraway) GetFromMemory(dst, key []byte, hash uint64, limit int) (value 
 	return append(dst, read.value...), read.found, true
 }
 
-// getForeign may need several fetches: one can join another that brings only a head, and the table can drop the key.
 func (f *faraway) getForeign(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
-	o := &f.server.options
-	for fetches := 0; f.gaveUpOn == nil && !f.lacksKeeper; fetches++ {
-		if value, found, known = o.State.GetFromMemory(dst, key, hash, limit); known {
-			return value, found, true
-		}
-		if value, known = o.Machine.ForeignHead(dst, key, hash, limit); known {
-			return value, true, true
-		}
-		f.lacksKeeper = fetches == maxFetches || !f.awaitKeeper(bytes.Clone(key), hash)
+	if value, known = f.server.options.Machine.ForeignHead(dst, key, hash, limit); !known && f.missed.key == nil {
+		f.missed = foreignMiss{append([]byte{}, key...), hash}
 	}
-	return dst, false, false
-}
-
-// awaitKeeper reports false if no keeper will give the key. If it stops waiting, it sets gaveUpOn.
-func (f *faraway) awaitKeeper(key []byte, hash uint64) (mayCome bool) {
-	o, read := &f.server.options, &diskRead{began: time.Now(), done: make(chan struct{})}
-	load := machine.Load{User: f.user, Keys: [][]byte{key}, Hashes: []uint64{hash}, Values: true}
-	if !o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { read.found = isLoaded; close(read.done) }) {
-		return false
-	}
-	hasEnded := read.endsWithin(f.patience - f.keepersTime)
-	f.keepersTime += time.Since(read.began)
-	if !hasEnded {
-		f.gaveUpOn = read
-	}
-	return !hasEnded || read.found
-}
-
-// isHopeless reports whether another look would fare no better with the keepers.
-func (f *faraway) isHopeless() bool {
-	return f.lacksKeeper || f.gaveUpOn != nil && f.keepersTime >= hungDiskTime
+	return value, known, known
 }
 
 func (s *Server) startDiskRead(key []byte, hash uint64, limit int) *diskRead {
@@ -143,24 +111,29 @@ func (r *diskRead) hasEnded() bool {
 
 // poppable is kv.Poppable, unless the disk hangs or no keeper answers. The key then counts as missing.
 func (s *Server) poppable(user machine.User, key []byte) (kind blocking.Kind, size int, _ error) {
-	state := &patientState{State: s.options.State, far: faraway{server: s, user: user, patience: hungDiskTime}}
+	state := &patientState{State: s.options.State, user: user, far: faraway{server: s, patience: hungDiskTime}}
 	kind, size = kv.Poppable(state, key)
 	return kind, size, state.failure
 }
 
 type patientState struct {
 	machine.State
+	user    machine.User
 	far     faraway
 	failure error
 }
 
 func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	for ; s.failure == nil; s.far.gaveUpOn = nil {
+	for fetches := 0; s.failure == nil; s.far.gaveUpOn, s.far.missed = nil, (foreignMiss{}) {
 		switch value, found, known := s.far.GetFromMemory(dst, key, hash, limit); {
 		case known:
 			return value, found
-		case s.far.isHopeless():
-			s.failure = errNoKeeper
+		case s.far.missed.key != nil: // A fetch can join another that brings only a head.
+			o, missed := &s.far.server.options, keyList{[][]byte{s.far.missed.key}, []uint64{hash}}
+			defer o.Holder.HoldKeys(missed.keys, missed.hashes, true).Release()
+			if fetches++; fetches > maxFetches || !o.awaitLoads(missed.load(s.user, o.Machine.HasHead(key))) {
+				s.failure = errNoKeeper
+			}
 		case !s.far.gaveUpOn.endsWithin(hungDiskTime):
 			s.failure = errDiskHangs
 		}

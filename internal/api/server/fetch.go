@@ -18,6 +18,9 @@ import (
 // Such a read becomes pending, and the loaders bring its keys into memory. They answer nothing: the read
 // comes back to its connection, and starts like any other. Meanwhile the connection goes on taking commands.
 // Tagged ones are answered at once. Untagged ones wait their turn, but their keys are fetched side by side.
+//
+// At a node with a share, a pending read holds its keys in the table until it ends, if there is room for that. A wide
+// one that finds none fetches nothing yet, since its keys would be evicted while it waited for a builder: see haul.go.
 
 const (
 	// A connection takes no more commands while its untagged reads wait for this many keys. So a
@@ -98,11 +101,48 @@ func (n *nearby) besides(own keyList) keyList {
 // noteMisses follows a look that the connection's reader could not finish. It reports whether the read is to be fetched.
 func (c *conn) noteMisses(r *request) bool {
 	missed := c.nearby.missed.hashes
-	r.cold = len(missed) > 0 && int(r.fetches) < r.allowedFetches(missed[0])
-	if r.cold && r.fetches > 0 { // A keeper has sent only the head of a large value. A builder fetches the rest.
+	r.cold = len(missed) > 0 && int(r.fetches) < r.allowedFetches(missed[0]) && c.server.options.mayFetchEarly(r)
+	if r.cold && r.fetches > 0 { // A keeper has sent only the head of a large value. A haul fetches the rest.
 		r.cold = c.server.options.Keeps(c.nearby.missed.keys[0], missed[0])
 	}
 	return r.cold
+}
+
+func (o *Options) mayFetchEarly(r *request) bool {
+	return o.Holder == nil || r.isHeld || len(r.keys) <= maxRefetched || o.welcomesHold(r)
+}
+
+func (o *Options) welcomesHold(r *request) bool {
+	_, isWelcome := o.Holder.HoldingCost(len(r.keys))
+	return isWelcome
+}
+
+// holdKeys is for a command that has just become pending. A read that goes through the log needs its keys here too.
+func (c *conn) holdKeys(p *pending) {
+	if o := &c.server.options; o.Holder != nil && p.is(kv.Read) && len(p.keys) > 0 && o.welcomesHold(&p.request) {
+		p.held, p.isHeld = o.Holder.HoldKeys(p.keys, p.hashes, false), true
+		if c.holding == nil {
+			c.holding = map[*pending]struct{}{}
+		}
+		c.holding[p] = struct{}{}
+	}
+}
+
+func (c *conn) releaseKeys(p *pending) {
+	if p.held != nil {
+		p.held.Release()
+		p.held = nil
+		delete(c.holding, p)
+	}
+}
+
+// releaseAllKeys is for the reads that a dead connection leaves pending.
+func (c *conn) releaseAllKeys() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for p := range c.holding {
+		c.releaseKeys(p)
+	}
 }
 
 // allowedFetches says after how many a read that has missed a key waits for the disk itself.
@@ -119,7 +159,7 @@ func (r *request) allowedFetches(missed uint64) int {
 // foreseeMisses is for a read that has to wait before it looks. It leaves out one that another node will answer.
 func (c *conn) foreseeMisses(p *pending) {
 	o := &c.server.options
-	if p.is(kv.Read) && o.Gate.Allows(c.now(), p.keys) && !o.State.LoadAtOnce(p.keys, p.hashes) {
+	if p.is(kv.Read) && o.Gate.Allows(c.now(), p.keys) && o.mayFetchEarly(&p.request) && !o.State.LoadAtOnce(p.keys, p.hashes) {
 		c.nearby.reset()
 		p.cold = true
 	}
@@ -157,7 +197,7 @@ func (c *conn) fetchAhead() {
 		if keys += max(len(p.keys), 1); keys > maxFetching {
 			return
 		}
-		if p.Kind == sequence.Read && !p.Unready && !p.isFetchedAhead {
+		if p.Kind == sequence.Read && !p.Unready && !p.isFetchedAhead && o.mayFetchEarly(&p.request) {
 			p.isFetchedAhead = true
 			o.Loaders.StartRead(machine.Load{User: p.owner.User(), Keys: p.keys, Hashes: p.hashes}, c.now().Mono, untaggedPatience, func(bool) {})
 		}
@@ -178,9 +218,9 @@ func (c *conn) refuseColdRead(p *pending, why error) {
 	}
 }
 
-func (o *Options) whyUnloaded(p *pending) error {
-	for i, key := range p.keys {
-		if _, _, known := o.State.GetFromMemory(nil, key, p.hashes[i], 0); !known && !o.Keeps(key, p.hashes[i]) {
+func (o *Options) whyUnloaded(wanted keyList) error {
+	for i, key := range wanted.keys {
+		if _, _, known := o.State.GetFromMemory(nil, key, wanted.hashes[i], 0); !known && !o.Keeps(key, wanted.hashes[i]) {
 			return errRefusedNoKeeper
 		}
 	}
@@ -201,7 +241,7 @@ func (c *conn) resume(p *pending) {
 		c.fetching -= len(p.keys)
 	}
 	if p.isUnloaded {
-		c.refuseColdRead(p, c.server.options.whyUnloaded(p))
+		c.refuseColdRead(p, c.server.options.whyUnloaded(keyList{p.keys, p.hashes}))
 		p.Kind, p.Keys = p.kind(), nil // It has not started, so it is now like one refused on arrival.
 	}
 	p.checkRights()

@@ -54,8 +54,9 @@ type backlog struct {
 	pendingBytes int
 	blocking     int // those of the commands that may wait for later writes
 	large        largeReplies
-	fetching     int           // keys of the untagged reads that wait for the disk
-	shedsUntil   time.Duration // see shedTime
+	fetching     int                   // keys of the untagged reads that wait for the disk
+	holding      map[*pending]struct{} // see holdKeys
+	shedsUntil   time.Duration         // see shedTime
 
 	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
 	watchingInbox bool          // see watchInbox
@@ -92,6 +93,8 @@ type pending struct {
 	claim       *putback.Claim // of such a pop's latest attempt
 	contestedAt time.Time      // see retryContested
 	refusal     error          // why it must not be started, if known on arrival
+
+	held machine.Hold // nil unless it is a read at a node with a share
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
@@ -157,6 +160,7 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
+	c.holdKeys(p)
 	if !c.awaitVouching(p, r.args) && p.is(kv.Read) {
 		if p.cold = r.cold; !p.cold {
 			c.foreseeMisses(p)
@@ -320,6 +324,7 @@ func (p *pending) copyArgs(args [][]byte) {
 func (c *conn) discard(p *pending) {
 	c.endTrail(p)
 	p.claim.Abandon()
+	c.releaseKeys(p)
 	if p.mayBlock {
 		c.blocking--
 	}

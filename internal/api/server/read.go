@@ -82,12 +82,17 @@ func (c *conn) readLarge(r *request) (answered bool) {
 		return true
 	}
 	c.lag.large = true
+	fetched := haul{from: c.share.fetchRoom}
+	defer fetched.drop()
 	for patience := firstDiskPatience; ; patience = min(2*patience, hungDiskTime) {
-		answered, state := c.tryLargeRead(r, patience)
+		answered, state := c.tryLargeRead(r, patience, &fetched)
 		late := state.gaveUpOn
-		if !answered && state.isHopeless() {
-			c.refuseLargeRead(r, errRefusedNoKeeper)
-			return true
+		if !answered && late == nil && state.missed.key != nil {
+			if err := c.bring(&fetched, r, state.missed); err != nil {
+				c.refuseLargeRead(r, err)
+				return true
+			}
+			continue
 		}
 		if answered || late == nil {
 			return answered || c.dead // or the protocol's loop would do the work, for nobody
@@ -112,7 +117,7 @@ func (c *conn) refuseLargeRead(r *request, why error) {
 }
 
 // tryLargeRead also returns the state as its builder has left it.
-func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, state faraway) {
+func (c *conn) tryLargeRead(r *request, patience time.Duration, fetched *haul) (answered bool, state faraway) {
 	endScriptTurn := func() {}
 	if r.command.RunsScript(r.args) {
 		endScriptTurn = c.scriptTurn()
@@ -120,7 +125,7 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 	}
 	c.build(func(b *builder) {
 		defer endScriptTurn() // before the reply is sent, which may wait for the client
-		b.state = faraway{server: c.server, user: c.owner.User(), patience: patience}
+		b.state = faraway{server: c.server, patience: patience}
 		start := len(c.out)
 		c.beginReply(r)
 		tagEnd := len(c.out)
@@ -131,7 +136,9 @@ func (c *conn) tryLargeRead(r *request, patience time.Duration) (answered bool, 
 		} else if r.command.IsEval() {
 			c.noteScriptRun(r, &b.reader)
 		}
-		state = b.state
+		if state = b.state; answered {
+			fetched.drop() // likewise
+		}
 	})
 	return answered, state
 }

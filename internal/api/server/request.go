@@ -77,6 +77,7 @@ type request struct {
 	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
 	fetches uint8
+	isHeld  bool // see holdKeys
 	isLarge bool // a guest has found that, so the receiver need not try again
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/perchdb/perch/internal/api/cut"
 	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/notify"
@@ -88,6 +90,9 @@ type Options struct {
 
 	// Keeps, if set, says whether State.Get may be called for a key. Only the Loaders can bring in another.
 	Keeps func(key []byte, hash uint64) bool
+
+	// Holder is the State again. It is set if Keeps can say no.
+	Holder machine.Holder
 
 	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
 	SubmitAll func([]Submission)
@@ -225,6 +230,7 @@ type Server struct {
 	paging    *fair.Turns // see sendPages
 	builders  sync.Pool
 	lateRead  lateRead
+	fetchRoom *semaphore.Weighted // see haul
 
 	readTimes, writeTimes diagnosis.Histogram // of the commands that waited
 
@@ -278,6 +284,7 @@ func New(o Options) *Server {
 	if s.users > 1 {
 		s.commonMemory = &budget{limit: s.buffered.limit - s.keptMemory()*int64(s.users)}
 	}
+	s.fetchRoom = semaphore.NewWeighted(s.buffered.limit)
 	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}

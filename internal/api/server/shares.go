@@ -29,6 +29,8 @@ type share struct {
 	cursors  kv.Cursors // so that nobody can push out another's
 	barriers barriers
 	held     heldRate
+
+	fetchRoom fetchRoom
 }
 
 // newShare returns one that may take all that the server has.
@@ -37,6 +39,8 @@ func (s *Server) newShare(name string) *share {
 		name:     name,
 		buffered: &budget{limit: s.buffered.limit, parent: s.buffered},
 		scans:    newScanTurns(1),
+
+		fetchRoom: s.newFetchRoom(),
 	}
 }
 

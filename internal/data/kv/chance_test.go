@@ -27,6 +27,7 @@ var (
 		"it sorts what it finds":                   "kv.Machine.sweepSuspensions",
 		"it files each entry under its own key":    "window.spill.take",
 		"at most one entry matches":                "kv.UnknownCommand",
+		"it deletes each entry by its own age":     "kv.brought.note",
 		"it only makes proposals":                  "master.Keeper.Step",
 	})
 
@@ -37,7 +38,7 @@ var (
 			dedup.var dedup.numberHash dedup.index.candidates dedup.overflow.candidates`,
 		"a collision only costs a look": "kv.keyFilter.mayHave kv.keyFilter.warm kv.loadDeadlines window.Window.WarmIndex window.half.warmEntry",
 		"it only guides an origin": `kv.call.noteScriptWork kv.estimator.addScript kv.estimator.growthOf kv.addGrowth kv.guardedOp.noteContention
-			kv.Machine.expectsInWindow kv.quote.commitInputs kv.quote.closeInputs window.View.Holds window.hints.note`,
+			kv.Machine.expectsInWindow kv.brought.note kv.brought.find kv.quote.commitInputs kv.quote.closeInputs window.View.Holds window.hints.note`,
 		"it only notices damage or a fork":                       "kv.runningHash.add window.appendEntry window.spill.add window.mustMatch window.Window.Seal dedup.diskIndex.read dedup.overflow.moveToFile",
 		"the hashes are only counted":                            "kv.WatchList.Confirm",
 		"a collision only has an undo leave more, at every node": "kv.NamesOf kv.KeyNames.Member",

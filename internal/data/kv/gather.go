@@ -151,9 +151,12 @@ func (g *gathering) fill(m *Machine, w *want, disk *rationedDisk, hasRoom bool) 
 	return w.isDone
 }
 
-// expectsInWindow guesses whether a key will be there, and its size. It will if a write of this node's is bringing it.
+// expectsInWindow guesses whether a key will be there, and its size. It will if a write of this node's is bringing it, or an earlier try has.
 func (m *Machine) expectsInWindow(view *window.View, w *want) (size int, isExpected bool) {
 	if size = m.carried.Get(w.hash); size > 0 {
+		return size, true
+	}
+	if size, isExpected = m.brought.find(w.hash, view.Start); isExpected {
 		return size, true
 	}
 	return view.Holds(w.key, w.hash)

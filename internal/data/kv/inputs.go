@@ -215,6 +215,9 @@ func (m *Machine) dropInputs(o *op) {
 		if it := &m.inputs.all[i]; it.depth == depthWhole && (hasMore || len(it.record) >= window.Bulky) {
 			record, _ := m.findSpread(it.key, it.hash)
 			m.window.Keep(it.key, it.hash, record)
+			if hasMore {
+				m.brought.note(it.hash, broughtInput{m.batch.slot, len(record)}, m.window.Start)
+			}
 		}
 	}
 	m.inputs.reset()

@@ -19,6 +19,19 @@ func (o *op) readsValues() bool {
 	return o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
 }
 
+// ReadsOnlyValues reports whether the command needs the whole value of each of its keys, and not just some of their heads.
+func (c *Command) ReadsOnlyValues(args [][]byte) bool {
+	if !c.IsTransaction() {
+		return tariffOf(c, args).perByte > 0
+	}
+	for command, step := range steps(args) {
+		if tariffOf(command, step).perByte == 0 && len(command.Keys.Of(step)) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (o *op) readsKeys(wantReply bool) bool {
 	if o.command.Kind == Write {
 		return !o.needsNoRead()

@@ -151,10 +151,11 @@ type Machine struct {
 	quotes        stock.Stock[quote]
 	growth        flat.Map[int] // what this node's writes in flight may add to each key
 	carried       flat.Map[int] // the sizes of the bulky inputs that those writes bring
-	peeked        []byte        // scratch
-	gathering     gathering     // scratch
-	gatherersDisk rationedDisk  // scratch
-	gathered      []byte        // scratch
+	brought       brought
+	peeked        []byte       // scratch
+	gathering     gathering    // scratch
+	gatherersDisk rationedDisk // scratch
+	gathered      []byte       // scratch
 
 	// These are for both, and have locks.
 	_            cpu.CacheLinePad

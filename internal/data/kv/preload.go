@@ -48,6 +48,7 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 		return loads
 	}
 	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: forReply}
+	load.SomeHeads = load.Values && o.command.IsTransaction() && !o.command.ReadsOnlyValues(o.args)
 	if o.blind() {
 		load = o.loadOfDeadlines()
 	}

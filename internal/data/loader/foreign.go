@@ -35,6 +35,6 @@ func (q *Queue) fetch(id lineID, j *job, load machine.Load, foreign []int) {
 		j.finishOne()
 	}
 	for _, i := range foreign {
-		q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], load.Values, done)
+		q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], load.Values && !load.SomeHeads, done)
 	}
 }

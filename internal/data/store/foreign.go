@@ -35,6 +35,16 @@ func (s *Store) Shelf() machine.Shelf {
 	return shelf{v, v.table.Ticket()}
 }
 
+// HoldingCost implements machine.Holder.
+func (s *Store) HoldingCost(keys int) (bytes int64, isWelcome bool) {
+	return s.view.Load().table.HoldingCost(keys)
+}
+
+// HoldKeys implements machine.Holder. A Clear or a snapshot ends what it does.
+func (s *Store) HoldKeys(keys [][]byte, hashes []uint64, isFirm bool) machine.Hold {
+	return s.view.Load().table.Hold(hashes, keys, isFirm)
+}
+
 type shelf struct {
 	view   *view
 	ticket table.Ticket

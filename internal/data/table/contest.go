@@ -112,7 +112,7 @@ func (s *shard) judge(pins *pins, score *score) (freed int) {
 		if resident, found := s.findEntry(p.resident); found {
 			score.add(pointsOf(h, s.record(resident.slot().address()).header()))
 		}
-		if h.has(flagReferenced) || pins.holds(h.generation()) || c.letsIn(score) {
+		if h.has(flagReferenced) || pins.holds(h.generation()) || s.spares(p.newcomer) || c.letsIn(score) {
 			continue
 		}
 		freed += s.removeEntry(newcomer)

@@ -108,6 +108,7 @@ func (s *shard) sweep(want, chances int, pins *pins) (freed int) {
 		case h.has(flagReferenced) && chances > 0:
 			chances--
 			r.clear(flagReferenced | generationBits)
+		case s.sparesRecord(r):
 		default:
 			s.obstruction--
 			freed += s.removeEntry(s.cursorOf(at))

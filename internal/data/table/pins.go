@@ -137,7 +137,7 @@ func (t *Table) removeAbsences(all []byte) {
 	}
 }
 
-// removeAbsence does nothing if the key has been written since.
+// removeAbsence does nothing if the key has been written since. One that is held is left to eviction.
 func (t *Table) removeAbsence(a absence) {
 	s, f := t.locate(a.hash(), a.key())
 	s.mu.Lock()
@@ -146,7 +146,7 @@ func (t *Table) removeAbsence(a absence) {
 	if !ok {
 		return
 	}
-	if r := s.record(c.slot().address()); r.header().has(flagAbsent) && bytes.HasPrefix(r.body(), a.number()) {
+	if r := s.record(c.slot().address()); r.header().has(flagAbsent) && bytes.HasPrefix(r.body(), a.number()) && !s.spares(f) {
 		s.removeEntry(c)
 	}
 }

@@ -139,7 +139,7 @@ func (s *shard) dismiss(l *line, want, size int, pins *pins, score *score) (free
 			continue
 		}
 		h := s.record(c.slot().address()).header()
-		if pins.holds(h.generation()) {
+		if pins.holds(h.generation()) || s.spares(n.fingerprint) {
 			pinned++
 			s.probation.written[h.generation()].push(n)
 			continue

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 	"unsafe"
+
+	"github.com/perchdb/perch/internal/sys/flat"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
@@ -20,7 +22,8 @@ const cacheLine = 64
 type shardFields struct {
 	// Writes change these, which fill one cache line.
 	mu      seqlock
-	entries int    // records that are not pieces
+	entries int // records that are not pieces
+	held    flat.Map[heldKey]
 	gains   int    // how often a put has given a key a value, less how often one has taken that away
 	serial  uint64 // of the next piece
 	closed  bool
@@ -33,6 +36,7 @@ type shardFields struct {
 	hand        hand
 	probation   probation
 	obstruction int // see Table.IsObstructed
+	table       *Table
 }
 
 func (s *shard) record(at address) record { return s.arena.mem[at:] }

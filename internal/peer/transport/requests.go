@@ -20,7 +20,6 @@ const requestLane wire.Lane = 253
 
 // An exchange is either end of such a connection.
 type exchange interface {
-	Receive(frame []byte) error
 	Take(dst []byte) (_ []byte, found bool)
 }
 
@@ -79,7 +78,7 @@ func (p *peer) callOn(ctx context.Context, conn io.ReadWriter) error {
 		defer hangUp()
 		_ = readFrames(conn, line.Receive) // The lanes complain of whatever has ended it.
 	})
-	return writeFrames(ctx, conn, line, bell, nil)
+	return writeFrames(ctx, conn, line, bell)
 }
 
 // A movable lies beneath an accepted connection's TLS, so that its socket can be exchanged after the handshake.
@@ -100,22 +99,26 @@ func (p *peer) answer(ctx context.Context, beneath *movable, conn net.Conn) erro
 func (p *peer) answerOn(ctx context.Context, conn io.ReadWriter) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	bell, arrivals := queue.NewBell(), make(chan []byte)
+	bell := queue.NewBell()
 	session := p.t.opts.Answer(p.name, bell.Ring)
+	failure := make(chan error, 1)
 	p.t.running.Go(func() {
 		defer hangUp()
-		_ = readFrames(conn, func(frame []byte) error {
-			select {
-			case arrivals <- frame:
-			case <-ctx.Done():
+		_ = readFrames(conn, func(frame []byte) error { // The lanes complain of whatever else has ended it.
+			err := session.Receive(frame)
+			if err != nil {
+				failure <- errors.Join(errGarbled, err)
 			}
-			return ctx.Err()
+			return err
 		})
 	})
-	if err := writeFrames(ctx, conn, session, bell, arrivals); errors.Is(err, errGarbled) {
+	_ = writeFrames(ctx, conn, session, bell)
+	select {
+	case err := <-failure:
 		return err
+	default:
+		return nil
 	}
-	return nil
 }
 
 func limitSilence(conn net.Conn) {
@@ -140,18 +143,13 @@ func readFrames(conn io.Reader, receive func([]byte) error) error {
 	}
 }
 
-// writeFrames also gives e the frames that arrive on a channel, so that one goroutine makes all calls of e.
-func writeFrames(ctx context.Context, conn io.Writer, e exchange, bell queue.Bell, arrivals <-chan []byte) error {
+func writeFrames(ctx context.Context, conn io.Writer, e exchange, bell queue.Bell) error {
 	var buffer []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-bell:
-		case frame := <-arrivals:
-			if err := e.Receive(frame); err != nil {
-				return errors.Join(errGarbled, err)
-			}
 		}
 		found := false
 		buffer = appendFrame(reuse(buffer), func(b []byte) []byte {

@@ -41,6 +41,9 @@ const (
 //
 // With shares on, only a command's origin loads its spread keys, since the log brings them to the others (R34).
 type Preloader struct {
+	// Holder is set at a node with a share.
+	Holder machine.Holder
+
 	loaders machine.Loaders // nil if all data is always in memory
 	loads   []machine.Load  // scratch
 
@@ -172,6 +175,22 @@ func (p *Preloader) Prepare(now time.Duration, user machine.User, command Comman
 		}
 	}
 	return local, wide
+}
+
+// Hold keeps the keys of a waiting write in memory, if they may have to come from keepers and there is room. It may return nil.
+func (p *Preloader) Hold(command Command) machine.Hold {
+	if p.Holder == nil {
+		return nil
+	}
+	for _, load := range p.loadsOf(command) {
+		if load.Supplied == 0 {
+			continue
+		}
+		if _, isWelcome := p.Holder.HoldingCost(len(load.Keys)); isWelcome {
+			return p.Holder.HoldKeys(load.Keys, load.Hashes, false)
+		}
+	}
+	return nil
 }
 
 // Load starts to load keys that only this node needs, and counts them. It returns nil if there is nothing to wait for.

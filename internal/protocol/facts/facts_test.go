@@ -71,7 +71,7 @@ func (r *rig) addKeeper(line *link.Line, part share.Share) {
 	k.gate.Finish(10)
 	k.views.Store(&link.View{Cluster: 1, Lineage: oneLog, MayTell: true})
 	applied := func() wire.Slot { _, applied := k.gate.Progress(); return applied }
-	k.session = link.NewSession(link.Host{Views: &k.views, Applied: applied}, "asker", func() {})
+	k.session = link.NewSession(link.Host{Views: &k.views, Clock: r.clock, Applied: applied}, "asker", func() {})
 	keeps := func(key []byte, _ uint64) bool { return part.Stores(seed, key) }
 	Serve(k.session, &Data{Gate: k.gate, Views: &k.views, Clock: r.clock, Keeps: keeps, LastChange: k.lastChange, Memory: k.get})
 	r.keepers = append(r.keepers, k)

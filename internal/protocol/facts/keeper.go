@@ -55,8 +55,6 @@ func (k *keeper) take(r link.Request) {
 		k.session.Reply(r.ID, link.Unfit, nil)
 	case applied < q.floor:
 		k.session.Reply(r.ID, link.Declined, nil)
-	case k.session.IsBacklogged():
-		k.session.Later(func() { k.take(r) })
 	case !k.tellFromMemory(r.ID, q, hash):
 		k.load(r.ID, q, hash)
 	}

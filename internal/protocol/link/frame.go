@@ -13,7 +13,7 @@ import (
 //	request  id | stream | kind | is ahead | size | body
 //	reply    id | status | size | body
 //
-// A caller numbers its frames. A session answers each at once, even with no reply, and its header has the last number that it took.
+// A caller numbers its frames. A session answers each as it comes to it, even with no reply, and its header has the last number that it took.
 
 // maxFrame ends a frame. One item may take it beyond that.
 const maxFrame = 64 << 10

@@ -48,7 +48,7 @@ func newRig(t *testing.T, peers ...Peer) *rig {
 	for _, listed := range peers {
 		p := &rigPeer{rig: r, applied: 100, line: r.caller.Connect(listed.Node, func() {})}
 		p.views.Store(&View{Cluster: 1, Lineage: oneLog})
-		p.session = NewSession(Host{Views: &p.views, Applied: func() wire.Slot { return p.applied }}, "caller", func() {})
+		p.session = NewSession(Host{Views: &p.views, Clock: r.caller.host.Clock, Applied: func() wire.Slot { return p.applied }}, "caller", func() {})
 		p.session.Handlers[Read] = func(request Request) { p.asked = append(p.asked, request) }
 		r.peers[listed.Node] = p
 	}
@@ -184,6 +184,7 @@ func TestACallIsHedgedOnceThatPromisesAnEarlierAnswer(t *testing.T) {
 	r := newRig(t, at("a", ms), at("far", 40*ms))
 	r.start("x", Call{})
 	r.carry(r.peers["a"].line.Take, r.peers["a"].session.Receive)
+	r.peers["a"].session.Take(nil) // It has the request, and nothing of it is heard.
 	if r.pass(40 * ms); r.peers["far"].exchange() > 0 {
 		t.Fatal("a short silence sent the call abroad")
 	}
@@ -331,4 +332,27 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("the call ended as %v", r.ended)
 		}
 	})
+}
+
+// Each reply fills a frame, and the link carries one in 100 ms.
+func TestASessionMakesNoRepliesThatWouldComeTooLate(t *testing.T) {
+	r := newRig(t, at("a", ms))
+	a, made := r.peers["a"], 0
+	a.session.Handlers[Read] = func(request Request) {
+		made++
+		a.session.Reply(request.ID, Answered, make([]byte, maxFrame))
+	}
+	for range 100 {
+		r.start("x", Call{})
+	}
+	r.carry(a.line.Take, a.session.Receive)
+	for frame, found := a.session.Take(nil); found; frame, found = a.session.Take(nil) {
+		r.pass(100 * ms)
+		if err := a.line.Receive(frame); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r.now > Timeout || made < 5 || len(r.ended) != 100 {
+		t.Errorf("the link was busy for %v with %d replies, and %d calls have ended", r.now, made, len(r.ended))
+	}
 }

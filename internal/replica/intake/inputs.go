@@ -48,6 +48,21 @@ type ParcelRequest struct {
 	Shipment *shipping.Shipment
 }
 
+// holdInputs is for a command that has to wait, once its loads have begun. Only the first of a queue looks for its inputs. If
+// those of the others left memory meanwhile, each would fetch them again in its turn, one round trip after another.
+func (in *Intake) holdInputs(t *ticket) {
+	if !t.isUnloaded && !t.IsRead {
+		t.held = in.cfg.Preloader.Hold(t.Quote)
+	}
+}
+
+func (t *ticket) releaseInputs() {
+	if t.held != nil {
+		t.held.Release()
+		t.held = nil
+	}
+}
+
 // look gives the command the inputs that this node has.
 func (in *Intake) look(v *View, t *ticket, depth machine.Depth) (lacking machine.Load) {
 	found := t.Quote.GatherInputs(depth)
@@ -127,7 +142,10 @@ func (in *Intake) stepAside(v *View, q *Queue) bool {
 		moveConnection(t.Connection, q, in.queues[i])
 		return true
 	}
+	held := t.held
+	t.held = nil
 	in.leave(q, q.pop())
+	t.held = held
 	in.push(in.queues[i], t)
 	return true
 }

@@ -61,6 +61,7 @@ func (in *Intake) nextLoad(v *View, q *Queue) (request *LoadRequest) {
 			}
 			t.isUnloaded = false
 			t.loads = in.BeginLoads(v, t.Quote.User(), t.Quote)
+			in.holdInputs(t)
 			t.Quote.Shelve()
 			request = t.loads.Request
 		}

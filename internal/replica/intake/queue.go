@@ -280,6 +280,7 @@ func (in *Intake) leave(q *Queue, t *ticket) {
 		delete(q.connections, t.Connection)
 	}
 	t.isUnloaded = false
+	t.releaseInputs()
 	in.count(t, -1)
 }
 

@@ -47,6 +47,7 @@ type ticket struct {
 	isUnloaded bool // its loads have yet to begin
 	loads      LoadWait
 	inputs     inputWait
+	held       machine.Hold // see holdInputs
 
 	excess      int // as last estimated
 	keys        int
@@ -142,6 +143,7 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	if t.inputs.hasLooked || t.goesWhole {
 		in.wakeIn(0)
 	}
+	in.holdInputs(&t)
 	t.Quote.Shelve()
 	in.push(q, new(t))
 	return Step{Load: t.loads.Request}

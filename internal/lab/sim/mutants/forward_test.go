@@ -40,7 +40,7 @@ func init() {
 			{"link.Session.Take", `min(s.host.Applied(), s.last.Slot)`, `s.host.Applied()`},
 		}},
 		{"R36/removed_names", "link.TestASessionServesOnlyItsOwnCluster", unitTest, []patch{
-			{"link.Session.Receive", ` && !view.shutsOut(s.from)`, ``},
+			{"link.Session.serveNext", ` && !view.shutsOut(s.from)`, ``},
 		}},
 		{"R36/a_freeze_is_noticed", "sim.TestR36AReadLeavesANeighbourThatFreezesWhileItWaits", timing, []patch{
 			{"link.Line.tick", `l.peer.open > 0`, `false`},

@@ -1,0 +1,232 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/outcome"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+// This file has the large reads that lack keys of other shares (R35).
+//
+// A builder never waits for a keeper. The read gives its builder up, reserves room, fetches all that it lacks together, and holds
+// that in the table until its reply is made. Only a read that is running has room, so that is never held by an idle connection.
+//
+// Keepers first send only the head of a large value. Such values are then fetched whole in rounds, each from where the
+// read has stopped. So one that passes its limits, or needs only their heads, fetches little in vain.
+
+const (
+	// A read waits so long for room. It is refused sooner if its client would give up.
+	haulPatience = 2 * time.Second
+
+	// A round aims at roundBytes of large values. It has at most roundGrowth times as many as all before it.
+	roundBytes  = 8 << 20
+	roundGrowth = 8
+	firstRound  = roundBytes / kv.MaxValueSize
+
+	// maxRounds allows for the most that a command can read, and for a few that bring nothing.
+	maxRounds = 16
+
+	// A read that has to fetch a large value also asks for so many of those that the reads behind it will need.
+	largeAhead = 16
+)
+
+var errNoRoomToFetch = outcome.Refusal("this node is overloaded: too many reads are waiting for keys of other shares")
+
+// A haul is what one read has fetched.
+type haul struct {
+	keys         keyList // the read's own, and any that it has found by way of them
+	foreign, own machine.Hold
+	from         fetchRoom
+	room         int64
+	rounds       int
+	largeKeys    int // that have been fetched whole
+}
+
+// A foreignMiss is where a read has stopped.
+type foreignMiss struct {
+	key  []byte
+	hash uint64
+}
+
+// A fetchRoom is a user's part of the bytes that hauls may hold.
+type fetchRoom struct {
+	own, all *semaphore.Weighted
+	size     int64
+}
+
+// newFetchRoom leaves a quarter to the others. Their reads then wait behind few of this user's.
+func (s *Server) newFetchRoom() fetchRoom {
+	size := max(s.buffered.limit/4*3, 1)
+	return fetchRoom{semaphore.NewWeighted(size), s.fetchRoom, size}
+}
+
+func (r fetchRoom) tryTake(bytes int64) bool {
+	if !r.own.TryAcquire(bytes) {
+		return false
+	}
+	if !r.all.TryAcquire(bytes) {
+		r.own.Release(bytes)
+		return false
+	}
+	return true
+}
+
+func (r fetchRoom) take(ctx context.Context, bytes int64) bool {
+	if r.own.Acquire(ctx, bytes) != nil {
+		return false
+	}
+	if r.all.Acquire(ctx, bytes) != nil {
+		r.own.Release(bytes)
+		return false
+	}
+	return true
+}
+
+// drop gives back all that a haul has. It may be called again.
+func (h *haul) drop() {
+	if h.foreign != nil {
+		h.foreign.Release()
+		h.own.Release()
+		h.foreign, h.own = nil, nil
+	}
+	if h.room > 0 {
+		h.from.all.Release(h.room)
+		h.from.own.Release(h.room)
+		h.room = 0
+	}
+}
+
+// bring is one round. It returns nil if the read should look again.
+func (c *conn) bring(h *haul, r *request, missed foreignMiss) error {
+	defer c.order.ForgetTime()
+	if h.rounds++; h.rounds > maxRounds {
+		return errRefusedNoKeeper
+	}
+	o := &c.server.options
+	at := h.place(r, missed)
+	if at < 0 {
+		at = len(h.keys.keys)
+		h.keys.add(missed.key, missed.hash)
+		h.drop()
+	}
+	bytes, _ := o.Holder.HoldingCost(len(h.keys.keys))
+	count := firstRound
+	if h.foreign != nil {
+		large := h.foreign.Bytes()
+		bytes = large + h.own.Bytes()
+		if h.largeKeys > 0 {
+			count = max(int(min(roundBytes*int64(h.largeKeys)/max(large, 1), roundGrowth*int64(h.largeKeys))), 1)
+		}
+	}
+	var large keyList
+	if o.Machine.HasHead(missed.key) {
+		large = o.appendHeaded(large, keyList{h.keys.keys[at:], h.keys.hashes[at:]}, count)
+		h.largeKeys += len(large.keys)
+		c.fetchLargeAhead(r)
+	}
+	if err := c.reserve(h, r, bytes+min(int64(len(large.keys))*kv.MaxValueSize, roundBytes)); err != nil {
+		return err
+	}
+	user := c.owner.User()
+	if !o.awaitLoads(h.keys.load(user, false), large.load(user, true)) {
+		return o.whyUnloaded(h.keys)
+	}
+	return nil
+}
+
+// place returns the index of a key, or -1. The first call copies the read's keys, since the loaders may outlast its input.
+func (h *haul) place(r *request, missed foreignMiss) int {
+	if h.keys.keys == nil {
+		for i, key := range r.keys {
+			h.keys.add(slices.Clone(key), r.hashes[i])
+		}
+	}
+	return slices.IndexFunc(h.keys.keys, func(key []byte) bool { return string(key) == string(missed.key) })
+}
+
+// reserve leaves a haul with its holds, and with room for so many bytes. While it waits it has neither, so no two wait for each other.
+func (c *conn) reserve(h *haul, r *request, bytes int64) error {
+	o, room := &c.server.options, h.from
+	if bytes = min(max(bytes, h.room), room.size); bytes > h.room && !room.tryTake(bytes-h.room) {
+		h.drop()
+		patience := haulPatience
+		if !r.tagged && c.wouldRepeat() {
+			patience = min(patience, c.timeLeft())
+		}
+		ctx, cancel := context.WithTimeout(c.alive, patience)
+		defer cancel()
+		if !room.take(ctx, bytes) {
+			return errNoRoomToFetch
+		}
+		c.waitedForOthers()
+	}
+	if h.room = bytes; h.foreign == nil {
+		var foreign, own keyList
+		for i, key := range h.keys.keys {
+			if hash := h.keys.hashes[i]; o.Keeps(key, hash) {
+				own.add(key, hash)
+			} else {
+				foreign.add(key, hash)
+			}
+		}
+		h.foreign, h.own = o.Holder.HoldKeys(foreign.keys, foreign.hashes, true), o.Holder.HoldKeys(own.keys, own.hashes, false)
+	}
+	return nil
+}
+
+// appendHeaded appends the keys of which this node has only a head, until there are so many.
+func (o *Options) appendHeaded(list, from keyList, count int) keyList {
+	for i := 0; i < len(from.keys) && len(list.keys) < count; i++ {
+		key, hash := from.keys[i], from.hashes[i]
+		if _, _, known := o.State.GetFromMemory(nil, key, hash, 0); !known && !o.Keeps(key, hash) && o.Machine.HasHead(key) {
+			list.add(key, hash)
+		}
+	}
+	return list
+}
+
+// fetchLargeAhead keeps a pipeline from taking a round trip for each of its large values.
+func (c *conn) fetchLargeAhead(first *request) {
+	o, keys := &c.server.options, 0
+	var large keyList
+	for p := range c.order.Waiting() {
+		if keys += max(len(p.keys), 1); keys > maxFetching {
+			break
+		}
+		if p.Kind == sequence.Read && &p.request != first && p.held != nil && p.command.ReadsOnlyValues(p.args) {
+			large = o.appendHeaded(large, keyList{p.keys, p.hashes}, largeAhead)
+		}
+	}
+	o.Loaders.StartRead(large.load(c.owner.User(), true), c.now().Mono, untaggedPatience, func(bool) {})
+}
+
+// awaitLoads makes them side by side, and reports whether all have brought their keys. The loaders end each in time.
+func (o *Options) awaitLoads(loads ...machine.Load) (areLoaded bool) {
+	ended := make(chan bool, len(loads))
+	for _, load := range loads {
+		if !o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ended <- isLoaded }) {
+			return false
+		}
+	}
+	for range loads {
+		if !<-ended {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *keyList) add(key []byte, hash uint64) {
+	l.keys, l.hashes = append(l.keys, key), append(l.hashes, hash)
+}
+
+func (l keyList) load(user machine.User, values bool) machine.Load {
+	return machine.Load{User: user, Keys: l.keys, Hashes: l.hashes, Values: values}
+}

@@ -1,0 +1,13 @@
+# With shares, a transaction fetched the large values that it only deleted
+
+Status: fixed.
+
+Found by a tester of shares.
+
+**How it showed.** A transaction of 40 `DEL`s and an `INCR` brought its origin 60 MB from far keepers, for values of 20 MB in all.
+
+**Cause.** Its inputs went by each step's need, but the loads before them took every transaction to need all values.
+
+**Fix.** Unless every step reads its keys' values, keepers are first asked only for small values and heads. A step that does need a large value costs one more round trip.
+
+**Test.** `cluster.TestATransactionFetchesNoValueThatItOnlyDeletes`.

@@ -1,0 +1,39 @@
+# Held keys: fetched values belong to their request
+
+## The problem
+
+A [fact](facts.md) went into the table, and nothing kept it there. Progress rested on a cache. Five bugs came of that:
+[a collapse](bugs/burst-of-mgets-leaves-a-keeper-collapsed.md), [a refused `MGET`](bugs/far-mget-is-refused-though-keepers-answer.md), [refused reads](bugs/shares-refuse-pipelined-reads-among-ttls.md) and [writes](bugs/deleted-keys-stall-writes-without-a-near-keeper.md) among deleted keys, and pipelines that took a round trip for each large value.
+
+## Where a value is kept
+
+| option | |
+|---|---|
+| A copy in the request | It goes stale, unless every write looks for the requests that have its key. |
+| A map beside the table, which writes update | A second place where a right answer rests, and a second look on each miss. |
+| **An ordinary entry, which eviction passes over** | Chosen. `table.Hold` only withholds evictions, so it can make nothing stale. Reads pay nothing, and a write one comparison while its shard has no hold. |
+
+Each shard counts the holds on a fingerprint, and the size of its entry. A key that has yet to come counts as the usual size of lately held ones.
+
+## Who may hold, and who waits
+
+The first design had one budget, for which every read waited. On paper it failed twice. A pipeline behind a slow write, or a client that reads no replies, would take the budget and hold up all others. And a connection's first read could wait for the room that its later ones had.
+So there are two kinds.
+
+| | who has one | if there is no room |
+|---|---|---|
+| a plain hold | Each pending read, and each write that waits at its origin, at a node with a share | It goes without, as before. A read of over 32 keys also fetches nothing yet. |
+| a firm hold | A read that has missed a foreign key in a builder. Its connection is running it, so it is never idle. | It waits for 2 s, with nothing held, and is refused. |
+
+Plain holds are welcome up to a quarter of the table, and give way beyond a half. Firm ones reserve their bytes from a room of the size of the clients' buffers, of which one user may have three quarters.
+
+## Large values
+
+A keeper first sends only the head of a value over 64 KiB, and a head does not say the size. So a read fetches whole values from where it has stopped: 8 at first, and then about 8 MiB a round.
+An `MGET` of 150 values of 70 kB takes four round trips. One that passes the limit on replies fetches at most one round in vain.
+
+## What is left
+
+- A read that goes through the log has only a plain hold, and fetches whole values even if it needs only heads.
+- A read's values must now fit in the table together, or in 96 MiB beyond half of it. A command can read 64 MiB.
+- A script that misses a key starts again once that has come. It has all its declared keys from then on.
