@@ -32,6 +32,9 @@ Plain holds are welcome up to a quarter of the table, and give way beyond a half
 A keeper first sends only the head of a value over 64 KiB, and a head does not say the size. So a read fetches whole values from where it has stopped: 8 at first, and then about 8 MiB a round.
 An `MGET` of 150 values of 70 kB takes four round trips. One that passes the limit on replies fetches at most one round in vain.
 
+A round at first took only the keys after the missed one, and a read had 16 rounds. A tester's script that read its keys backwards so gained one value in each, and was always refused.
+A round now goes on with the earlier keys. A read gives up only if it misses the same key again and again, or after 5 s. Beyond 32 MiB it guesses no more.
+
 ## What is left
 
 - A read that goes through the log has only a plain hold, and fetches whole values even if it needs only heads.

@@ -12,8 +12,8 @@ type Load struct {
 	// Values says that it needs more of them than their types and deadlines.
 	Values bool
 
-	// SomeHeads says that this is not so for all of them. Keepers are then asked for no large value yet.
-	SomeHeads bool
+	// HeadOnly, if set, says of each key that it does not, after all. Keepers are then asked for no large value of it.
+	HeadOnly []bool
 
 	// ForReply says that the command is a read, which only its origin runs.
 	ForReply bool

@@ -8,6 +8,6 @@ Found by a tester of shares.
 
 **Cause.** Its inputs went by each step's need, but the loads before them took every transaction to need all values.
 
-**Fix.** Unless every step reads its keys' values, keepers are first asked only for small values and heads. A step that does need a large value costs one more round trip.
+**Fix.** The loads go by each step's need too. Our first fix asked only for heads unless every step read values. A tester showed that pipelined transactions then fetched their large values one after another.
 
 **Test.** `cluster.TestATransactionFetchesNoValueThatItOnlyDeletes`.

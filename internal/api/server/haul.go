@@ -18,7 +18,7 @@ import (
 // A builder never waits for a keeper. The read gives its builder up, reserves room, fetches all that it lacks together, and holds
 // that in the table until its reply is made. Only a read that is running has room, so that is never held by an idle connection.
 //
-// Keepers first send only the head of a large value. Such values are then fetched whole in rounds, each from where the
+// Keepers first send only the head of a large value. Such values are then fetched whole in rounds, each beginning where the
 // read has stopped. So one that passes its limits, or needs only their heads, fetches little in vain.
 
 const (
@@ -30,8 +30,11 @@ const (
 	roundGrowth = 8
 	firstRound  = roundBytes / kv.MaxValueSize
 
-	// maxRounds allows for the most that a command can read, and for a few that bring nothing.
-	maxRounds = 16
+	// A script may read few of its keys, in any order. So once a read has so many bytes, it fetches only the values that it misses.
+	maxGuessed = 32 << 20
+
+	// No round begins after so long.
+	maxHaulTime = 5 * time.Second
 
 	// A read that has to fetch a large value also asks for so many of those that the reads behind it will need.
 	largeAhead = 16
@@ -41,12 +44,13 @@ var errNoRoomToFetch = outcome.Refusal("this node is overloaded: too many reads 
 
 // A haul is what one read has fetched.
 type haul struct {
-	keys         keyList // the read's own, and any that it has found by way of them
-	foreign, own machine.Hold
-	from         fetchRoom
-	room         int64
-	rounds       int
-	largeKeys    int // that have been fetched whole
+	keys            keyList // the read's own, and any that it has found by way of them
+	foreign, own    machine.Hold
+	from            fetchRoom
+	room            int64
+	began           time.Time
+	lastAt, repeats int // where the read last stopped, and how often in a row
+	largeKeys       int // that have been fetched whole
 }
 
 // A foreignMiss is where a read has stopped.
@@ -106,9 +110,6 @@ func (h *haul) drop() {
 // bring is one round. It returns nil if the read should look again.
 func (c *conn) bring(h *haul, r *request, missed foreignMiss) error {
 	defer c.order.ForgetTime()
-	if h.rounds++; h.rounds > maxRounds {
-		return errRefusedNoKeeper
-	}
 	o := &c.server.options
 	at := h.place(r, missed)
 	if at < 0 {
@@ -116,18 +117,27 @@ func (c *conn) bring(h *haul, r *request, missed foreignMiss) error {
 		h.keys.add(missed.key, missed.hash)
 		h.drop()
 	}
+	if h.repeats++; at != h.lastAt {
+		h.lastAt, h.repeats = at, 1
+	}
+	if h.repeats > maxFetches || time.Since(h.began) >= maxHaulTime {
+		return errRefusedNoKeeper
+	}
 	bytes, _ := o.Holder.HoldingCost(len(h.keys.keys))
 	count := firstRound
 	if h.foreign != nil {
 		large := h.foreign.Bytes()
 		bytes = large + h.own.Bytes()
-		if h.largeKeys > 0 {
+		if large > maxGuessed {
+			count = 1
+		} else if h.largeKeys > 0 {
 			count = max(int(min(roundBytes*int64(h.largeKeys)/max(large, 1), roundGrowth*int64(h.largeKeys))), 1)
 		}
 	}
 	var large keyList
 	if o.Machine.HasHead(missed.key) {
 		large = o.appendHeaded(large, keyList{h.keys.keys[at:], h.keys.hashes[at:]}, count)
+		large = o.appendHeaded(large, keyList{h.keys.keys[:at], h.keys.hashes[:at]}, count)
 		h.largeKeys += len(large.keys)
 		c.fetchLargeAhead(r)
 	}
@@ -144,6 +154,7 @@ func (c *conn) bring(h *haul, r *request, missed foreignMiss) error {
 // place returns the index of a key, or -1. The first call copies the read's keys, since the loaders may outlast its input.
 func (h *haul) place(r *request, missed foreignMiss) int {
 	if h.keys.keys == nil {
+		h.began = time.Now()
 		for i, key := range r.keys {
 			h.keys.add(slices.Clone(key), r.hashes[i])
 		}

@@ -325,7 +325,7 @@ func withoutSupplied(loads []machine.Load, from int) []machine.Load {
 
 func commonPart(load machine.Load) machine.Load {
 	keys, hashes := load.Keys, load.Hashes
-	load.Keys, load.Hashes, load.Supplied = nil, nil, 0
+	load.Keys, load.Hashes, load.HeadOnly, load.Supplied = nil, nil, nil, 0
 	for i, key := range keys {
 		if !share.IsSpread(key) {
 			load.Keys, load.Hashes = append(load.Keys, key), append(load.Hashes, hashes[i])

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/data/notice"
 )
 
@@ -24,12 +26,19 @@ func (c *Command) ReadsOnlyValues(args [][]byte) bool {
 	if !c.IsTransaction() {
 		return tariffOf(c, args).perByte > 0
 	}
+	return !slices.Contains(headsOnlyOf(args, 0), true)
+}
+
+// headsOnlyOf says of each key of a transaction that its step needs no more than the head.
+func headsOnlyOf(args [][]byte, keys int) []bool {
+	list := make([]bool, 0, keys)
 	for command, step := range steps(args) {
-		if tariffOf(command, step).perByte == 0 && len(command.Keys.Of(step)) > 0 {
-			return false
+		isHeadOnly := tariffOf(command, step).perByte == 0
+		for range command.Keys.Of(step) {
+			list = append(list, isHeadOnly)
 		}
 	}
-	return true
+	return list
 }
 
 func (o *op) readsKeys(wantReply bool) bool {

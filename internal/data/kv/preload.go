@@ -48,7 +48,9 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 		return loads
 	}
 	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: forReply}
-	load.SomeHeads = load.Values && o.command.IsTransaction() && !o.command.ReadsOnlyValues(o.args)
+	if o.command.IsTransaction() && o.envelope.mark.Slot == 0 && o.machine.window.View() != nil { // It has yet to get its inputs.
+		load.HeadOnly = headsOnlyOf(o.args, len(o.keys))
+	}
 	if o.blind() {
 		load = o.loadOfDeadlines()
 	}

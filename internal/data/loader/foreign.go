@@ -34,7 +34,11 @@ func (q *Queue) fetch(id lineID, j *job, load machine.Load, foreign []int) {
 		}
 		j.finishOne()
 	}
-	for _, i := range foreign {
-		q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], load.Values && !load.SomeHeads, done)
+	for _, wantsAll := range [...]bool{true, false} { // A key may be named for both, and its second fetch joins the first.
+		for _, i := range foreign {
+			if wantsAll == (load.Values && (i >= len(load.HeadOnly) || !load.HeadOnly[i])) {
+				q.Keepers.Fetch(load.User, load.Keys[i], load.Hashes[i], wantsAll, done)
+			}
+		}
 	}
 }

@@ -234,3 +234,30 @@ func TestATransactionFetchesNoValueThatItOnlyDeletes(t *testing.T) {
 		}
 	})
 }
+
+func TestAScriptGetsItsLargeValuesInAnyOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, keys := startFarFromKeepers(t, 64<<20, 120, 70_000)
+		const backwards = "local sum = 0 for i = #KEYS, 1, -1 do sum = sum + #redis.call('GET', KEYS[i]) end return sum"
+		app := c.patientApp(c.Nodes[0])
+		c.check(app.ScriptLoad(t.Context(), backwards).Err()) // or it would go through the log
+		if sum, err := app.EvalRO(t.Context(), backwards, keys).Int(); sum != 120*70_000 {
+			t.Errorf("the script got %d bytes: %v", sum, err)
+		}
+	})
+}
+
+func TestPipelinedTransactionsFetchTheirLargeValuesTogether(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, keys := startFarFromKeepers(t, 64<<20, 20, 70_000)
+		refusals := c.stream(c.Nodes[0], time.Millisecond, func() (commands []string) {
+			for _, key := range keys {
+				commands = append(commands, "MULTI", "DEL "+key+":old", "STRLEN "+key, "SET "+key+" v", "EXEC")
+			}
+			return commands
+		})
+		if len(refusals) > 0 {
+			t.Errorf("%d were refused, the first with %s", len(refusals), refusals[0])
+		}
+	})
+}
