@@ -13,7 +13,8 @@ A [fact](facts.md) went into the table, and nothing kept it there. Progress rest
 | A map beside the table, which writes update | A second place where a right answer rests, and a second look on each miss. |
 | **An ordinary entry, which eviction passes over** | Chosen. `table.Hold` only withholds evictions, so it can make nothing stale. Reads pay nothing, and a write one comparison while its shard has no hold. |
 
-Each shard counts the holds on a fingerprint, and the size of its entry. A key that has yet to come counts as the usual size of lately held ones.
+Each shard counts the holds on a fingerprint, and the size of its entry. A key that has yet to come counts as the usual size of those that lately have.
+That was at first an average over holds. A tester showed that a few `GET`s of one large value then made every `MGET` of small keys seem to need all the room.
 
 ## Who may hold, and who waits
 

@@ -15,8 +15,10 @@ const (
 	// holdOverhead is about what a held entry takes beside its key and value.
 	holdOverhead = 64
 
-	// The usual size is averaged over about so many holds.
-	sizeMemory = 16
+	// The usual size is averaged over about so many keys that were held before they came. It leaves out those
+	// of unusualSize, which come only when they are asked for by themselves.
+	sizeMemory  = 256
+	unusualSize = 64 << 10
 )
 
 // A Hold keeps some keys' entries from being evicted or removed, whether the table has them now or gets them later.
@@ -35,14 +37,15 @@ type heldPlace struct {
 
 // heldBytes is for all of a table's holds.
 type heldBytes struct {
-	all   atomic.Int64
-	usual atomic.Int64 // for each key; an update may be lost
+	all    atomic.Int64
+	recent atomic.Int64 // sizeMemory times the usual size; an update may be lost
 }
 
 // A heldKey is in its shard's map, by fingerprint. If two keys share one, both are held.
 type heldKey struct {
 	holds, firmHolds int32
-	size             int64 // a guess until the key has had an entry, and zero once that has been let go
+	size             int32 // zero once its entry has been let go
+	isGuess          bool  // it has had no entry yet
 }
 
 // HoldingCost guesses what a Hold of so many keys would take, and reports whether it is welcome.
@@ -52,7 +55,9 @@ func (t *Table) HoldingCost(keys int) (bytes int64, isWelcome bool) {
 	return bytes, all == 0 || all+bytes <= min(t.room()/welcomeShare, maxWelcome)
 }
 
-func (h *heldBytes) guess() int64 { return max(h.usual.Load(), 2*holdOverhead) }
+func (h *heldBytes) guess() int64 {
+	return max(h.recent.Load()/sizeMemory, holdOverhead) + holdOverhead
+}
 
 // Hold returns one that must be released once. The caller bounds what firm ones take.
 func (t *Table) Hold(hashes []uint64, keys [][]byte, isFirm bool) *Hold {
@@ -64,11 +69,11 @@ func (t *Table) Hold(hashes []uint64, keys [][]byte, isFirm bool) *Hold {
 		s.mu.Lock()
 		k := s.held.Get(uint64(f))
 		if k.size == 0 {
-			k.size = guess
+			k.size, k.isGuess = int32(guess), true
 			if c, found := s.lookup(f, key, 0); found {
-				k.size = int64(s.record(c.slot().address()).size()) + holdOverhead
+				k.size, k.isGuess = int32(s.record(c.slot().address()).size()+holdOverhead), false
 			}
-			added += k.size
+			added += int64(k.size)
 		}
 		s.held.Put(uint64(f), k.counting(h, 1))
 		s.mu.Unlock()
@@ -88,7 +93,7 @@ func (k heldKey) counting(h *Hold, change int32) heldKey {
 func (h *Hold) Bytes() (bytes int64) {
 	for _, p := range h.places {
 		p.shard.mu.RLock()
-		bytes += p.shard.held.Get(uint64(p.fingerprint)).size
+		bytes += int64(p.shard.held.Get(uint64(p.fingerprint)).size)
 		p.shard.mu.RUnlock()
 	}
 	return bytes
@@ -96,36 +101,38 @@ func (h *Hold) Bytes() (bytes int64) {
 
 // Release ends the hold.
 func (h *Hold) Release() {
-	var bytes, freed int64
+	var freed int64
 	for _, p := range h.places {
 		s, f := p.shard, uint64(p.fingerprint)
 		s.mu.Lock()
 		k := s.held.Get(f)
-		if bytes += k.size; k.holds > 1 {
+		if k.holds > 1 {
 			s.held.Put(f, k.counting(h, -1))
 		} else {
 			s.held.Remove(f, k)
-			freed += k.size
+			freed += int64(k.size)
 		}
 		s.mu.Unlock()
 	}
-	held := &h.table.held
-	held.all.Add(-freed)
-	if keys := int64(len(h.places)); keys > 0 {
-		held.usual.Store(held.guess() + (bytes/keys-held.guess())/sizeMemory)
-	}
+	h.table.held.all.Add(-freed)
 }
 
 // weigh follows a put, under the shard's lock.
 func (t *Table) weigh(s *shard, f fingerprint, size int) {
-	if k := s.held.Get(uint64(f)); k.holds > 0 {
-		t.resize(s, f, k, int64(size)+holdOverhead)
+	k := s.held.Get(uint64(f))
+	if k.holds == 0 {
+		return
 	}
+	if k.isGuess && size < unusualSize {
+		sum := t.held.recent.Load()
+		t.held.recent.Store(sum - sum/sizeMemory + int64(size))
+	}
+	t.resize(s, f, k, int32(size+holdOverhead))
 }
 
-func (t *Table) resize(s *shard, f fingerprint, k heldKey, size int64) {
-	t.held.all.Add(size - k.size)
-	k.size = size
+func (t *Table) resize(s *shard, f fingerprint, k heldKey, size int32) {
+	t.held.all.Add(int64(size - k.size))
+	k.size, k.isGuess = size, false
 	s.held.Put(uint64(f), k)
 }
 

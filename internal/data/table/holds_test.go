@@ -74,3 +74,20 @@ func TestOnlyFirmHoldsTakeATableBeyondItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeValuesDoNotMakeSmallOnesSeemCostly(t *testing.T) {
+	table := open(t, 64<<20, 1)
+	for i := range 1000 {
+		h := hold(table, i%50, 1, false)
+		put(t, table, i%50, valueOf(i, 500_000))
+		h.Release()
+	}
+	h := hold(table, 1000, 1000, false)
+	defer h.Release()
+	for i := range 1000 {
+		put(t, table, 1000+i, valueOf(i, 1000))
+	}
+	if bytes, isWelcome := table.HoldingCost(500); !isWelcome || bytes < 500*900 || bytes > 500*1200 {
+		t.Errorf("500 values of 1,000 bytes are expected to take %d", bytes)
+	}
+}
