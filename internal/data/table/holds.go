@@ -76,6 +76,7 @@ func (t *Table) Hold(hashes []uint64, keys [][]byte, isFirm bool) *Hold {
 			added += int64(k.size)
 		}
 		s.held.Put(uint64(f), k.counting(h, 1))
+		s.hasHolds = true
 		s.mu.Unlock()
 	}
 	t.held.all.Add(added)
@@ -110,6 +111,7 @@ func (h *Hold) Release() {
 			s.held.Put(f, k.counting(h, -1))
 		} else {
 			s.held.Remove(f, k)
+			s.hasHolds = s.held.Len() > 0
 			freed += int64(k.size)
 		}
 		s.mu.Unlock()
@@ -154,5 +156,5 @@ func (s *shard) spares(f fingerprint) bool {
 }
 
 func (s *shard) sparesRecord(r record) bool {
-	return s.held.Len() > 0 && s.spares(fingerprintOf(r.key()))
+	return s.hasHolds && s.spares(fingerprintOf(r.key()))
 }

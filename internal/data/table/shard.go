@@ -21,12 +21,12 @@ const cacheLine = 64
 
 type shardFields struct {
 	// Writes change these, which fill one cache line.
-	mu      seqlock
-	entries int // records that are not pieces
-	held    flat.Map[heldKey]
-	gains   int    // how often a put has given a key a value, less how often one has taken that away
-	serial  uint64 // of the next piece
-	closed  bool
+	mu       seqlock
+	entries  int    // records that are not pieces
+	gains    int    // how often a put has given a key a value, less how often one has taken that away
+	serial   uint64 // of the next piece
+	closed   bool
+	hasHolds bool // held is not empty
 
 	// Every read and write needs the next line. It seldom changes, so each core keeps its copy.
 	index
@@ -37,6 +37,7 @@ type shardFields struct {
 	probation   probation
 	obstruction int // see Table.IsObstructed
 	table       *Table
+	held        flat.Map[heldKey]
 }
 
 func (s *shard) record(at address) record { return s.arena.mem[at:] }
