@@ -30,14 +30,19 @@ Plain holds are welcome up to a quarter of the table, and give way beyond a half
 
 ## Large values
 
-A keeper first sends only the head of a value over 64 KiB, and a head does not say the size. So a read fetches whole values from where it has stopped: 8 at first, and then about 8 MiB a round.
-An `MGET` of 150 values of 70 kB takes four round trips. One that passes the limit on replies fetches at most one round in vain.
+A keeper first sends only the head of a value over 64 KiB, and a head does not say the size. So a read fetches whole values from where it has stopped: two at first, and then about 2 MiB a round.
+An `MGET` of 150 values of 70 kB takes nine round trips. One that passes the limit on replies fetches at most one round in vain.
 
 A round at first took only the keys after the missed one, and a read had 16 rounds. A tester's script that read its keys backwards so gained one value in each, and was always refused.
-A round now goes on with the earlier keys. A read gives up only if it misses the same key again and again, or after 5 s. Beyond 32 MiB it guesses no more.
+A round now goes on with the earlier keys. A read gives up only if it misses the same key again and again, or after 10 s. Beyond 64 MiB it guesses no more.
+
+The same tester narrowed a far link to 30 Mbit a second. Eight values of 1 MB then outlasted a fetch's time-out, and the read was refused, where one at a time had worked. To go on while each round brought some value was not enough, and nor was a limit that halved after a late round. The link stayed full of the first round's late values, and of second copies from other keepers.
+So rounds went from 8 MiB to 2, and have one value each after a late one.
 
 ## What is left
 
 - A read that goes through the log has only a plain hold, and fetches whole values even if it needs only heads.
 - A read's values must now fit in the table together, or in 96 MiB beyond half of it. A command can read 64 MiB.
 - A script that misses a key starts again once that has come. It has all its declared keys from then on.
+- No Go test has the narrow link, since simulated networks have no bandwidth.
+- A node of 256 MiB under large `MGET`s and clients that read nothing peaked at 291 MiB, against 242 before. That was with rounds of 8 MiB.

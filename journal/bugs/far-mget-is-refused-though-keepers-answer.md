@@ -8,6 +8,6 @@ Found by a tester of shares.
 
 **Cause.** `getForeign` in `api/server` fetches one key at a time. Nothing fetches ahead if values exceed 64 KiB.
 
-**Fix.** The read gives up its builder, and [fetches its large values in growing rounds](../held-keys.md). That `MGET` takes 0.9 s. A pipeline of 100 such `GET`s took 15 s on simulated time, and now asks for 16 at once: `cluster.TestAPipelineFetchesItsLargeValuesTogether`.
+**Fix.** The read gives up its builder, and [fetches its large values in growing rounds](../held-keys.md). That `MGET` takes 1.1 s. A pipeline of 100 such `GET`s took 15 s on simulated time, and now asks for eight at once: `cluster.TestAPipelineFetchesItsLargeValuesTogether`.
 
 **Test.** `cluster.TestAnMGETOfLargeValuesIsAnsweredByAFarKeeper` failed before.

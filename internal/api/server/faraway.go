@@ -131,7 +131,7 @@ func (s *patientState) Get(dst, key []byte, hash uint64, limit int) ([]byte, boo
 		case s.far.missed.key != nil: // A fetch can join another that brings only a head.
 			o, missed := &s.far.server.options, keyList{[][]byte{s.far.missed.key}, []uint64{hash}}
 			defer o.Holder.HoldKeys(missed.keys, missed.hashes, true).Release()
-			if fetches++; fetches > maxFetches || !o.awaitLoads(missed.load(s.user, o.Machine.HasHead(key))) {
+			if fetches++; fetches > maxFetches || !o.startLoads(missed.load(s.user, o.Machine.HasHead(key))).await() {
 				s.failure = errNoKeeper
 			}
 		case !s.far.gaveUpOn.endsWithin(hungDiskTime):

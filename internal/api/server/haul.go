@@ -25,19 +25,17 @@ const (
 	// A read waits so long for room. It is refused sooner if its client would give up.
 	haulPatience = 2 * time.Second
 
-	// A round aims at roundBytes of large values. It has at most roundGrowth times as many as all before it.
-	roundBytes  = 8 << 20
+	// A round aims at roundBytes of large values, which 20 Mbit a second carry within a fetch's time-out. Sizes are known
+	// only afterwards, so it has at most roundGrowth times as many as all before it.
+	roundBytes  = 2 << 20
 	roundGrowth = 8
 	firstRound  = roundBytes / kv.MaxValueSize
 
-	// A script may read few of its keys, in any order. So once a read has so many bytes, it fetches only the values that it misses.
-	maxGuessed = 32 << 20
+	// A script may read few of its keys, in any order. So once a read has as many bytes as any can use, it fetches only the values that it misses.
+	maxGuessed = 64 << 20
 
 	// No round begins after so long.
-	maxHaulTime = 5 * time.Second
-
-	// A read that has to fetch a large value also asks for so many of those that the reads behind it will need.
-	largeAhead = 16
+	maxHaulTime = 10 * time.Second
 )
 
 var errNoRoomToFetch = outcome.Refusal("this node is overloaded: too many reads are waiting for keys of other shares")
@@ -49,8 +47,9 @@ type haul struct {
 	from            fetchRoom
 	room            int64
 	began           time.Time
-	lastAt, repeats int // where the read last stopped, and how often in a row
-	largeKeys       int // that have been fetched whole
+	lastAt, repeats int  // where the read last stopped, and how often in a row
+	largeKeys       int  // that have been fetched whole
+	isNarrow        bool // a round has outlasted its time-out, so the others have one value each
 }
 
 // A foreignMiss is where a read has stopped.
@@ -123,32 +122,53 @@ func (c *conn) bring(h *haul, r *request, missed foreignMiss) error {
 	if h.repeats > maxFetches || time.Since(h.began) >= maxHaulTime {
 		return errRefusedNoKeeper
 	}
-	bytes, _ := o.Holder.HoldingCost(len(h.keys.keys))
-	count := firstRound
-	if h.foreign != nil {
-		large := h.foreign.Bytes()
-		bytes = large + h.own.Bytes()
-		if large > maxGuessed {
-			count = 1
-		} else if h.largeKeys > 0 {
-			count = max(int(min(roundBytes*int64(h.largeKeys)/max(large, 1), roundGrowth*int64(h.largeKeys))), 1)
-		}
-	}
-	var large keyList
+	bytes, count := h.plan(o.Holder)
+	var large, ahead keyList
 	if o.Machine.HasHead(missed.key) {
 		large = o.appendHeaded(large, keyList{h.keys.keys[at:], h.keys.hashes[at:]}, count)
 		large = o.appendHeaded(large, keyList{h.keys.keys[:at], h.keys.hashes[:at]}, count)
-		h.largeKeys += len(large.keys)
-		c.fetchLargeAhead(r)
+		if !h.isNarrow {
+			ahead = c.largeBehind(r, max(c.lastRound, firstRound)-len(large.keys))
+		}
 	}
-	if err := c.reserve(h, r, bytes+min(int64(len(large.keys))*kv.MaxValueSize, roundBytes)); err != nil {
+	c.flush() // A client that reads nothing must not keep the room.
+	if err := c.reserve(h, r, bytes+min(int64(len(large.keys)+len(ahead.keys))*kv.MaxValueSize, roundBytes)); err != nil {
 		return err
 	}
 	user := c.owner.User()
-	if !o.awaitLoads(h.keys.load(user, false), large.load(user, true)) {
-		return o.whyUnloaded(h.keys)
+	own := o.startLoads(h.keys.load(user, false), large.load(user, true))
+	o.startLoads(ahead.load(user, true))
+	isLoaded := own.await()
+	came := len(large.keys) - len(o.appendHeaded(keyList{}, large, len(large.keys)).keys)
+	h.largeKeys += came
+	if !isLoaded {
+		if len(large.keys) == 0 || came == 0 && h.isNarrow {
+			return o.whyUnloaded(h.keys)
+		}
+		h.isNarrow = true
+	}
+	if came > 0 {
+		_, c.lastRound = h.plan(o.Holder)
 	}
 	return nil
+}
+
+// plan returns what the haul's keys take without further large values, and how many of those the next round may fetch.
+func (h *haul) plan(holder machine.Holder) (bytes int64, count int) {
+	if h.foreign == nil {
+		bytes, _ = holder.HoldingCost(len(h.keys.keys))
+		return bytes, firstRound
+	}
+	large, keys := max(h.foreign.Bytes(), 1), int64(h.largeKeys)
+	switch {
+	case large > maxGuessed, h.isNarrow:
+		count = 1
+	case keys == 0:
+		count = firstRound
+	default:
+		count = int(max(min(roundBytes*keys/large, roundGrowth*keys), 1))
+	}
+	return large + h.own.Bytes(), count
 }
 
 // place returns the index of a key, or -1. The first call copies the read's keys, since the loaders may outlast its input.
@@ -203,31 +223,36 @@ func (o *Options) appendHeaded(list, from keyList, count int) keyList {
 	return list
 }
 
-// fetchLargeAhead keeps a pipeline from taking a round trip for each of its large values.
-func (c *conn) fetchLargeAhead(first *request) {
+// largeBehind returns the next large values of a pipeline, which would otherwise take a round trip for each.
+func (c *conn) largeBehind(first *request, count int) (large keyList) {
 	o, keys := &c.server.options, 0
-	var large keyList
 	for p := range c.order.Waiting() {
 		if keys += max(len(p.keys), 1); keys > maxFetching {
 			break
 		}
 		if p.Kind == sequence.Read && &p.request != first && p.held != nil && p.command.ReadsOnlyValues(p.args) {
-			large = o.appendHeaded(large, keyList{p.keys, p.hashes}, largeAhead)
+			large = o.appendHeaded(large, keyList{p.keys, p.hashes}, count)
 		}
 	}
-	o.Loaders.StartRead(large.load(c.owner.User(), true), c.now().Mono, untaggedPatience, func(bool) {})
+	return large
 }
 
-// awaitLoads makes them side by side, and reports whether all have brought their keys. The loaders end each in time.
-func (o *Options) awaitLoads(loads ...machine.Load) (areLoaded bool) {
-	ended := make(chan bool, len(loads))
+// loadEnds gets, for each of some loads, whether it has brought its keys. The loaders end each in time.
+type loadEnds chan bool
+
+func (o *Options) startLoads(loads ...machine.Load) loadEnds {
+	ends := make(loadEnds, len(loads))
 	for _, load := range loads {
-		if !o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ended <- isLoaded }) {
-			return false
+		if !o.Loaders.StartRead(load, o.Backend.Now().Mono, untaggedPatience, func(isLoaded bool) { ends <- isLoaded }) {
+			ends <- false
 		}
 	}
-	for range loads {
-		if !<-ended {
+	return ends
+}
+
+func (ends loadEnds) await() (areLoaded bool) {
+	for range cap(ends) {
+		if !<-ends {
 			return false
 		}
 	}

@@ -56,6 +56,7 @@ type backlog struct {
 	large        largeReplies
 	fetching     int                   // keys of the untagged reads that wait for the disk
 	holding      map[*pending]struct{} // see holdKeys
+	lastRound    int                   // how many large values a round may have, by those of the last haul
 	shedsUntil   time.Duration         // see shedTime
 
 	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
