@@ -143,6 +143,7 @@ After [the design](../docs/design.md), in this order:
 | [What a write costs](write-costs.md) | Where the time went once slots held batches. |
 | [The applier](applier.md) | Commands run on a goroutine of their own, and delay no lease. |
 | [What a node's commands cost](node-costs.md) | The applier's limit is instructions, spread evenly. The targets beside Valkey are missed. |
+| [A short path for SET](short-path.md) | A batch's `SET`s run without an op. The applier is 30% quicker, and still one goroutine. |
 | [A write's garbage](write-garbage.md) | Reuse saves time only with prefetching. A real reader has costs that the applier's benchmark lacks. |
 | [What collections cost](collection-costs.md) | Estimates held busy small collections back. Pages are stored once for a slot, and records kept in sorted runs. |
 | [What an idle node costs](idle.md) | Wakings are the cost, and the beats that promise 5 needs leave twice the target. |
