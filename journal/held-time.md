@@ -15,9 +15,9 @@ A hold adds no new way to refuse. A node that doubted the time already sent its 
 | What the log makes of a motion | `protocol/calendar/hold.go` |
 | A node's doubt | `replica/clocks/hold.go` |
 | A newcomer's wait for a witness | `replica/clocks/newcomer.go` |
-| What a start makes of the log's last date | `protocol/calendar/gap.go`, and [its page](bugs/start-with-wrong-clocks-deletes-keys.md) |
+| What a start makes of the log's last date | `protocol/calendar/gap.go`, and [its page](bugs/start-goes-by-a-wrong-clock.md) |
 | Dates, closings and chores during a hold | `data/kv/hold.go` |
-| `perch clocks confirm` | `api/admin/clockstep.go` |
+| `perch clocks confirm` | `api/admin/clockstep.go` and `replica/clocks/confirm.go` |
 
 ## Options
 These were weighed by reasoning. Only the chosen ones were built.
@@ -46,7 +46,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 - The applier loads one more pointer for each command. `kv.BenchmarkWrite` took 0.88 to 1.51 µs after, and 0.85 to 1.47 before, in three turns on a machine too busy to resolve that. A local read has one more store, and only if it asks for the time.
 
 ## What remains
-- If no running voter has seen a step, and all clocks that are read agree, [a key can end up to a day early](bugs/clocks-that-start-hours-ahead-end-keys.md).
+- If no running voter has seen a step, and the clocks are within a day of the log's last date, [a key can end up to a day early](bugs/clocks-that-start-hours-ahead-end-keys.md).
 - If an operator confirms a step back, a node that was paused throughout may go by the old time for a moment, and raise the log's clock again. This is by reading.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/clocks"
 )
@@ -17,6 +18,7 @@ func tellTime(r *Replica) {
 		Hold: logged, MayHold: mayHold || r.life.hasHeldTail, IsRunning: r.hasLeader() && r.phase.JoinSlot() != 0,
 		Past: r.cfg.Machine, IsWhole: r.phase.JoinSlot() != 0 && r.disk.saved >= r.phase.JoinSlot(), HasTail: r.life.hasHeldTail,
 	})
+	r.clocks.AnswerConfirmations(r.now)
 	motion, isDue := r.clocks.Motion(r.now, r.leader != nil)
 	if isDue && r.hasLeader() && r.life.motions.Due(r.awake, choreInterval) {
 		r.proposeQuietly(wire.Write{Command: r.cfg.Machine.MoveHold(motion)})
@@ -26,10 +28,11 @@ func tellTime(r *Replica) {
 // ConfirmStep has the log believe a step of the clocks, if that is still as the operator has seen it.
 func ConfirmStep(r *Replica, serial uint64, step time.Duration, done machine.Done) {
 	r.readClock()
-	motion, err := r.clocks.Confirmation(r.now, serial, step)
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	r.propose(wire.Write{Command: r.cfg.Machine.MoveHold(motion)}, writeTimeout, done)
+	r.clocks.Confirm(r.now, clocks.Confirmation{Serial: serial, Step: step, Then: func(motion calendar.Motion, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		r.propose(wire.Write{Command: r.cfg.Machine.MoveHold(motion)}, writeTimeout, done)
+	}})
 }

@@ -8,7 +8,7 @@ Found by the author of [the hold](../held-time.md), who left it as unavoidable.
 
 **Cause.** Only a running node could see a step.
 
-**Fix.** The log remembers its last date. A node that has just started compares the clocks with that, gives no date meanwhile, and begins an ordinary hold in three cases (`calendar/gap.go`):
+**First fix,** which [two holes](start-goes-by-a-wrong-clock.md) have since replaced. The log remembers its last date. A node that has just started compares the clocks with that, gives no date meanwhile, and begins an ordinary hold in three cases (`calendar/gap.go`):
 
 | it finds | why that is no plain outage |
 |---|---|

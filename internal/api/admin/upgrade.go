@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -71,6 +72,10 @@ func (s *Survey) upgradeNote() string {
 	if len(b.older) > 0 {
 		return fmt.Sprintf("an upgrade from feature level %d to %d is under way, and the old build still runs at %s", s.Level, b.newest, strings.Join(b.older, ", "))
 	}
-	return fmt.Sprintf("the cluster is at feature level %d, so it lacks the fixes of level %d, and any node can still go back to the old build. "+
+	note := fmt.Sprintf("the cluster is at feature level %d, so it lacks the fixes of level %d, and any node can still go back to the old build. "+
 		"perch upgrade switches them on, for good", s.Level, b.newest)
+	if s.Level < version.HeldTime && b.newest >= version.HeldTime {
+		note += ". Until then, wrong clocks at most voters delete keys that have a TTL"
+	}
+	return note
 }

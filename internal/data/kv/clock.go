@@ -212,14 +212,27 @@ func (c *logClock) chores(now wire.Time, oldest int64) [][]byte {
 	if to <= 0 || from-to <= maxClockLead || from == closed && !isCleared {
 		return nil
 	}
-	chore := binary.BigEndian.AppendUint64(appendNumber(nil, formSetClock, uint64(from)), uint64(to))
+	chore := setClockCommand(from, to)
 	if isCleared {
 		chore = binary.BigEndian.AppendUint64(chore, uint64(closed))
 	}
 	return [][]byte{chore}
 }
 
-// A setClock is that chore. It does nothing if a date has moved the clock meanwhile.
+// idleChores brings up a clock that no write has moved for long. A node that starts would take that time for a gap: see calendar.Gap.
+func (c *logClock) idleChores(now wire.Time) [][]byte {
+	from, to := c.newest.Load(), now.Wall.Milliseconds()
+	if from == 0 || to-from <= calendar.MaxIdle.Milliseconds() {
+		return nil
+	}
+	return [][]byte{setClockCommand(from, to)}
+}
+
+func setClockCommand(from, to int64) []byte {
+	return binary.BigEndian.AppendUint64(appendNumber(nil, formSetClock, uint64(from)), uint64(to))
+}
+
+// A setClock is either chore. It does nothing if a date has moved the clock meanwhile.
 type setClock struct {
 	inert
 	clock             *logClock

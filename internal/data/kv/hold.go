@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -34,9 +35,9 @@ func (m *Machine) Hold() (_ calendar.Hold, isOffered bool) {
 // LastDate implements calendar.Past.
 func (m *Machine) LastDate() time.Duration { return sinceEpoch(m.scripts.clock.newest.Load()) }
 
-// HasDeadlineIn implements calendar.Past. It sees only what is saved.
-func (m *Machine) HasDeadlineIn(after, through time.Duration) (has bool) {
-	m.state.Scan(machine.Records, indexAt(after.Milliseconds()+1), indexAt(through.Milliseconds()+1), func(_, _ []byte) bool {
+// HasDeadlineAfter implements calendar.Past. It sees only what is saved.
+func (m *Machine) HasDeadlineAfter(after time.Duration) (has bool) {
+	m.state.Scan(machine.Records, indexAt(after.Milliseconds()+1), indexAt(math.MaxInt64), func(_, _ []byte) bool {
 		has = true
 		return false
 	})

@@ -361,6 +361,9 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	if m.isMended() {
 		chores = append(chores, m.scripts.clock.chores(now, m.deadlines.earliest())...)
 	}
+	if m.holdsTime() {
+		chores = append(chores, m.scripts.clock.idleChores(now)...)
+	}
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
 		chores = append(chores, m.nextTick())
 	}

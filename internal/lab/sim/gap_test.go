@@ -30,10 +30,13 @@ func TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey(t *testing.T) {
 		"all":          {year, year, year},
 		"most":         {year, 0, year},
 		"differently":  {year, 2 * year, 3 * year},
+		"unequally":    {40 * day, 40 * day, 31 * day},
+		"just short":   {30*day - 10*time.Second, 30*day - 10*time.Second, 30*day - 10*time.Second},
 		"five":         {31 * day, 31 * day, 0, 31 * day, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withBan(t, len(ahead), func(w *World, _ *Node, _ []*Node) {
+				w.nodes[0].mustRun(strings.Fields("SET other x PX 3000000000")) // 35 days
 				w.restartWithClocks(5*time.Second, ahead...)
 				w.pester(12 * time.Second)
 				setAllClocks(w, 0)
@@ -86,7 +89,6 @@ func TestR41NoKeyGetsItsDeadlineFromClocksThatStartBehindTheLog(t *testing.T) {
 func TestR41AnOrdinaryOutageHoldsNothing(t *testing.T) {
 	for name, ahead := range map[string][]time.Duration{
 		"a night":         {12 * time.Hour, 12 * time.Hour, 12 * time.Hour},
-		"a week":          {7 * day, 7 * day, 7 * day},
 		"one clock wrong": {time.Hour, time.Hour, -time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,6 +101,50 @@ func TestR41AnOrdinaryOutageHoldsNothing(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestR41ALongOutageHoldsNothingIfAllLifetimesAreBrief(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		leader.mustRun(strings.Fields("PEXPIRE ban 600000"))
+		w.restartWithClocks(time.Second, 7*day, 7*day, 7*day)
+		w.awaitTime(8 * time.Second)
+		leader.mustSeeBan(false)
+		leader.mustHaveHeldNothing()
+	})
+}
+
+// Each start moves the clocks on, and no client writes. Only the leader's dates keep the log within a day of them.
+func TestR41AQuietSpellIsNoGap(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		for ahead := 20 * time.Hour; ahead < 3*day; ahead += 20 * time.Hour {
+			w.restartWithClocks(time.Second, ahead, ahead, ahead)
+			w.awaitTime(8 * time.Second)
+			w.Run(time.Second)
+		}
+		leader.mustHaveHeldNothing()
+	})
+}
+
+// A key is no reason to go on doubting, once the log has overruled the clock.
+func TestR41OneSlowClockAtAStartCostsOneBriefHold(t *testing.T) {
+	for _, slow := range []time.Duration{5200 * ms, 8 * time.Second} {
+		t.Run(slow.String(), func(t *testing.T) {
+			withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+				w.restartWithClocks(time.Second, time.Hour, time.Hour, time.Hour-slow)
+				w.Run(12 * time.Second)
+				w.mustStillHaveBan()
+				if hold := leader.loggedHold(); hold.Serial > 2 {
+					w.Failf("no progress: the time was held again: %+v", hold)
+				}
+			})
+		})
+	}
+}
+
+func (n *Node) mustHaveHeldNothing() {
+	if hold := n.loggedHold(); hold.Serial != 0 {
+		n.world.Failf("no progress: the time was not believed: %+v", hold)
 	}
 }
 

@@ -350,6 +350,20 @@ func TestR41ConfirmingClocksThatWereMendedEndsNoKey(t *testing.T) {
 	}
 }
 
+// The leader's readings of the others' clocks still show the wrong time.
+func TestR41ConfirmingClocksJustAsTheyAreMendedEndsNoKey(t *testing.T) {
+	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
+		setAllClocks(w, year)
+		w.Run(6 * time.Second)
+		setAllClocks(w, 0)
+		if err := leader.confirmStep(year); err == nil {
+			w.Failf("wrong answer: a time that no clock shows was confirmed")
+		}
+		w.pester(2 * time.Second)
+		w.mustStillHaveBan()
+	})
+}
+
 // The outage is so long that the mended clocks are nearer to the new time than to the old. The witness has seen no step, and ends the hold.
 func TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft(t *testing.T) {
 	withBan(t, 3, func(w *World, leader *Node, others []*Node) {

@@ -8,18 +8,18 @@ import (
 )
 
 // A node that has just started has seen no step, and all that had may have stopped with it. But the log remembers its last date.
-// The gap between that and the clocks is an outage, a step, or both. It is taken for a step if
+// The gap between that and the clocks is an outage, a step, or both.
 //
-//   - the clocks are behind the log, and either one voter's is not or they are more than longOutage behind;
-//   - a voter's clock is in the gap, and a key would end that has time left by that clock; or
-//   - a key would end that had more than longOutage left.
-//
-// Any other gap is believed, so that neither an ordinary restart costs anything, nor one that mends the clocks. No key loses more than longOutage by that.
+// A start believes a gap of up to longOutage, and no further than the earliest voter's clock that is not behind the log. Beyond that
+// it is taken for a step, unless no lifetime reaches there. So no start takes more than longOutage from any key.
 const (
 	longOutage = 24 * time.Hour
 
-	// The log of a running cluster is this close to the clocks, or else has no key that is due between them.
+	// The log of a running cluster is at most this far ahead of the clocks.
 	logLag = 3 * time.Second
+
+	// MaxIdle is how far it may be behind them. The leader then dates it, so that a quiet spell is not taken for a gap.
+	MaxIdle = time.Hour
 )
 
 // A Past is the log's state, as far as it tells the time. All times are since 1970.
@@ -27,8 +27,8 @@ type Past interface {
 	// LastDate returns the log's clock, which is zero until a command has had a date.
 	LastDate() time.Duration
 
-	// HasDeadlineIn reports whether a key has its deadline in (after, through].
-	HasDeadlineIn(after, through time.Duration) bool
+	// HasDeadlineAfter reports whether any key has.
+	HasDeadlineAfter(time.Duration) bool
 }
 
 // A Gap is what a node that has just started finds.
@@ -45,32 +45,34 @@ type Gap struct {
 	HasTail bool
 }
 
-// OldTime returns the other time of a step, if the gap may be one. That time has passed unless the found one is right.
+// OldTime returns the other time of a step, if the gap may be one.
 func (g Gap) OldTime() (old time.Duration, mayBeStep bool) {
 	last := g.Past.LastDate()
 	if last == 0 {
 		return 0, g.HasTail && !g.IsWhole
 	}
 	fitsLog := func(clock time.Duration) bool { return clock >= last-logLag }
-	if !fitsLog(g.Found) {
-		isDoubted := g.Found < last-longOutage || slices.ContainsFunc(g.Clocks, fitsLog)
-		return last, isDoubted && !g.isBelieved()
-	}
-	earliest := g.Found
+	limit := last + longOutage
 	for _, clock := range g.Clocks {
 		if fitsLog(clock) {
-			earliest = min(earliest, clock)
+			limit = min(limit, clock)
 		}
 	}
-	if g.mayEndKeyAfter(earliest + MaxStep) {
-		return earliest, true
+	isLong := (g.Found - last).Abs() > longOutage
+	switch {
+	case g.isBelieved():
+		return last, false
+	case !fitsLog(g.Found): // Any lifetime that was given now would be too short.
+		return last, isLong || slices.ContainsFunc(g.Clocks, fitsLog)
+	case isLong: // Every clock is in doubt, the earliest too.
+		return last, g.hasLifetimeBeyond(limit)
 	}
-	return last, g.mayEndKeyAfter(last + longOutage)
+	return limit, g.Found > limit+MaxStep+logLag && g.hasLifetimeBeyond(limit)
 }
 
-func (g Gap) mayEndKeyAfter(after time.Duration) bool {
-	through := g.Found - logLag
-	return after < through && (!g.IsWhole || g.Past.HasDeadlineIn(after, through))
+// hasLifetimeBeyond asks nothing of the found time, since a key that is not due by that yet would lose just as much.
+func (g Gap) hasLifetimeBeyond(limit time.Duration) bool {
+	return !g.IsWhole || g.Past.HasDeadlineAfter(limit)
 }
 
 // isBelieved reports whether the log has just taken the found time. Its clock goes back only once the closed keys are cleared away.

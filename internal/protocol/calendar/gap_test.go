@@ -10,9 +10,7 @@ type past struct{ last, deadline time.Duration }
 
 func (p past) LastDate() time.Duration { return p.last }
 
-func (p past) HasDeadlineIn(after, through time.Duration) bool {
-	return after < p.deadline && p.deadline <= through
-}
+func (p past) HasDeadlineAfter(after time.Duration) bool { return p.deadline > after }
 
 func TestWhichGapsMayBeSteps(t *testing.T) {
 	const (
@@ -29,7 +27,7 @@ func TestWhichGapsMayBeSteps(t *testing.T) {
 	}{
 		"a night":                        {found: 12 * hour, otherClock: 12 * hour, keyEnds: hour},
 		"a week, with a brief key":       {found: week, otherClock: week, keyEnds: hour},
-		"a week, with a lasting key":     {found: week, otherClock: week, keyEnds: 2 * week},
+		"a week, with a lasting key":     {found: week, otherClock: week, keyEnds: 2 * week, mayBeStep: true},
 		"a week, with a key of days":     {found: week, otherClock: week, keyEnds: week / 2, mayBeStep: true},
 		"a week, with unknown keys":      {found: week, otherClock: week, lacksTail: true, mayBeStep: true},
 		"a clock before the deadline":    {found: 2 * hour, otherClock: hour / 2, keyEnds: hour, mayBeStep: true},

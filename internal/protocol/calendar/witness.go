@@ -106,7 +106,7 @@ func (w *Witness) IsSure() bool { return w.isSure }
 
 // Confirmation returns the motion that believes what the clocks show now. There is none if that is the old time.
 func (w *Witness) Confirmation(now time.Duration, serial uint64) (_ Motion, isNew bool) {
-	isBack := w.logged.IsOn() && w.isBack()
+	isBack := w.logged.IsOn() && w.isBack() || w.logged.Verdict == Undone && w.logged.Serial > serial
 	return Motion{Serial: serial, Verdict: Believed, New: now + time.Duration(w.reading)}, !isBack
 }
 

@@ -4,6 +4,7 @@
 //	slowest.go    how long a reply waits for a clock that is wrong by too little to be distrusted
 //	timeofday.go  the cluster's time, by which keys expire
 //	hold.go       whether that has stepped
+//	confirm.go    an operator's word that the step was right
 //	newcomer.go   when a node that has just started may go by it
 //	skew.go       how far the dates of writes may be from that, for the backups
 //
@@ -49,6 +50,8 @@ type Clocks struct {
 	witness  calendar.Witness
 	held     calendar.Hold
 	newcomer newcomer
+
+	confirmations []Confirmation
 }
 
 // New returns the Clocks of a process that has just started. It trusts none yet.

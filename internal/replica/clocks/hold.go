@@ -1,7 +1,6 @@
 package clocks
 
 import (
-	"errors"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
@@ -63,18 +62,4 @@ func (c *Clocks) Motion(now wire.Time, isLeader bool) (_ calendar.Motion, isDue 
 		return m, true
 	}
 	return c.witness.Motion(now.Mono, isLeader)
-}
-
-// Confirmation returns the motion for an operator who says that a step has led to the right time.
-func (c *Clocks) Confirmation(now wire.Time, serial uint64, step time.Duration) (calendar.Motion, error) {
-	motion, isNew := c.witness.Confirmation(now.Mono, serial)
-	switch held := c.witness.Hold(now.Mono); {
-	case !c.witness.IsSure():
-		return calendar.Motion{}, errors.New("the voters' clocks do not agree on a new time: mend them first")
-	case !isNew:
-		return calendar.Motion{}, errors.New("the clocks are back at the old time, so there is nothing to confirm: the wait ends by itself within seconds")
-	case c.held.Serial == serial && (held.Step()-step).Abs() > calendar.MaxStep:
-		return calendar.Motion{}, errors.New("the clocks have stepped again: see perch status")
-	}
-	return motion, nil
 }

@@ -65,16 +65,26 @@ func init() {
 		{"R41/a_tail_may_have_the_first_dates", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/a_sole_voter", wrongAnswer, []patch{
 			{"calendar.Gap.OldTime", `g.HasTail && `, `false && `},
 		}},
-		{"R41/a_tail_may_have_the_keys", "calendar.TestWhichGapsMayBeSteps", unitTest, []patch{{"calendar.Gap.mayEndKeyAfter", `!g.IsWhole || `, ``}}},
+		{"R41/a_tail_may_have_the_keys", "calendar.TestWhichGapsMayBeSteps", unitTest, []patch{{"calendar.Gap.hasLifetimeBeyond", `!g.IsWhole || `, ``}}},
 		{"R41/one_clock_in_the_gap_counts", "sim.TestR41OneRightClockAtAStartSavesAShortLifetime", wrongAnswer, []patch{
 			{"calendar.Gap.OldTime", `clock >= last-logLag`, `false`},
 		}},
 		{"R41/a_start_behind_the_log_is_a_step", "sim.TestR41NoKeyGetsItsDeadlineFromClocksThatStartBehindTheLog", wrongAnswer, []patch{
-			{"calendar.Gap.OldTime", `!g.isBelieved()`, `false`},
+			{"calendar.Gap.OldTime", `isLong || slices`, `slices`},
 		}},
 		{"R41/the_old_time_is_not_confirmed", "sim.TestR41ConfirmingClocksThatWereMendedEndsNoKey", wrongAnswer, []patch{
 			{"calendar.Witness.Confirmation", `w.logged.IsOn() && `, `false && `},
 		}},
+		{"R41/a_confirmation_reads_the_clocks_afresh", "sim.TestR41ConfirmingClocksJustAsTheyAreMendedEndsNoKey", wrongAnswer, []patch{
+			{"clocks.Clocks.AnswerConfirmations", `IsVoter(), word.givenAt)`, `IsVoter(), 0)`},
+		}},
+		{"R41/a_long_gap_has_no_right_clock", "sim.TestR41SeedsOfClocksAndStarts", wrongAnswer, []patch{
+			{"calendar.Gap.OldTime", `return last, g.hasLifetimeBeyond`, `return slices.Min(g.Clocks), g.hasLifetimeBeyond`},
+		}},
+		{"R41/a_key_need_not_be_due", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/just_short", wrongAnswer, []patch{
+			{"calendar.Gap.OldTime", `return last, g.hasLifetimeBeyond(limit)`, `return last, g.hasLifetimeBeyond(limit) && g.Found > last+30*longOutage`},
+		}},
+		{"R41/an_idle_log_is_dated", "sim.TestR41AQuietSpellIsNoGap", noProgress, []patch{{"kv.logClock.idleChores", `from == 0 || `, `true || `}}},
 		{"R41/a_verdict_goes_by_the_clocks", "sim.TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft", wrongAnswer, []patch{
 			{"calendar.Hold.After", `h.New = min(h.New, m.New)`, ``},
 		}},
