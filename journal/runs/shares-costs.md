@@ -21,7 +21,7 @@ What can fall is the share of misses.
 
 | change | gain |
 |---|---|
-| [A line of probation for each generation of pins](../hot-set.md#many-writes-and-few-reads) | In the table alone, misses in the tenth minute fell from 43% to 29%. **On three real nodes, in the second minute, they fell by only 2%:** nearly all were of keys that the node had never been asked for. The evictor took 0.5 µs for a write there, against 0.9. |
+| [A line of probation for each generation of pins](../hot-set.md#many-writes-and-few-reads) | In the table alone, misses in the tenth minute fell from 43% to 29%. **Real nodes gained far less in the minutes that we ran,** when most misses are of keys that a node has never been asked for. In the second minute, 2% fewer reads missed. In the fourth, with 384 MiB and 8 million keys, 8% fewer did, and the files were read 24% less. The evictor took 0.3 µs for a write there, against 0.8 on a busier machine. |
 | [Tags on a keeper's recent writes](../facts.md#not-waiting-for-low) | 2 facts of 63,000 waited for the applier, against 57. |
 
 These were weighed, and not built:
@@ -46,7 +46,7 @@ The machine was calmer in the last run. A warm cluster had 3.0 to 3.7 and 25 to 
 
 ## Bytes to the disk
 
-These are from Pebble's events over 76 s, with 12 million keys, 512 MiB, and 40,000 writes a second by way of an edge. Keys and values have 85 bytes.
+These are from Pebble's events over 76 s, before the log was compressed on the disk, with 12 million keys, 512 MiB, and 40,000 writes a second by way of an edge. Keys and values have 85 bytes.
 
 | for each write of the cluster | bytes | would go with |
 |---|---|---|
