@@ -52,3 +52,6 @@ The pace held steady under 825,000, and a restart with shares no longer lagged. 
 - At 100,000, one origin after another fell to an allowance of 3,000 a second, with no debt anywhere near it. Write p99 was 1.3 and 1.8 s in two regions.
 - Edges sent writes to only 16 of the 30 nodes, and each of the 30 was allowed an equal share. So the cluster took 160,000 of the 300,000 that it allowed.
 - The rest still queued at the edges, and timed out.
+
+## With the mended pace, held keys, and edges that refuse
+**The questions.** Are those three faults gone? What is the peak now, directly and by way of edges, and how much of it is kept under three times the load, and when the leader pauses there?
