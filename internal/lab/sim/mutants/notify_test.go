@@ -10,7 +10,7 @@ func init() {
 	table = append(table, []mutant{
 		{"R28/a_message_waits_for_its_turn", "sim.TestR28AMessageWaitsForTheWritesBeforeIt", wrongAnswer, []patch{
 			{"kv.parser.parseOp", `o.findScripts(forScripts)`, `o.findScripts(forScripts)
-				if o.command.Publishes() { o.ownNews(); o.news.messages = o.news.messages.With("", messageOf(o.args)); o.announce(p.machine.Position() + 1) }`},
+				if o.command.Publishes() { o.ownNews(); o.news.messages = o.news.messages.With("", messageOf(o.args)); last := &p.machine.stream.last; *last++; p.machine.addNotice(o.news, nil, false, false); *last-- }`},
 		}},
 		{"R28/a_snapshot_is_a_gap", snapshot, wrongAnswer, []patch{
 			{"kv.Machine.reloadNotices", `Gap: true`, `Gap: false`},
