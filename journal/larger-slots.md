@@ -64,7 +64,22 @@ So five copies of 275,000 writes are 170 to 190 MB a second with tokens. Two des
 - **Origins send batches to every voter, and the leader only orders them.** That saves four. But the log would then wait for the slowest of 120 links, and not of four.
 
 ## What each stage costs
-| change | gain by itself |
+Five nodes at 275,000 writes a second (`lab/cases/writes.sh`), b722a490 and f8947af0 in turn, on one machine. Only the changes in the second table act there. Each figure is one run of 15 s, and all are void as measures of reads, since the host made the generator late.
+
+| | data in memory: before | after | on disk: before | after |
+|---|---|---|---|---|
+| write p99, ms | refusals; 307 | 296; 296 | refusals; 419 | 300; 391 |
+| a follower's memory, MiB | 3,450; 2,940 | 2,103; 2,031 | 3,182; 2,951 | 2,005; 2,047 |
+| it writes, MiB a second | | | 119; 117 | 93; 92 |
+| the leader's loop, µs a write | 1.1; 1.2 | 1.2; 1.3 | 1.3; 1.3 | 1.3; 1.2 |
+| its sending thread | 1.3; 1.4 | 1.5; 1.5 | 1.5; 1.3 | 1.3; 1.4 |
+
+**So with five nodes neither thread is measurably quicker.** The gain is in memory and on the disk. We think that the old map kept each compressed form for a collection or two beyond its command, and that the heap's goal multiplied that. No heap profile was taken.
+An earlier sitting, on disk with 5 million keys, went the other way: 214,000, 275,000 and 266,000 writes a second were carried before, and 249,000, 225,000 and 167,000 after. The nodes had cores to spare, and we suspect the shared disk. That was not traced, and did not repeat.
+
+On 30 machines the leader's sending thread went from 3.0 to 1.9 µs a write, and its loop from 2.4 to 2.2, in single runs on different hosts. **Both miss the aim of 1.5.**
+
+| change | what it removes |
 |---|---|
 | A write carries its compressed form (`wire.Packing`). A shared map had found it by a weak pointer, for each copy. | Those look-ups were 11 to 13% of the sending thread on 30 machines, and 8 to 15% of the receiving one. |
 | From level 5, that form is what the log saves. | 44 to 56 bytes fewer for each write, twice: in Pebble's write-ahead log, and in its file. |
@@ -72,7 +87,11 @@ So five copies of 275,000 writes are 170 to 190 MB a second with tokens. Two des
 | Release looks up each holder's receipt once in a round (`release/memo.go`). | 90 to 36 µs for a round of 30 nodes: `BenchmarkARoundOfThirtyNodes`. |
 | A batch is fetched into the cache before it is parsed. | The misses were 4 to 9% of the leader's loop. |
 
+**Fewer reports were tried, and not kept.** With the inner circle's reports a gap apart, a voter of 30 sent 3,900 a second for 6,200, and write p99 rose by 2 to 5 ms, past its limit. No run had shown those packets to be the bottleneck.
+
 ## What is left
+- **The leader of 30 still sends 16,000 to 20,000 packets a second,** and a voter 14,000. In the simulator half of their messages are reports.
+- **A voter whose applier is 16,384 commands behind stops taking the log,** so its readers are late with it until they pass it by. It could pass on what it has not yet run, but its own reads would then wait for marks where they are now forwarded. That was not tried: the slow voters of one run on 30 machines carried a fifth less than the log for over ten seconds, which no buffer would cover.
 - **The log is still written twice.** Plain segments would save that, but every defence against a damaged log is built on Pebble's files.
 - **A write still crosses a link in four copies in memory:** the message, its clone, the shard and the packet. Sealing and the system call are two fifths of the sending thread, and are its floor.
 - **The planner stops the leader's loop for about 8 ms, twice a second.** Most of that is `narrow`, which searches the samples under some hundred prefixes. No test of the evidence prunes that search exactly.
