@@ -42,7 +42,8 @@ Data that is far beyond the table is now loaded at a sixteenth of one worker's p
 | mean wait of a read that missed, ms | 9.4; 13.3 | 3.6 |
 | mean write, ms | 65; 82 | 21 |
 
-The machine was calmer in the last run. A warm cluster had 3.0 to 3.7 and 25 to 33. **The 45 s of the 30 servers were not reproduced,** so this may not be all of their cause.
+The machine was calmer in the last run. A warm cluster had 3.0 to 3.7 and 25 to 33. **The 45 s of the 30 servers were not reproduced,** so this may not be their cause.
+Nor did 30 servers show them again: with 30 million keys and nodes of 1 GiB, a build without this change carried 100,000 within 3 s. With 100 million keys it has not been tried.
 
 ## Bytes to the disk
 
@@ -64,3 +65,4 @@ The 30 servers wrote 1,050, so compaction was probably about 350 there, or 13 fo
 Twice as many layers would save about 80 bytes, and double the filters that each miss passes. We changed nothing.
 
 A reader of the 30 spent about 0.55 cores on its store, of 2.15: 0.10 each on loading, evicting and writing sets, 0.11 on flushes and compactions, and the rest on saves. It had three idle cores. So the store's processor time is not what gives way first.
+At 160,000 writes a second compactions took 0.28 cores. A sixth of that read their files with a system call for each block, which larger pieces would mostly save. That is 1% of the node, and was left.
