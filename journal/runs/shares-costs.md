@@ -24,6 +24,9 @@ What can fall is the share of misses.
 | [A line of probation for each generation of pins](../hot-set.md#many-writes-and-few-reads) | In the table alone, misses in the tenth minute fell from 43% to 29%. **Real nodes gained far less in the minutes that we ran,** when most misses are of keys that a node has never been asked for. In the second minute, 2% fewer reads missed. In the fourth, with 384 MiB and 8 million keys, 8% fewer did, and the files were read 24% less. The evictor took 0.3 µs for a write there, against 0.8 on a busier machine. |
 | [Tags on a keeper's recent writes](../facts.md#not-waiting-for-low) | 2 facts of 63,000 waited for the applier, against 57. |
 
+At 150,000 writes a second, three of the 30 had no lease and ran up to a second behind. They were still asked for facts, and a miss in their regions waited 5 to 13 ms, against mostly 3 to 7 elsewhere.
+Of keepers that are as near, one with a lease now comes first. That gain was not measured.
+
 These were weighed, and not built:
 
 - **To hedge sooner.** A second keeper is asked after 8 to 10 ms, which is probably near a hop's p90 on those hosts. At 5 ms a quarter of the fetches might go twice.

@@ -47,6 +47,7 @@ func (c *Caller) mayAsk(p *peer, call *Call, now time.Duration) bool {
 //
 // Of those that are as near as the nearest, it takes the one with the fewest open calls, and equals take turns.
 // The leader is everybody's bottleneck, so it gets calls only if it is the only one of them.
+// But a peer without a lease is usually short of a processor already, and comes after it.
 func (c *Caller) choose(call *Call, now time.Duration) (best *peer, least time.Duration) {
 	if len(call.declined) >= maxAttempts {
 		return nil, 0
@@ -76,6 +77,9 @@ func (c *Caller) choose(call *Call, now time.Duration) (best *peer, least time.D
 }
 
 func (p *peer) isPreferredTo(other *peer, call *Call) bool {
+	if p.IsLeased != other.IsLeased {
+		return p.IsLeased
+	}
 	if p.IsLeader != other.IsLeader {
 		return other.IsLeader
 	}

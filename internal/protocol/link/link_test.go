@@ -356,3 +356,17 @@ func TestASessionMakesNoRepliesThatWouldComeTooLate(t *testing.T) {
 		t.Errorf("the link was busy for %v with %d replies, and %d calls have ended", r.now, made, len(r.ended))
 	}
 }
+
+func TestAPeerWithoutALeaseIsAskedOnlyIfNoOtherIsAsNear(t *testing.T) {
+	leader, far := at("leader", ms), at("far", 40*ms)
+	leader.IsLeased, leader.IsLeader, far.IsLeased = true, true, true
+	for wanted, peers := range map[wire.NodeID][]Peer{"leader": {at("late", ms), leader}, "late": {at("late", ms), far}} {
+		r := newRig(t, peers...)
+		for range 4 {
+			r.start("x", Call{SparesVoters: true})
+		}
+		if asked := r.peers[wanted].exchange(); asked != 4 {
+			t.Errorf("%s got %d of 4 calls", wanted, asked)
+		}
+	}
+}
