@@ -56,7 +56,7 @@ A trace found the write-ahead log's stall. Its larger part, 36 ms of `fallocate`
 
 **Not built.**
 
-- *A short path for `SET`.* The general path takes about 0.5 µs without the table, both parses included (`BenchmarkOnce`). A write costs a node 5 to 10. A second copy of the rules could save perhaps 3%.
+- *A short path for `SET`.* The general path takes about 0.5 µs without the table, both parses included (`BenchmarkOnce`). A write costs a node 5 to 10. A second copy of the rules could save perhaps 3%. [That was wrong](short-path.md).
 - *Removing the deadline filter.* If a plain `SET` never looks, `SET` followed by `EXPIRE` leaves an index entry each time, until its deadline: 860 million in a day at 10,000 a second. If it looks only in memory, nodes' indexes differ, and each must prove its own entries stale. The filter keeps the index exact. Its cost remains: with millions of timed keys, a plain `SET` of a cold key reads the disk.
 - *A third goroutine for finding due keys.* The search runs on the applier, and is an eighth of its work when every write has a lifetime.
 
