@@ -29,7 +29,9 @@ The price is a second statement of what a `SET` does, and a difference would for
 
 A tester ran it beside 0.11 through a kill and a pause. 892,000 entries were equal on both.
 
-That test also found that a restart can bring back a broken watch of the first release, with or without the short path. It needs such a watch in a log of level 4, which no release writes, and was not traced.
+The simulator's mutant that leaves a batch's keys unmarked survived at first, since its `SET`s no longer passed the patched line. Each way now has one.
+
+The comparing test also found that a restart can bring back a broken watch of the first release, with or without the short path. It needs such a watch in a log of level 4, which no release writes, and was not traced.
 
 ## What each change gains
 These ran on four cores of a very busy Xeon, so they are rough. `BenchmarkFollower` ran both builds side by side.
@@ -82,7 +84,18 @@ On 30 crowded servers, the median applier took 2.3 µs before and 2.0 after, at 
 - **A second goroutine for the table** (5f37dab4) was measured only as a bound, with no read of a pending write and nothing waiting for one. The applier fell from 950 to 1,060 ns to 540 to 570. With shares it fell from 1,140 to 1,180 to 890 to 950, for up to a quarter more processor time.
   If only the short path may run ahead of the table, each other command must wait for it, and a few `DEL`s or `INCR`s in a hundred would end the gain. If any may, then the window's view, the stream's tip, notices, waiters, large headers, the check of inputs and every reply must follow the table, in the second stage.
   We judged the short path enough, by the Xeon's figures. The EPYC's came too late to build this and have it attacked. **It is the next step.**
-- **One cache line for a slab** (136bc2b9) took the table from 40 to 42% of the applier to 38 to 40%. The prefetches cost no less. So they probably wait for pages, and not for lines.
+- **One cache line for a slab** (136bc2b9) took the table from 40 to 42% of the applier to 38 to 40%. The prefetches cost no less, so they probably wait for pages, and not for lines. It gained nothing on the EPYC.
+- **Four more variants** ran on the EPYC, with the five nodes and sessions, for 9 s each. A thread of the applier's own saves it an eighth, but reads and writes were slower in both runs. None was kept.
+
+  | | the applier's µs | read p99, ms | write p99 |
+  |---|---|---|---|
+  | as it is | 2.17, 2.11 | 2.3, 2.1 | 287, 287 |
+  | one line for a slab | 2.16, 2.11 | 3.5, 2.1 | 290, 286 |
+  | `runtime.LockOSThread`; with that slab | 1.90; 1.88 | 11.7; 4.8 | 338; 299 |
+  | prefetches for reading, in place of writing | 2.16 | 2.4 | 289 |
+  | groups of 4 keys, or of 40, in place of 16 | 2.08; 2.28 | 2.7; 3.4 | 288; 291 |
+
+  There the table is 37% of the applier, the session 14% and the stream 9%. No line of code but the prefetch has over 2.2%.
 - **The search for due keys stays on the applier.** At 110,000 expiries a second it is 14% of the applier's time, or 0.03 cores. Every node runs it, though only the leader's chores are used.
 - **Pipelined pops are still slower at level 5:** 154,000 a second against 0.11's 208,000, in one run each. The escrow is about 30% of the applier there, and has a record to save and delete for each pop. We removed only a needless note, which was 4%, and did not time it again.
 - **Other writes** take the general path, at 1.6 µs in `BenchmarkFollower/mixed`, where a `SET` takes 0.9.

@@ -16,6 +16,9 @@ func init() {
 			{"kv.forest.writeHead", `< version.SteadyHeads`, `< version.SteadyHeads*0`},
 		}},
 		{"R26/every_key_is_marked", "sim.TestR26ABatchMarksAllItsKeys", wrongAnswer, []patch{
+			{"kv.batchOp.receiveShort", `append(all.Keys, s.key)`, `append(all.Keys, append(all.Keys, s.key)[0])`},
+		}},
+		{"R26/every_key_of_an_op_is_marked", "kv.TestABatchMarksTheKeysThatItMayWrite", unitTest, []patch{
 			{"kv.batchOp.include", `!f.Writes`, `!f.Writes || all.Writes`},
 		}},
 		{"R26/a_flush_is_not_hidden", "kv.TestABatchMarksTheKeysThatItMayWrite", unitTest, []patch{
