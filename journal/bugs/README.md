@@ -233,6 +233,7 @@ No system can avoid these. Each has a test of its bound.
 - [A start with wrong clocks deletes every key with a TTL](start-with-wrong-clocks-deletes-keys.md)
 - [A start goes by a wrong clock, if the clocks differ or no key is due yet](start-goes-by-a-wrong-clock.md)
 - [Confirming clocks just as they are mended deletes keys](confirmation-goes-by-old-readings.md)
+- [Nodes that start end keys before a witness with the same wrong clock has spoken](newcomers-outrun-a-witness.md)
 - [A verdict believes a time that the clocks have left](verdict-believes-a-time-that-the-clocks-have-left.md)
 - [Voters on old disks overrule a reader that was added later](reader-added-after-the-copies-is-overruled.md)
 - [`perch recover --keep` hangs beside the reader that showed the loss](keep-hangs-beside-its-witness.md)

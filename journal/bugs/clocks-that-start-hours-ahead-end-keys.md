@@ -6,6 +6,6 @@ Status: open. It is what [the fix for larger errors](start-with-wrong-clocks-del
 
 **Why it is open.** After a reboot, the disks, the clocks and the messages are exactly those of an outage of an hour. So whatever a node does here, it does after every such outage. To hold the time would refuse all locks and sessions for 10 minutes after each, which is far more common than clocks that are wrong together.
 
-**Not built.** If only the process restarts, it could save the boot's id with its clocks, and see the step as if it had been paused. That leaves the usual case, a reboot with a wrong hardware clock. A reader that kept running does see the step, but a far one loses the race with the first chores. A restart waits for no reader.
+**Not built.** If only the process restarts, it could save the boot's id with its clocks, and see the step as if it had been paused. That leaves the usual case, a reboot with a wrong hardware clock. A node that kept running does see the step, and [gets 3 s to say so](newcomers-outrun-a-witness.md) if the gap is over a minute.
 
 **Test.** `sim.TestR41ClocksThatAllStartAnHourAheadEndNoKey` is expected to fail. `TestR41AnOrdinaryOutageHoldsNothing` demands the opposite of the same input.

@@ -26,4 +26,4 @@ The saved state was taken to have the last date. After a power cut it may have n
 
 **Cost.** After a true outage of over a day, or a restore of a backup that old, no TTL can be set for 10 minutes or until `perch clocks confirm`, if such a key has expired. After any restart beside one slow clock, that can last for as long as the outage did, up to 10 minutes. The loop seeks once in the index of deadlines, and only if the times are that far apart.
 
-**Tests.** `sim/gap_test.go`, `calendar.TestWhichGapsMayBeSteps` and six mutants. Five older mutants now take this guard out too, since it masks theirs.
+**Tests.** `sim/gap_test.go`, `calendar.TestWhichGapsMayBeSteps` and six mutants. This guard masked five older mutants. Their tests now have a case in which the gap shows nothing.

@@ -35,13 +35,13 @@ func (m *Machine) Hold() (_ calendar.Hold, isOffered bool) {
 // LastDate implements calendar.Past.
 func (m *Machine) LastDate() time.Duration { return sinceEpoch(m.scripts.clock.newest.Load()) }
 
-// HasDeadlineAfter implements calendar.Past. It sees only what is saved.
-func (m *Machine) HasDeadlineAfter(after time.Duration) (has bool) {
-	m.state.Scan(machine.Records, indexAt(after.Milliseconds()+1), indexAt(math.MaxInt64), func(_, _ []byte) bool {
-		has = true
+// FirstDeadlineAfter implements calendar.Past. It sees only what is saved.
+func (m *Machine) FirstDeadlineAfter(after time.Duration) (first time.Duration) {
+	m.state.Scan(machine.Records, indexAt(after.Milliseconds()+1), indexAt(math.MaxInt64), func(entry, _ []byte) bool {
+		first = sinceEpoch(min(int64(numberOf(entry)), math.MaxInt64/int64(time.Millisecond)))
 		return false
 	})
-	return has
+	return first
 }
 
 // MoveHold implements machine.Machine.

@@ -73,6 +73,26 @@ func TestR41OneRightClockAtAStartSavesAShortLifetime(t *testing.T) {
 	})
 }
 
+// The witness has taken the same wrong time, and can read no majority of the clocks until the others are back.
+func TestR41AWitnessWithTheSameWrongClockComesFirst(t *testing.T) {
+	withBan(t, 5, func(w *World, leader *Node, others []*Node) {
+		leader.mustRun(strings.Fields("SET ban cheating PX 600000"))
+		w.Run(4 * time.Second)
+		restarting := append(others[:3:3], leader)
+		for _, n := range restarting {
+			n.Crash()
+		}
+		w.Run(time.Second)
+		setAllClocks(w, time.Hour)
+		for _, n := range restarting {
+			n.Start()
+		}
+		w.pester(8 * time.Second)
+		setAllClocks(w, 0)
+		w.mustStillHaveBan()
+	})
+}
+
 func TestR41NoKeyGetsItsDeadlineFromClocksThatStartBehindTheLog(t *testing.T) {
 	withBan(t, 3, func(w *World, leader *Node, _ []*Node) {
 		w.restartWithClocks(5*time.Second, -year, -year, -year)

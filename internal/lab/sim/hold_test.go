@@ -260,50 +260,73 @@ func TestR41NoKeyGetsItsDeadlineFromClocksThatHaveSteppedBack(t *testing.T) {
 	})
 }
 
+// A wrongStart is how wrong the clocks of nodes are that restart beside a witness.
+type wrongStart struct {
+	ahead   time.Duration
+	witness time.Duration // its own clock
+	ban     string
+}
+
+// Only the witness can tell of an unseen one: the gap is under a day, and no clock lies in it.
+var wrongStarts = map[string]wrongStart{
+	"a year": {ahead: year, ban: "SET ban cheating PX 2592000000"},
+	"unseen": {ahead: time.Hour, witness: -time.Hour, ban: "SET ban cheating PX 600000"},
+}
+
 // Nothing is ordered until the witness is back, so the others have long agreed on their time by then.
 func TestR41AWitnessThatWasAwayComesFirst(t *testing.T) {
-	for _, away := range []time.Duration{2500 * ms, 4 * time.Second, 4020 * ms, 7 * time.Second} {
-		t.Run(away.String(), func(t *testing.T) {
-			withBan(t, 3, func(w *World, leader *Node, others []*Node) {
-				w.Run(4 * time.Second)
-				others[1].Pause()
-				for _, n := range []*Node{leader, others[0]} {
-					n.Crash()
-					n.SetWallError(year)
-					n.Start()
-				}
-				w.Run(away)
-				others[1].Wake()
-				w.pester(8 * time.Second)
-				setAllClocks(w, 0)
-				w.mustStillHaveBan()
+	for name, start := range wrongStarts {
+		for _, away := range []time.Duration{2500 * ms, 4 * time.Second, 4020 * ms, 7 * time.Second} {
+			t.Run(name+"/"+away.String(), func(t *testing.T) {
+				withBan(t, 3, func(w *World, leader *Node, others []*Node) {
+					leader.mustRun(strings.Fields(start.ban))
+					w.Run(4 * time.Second)
+					others[1].Pause()
+					others[1].SetWallError(start.witness)
+					for _, n := range []*Node{leader, others[0]} {
+						n.Crash()
+						n.SetWallError(start.ahead)
+						n.Start()
+					}
+					w.Run(away)
+					others[1].Wake()
+					w.pester(8 * time.Second)
+					setAllClocks(w, 0)
+					w.mustStillHaveBan()
+				})
 			})
-		})
+		}
 	}
 }
 
 // No node is sure of any time, and the leader has never been.
 func TestR41AFollowerWitnessesUnequalSteps(t *testing.T) {
-	withBan(t, 5, func(w *World, leader *Node, others []*Node) {
-		others[3].Crash()
-		w.Run(11 * time.Second)
-		for i, n := range others[:3] {
-			if i == 2 {
-				leader.MoveLeader(others[1]).Must()
-			}
-			n.Crash()
-			n.SetWallError(time.Duration(i+1) * year)
-			n.Start()
-			w.Run(5 * time.Second)
-		}
-		w.pester(8 * time.Second)
-		if w.Leader() != others[1] {
-			w.Failf("%s no longer leads", others[1])
-		}
-		setAllClocks(w, 0)
-		others[3].Start()
-		w.mustStillHaveBan()
-	})
+	for name, start := range wrongStarts {
+		t.Run(name, func(t *testing.T) {
+			withBan(t, 5, func(w *World, leader *Node, others []*Node) {
+				leader.mustRun(strings.Fields(start.ban))
+				others[3].Crash()
+				w.Run(11 * time.Second)
+				for i, n := range others[:3] {
+					if i == 2 {
+						leader.MoveLeader(others[1]).Must()
+						leader.SetWallError(start.witness)
+					}
+					n.Crash()
+					n.SetWallError(time.Duration(i+1) * start.ahead)
+					n.Start()
+					w.Run(5 * time.Second)
+				}
+				w.pester(8 * time.Second)
+				if w.Leader() != others[1] {
+					w.Failf("%s no longer leads", others[1])
+				}
+				setAllClocks(w, 0)
+				others[3].Start()
+				w.mustStillHaveBan()
+			})
+		})
+	}
 }
 
 func TestR41TheVotersRefuteAReaderWhoseClockHasDrifted(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 // A start believes a gap of up to longOutage, and no further than the earliest voter's clock that is not behind the log. Beyond that
 // it is taken for a step, unless no lifetime reaches there. So no start takes more than longOutage from any key.
 const (
-	longOutage = 24 * time.Hour
+	longOutage  = 24 * time.Hour
+	briefOutage = time.Minute
 
 	// The log of a running cluster is at most this far ahead of the clocks.
 	logLag = 3 * time.Second
@@ -27,8 +28,8 @@ type Past interface {
 	// LastDate returns the log's clock, which is zero until a command has had a date.
 	LastDate() time.Duration
 
-	// HasDeadlineAfter reports whether any key has.
-	HasDeadlineAfter(time.Duration) bool
+	// FirstDeadlineAfter returns the earliest of any key, or zero.
+	FirstDeadlineAfter(time.Duration) time.Duration
 }
 
 // A Gap is what a node that has just started finds.
@@ -72,7 +73,18 @@ func (g Gap) OldTime() (old time.Duration, mayBeStep bool) {
 
 // hasLifetimeBeyond asks nothing of the found time, since a key that is not due by that yet would lose just as much.
 func (g Gap) hasLifetimeBeyond(limit time.Duration) bool {
-	return !g.IsWhole || g.Past.HasDeadlineAfter(limit)
+	return !g.IsWhole || g.Past.FirstDeadlineAfter(limit) != 0
+}
+
+// IsWorthAWitness reports whether the found time should wait a moment before it ends a key. A node that has kept running
+// may be about to see a step, and its own clock need not differ. To wait after every brief outage would double that.
+func (g Gap) IsWorthAWitness() bool {
+	last := g.Past.LastDate()
+	if last == 0 || g.Found <= last+briefOutage || g.isBelieved() {
+		return false
+	}
+	first := g.Past.FirstDeadlineAfter(last)
+	return !g.IsWhole || first != 0 && first <= g.Found
 }
 
 // isBelieved reports whether the log has just taken the found time. Its clock goes back only once the closed keys are cleared away.

@@ -10,7 +10,12 @@ type past struct{ last, deadline time.Duration }
 
 func (p past) LastDate() time.Duration { return p.last }
 
-func (p past) HasDeadlineAfter(after time.Duration) bool { return p.deadline > after }
+func (p past) FirstDeadlineAfter(after time.Duration) time.Duration {
+	if p.deadline <= after {
+		return 0
+	}
+	return p.deadline
+}
 
 func TestWhichGapsMayBeSteps(t *testing.T) {
 	const (

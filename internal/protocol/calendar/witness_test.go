@@ -132,3 +132,18 @@ func TestAVerdictBelievesNoLaterTimeThanItsMakerReads(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatHasWatchedThroughoutRefutesAStep(t *testing.T) {
+	const step, found = time.Hour, Calendar(rightToday)
+	for watched, want := range map[time.Duration]bool{time.Second: false, step / 2: false, 2 * step: true} {
+		var w Witness
+		w.NoteLog(0, Hold{})
+		w.NoteSure(0, found)
+		old := time.Duration(found) + watched - step
+		w.NoteLog(watched, Hold{Serial: 1, Verdict: Held, Old: old, New: old + step, Began: old, Since: old})
+		w.NoteSure(watched, found)
+		if m, isDue := w.Motion(watched, false); (isDue && m.Verdict == Believed) != want {
+			t.Errorf("after %v, it moves %+v (%v)", watched, m, isDue)
+		}
+	}
+}

@@ -59,5 +59,5 @@ func TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt(t *testing.T) {
 // noPast is the state of a new cluster.
 type noPast struct{}
 
-func (noPast) LastDate() time.Duration             { return 0 }
-func (noPast) HasDeadlineAfter(time.Duration) bool { return false }
+func (noPast) LastDate() time.Duration                        { return 0 }
+func (noPast) FirstDeadlineAfter(time.Duration) time.Duration { return 0 }

@@ -62,7 +62,8 @@ func (c *Clocks) weighGap(now wire.Time, log Log) {
 		Clocks: calendar.VotersClocks(now, c.linksToVoters(), c.peers.Self().IsVoter()),
 	}
 	old, mayBeStep := gap.OldTime()
-	n.isWaiting = n.isWaiting || mayBeStep
+	mayHearOfStep := now.Mono < n.since+witnessTime && len(c.peers.Others()) > 0
+	n.isWaiting = n.isWaiting || mayBeStep || mayHearOfStep && gap.IsWorthAWitness()
 	switch {
 	case !log.IsWhole:
 	case mayBeStep:

@@ -4,11 +4,10 @@ package mutants
 func init() {
 	const (
 		brief    = "sim.TestR41ABriefStepOfMostClocksEndsNoKey"
-		unequal  = "sim.TestR41AFollowerWitnessesUnequalSteps"
+		unequal  = "sim.TestR41AFollowerWitnessesUnequalSteps/unseen"
 		unaware  = "kv.TestNothingThatGoesByTheNewTimeEndsAKeyDuringAHold"
 		goesBack = "kv.TestTheLogGivesNoLifetimeWhileItsTimeMustGoBack"
 	)
-	noGaps := patch{"clocks.Clocks.weighGap", `isWeighed || `, `true || isWeighed || `}
 	table = append(table, []mutant{
 		{"R41/a_step_is_seen", brief + "/followers", wrongAnswer, []patch{{"calendar.Witness.seesStep", `w.steady != 0 && `, `false && `}}},
 		{"R41/unequal_steps_are_seen", brief + "/differently", wrongAnswer, []patch{{"calendar.Witness.NotePassed", `w.steady != 0 && `, `false && `}}},
@@ -18,27 +17,23 @@ func init() {
 		{"R41/a_hold_is_saved", "sim.TestR41AHoldOutlastsARestartOfEveryNode/1", wrongAnswer, []patch{
 			{"kv.motionOp.Settle", `record))`, `record))[:len(changes)]`},
 		}},
-		{"R41/a_newcomer_refutes_nothing", "sim.TestR41OneWitnessIsEnough", wrongAnswer, []patch{
-			noGaps,
+		{"R41/a_newcomer_refutes_nothing", "calendar.TestOnlyANodeThatHasWatchedThroughoutRefutesAStep", unitTest, []patch{
 			{"calendar.Witness.refutes", `beganByNewTime-step.Abs()`, `max(w.watchedSince, beganByNewTime)`},
-			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
 		}},
 		{"R41/newcomers_wait_for_a_witness", "clocks.TestANodeThatHasJustStartedWaitsForAVoterWhoseClockDiffers", unitTest, []patch{
 			{"clocks.Clocks.awaitsWitnesses", `return !hasWaited && `, `return false && `},
 		}},
-		{"R41/the_wait_needs_a_running_log", "sim.TestR41AWitnessThatWasAwayComesFirst/4s", wrongAnswer, []patch{
-			noGaps,
+		{"R41/the_wait_needs_a_running_log", "sim.TestR41AWitnessThatWasAwayComesFirst/unseen/4s", wrongAnswer, []patch{
 			{"clocks.Clocks.awaitsWitnesses", `!log.IsRunning || time.`, `time.`},
 		}},
-		{"R41/a_saved_leader_does_not_count", "sim.TestR41AWitnessThatWasAwayComesFirst", wrongAnswer, []patch{
-			noGaps,
+		{"R41/a_saved_leader_does_not_count", "sim.TestR41AWitnessThatWasAwayComesFirst/unseen", wrongAnswer, []patch{
 			{"replica.tellTime", ` && r.phase.JoinSlot() != 0`, ``},
 		}},
 		{"R41/a_returning_voter_is_read", "clocks.TestANewcomerWaitsForAnUnreadVoterUnlessTheLogRunsWithoutIt", unitTest, []patch{
 			{"clocks.Clocks.awaitsWitnesses", ` || !p.IsSilent()`, ``},
 		}},
-		{"R41/a_lower_bound_waits_for_a_witness", unequal, wrongAnswer, []patch{noGaps, {"clocks.Clocks.LowerBound", `c.newcomer.isWaiting`, `false`}}},
-		{"R41/a_follower_is_a_witness", unequal, wrongAnswer, []patch{noGaps, {"replica.tellTime", `isDue && `, `isDue && r.leader != nil && `}}},
+		{"R41/a_lower_bound_waits_for_a_witness", unequal, wrongAnswer, []patch{{"clocks.Clocks.LowerBound", `c.newcomer.isWaiting`, `false`}}},
+		{"R41/a_follower_is_a_witness", unequal, wrongAnswer, []patch{{"replica.tellTime", `isDue && `, `isDue && r.leader != nil && `}}},
 		{"R41/a_step_back_is_refuted", "sim.TestR41TheVotersRefuteAReaderWhoseClockHasDrifted/fast", timing, []patch{
 			{"calendar.Witness.refutes", `w.steady != 0 && `, `step > 0 && w.steady != 0 && `},
 		}},
@@ -58,7 +53,9 @@ func init() {
 		{"R41/the_old_time_gives_no_lifetime", "kv.TestNoLifetimeCountsFromTheOldTimeOnceTheNewIsBelieved", unitTest, []patch{
 			{"kv.motionOp.Settle", `h.Verdict == calendar.Believed`, `false`},
 		}},
-		{"R41/a_start_weighs_the_gap", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{noGaps}},
+		{"R41/a_start_weighs_the_gap", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{
+			{"clocks.Clocks.weighGap", `isWeighed || `, `true || isWeighed || `},
+		}},
 		{"R41/a_start_waits_for_its_hold", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{
 			{"clocks.Clocks.weighGap", `n.isWaiting || mayBeStep`, `n.isWaiting`},
 		}},
@@ -83,6 +80,9 @@ func init() {
 		}},
 		{"R41/a_key_need_not_be_due", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/just_short", wrongAnswer, []patch{
 			{"calendar.Gap.OldTime", `return last, g.hasLifetimeBeyond(limit)`, `return last, g.hasLifetimeBeyond(limit) && g.Found > last+30*longOutage`},
+		}},
+		{"R41/a_gap_waits_for_a_witness", "sim.TestR41AWitnessWithTheSameWrongClockComesFirst", wrongAnswer, []patch{
+			{"clocks.Clocks.weighGap", `gap.IsWorthAWitness()`, `false`},
 		}},
 		{"R41/an_idle_log_is_dated", "sim.TestR41AQuietSpellIsNoGap", noProgress, []patch{{"kv.logClock.idleChores", `from == 0 || `, `true || `}}},
 		{"R41/a_verdict_goes_by_the_clocks", "sim.TestR41AVerdictBelievesNoTimeThatTheClocksHaveLeft", wrongAnswer, []patch{
