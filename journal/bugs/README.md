@@ -436,6 +436,7 @@ No system can avoid these. Each has a test of its bound.
 - [Slow readers or dead edges stopped their user's pops everywhere](dead-holders-stop-a-users-pops.md)
 - [An edge answered reads after the time-out that their client had stated](stated-time-out-makes-an-edges-reads-late.md)
 - [One call of `BLMOVE` moved two jobs, and a pop outlasted its time-out](one-blmove-moves-two-jobs.md)
+- [Where writes are slow, `BLMOVE` got `UNKNOWN` though nothing had failed](far-blmove-gets-unknown.md)
 - [A pop without a time-out replied null at a stop](endless-pop-replies-null-at-a-stop.md)
 - [A blocking pop in doubt made go-redis repeat its pipeline](pop-in-doubt-repeats-its-pipeline.md)
 - [One pause of the leader lost a pipelined pop's element](one-leader-pause-loses-a-pipelined-pop.md)

@@ -91,9 +91,14 @@ func (c *conn) limitLoneMove(r *request) {
 }
 
 // outwaitTimeOut runs without the lock, for a pop that has been called.
-func (p *blockedPop) outwaitTimeOut() {
-	if wait := profile.TimeToOutwait(p.timeOut, time.Now()); wait > 0 {
-		clock.Sleep(p.wanted, wait)
+func (r *request) outwaitTimeOut() {
+	if r.pop.timeOut.IsZero() {
+		return
+	}
+	var wait time.Duration
+	r.conn.visit(func() { wait = profile.TimeToOutwait(r.pop.timeOut, time.Now(), r.conn.pipeline.AttemptTime()) })
+	if wait > 0 {
+		clock.Sleep(r.pop.wanted, wait)
 	}
 }
 

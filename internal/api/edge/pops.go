@@ -38,7 +38,8 @@ type blockedPop struct {
 	keys   [][]byte
 	waiter *client.Waiter
 
-	timeOut time.Time // of its client, or zero: see limitLoneMove
+	timeOut     time.Time // of its client, or zero: see limitLoneMove
+	attemptedAt time.Time // the last time
 
 	// wanted ends when its pipeline must be answered.
 	wanted context.Context
@@ -78,6 +79,9 @@ func (c *conn) notePop(r *request, w *words) {
 
 // continuePop takes an attempt's reply, and reports whether the pop goes on.
 func (r *request) continuePop(reply []byte) bool {
+	if !bytes.HasPrefix(reply, []byte("-")) {
+		r.conn.pipeline.NoteAttempt(time.Since(r.pop.attemptedAt))
+	}
 	if r.pop.Attempted(time.Now(), blocking.FoundNothing(reply)) == redisconn.End {
 		r.endPop()
 		return false
@@ -161,7 +165,7 @@ func (r *request) awaitEarlierCommands() {
 func (r *request) awaitTurn(nothing []byte) {
 	called, err := r.awaitElements()
 	if called {
-		r.pop.outwaitTimeOut()
+		r.outwaitTimeOut()
 	}
 	r.conn.visit(func() {
 		r.hasWaited = true
@@ -277,6 +281,7 @@ func (r *request) attemptAgain() {
 
 func (r *request) attempt() {
 	r.beginTaking()
+	r.pop.attemptedAt = time.Now()
 	// Its pipeline's deadline ends it otherwise. Where nothing is put back, to end it would lose its element.
 	if (r.header != nil || !r.conn.wouldRepeat()) && !r.upstream.all.levelTest.hasFailed.Load() {
 		r.relayed.PopDue = r.pop.Deadline

@@ -337,6 +337,29 @@ func TestALoneMoveIsNotInDoubtAtItsClientsTimeOut(t *testing.T) {
 	}
 }
 
+func TestALoneMoveIsNotGivenUpWhereWritesAreMerelySlow(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for _, way := range []string{"node", "edge"} {
+		for _, write := range []time.Duration{460 * ms, 900 * ms} {
+			for jobAt := 2900 * ms; jobAt < 4500*ms; jobAt += 50 * ms {
+				bubble.Test(t, func(t *testing.T) {
+					n, dials := startWithJobs(t)
+					c, producer := dials[way](), n.dial()
+					c.send("CLIENT SETINFO LIB-NAME go-redis; CLIENT SETINFO LIB-VER 9.24.0").expect("+OK", "+OK")
+					defer n.delayCalls(write)()
+					c.send("BLMOVE later taken LEFT LEFT 0")
+					time.Sleep(jobAt - write)
+					producer.send("RPUSH later job").expect(":1")
+					if reply := c.reply(); reply != "job" {
+						t.Fatalf("at the %s, with writes of %v, a job at %v gives %q", way, write, jobAt, reply)
+					}
+				})
+			}
+		}
+	}
+}
+
 // delayCalls has each call of the backend take so long.
 func (n *node) delayCalls(d time.Duration) (stop func()) {
 	stopped := make(chan struct{})

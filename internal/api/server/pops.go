@@ -136,7 +136,10 @@ func (c *conn) leaveRoom() {
 func (c *conn) startNextStage(p *pending) (started bool) {
 	pop, now := p.pop, time.Now()
 	if !pop.series.IsWaiting() {
-		if p.failure != nil || p.err != nil || pop.series.Attempted(now, blocking.FoundNothing(p.reply)) == redisconn.End {
+		if p.failure != nil || p.err != nil {
+			return false
+		}
+		if c.pipeline.NoteAttempt(c.age() - p.taken); pop.series.Attempted(now, blocking.FoundNothing(p.reply)) == redisconn.End {
 			return false
 		}
 		c.startWait(p)
@@ -195,11 +198,12 @@ func (c *conn) startWait(p *pending) {
 		c.room().Return(pop.waiter)
 	}
 	ctx, cancel := c.untilDeadline(p)
+	attemptTime := c.pipeline.AttemptTime()
 	c.server.running.Go(func() {
 		defer cancel()
 		var failure error
 		pop.isCalled, failure = p.awaitTurn(ctx)
-		if wait := profile.TimeToOutwait(pop.timeOut, time.Now()); pop.isCalled && wait > 0 {
+		if wait := profile.TimeToOutwait(pop.timeOut, time.Now(), attemptTime); pop.isCalled && wait > 0 {
 			clock.Sleep(ctx, wait)
 		}
 		p.done(resp.V3.AppendNull(nil), failure)

@@ -1,6 +1,9 @@
 package profile
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Pipeline follows the commands that a client awaits together, and says when they must be answered.
 //
@@ -22,6 +25,8 @@ type Pipeline struct {
 	isLoneWait bool
 
 	goesOn bool // the socket had more of it when the server last looked
+
+	attemptTime time.Duration // zero until the connection has had one
 
 	inputAt     time.Time // of the last packet
 	lastWriteAt time.Time // when the last pipeline that wrote was answered
@@ -77,7 +82,7 @@ func (p *Pipeline) NotePacket(c Connection, client *Profile, packet Packet) (isN
 
 func (p *Pipeline) begin(now time.Time) {
 	mayBeTheRest := !p.lastWriteAt.IsZero() && now.Sub(p.lastWriteAt) < SendingTime
-	*p = Pipeline{beganAt: now, lastWriteAt: p.lastWriteAt, mayBeTheRest: mayBeTheRest}
+	*p = Pipeline{beganAt: now, lastWriteAt: p.lastWriteAt, attemptTime: p.attemptTime, mayBeTheRest: mayBeTheRest}
 }
 
 // hasUnreadReplies is true of a client that is still sending a pipeline, whose earlier commands have all been answered.
@@ -167,12 +172,20 @@ func (p *Pipeline) Deadline(client *Profile) time.Time {
 
 // TimeToOutwait is for a lone BLMOVE that is about to take an element, which cannot be put back. Near its LoneWaitTimeOut,
 // it first waits to see whether its client stays. An attempt that is still in doubt a Margin before that time is given up.
-func TimeToOutwait(timeOut, now time.Time) time.Duration {
-	if left := timeOut.Sub(now); !timeOut.IsZero() && left < Margin+WriteTime {
+func TimeToOutwait(timeOut, now time.Time, attemptTime time.Duration) time.Duration {
+	if left := timeOut.Sub(now); !timeOut.IsZero() && left < Margin+attemptTime {
 		return max(left+HangUpTime, 0)
 	}
 	return 0
 }
+
+// NoteAttempt takes how long an attempt of a blocking pop has taken.
+func (p *Pipeline) NoteAttempt(took time.Duration) {
+	p.attemptTime = min(max(2*took, WriteTime), TakingTime)
+}
+
+// AttemptTime returns how long to allow for the next, so that none is given up unless something has failed.
+func (p *Pipeline) AttemptTime() time.Duration { return cmp.Or(p.attemptTime, TakingTime) }
 
 // LoneWaitTimeOut returns when a client may give up on a blocking command that it has sent by itself, and send it again; or zero.
 // That is no Deadline. Programs that wait for long set another time-out, and a command that only waits may be repeated.

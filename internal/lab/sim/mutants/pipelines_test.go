@@ -234,7 +234,7 @@ func init() {
 			{"edge.conn.limitLoneMove", `c.lane.relay.CutOff(time.Now())`, `_ = c`},
 		}},
 		{"pipeline_deadline/a_lone_move_outwaits_the_time-out", "edge.TestALoneMoveIsNotInDoubtAtItsClientsTimeOut/just_before_it", unitTest, []patch{
-			{"edge.request.awaitTurn", `r.pop.outwaitTimeOut()`, `_ = r`},
+			{"edge.request.awaitTurn", `r.outwaitTimeOut()`, `_ = r`},
 		}},
 	}...)
 }

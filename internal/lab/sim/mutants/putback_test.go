@@ -77,6 +77,7 @@ func init() {
 		{"a_stated_time-out_bounds_reads", "relay.TestReadsGetMoreTimeOnlyWithinAStatedTimeOut", patch{"relay.Relay.timeIsUpAt", `r.Patience > 0`, `false`}},
 		{"a_pop_in_doubt_ends_when_it_is_due", inDoubt, patch{"edge.request.attempt", `r.relayed.PopDue = r.pop.Deadline`, ``}},
 		{"go-redis_resends_a_move", inDoubt, patch{"profile.Pipeline.LoneWaitTimeOut", ` && !client.Resender().IsGoRedis()`, ``}},
+		{"a_move_allows_for_slow_writes", "server.TestALoneMoveIsNotGivenUpWhereWritesAreMerelySlow", patch{"profile.Pipeline.NoteAttempt", `2*took`, `0*took`}},
 		{"an_edge_heeds_the_level", noLevel + "/edge", patch{"edge.levelTest.Handle", `t.hasFailed.Store(isTooLow)`, ``}},
 		{"a_stopping_node_waits", stops + "/node", patch{"server.Server.Retire", `context.Background(), patience`, `context.Background(), 0`}},
 		{"a_stopping_edge_waits", stops + "/edge", patch{"edge.upstreams.putBacksUntil", `clock.Sleep(patient, stopPatience)`, `clock.Sleep(patient, 0)`}},
