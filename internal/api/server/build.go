@@ -76,6 +76,7 @@ func (c *conn) buildInTurn(turns *fair.Turns, fill func(*builder)) {
 func (c *conn) sendAtOnce(reply []byte) (rest []byte) {
 	sent := poll.TryLongWrite(c.socket, reply)
 	c.counters.sent.Add(uint64(sent))
+	c.unsent.noteSent(sent)
 	return reply[sent:]
 }
 
@@ -89,8 +90,9 @@ func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
 
 func (c *conn) deliver(p *parcel) {
 	c.beginWrite()
-	err := c.server.outgoing.deliver(p)
+	sent, err := c.server.outgoing.deliver(p)
 	c.endWrite()
+	c.unsent.noteSent(sent)
 	if err != nil {
 		c.failWrite()
 	}

@@ -461,8 +461,9 @@ func (c *conn) write() {
 	c.written += len(c.out)
 	c.counters.sent.Add(uint64(len(c.out)))
 	c.beginWrite()
-	_, err := c.socket.Write(c.out)
+	sent, err := c.socket.Write(c.out)
 	c.endWrite()
+	c.unsent.noteSent(sent)
 	if err != nil {
 		c.failWrite()
 	}

@@ -122,6 +122,7 @@ func (c *conn) sendReply(p *pending) {
 	default:
 		c.appendReply(p.reply, p.shapes.At(0))
 	}
+	c.unsent.end(c)
 	c.endReply()
 }
 

@@ -27,6 +27,7 @@ type presence struct {
 
 	departure poll.Departure // under mu
 	strays    putback.Strays // likewise
+	unsent    unsentPops     // likewise
 
 	stalledSince atomic.Pointer[time.Time] // nil unless the receiver waits for room
 }

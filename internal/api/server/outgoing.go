@@ -155,12 +155,13 @@ func (o *outgoing) greediest() (most *share) {
 	return most
 }
 
-// deliver writes a parcel, and frees it.
-func (o *outgoing) deliver(p *parcel) error {
-	var err error
+// deliver writes a parcel, and frees it. It returns how much the socket has taken.
+func (o *outgoing) deliver(p *parcel) (sent int, err error) {
 	for rest := slices.Clone(p.chunks); len(rest) > 0 && err == nil; {
 		count := min(len(rest), chunksPerWrite)
-		if err = writeParts(p.conn.socket, rest[:count]); count < len(rest) {
+		var n int
+		n, err = writeParts(p.conn.socket, rest[:count])
+		if sent += n; count < len(rest) {
 			o.mu.Lock()
 			p.delivery.NoteWrite(time.Now())
 			p.isStuck = false
@@ -177,13 +178,13 @@ func (o *outgoing) deliver(p *parcel) error {
 	o.bytes -= p.bytes
 	p.share.buffered.add(-p.bytes)
 	o.freed.Ring()
-	return err
+	return sent, err
 }
 
-func writeParts(socket net.Conn, parts net.Buffers) error {
+func writeParts(socket net.Conn, parts net.Buffers) (int, error) {
 	if lender, ok := socket.(poll.Lender); ok {
 		return lender.WriteParts(parts)
 	}
-	_, err := parts.WriteTo(socket)
-	return err
+	n, err := parts.WriteTo(socket)
+	return int(n), err
 }

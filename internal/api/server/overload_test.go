@@ -193,9 +193,8 @@ func (s *instantSocket) Unread() int {
 	return s.in.Len()
 }
 
-func (s *instantSocket) WriteParts(parts [][]byte) error {
-	_, err := s.Write(slices.Concat(parts...))
-	return err
+func (s *instantSocket) WriteParts(parts [][]byte) (int, error) {
+	return s.Write(slices.Concat(parts...))
 }
 
 // Write fails on anything but whole answers and refusals.

@@ -64,7 +64,7 @@ func (p *pending) noteAttempt(reply []byte, err error) {
 // deliverElements is for a pop that has taken some, and reports whether its client is to get them.
 func (c *conn) deliverElements(p *pending) bool {
 	if c.lookForEnd(); !c.dead && !c.hungUp.Load() && !c.departure.HasHappened(c.lender) {
-		p.claim.Deliver()
+		c.unsent.begin(c, p)
 		return true
 	}
 	c.strays.Add(p.claim)
@@ -80,6 +80,7 @@ func (c *conn) abandonPops() {
 		c.strays.Add(p.claim)
 	}
 	c.strays.Abandon()
+	c.unsent.abandon()
 }
 
 // An ownLog is the putback.Log of one user at this node.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -362,6 +363,57 @@ func TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack(t *testing.T) {
 			t.Errorf("the element is lost: its client got %d bytes, and the list begins with %q", len(replies), left)
 		}
 	})
+}
+
+// A cutSocket takes so many bytes, and then fails.
+type cutSocket struct {
+	net.Conn
+	room int
+}
+
+func (s *cutSocket) Write(b []byte) (int, error) {
+	n, err := s.Conn.Write(b[:min(len(b), s.room)])
+	if s.room -= n; err == nil && n < len(b) {
+		_ = s.Close()
+		err = net.ErrClosed
+	}
+	return n, err
+}
+
+// Each element begins with the only "<" in it.
+func TestANodePutsBackOnlyTheElementsThatItHasNotBegunToSend(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		add, pops, count string
+		size, stride     int
+	}{
+		{"RPUSH q", "LPOP q 2; LPOP q; LPOP q 3", "LLEN q", 1, 1},
+		{"ZADD q 1", "ZPOPMIN q 6", "ZCARD q", 1, 1},
+		{"ZADD q 1", "MULTI; ZPOPMIN q 3; ZSCORE q none; ZPOPMIN q 3; EXEC", "ZCARD q", 1, 1},
+		{"RPUSH q", "TAGGED 1 LPOP q 6", "LLEN q", 1, 3},
+		{"RPUSH q", "LPOP q 3; LPOP q 3", "LLEN q", 200_000, 110_000},
+	} {
+		const elements = 6
+		for room, begun := 0, 0; begun < elements; room += test.stride {
+			bubble.Test(t, func(t *testing.T) {
+				n, _ := startWithJobs(t)
+				for i := range elements {
+					n.dial().send(fmt.Sprint(test.add, " <", i, strings.Repeat("x", test.size))).reply()
+				}
+				near, far := net.Pipe()
+				defer near.Close()
+				n.admit(&cutSocket{far, room}, ClientPort)
+				go func() { _, _ = near.Write(packet(test.pops)) }()
+				check(t, near.SetReadDeadline(time.Now().Add(time.Second)))
+				got, _ := io.ReadAll(near)
+				begun = strings.Count(string(got), "<")
+				time.Sleep(10 * time.Second)
+				if left := n.dial().send(test.count).reply(); left != fmt.Sprint(":", elements-begun) {
+					t.Fatalf("%s: after %.200q, %s are left", test.pops, got, left)
+				}
+			})
+		}
+	}
 }
 
 func TestAnEdgePutsBackOnlyTheElementsThatItHasNotBegunToSend(t *testing.T) {

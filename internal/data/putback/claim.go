@@ -125,6 +125,9 @@ func (c *Claim) AbandonAfter(bytes int) {
 	})
 }
 
+// Respell comes before AbandonAfter, if the client was sent the same reply in another form than Learn had.
+func (c *Claim) Respell(reply []byte) { c.locked(func() { c.reply = reply }) }
+
 func (c *Claim) abandon() {
 	if c.isOpen() && !c.isAbandoned() {
 		c.abandonedAt = time.Now()

@@ -130,9 +130,8 @@ func (c *Conn) TryWrite(b []byte) int {
 }
 
 // WriteParts implements poll.Lender.
-func (c *Conn) WriteParts(parts [][]byte) error {
-	_, err := c.Write(slices.Concat(parts...))
-	return err
+func (c *Conn) WriteParts(parts [][]byte) (int, error) {
+	return c.Write(slices.Concat(parts...))
 }
 
 // Lend implements poll.Lender. The caller's goroutine stands in for the workers.

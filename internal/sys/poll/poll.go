@@ -124,7 +124,7 @@ type Lender interface {
 
 	// WriteParts is like a Write of each part, in fewer system calls. It is not for a
 	// guest, and it changes the slice.
-	WriteParts(parts [][]byte) error
+	WriteParts(parts [][]byte) (sent int, err error)
 
 	// HurryReads says whether Read returns ErrEmpty where it would have waited.
 	HurryReads(bool)

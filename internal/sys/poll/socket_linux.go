@@ -108,8 +108,8 @@ func (s *socket) write(b []byte) (sent int, err error) {
 	return sent, err
 }
 
-func (s *socket) WriteParts(parts [][]byte) error {
-	_, err := s.Write(nil) // what a guest has left comes first
+func (s *socket) WriteParts(parts [][]byte) (sent int, err error) {
+	_, err = s.Write(nil) // what a guest has left comes first
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	sendParts := func(fd uintptr, _ []byte) (int, error) {
@@ -120,8 +120,9 @@ func (s *socket) WriteParts(parts [][]byte) error {
 			s.awaitRoom()
 			err = s.out.check()
 		}
+		sent += max(n, 0)
 	}
-	return err
+	return sent, err
 }
 
 // mostParts is well within what the kernel takes in one call.

@@ -3,6 +3,7 @@ package mutants
 // These are the guards that return a pop's elements when nobody has got them, and never otherwise.
 func init() {
 	const (
+		nodeBegun = "server.TestANodePutsBackOnlyTheElementsThatItHasNotBegunToSend"
 		leaves    = "server.TestAPopWhoseClientLeavesInAnOutageLosesNothing"
 		unknown   = "server.TestAPopThatGetsUnknownLosesNothing"
 		goClient  = "server.TestAPopOfTheGoClientThatEndsInDoubtLosesNothing"
@@ -41,6 +42,9 @@ func init() {
 		{"an_edge_puts_back_what_never_left", "server.TestAPopWhoseReplyNeverLeavesItsEdgeIsPutBack", patch{"edge.conn.abandonClaims", `c.out.AbandonParcels()`, ``}},
 		{"a_reply_leaves_with_its_last_byte", parcels, patch{"outbox.Outbox.noteWritten", `min(r.end, from+taken)`, `min(r.end, from+taken+1)`}},
 		{"a_begun_element_stays_gone", "server.TestAnEdgePutsBackOnlyTheElementsThatItHasNotBegunToSend", patch{"putback.Claim.AbandonAfter", `c.sent = bytes`, ``}},
+		{"a_node_counts_what_has_left", nodeBegun, patch{"server.conn.write", `noteSent(sent)`, `noteSent(0 * sent)`}},
+		{"a_node_counts_large_replies", nodeBegun, patch{"server.conn.deliver", `noteSent(sent)`, `noteSent(0 * sent)`}},
+		{"a_node_counts_in_its_clients_spelling", nodeBegun, patch{"server.unsentPops.abandon", `r.claim.Respell(r.spelled())`, ``}},
 		{"a_sealed_outbox_delivers_nothing", parcels, patch{"outbox.Outbox.noteWritten", ` || o.socket == io.Discard`, ``}},
 		{"a_shortened_reply_moves_those_behind_it", parcels, patch{"outbox.Outbox.Shorten", `r.end -= saved`, ``}},
 		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.conn.doubt", `c.claims[claim].Abandon()`, ``}},
