@@ -112,7 +112,7 @@ func (c *conn) lastWords() string {
 	case c.overflow.hasHappened.Load():
 		return c.parting.library.Overflow(profile.TooLarge)
 	case c.mayBeInPipeline() && c.parting.library.MayReadLast():
-		return c.parting.library.Farewell()
+		return c.parting.library.FarewellInPipeline()
 	}
 	return ""
 }

@@ -53,3 +53,10 @@ func TestAStopThatCutsAPipelineKeepsGoRedisFromResendingIt(t *testing.T) {
 		sendThroughStop(t, "CLIENT SETINFO LIB-NAME go-redis", time.Minute)
 	})
 }
+
+func TestAStopThatCutsAPipelineWarnsAClientThatOnlyLooksLikeGoRedis(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		sendThroughStop(t, "set b 1", time.Minute)
+	})
+}

@@ -40,7 +40,10 @@ func (c *conn) noteLastReply() {
 		c.lastWords = c.library.Overflow(profile.TooLate)
 	case c.spool.hasOverflowed.Load():
 		c.lastWords = c.library.Overflow(profile.TooLarge)
-	case c.drain.IsLeaving() && c.wrote.Load():
+	case !c.drain.IsLeaving() || !c.wrote.Load():
+	case c.drain.IsSending() || c.library.HasStatedTimeOut():
+		c.lastWords = c.library.FarewellInPipeline()
+	default:
 		c.lastWords = c.library.Farewell()
 	}
 }

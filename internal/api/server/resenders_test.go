@@ -90,6 +90,30 @@ func (s lossySocket) Write(p []byte) (int, error) {
 	return s.likeTCP.Write(p)
 }
 
+func TestGoRedisWithoutANameResendsNoPipelineThatAStopCuts(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, first *node, _ *pipedClient) {
+		second := newNode(t, Options{})
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			if first.stopping.Err() == nil {
+				first.admit(far, ClientPort)
+				return lossySocket{likeTCP{near}}, nil
+			}
+			second.admit(far, ClientPort)
+			return near, nil
+		}
+		c := redis.NewClient(&redis.Options{Addr: "127.0.0.1:1", Dialer: dial, DisableIdentity: true, ReadTimeout: time.Minute, ClientName: "timeout=1m"})
+		defer c.Close()
+		time.AfterFunc(time.Second, func() { check(t, first.Shutdown(t.Context())) })
+		pipeline := c.Pipeline()
+		pipeline.Incr(t.Context(), "coins")
+		pipeline.Set(t.Context(), "seen", "x", 0)
+		if _, err := pipeline.Exec(t.Context()); err == nil || !first.has("coins") || second.has("coins") {
+			t.Errorf("the pipeline got %v, and its increment ran again: %t", err, second.has("coins"))
+		}
+	})
+}
+
 func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	for _, lost := range []int{1, 2, 64, 65} {
 		onSimulatedTime(t, 0, func(t *testing.T, first *node, _ *pipedClient) {

@@ -6,6 +6,10 @@ const (
 	// cutShort is no valid reply. go-redis and redis-py retry nothing that meets it.
 	cutShort = "UNKNOWN the server has ended this connection, perhaps in the middle of a pipeline\r\n"
 
+	// unfinished ends in a bare line feed. go-redis fails at that, and retries nothing. Libraries that
+	// only look like it wait for the rest, and so get no reply that they did not ask for.
+	unfinished = "-UNKNOWN the server has ended this connection, perhaps in the middle of a pipeline\n"
+
 	notRun = " the node has ended this connection, and runs no more commands on it\r\n"
 )
 
@@ -18,6 +22,15 @@ var goRedisFarewell = "-READONLY" + notRun + strings.Repeat("-"+cutShort, 63) + 
 //
 // A client whose pipeline has stalled takes them for an error that it does not retry. An idle one discards the connection.
 func (p *Profile) Farewell() string { return p.traits().farewell }
+
+// FarewellInPipeline is Farewell for a client that is still sending, or has stated a time-out which a stop does not outwait.
+// That is worth a failed command on an idle connection, so one that only looks like go-redis is warned too.
+func (p *Profile) FarewellInPipeline() string {
+	if p.Farewell() == "" && p.Resender().IsGoRedis() {
+		return unfinished
+	}
+	return p.Farewell()
+}
 
 // Refusal returns the text of a TRYAGAIN. go-redis sends a whole pipeline again if its first reply begins with that word and a space,
 // although other writes of it may have run. So it gets a tab, and passes the error to the application, whose test for the prefix still holds.

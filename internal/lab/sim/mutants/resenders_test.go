@@ -12,6 +12,12 @@ func init() {
 		{"R22/a_resender_gets_a_farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
 			{"server.conn.noteLastReply", `c.lastWords = c.library.Farewell()`, ``},
 		}},
+		{"R22/a_nameless_go-redis_is_warned", "server.TestGoRedisWithoutANameResendsNoPipelineThatAStopCuts", unitTest, []patch{
+			{"profile.Profile.FarewellInPipeline", `return unfinished`, `return ""`},
+		}},
+		{"R22/an_edge_warns_a_nameless_go-redis", "edge.TestAStopThatCutsAPipelineWarnsAClientThatOnlyLooksLikeGoRedis", unitTest, []patch{
+			{"edge.conn.lastWords", `FarewellInPipeline()`, `Farewell()`},
+		}},
 		{"R22/a_farewell_precedes_the_news", "server.TestAHoldDrainsOnlyOnceItsFarewellsAreAcknowledged", unitTest, []patch{
 			{"server.conn.look", `isQuiet && !d.OwesFarewell(&v)`, `isQuiet`},
 		}},
