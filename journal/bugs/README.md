@@ -430,6 +430,7 @@ No system can avoid these. Each has a test of its bound.
 - [Commands that would have deleted nothing dropped a held job](harmless-commands-drop-held-pops.md)
 - [An edge put back elements that it had begun to send](half-sent-reply-is-put-back.md)
 - [A node put back nothing of a reply that it could not send](node-loses-unsent-elements.md)
+- [A reply that was cut inside its last element crashed the edge](cut-last-element-crashes-an-edge.md)
 - [`XREAD BLOCK 0` replied null](endless-read-replies-null.md)
 - [Behind an edge, the Go client could read from before `$`, and left its reads at the node](go-client-follows-from-a-lagging-node.md)
 - [An edge that starts with one seed left serves nothing](edge-with-one-seed-left-does-not-start.md)

@@ -216,6 +216,9 @@ func (r *round) push(claims []*Claim) {
 			}
 		}
 	}
+	if len(all) == 0 { // Every element had begun to leave.
+		return
+	}
 	if len(r.failures) > 0 {
 		slices.SortStableFunc(all, func(a, b owedPush) int {
 			return cmp.Compare(r.failures[string(a.Args[1])], r.failures[string(b.Args[1])])
