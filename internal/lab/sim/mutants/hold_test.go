@@ -56,7 +56,7 @@ func init() {
 		{"R41/a_start_weighs_the_gap", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{
 			{"clocks.Clocks.weighGap", `isWeighed || `, `true || isWeighed || `},
 		}},
-		{"R41/a_start_waits_for_its_hold", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/all", wrongAnswer, []patch{
+		{"R41/a_start_waits_for_its_hold", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/a_sole_voter", wrongAnswer, []patch{
 			{"clocks.Clocks.weighGap", `n.isWaiting || mayBeStep`, `n.isWaiting`},
 		}},
 		{"R41/a_tail_may_have_the_first_dates", "sim.TestR41AStartWithWrongClocksAndNoWitnessEndsNoKey/a_sole_voter", wrongAnswer, []patch{
