@@ -55,3 +55,17 @@ The pace held steady under 825,000, and a restart with shares no longer lagged. 
 
 ## With the mended pace, held keys, and edges that refuse
 **The questions.** Are those three faults gone? What is the peak now, directly and by way of edges, and how much of it is kept under three times the load, and when the leader pauses there?
+
+The three faults were gone. Hosts took 0.2 to 0.6 cores from the median reader, and 1.8 to 2.5 from two of the voters. Each column is one run, and no answer was wrong.
+
+| writes offered a second | 100,000 | 275,000 | 825,000 | shares, by edges: 150,000 | 275,000 | 825,000 |
+|---|---|---|---|---|---|---|
+| carried | all | 254,000 | **330,000** | 145,000 | 167,000 | 185,000 |
+| read p99 over `PING`'s: best; worst region | 0; 2.9 | 40; ∞ | 0; 175 | 97; 2,403 | 484; 4,337 | 129; ∞ |
+| leases that lapsed; changes of leader | 1; 0 | 6; 0 | 3; 0 | 4; 0 | 9; 1 | 1; 0 |
+| received by half; by 90%, typically | 48; 84 | 51; 296 | 54; 88 | 56; 113 | 64; 1,148 | 60; 117 |
+
+When the leader paused under 825,000, writes stalled for 775 to 806 ms in three regions, and for 1,256 in one whose voter was behind.
+
+**The leader's way out no longer gave way, and no write timed out at an edge. What failed now was reads near a slow node.** A node that carries half as much as the median is left behind, as intended. But its readers were late with it until they had passed it by.
+It sent reads through the log, where they waited with the paced writes for 2 s. And edges stayed with it, so that every read behind those waited too.
