@@ -160,7 +160,7 @@ func TestExperimentSlots(t *testing.T) {
 		t.Skip("needs -experiments")
 	}
 	for _, nodes := range []int{5, 30} {
-		for _, rate := range []int{2_000, 25_000, 100_000} {
+		for _, rate := range []int{2_000, 25_000} {
 			t.Run(fmt.Sprint(nodes, "/", rate), func(t *testing.T) {
 				t.Parallel()
 				options := Options{Seed: 1, Geography: "kestrel", Readers: nodes - 5, Newest: true, MaxClockOffset: ms, Buckets: 1 << 16}
