@@ -17,10 +17,6 @@ const (
 	busyDisk      = 256 << 10
 	widenInterval = 250 * time.Millisecond
 	widenFor      = 10 * time.Second
-
-	// Writes are heavy from this many bytes in a widenInterval, for each core.
-	heavyDisk = 1 << 20
-	heavyFor  = time.Second
 )
 
 // cores is how many the process was given.
@@ -42,7 +38,6 @@ func widen(ctx context.Context, saved *atomic.Int64) {
 	}
 	runtime.GOMAXPROCS(usual)
 	if cores >= spareThreads {
-		favourHeavyWrites(ctx, saved)
 		return
 	}
 	var until time.Time
@@ -55,25 +50,6 @@ func widen(ctx context.Context, saved *atomic.Int64) {
 		if time.Now().Before(until) {
 			threads += spareThreads
 		}
-		runtime.GOMAXPROCS(threads)
-	}
-}
-
-// favourHeavyWrites does without the worker that waits for reads, and its processor, while writes are heavy.
-// The slowest reads then wait for the applier, which that worker holds up: see journal/write-tails.md.
-func favourHeavyWrites(ctx context.Context, saved *atomic.Int64) {
-	var until time.Time
-	for last := saved.Load(); ctx.Err() == nil; time.Sleep(widenInterval) {
-		now, threads := saved.Load(), cores
-		if now-last > heavyDisk*int64(cores) {
-			until = time.Now().Add(heavyFor)
-		}
-		last = now
-		heavy := time.Now().Before(until)
-		if !heavy {
-			threads += poll.KeptProcessors
-		}
-		poll.KeepNoThread(heavy)
 		runtime.GOMAXPROCS(threads)
 	}
 }

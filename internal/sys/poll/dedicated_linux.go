@@ -46,7 +46,7 @@ func leavePoller() { runtime.Gosched() }
 // workDedicated makes the caller the dedicated worker, if there is to be one. Like workShift, it
 // reports whether it ran out of work.
 func (p *poller) workDedicated(r *round) (idle bool) {
-	if keepNoThread.Load() || runtime.NumCPU() == 1 || runtime.GOMAXPROCS(0) < minProcessors {
+	if runtime.NumCPU() == 1 || runtime.GOMAXPROCS(0) < minProcessors {
 		return true
 	}
 	if !p.dedicated.CompareAndSwap(false, true) {
@@ -64,7 +64,7 @@ func (p *poller) workDedicated(r *round) (idle bool) {
 			beforeWait = boost.Follow
 		}
 		busy = p.workStint(r, beforeWait)
-		if r.rescued || busy > fullStint || keepNoThread.Load() {
+		if r.rescued || busy > fullStint {
 			return false
 		}
 		if r.replied {

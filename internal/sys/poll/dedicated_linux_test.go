@@ -51,31 +51,6 @@ func TestAWorkerIsDedicatedOnlyWhileItHasReplies(t *testing.T) {
 	}
 }
 
-func TestNoWorkerIsDedicatedWhileNoThreadMayBeKept(t *testing.T) {
-	l := listenForReads(t)[0]
-	client := dedicate(t, l)
-	step := func() {
-		check(t, exchange(client, 10))
-		time.Sleep(time.Millisecond)
-	}
-	KeepNoThread(true)
-	defer KeepNoThread(false)
-	awaitDedication(t, l, false, step)
-	const steps = 100
-	inARow := 0
-	for start := time.Now(); inARow < steps; step() {
-		inARow++
-		if l.(*listener).poller.dedicated.Load() {
-			inARow = 0
-		}
-		if inARow == 0 && time.Since(start) > patience {
-			t.Fatal("a worker keeps becoming dedicated")
-		}
-	}
-	KeepNoThread(false)
-	awaitDedication(t, l, true, step)
-}
-
 func TestNoInputIsMissedAsDedicatedWorkersComeAndGo(t *testing.T) {
 	listeners := listenForReads(t)
 	var conns []net.Conn

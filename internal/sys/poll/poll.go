@@ -12,7 +12,6 @@ package poll
 
 import (
 	"net"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -77,11 +76,6 @@ const KeptProcessors = 1
 // ListenForReads is Listen for ports whose guests must wait for nothing else that the process does.
 // They share their workers. While guests send replies, one of those keeps a thread of high priority.
 func ListenForReads(ports ...Port) ([]Listener, error) { return takeOver(ports, true) }
-
-var keepNoThread atomic.Bool
-
-// KeepNoThread says whether all workers in this process must be ordinary ones, even those of ListenForReads.
-func KeepNoThread(ordinary bool) { keepNoThread.Store(ordinary) }
 
 // A Reactor has connections that were dialled. Workers serve their guests, until one goroutine takes that over.
 type Reactor interface {
