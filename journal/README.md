@@ -148,6 +148,7 @@ After [the design](../docs/design.md), in this order:
 | [What collections cost](collection-costs.md) | Estimates held busy small collections back. Pages are stored once for a slot, and records kept in sorted runs. |
 | [What an idle node costs](idle.md) | Wakings are the cost, and the beats that promise 5 needs leave twice the target. |
 | [Tails at 275,000 writes a second](write-tails.md) | The applier's lag holds reads, and spare threads made it worse. |
+| [The slowest reads at that rate](read-tails.md) | Read-backs waited for a full applier, and a `PING` for a thread to wake. |
 | [The loop's naps](naps-and-write-p99.md) | Shorter naps, for a write's last ten milliseconds. |
 | [Real clocks, sockets and disks](running-a-node.md) | A cheap clock that runs through a suspend, and how often to flush. |
 

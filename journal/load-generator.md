@@ -132,3 +132,18 @@ Figures are for the worst region, in ms, and are p99 but for the first. The last
 | 50 | `hot` | `shared` | 313 | 1,256 | 1,353 | 972 | 1,320 | 73 | 57 | 105 | 321 (4.5) |
 
 On `hot` with 50 ms clocks, `in-order` and `pool` fall ever further behind, until most reads time out after 5 s. `shared` does not, and its reads take about as long as a write on either workload.
+
+## Three times the peak
+Offered a million writes a second, the generator's eight cores were full, it took 6.7 GiB, and it ran 500 ms late. It now runs 2 to 5 ms late on eight cores, and 1.2 on ten, in 2.2 GiB. **Such runs are still void,** and it still takes 7 µs for a request.
+The first column is one region of a flood on a busy Xeon. The second is five regions on a quiet EPYC, where the nodes changed between runs too.
+
+| change | µs a request | lateness p99, ms |
+|---|---|---|
+| before | 5.4 | 495, on the Xeon |
+| The Go client copied a refusal's text twenty times to classify it, which made 1.6 KB of garbage. It also woke its second connection's writer for each write. | 5.1 | |
+| Huge pages, and a call asked for ahead of its reply | 4.0 | |
+| The client looks through its calls only if one can have ended. That was 13%. | | 18, 14, 220 |
+| The checker keeps its states in arrays, and asks for them ahead. To begin a write took 17% of the time, and now takes 2. | | 2.0 |
+
+**Each pacer taking its own replies did not pay,** and is not in the tree. It saves a fifth of the processor time at 275,000, but a burst of replies then makes the pacer late: 1.5 ms, against 0.5. In the flood it was 3.5 late, and pacers that only made their own writes 5.3.
+Reads still share their connections with writes. Connections of their own would flatter the node.

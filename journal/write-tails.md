@@ -122,5 +122,5 @@ It did harm at 275,000 writes a second. These builds ran in turn in one sitting,
 | without its extra processor | 12.2 | 6.9 | 330 |
 | without either | 6.6 | 3.5 | 315 |
 
-So a node of four cores or more does without both while it saves over 4 MiB of log a second for each core. We did not search for the best threshold.
+So a node of four cores or more does without both while it saves over 4 MiB of log a second for each core. We did not search for the best threshold. [That was later undone](read-tails.md#what-gained).
 In a later sitting, [three runs](runs/release-figures.md) then had reads at 6.4 to 8.2, and writes at 315 to 317.
