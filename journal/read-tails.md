@@ -49,6 +49,8 @@ The first column's machine could hardly carry the load, and refused up to a tent
 
 It costs up to 0.1 core. Threads wait twice as long in the kernel's queues, and in five earlier runs read-backs were about 3 ms slower with it. So **reads as a whole gain nothing under this load,** of which a third are read-backs.
 
+With five nodes and the generator overloading six busy cores, leases lapsed in one run of three with it, and in one of three without.
+
 **A refusal allocates nothing.** One takes a node about 0.7 µs by a profile, half of it in parsing. So 140,000 a second take a tenth of a core.
 
 ## What did not
@@ -66,8 +68,26 @@ A follower took 3.1 GiB where 0.10 took 1.9. In a heap profile, 60% of what was 
 So the garbage of one cycle counted as live in the next, whose goal was five times that. The compressed form now travels with its batch, and followers take 2.0 to 2.4 GiB.
 A growth of 100% in place of 400% had halved the memory by itself, with no loss that we could see beside that machine's noise. It was not kept, since a collection still delays the applier.
 
+## Calm reads, and their cost
+`perch bench` with 20,000 reads and 2,000 writes a second, for 4 s on ten cores, in turn with 0.11. Each build ran its own generator.
+
+| read p99 | 0.11 | now |
+|---|---|---|
+| `tagged` | 1.03, 1.00, 1.00 | 0.99, 0.91, 0.97 |
+| `in-order` | 0.60, 0.70, 0.59 | 0.65, 0.61, 1.10 |
+| `pool` | 0.65, 0.63, 0.66 | 0.70, 0.58, 0.68 |
+| `edge` | 1.16, 1.22, 1.04 | **1.35, 1.29, 1.26** |
+| `sessions` | 0.62, 0.52, 0.61 | 0.60, 0.57, 0.62 |
+| `hot` around a frozen voter, over `PING` | 1.08, 1.06, 1.10 | 1.13, 1.16, 1.00 |
+
+By way of an edge, reads and `PING` were slower in each turn. That was not traced.
+
+**The tenth of reads for each CPU-second that 0.11 lost was not found.** This build and 0.10 ran side by side on a busy Xeon, a core each, with and without pipelines and writes.
+This one cost 2% more, and 2% less once they had changed places. An earlier build had cost 7 to 28% more in one run, with a profile of the same shape. It was not measured on a quiet machine.
+
 ## What stands in the way
-- **Tokens.** With `in-order` clients, read-backs take 17 to 65, and reads 11 to 32, since the reads of a connection wait behind them.
+- **Tokens.** With `in-order` clients, read-backs take 17 to 65, and reads 11 to 32, since the reads of a connection wait behind them. A last run on a noisier host had reads at 20 to 48.
+  Its trace shows nodes at 3.3 cores of four, and an applier without rest for 27% of the time, hardly any of it in a collection.
 - **An overload.** Offered a million, nodes carry 324,000 to 363,000. Read-backs then take 37 to 136, and in the two farthest regions other reads take 100 too, as if slots came after their horizons.
   The pace leaves a standing queue, and no change at the connections can shorten it.
 - **A collection** takes 1% of the time, so it sets p99.9, which is 7 to 25.
