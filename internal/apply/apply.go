@@ -199,7 +199,8 @@ func (s *Slot) weight() int64 {
 	return int64(max(s.Commands, len(s.Command)/bytesPerCommand, 1))
 }
 
-func (o *Outcome) work() (work int64) {
+// Work is the sum of the bills.
+func (o *Outcome) Work() (work int64) {
 	for i := range o.Bills {
 		work += int64(o.Bills[i].Work)
 	}
@@ -216,7 +217,7 @@ func (a *Applier) Take() *Slot {
 	}
 	a.taken, _ = a.finished.pop()
 	if a.taken != nil {
-		a.untakenWork.Add(-a.taken.work())
+		a.untakenWork.Add(-a.taken.Work())
 	}
 	return a.taken
 }
@@ -278,7 +279,7 @@ func (a *Applier) run(budget int, onlyQuick bool) {
 		budget -= work
 		if isFinished {
 			a.backlog.Add(-s.weight())
-			a.untakenWork.Add(s.work())
+			a.untakenWork.Add(s.Work())
 			a.finished.push(s)
 		}
 		r.answerLast()

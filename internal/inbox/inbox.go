@@ -22,7 +22,11 @@ const (
 	// Writes that have waited for longWait are queueing, even if only for the loop's processor.
 	longWait = 50 * time.Millisecond
 
-	// An overload is over when no write has queued for this long.
+	// In an overload, the lines hold only what the origin takes in shortWait. Its rate is measured over about rateMemory.
+	shortWait  = 20 * time.Millisecond
+	rateMemory = 200 * time.Millisecond
+
+	// An overload is over when no write has been shed for this long.
 	overloadMemory = 500 * time.Millisecond
 
 	// Each write is charged this many bytes besides its own, which bounds their number too.
@@ -132,6 +136,8 @@ type Inbox struct {
 	held   []machine.User // whose writes it left waiting for room
 	waited time.Duration  // the longest that any write it saw had waited
 
+	drainedAt       time.Duration
+	taken           float64 // the bytes that the origin has taken, over about rateMemory
 	overloadedUntil time.Duration
 }
 
@@ -178,6 +184,8 @@ func (in *Inbox) IsCrowded() bool { return in.crowded.Load() }
 func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bool) (bytes int) {
 	in.held = in.held[:0]
 	in.waited = 0
+	in.taken *= float64(rateMemory) / float64(rateMemory+now-in.drainedAt)
+	in.drainedAt = now
 	bytes = in.lines.Serve(budget, func(w *Write) bool {
 		waited := now - w.Arrived
 		in.waited = max(in.waited, waited)
@@ -190,6 +198,7 @@ func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bo
 			in.held = append(in.held, w.user)
 			return false
 		default:
+			in.taken += float64(w.size)
 			origin.Submit(w.Quote, waited, w.Done)
 		}
 		return true
@@ -201,10 +210,15 @@ func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bo
 
 func (in *Inbox) watchForOverload(now time.Duration) {
 	waitedInVain := in.overflowed.Swap(false) || in.waited > MaxWait
-	goesOn := now < in.overloadedUntil && in.isQueueing()
-	if waitedInVain || goesOn {
+	if waitedInVain || in.sheds(now) {
 		in.overloadedUntil = now + overloadMemory
 	}
+}
+
+// sheds goes by the length of the lines too. The wait of the oldest write shows that only once it is too late.
+func (in *Inbox) sheds(now time.Duration) bool {
+	isLong := len(in.held) > 0 && float64(in.lines.Size()) > in.taken*float64(shortWait)/float64(rateMemory)
+	return now < in.overloadedUntil && (isLong || in.waited > longWait)
 }
 
 func (in *Inbox) isQueueing() bool { return len(in.held) > 0 || in.waited > longWait }
@@ -212,7 +226,7 @@ func (in *Inbox) isQueueing() bool { return len(in.held) > 0 || in.waited > long
 // Level goes by the last Drain.
 func (in *Inbox) Level(now time.Duration) Level {
 	switch {
-	case now < in.overloadedUntil && in.waited > longWait:
+	case in.sheds(now):
 		return Shedding
 	case in.isQueueing():
 		return Queueing

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
@@ -19,6 +20,7 @@ type applier struct {
 	bell    queue.Bell
 	courier *courier
 	probe   Probe
+	worked  atomic.Int64 // nanoseconds
 }
 
 func (n *node) newApplier(m *kv.Machine) *applier {
@@ -61,8 +63,10 @@ func (a *applier) start() (stop func()) {
 
 func (a *applier) run(ctx context.Context) {
 	for ctx.Err() == nil {
+		began := time.Now()
 		time.Sleep(a.probe.stepTime())
-		if a.Step() {
+		more := a.Step()
+		if a.worked.Add(int64(time.Since(began))); more {
 			continue
 		}
 		select {

@@ -40,6 +40,7 @@ type disk struct {
 
 	log, state stage
 	volume     atomic.Int64 // the bytes of log ever queued
+	taken      int64        // all bytes that have entered the backlog; belongs to the loop
 	maxBacklog int64
 	backlog    atomic.Int64  // the bytes in both
 	done       atomic.Uint64 // the ID of the last save whose log is synced
@@ -95,7 +96,9 @@ func (s *stage) add(save *machine.Save, size int) {
 func (d *disk) enqueue(s *machine.Save) {
 	size := weighLog(s)
 	d.volume.Add(int64(size - perSave))
-	d.backlog.Add(int64(size + weighState(s)))
+	whole := int64(size + weighState(s))
+	d.taken += whole
+	d.backlog.Add(whole)
 	d.log.add(s, size)
 }
 

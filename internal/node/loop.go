@@ -46,6 +46,9 @@ const (
 	// removedPause follows each message on a connection from a node that was removed.
 	removedPause = 2 * time.Millisecond
 
+	// roundCost is about what a round takes however little it has to do. More writes would make no more rounds, so it is not counted as work.
+	roundCost = 200 * time.Microsecond
+
 	// statusInterval is how often the replica's status is copied out.
 	statusInterval = 10 * time.Millisecond
 )
@@ -90,6 +93,7 @@ type loop struct {
 	onRemoval              func() // sees to it that the loop is ended
 	reported               uint64 // the last save that the replica has been told is done
 	backlogged             bool
+	worked                 time.Duration
 	pace                   pacer
 	published              time.Duration
 	afterPublish           []func()
@@ -135,7 +139,9 @@ func (l *loop) run(ctx context.Context) error {
 	defer timer.Stop()
 	defer l.peerPort.Relieve(false)
 	for ctx.Err() == nil {
+		began := time.Now()
 		wake, err := l.round(ctx)
+		l.worked += max(time.Since(began)-roundCost, 0)
 		if err != nil {
 			return err
 		}

@@ -124,6 +124,9 @@ func (r *Replica) startWrite(s *intake.Step) {
 		r.origin.widen(r.chosen.view, s.Quote)
 	}
 	command, claim := s.Commit()
+	if inputs := wire.CommandSize(len(command)) - s.Size; inputs > 0 {
+		r.intake.Pace().Spend(r.awake, inputs)
+	}
 	client := caller{done: s.Done, late: s.Late, deadline: s.Deadline, connection: s.Connection, claim: claim, isClient: true}
 	switch err := whyNoProposal(r); {
 	case err != nil:
@@ -205,7 +208,7 @@ func (r *Replica) weighPressure() {
 	}
 	r.pressure.Weigh(r.awake, r.peers, delays)
 	r.pressure.ExpectHiccups(r.monitor.HiccupAllowance(r.lead.Leader.Node))
-	r.intake.WatchDisks(r.awake)
+	reviewPace(r)
 }
 
 // writeTime is the longest that distance and clocks can make one of this node's writes take.
@@ -233,6 +236,9 @@ func (r *Replica) pushBack() {
 	isFull := r.intake.IsFull(r.awake, stuck)
 	r.out.Full = isFull && stuck != nil
 	r.out.Heavy = r.intake.Heavy()
+	if wait := r.intake.Pace().Wait(r.awake); wait > 0 {
+		r.wakeIn(wait)
+	}
 	if isFull || r.disk.lags || r.isBacklogged() {
 		r.pressure.NoteRefusing(r.awake)
 	}

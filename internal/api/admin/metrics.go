@@ -72,6 +72,9 @@ func (s scrape) protocol(v View) {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))
 	}
 	s.gauge("disks_full", "Whether this node refuses writes that add data, because too few voters have room for them.", bit(r.Room != machine.Ample))
+	s.gauge("carried_writes_per_second", "How many writes like the present ones this node could carry, or 0 if it is too idle to tell.", r.Pace.Carries)
+	s.gauge("allowed_writes_per_second", "How many writes this node's clients may make, or 0 if there is no limit.", r.Pace.Allowed)
+	s.gauge("debt_seconds", "How far this node's applier or disk is behind the log.", r.Pace.Debt.Seconds())
 	s.gauge("roster_ranges", "Ranges in the roster.", float64(len(r.Roster)))
 	for stage, slot := range map[string]wire.Slot{
 		"received": r.Received, "accepted": r.Accepted, "chosen": r.Chosen, "released": r.Released, "saved": r.Saved,

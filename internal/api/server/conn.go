@@ -398,7 +398,7 @@ func (c *conn) answer(r *request) bool {
 		c.tellTime(c.server.options.timeToTell(c.order.TimeInTurn()))
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind == kv.Write && c.shedsTaggedWrite():
+	case r.command.Kind == kv.Write && c.shedsTaggedWrite(r):
 		c.counters.writesRefused.Add(1)
 		r.tally.Errors.Add(1)
 		c.fail(errFull)

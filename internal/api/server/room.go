@@ -63,7 +63,8 @@ func (c *conn) watchInbox() {
 }
 
 // shedsTaggedWrite reports whether a tagged write is refused before it has cost anything.
-func (c *conn) shedsTaggedWrite() bool {
+// A put-back is not shed, since its sender may hold the only copy of its elements.
+func (c *conn) shedsTaggedWrite(r *request) bool {
 	user := c.owner.User()
-	return c.server.options.Full(user) || c.server.options.Inbox(user) == inbox.Shedding
+	return c.server.options.Full(user) || !r.putsBack && c.server.options.Inbox(user) == inbox.Shedding
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/policy/admission"
+	levels "github.com/perchdb/perch/internal/protocol/version"
 )
 
 func always(level inbox.Level) Options {
@@ -74,4 +75,9 @@ func TestATaggedReadPassesASecondsWorthOfWrites(t *testing.T) {
 		_, _ = c.Write(append(bytes.Repeat(packet("TAGGED 1 SET k v"), 2*maxPending), packet("TAGGED 2 PING")...))
 	}()
 	c.expect("[2 +PONG]")
+}
+
+func TestAnOverloadShedsNoPutBack(t *testing.T) {
+	n := startNode(t, always(inbox.Shedding)).raiseTo(levels.PutBack)
+	n.dial().send("TAGGED 1 ONCE putback:0000000000000000:x PUTBACK LPUSH jobs x").expect("[1 $-1]") // It has run, and found no such pop.
 }

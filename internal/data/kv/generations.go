@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -184,13 +185,36 @@ func (c *call) free(kind byte, generation uint64) (finished bool) {
 }
 
 // An orphanSearch is one node's place in the two lists. It only decides which chores the node proposes.
+//
+// While a search is cut short, it goes on between rounds. So freeing keeps up with any writer, and takes
+// its time from the applier. That in turn slows the writers: see package debt.
 type orphanSearch struct {
 	firstSuspect uint64 // The records before this number are gone, and their tombstones would slow a scan.
+	lastSuspect  []byte // the key of the last record that any search has reached
 	nextPatrol   uint64
+
+	hasMoreSuspects bool
+	patrolPays      bool // its last step found many orphans, and did not reach the end
 }
 
-func (s *orphanSearch) chores(m *Machine) (chores [][]byte) {
-	suspects := s.appendPatrolled(s.suspects(m), m)
+// chores begins a round. It starts from the oldest suspect, since a chore may be lost or leave some pages.
+func (s *orphanSearch) chores(m *Machine) [][]byte {
+	return freeingChores(s.appendPatrolled(s.suspects(m, nil), m))
+}
+
+// moreChores leaves out the suspects whose chores are on their way.
+func (s *orphanSearch) moreChores(m *Machine) [][]byte {
+	var suspects []byte
+	if s.hasMoreSuspects {
+		suspects = s.suspects(m, s.lastSuspect)
+	}
+	if s.patrolPays {
+		suspects = s.appendPatrolled(suspects, m)
+	}
+	return freeingChores(suspects)
+}
+
+func freeingChores(suspects []byte) (chores [][]byte) {
 	count := len(suspects) / suspectSize
 	if count == 0 {
 		return nil
@@ -202,18 +226,25 @@ func (s *orphanSearch) chores(m *Machine) (chores [][]byte) {
 	return chores
 }
 
-// suspects leaves out those that no chore could judge just now. If they are very many, only the patrol finds the others.
-func (s *orphanSearch) suspects(m *Machine) (suspects []byte) {
-	seen := 0
-	m.state.Scan(machine.Records, appendNumber(nil, recordSuspect, s.firstSuspect), []byte{recordSuspect + 1}, func(key, _ []byte) bool {
-		if seen++; seen == 1 {
+// suspects returns some of those after a record, or the oldest if that is nil. It leaves out those that no chore could judge just now.
+func (s *orphanSearch) suspects(m *Machine, after []byte) (suspects []byte) {
+	seen, from := 0, appendNumber(nil, recordSuspect, s.firstSuspect)
+	if after != nil {
+		from = append(slices.Clip(after), 0)
+	}
+	m.state.Scan(machine.Records, from, []byte{recordSuspect + 1}, func(key, _ []byte) bool {
+		if seen++; seen == 1 && after == nil {
 			s.firstSuspect = numberOf(key)
+		}
+		if bytes.Compare(key, s.lastSuspect) > 0 {
+			s.lastSuspect = append(s.lastSuspect[:0], key...)
 		}
 		if !m.hasLostOwner(binary.BigEndian.Uint64(key[numberSize:])) {
 			suspects = append(suspects, key[1:]...)
 		}
 		return seen < maxSuspectsPerRound
 	})
+	s.hasMoreSuspects = seen == maxSuspectsPerRound
 	return suspects
 }
 
@@ -235,7 +266,7 @@ func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
 		generations = append(generations, generation)
 		return len(generations) < maxPatrolledPerRound
 	})
-	s.nextPatrol = 0
+	s.nextPatrol, s.patrolPays = 0, false
 	if len(generations) == 0 {
 		return suspects
 	}
@@ -243,7 +274,7 @@ func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
 	for suspect := range slices.Chunk(suspects, suspectSize) {
 		listed[binary.BigEndian.Uint64(suspect[8:])] = true
 	}
-	disk := &rationedDisk{machine: m, reads: maxPatrolDiskReads}
+	disk, orphans := &rationedDisk{machine: m, reads: maxPatrolDiskReads}, 0
 	c := &call{memory: disk, account: account{allowance: unmetered}}
 	for _, generation := range generations {
 		if listed[generation] || m.hasLostOwner(generation) {
@@ -254,12 +285,15 @@ func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
 			s.nextPatrol = generation
 			return suspects
 		}
+		if kind != typeNone {
+			orphans++
+		}
 		if c.cramped = false; kind != typeNone || !isKnown { // Another node stores its owner, which the chore will fetch.
 			suspects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(suspects, 0), generation)
 		}
 	}
 	if len(generations) == maxPatrolledPerRound {
-		s.nextPatrol = generations[len(generations)-1] + 1
+		s.nextPatrol, s.patrolPays = generations[len(generations)-1]+1, orphans >= maxPatrolledPerRound/4
 	}
 	return suspects
 }

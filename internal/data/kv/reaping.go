@@ -33,10 +33,11 @@ func (m *Machine) reapChores(now wire.Time, limit reapLimit) [][]byte {
 
 // MoreChores implements machine.Machine.
 func (m *Machine) MoreChores(now wire.Time) [][]byte {
+	chores := m.orphans.moreChores(m)
 	if now.Wall == 0 || m.deadlines.resume == nil {
-		return nil
+		return chores
 	}
-	return m.reapChores(m.scripts.clock.heldBack(now), stepLimit)
+	return append(m.reapChores(m.scripts.clock.heldBack(now), stepLimit), chores...)
 }
 
 // noteLifetime tells the agenda, the pace and the brake of a change that is settled.

@@ -172,7 +172,7 @@ func host(dir, binary string) error {
 	if err != nil {
 		return err
 	}
-	script := "#!/bin/sh\ncase $5 in\n"
+	script := "#!/bin/sh\nfor node; do :; done\ncase $node in\n" // Its name is its last argument.
 	for i, region := range g.Regions {
 		first := *firstCore + i**cores
 		script += fmt.Sprintf("%s-1) exec taskset -c %d-%d %s \"$@\";;\n", region, first, first+*cores-1, binary)

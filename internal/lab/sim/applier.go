@@ -33,6 +33,7 @@ type applier struct {
 	isOnFiber, isInCommand bool
 	owed                   time.Duration
 	worked                 time.Duration // on the commands of this step
+	busy                   time.Duration // in all steps
 }
 
 func newApplier(p *process) *applier {
@@ -81,8 +82,10 @@ func (a *applier) begin() {
 	}
 	a.worked = 0
 	a.fiber = newFiber(func() {
+		began := a.process.world.now + a.owed
 		more := a.Step()
 		a.sleep()
+		a.busy += a.process.world.now + a.owed - began
 		a.fiber = nil
 		if more || a.isWoken {
 			a.wake()

@@ -79,6 +79,19 @@ func blowTo(choose func(*trial) *Node, strike, mend func(*Node)) func(*trial) ([
 	}
 }
 
+// thenWrites has every node begin a write just after the blow. In a small crowd, a node may have none for most of a second.
+func (b blow) thenWrites() blow {
+	strike := b.strike
+	b.strike = func(c *trial) ([]*Node, func()) {
+		struck, mend := strike(c)
+		for _, n := range c.Others(struck...) {
+			c.load.requests[n] = append(c.load.requests[n], n.send("SET", "first:"+string(n.Name), c.unique()))
+		}
+		return struck, mend
+	}
+	return b
+}
+
 func cutsRegion(choose func(*trial) *Node) func(*trial) ([]*Node, func()) {
 	return func(c *trial) ([]*Node, func()) {
 		side := c.regionOf(choose(c))
@@ -199,8 +212,9 @@ func (c *trial) slownessOf(n *Node, reads []*Request, mendedAt, end time.Duratio
 
 // A damage is what one blow cost.
 type damage struct {
-	far, near     slowness // in other regions, and in the one that was struck
-	usual, writes Figures  // before the blow; and from then on, in other regions
+	far, near     slowness      // in other regions, and in the one that was struck
+	usual, writes Figures       // before the blow; and from then on, in other regions
+	laterStall    time.Duration // of the writes there that began after it
 }
 
 func (t *damage) worsen(by damage) {
@@ -240,7 +254,8 @@ func (c *trial) damageOf(b blow, k crowd) (t damage) {
 	}
 	t.usual = c.load.Measure(c.start-2500*ms, c.start-800*ms, c.nodes...)
 	t.writes = c.load.Measure(c.start-500*ms, end, distant...)
-	t.writes.Resume = c.load.Measure(c.start, end, distant...).Resume
+	later := c.load.Measure(c.start, end, distant...)
+	t.writes.Resume, t.laterStall = later.Resume, later.Stall
 	return t
 }
 

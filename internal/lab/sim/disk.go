@@ -130,6 +130,7 @@ type store struct {
 	disk    *Disk
 
 	queue   []*machine.Save // not yet synced
+	taken   int64           // the bytes of all saves
 	syncing bool
 
 	fetching *Disk // a snapshot on its way, or staged
@@ -165,6 +166,7 @@ func newStore(p *process) *store {
 func (s *store) save(save *machine.Save) {
 	s.process.node.world.mixSave(s.process.node, save)
 	s.queue = append(s.queue, save)
+	s.taken += int64(weigh(save))
 	s.startSync()
 }
 

@@ -158,6 +158,7 @@ func newProcess(n *Node) *process {
 		DiskLags:       func() bool { return n.DiskLags || p.store.backlogReaches(2) },
 		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
+		Usage:          p.usage,
 		DiskRoom:       func() machine.Room { return n.DiskRoom },
 		DiskTight:      func() bool { return n.DiskTight },
 		Warming:        func() bool { return n.Warming },

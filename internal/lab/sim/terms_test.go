@@ -76,8 +76,9 @@ func TestR32BystandersNoticeNoLeadersFault(t *testing.T) {
 	play := func(name string, trials int, options Options) {
 		t.Run(fmt.Sprint(options.Geography, "/", options.Readers, "/", name), func(t *testing.T) {
 			playTrials(t, trials, options, func(c *trial) {
-				d := c.damageOf(blowNamed(name), smallCrowd)
+				d := c.damageOf(blowNamed(name).thenWrites(), smallCrowd)
 				c.atMost("resume", d.writes.Resume, time.Second)
+				c.atMost("the stall of any later write", d.laterStall, time.Second)
 				if d.far.worsen(d.near); c.options.Geography == "kestrel" {
 					c.readsNoticeNothing("at any other node", d.far)
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/debt"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -261,14 +262,25 @@ func (s *store) InMemory(keys [][]byte, _ []uint64) bool {
 // backlog returns the bytes that wait for the disk.
 func (s *store) backlog() (bytes int) {
 	for _, save := range s.queue {
-		for i := range save.Entries {
-			bytes += save.Entries[i].Size()
-		}
-		for _, m := range save.Mutations {
-			bytes += len(m.Key) + len(m.Value)
-		}
+		bytes += weigh(save)
 	}
 	return bytes
+}
+
+func weigh(save *machine.Save) (bytes int) {
+	for i := range save.Entries {
+		bytes += save.Entries[i].Size()
+	}
+	for _, m := range save.Mutations {
+		bytes += len(m.Key) + len(m.Value)
+	}
+	return bytes
+}
+
+// usage is a replica.Config's Usage. Messages cost no processor time here.
+func (p *process) usage() debt.Usage {
+	s := p.store
+	return debt.Usage{Applier: p.applier.busy, DiskTaken: s.taken, DiskDone: s.taken - int64(s.backlog()), DiskIsBehind: s.backlogReaches(8)}
 }
 
 // backlogReaches reports whether the backlog is at least one part in so many of its limit.

@@ -180,6 +180,8 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 		OwesTimedAsBefore: repeats(r.OwesTimed, s.owesTimed), Horizon: packHorizon(r.Horizon), Proved: uint64(r.Proved), Covered: int64(r.Covered),
 		Clock: int64(r.Clock), SecondClock: int64(r.SecondClock),
+		RunsRate: r.Pacing.Runs.Rate, RunsDebt: int64(r.Pacing.Runs.Debt),
+		SavesRate: r.Pacing.Saves.Rate, SavesDebt: int64(r.Pacing.Saves.Debt), Wants: r.Pacing.Wants,
 	}
 	if !p.OwesTimedAsBefore {
 		p.OwesTimed = each(r.OwesTimed, packPeer)
@@ -202,6 +204,11 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 		OwesTimed: each(p.OwesTimed, unpackPeer), Horizon: unpackHorizon(p.Horizon), Proved: wire.Slot(p.Proved), Covered: time.Duration(p.Covered),
 		Clock: time.Duration(p.Clock), SecondClock: time.Duration(p.SecondClock),
+		Pacing: wire.Pacing{
+			Runs:  wire.Capacity{Rate: p.RunsRate, Debt: time.Duration(p.RunsDebt)},
+			Saves: wire.Capacity{Rate: p.SavesRate, Debt: time.Duration(p.SavesDebt)},
+			Wants: p.Wants,
+		},
 	}
 	if p.OwesTimedAsBefore {
 		r.OwesTimed = s.owesTimed

@@ -196,6 +196,21 @@ type Report struct {
 	// unless some member has a share. KeepsLog says that it trims only the slots that are safe (R37).
 	Kept     Slot
 	KeepsLog bool
+
+	// Pacing is for package debt. An earlier build sends none, and overlooks it.
+	Pacing Pacing
+}
+
+// Pacing is what a node can carry of clients' writes, and what it asks for as their origin. Only speed rests on it.
+type Pacing struct {
+	Runs, Saves Capacity // by its processors, and by its disk
+	Wants       uint64
+}
+
+// A Capacity is a rate, as package debt counts it, and how far behind the node is. A Rate of zero is not known.
+type Capacity struct {
+	Rate uint64
+	Debt time.Duration
 }
 
 // OwesOnlyTimed reports whether a holder has timed grants from this voter, and no plain ones (R32).

@@ -18,8 +18,7 @@
 //	loads.go      waiting for keys to be read from the disks
 //	inputs.go     waiting for the old values that a write carries into the log
 //	turnover.go   slowing the writes that would make those too old
-//	flood.go      waiting for a holder's disk that falls behind
-//	keepers.go    slowing writes for the keepers that a majority of replicas needs
+//	pace.go       slowing writes to what the other nodes can carry
 //	room.go       refusing and pacing writes as the disks fill
 //	deferred.go   commands that the log has sent back
 //
@@ -30,7 +29,6 @@ package intake
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/apply"
@@ -106,9 +104,8 @@ type Intake struct {
 	queues     []*Queue // after Advance, none is empty unless it is suspended
 	all, reads pressure.Flight
 
-	flood   flood
-	keepers keeperPace
-	room    room
+	pacing pacing
+	room   room
 
 	turnover   turnover
 	windowUse  windowUse
@@ -120,7 +117,7 @@ type Intake struct {
 // New returns an Intake without commands.
 func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg, accounts: admission.NewAccounts(cfg.FlightBytes), windowUse: windowUse{}}
-	in.flood.writers = map[admission.User]awake.Time{}
+	in.pacing.writers = map[admission.User]awake.Time{}
 	return in
 }
 
@@ -174,7 +171,7 @@ func (in *Intake) CheckWrite(now awake.Time, stuck *wire.Write, quote machine.Qu
 
 // IsFull reports whether this node takes writes from light users only.
 func (in *Intake) IsFull(now awake.Time, stuck *wire.Write) bool {
-	return in.sparesPeer(now) || in.keepers.holdsBack(now) || !in.hasWindow(now, stuck)
+	return !in.hasWindow(now, stuck) || in.pacing.Wait(now) > 0
 }
 
 func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {
@@ -186,14 +183,6 @@ func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {
 func (in *Intake) isAtCapacity(times int) bool {
 	flight, maxBytes := in.cfg.Flight, times*in.cfg.FlightBytes+in.accounts.Oversize()
 	return flight.Commands+in.all.Commands >= times*MaxWrites || flight.Bytes+in.all.Bytes >= maxBytes
-}
-
-// sparesPeer reports whether writes should wait for the sake of a holder's disk. In
-// an overload one disk is always the slowest, and if it filled up the log would stand still.
-// At other times a slow disk is its own node's trouble.
-func (in *Intake) sparesPeer(now awake.Time) bool {
-	isBurdened := func(p *peers.Peer) bool { return !p.IsSilent() && p.Is(wire.Burdened|wire.Leased) }
-	return in.cfg.Gauge.IsOverloaded(now) && slices.ContainsFunc(in.cfg.Peers.Others(), isBurdened)
 }
 
 // ExpectWide is told of each command. One of thousands of keys lengthens leases until a time, unless its user's have proved quick.
@@ -216,7 +205,7 @@ func (in *Intake) Charge(now awake.Time, outcome *apply.Outcome, isWide, isOwn b
 		}
 		// Chores have no user: a tick names no key, and an expiry is unmetered.
 		if bill.User != machine.Unmetered && bill.Keys > 0 {
-			in.flood.writers[bill.User] = now
+			in.pacing.writers[bill.User] = now
 		}
 	}
 }

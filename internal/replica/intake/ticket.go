@@ -6,6 +6,8 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/debt"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica/pressure"
 	"github.com/perchdb/perch/internal/replica/shipping"
 )
@@ -124,7 +126,9 @@ func (in *Intake) Take(v *View, c *Command) (step Step) {
 	t.Late = estimate.Late
 	t.keys = estimate.Keys
 	t.account = in.accounts.Open(user, t.Size)
-	in.keepers.spend(t.Size)
+	if !t.IsRead {
+		in.pacing.Spend(v.Now, debt.Weight(1, t.Size-wire.CommandSize(0)))
+	}
 	in.ExpectWide(user, t.keys, v.Now.Add(pressure.WideMemory))
 
 	if preloader := in.cfg.Preloader; preloader.IsNeeded() {
@@ -196,7 +200,7 @@ func (in *Intake) mayPass(v *View, t *ticket, q *Queue, excess int) bool {
 	if q.has(t.Connection) {
 		return false
 	}
-	return excess == 0 && !in.feedsFlood(v.Now, t) && !in.isPaced(v.Mono, t, excess)
+	return excess == 0 && !in.isPaced(v.Mono, t, excess)
 }
 
 // fits reports whether a command with so much excess work may start. Like a bulk load, a heavy
@@ -204,7 +208,7 @@ func (in *Intake) mayPass(v *View, t *ticket, q *Queue, excess int) bool {
 func (in *Intake) fits(v *View, t *ticket, excess int) bool {
 	accounts := in.accounts
 	switch {
-	case in.feedsFlood(v.Now, t), in.isPaced(v.Mono, t, excess):
+	case in.isPaced(v.Mono, t, excess):
 		return false
 	case excess == 0:
 		return true

@@ -150,7 +150,7 @@ func (g *Gauge) Weigh(now awake.Time, table *peers.Table, delays Delays) {
 func (g *Gauge) seemsOverloaded(now awake.Time, table *peers.Table) bool {
 	isRefusing := g.IsRefusing(now) || slices.ContainsFunc(table.Others(), peers.Saying(wire.Refusing))
 	isPressed := func(p *peers.Peer) bool { return p.Is(wire.Strained) || p.Is(wire.Burdened) || p.Is(wire.ApplierLags) }
-	return isRefusing && g.isHeavy() && table.HasMajority(isPressed)
+	return isRefusing && g.IsHeavy() && table.HasMajority(isPressed)
 }
 
 // IsOverloaded reports whether the cluster as a whole has more writes than it can carry.
@@ -160,7 +160,7 @@ func (g *Gauge) IsOverloaded(now awake.Time) bool {
 
 // IsQueuing reports whether lateness should be put down to queues: in an overload, or while the log is heavy and near its best rate.
 func (g *Gauge) IsQueuing(now awake.Time) bool {
-	return g.IsOverloaded(now) || g.isHeavy() && g.received.windows() >= g.best/2
+	return g.IsOverloaded(now) || g.IsHeavy() && g.received.windows() >= g.best/2
 }
 
 // Admits reports whether the window has room for another command. If not, the window applies for longer.

@@ -48,19 +48,12 @@ func (v volume) windows() float64 { return max(v.writes/minWindowWrites, v.bytes
 // rates measure the log as it reaches this node.
 type rates struct {
 	received   volume  // over a second
-	total      float64 // bytes ever received
 	best       float64 // of received, in windows
 	fromLeader volume  // all entries that the leader has sent, old copies included, over linkMemory
 }
 
 // NoteReceived counts a slot of the log.
-func (r *rates) NoteReceived(w *wire.Write) {
-	r.received.add(w)
-	r.total += float64(w.Size())
-}
-
-// LogVolume returns the bytes of all those slots.
-func (r *rates) LogVolume() float64 { return r.total }
+func (r *rates) NoteReceived(w *wire.Write) { r.received.add(w) }
 
 // NoteFromLeader counts an entry that has come over the link from the leader, whether or not it is news.
 func (r *rates) NoteFromLeader(w *wire.Write) { r.fromLeader.add(w) }
@@ -71,7 +64,8 @@ func (r *rates) fade(elapsed time.Duration) {
 	r.fromLeader.fade(elapsed, linkMemory)
 }
 
-func (r *rates) isHeavy() bool { return r.received.windows() >= heavyWindows }
+// IsHeavy reports whether the log brings enough to be the cause of a queue.
+func (r *rates) IsHeavy() bool { return r.received.windows() >= heavyWindows }
 
 // ByteRate returns the bytes a second that the log brings.
 func (r *rates) ByteRate() float64 { return r.received.bytes }

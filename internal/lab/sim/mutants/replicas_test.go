@@ -60,10 +60,10 @@ func init() {
 		{"a_promotion_waits", "custody.TestVotersAreAddedOnlyAsFastAsTheirKeepersFollow", unitTest, patch{"custody.CheckChange", ` && len(next.Voters) == len(view.Voters)`, ``}},
 
 		// Slow keepers.
-		{"writes_follow_needed_keepers", "sim.TestWritesFollowTheKeepersThatAMajorityNeeds", timing, patch{"intake.Intake.IsFull", `in.keepers.holdsBack(now) || `, ``}},
-		{"and_no_others", "sim.TestNoWriteWaitsForAKeeperThatIsNotNeeded", timing, patch{"intake.Intake.watchKeepers", `in.neededOf(now, outrun)`, `outrun`}},
-		{"nor_those_that_save_nothing", "sim.TestWritesOutlastKeepersThatSaveNothing", timing, patch{"intake.Intake.watchKeepers", ` && in.isSaving(now, p)`, ``}},
-		{"writes_go_on_while_a_keeper_catches_up", "sim.TestSlowKeepersCatchUpWhileWritesGoOn", timing, patch{"intake.Intake.watchKeepers", ` && k.log.rate > catchUpShare*disk.rate`, ``}},
+		{"writes_follow_needed_keepers", "sim.TestWritesFollowTheKeepersThatAMajorityNeeds", timing, patch{"intake.Intake.IsFull", ` || in.pacing.Wait(now) > 0`, ``}},
+		{"and_no_others", "sim.TestNoWriteWaitsForAKeeperThatIsNotNeeded", timing, patch{"intake.Intake.majorityAllows", `slices.Contains(awaited, slowest.node)`, `len(awaited) >= 0`}},
+		{"nor_those_that_save_nothing", "sim.TestWritesOutlastKeepersThatSaveNothing", timing, patch{"debt.Meter.Read", `m.disk.stuckFor >= diskHang`, `false`}},
+		{"writes_go_on_while_a_keeper_catches_up", "sim.TestSlowKeepersCatchUpWhileWritesGoOn", timing, patch{"debt.allowance", `leastShare`, `0`}},
 
 		// Last copies, and recoveries.
 		{"an_outvoted_last_copy_stays", "sim.TestR37AnOutvotedKeeperKeepsALastCopy", wrongAnswer, patch{"replica.reasonToSetAside", `fewest > 0`, `fewest >= 0`}},

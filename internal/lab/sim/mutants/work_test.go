@@ -26,28 +26,16 @@ func init() {
 			{"replica.Replica.HoldsBack", `r.intake.IsLight(user)`, `false`},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
-			{"intake.Intake.outrunsADisk", `p.IsSilent() || !p.Is(wire.DiskFilling)`, `true`},
+			{"debt.Follow", `min(healthy, healthyDisk)`, `healthy`},
 		}},
 		{"work/small_floods_spare_a_shared_disk", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.outrunsADisk", `in.flood.isShared`, `false`},
-		}},
-		{"work/small_floods_resume_more_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.feedsFlood", `in.cfg.Gauge.ByteRate()/resumeShare`, `pressure.MinWindowBytes`},
-		}},
-		{"work/small_writes_are_a_flood_too", "sim.TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.feedsFlood", `!in.flood.isShared`, `true`},
-		}},
-		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.feedsFlood", `!in.flood.isShared`, `true`},
+			{"intake.Intake.healthyDisk", `in.hasLightWriter(now)`, `false`},
 		}},
 		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.outrunsADisk", `p.Is(wire.Current)`, `false`},
+			{"intake.describe", ` || p.Is(wire.HasJoined|wire.Current)`, ``},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
 			{"intake.Intake.Charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
-		}},
-		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
-			{"intake.Intake.outrunsADisk", `!in.isSaving(now, p)`, `false`},
 		}},
 		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
 			{"pressure.Gauge.LeaseStretch", `now < g.stretch.wideUntil`, `false`},
@@ -60,16 +48,13 @@ func init() {
 			{"replica.limitStretch", `min(length, limit)`, `length`}, // a second guard
 		}},
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
-			{"intake.Intake.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(f.writers) > 1`},
+			{"intake.Intake.hasLightWriter", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.pacing.writers) > 1`},
 		}},
 		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
 			{"intake.Intake.Charge", `outcome.Took`, `0`},
 		}},
 		{"work/wide_writes_have_a_window", "sim.TestAUsersFirstWriteOfManyKeysGoesAlone", stall, []patch{
 			{"intake.Intake.fits", `t.keys >= admission.WideKeys`, `false`},
-		}},
-		{"work/floods_resume_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"intake.Intake.feedsFlood", `float64(in.cfg.Flight.Bytes) >= window`, `window < 0`},
 		}},
 		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{
 			{"intake.Intake.mayPass", `q.has(t.Connection)`, `false`},

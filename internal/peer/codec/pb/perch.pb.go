@@ -2140,6 +2140,11 @@ type Report struct {
 	Proved            uint64                 `protobuf:"varint,144,opt,name=proved,proto3" json:"proved,omitempty"`
 	SecondClock       int64                  `protobuf:"fixed64,145,opt,name=second_clock,json=secondClock,proto3" json:"second_clock,omitempty"`
 	Covered           int64                  `protobuf:"fixed64,146,opt,name=covered,proto3" json:"covered,omitempty"`
+	RunsRate          uint64                 `protobuf:"varint,40,opt,name=runs_rate,json=runsRate,proto3" json:"runs_rate,omitempty"`
+	RunsDebt          int64                  `protobuf:"varint,41,opt,name=runs_debt,json=runsDebt,proto3" json:"runs_debt,omitempty"`
+	SavesRate         uint64                 `protobuf:"varint,42,opt,name=saves_rate,json=savesRate,proto3" json:"saves_rate,omitempty"`
+	SavesDebt         int64                  `protobuf:"varint,43,opt,name=saves_debt,json=savesDebt,proto3" json:"saves_debt,omitempty"`
+	Wants             uint64                 `protobuf:"varint,44,opt,name=wants,proto3" json:"wants,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2380,6 +2385,41 @@ func (x *Report) GetSecondClock() int64 {
 func (x *Report) GetCovered() int64 {
 	if x != nil {
 		return x.Covered
+	}
+	return 0
+}
+
+func (x *Report) GetRunsRate() uint64 {
+	if x != nil {
+		return x.RunsRate
+	}
+	return 0
+}
+
+func (x *Report) GetRunsDebt() int64 {
+	if x != nil {
+		return x.RunsDebt
+	}
+	return 0
+}
+
+func (x *Report) GetSavesRate() uint64 {
+	if x != nil {
+		return x.SavesRate
+	}
+	return 0
+}
+
+func (x *Report) GetSavesDebt() int64 {
+	if x != nil {
+		return x.SavesDebt
+	}
+	return 0
+}
+
+func (x *Report) GetWants() uint64 {
+	if x != nil {
+		return x.Wants
 	}
 	return 0
 }
@@ -4758,7 +4798,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeld\x12+\n" +
 	"\asegment\x18\xa0\x01 \x01(\v2\x0e.perch.SegmentH\x00R\asegmentB\x06\n" +
-	"\x04body\"\xc1\a\n" +
+	"\x04body\"\xcf\b\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -4791,7 +4831,14 @@ const file_perch_proto_rawDesc = "" +
 	"\x05clock\x18\x8f\x01 \x01(\x10R\x05clock\x12\x17\n" +
 	"\x06proved\x18\x90\x01 \x01(\x04R\x06proved\x12\"\n" +
 	"\fsecond_clock\x18\x91\x01 \x01(\x10R\vsecondClock\x12\x19\n" +
-	"\acovered\x18\x92\x01 \x01(\x10R\acoveredJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
+	"\acovered\x18\x92\x01 \x01(\x10R\acovered\x12\x1b\n" +
+	"\truns_rate\x18( \x01(\x04R\brunsRate\x12\x1b\n" +
+	"\truns_debt\x18) \x01(\x03R\brunsDebt\x12\x1d\n" +
+	"\n" +
+	"saves_rate\x18* \x01(\x04R\tsavesRate\x12\x1d\n" +
+	"\n" +
+	"saves_debt\x18+ \x01(\x03R\tsavesDebt\x12\x14\n" +
+	"\x05wants\x18, \x01(\x04R\x05wantsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\x8c\x01\n" +
 	"\aHorizon\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x10R\x05until\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12%\n" +

@@ -2267,6 +2267,41 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.Wants != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wants))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.SavesDebt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavesDebt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SavesRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavesRate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RunsDebt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunsDebt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.RunsRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunsRate))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MembersVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersVersion))
 		i--
@@ -5423,6 +5458,21 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.MembersVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersVersion))
+	}
+	if m.RunsRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunsRate))
+	}
+	if m.RunsDebt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunsDebt))
+	}
+	if m.SavesRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavesRate))
+	}
+	if m.SavesDebt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavesDebt))
+	}
+	if m.Wants != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Wants))
 	}
 	if m.Share != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Share))
@@ -11687,6 +11737,101 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MembersVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunsRate", wireType)
+			}
+			m.RunsRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunsRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunsDebt", wireType)
+			}
+			m.RunsDebt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunsDebt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavesRate", wireType)
+			}
+			m.SavesRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavesRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavesDebt", wireType)
+			}
+			m.SavesDebt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavesDebt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)
+			}
+			m.Wants = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Wants |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
