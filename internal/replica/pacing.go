@@ -37,7 +37,7 @@ func reviewPace(r *Replica) {
 	if r.cfg.Usage != nil {
 		p.told.Runs, p.told.Saves = p.meter.Read(debt.Reading{
 			Usage: r.cfg.Usage(), Mono: r.now.Mono,
-			ApplierLag: applierLag(r), IsBacklogged: r.isBacklogged(), LogLag: r.monitor.BehindFor(r.awake),
+			ApplierLag: applierLag(r), IsBacklogged: r.isBacklogged(), IsCatchingUp: !r.permit.held && r.monitor.IsBehind(r.awake),
 		})
 	}
 	if p.lead != r.lead {

@@ -192,6 +192,14 @@ func (r *rush) overload() {
 	r.begin()
 }
 
+// writeLargeValues makes the log heavy, and leaves the appliers idle.
+func (r *rush) writeLargeValues() {
+	r.largeValue = strings.Repeat("v", 8<<10)
+	for _, n := range r.nodes {
+		r.setSpeed(n, 100)
+	}
+}
+
 // uneven gives the slowest nodes the usual applier.
 func (r *rush) uneven() {
 	speeds := []float64{1.4, 1, 1.2, 1.5, 1.1, 1.7, 1.3}
@@ -316,17 +324,57 @@ func TestHiccupsCostAnOverloadLittle(t *testing.T) {
 // The appliers have time to spare, and the leader's way out is the limit.
 func TestAnOverloadOfLinksLeavesNoQueue(t *testing.T) {
 	playRush(t, Options{}, 3000, func(r *rush) {
-		const copies, writeSize = 4, 8 << 10
-		r.largeValue = strings.Repeat("v", writeSize)
-		for _, n := range r.nodes {
-			r.setSpeed(n, 100)
-		}
-		r.queueUplinks(copies * writeSize * int(r.capacity))
+		const copies = 4
+		r.writeLargeValues()
+		r.queueUplinks(copies * len(r.largeValue) * int(r.capacity))
 		r.overload()
 		r.offer(3, 10*time.Second) // long enough for the origins to try a higher rate
 		r.expectCarried(0.9)
 		r.atMost("the p99 of writes that are taken", percentile(r.writes, 99), 350*ms)
 		r.atMost("the p90 of read-backs", percentile(r.readBacks, 90), 5*ms)
+	})
+}
+
+func TestATroubleOnTheWayLeavesNoLimitBehind(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(r *rush, step int){
+		"delays rise": func(r *rush, step int) {
+			From(r.nodes, r.nodes).Slow(time.Duration(step+1)*5*ms, wire.LogLane)
+		},
+		"syncs grow slow, and recover": func(r *rush, step int) {
+			for _, n := range r.nodes {
+				n.SyncTime = healthySync + time.Duration(step%9)*25*ms
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playRush(t, Options{}, 1500, func(r *rush) {
+				r.writeLargeValues()
+				r.offer(1, 3*time.Second)
+				for step := range 10 {
+					trouble(r, step)
+					r.offer(1, 150*ms)
+				}
+				r.offer(1, time.Second)
+				r.begin()
+				r.offer(1, 2*time.Second)
+				r.expectNoRefusal()
+				r.atMost("the typical write", percentile(r.writes, 50), 500*ms)
+				r.atMost("the p99 of writes", percentile(r.writes, 99), 600*ms)
+			})
+		})
+	}
+}
+
+func TestOneSlowRegionHoldsBackNoWrite(t *testing.T) {
+	playRush(t, Options{Voters: 3, Readers: 3}, 5000, func(r *rush) {
+		r.spared = r.regionOf(r.aResponder())
+		r.writers = r.Others(r.spared...)
+		for _, n := range r.spared {
+			r.setSpeed(n, 0.3)
+		}
+		r.offer(0.6, 5*time.Second)
+		r.expectNoRefusal()
 	})
 }
 

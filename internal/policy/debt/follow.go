@@ -19,9 +19,6 @@ const (
 	// However far behind it is, writes get this share of its rate.
 	leastShare = 0.5
 
-	// One holder in so many may be sick.
-	holdersPerSick = 4
-
 	// Machines differ, so a holder is sick only if it carries less than this share of what the others do.
 	healthyShare = 2.0 / 3
 
@@ -69,8 +66,8 @@ func Follow(nodes []Node, majority, healthyDisk float64) float64 {
 		}
 	}
 	most := majority
-	if slices.Sort(allowed); len(allowed) > 1 {
-		most = min(most, allowed[max(len(allowed)/holdersPerSick, 1)])
+	if slices.Sort(allowed); len(allowed) > 0 {
+		most = min(most, allowed[len(allowed)/2])
 	}
 	rate, healthy := most, healthyShare*most
 	for i := range nodes {

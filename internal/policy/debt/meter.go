@@ -15,6 +15,7 @@
 package debt
 
 import (
+	"math"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -46,8 +47,10 @@ const (
 	// See weighLag.
 	spellDiscount = 3
 
-	// A disk shows its rate only while it is behind. It is then taken for faster by this share in each second, and is forgotten in the end.
-	diskProbe     = 0.2
+	// A disk shows its rate only while it is behind. Once it keeps up, that is doubled in each diskDoubling, and after
+	// diskProbe it is no limit. It applies again if the disk falls behind before diskForgotten.
+	diskDoubling  = 500 * time.Millisecond
+	diskProbe     = time.Second
 	diskForgotten = 5 * time.Second
 
 	// A disk that has saved nothing for this long is not waited for.
@@ -78,7 +81,7 @@ type Reading struct {
 
 	ApplierLag   time.Duration // for how long the oldest slot that is not applied has been released
 	IsBacklogged bool          // the node takes no more of the log, so that lag shows only a part of its debt
-	LogLag       time.Duration // for how long it has lacked a slot that is chosen
+	IsCatchingUp bool          // it lacks much of the log, so its disk has more to do than its backlog shows
 }
 
 // totals are sums over some recent time. Times are in seconds.
@@ -151,7 +154,10 @@ func (m *Meter) Read(r Reading) (runs, saves wire.Capacity) {
 	case rate > 0 && s.diskTaken > 0:
 		saves.Rate = s.rateFor(s.received, s.diskTaken/rate)
 		if r.DiskIsBehind {
-			saves.Debt = time.Duration(float64(r.DiskTaken-r.DiskDone)/rate*float64(time.Second)) + r.LogLag
+			saves.Debt = time.Duration(float64(r.DiskTaken-r.DiskDone) / rate * float64(time.Second))
+		}
+		if r.DiskIsBehind && r.IsCatchingUp {
+			saves.Debt += repayment
 		}
 	}
 	return runs, saves
@@ -212,8 +218,8 @@ func (d *diskMeter) read(elapsed time.Duration, last, now *Usage) {
 
 // rate is zero if it is not known.
 func (d *diskMeter) rate() float64 {
-	if d.time == 0 {
+	if d.time == 0 || d.keptUpFor > diskProbe {
 		return 0
 	}
-	return d.bytes / d.time * (1 + diskProbe*d.keptUpFor.Seconds())
+	return d.bytes / d.time * math.Exp2(d.keptUpFor.Seconds()/diskDoubling.Seconds())
 }

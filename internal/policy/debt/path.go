@@ -12,6 +12,15 @@ const (
 	interval   = 100 * time.Millisecond
 	leastQueue = 20 * time.Millisecond
 
+	// No limit is set for a queue shorter than firstQueue. Other traffic and changes of route make those.
+	firstQueue = 100 * time.Millisecond
+
+	// A load that the way has lately carried is not the cause of a new queue. So the limit stays provenMargin
+	// times above the best rate, over provenOver, that has met no queue and no limit. That is forgotten over provenMemory.
+	provenMargin = 1.25
+	provenOver   = time.Second
+	provenMemory = time.Minute
+
 	// A queue has grown if it is longer by leastGrowth than growthSpan ago. An overload makes it do so several times
 	// in a row. A detour or a slow disk lengthens it once, and after a stall it shrinks.
 	growthSpan    = 200 * time.Millisecond
@@ -26,7 +35,7 @@ const (
 	descent        = time.Second
 
 	// Without a queue the limit rises ever faster. It passes the old rate of the log after probeTime, and is lifted after twice that.
-	probeTime = 5 * time.Second
+	probeTime = 4 * time.Second
 )
 
 // A Path finds the limit of an origin's way to a majority, from the time that its own writes take to be chosen.
@@ -40,8 +49,9 @@ type Path struct {
 	received float64       // likewise
 	began    awake.Time
 
-	base, queue time.Duration // the time of a write without a queue, and what the last interval had beyond that
-	delivered   float64       // the log's recent rate
+	base, queue  time.Duration // the time of a write without a queue, and what the last interval had beyond that
+	delivered    float64       // the log's recent rate
+	calm, proven float64       // its rate while there is no queue, and the best of that
 
 	growths    int
 	lastQueue  time.Duration
@@ -84,13 +94,16 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 	}
 	p.queue = quickest - p.base
 	p.watchGrowth(now)
+	p.proven *= provenMemory.Seconds() / (provenMemory + elapsed).Seconds()
 	switch {
 	case p.queue < leastQueue:
 		p.emptyAt, p.capacity = now, 0
 		if !p.isLimited {
 			p.limit = p.delivered
+			p.calm = (p.calm*provenOver.Seconds() + received) / (provenOver + elapsed).Seconds()
+			p.proven = max(p.proven, p.calm)
 		}
-	case isHeavy && p.growths >= growthsNeeded:
+	case isHeavy && p.growths >= growthsNeeded && (p.isLimited || p.queue >= firstQueue):
 		p.capacity = p.delivered
 	case p.capacity > 0: // If it is no queue after all, the log slows with the pace. The limit must not follow that down.
 		p.capacity = max(p.capacity, p.delivered)
@@ -125,5 +138,5 @@ func (p *Path) Allows(now awake.Time) float64 {
 	if !p.isLimited {
 		return Unlimited
 	}
-	return allowance(wire.Capacity{Rate: uint64(p.rate(now)), Debt: p.queue})
+	return max(allowance(wire.Capacity{Rate: uint64(p.rate(now)) + 1, Debt: p.queue}), provenMargin*p.proven)
 }

@@ -124,8 +124,5 @@ func (m *Monitor) DeafAt() awake.Time { return m.deafAt }
 // IsCutOff reports whether no majority has been heard for Isolation.
 func (m *Monitor) IsCutOff() bool { return m.isCutOff }
 
-// BehindFor returns for how long this node has lacked some chosen slot.
-func (m *Monitor) BehindFor(now awake.Time) time.Duration { return now.Sub(m.caughtUpAt) }
-
 // IsBehind reports whether this node has lacked some chosen slot for longer than a peer may be silent.
 func (m *Monitor) IsBehind(now awake.Time) bool { return now > m.caughtUpAt.Add(peers.Silence) }
