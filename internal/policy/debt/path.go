@@ -98,6 +98,7 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 	switch {
 	case p.queue < leastQueue:
 		p.emptyAt, p.capacity = now, 0
+		p.isLimited = p.isLimited && p.limit > provenMargin*p.proven // Otherwise the queue has gone without it.
 		if !p.isLimited {
 			p.limit = p.delivered
 			p.calm = (p.calm*provenOver.Seconds() + received) / (provenOver + elapsed).Seconds()

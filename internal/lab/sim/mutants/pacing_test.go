@@ -1,0 +1,24 @@
+package mutants
+
+// What paces writes to the rate that the nodes can carry.
+func init() {
+	const (
+		calm    = "sim.TestThreeTimesTheCapacitySlowsOnlyWrites/five_nodes"
+		uneven  = "sim.TestThreeTimesTheCapacitySlowsOnlyWrites/uneven"
+		trouble = "sim.TestATroubleOnTheWayLeavesNoLimitBehind"
+		freeing = "kv.TestFreeingKeepsUpWithCollectionsThatAreReplaced"
+	)
+	table = append(table, []mutant{
+		{"pace/appliers_count", calm, timing, []patch{{"debt.Meter.Read", `busy > leastUse*s.time`, `busy < 0`}}},
+		{"pace/slower_holders_are_followed", uneven, timing, []patch{{"debt.Follow", `float64(n.Runs.Rate) >= healthy`, `false`}}},
+		{"pace/sick_ones_are_not", "sim.TestOneSickNodeHoldsBackNoWrite", stall, []patch{{"debt.Follow", `healthyShare*most`, `0*most`}}},
+		{"pace/nor_is_one_slow_region", "sim.TestOneSlowRegionHoldsBackNoWrite", stall, []patch{{"debt.Follow", `len(allowed)/2`, `len(allowed)/4`}}},
+		{"pace/nor_drained_nodes", "sim.TestDrainedNodesHoldBackNoWrite", timing, []patch{{"intake.describe", `p.Member().Drained`, `false`}}},
+		{"pace/links_count", "sim.TestAnOverloadOfLinksLeavesNoQueue", timing, []patch{{"debt.Path.Allows", `!p.isLimited`, `true`}}},
+		{"pace/a_proven_load_is_no_cause", trouble, stall, []patch{{"debt.Path.Review", `max(p.proven, p.calm)`, `0`}}},
+		{"pace/lines_are_short", "inbox.TestAnOverloadKeepsOnlyAFewMillisecondsOfWrites", unitTest, []patch{{"inbox.Inbox.sheds", `len(in.held) > 0`, `false`}}},
+		{"pace/put_backs_are_not_shed", "server.TestAnOverloadShedsNoPutBack", unitTest, []patch{{"server.conn.shedsTaggedWrite", `!r.putsBack && `, ``}}},
+		{"freeing/goes_on_between_rounds", freeing, unitTest, []patch{{"kv.orphanSearch.moreChores", `s.hasMoreSuspects`, `false`}}},
+		{"freeing/so_does_the_patrol", freeing, unitTest, []patch{{"kv.orphanSearch.moreChores", `s.patrolPays`, `false`}}},
+	}...)
+}
