@@ -107,6 +107,19 @@ func TestAnOverloadUsesAllTheRoomAndKeepsWaitsShort(t *testing.T) {
 	}
 }
 
+func TestAnOverloadKeepsOnlyAFewMillisecondsOfWrites(t *testing.T) {
+	const step, room = time.Millisecond, 10
+	r := newRig()
+	for level := Clear; r.now < 6*time.Second; level = r.round(step, room) {
+		for i := 0; i < 3*room && level != Shedding; i++ {
+			r.send(heavy, nil, "write")
+		}
+		if r.now > 4*time.Second && r.waited > shortWait+5*step {
+			t.Fatalf("after %v, a write waited for %v", r.now, r.waited)
+		}
+	}
+}
+
 func TestOneUserCannotFillTheInbox(t *testing.T) {
 	const other = 3
 	r := newRig()
