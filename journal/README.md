@@ -101,6 +101,7 @@ After [the design](../docs/design.md), in this order:
 | [Sessions](sessions.md) | Numbered writes let nodes forget replies at once. |
 | [Tokens](tokens.md) | A flat layout takes a third of the memory. |
 | [Overload](overload.md) | Bound each part's memory, and shed large reads. |
+| [Pacing by debt](pacing-by-debt.md) | Nodes report the rate that they can carry, and origins share a little less than that. |
 | [Waiting for room](waiting-for-room.md) | A write waits up to 1 s before it is refused. |
 | [The account of work](work-account.md) | Every node charges a command alike, and stops it at a limit. |
 

@@ -7,6 +7,8 @@ thousands of connections of small reads, and for leases in all runs but one. **T
 `go test ./internal/lab/overload -run '^$' -bench . -benchtime 1x` runs five voters on `kestrel`, each with one core and 512 MiB.
 The peak is the best two seconds of a rising load. Ballots are summed over the five nodes, so one takeover counts five or more.
 
+Writes are now [paced before any queue forms](pacing-by-debt.md). The figures here are from before that.
+
 ## Where it stands
 Commit 23a1d84 and two shortly before it, on eight cores of a virtual machine whose other cores were busy. Its speed drifts by
 a fifth within a run, and the first column drifts with it. Every run is shown, but for one of large writes that gave no figures.

@@ -1,5 +1,7 @@
 # Writes follow the keepers that a majority needs
 
+[Pacing by debt](pacing-by-debt.md) has since replaced this rule's code, and keeps its table of cases.
+
 ## The problem
 
 A write waits for the disks of a majority of voters, and for no keeper's. So a keeper with a slower disk than its voter's fell behind for as long as a full load lasted.
@@ -46,6 +48,6 @@ So the disk stays full. Three regions were run only in the simulator, 20 ms apar
 
 ## What is left
 
-- A keeper that is short of processor or bandwidth, and not of disk, slows nobody. With three such keepers, [none held a lease](runs/testing-the-pace.md#what-is-wrong).
+- A keeper that is short of bandwidth slows nobody. Nor did one that was short of processor, until writes were paced by debt. With three such keepers, [none held a lease](runs/testing-the-pace.md#what-is-wrong).
 - A needed keeper whose disk hangs holds heavy users to the least pace for 5 s. The pace then doubles in under a second, again and again.
 - Writes that are in flight when the brake comes on can fill a small backlog. The keeper then loses its lease until it has caught up.

@@ -42,7 +42,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [With shares, scans take turns at the log](scans-with-shares-take-turns-at-the-log.md)
 - [One follower's `XREAD` triples its node's memory](follower-exhausts-its-nodes-memory.md)
 - [While keepers are down, reads use up the voters' disks](reads-fill-the-disks-while-keepers-are-down.md)
-- [Collections that are replaced quickly outrun their freeing](replaced-collections-outrun-their-freeing.md)
 - [A node that returns after a bulk load takes three times its memory](returning-node-holds-a-bulk-load-in-memory.md)
 - [Readers that return together take a voter past its memory](returning-readers-fill-a-voters-memory.md)
 
@@ -490,6 +489,8 @@ No system can avoid these. Each has a test of its bound.
 
 ## Users, security and overload
 
+- [Collections that are replaced quickly outrun their freeing](replaced-collections-outrun-their-freeing.md)
+- [The first pace took noise and a slow region for an overload](first-pace-took-noise-for-overload.md)
 - [A late leader was asked for more copies of the log](a-late-leader-is-asked-for-more-copies.md)
 - [An `MGET` is refused, although every keeper that it asks answers](far-mget-is-refused-though-keepers-answer.md)
 - [With shares, a write that reads 20 MB never runs beside other writes](large-inputs-never-arrive-beside-other-writes.md)

@@ -187,6 +187,9 @@ It now waits in a bubble until that connection is idle, and takes the least of u
 
 ## Two more tests that pass by their seed
 A reader's new note of its chosen slot took a sync of its own each second. That moved the simulator's draws, and failed the one seed of `TestTheLinkFromTheNearestVoterIsReadyForTheLog` and of `TestR32BystandersNoticeNoLeadersFault/kestrel/10/leader-frozen` (writes resumed after 1,031 ms).
-Under load the note now goes with a save of slots, which costs no sync, and both pass. That hides nothing new, but mends nothing either: before the note, they failed on 2 and 1 of eight other seeds. The second is a breach of promise 5, and is not traced.
+Under load the note now goes with a save of slots, which costs no sync, and both pass. That hides nothing new, but mends nothing either: before the note, they failed on 2 and 1 of eight other seeds. The second looked like a breach of promise 5.
+
+It was the test's fault. Each of its 15 nodes writes at random, 7 times a second, and *resume* runs until a node's first later write is answered. On a seed that failed with 1,013 ms, that node began no write for 790 ms, and then had its answer in 223.
+Now every node also begins a write just after the blow, and no later write may stall for a second either, which the old test did not ask. Over 40 seeds, resume was 558 to 1,097 ms before, and is 561 to 579.
 
 The first was [a link kept ready for too little](a-ready-link-had-no-room-for-the-backlog.md).

@@ -78,6 +78,24 @@ func TestADiskIsNoLimitOnceItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestOriginsFollowMostHoldersAndThoseThatAreALittleSlower(t *testing.T) {
+	for name, c := range map[string]struct {
+		rates []float64
+		want  float64
+	}{
+		"uneven machines": {[]float64{7, 9, 10, 12, 15}, 7},
+		"one sick node":   {[]float64{3, 9, 10, 12, 15}, 9},
+		"one slow region": {[]float64{1, 1, 10, 10, 10, 10}, 10},
+		"most are slow":   {[]float64{1, 1, 1, 10, 10}, 1},
+	} {
+		var nodes []Node
+		for _, rate := range c.rates {
+			nodes = append(nodes, Node{Pacing: wire.Pacing{Runs: wire.Capacity{Rate: uint64(rate * mega)}}, IsHolder: true})
+		}
+		expectNear(t, name, Follow(nodes, Unlimited, Unlimited), c.want*mega)
+	}
+}
+
 func TestOriginsThatAreShortGetEqualShares(t *testing.T) {
 	expectNear(t, "the share of one that is alone", Share(100, []float64{0, 0}), 100)
 	expectNear(t, "that beside modest ones", Share(100, []float64{20, 10}), 70)

@@ -9,10 +9,10 @@ func init() {
 		freeing = "kv.TestFreeingKeepsUpWithCollectionsThatAreReplaced"
 	)
 	table = append(table, []mutant{
-		{"pace/appliers_count", calm, timing, []patch{{"debt.Meter.Read", `busy > leastUse*s.time`, `busy < 0`}}},
+		{"pace/appliers_count", calm, stall, []patch{{"debt.Meter.Read", `busy > leastUse*s.time`, `busy < 0`}}},
 		{"pace/slower_holders_are_followed", uneven, timing, []patch{{"debt.Follow", `float64(n.Runs.Rate) >= healthy`, `false`}}},
 		{"pace/sick_ones_are_not", "sim.TestOneSickNodeHoldsBackNoWrite", stall, []patch{{"debt.Follow", `healthyShare*most`, `0*most`}}},
-		{"pace/nor_is_one_slow_region", "sim.TestOneSlowRegionHoldsBackNoWrite", stall, []patch{{"debt.Follow", `len(allowed)/2`, `len(allowed)/4`}}},
+		{"pace/nor_is_one_slow_region", "debt.TestOriginsFollowMostHoldersAndThoseThatAreALittleSlower", unitTest, []patch{{"debt.Follow", `len(allowed)/2`, `len(allowed)/4`}}},
 		{"pace/nor_drained_nodes", "sim.TestDrainedNodesHoldBackNoWrite", timing, []patch{{"intake.describe", `p.Member().Drained`, `false`}}},
 		{"pace/links_count", "sim.TestAnOverloadOfLinksLeavesNoQueue", timing, []patch{{"debt.Path.Allows", `!p.isLimited`, `true`}}},
 		{"pace/a_proven_load_is_no_cause", trouble, stall, []patch{{"debt.Path.Review", `max(p.proven, p.calm)`, `0`}}},

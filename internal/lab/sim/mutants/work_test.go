@@ -47,7 +47,7 @@ func init() {
 			{"pressure.Gauge.LeaseStretch", `maxStretch-table.Farthest()`, `maxStretch`},
 			{"replica.limitStretch", `min(length, limit)`, `length`}, // a second guard
 		}},
-		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
+		{"work/equal_users_wait_for_no_disk", "intake.TestOnlyALightWriterMakesAVerySlowDiskCount", unitTest, []patch{
 			{"intake.Intake.hasLightWriter", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.pacing.writers) > 1`},
 		}},
 		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
