@@ -107,7 +107,10 @@ func (d *disk) behind() bool { return d.backlog.Load() >= d.maxBacklog }
 
 // lagging says that clients' writes should be refused. All nodes save the same writes,
 // so if each refuses its own in good time, none falls behind.
-func (d *disk) lagging() bool { return d.backlog.Load() >= d.maxBacklog/2 }
+func (d *disk) lagging() bool { return d.room() <= 0 }
+
+// room returns the bytes that are left until then.
+func (d *disk) room() int64 { return d.maxBacklog/2 - d.backlog.Load() }
 
 // filling says that bulk loads should wait, while there is still room for what they
 // have in flight.

@@ -38,6 +38,7 @@ func reviewPace(r *Replica) {
 		p.told.Runs, p.told.Saves = p.meter.Read(debt.Reading{
 			Usage: r.cfg.Usage(), Mono: r.now.Mono,
 			ApplierLag: applierLag(r), IsBacklogged: r.isBacklogged(), IsCatchingUp: !r.permit.held && r.monitor.IsBehind(r.awake),
+			DisksAreBusy: r.monitor.DisksAreBusy(r.awake),
 		})
 	}
 	if p.lead != r.lead {

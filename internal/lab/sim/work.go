@@ -279,8 +279,11 @@ func weigh(save *machine.Save) (bytes int) {
 
 // usage is a replica.Config's Usage. Messages cost no processor time here.
 func (p *process) usage() debt.Usage {
-	s := p.store
-	return debt.Usage{Applier: p.applier.busy, DiskTaken: s.taken, DiskDone: s.taken - int64(s.backlog()), DiskIsBehind: s.backlogReaches(8)}
+	s, backlog := p.store, p.store.backlog()
+	return debt.Usage{
+		Applier: p.applier.busy, DiskTaken: s.taken, DiskDone: s.taken - int64(backlog),
+		DiskIsBehind: s.backlogReaches(8), DiskRoom: int64(p.node.MaxBacklog/2 - backlog),
+	}
 }
 
 // backlogReaches reports whether the backlog is at least one part in so many of its limit.

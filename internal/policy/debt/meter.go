@@ -71,6 +71,7 @@ type Usage struct {
 	Cores         int
 
 	DiskTaken, DiskDone int64 // bytes
+	DiskRoom            int64 // the bytes that it may yet take before clients' writes must stop
 	DiskIsBehind        bool  // so many wait that it has no idle time
 }
 
@@ -81,6 +82,7 @@ type Reading struct {
 
 	ApplierLag   time.Duration // for how long the oldest slot that is not applied has been released
 	IsBacklogged bool          // the node takes no more of the log, so that lag shows only a part of its debt
+	DisksAreBusy bool          // most voters' disks are behind, so this one's backlog costs no lease
 	IsCatchingUp bool          // it lacks much of the log, so its disk has more to do than its backlog shows
 }
 
@@ -151,6 +153,8 @@ func (m *Meter) Read(r Reading) (runs, saves wire.Capacity) {
 	switch rate := m.disk.rate(); {
 	case m.disk.stuckFor >= diskHang:
 		saves.Debt = m.disk.stuckFor
+	case rate > 0 && s.diskTaken > 0 && r.DisksAreBusy && !r.IsCatchingUp: // Their backlogs may outlast the spell.
+		saves.Rate = s.rateFor(s.received, s.diskTaken/(rate+float64(max(r.DiskRoom, 0))/repayment.Seconds()))
 	case rate > 0 && s.diskTaken > 0:
 		saves.Rate = s.rateFor(s.received, s.diskTaken/rate)
 		if r.DiskIsBehind {

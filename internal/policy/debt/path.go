@@ -35,7 +35,7 @@ const (
 	descent        = time.Second
 
 	// Without a queue the limit rises ever faster. It passes the old rate of the log after probeTime, and is lifted after twice that.
-	probeTime = 4 * time.Second
+	probeTime = 5 * time.Second
 )
 
 // A Path finds the limit of an origin's way to a majority, from the time that its own writes take to be chosen.
@@ -50,6 +50,7 @@ type Path struct {
 	began    awake.Time
 
 	base, queue  time.Duration // the time of a write without a queue, and what the last interval had beyond that
+	longest      time.Duration // of the queue that stands
 	delivered    float64       // the log's recent rate
 	calm, proven float64       // its rate while there is no queue, and the best of that
 
@@ -92,12 +93,16 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 	if p.base == 0 || quickest < p.base || now > p.emptyAt.Add(longestQueue) {
 		p.base = quickest
 	}
+	if p.isLimited && p.queue-(quickest-p.base) > p.mostDrained(elapsed) { // The way has been mended.
+		p.isLimited, p.capacity = false, 0
+	}
 	p.queue = quickest - p.base
+	p.longest = max(p.longest, p.queue)
 	p.watchGrowth(now)
 	p.proven *= provenMemory.Seconds() / (provenMemory + elapsed).Seconds()
 	switch {
 	case p.queue < leastQueue:
-		p.emptyAt, p.capacity = now, 0
+		p.emptyAt, p.capacity, p.longest = now, 0, 0
 		p.isLimited = p.isLimited && p.limit > provenMargin*p.proven // Otherwise the queue has gone without it.
 		if !p.isLimited {
 			p.limit = p.delivered
@@ -114,6 +119,12 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 		p.limit = max(goal, rate+(goal-rate)*min(elapsed.Seconds()/descent.Seconds(), 1))
 		p.isLimited, p.queuedAt = true, now
 	}
+}
+
+// mostDrained is well over what the slower pace can take off the queue in some time.
+func (p *Path) mostDrained(elapsed time.Duration) time.Duration {
+	slope := 1/(fullUse*max(1-p.longest.Seconds()/repayment.Seconds(), leastShare)) - 1
+	return 2*leastQueue + time.Duration(slope*float64(elapsed))
 }
 
 func (p *Path) watchGrowth(now awake.Time) {

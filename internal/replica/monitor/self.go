@@ -136,10 +136,15 @@ func (m *Monitor) watchDisk(v View, symptoms Symptoms) {
 	switch {
 	case !symptoms.DiskLags:
 		s.isDiskOutrun = s.isDiskOutrun && m.IsBehind(v.Now)
-	case v.Now < s.disksBusyAt.Add(sharedBacklogMemory):
+	case m.DisksAreBusy(v.Now):
 	case symptoms.DiskIsFull || symptoms.DiskIsSick:
 		s.isDiskOutrun = true
 	}
+}
+
+// DisksAreBusy reports whether most voters' disks have lately been behind, or the cluster overloaded.
+func (m *Monitor) DisksAreBusy(now awake.Time) bool {
+	return now < m.self.disksBusyAt.Add(sharedBacklogMemory)
 }
 
 // watchStrain notes whether this node is short of processor time, and whether the other voters are too.
