@@ -15,6 +15,9 @@ const (
 	// No limit is set for a queue shorter than firstQueue. Other traffic and changes of route make those.
 	firstQueue = 100 * time.Millisecond
 
+	// Behind a queue this long, origins' windows close. It may then shrink faster than the pace explains.
+	stallingQueue = 300 * time.Millisecond
+
 	// A load that the way has lately carried is not the cause of a new queue. So the limit stays provenMargin
 	// times above the best rate, over provenOver, that has met no queue and no limit. That is forgotten over provenMemory.
 	provenMargin = 1.25
@@ -93,7 +96,7 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 	if p.base == 0 || quickest < p.base || now > p.emptyAt.Add(longestQueue) {
 		p.base = quickest
 	}
-	if p.isLimited && p.queue-(quickest-p.base) > p.mostDrained(elapsed) { // The way has been mended.
+	if p.longest < stallingQueue && p.queue-(quickest-p.base) > p.mostDrained(elapsed) { // The way has been mended.
 		p.isLimited, p.capacity = false, 0
 	}
 	p.queue = quickest - p.base
