@@ -10,7 +10,7 @@ Three more brakes each watched one case of a slow disk.
 |---|---|
 | `debt.Meter` | A node divides the writes that it has run by the busy time of its applier, its loop or all its cores, whichever is the most. It reports 92% of that, and how far behind it is. Its disk gets a rate only while it is behind. |
 | `debt.Follow` | Origins keep to a majority of replicas, and to the median holder. They also follow any holder with two thirds of that rate. A debt takes off what repays it in a second, and half at most. |
-| `debt.Path` | Links cannot say how busy they are. An origin whose writes take ever longer to be chosen keeps to 92% of what the log then brought, and tries more after 4 s. |
+| `debt.Path` | Links cannot say how busy they are. An origin whose writes take ever longer to be chosen keeps to 92% of what the log then brought, and tries more after 5 s. It never goes below a load that was lately carried with no queue. |
 | `debt.Share` | Each report says what its origin wants. Those that want little get it, and the others get equal parts. |
 | `inbox` | Once a write has waited its second in vain, the lines hold 20 ms of writes, and tagged writes beyond that are refused on arrival. |
 
@@ -50,12 +50,27 @@ Three times the slowest healthy applier's capacity is offered on `kestrel`, from
 When the leader pauses there, writes resume after 570 to 790 ms.
 
 ## On real processes
-REAL
+Five nodes on `kestrel`. "Before" is the same code without the pace. All are single runs unless several figures are given, and most ran beside other work.
+
+| | before | with the pace |
+|---|---|---|
+| `BenchmarkOverload/writes`, one core each: carried at three times the peak | 121,000 in 632 ms | 108,000 in 287 ms, of a peak of 124,000 |
+| the same, all on two cores: the benchmark had stopped pinning its nodes, and does again | 47,000 in 1.2 s | 36,000 to 38,000 in 0.6 s |
+| two cores each, 750,000 offered with reads: carried | 200,000 | 164,000; 172,000 |
+| read p99 there, and `PING`'s | 165; 23 | 60; 26, and 83; 19 |
+BENCH| one pipeline of 2 million writes, with no distance, in s | 5.0 to 5.9 | 4.9 to 6.9 |
+
+Keys of 2 s were written 102,000 times a second for 390 s, with the log and the stream bounded to 128 MiB each. From 120 s on, a node had 210,000 to 260,000 keys, 1,680 to 1,790 MiB of memory and 1,210 to 1,240 MB of data. Its lease never lapsed.
+
+On 30 machines, an earlier version together with larger slots carried 241,000 of 275,000 writes with 2 lapses, against 212,000 with 13.
 
 ## What is left
 - **Read p99 in an overload is not within 5 ms of `PING`'s on real processes.** The mean queue is gone, but a collection or a compaction still holds a busy applier for tens of milliseconds, and 8% of spare time pays that back slowly.
 - Where links are the limit, each try of a higher rate makes the log up to 40 ms late for a second or two.
 - A step to three times the capacity at all origins at once leaves up to half a second of debt, since each thinks at first that the spare rate is its own. For the first second and a half, writes wait and are not refused.
+- A node that has been idle knows no rate. On a very slow applier, one pipeline can then put seconds of work into the log, as before.
+- Once links have been overloaded, stop times allow for that lateness for 3 s more, and writes are up to 250 ms slower meanwhile. To see the queue 0.3 s sooner did not shorten that.
+- Each origin finds the limit of its own way. One that misses a queue takes more than its part, until the others' windows close.
 - If a node's speed falls for good, its rate takes some seconds to follow, and it is late meanwhile.
 - A connection with replies in order is slowed by TCP, and not refused. So an open-loop client of that kind still sees its writes time out.
 - With few reads to each write, the planner drops stop times, and read-backs then take up to 45 ms at any load.

@@ -10,7 +10,9 @@ Found by a tester of [the pace](../pacing-by-debt.md) on real processes, and on 
 | Syncs took 100 ms for 2 s. Writes were refused for 10 s after that. On 30 machines, single origins were held to 3,000 writes a second in a calm run. | `debt.Path` kept the spell's rate as its limit. | No limit is below 1.25 times a rate that the way has lately carried. If the queue goes without the limit, it is lifted. |
 | Round trips grew by 40 ms within a second. Writes then took a second for 12 s. | Three growths passed for a queue, and the offered load for the capacity. | The same, and the first limit needs a queue of 100 ms. |
 | All disks took 300 ms to sync for 9 s. Writes were refused for 5 s after that. We found this while mending the first. | A disk's rate was kept for 5 s after it had caught up, and rose by a fifth in each. | It doubles in half a second, and is no limit after one. Refusals now end about 2 s later than without a pace. |
+| All voters' syncs took 40 ms for 7 s. 20,000 writes were refused, where the disks' backlogs used to hold them. | A disk's rate applied from an eighth of its backlog. | While most voters' disks are behind, each adds what fills half of its backlog in a second. |
+| A load that had just begun met a delay of 180 ms for a second. Writes were refused for 8 s after that. | No rate was proven yet. | A limit is lifted if its queue shrinks faster than the pace explains. Without a bound of 300 ms on that queue, real overloads lifted it too, since closed windows drain them faster still. |
 
-**Tests.** `sim.TestOneSlowRegionHoldsBackNoWrite`, `TestATroubleOnTheWayLeavesNoLimitBehind` and `debt.TestADiskIsNoLimitOnceItKeepsUp`. The tester's three scripts pass.
+**Tests.** `sim.TestOneSlowRegionHoldsBackNoWrite`, `TestATroubleOnTheWayLeavesNoLimitBehind`, and in package `debt`, `TestADiskIsNoLimitOnceItKeepsUp`, `TestDisksThatAreAllBehindMayUseTheirBacklogs` and `TestALimitIsLiftedIfItsQueueGoesAtOnce`. The tester's five scripts pass.
 
-**What is left.** A way that has been slow for over 15 s, or since before the load began, may keep its limit for up to 8 s after it is mended.
+**What is left.** A way that has been slow for over 15 s, may keep its limit for up to 10 s after it is mended, unless a queue of under 300 ms then goes at once.

@@ -27,4 +27,7 @@ That helps between near regions, but does not keep the promise. And each freeze 
 **Why a second is out of reach.** A takeover on `far` takes 840 ms, and every lease holder must run during its last trip. So one freeze of 160 ms at the wrong time is too much.
 On the real processes the median write took 0.7 s before the pause, and the standby led 0.7 s after it. [A window that shrinks as writes are late](../heavy-writes.md#a-stricter-window-in-an-overload-was-not-kept) gained about 0.3 s, but refused writes on noisy machines. Where voters do not freeze, [a shorter lease for the leader](../takeovers-in-an-overload.md#the-appliers-backlog) leaves time for the backlog.
 
+**Since writes are [paced](../pacing-by-debt.md),** no queue stands after the log, and the inbox holds 20 ms. In the simulator, writes resume within 0.8 s at three times the appliers' capacity (`TestWritesResumeWhenTheLeaderPausesAtThreeTimesTheCapacity`).
+That mends the second part. Voters that keep freezing are still excused.
+
 **Test.** `sim.TestLeaderPausesWhileOverloadedVotersKeepFreezing` is expected to fail. The simulator's messages cost no processor time, so it shows only the first part.

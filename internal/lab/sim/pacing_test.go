@@ -96,7 +96,7 @@ func (r *rush) write(n *Node) {
 			r.Failf("no progress: a write at %s failed: %v", n, err)
 		default:
 			r.carried++
-			if !slices.Contains(r.spared, n) {
+			if sent >= r.start && !slices.Contains(r.spared, n) {
 				r.writes = append(r.writes, r.Now()-sent)
 			}
 			if sent >= r.start && r.firstAnswers[n] == 0 {

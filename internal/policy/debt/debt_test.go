@@ -78,6 +78,47 @@ func TestADiskIsNoLimitOnceItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestDisksThatAreAllBehindMayUseTheirBacklogs(t *testing.T) {
+	for areBusy, want := range map[bool]float64{false: 2 * mega, true: 12 * mega} {
+		var m Meter
+		var saves wire.Capacity
+		r := Reading{Usage: Usage{DiskIsBehind: true, DiskRoom: 10 * mega}, DisksAreBusy: areBusy}
+		for range 20 {
+			r.Mono, r.DiskTaken, r.DiskDone = r.Mono+beat, r.DiskTaken+3*mega/20, r.DiskDone+2*mega/20
+			m.NoteReceived(3 * mega / 20)
+			m.NoteApplied(3*mega/20, 1)
+			_, saves = m.Read(r)
+		}
+		expectNear(t, "the rate", float64(saves.Rate), want)
+	}
+}
+
+func TestALimitIsLiftedIfItsQueueGoesAtOnce(t *testing.T) {
+	const longest = 180 * time.Millisecond
+	for fall, isLifted := range map[time.Duration]bool{longest: true, longest / 9: false} {
+		var p Path
+		now, queue := awake.Start, time.Duration(0)
+		review := func() {
+			now = now.Add(interval)
+			p.NoteChosen(time.Second/10 + queue)
+			p.NoteReceived(mega)
+			p.Review(now, true)
+		}
+		for review(); queue < longest; review() {
+			queue += longest / 12
+		}
+		if p.Allows(now) == Unlimited {
+			t.Fatal("a queue that grows has set no limit")
+		}
+		for ; queue > 0; review() {
+			queue -= fall
+		}
+		if (p.Allows(now) == Unlimited) != isLifted {
+			t.Errorf("after a queue fell by %v at a time, the limit is %g", fall, p.Allows(now))
+		}
+	}
+}
+
 func TestOriginsFollowMostHoldersAndThoseThatAreALittleSlower(t *testing.T) {
 	for name, c := range map[string]struct {
 		rates []float64

@@ -16,6 +16,8 @@ func init() {
 		{"pace/nor_drained_nodes", "sim.TestDrainedNodesHoldBackNoWrite", timing, []patch{{"intake.describe", `p.Member().Drained`, `false`}}},
 		{"pace/links_count", "sim.TestAnOverloadOfLinksLeavesNoQueue", timing, []patch{{"debt.Path.Allows", `!p.isLimited`, `true`}}},
 		{"pace/a_proven_load_is_no_cause", trouble, stall, []patch{{"debt.Path.Review", `max(p.proven, p.calm)`, `0`}}},
+		{"pace/a_mended_way_has_no_limit", "debt.TestALimitIsLiftedIfItsQueueGoesAtOnce", unitTest, []patch{{"debt.Path.Review", `p.longest < stallingQueue`, `false`}}},
+		{"pace/backlogs_outlast_a_spell", "debt.TestDisksThatAreAllBehindMayUseTheirBacklogs", unitTest, []patch{{"debt.Meter.Read", `r.DisksAreBusy`, `false`}}},
 		{"pace/lines_are_short", "inbox.TestAnOverloadKeepsOnlyAFewMillisecondsOfWrites", unitTest, []patch{{"inbox.Inbox.sheds", `len(in.held) > 0`, `false`}}},
 		{"pace/put_backs_are_not_shed", "server.TestAnOverloadShedsNoPutBack", unitTest, []patch{{"server.conn.shedsTaggedWrite", `!r.putsBack && `, ``}}},
 		{"freeing/goes_on_between_rounds", freeing, unitTest, []patch{{"kv.orphanSearch.moreChores", `s.hasMoreSuspects`, `false`}}},
