@@ -14,7 +14,8 @@ Three more brakes each watched one case of a slow disk.
 | `debt.Share` | Each report says what its origin wants. Those that want little get it, and the others get equal parts. |
 | `inbox` | Once a write has waited its second in vain, the lines hold 20 ms of writes, and tagged writes beyond that are refused on arrival. |
 
-Chores come first, and leave clients half. Light users, reads that take a slot and requests for loads are not paced. A put-back is never shed, but takes its turn in its user's line, since it may not pass its connection's earlier writes.
+Chores come first, and leave clients half. Light users, reads that take a slot and requests for loads are not paced.
+On 30 machines, a late node's pipelined reads at first waited in their user's line of writes, and were refused with those. Barriers, and connections whose first logged command is a read, now have a second line. A put-back is never shed, but takes its turn in its user's line, since it may not pass its connection's earlier writes.
 The five new fields of a report need no level: an earlier build overlooks them, and states no limit.
 
 It replaced `flood.go`, `keepers.go` and `sparesPeer`, whose tests pass unchanged. Two thresholds of the first remain, as the rate from which one slow disk counts as healthy.
@@ -58,11 +59,12 @@ Five nodes on `kestrel`. "Before" is the same code without the pace. All are sin
 | the same, all on two cores: the benchmark had stopped pinning its nodes, and does again | 47,000 in 1.2 s | 36,000 to 38,000 in 0.6 s |
 | two cores each, 750,000 offered with reads: carried | 200,000 | 164,000; 172,000 |
 | read p99 there, and `PING`'s | 165; 23 | 60; 26, and 83; 19 |
-BENCH| one pipeline of 2 million writes, with no distance, in s | 5.0 to 5.9 | 4.9 to 6.9 |
+| one pipeline of 2 million writes, with no distance, in s | 5.0 to 5.9 | 4.9 to 6.9 |
 
 Keys of 2 s were written 102,000 times a second for 390 s, with the log and the stream bounded to 128 MiB each. From 120 s on, a node had 210,000 to 260,000 keys, 1,680 to 1,790 MiB of memory and 1,210 to 1,240 MB of data. Its lease never lapsed.
 
 On 30 machines, an earlier version together with larger slots carried 241,000 of 275,000 writes with 2 lapses, against 212,000 with 13.
+A later one carried 330,000 to 346,000 of 825,000, where 259,000 had been. When its leader paused, writes stalled for 775 to 806 ms in three regions, and for **1,256** behind a starved voter.
 
 ## What is left
 - **Read p99 in an overload is not within 5 ms of `PING`'s on real processes.** The mean queue is gone, but a collection or a compaction still holds a busy applier for tens of milliseconds, and 8% of spare time pays that back slowly.
@@ -72,5 +74,6 @@ On 30 machines, an earlier version together with larger slots carried 241,000 of
 - Once links have been overloaded, stop times allow for that lateness for 3 s more, and writes are up to 250 ms slower meanwhile. To see the queue 0.3 s sooner did not shorten that.
 - Each origin finds the limit of its own way. One that misses a queue takes more than its part, until the others' windows close.
 - If a node's speed falls for good, its rate takes some seconds to follow, and it is late meanwhile.
+- A late node's reads that go through the log still wait for its window and its own applier. On 30 machines, a slow voter's readers were late with it, so they could not stand in.
 - A connection with replies in order is slowed by TCP, and not refused. So an open-loop client of that kind still sees its writes time out.
 - With few reads to each write, the planner drops stop times, and read-backs then take up to 45 ms at any load.

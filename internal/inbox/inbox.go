@@ -51,6 +51,7 @@ type Write struct {
 	// Offer copies these, so that the loop need not fetch them.
 	user    machine.User
 	size    int
+	isRead  bool
 	veto    sequence.Veto
 	command []byte
 	warmer  machine.Warmer // may be nil
@@ -73,6 +74,9 @@ func (w *Write) line() machine.User {
 	return w.user
 }
 
+// ReadLine returns a second line of a user's, in which reads that take a slot do not wait behind its writes.
+func ReadLine(user machine.User) uint32 { return ^uint32(user) | 1 }
+
 // A refusable lets a write's connection refuse it for as long as the origin keeps it waiting too, and learn its outcome late.
 type refusable struct {
 	machine.Quote
@@ -90,8 +94,8 @@ func (r *refusable) Estimate(depth machine.Depth) machine.Estimate {
 
 // An Origin is a replica.Replica.
 type Origin interface {
-	// HoldsBack reports whether a user's next write should wait.
-	HoldsBack(user machine.User, diskLags bool) bool
+	// HoldsBack reports whether a user's next write should wait. isRead says that it only takes a slot for a read.
+	HoldsBack(user machine.User, isRead, diskLags bool) bool
 	Submit(quote machine.Quote, waited time.Duration, done machine.Done)
 }
 
@@ -155,6 +159,7 @@ func (in *Inbox) Offer(writes ...Write) {
 		w.user = w.Quote.User()
 		w.size = overhead + w.Quote.Size()
 		w.veto = w.Place.Veto()
+		w.isRead = w.Place != nil && w.Place.Kind == sequence.Read
 		if w.warmer, _ = w.Quote.(machine.Warmer); w.warmer != nil {
 			w.command = w.Quote.Bytes()
 		}
@@ -194,7 +199,7 @@ func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bo
 			w.Done(nil, ErrBehindRefusal)
 		case waited > MaxWait:
 			w.Done(nil, errOverdue)
-		case origin.HoldsBack(w.user, diskLags):
+		case origin.HoldsBack(w.user, w.isRead, diskLags):
 			in.held = append(in.held, w.user)
 			return false
 		default:
@@ -236,7 +241,7 @@ func (in *Inbox) Level(now time.Duration) Level {
 
 // CanGoOn reports whether the origin has since made room for a write that the last Drain left.
 func (in *Inbox) CanGoOn(origin Origin, diskLags bool) bool {
-	return slices.ContainsFunc(in.held, func(user machine.User) bool { return !origin.HoldsBack(user, diskLags) })
+	return slices.ContainsFunc(in.held, func(user machine.User) bool { return !origin.HoldsBack(user, false, diskLags) })
 }
 
 // Close refuses further writes.

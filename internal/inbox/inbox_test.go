@@ -34,7 +34,9 @@ func (q quote) Size() int          { return len(q.command) }
 
 func newRig() *rig { return &rig{Inbox: New(64<<20, queue.NewBell())} }
 
-func (r *rig) HoldsBack(user machine.User, _ bool) bool { return user != light && r.room <= 0 }
+func (r *rig) HoldsBack(user machine.User, isRead, _ bool) bool {
+	return user != light && !isRead && r.room <= 0
+}
 
 func (r *rig) Submit(q machine.Quote, _ time.Duration, _ machine.Done) {
 	r.room--
@@ -72,6 +74,15 @@ func TestWritesWaitInOrderForRoomWhileALightUserPasses(t *testing.T) {
 	r.round(0, 2)
 	if !slices.Equal(r.taken, []string{"light", "first", "second"}) || r.refused > 0 {
 		t.Errorf("%q were taken, and %d refused", r.taken, r.refused)
+	}
+}
+
+func TestAReadInItsOwnLinePassesItsUsersWrites(t *testing.T) {
+	r := newRig()
+	r.send(heavy, nil, "write")
+	r.send(heavy, &sequence.Place{Kind: sequence.Read, Line: ReadLine(heavy)}, "read")
+	if r.round(0, 0); !slices.Equal(r.taken, []string{"read"}) {
+		t.Errorf("%q were taken", r.taken)
 	}
 }
 

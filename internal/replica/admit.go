@@ -45,13 +45,14 @@ func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine
 }
 
 // HoldsBack reports whether a user's next write should wait for room. Otherwise Submit takes it,
-// or refuses it because waiting would not help.
+// or refuses it because waiting would not help. The slot of a read is not paced, and writes give way to it.
 //
 // What is released is carried out before more is taken. Taking a write costs less than running it,
 // so the backlog would otherwise grow until every write was overdue.
-func (r *Replica) HoldsBack(user machine.User, diskLags bool) bool {
+func (r *Replica) HoldsBack(user machine.User, isRead, diskLags bool) bool {
 	stuck := r.stuckWrite()
-	isShort := diskLags || r.isBacklogged() || r.intake.IsFull(r.awake, stuck)
+	isPaced := !isRead && r.intake.Pace().Wait(r.awake) > 0
+	isShort := isPaced || diskLags || r.isBacklogged() || r.intake.IsFull(r.awake, stuck)
 	if !isShort || r.intake.IsLight(user) {
 		return false
 	}
@@ -236,10 +237,11 @@ func (r *Replica) pushBack() {
 	isFull := r.intake.IsFull(r.awake, stuck)
 	r.out.Full = isFull && stuck != nil
 	r.out.Heavy = r.intake.Heavy()
-	if wait := r.intake.Pace().Wait(r.awake); wait > 0 {
+	wait := r.intake.Pace().Wait(r.awake)
+	if wait > 0 {
 		r.wakeIn(wait)
 	}
-	if isFull || r.disk.lags || r.isBacklogged() {
+	if isFull || wait > 0 || r.disk.lags || r.isBacklogged() {
 		r.pressure.NoteRefusing(r.awake)
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was

@@ -18,9 +18,9 @@ type pacing struct {
 	told  wire.Pacing
 }
 
-func (p *pacing) noteReceived(weight int) {
-	p.meter.NoteReceived(weight)
-	p.path.NoteReceived(weight)
+func (p *pacing) noteReceived(s *slot, e *wire.Entry) {
+	p.meter.NoteReceived(weightOf(s, e))
+	p.path.NoteReceived(debt.Weight(s.commands, len(e.Command)))
 }
 
 // weightOf is zero for a slot that is no client's.

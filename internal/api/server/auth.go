@@ -45,10 +45,12 @@ var keyless = []string{
 
 // A session is who is at the other end of a connection. It belongs to the receiver.
 type session struct {
-	user       *access.User     // nil until a login
-	pass       *access.Pass     // by which it was made
-	owner      kv.Owner         // of its ONCE tokens
-	firstOwner kv.Owner         // that of its first login
+	user       *access.User // nil until a login
+	pass       *access.Pass // by which it was made
+	owner      kv.Owner     // of its ONCE tokens
+	firstOwner kv.Owner     // that of its first login
+	readLine   uint32       // see chooseLine
+	hasLine    bool
 	eviction   *time.Timer      // runs until then
 	exchange   *access.Exchange // nil unless it has begun a login by proof
 }

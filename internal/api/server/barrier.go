@@ -10,7 +10,9 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -79,7 +81,8 @@ func (c *conn) endBarrierRead(p *pending) {
 
 func (p *pending) joinBarrier() *sharedBarrier {
 	backend, barrier := p.conn.server.options.Backend, p.owner.Meter(kv.Barrier())
-	return p.conn.share.barriers.join(func(done machine.Done) { backend.Submit(bytes.Clone(barrier), nil, done) })
+	place := &sequence.Place{Kind: sequence.Read, Line: inbox.ReadLine(p.owner.User())}
+	return p.conn.share.barriers.join(func(done machine.Done) { backend.Submit(bytes.Clone(barrier), place, done) })
 }
 
 // passBarrier returns the barrier's reply.

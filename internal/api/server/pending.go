@@ -413,6 +413,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		return
 	}
 	c.noteWork(p)
+	c.chooseLine(p)
 	command = c.server.options.redate(p, p.meter(c.claimPop(p, command)), c.now())
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.

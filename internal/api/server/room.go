@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 )
 
@@ -60,6 +62,16 @@ func (c *conn) watchInbox() {
 	}
 	c.watchingInbox = true
 	c.After(inboxCheck, func() { c.watchingInbox = false })
+}
+
+// chooseLine comes before a command goes to the backend. A connection whose first such command is a read
+// probably only reads, so it waits apart from its user's writers. It keeps that line for good, and so its order.
+func (c *conn) chooseLine(p *pending) {
+	if !c.hasLine && p.is(kv.Read) {
+		c.readLine = inbox.ReadLine(c.firstOwner.User())
+	}
+	c.hasLine = true
+	p.Line = cmp.Or(c.readLine, p.Line)
 }
 
 // shedsTaggedWrite reports whether a tagged write is refused before it has cost anything.

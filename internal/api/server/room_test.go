@@ -81,3 +81,17 @@ func TestAnOverloadShedsNoPutBack(t *testing.T) {
 	n := startNode(t, always(inbox.Shedding)).raiseTo(levels.PutBack)
 	n.dial().send("TAGGED 1 ONCE putback:0000000000000000:x PUTBACK LPUSH jobs x").expect("[1 $-1]") // It has run, and found no such pop.
 }
+
+func TestAConnectionKeepsTheLineOfItsFirstLoggedCommand(t *testing.T) {
+	for first, isApart := range map[string]bool{"GET k": true, "SET k v": false} {
+		c := &conn{}
+		for _, text := range []string{first, "SET k v", "GET k"} {
+			p := &pending{}
+			p.all = bytes.Fields([]byte(text))
+			check(t, p.resolve())
+			if c.chooseLine(p); (p.Line == inbox.ReadLine(0)) != isApart {
+				t.Errorf("after %s, %s waits in line %d", first, text, p.Line)
+			}
+		}
+	}
+}

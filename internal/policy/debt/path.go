@@ -74,7 +74,7 @@ func (p *Path) NoteChosen(took time.Duration) {
 	}
 }
 
-// NoteReceived is as for a Meter.
+// NoteReceived is told of each slot that comes, a chore too.
 func (p *Path) NoteReceived(weight int) { p.received += float64(weight) }
 
 // NoteNewLeader forgets how long writes should take.

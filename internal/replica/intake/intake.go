@@ -171,7 +171,7 @@ func (in *Intake) CheckWrite(now awake.Time, stuck *wire.Write, quote machine.Qu
 
 // IsFull reports whether this node takes writes from light users only.
 func (in *Intake) IsFull(now awake.Time, stuck *wire.Write) bool {
-	return !in.hasWindow(now, stuck) || in.pacing.Wait(now) > 0
+	return !in.hasWindow(now, stuck)
 }
 
 func (in *Intake) hasWindow(now awake.Time, stuck *wire.Write) bool {

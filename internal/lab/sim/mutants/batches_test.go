@@ -43,7 +43,7 @@ func init() {
 			{"inbox.Write.line", `w.Place.Line != 0`, `false`},
 		}},
 		{"inbox/writes_wait", "sim.TestABriefPauseAnywhereRefusesNoWrite", noProgress, []patch{
-			{"inbox.Inbox.Drain", `origin.HoldsBack(w.user, diskLags)`, `false`},
+			{"inbox.Inbox.Drain", `origin.HoldsBack(w.user, w.isRead, diskLags)`, `false`},
 		}},
 		{"inbox/stuck_writes_are_not_waited_for", "sim.TestAFullNodeThatIsCutOffRefusesAtOnce", timing, []patch{
 			{"replica.Replica.HoldsBack", `stuck == nil`, `true`},

@@ -19,6 +19,7 @@ func init() {
 		{"pace/a_mended_way_has_no_limit", "debt.TestALimitIsLiftedIfItsQueueGoesAtOnce", unitTest, []patch{{"debt.Path.Review", `p.longest < stallingQueue`, `false`}}},
 		{"pace/backlogs_outlast_a_spell", "debt.TestDisksThatAreAllBehindMayUseTheirBacklogs", unitTest, []patch{{"debt.Meter.Read", `r.DisksAreBusy`, `false`}}},
 		{"pace/lines_are_short", "inbox.TestAnOverloadKeepsOnlyAFewMillisecondsOfWrites", unitTest, []patch{{"inbox.Inbox.sheds", `len(in.held) > 0`, `false`}}},
+		{"pace/a_connection_keeps_one_line", "server.TestAConnectionKeepsTheLineOfItsFirstLoggedCommand", unitTest, []patch{{"server.conn.chooseLine", `!c.hasLine && `, ``}}},
 		{"pace/put_backs_are_not_shed", "server.TestAnOverloadShedsNoPutBack", unitTest, []patch{{"server.conn.shedsTaggedWrite", `!r.putsBack && `, ``}}},
 		{"freeing/goes_on_between_rounds", freeing, unitTest, []patch{{"kv.orphanSearch.moreChores", `s.hasMoreSuspects`, `false`}}},
 		{"freeing/so_does_the_patrol", freeing, unitTest, []patch{{"kv.orphanSearch.moreChores", `s.patrolPays`, `false`}}},

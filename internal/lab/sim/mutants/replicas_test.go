@@ -60,7 +60,7 @@ func init() {
 		{"a_promotion_waits", "custody.TestVotersAreAddedOnlyAsFastAsTheirKeepersFollow", unitTest, patch{"custody.CheckChange", ` && len(next.Voters) == len(view.Voters)`, ``}},
 
 		// Slow keepers.
-		{"writes_follow_needed_keepers", "sim.TestWritesFollowTheKeepersThatAMajorityNeeds", timing, patch{"intake.Intake.IsFull", ` || in.pacing.Wait(now) > 0`, ``}},
+		{"writes_follow_needed_keepers", "sim.TestWritesFollowTheKeepersThatAMajorityNeeds", timing, patch{"replica.Replica.HoldsBack", `isPaced ||`, `isPaced && false ||`}},
 		{"and_no_others", "sim.TestNoWriteWaitsForAKeeperThatIsNotNeeded", timing, patch{"intake.Intake.majorityAllows", `slices.Contains(awaited, slowest.node)`, `len(awaited) >= 0`}},
 		{"nor_those_that_save_nothing", "sim.TestWritesOutlastKeepersThatSaveNothing", timing, patch{"debt.Meter.Read", `m.disk.stuckFor >= diskHang`, `false`}},
 		{"writes_go_on_while_a_keeper_catches_up", "sim.TestSlowKeepersCatchUpWhileWritesGoOn", timing, patch{"debt.allowance", `leastShare`, `0`}},
