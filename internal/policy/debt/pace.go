@@ -14,8 +14,14 @@ const (
 	longestBurst = 50 * time.Millisecond
 	longestTurn  = time.Second
 
+	// Where writes are few, chance makes them bunch. The origin may then make up for enoughWrites, within this time.
+	sparseBurst = 500 * time.Millisecond
+
 	// An origin's own rate is measured over about this time.
 	ownMemory = 200 * time.Millisecond
+
+	// Fewer writes in a beat show chance, and no rise. To count them would leave the other origins no room.
+	enoughWrites = 12
 
 	// An origin that takes this share of its pace is taken to want more.
 	hungryShare = 0.9
@@ -28,6 +34,7 @@ type Pace struct {
 	next awake.Time // the turn of the next write
 
 	taken, takes float64 // the weight since the last review, and its recent rate
+	writes       int     // since the last review
 	wants        float64
 	reviewedAt   awake.Time
 }
@@ -36,8 +43,11 @@ type Pace struct {
 func (p *Pace) Review(now awake.Time, rate float64, isStalled bool) {
 	elapsed := now.Sub(p.reviewedAt)
 	p.takes = (p.takes*ownMemory.Seconds() + p.taken) / (ownMemory + elapsed).Seconds()
-	wants := max(p.takes, p.taken/max(elapsed, step).Seconds()) // A rise must be told at once, as other origins may be rising too.
-	p.taken, p.reviewedAt = 0, now
+	wants := p.takes
+	if p.writes >= enoughWrites { // A rise must be told at once, as other origins may be rising too.
+		wants = max(wants, p.taken/max(elapsed, step).Seconds())
+	}
+	p.taken, p.writes, p.reviewedAt = 0, 0, now
 	if rate != Unlimited && wants >= hungryShare*min(rate, p.Rate()) {
 		wants = max(2*rate, wants)
 	}
@@ -65,9 +75,11 @@ func (p *Pace) Wants() uint64 { return uint64(p.wants) }
 // Spend counts a write.
 func (p *Pace) Spend(now awake.Time, weight int) {
 	p.taken += float64(weight)
+	p.writes++
 	if p.isOn && p.rate > 0 {
 		turn := time.Duration(float64(weight) / p.rate * float64(time.Second))
-		p.next = min(max(p.next, now.Add(-longestBurst)).Add(turn), now.Add(longestTurn))
+		burst := min(max(enoughWrites*turn, longestBurst), sparseBurst)
+		p.next = min(max(p.next, now.Add(-burst)).Add(turn), now.Add(longestTurn))
 	}
 }
 
