@@ -54,6 +54,7 @@ type Path struct {
 
 	base, queue  time.Duration // the time of a write without a queue, and what the last interval had beyond that
 	longest      time.Duration // of the queue that stands
+	longestAt    awake.Time    // when it was last about that long
 	delivered    float64       // the log's recent rate
 	calm, proven float64       // its rate while there is no queue, and the best of that
 
@@ -96,11 +97,13 @@ func (p *Path) Review(now awake.Time, isHeavy bool) {
 	if p.base == 0 || quickest < p.base || now > p.emptyAt.Add(longestQueue) {
 		p.base = quickest
 	}
-	if p.longest < stallingQueue && p.queue-(quickest-p.base) > p.mostDrained(elapsed) { // The way has been mended.
+	p.queue = quickest - p.base
+	if p.longest = max(p.longest, p.queue); p.queue > p.longest-leastQueue {
+		p.longestAt = now
+	}
+	if p.longest < stallingQueue && p.longest-p.queue > p.mostDrained(now.Sub(p.longestAt)) { // The way has been mended.
 		p.isLimited, p.capacity = false, 0
 	}
-	p.queue = quickest - p.base
-	p.longest = max(p.longest, p.queue)
 	p.watchGrowth(now)
 	p.proven *= provenMemory.Seconds() / (provenMemory + elapsed).Seconds()
 	switch {
