@@ -27,6 +27,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [On narrow links, one pause stopped all writes for minutes](one-pause-stops-writes-for-minutes.md)
 - [One rule for closing connections costs some clients what the farewell gave them](one-rule-for-closing-costs-some-clients.md)
 - [On starved cores, a takeover takes over a second](overload-breaks-promise-5.md)
+- [A new load is held back for 10 s after a brief delay](new-load-is-held-after-a-brief-delay.md)
 - [On links that lose packets, a takeover can take over a second](packet-loss-breaks-promise-5.md)
 - [Nodes hold no lease while they are starved of CPU](starved-nodes-hold-no-lease.md)
 - [With a second sick voter, writes take over a second to resume](takeover-with-a-second-sick-voter.md)

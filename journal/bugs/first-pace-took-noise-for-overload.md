@@ -11,9 +11,8 @@ Found by a tester of [the pace](../pacing-by-debt.md) on real processes, and on 
 | Round trips grew by 40 ms within a second. Writes then took a second for 12 s. | Three growths passed for a queue, and the offered load for the capacity. | The same, and the first limit needs a queue of 100 ms. |
 | All disks took 300 ms to sync for 9 s. Writes were refused for 5 s after that. We found this while mending the first. | A disk's rate was kept for 5 s after it had caught up, and rose by a fifth in each. | It doubles in half a second, and is no limit after one. Refusals now end about 2 s later than without a pace. |
 | All voters' syncs took 40 ms for 7 s. 20,000 writes were refused, where the disks' backlogs used to hold them. | A disk's rate applied from an eighth of its backlog. | While most voters' disks are behind, each adds what fills half of its backlog in a second. |
-| A load that had just begun met a delay of 180 ms for a second. Writes were refused for 8 s after that. | No rate was proven yet. | A limit is lifted if its queue shrinks faster than the pace explains. Without a bound of 300 ms on that queue, real overloads lifted it too, since closed windows drain them faster still. |
 | With few and large writes, single origins stayed 250 ms slow at 83% of their links' capacity. `TestAFullLeaderLeavesNoBlameOnVoters` found it. | Chance bunches passed for rising wants, which left no room, and 50 ms of credit was less than one write. | A rise needs 12 writes in a beat, and an origin may save up for as many. The first alone mended two seeds of six, and both mend seven of seven. |
 
-**Tests.** `sim.TestOneSlowRegionHoldsBackNoWrite`, `TestATroubleOnTheWayLeavesNoLimitBehind`, and in package `debt`, `TestADiskIsNoLimitOnceItKeepsUp`, `TestDisksThatAreAllBehindMayUseTheirBacklogs` and `TestALimitIsLiftedIfItsQueueGoesAtOnce`. The tester's five scripts pass.
+**Tests.** `sim.TestOneSlowRegionHoldsBackNoWrite`, `TestATroubleOnTheWayLeavesNoLimitBehind`, and in package `debt`, `TestADiskIsNoLimitOnceItKeepsUp` and `TestDisksThatAreAllBehindMayUseTheirBacklogs`. The tester's four scripts for these pass.
 
-**What is left.** A way that has been slow for over 15 s, may keep its limit for up to 10 s after it is mended, unless a queue of under 300 ms then goes at once.
+**What is left.** [A load that is not yet proven](new-load-is-held-after-a-brief-delay.md) is still held after a spell.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/awake"
 )
@@ -93,30 +94,42 @@ func TestDisksThatAreAllBehindMayUseTheirBacklogs(t *testing.T) {
 	}
 }
 
+// isLiftedAfter has a queue grow under a new load, and then fall by so much in each interval.
+func isLiftedAfter(t *testing.T, longest, fall time.Duration) bool {
+	t.Helper()
+	var p Path
+	now, queue := awake.Start, time.Duration(0)
+	review := func() {
+		now = now.Add(interval)
+		p.NoteChosen(time.Second/10 + queue)
+		p.NoteReceived(mega)
+		p.Review(now, true)
+	}
+	for review(); queue < longest; review() {
+		queue += longest / 12
+	}
+	if p.Allows(now) == Unlimited {
+		t.Fatal("a queue that grows has set no limit")
+	}
+	for ; queue > 0; review() {
+		queue -= fall
+	}
+	return p.Allows(now) == Unlimited
+}
+
 func TestALimitIsLiftedIfItsQueueGoesAtOnce(t *testing.T) {
 	const longest = 180 * time.Millisecond
-	for fall, isLifted := range map[time.Duration]bool{longest: true, longest / 9: false} {
-		var p Path
-		now, queue := awake.Start, time.Duration(0)
-		review := func() {
-			now = now.Add(interval)
-			p.NoteChosen(time.Second/10 + queue)
-			p.NoteReceived(mega)
-			p.Review(now, true)
-		}
-		for review(); queue < longest; review() {
-			queue += longest / 12
-		}
-		if p.Allows(now) == Unlimited {
-			t.Fatal("a queue that grows has set no limit")
-		}
-		for ; queue > 0; review() {
-			queue -= fall
-		}
-		if (p.Allows(now) == Unlimited) != isLifted {
-			t.Errorf("after a queue fell by %v at a time, the limit is %g", fall, p.Allows(now))
-		}
+	if !isLiftedAfter(t, longest, longest) || isLiftedAfter(t, longest, longest/9) {
+		t.Error("the limit must be lifted if the queue goes at once, and not if the pace drains it")
 	}
+}
+
+func TestALimitIsLiftedIfALongQueueGoesAtOnce(t *testing.T) {
+	knownbug.Shows(t, "new-load-is-held-after-a-brief-delay", "the limit stays", func(t *testing.T) {
+		if !isLiftedAfter(t, 600*time.Millisecond, 300*time.Millisecond) {
+			t.Error("the limit stays")
+		}
+	})
 }
 
 func TestOriginsFollowMostHoldersAndThoseThatAreALittleSlower(t *testing.T) {
