@@ -40,7 +40,6 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Writes wait for a drained slow voter for another 30 s](drained-slow-voter-holds-writes-for-30s.md)
 - [A slow reader without a lease slows all announced writes](leaseless-slow-reader-slows-announced-writes.md)
 - [Writes resume after over 1 s at a node that distrusts its clock](node-without-a-clock-bound-breaks-promise-5.md)
-- [With shares, scans take turns at the log](scans-with-shares-take-turns-at-the-log.md)
 - [One follower's `XREAD` triples its node's memory](follower-exhausts-its-nodes-memory.md)
 - [While keepers are down, reads use up the voters' disks](reads-fill-the-disks-while-keepers-are-down.md)
 - [A node that returns after a bulk load takes three times its memory](returning-node-holds-a-bulk-load-in-memory.md)
@@ -493,6 +492,7 @@ No system can avoid these. Each has a test of its bound.
 - [Collections that are replaced quickly outrun their freeing](replaced-collections-outrun-their-freeing.md)
 - [The first pace took noise and a slow region for an overload](first-pace-took-noise-for-overload.md)
 - [A late leader was asked for more copies of the log](a-late-leader-is-asked-for-more-copies.md)
+- [With shares, scans take turns at the log](scans-with-shares-take-turns-at-the-log.md)
 - [An `MGET` is refused, although every keeper that it asks answers](far-mget-is-refused-though-keepers-answer.md)
 - [With shares, a write that reads 20 MB never runs beside other writes](large-inputs-never-arrive-beside-other-writes.md)
 - [With shares, a healthy node refuses pipelined reads while keys expire](shares-refuse-pipelined-reads-among-ttls.md)

@@ -15,6 +15,7 @@
 //	cut.go      the messages
 //	open.go     choosing keepers
 //	session.go  asking them
+//	spare.go    one cut for many scans
 //	keeper.go   answering
 //	audit.go    collecting the sums of an audit
 package cut
@@ -57,6 +58,8 @@ type Node struct {
 
 	// Scan answers a request to list, count or estimate keys. held is nil unless there is a cut.
 	Scan func(ctx context.Context, asker wire.NodeID, held *store.Held, r *Request) (Answer, error)
+
+	spare spare
 }
 
 // A greeting opens a connection. The keeper answers with its share.

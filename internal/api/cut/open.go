@@ -96,13 +96,6 @@ func (n *Node) Open(ctx context.Context, bins share.Span) (cut store.Cut, err er
 	return cut, err
 }
 
-// Briefly lets use read all keys as of one slot, which is no earlier than a barrier. If a keeper fails, it calls use again.
-func (n *Node) Briefly(ctx context.Context, barrier wire.Slot, use func(*Session) error) error {
-	ctx, end := context.WithCancel(ctx)
-	defer end()
-	return n.try(ctx, terms{bins: share.Whole.Span(), copies: 1, patience: scanPatience, logPatience: maxLogPatience, barrier: barrier}, use)
-}
-
 // EstimateKeys returns about how many keys the clients have.
 func (n *Node) EstimateKeys(ctx context.Context) (keys int64, err error) {
 	ctx, end := context.WithCancel(ctx)

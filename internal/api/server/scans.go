@@ -94,6 +94,7 @@ func (p *pending) runScan(barrier wire.Slot) (reply []byte, failure error) {
 	bounds, isPartial := []scanTurns{share.scans, s.scans}, s.isPartial()
 	if isPartial {
 		bounds[1] = s.askings
+		defer s.options.Cuts.ExpectScan()()
 	}
 	for _, bound := range bounds {
 		turns := bound.steps

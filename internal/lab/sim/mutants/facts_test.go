@@ -33,6 +33,7 @@ func init() {
 		}},
 		{"R35/a_head_yields_to_an_entry", head, unitTest, []patch{{"facts.fetch.shelve", `!hasEntry`, `(!hasEntry || true)`}}},
 		{"R35/and_to_the_floor", head, unitTest, []patch{{"facts.fetch.shelve", `fact.high >= f.table.Shelf().Floor()`, `true`}}},
+		{"R38/a_spare_cut_follows_the_barrier", "cluster.TestAScanTakesNoCutFromBeforeItsBarrier", unitTest, []patch{{"cut.spare.take", ` && s.session.slot >= barrier`, ``}}},
 		{"R35/large_values_stay", "cluster.TestLargeValuesStayAtTheirKeepers", unitTest, []patch{{"facts.keeper.look", `q.wantsAll`, `true`}}},
 		{"R35/lanes", "facts.TestASilentShareTakesNoRoomFromAnother", unitTest, []patch{{"facts.Fetcher.Fetch", `bin >> (16 - laneBits)`, `0`}}},
 
