@@ -164,6 +164,7 @@ type Client struct {
 	closed atomic.Bool
 	_      cpu.CacheLinePad // Hits use only the fields above, and misses change those below.
 
+	strain  strain
 	cursors cursors
 	awaited awaitedKeys
 	vetting vetting
@@ -299,6 +300,7 @@ func (c *Client) watch() {
 		case <-c.life.Done():
 			return
 		case now := <-expiry.C:
+			c.reviewStrain(now)
 			for _, cn := range c.conns() {
 				cn.expire(now)
 				cn.askForTick(now)

@@ -38,6 +38,7 @@ type conn struct {
 	up    atomic.Bool                 // changes only under mu
 	claim atomic.Pointer[logid.Claim] // the last that was accepted; may be nil
 	health
+	workload
 
 	isFirst      bool        // of its link
 	hasBeenTried atomic.Bool // its first dial has had some outcome
@@ -310,6 +311,9 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		if k.isScan && len(reply.Elems) > 0 {
 			cn.client.cursors.note(reply.Elems[0].Bytes, cn)
 		}
+		if k.mutates {
+			cmp.Or(cn.twin, cn).carried.Add(1)
+		}
 		k.settle(cn, answered, reply, nil)
 		return
 	}
@@ -324,9 +328,13 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		k.settle(cn, unknowable, Reply{}, boxed)
 		return
 	}
-	v := err.verdict()
-	if v != answered && v != rejected {
-		cmp.Or(cn.twin, cn).shun(k.mutates)
+	v, main := err.verdict(), cmp.Or(cn.twin, cn)
+	if cn.lastError.isForWantOfRoom && k.mutates && main.isWorking.Load() {
+		v = crowdedOut
+	}
+	// In an overload every node refuses, so to pass this one over would only send its writes abroad.
+	if v != answered && v != rejected && (v != crowdedOut || !cn.client.strain.isOverloaded.Load()) {
+		main.shun(k.mutates)
 	}
 	k.settle(cn, v, Reply{}, boxed)
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"strings"
+
+	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
 // Test for these with errors.Is.
@@ -36,12 +38,15 @@ func (e ServerError) Code() string {
 type errorReply struct {
 	text ServerError
 	err  error
+
+	isForWantOfRoom bool
 }
 
 func (e *errorReply) of(text []byte) (ServerError, error) {
 	if e.err == nil || string(e.text) != string(text) {
 		e.text = ServerError(text)
 		e.err = e.text
+		e.isForWantOfRoom = outcome.IsForWantOfRoom(string(e.text))
 	}
 	return e.text, e.err
 }
@@ -52,6 +57,7 @@ type verdict uint8
 const (
 	answered   verdict = iota // the command ran, or was rejected for good
 	refused                   // the attempt had no effect, and another may succeed
+	crowdedOut                // like refused, by a node that is busy with other writes: see overload.go
 	rejected                  // the attempt had no effect and is not repeated, but another may have one
 	lost                      // the attempt may have an effect
 	unknowable                // the command may have run, and no other attempt would tell more

@@ -65,7 +65,11 @@ func (a *applier) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		time.Sleep(a.probe.stepTime())
+		before := a.Backlog()
 		more := a.Step()
+		if a.probe.WriteTime > 0 {
+			time.Sleep(a.probe.WriteTime * time.Duration(before-a.Backlog()))
+		}
 		if a.worked.Add(int64(time.Since(began))); more {
 			continue
 		}

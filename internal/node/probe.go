@@ -16,6 +16,9 @@ type Probe struct {
 	// StepTime is how long the applier waits before each step, as on a starved core.
 	StepTime func() time.Duration
 
+	// WriteTime is how long it then waits for each command that it has run, so that the node carries a certain rate. It needs a StepTime.
+	WriteTime time.Duration
+
 	// Filled is shown what memory has for a key just after a keeper's answer, which is nil if the key is absent.
 	// R35 says that this is the key's record at one of these positions of the stream.
 	Filled func(key, record []byte, first, last uint64)

@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/putback"
+	"github.com/perchdb/perch/internal/policy/overload"
 	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -84,6 +85,8 @@ type conn struct {
 	received int  // bytes, ever
 	hasInput bool // some are yet to become a command
 
+	mayHaveMoreInput bool // the last read filled the inbox
+
 	inputAt     time.Time // of the last read that brought any
 	arrivedAt   time.Time // from which the commands in the inbox count their time
 	lastReadEnd uint64    // in the socket
@@ -100,6 +103,7 @@ type conn struct {
 	ahead     lookAhead
 	pipeline  pipeline
 
+	valve    overload.Valve
 	overflow overflow
 	reprieve slowreader.Reprieve
 	vouchers voucher.Book[tokenScope]
@@ -236,13 +240,16 @@ func (c *conn) visitAndSend(reads int64, work func()) {
 // unlockAndFlush is for the receiver. It waits for the sockets, and so is not read while they are full.
 func (c *conn) unlockAndFlush() {
 	usesTags := c.tagging != nil // Such a client reads while it sends, and its replies cannot be left at the nodes.
+	isShared := c.isShared()     // Its queue must grow in the edge, where the valve can see it.
 	d := c.leave()
 	d.flushUpstreams(fewReads)
 	if len(d.lines) > 0 && c.out.Size() > allowance { // A node may stop reading a line that has stopped for the client.
 		defer c.watchForOverflow()()
 	}
 	for _, line := range d.lines {
-		if isSlow(line.Flush) {
+		if isShared {
+			line.FlushAtOnce()
+		} else if isSlow(line.Flush) {
 			c.mu.Lock()
 			c.noteOldInput()
 			c.mu.Unlock()

@@ -21,6 +21,7 @@
 //	feed.go      what brings those their news from some node, with feedline.go, feedmove.go and feedkeys.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
+//	overload.go  refusing the writes of callers who outrun the cluster
 //
 // The edge keeps nothing on disk, and judges no password or right: nodes do that.
 package edge

@@ -142,6 +142,9 @@ func (c *conn) exec(w *words) {
 		c.execWithOwnSteps(r, m.own)
 		return
 	}
+	if m.writes && c.shedsWrite() {
+		c.order.RefuseNext()
+	}
 	c.addInOrder(r)
 }
 

@@ -67,6 +67,7 @@ func (c *conn) serve(n int) bool {
 
 func (c *conn) arrived(bytes int) {
 	c.received += bytes
+	c.mayHaveMoreInput = c.in.end == len(c.in.buffer)
 	c.hasInput = true
 	if bytes == 0 {
 		return
@@ -76,6 +77,8 @@ func (c *conn) arrived(bytes int) {
 	start, end := poll.LastRead(c.socket)
 	c.reprieve.Review(c.lender)
 	c.notePacket(bytes)
+	c.valve.NoteInput(bytes)
+	c.setWindow()
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.
 	case c.backlog.IsEmpty():
@@ -93,6 +96,7 @@ func (c *conn) awaitRoom() {
 	if !c.hasRoom() {
 		defer c.watchForOverflow()()
 		defer c.renewVouchers()()
+		c.valve.NoteHeld()
 		c.out.Urge(true) // The line may have stopped for the client, who is still sending.
 		c.ahead.isAllowed = c.blockedBy != nil
 		c.await(c.hasRoom)
@@ -140,7 +144,10 @@ func (c *conn) knownBeforeInput() once.Tick {
 	return poll.KnownBeforeRead(c.socket)
 }
 
-func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }
+func (c *conn) noteLeftovers() {
+	c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping()
+	c.notePause()
+}
 
 func (c *conn) isTaking() bool {
 	return !c.ending && !c.isDropped.Load() && !c.overflow.hasHappened.Load() && c.Alive()
@@ -208,7 +215,7 @@ func (c *conn) hasRoom() bool {
 	case c.blockedBy != nil:
 		return len(c.in.unused()) == 0 // With nothing to take, it reads on, and so sees the client go.
 	case c.pending >= maxPending, c.pendingBytes >= maxPendingBytes:
-		return false
+		return c.hasSharedRoom()
 	}
 	return c.pendingBytes < allowance || c.edge.memory.hasRoom(1) || c.mayUseReserve() && c.edge.memory.hasReserve(1)
 }

@@ -65,6 +65,10 @@ type request struct {
 	hasMissed bool // in the cache
 	isDelayed bool // it has waited for its Go client, or for memory
 
+	isCounted bool // by the valve
+	isShed    bool // by the valve
+	copies    int  // further writes that the valve has shed just behind it, and that get the same reply
+
 	mayBeRetried bool // a stop has refused it, and will run no later write of its connection
 
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
@@ -169,6 +173,7 @@ func (r *request) Start() {
 		return
 	}
 	r.conn.unstarted--
+	r.countWrite()
 	if !r.defersPop() {
 		r.beginTaking()
 		r.lane.add(&r.relayed)
@@ -179,7 +184,11 @@ func (r *request) Start() {
 func (r *request) Abort(sequence.Cause) {
 	r.conn.unstarted--
 	r.relayed.Number.Release()
-	r.keep(replyBehindRefusal, true)
+	if c := r.conn; c.valve.IsOverloaded(c.inputAt) {
+		r.keep(replyOverloaded, true)
+	} else {
+		r.keep(replyBehindRefusal, true)
+	}
 	if r.relayed.Kind == relay.ExecWrite {
 		r.lane.relay.AddDiscard()
 	}
@@ -385,6 +394,11 @@ func (r *request) Reply() {
 		r.followWatch()
 	}
 	c.countReply(r.reply)
+	r.endCount()
+	for range r.copies {
+		c.countReply(r.reply)
+		c.out.Add(r.reply)
+	}
 	if r.header == nil {
 		c.noteReply()
 	}

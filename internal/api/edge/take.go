@@ -23,6 +23,7 @@ var errTaggedState = errors.New("ERR the edge needs this command in order with t
 // take handles the connection's next command.
 func (c *conn) take(w *words) {
 	c.pipeline.NoteCommand()
+	c.noteCaller(w)
 	if c.takeHit(w) {
 		return
 	}
@@ -52,10 +53,11 @@ func (c *conn) take(w *words) {
 		c.reply(w, replyNoSubLease)
 	case c.isUnwatchedWrite(w):
 		c.reject(w, redisconn.CheckUnwatched(c.hello.Name))
+	case w.tag == nil && (c.multi.IsOpen() || w.route == transaction):
+		c.transact(w)
+	case c.shed(w):
 	case w.tag != nil:
 		c.takeTagged(w)
-	case c.multi.IsOpen(), w.route == transaction:
-		c.transact(w)
 	default:
 		c.addInOrder(c.newRelayed(w, c.describe(w)))
 	}
@@ -125,6 +127,7 @@ func (c *conn) takeTagged(w *words) {
 	r := c.newRelayed(w, c.describe(w))
 	if r.relayed.Taggable {
 		r.upstream = tagging
+		r.countWrite()
 		r.isDelayed = c.arrivedAt.Before(c.taggingAt)
 		if !r.defersPop() {
 			r.beginTaking()
@@ -139,11 +142,12 @@ func (c *conn) takeTagged(w *words) {
 }
 
 // reply answers a command that goes to no node.
-func (c *conn) reply(w *words, reply []byte) {
-	r := c.newRequest(w)
+func (c *conn) reply(w *words, reply []byte) { c.addReply(c.newRequest(w), reply) }
+
+func (c *conn) addReply(r *request, reply []byte) {
 	r.reply = reply
 	switch {
-	case w.tag != nil:
+	case r.header != nil:
 		r.Reply()
 	case outcome.Of(reply).IsRefusal(): // The writes behind it must be refused too.
 		r.Kind = sequence.Relayed

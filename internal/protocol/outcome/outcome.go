@@ -74,6 +74,14 @@ func OfText[T ~string | ~[]byte](text T) Outcome {
 // IsRefusal reports whether the attempt had no effect, and its client is invited to make another.
 func (o Outcome) IsRefusal() bool { return o == Refused || o == DisksFull }
 
+// ErrOverloaded is an edge's refusal of a write that comes faster than the cluster carries it.
+const ErrOverloaded = Refusal("the command had no effect: too many writes are waiting; more are arriving than the cluster can carry")
+
+// IsForWantOfRoom reports whether an error's text is a refusal by a node or an edge that has too many writes.
+func IsForWantOfRoom(text string) bool {
+	return OfText(text) == Refused && (strings.Contains(text, "too many writes") || strings.Contains(text, "waited a second for room"))
+}
+
 // IsTooOld reports whether no copy of the write can run any more.
 func (o Outcome) IsTooOld() bool { return o == TooOld || o == BelowFloor }
 

@@ -115,6 +115,9 @@ func (p *Profile) NoteSpelling(name []byte) {
 // NotePlainWords is for a command that is a line of words, as in a file for redis-cli --pipe. go-redis sends only arrays.
 func (p *Profile) NotePlainWords() { p.usesPlainWords = true }
 
+// UsesPlainWords reports whether NotePlainWords has been called.
+func (p *Profile) UsesPlainWords() bool { return p.usesPlainWords }
+
 // NoteInfo takes the last two words of a CLIENT SETINFO.
 func (p *Profile) NoteInfo(attribute, value []byte) {
 	const maxLength = 32 // of what is looked at

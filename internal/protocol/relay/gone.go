@@ -21,12 +21,4 @@ func (r *Relay) refuseOrphans() {
 }
 
 // RefuseUnsent is for a host whose client can take no more replies. The writes that a node may have go on.
-func (r *Relay) RefuseUnsent() {
-	for i, c := range r.queue {
-		if c.Kind.Writes() && !r.mayTakeEffect(i) {
-			r.refuseWrites(r.queue[i:], replyGone)
-			break
-		}
-	}
-	r.dispatch()
-}
+func (r *Relay) RefuseUnsent() { r.RefuseBacklog(replyGone) }

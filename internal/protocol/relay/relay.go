@@ -12,6 +12,7 @@
 //	cutoff.go       giving up sooner, for a client that is about to time out
 //	forfeit.go      settling a write that cannot be sent again
 //	shed.go         bounding what an outage leaves in the queue
+//	overload.go     keeping a backlog where it can still be refused
 //	stall.go        noticing a line that passes nothing
 //	stop.go         writes that wait, and reads that must not, while the host stops
 //	gone.go         writes whose client went while they waited
@@ -136,6 +137,9 @@ type Relay struct {
 	// Unless Patience is zero, that takes no command beyond so long after its arrival.
 	IsPatient bool
 	Patience  time.Duration
+
+	// Window, unless zero, bounds the new writes on the line: see overload.go.
+	Window int
 
 	// Introduce, if set, returns the first command of each line, which tells its node whose it is. The client is
 	// an heir, and may count on a watch of an earlier connection, until it has sent UNWATCH or an EXEC has been answered.
@@ -332,7 +336,7 @@ func (r *Relay) mustWait(c *Command) bool {
 		return !c.isForfeit
 	case c.Blocks, onLine[0].Blocks: // It has the line to itself, so it can always move.
 		return true
-	case r.awaitsItsPlace(c), r.wouldTrapASlowRead(c), r.wouldStartLate(c):
+	case r.awaitsItsPlace(c), r.wouldTrapASlowRead(c), r.wouldStartLate(c), r.isBeyondWindow(c):
 		return true
 	case c.isQuickRead() && r.line.writes > 0: // It will be kept, and so counts as a write.
 	case !c.Kind.Writes() || c.inDoubt:

@@ -107,6 +107,12 @@ func (q *Queue[C]) Refuse() {
 	q.beginRefusing(p.pipeline)
 }
 
+// RefuseNext is for a host that sheds load. The write that it adds next begins a refusal.
+func (q *Queue[C]) RefuseNext() { q.overdue = true }
+
+// IsRefusing reports whether a write that is added now will be refused, because one before it was.
+func (q *Queue[C]) IsRefusing() bool { return q.refusal.standing }
+
 // RefuseUnread is for a host that had no room to read on while a write timed out. The writes in its
 // input have waited as long, so it is too late to start them. The first of them begins a refusal.
 func (q *Queue[C]) RefuseUnread() {

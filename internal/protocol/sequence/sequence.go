@@ -229,6 +229,14 @@ func (q *Queue[C]) HasOnly(c C) bool { return len(q.commands) == 1 && q.IsFirst(
 // First returns the oldest command of a queue that is not Idle.
 func (q *Queue[C]) First() C { return q.commands[0] }
 
+// Last returns the newest command that has not been answered, if there is one.
+func (q *Queue[C]) Last() (c C, exists bool) {
+	if q.Idle() {
+		return c, false
+	}
+	return q.commands[len(q.commands)-1], true
+}
+
 // Add takes the next command of the connection.
 func (q *Queue[C]) Add(c C) {
 	p := c.place()
