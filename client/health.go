@@ -25,6 +25,11 @@ const (
 	// this many commands, or this long.
 	askAfterCommands = 1024
 	askAfter         = time.Second
+
+	// Writes wait for a silent node as they do on a line of an edge: so long for each few of them.
+	fewWrites        = 64
+	waitPerFew       = 16 * time.Millisecond
+	longestHedgeWait = 200 * time.Millisecond
 )
 
 // The other sections of INFO are too costly to ask for so often.
@@ -62,6 +67,7 @@ type health struct {
 	backlogAtPing time.Duration // belongs to Client.watch
 
 	pingedAt time.Time // zero unless a PING is out; belongs to Client.watch
+	hedgedAt time.Time // when its writes were last hedged for its silence; belongs to Client.watch
 	askedAt  time.Time // when it was last asked about its lease; belongs to Client.watch
 	askedTag uint64    // of that question
 	wasBusy  bool      // commands were in flight then
@@ -122,9 +128,26 @@ func (cn *conn) probe(now time.Time) {
 	case now.Sub(cn.pingedAt) > cn.client.opts.HedgeAfter+cn.node.Load().roundTrip:
 		cn.silent.Store(true)
 		cn.spared.Store(true) // it may wake without a lease
-		cn.hedge()
+		cn.hedge(cn.mustHedgeWrites(now))
 		cn.judgeSilence(now)
 	}
+}
+
+// mustHedgeWrites is for a node that is silent. One that is only overloaded is silent too, and twins of its writes
+// would overload the others. So the more it has, the longer they wait, and the more seldom they are looked through.
+func (cn *conn) mustHedgeWrites(now time.Time) bool {
+	writes := 0
+	for _, carrier := range append([]*conn{cn}, cn.sideConns()...) {
+		carrier.mu.Lock()
+		writes += carrier.pending.writes
+		carrier.mu.Unlock()
+	}
+	wait := min(time.Duration(writes/fewWrites)*waitPerFew, longestHedgeWait)
+	if now.Sub(cn.pingedAt) < wait || now.Sub(cn.hedgedAt) < wait {
+		return false
+	}
+	cn.hedgedAt = now
+	return true
 }
 
 // askAboutLease has note called, unless the connection breaks first.
@@ -178,26 +201,26 @@ func (cn *conn) note(c condition) {
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
 	cn.lapsed.Store(lapsed)
 	if lapsed && cn.up.Load() {
-		cn.hedge()
+		cn.hedge(true)
 	}
 }
 
 // hedge sends a twin of each waiting attempt to another node. The originals
 // stay, since the node may wake before the twins are answered.
-func (cn *conn) hedge() {
+func (cn *conn) hedge(writesToo bool) {
 	cn.warnLines()
 	for _, side := range cn.sideConns() { // It may still be dialling.
-		side.hedge()
+		side.hedge(writesToo)
 	}
 	other := cn.client.pickHealthy(false, cn)
-	if other == nil {
+	if other == nil || !writesToo && cn.cargo == bulkWrites {
 		return
 	}
 	var twins, stages []*call
 	cn.visitPending(func(a *attempt) {
-		if a.call.isStage {
+		if !a.mutates && a.call.isStage {
 			stages = append(stages, cn.pending.take(a.tag))
-		} else if !a.hedged && a.call.addHedge() {
+		} else if !a.hedged && (writesToo || !a.mutates) && a.call.addHedge() {
 			a.hedged = true
 			twins = append(twins, a.call)
 		}

@@ -11,9 +11,10 @@ import (
 const lookAhead = 2
 
 type attempt struct {
-	call   *call // nil if the attempt is absent
-	tag    uint64
-	hedged bool // a twin has been sent elsewhere
+	call    *call // nil if the attempt is absent
+	tag     uint64
+	hedged  bool // a twin has been sent elsewhere
+	mutates bool
 
 	// These are the call's. Every attempt is checked 20 times a second, and to fetch each
 	// call would take milliseconds once a few thousand writes are in flight.
@@ -30,7 +31,8 @@ type attempt struct {
 type pending struct {
 	cells      []attempt // a power of two of them, at most half in use
 	count      int
-	writeBytes int    // of the calls that write
+	writes     int
+	writeBytes int    // of those
 	lastTag    uint64 // never reused, so a late reply matches nothing
 
 	// These spare most looks at every attempt.
@@ -59,13 +61,14 @@ func (p *pending) add(k *call) (tag uint64) {
 	for p.cell(p.lastTag).call != nil {
 		p.lastTag++
 	}
-	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag, ctx: k.ctx, deadline: k.deadline}
+	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag, mutates: k.mutates, ctx: k.ctx, deadline: k.deadline}
 	p.count++
 	p.noteDeadline(k.deadline)
 	if isCancellable(k.ctx) {
 		p.cancellable++
 	}
 	if k.mutates {
+		p.writes++
 		p.writeBytes += k.cmd.Size()
 	}
 	return p.lastTag
@@ -96,6 +99,7 @@ func (p *pending) take(tag uint64) *call {
 	}
 	p.count--
 	if k.mutates {
+		p.writes--
 		p.writeBytes -= k.cmd.Size()
 	}
 	return k
