@@ -331,6 +331,7 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	v, main := err.verdict(), cmp.Or(cn.twin, cn)
 	if cn.lastError.isForWantOfRoom && k.mutates && main.isWorking.Load() {
 		v = crowdedOut
+		main.crowdedOut.Store(true)
 	}
 	// In an overload every node refuses, so to pass this one over would only send its writes abroad.
 	if v != answered && v != rejected && (v != crowdedOut || !cn.client.strain.isOverloaded.Load()) {

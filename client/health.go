@@ -136,13 +136,7 @@ func (cn *conn) probe(now time.Time) {
 // mustHedgeWrites is for a node that is silent. One that is only overloaded is silent too, and twins of its writes
 // would overload the others. So the more it has, the longer they wait, and the more seldom they are looked through.
 func (cn *conn) mustHedgeWrites(now time.Time) bool {
-	writes := 0
-	for _, carrier := range append([]*conn{cn}, cn.sideConns()...) {
-		carrier.mu.Lock()
-		writes += carrier.pending.writes
-		carrier.mu.Unlock()
-	}
-	wait := min(time.Duration(writes/fewWrites)*waitPerFew, longestHedgeWait)
+	wait := min(time.Duration(cn.writesAtNode()/fewWrites)*waitPerFew, longestHedgeWait)
 	if now.Sub(cn.pingedAt) < wait || now.Sub(cn.hedgedAt) < wait {
 		return false
 	}

@@ -18,21 +18,20 @@ const workingMemory = time.Second
 type strain struct {
 	isOverloaded atomic.Bool
 	retrying     atomic.Int64 // calls that wait for their next attempt
+	wasInVain    atomic.Bool  // since the last review, a write has been crowded out for most of its time
 
-	// These are since the last review.
-	wasCrowdedOut atomic.Bool // a working node has had no room for a write
-	wasInVain     atomic.Bool // and that write had used up most of its time
-
-	// These belong to Client.watch.
-	gauge     overload.Gauge
-	refusedAt time.Time
+	gauge overload.Gauge // belongs to Client.watch
 }
 
 // A workload is what a connection has seen of its node's writes.
 type workload struct {
-	carried   atomic.Int64 // since the last review
 	isWorking atomic.Bool
-	carriedAt time.Time // belongs to Client.watch
+
+	// These are since the last review.
+	carried    atomic.Int64
+	crowdedOut atomic.Bool
+
+	carriedAt, crowdedOutAt time.Time // belong to Client.watch
 }
 
 // reviewStrain is for Client.watch.
@@ -44,27 +43,54 @@ func (c *Client) reviewStrain(now time.Time) {
 			s.gauge.NoteAnswers(int(carried))
 			cn.carriedAt = now
 		}
+		if cn.crowdedOut.Swap(false) {
+			cn.crowdedOutAt = now
+		}
 		cn.isWorking.Store(now.Sub(cn.carriedAt) < workingMemory)
-		cn.mu.Lock()
-		waiting += cn.pending.count
-		cn.mu.Unlock()
+		waiting += cn.writesAtNode()
 	}
 	s.gauge.NoteQueue(now, waiting)
-	if s.wasCrowdedOut.Swap(false) {
-		s.refusedAt = now
-	}
+
 	// Callers that wait for their replies make no queue grow, but may be too many for their time-out all the same.
 	isOutrun := s.wasInVain.Swap(false) && s.gauge.HasFlowedFor(workingMemory) || s.gauge.IsOutrun()
-	s.isOverloaded.Store(now.Sub(s.refusedAt) < overload.Memory && (isOutrun || s.isOverloaded.Load()))
+	s.isOverloaded.Store((isOutrun || s.isOverloaded.Load()) && c.areMostNodesFull(now))
+}
+
+// areMostNodesFull goes by the nearest nodes that have lately carried writes. One that is full by itself has neighbours with room.
+func (c *Client) areMostNodesFull(now time.Time) bool {
+	r := c.routes.Load()
+	for _, conns := range [...][]*conn{r.local, r.remote} {
+		used, full := 0, 0
+		for _, cn := range conns {
+			if now.Sub(cn.carriedAt) >= overload.Memory {
+				continue
+			}
+			if used++; now.Sub(cn.crowdedOutAt) < overload.Memory {
+				full++
+			}
+		}
+		if used > 0 {
+			return 2*full > used
+		}
+	}
+	return false
+}
+
+// writesAtNode counts the attempts on a connection and its sides.
+func (cn *conn) writesAtNode() int {
+	cn.mu.Lock()
+	writes := cn.pending.writes
+	cn.mu.Unlock()
+	for _, side := range cn.sideConns() {
+		writes += side.writesAtNode()
+	}
+	return writes
 }
 
 // givesWay reports whether a write that a working node has had no room for ends with that. The caller holds k.mu.
 // One that may have run is still pursued, and so is a put-back.
 func (k *call) givesWay() bool {
 	s := &k.client.strain
-	if !s.wasCrowdedOut.Load() {
-		s.wasCrowdedOut.Store(true)
-	}
 	if s.isOverloaded.Load() {
 		return !k.inDoubt && k.attempts == 1 && !k.outlivesClose
 	}

@@ -36,10 +36,11 @@ func (c *conn) notePause() {
 // TakesReplies implements overload.Client.
 func (c *conn) TakesReplies() bool { return c.out.Size()+c.UnacknowledgedBytes() < allowance }
 
-// isShared reports whether many callers may be sharing the connection. A client that has said how long it waits is spared, as is a file of plain words.
+// isShared reports whether many callers may be writing on the connection.
+// A client that has said how long it waits is spared, as is a file of plain words.
 func (c *conn) isShared() bool {
 	isPatient := c.parting.library.HasStatedTimeOut() || c.parting.library.UsesPlainWords()
-	return !isPatient && (c.valve.MayBeMany() || c.valve.IsOverloaded(c.inputAt))
+	return !isPatient && (c.valve.HasWrites() && c.valve.MayBeMany() || c.valve.IsOverloaded(c.inputAt))
 }
 
 // hasSharedRoom leaves half of the memory to other connections, so that no reader waits for writers.

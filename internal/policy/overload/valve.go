@@ -29,6 +29,7 @@ type Valve struct {
 	gauge            Gauge
 	waiting          int
 	quickest, latest time.Duration // that a write took
+	slowSpell slowSpell
 	overloadedUntil  time.Time
 	heldAt           time.Duration // the gauge's flowed
 }
@@ -83,6 +84,9 @@ func (v *Valve) Window(oldest time.Duration) int {
 	return max(v.gauge.Carries(max(windowTime, 2*v.quickest)), leastWindow)
 }
 
+// HasWrites reports whether any are waiting.
+func (v *Valve) HasWrites() bool { return v.waiting > 0 }
+
 // Begin is for a write that goes to the nodes.
 func (v *Valve) Begin() { v.waiting++ }
 
@@ -97,4 +101,27 @@ func (v *Valve) End(now, arrived time.Time, wasCarried bool) {
 	if v.latest = now.Sub(arrived); v.quickest == 0 || v.latest < v.quickest {
 		v.quickest = v.latest
 	}
+	v.relearn(now)
+}
+
+// relearn notices that writes have become slower without a queue, as after a move to a far node.
+// Fewer would otherwise be let in for each that is answered, and the overload would never end.
+func (v *Valve) relearn(now time.Time) {
+	s := &v.slowSpell
+	switch {
+	case v.latest <= v.goodTime() || !v.IsOverloaded(now):
+		*s = slowSpell{}
+	case s.since.IsZero():
+		*s = slowSpell{now, v.latest}
+	case now.Sub(s.since) < 2*Patience:
+		s.quickest = min(s.quickest, v.latest)
+	default:
+		v.quickest, *s = s.quickest, slowSpell{}
+	}
+}
+
+// A slowSpell is a part of an overload in which no write has been answered in good time.
+type slowSpell struct {
+	since    time.Time
+	quickest time.Duration
 }

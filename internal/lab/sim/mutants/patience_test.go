@@ -28,7 +28,7 @@ func init() {
 			{"edge.conn.killOnceSettled", `c.lane.relay.HasWrites()`, `func() bool { c.kill(); return false }()`},
 		}},
 		{"relay/a_vanished_client_starts_no_write", "relay.TestOnlyTheWritesThatANodeMayHaveOutliveTheirClient", unitTest, []patch{
-			{"relay.Relay.RefuseUnsent", `!r.mayTakeEffect(i)`, `false`},
+			{"relay.Relay.RefuseBacklog", `!r.mayTakeEffect(i)`, `false`},
 		}},
 		{"client/a_refused_pop_ends_with_its_context", "client.TestAPopThatNoNodeTakesEndsWithItsContext", unitTest, []patch{
 			{"client.call.settle", ` && !k.isUnwanted()`, ``},
