@@ -385,7 +385,7 @@ func (cn *conn) expire(now time.Time) {
 	for _, k := range expired {
 		k.settle(cn, lost, Reply{}, k.ended(now))
 	}
-	if len(cn.linesWaitingSince(now.Add(-overdueAfter).UnixNano())) > 0 {
+	if len(cn.linesWaitingSince(now.Add(-overdueAfter).UnixNano())) > 0 || cn.hasLateRead(now) {
 		doubtful = true
 	}
 	if doubtful && !opts.DisableHedging || cn.spared.Load() || cn.checkIsDue(now) || cn.claimIsDue(now) {

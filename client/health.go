@@ -14,10 +14,13 @@ const (
 	shunFor = 250 * time.Millisecond
 	// lineShunFor is the same for a node that has turned a line away.
 	lineShunFor = time.Second
+	// A node that has lost its lease under load may soon lose it again, so lines do not seek it out for this long.
+	lapseMemory = 10 * time.Second
 
 	// A node at which a command has waited for overdueAfter is asked, at intervals,
 	// whether it holds a lease.
 	overdueAfter     = 400 * time.Millisecond
+	lateRead         = 25 * time.Millisecond // the same for a read on a line, which holds up all behind it
 	leaseAskInterval = 100 * time.Millisecond
 
 	// A node without a lease answers all the same, through a neighbour, at several times
@@ -56,6 +59,8 @@ type health struct {
 	// dearer. Its neighbours take its share until it has filled its memory, as they do
 	// while it has no lease.
 	spared atomic.Bool
+
+	hasLatelyLapsed atomic.Bool
 
 	overflows atomic.Bool // it has more data than memory
 
@@ -193,7 +198,9 @@ func (cn *conn) note(c condition) {
 	cn.ready.Store(c.ready)
 	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
-	cn.lapsed.Store(lapsed)
+	if cn.lapsed.Swap(lapsed) && !lapsed && cn.up.Load() {
+		setFor(&cn.hasLatelyLapsed, lapseMemory)
+	}
 	if lapsed && cn.up.Load() {
 		cn.hedge(true)
 	}

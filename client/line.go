@@ -29,6 +29,7 @@ type Line struct {
 
 	// waitingSince is in Unix nanoseconds, or zero while the caller waits for nothing.
 	waitingSince atomic.Int64
+	readingSince atomic.Int64 // likewise, for a read
 }
 
 // NewLine chooses a node for a line, or returns nil if none is up. It takes the node with
@@ -84,7 +85,7 @@ func (cn *conn) takesLines(avoid []string) bool {
 // fewestLines returns the least used of this region's nodes that are in full health, or nil.
 func (c *Client) fewestLines(avoid []string) (best *conn) {
 	for _, cn := range c.routes.Load().local {
-		if !cn.takesLines(avoid) || cn.spared.Load() {
+		if !cn.takesLines(avoid) || cn.spared.Load() || cn.hasLatelyLapsed.Load() {
 			continue
 		}
 		if best == nil || cn.lineCount.Load() < best.lineCount.Load() {
@@ -184,6 +185,24 @@ func (l *Line) Await(since time.Time) {
 	case before != 0 && nanoseconds == 0:
 		l.conn.linesWaiting.Add(-1)
 	}
+}
+
+// AwaitRead says when the oldest unanswered command arrived, if it is a quick read, and otherwise takes the zero time.
+// A node that has lost its lease goes on answering, but ever later, so Await would never show that.
+func (l *Line) AwaitRead(since time.Time) {
+	var nanoseconds int64
+	if !since.IsZero() {
+		nanoseconds = since.UnixNano()
+	}
+	l.readingSince.Store(nanoseconds)
+}
+
+// hasLateRead reports whether a read has waited on some line for longer than a node with a lease usually takes.
+func (cn *conn) hasLateRead(now time.Time) bool {
+	return slices.ContainsFunc(cn.linesWaitingSince(math.MaxInt64), func(l *Line) bool {
+		since := l.readingSince.Load()
+		return since != 0 && now.Sub(time.Unix(0, since)) > lateRead+cn.node.Load().roundTrip
+	})
 }
 
 // IsUnfit reports whether the line's node is out of touch with the log, or the client has lost it. One that is only silent may be busy.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/policy/overload"
+	"github.com/perchdb/perch/internal/policy/outrun"
 )
 
 // A node that has no room for a write may be cut off, or may be working off a stall. A retry then succeeds. But in an
@@ -20,7 +20,7 @@ type strain struct {
 	retrying     atomic.Int64 // calls that wait for their next attempt
 	wasInVain    atomic.Bool  // since the last review, a write has been crowded out for most of its time
 
-	gauge overload.Gauge // belongs to Client.watch
+	gauge outrun.Gauge // belongs to Client.watch
 }
 
 // A workload is what a connection has seen of its node's writes.
@@ -62,10 +62,10 @@ func (c *Client) areMostNodesFull(now time.Time) bool {
 	for _, conns := range [...][]*conn{r.local, r.remote} {
 		used, full := 0, 0
 		for _, cn := range conns {
-			if now.Sub(cn.carriedAt) >= overload.Memory {
+			if now.Sub(cn.carriedAt) >= outrun.Memory {
 				continue
 			}
-			if used++; now.Sub(cn.crowdedOutAt) < overload.Memory {
+			if used++; now.Sub(cn.crowdedOutAt) < outrun.Memory {
 				full++
 			}
 		}

@@ -177,6 +177,7 @@ After [the design](../docs/design.md), in this order:
 |---|---|
 | [The edge](edge.md) | The Go client runs beside any application, as a proxy. |
 | [Edges that follow the members](seeds.md) | Nodes tell their addresses, and a found node is judged like a seed but casts no vote. |
+| [Overloads at the edge](edge-overload.md) | Refuse the callers who outrun the cluster, slow a bulk load, and neither retry nor hedge what a busy node has. |
 | [Faults at the edge](edge-faults.md) | Subscribers take turns to move, a second socket judges a silent one, and large replies travel apart. |
 | [The cache](cache.md) | Replies live in segments that never change, so a hit takes no lock. |
 | [What a client knows of its cluster](client-witnesses.md) | It chooses on evidence, never goes back in the log, and follows a restore only when told. |

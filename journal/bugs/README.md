@@ -331,6 +331,7 @@ No system can avoid these. Each has a test of its bound.
 - [A failed WATCH made the next caller's transaction reply null](failed-watch-silences-the-next-transaction.md)
 - [An edge and go-redis both waited to send, and a write ran twice](standoff-outlasts-a-shortage.md)
 - [A run of a sentinel's events deadlocks rueidis](run-of-events-deadlocks-rueidis.md)
+- [By way of edges, an overload collapses](overload-collapses-at-edges.md)
 - [An edge refuses a patient client's pipeline](edge-refuses-a-patient-clients-pipeline.md)
 - [A long pipeline outlasts its client's time-out, and runs again](long-pipeline-outlasts-its-client.md)
 - [A clean stop made go-redis apply a write twice](clean-stop-repeats-pipeline.md)

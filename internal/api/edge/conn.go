@@ -15,7 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/api/slowreader"
 	"github.com/perchdb/perch/internal/api/voucher"
 	"github.com/perchdb/perch/internal/data/putback"
-	"github.com/perchdb/perch/internal/policy/overload"
+	"github.com/perchdb/perch/internal/policy/outrun"
 	"github.com/perchdb/perch/internal/protocol/drain"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -103,7 +103,7 @@ type conn struct {
 	ahead     lookAhead
 	pipeline  pipeline
 
-	valve    overload.Valve
+	valve    outrun.Valve
 	overflow overflow
 	reprieve slowreader.Reprieve
 	vouchers voucher.Book[tokenScope]

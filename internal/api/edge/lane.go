@@ -117,6 +117,7 @@ func (l *lane) publish() {
 		since = since.Add(longWait)
 	}
 	l.line.Await(since)
+	l.line.AwaitRead(l.relay.ReadingSince())
 }
 
 // release ends the lane. Its relay may still be in the middle of a call.

@@ -5,7 +5,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/outcome"
 )
 
-// This file joins a connection to its overload.Valve.
+// This file joins a connection to its outrun.Valve.
 
 const (
 	// A shared connection may have so many times the usual commands unanswered. Its queue then
@@ -33,7 +33,7 @@ func (c *conn) notePause() {
 	}
 }
 
-// TakesReplies implements overload.Client.
+// TakesReplies implements outrun.Client.
 func (c *conn) TakesReplies() bool { return c.out.Size()+c.UnacknowledgedBytes() < allowance }
 
 // isShared reports whether many callers may be writing on the connection.

@@ -270,6 +270,14 @@ func (r *Relay) WaitingSince() (since time.Time, patient bool) {
 	return r.heardAt, r.line.sent > 0 && r.queue[0].Slow
 }
 
+// ReadingSince returns when the oldest command on the line arrived, if that is a read which a node with a lease answers in a moment.
+func (r *Relay) ReadingSince() time.Time {
+	if r.line.sent == 0 || !r.queue[0].isQuickRead() {
+		return time.Time{}
+	}
+	return r.queue[0].Arrived
+}
+
 // dispatch sends what can be sent.
 func (r *Relay) dispatch() {
 	r.refuseOrphans()

@@ -1,4 +1,4 @@
-// Package overload tells an edge or a Go client that writes come faster than the cluster carries them, and will go on doing so.
+// Package outrun tells an edge or a Go client that writes come faster than the cluster carries them, and will go on doing so.
 //
 // A long queue is no sign of that. A takeover leaves one, a bulk load makes one on purpose, and both are worked off.
 // The sign is a long queue that grows although writes are being answered, and whose senders do not wait for it.
@@ -8,7 +8,7 @@
 //	valve.go    which of its writes are refused
 //
 // It has no goroutines or clock, and no answer rests on it.
-package overload
+package outrun
 
 import "time"
 
