@@ -29,7 +29,7 @@ type Valve struct {
 	gauge            Gauge
 	waiting          int
 	quickest, latest time.Duration // that a write took
-	slowSpell slowSpell
+	slowSpell        slowSpell
 	overloadedUntil  time.Time
 	heldAt           time.Duration // the gauge's flowed
 }
@@ -112,8 +112,8 @@ func (v *Valve) relearn(now time.Time) {
 	case v.latest <= v.goodTime() || !v.IsOverloaded(now):
 		*s = slowSpell{}
 	case s.since.IsZero():
-		*s = slowSpell{now, v.latest}
-	case now.Sub(s.since) < 2*Patience:
+		*s = slowSpell{now, v.latest, v.gauge.Carries(time.Second)}
+	case now.Sub(s.since) < 2*Patience, v.gauge.Carries(time.Second) > s.rate*3/4:
 		s.quickest = min(s.quickest, v.latest)
 	default:
 		v.quickest, *s = s.quickest, slowSpell{}
@@ -124,4 +124,5 @@ func (v *Valve) relearn(now time.Time) {
 type slowSpell struct {
 	since    time.Time
 	quickest time.Duration
+	rate     int // at its start
 }
