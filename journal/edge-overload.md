@@ -29,7 +29,7 @@ Python and Ruby print whole commands in pieces of 8 KiB. So a large piece counts
 
 ## When to refuse, and how much
 
-An overload begins when replies take 1.5 s, and the queue has grown for 600 ms, to over 2 s of work. What a stall has left does not count. If the connection is left unread, 2 s of that are enough.
+An overload begins when replies take 2 s, and the queue has grown for 600 ms, to over 2 s of work. What a stall has left does not count. If the connection is left unread, 2 s of that are enough.
 From then on it keeps 600 ms of work waiting. A refusal stands for 100 ms, [as in any pipeline](../docs/commands.md), so a shorter queue would leave the node idle. A run of refusals shares one request, and takes no memory for each.
 
 The Go client uses the same gauge. Once it is outrun, or a write has been crowded out for three quarters of its time, it hands on the refusals of nodes that are carrying other writes. A node that carries none may be cut off, and is left as before.
@@ -45,7 +45,8 @@ Writes wait for a silent node as a line's do: 16 ms for each 64 of them, up to 2
 | Always keep a line to that window | By arithmetic, a step in a load that the cluster can carry would be refused. |
 | Take 8,192 commands without a pause for a long pipeline | Dropped, since an edge that is briefly starved sees as many. It now counts only if it is most of the queue. |
 | Watch callers for a whole second | At 37,000 writes a second the connection was full, and so unread, before that. It never paused again. The time is now 250 ms, and the larger room comes sooner. |
-| Begin once replies take 600 ms | A burst of four times the peak for 400 ms lost 198 writes, since a node serves its lines unevenly. |
+| Begin once replies take 600 ms | A burst of four times the peak for 400 ms lost 198 writes, since a node serves its lines unevenly. With 1.5 s, one run still lost 88. |
+| Learn a write's usual time afresh after 4 s without a quick one | A full queue has none either, so the queue grew by 300 ms each time. The rate must now have fallen too. |
 
 ## Measured
 

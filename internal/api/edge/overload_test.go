@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/lab/bubble"
 	"github.com/perchdb/perch/internal/lab/bubble/cluster"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/node"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
@@ -252,6 +253,7 @@ func (s *scene) checkCounters() {
 }
 
 func forEachKind(t *testing.T, play func(*testing.T, *scene, []sender)) {
+	tool.SkipIfShort(t) // Package outrun and the Go client have quick tests of the rules.
 	t.Parallel()
 	for name, kind := range kinds {
 		t.Run(name, func(t *testing.T) {
@@ -304,6 +306,7 @@ func TestNoWriteFailsInABriefShortage(t *testing.T) {
 
 // Each load is ten seconds of work, and comes far faster than the cluster carries it.
 func TestABulkLoadIsNoOverload(t *testing.T) {
+	tool.SkipIfShort(t)
 	t.Parallel()
 	const writes = 10 * peak
 	command := resp.AppendCommand(nil, "INCR", "n0")

@@ -8,9 +8,6 @@ const (
 	slack     = 300 * time.Millisecond
 	leastTime = 600 * time.Millisecond
 
-	// A node serves its connections unevenly, so one of them may seem outrun in a burst. Its writes must also have taken this long.
-	provenWait = Patience * 3 / 4
-
 	// So few writes are always taken.
 	fewWrites = 8
 
@@ -65,12 +62,13 @@ func (v *Valve) Refuses(now time.Time, client Client) bool {
 func (v *Valve) IsOverloaded(now time.Time) bool { return now.Before(v.overloadedUntil) }
 
 // isOutrun waits for late replies, since until then the rate shows what was offered, and not what the cluster carries.
+// A node serves its connections unevenly, so one may seem outrun in a burst. Hence a write must really have taken that long.
 // A queue that is left unread grows where the gauge cannot see it.
 func (v *Valve) isOutrun() bool {
 	if !v.AreMany() || v.latest <= v.goodTime() {
 		return false
 	}
-	return v.latest >= provenWait && v.gauge.IsOutrun() || v.isHeld && v.gauge.flowed-v.heldAt >= Patience
+	return v.latest >= Patience && v.gauge.IsOutrun() || v.isHeld && v.gauge.flowed-v.heldAt >= Patience
 }
 
 func (v *Valve) goodTime() time.Duration { return max(v.quickest+slack, leastTime) }
