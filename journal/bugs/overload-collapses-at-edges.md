@@ -8,6 +8,6 @@ Found by the developers, in a run on 30 servers.
 
 **Causes.** An edge took every busy connection for a bulk load, and left it unread, so the queue grew in the application. The Go client, which also carries an edge's pools, sent each refused write again a dozen times. It also hedged every write of a node that was merely busy.
 
-**Fix.** [Overloads at the edge](../edge-overload.md) has the rules, their costs, and the attempts that failed.
+**Fix.** [Overloads at the edge](../edge-overload.md) has the rules, their costs, the attempts that failed, and the runs on starved nodes that still miss the aim.
 
 **Tests.** `edge.TestAnOverloadIsRefusedPromptly`, `client.TestRetriesMultiplyNoOverload` and `client.TestABusyNodesWritesAreNotHedgedAtOnce`. On real processes, `lab/cases/edge-overload.sh`.

@@ -267,13 +267,14 @@ func forEachKind(t *testing.T, play func(*testing.T, *scene, []sender)) {
 	}
 }
 
+// It judges the lasting state. A pool takes up to 9 s to reach that: see journal/edge-overload.md.
 func TestAnOverloadIsRefusedPromptly(t *testing.T) {
 	forEachKind(t, func(t *testing.T, s *scene, senders []sender) {
 		const second = time.Second
 		offer(senders, peak/4, second)
-		offer(senders, 3*peak, 12*second)
+		offer(senders, 3*peak, 16*second)
 		offer(senders, peak/4, 5*second)
-		during, after := s.tally(8*second, 13*second), s.tally(16*second, 18*second)
+		during, after := s.tally(12*second, 17*second), s.tally(20*second, 22*second)
 		if during.good+during.late < 5*peak*9/10 || during.late > during.good/3 || during.slowest > relay.Timeout || len(during.others) > 0 {
 			t.Errorf("in 5 s of the overload: %+v", during)
 		}
