@@ -52,7 +52,7 @@ func (c *Client) reviewStrain(now time.Time) {
 	s.gauge.NoteQueue(now, waiting)
 
 	// Callers that wait for their replies make no queue grow, but may be too many for their time-out all the same.
-	isOutrun := s.wasInVain.Swap(false) && s.gauge.HasFlowedFor(workingMemory) || s.gauge.IsOutrun()
+	isOutrun := s.wasInVain.Swap(false) && s.gauge.HasFlowedFor(workingMemory) || s.gauge.IsOutrun(max(outrun.Patience, c.opts.Timeout/2))
 	s.isOverloaded.Store((isOutrun || s.isOverloaded.Load()) && c.areMostNodesFull(now))
 }
 

@@ -25,14 +25,14 @@ The collapse had three causes:
 | Go by the library's name | Many give none, and ioredis sends long pipelines too. |
 | **Go by how the input came while the edge kept up** | Chosen. Callers send a few whole commands at a time, for longer than a pipeline takes to arrive, and read meanwhile. The doubt goes to the bulk load. |
 
-Python and Ruby print whole commands in pieces of 8 KiB. So a large piece counts only on a connection that has greeted as a library does.
+A program may print into that pipe in just the same way. So a connection must also have greeted as a library does, or use tags.
 
 ## When to refuse, and how much
 
 An overload begins when replies take 2 s, and the queue has grown for 600 ms, to over 2 s of work. What a stall has left does not count. If the connection is left unread, 2 s of that are enough.
 From then on it keeps 600 ms of work waiting. A refusal stands for 100 ms, [as in any pipeline](../docs/commands.md), so a shorter queue would leave the node idle. A run of refusals shares one request, and takes no memory for each.
 
-The Go client uses the same gauge. Once it is outrun, or a write has been crowded out for three quarters of its time, it hands on the refusals of nodes that are carrying other writes. A node that carries none may be cut off, and is left as before.
+The Go client uses the same gauge, with half of its time-out for the 2 s if that is longer. Once it is outrun, or a write has been crowded out for three quarters of its time, it hands on the refusals of nodes that are carrying other writes. A node that carries none may be cut off, and is left as before.
 A budget of retries, such as a tenth of the successes, was not built: after a takeover every write needs several.
 
 Writes wait for a silent node as a line's do: 16 ms for each 64 of them, up to 200 ms. Reads are hedged at once.
@@ -44,6 +44,8 @@ Writes wait for a silent node as a line's do: 16 ms for each 64 of them, up to 2
 | Refuse only on arrival | The seconds of work that had reached the line could not be refused. A line whose oldest write is late now gets one second's worth, and the rest is refused at the onset. |
 | Always keep a line to that window | By arithmetic, a step in a load that the cluster can carry would be refused. |
 | Take 8,192 commands without a pause for a long pipeline | Dropped, since an edge that is briefly starved sees as many. It now counts only if it is most of the queue. |
+| Take small packets for callers, even without a greeting | `valkey-cli --pipe` lost 45 to 88% of its writes behind a program that flushes each command. |
+| Give the Go client 2 s, whatever its time-out | A tester's load with a time-out of a minute lost 29%. |
 | Watch callers for a whole second | At 37,000 writes a second the connection was full, and so unread, before that. It never paused again. The time is now 250 ms, and the larger room comes sooner. |
 | Begin once replies take 600 ms | A burst of four times the peak for 400 ms lost 198 writes, since a node serves its lines unevenly. With 1.5 s, one run still lost 88. |
 | Learn a write's usual time afresh after 4 s without a quick one | A full queue has none either, so the queue grew by 300 ms each time. The rate must now have fallen too. |
@@ -83,7 +85,7 @@ It can mend only a part. Nodes that held their leases had more of the waiting, f
 
 - **The onset takes 2 to 6 s, and up to 9 for a pool.** Writes of that time take up to 4 s, and a pool sees a few `UNKNOWN`s. The nodes let in several seconds of work before their pace bites, probably more so since the first retries go to other regions.
   The test first judged from the seventh second, which a pool missed in about one run of four. It now judges from the eleventh.
-- A fresh connection that fills its room within 250 ms, at over 90,000 writes a second, passes for a bulk load. So does one that never greets and sends only large batches. Both queue as before.
+- A fresh connection that fills its room within 250 ms, at over 90,000 writes a second, passes for a bulk load. So does one that never greets. Both queue as before.
 - A loader that sends single commands and never waits is refused, unless it states a time-out.
 - A pool with less than a second of work in flight makes no node refuse. Its queue is in the application.
 - By reading, tagged floods at the same node take most of its pace from the lines.

@@ -21,8 +21,8 @@ var replyOverloaded = resp.AppendError(nil, outcome.ErrOverloaded.Error())
 // noteCaller comes first for each command.
 func (c *conn) noteCaller(w *words) {
 	c.valve.NoteCommand()
-	if !c.valve.HasGreeted && (w.route == keyless || w.route == ownCommand) {
-		c.valve.HasGreeted = w.is("PING") || w.is("INFO") || w.is("CLIENT")
+	if !c.valve.HasGreeted && (w.tag != nil || w.route == keyless || w.route == ownCommand) {
+		c.valve.HasGreeted = w.tag != nil || w.is("PING") || w.is("INFO") || w.is("CLIENT")
 	}
 }
 

@@ -84,10 +84,16 @@ func (s *scene) dial() net.Conn {
 	return socket
 }
 
+func greet(socket net.Conn, command string) {
+	_, _ = socket.Write(resp.AppendCommand(nil, strings.Fields(command)...))
+	_, _ = bufio.NewReader(socket).ReadString('\n')
+}
+
 // shared is a connection whose callers go on whether or not it is read. It checks that its writes run once each, in order.
 func (s *scene) shared(key string, inMulti bool) sender {
 	socket, packets, owed := s.dial(), make(chan []byte, 1<<14), make(chan func(string), 1<<20)
 	s.t.Cleanup(func() { close(packets); close(owed) })
+	greet(socket, "PING")
 	go func() {
 		for packet := range packets {
 			_, _ = socket.Write(packet)
@@ -325,7 +331,8 @@ func TestABulkLoadIsNoOverload(t *testing.T) {
 		"at once":                {"PING", func(c net.Conn) { _, _ = c.Write(all) }},
 		"a stream that is cut":   {"PING", func(c net.Conn) { inPieces(c, all, 1000) }},
 		"printed into a pipe":    {"", func(c net.Conn) { inPieces(c, all, 8<<10/len(command)*len(command)) }},
-		"lines of words":         {"", func(c net.Conn) { inPieces(c, bytes.Repeat([]byte("INCR n0\n"), writes), 80) }},
+		"printed one by one":     {"", func(c net.Conn) { inPieces(c, all, len(command)) }},
+		"lines of words":         {"PING", func(c net.Conn) { inPieces(c, bytes.Repeat([]byte("INCR n0\n"), writes), 80) }},
 		"with a stated time-out": {"CLIENT SETNAME timeout=0", func(c net.Conn) { inPieces(c, all, 10*len(command)) }},
 		"on a connection of callers": {"PING", func(c net.Conn) {
 			for range 100 {
@@ -344,8 +351,7 @@ func TestABulkLoadIsNoOverload(t *testing.T) {
 				socket := s.dial()
 				in := bufio.NewReader(socket)
 				if load.greeting != "" {
-					_, _ = socket.Write(resp.AppendCommand(nil, strings.Fields(load.greeting)...))
-					_, _ = in.ReadString('\n')
+					greet(socket, load.greeting)
 				}
 				go load.send(socket)
 				for i := range writes {

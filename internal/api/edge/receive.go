@@ -77,7 +77,6 @@ func (c *conn) arrived(bytes int) {
 	start, end := poll.LastRead(c.socket)
 	c.reprieve.Review(c.lender)
 	c.notePacket(bytes)
-	c.valve.NoteInput(bytes)
 	c.setWindow()
 	switch {
 	case end != 0 && end == c.lastReadEnd: // TLS had these bytes already.

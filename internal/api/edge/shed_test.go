@@ -25,6 +25,7 @@ func TestEachShedWriteGetsOneReplyAndHasNoEffect(t *testing.T) {
 			return "+OK\r\n"
 		})
 		a := h.dial()
+		a.say("PING").expect("+PONG")
 		go func() {
 			for range packets {
 				a.say(strings.Repeat("INCR n;", each-1) + "INCR n")

@@ -8,9 +8,6 @@ const (
 	mostPoints   = 64
 	cutPenalty   = 4
 
-	// A program that prints commands into a pipe flushes about so many bytes at once, or more.
-	printedBytes = 4000
-
 	// A pipeline has arrived within this time, or has been left unread.
 	arrivalTime = 250 * time.Millisecond
 )
@@ -23,21 +20,19 @@ const (
 // Whatever has not shown that counts as a bulk load. The zero Callers is ready.
 type Callers struct {
 	// HasGreeted is for the host to set, at a command that libraries begin with and redis-cli --pipe does not.
+	// Nothing else tells callers from a program that prints into that pipe one command at a time.
 	HasGreeted bool
 
 	points int
 	since  time.Time // when the first of them was earned
 	isMany bool
 
-	bytes, commands int // since the last pause
+	commands int // since the last pause
 
 	isHeld bool // input has been left unread since the last pause
 }
 
-// NoteInput is for bytes that have been read.
-func (c *Callers) NoteInput(bytes int) { c.bytes += bytes }
-
-// NoteCommand is for each command in them.
+// NoteCommand is for each command that is read.
 func (c *Callers) NoteCommand() { c.commands++ }
 
 // hold is for a connection that is left unread with so many writes waiting. If most came at once, one caller has sent a long pipeline.
@@ -54,14 +49,14 @@ func (c *Callers) NotePause(now time.Time, isWhole bool) {
 	case c.commands == 0, c.isHeld:
 	case !isWhole:
 		c.points = max(c.points-cutPenalty, 0)
-	case c.HasGreeted || c.bytes < printedBytes:
+	case c.HasGreeted:
 		if c.points == 0 {
 			c.since = now
 		}
 		c.points = min(c.points+1, mostPoints)
 	}
 	c.isMany = c.MayBeMany() && now.Sub(c.since) >= arrivalTime
-	c.bytes, c.commands, c.isHeld = 0, 0, false
+	c.commands, c.isHeld = 0, false
 }
 
 // AreMany reports whether the connection has shown itself to be shared.

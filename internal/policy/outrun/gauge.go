@@ -103,7 +103,7 @@ func (g *Gauge) Carries(in time.Duration) int {
 // HasFlowedFor reports whether writes have been answered for so long without a stall.
 func (g *Gauge) HasFlowedFor(d time.Duration) bool { return time.Duration(g.flowing)*interval >= d }
 
-// IsOutrun reports whether the queue keeps growing, and is too long even without what a stall has left in it.
-func (g *Gauge) IsOutrun() bool {
-	return g.growing >= growthIntervals && g.peak-g.stalled > g.Carries(Patience)
+// IsOutrun reports whether the queue keeps growing, and outlasts some patience even without what a stall has left in it.
+func (g *Gauge) IsOutrun(patience time.Duration) bool {
+	return g.growing >= growthIntervals && g.peak-g.stalled > g.Carries(patience)
 }

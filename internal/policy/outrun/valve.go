@@ -68,7 +68,7 @@ func (v *Valve) isOutrun() bool {
 	if !v.AreMany() || v.latest <= v.goodTime() {
 		return false
 	}
-	return v.latest >= Patience && v.gauge.IsOutrun() || v.isHeld && v.gauge.flowed-v.heldAt >= Patience
+	return v.latest >= Patience && v.gauge.IsOutrun(Patience) || v.isHeld && v.gauge.flowed-v.heldAt >= Patience
 }
 
 func (v *Valve) goodTime() time.Duration { return max(v.quickest+slack, leastTime) }

@@ -29,7 +29,11 @@ type model struct {
 
 type job struct{ arrived, due time.Time }
 
-func newModel() *model { return &model{now: time.Unix(1, 0), trip: 300 * ms, room: 1 << 20} }
+func newModel() *model {
+	m := &model{now: time.Unix(1, 0), trip: 300 * ms, room: 1 << 20}
+	m.HasGreeted = true
+	return m
+}
 
 func (m *model) TakesReplies() bool { return !m.isDeaf }
 
@@ -51,7 +55,6 @@ func (m *model) read(writes int) {
 			m.NoteHeld()
 			return
 		}
-		m.NoteInput(50)
 		m.NoteCommand()
 		if m.Refuses(m.now, m) {
 			m.refused++
