@@ -180,23 +180,29 @@ func (c *conn) secure(socket net.Conn) net.Conn {
 	return tls.Client(socket, config)
 }
 
-// greet logs in, or else sends PING, to learn whether the node has room for the connection.
+// greet logs in and sends PING. That shows whether a node has room for the connection, and tells an edge that this is no bulk load.
 func (c *conn) greet(ctx context.Context, socket net.Conn, replies *client.ReplyReader) error {
 	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 		return err
 	}
 	login := access.Login{User: c.opts.Username, Password: c.opts.Password, TLS: c.opts.TLS, SendPassword: c.opts.SendPassword}
+	var err error
 	if prover := login.Prover(); prover != nil {
-		return cmp.Or(prover.LogInAtPort(ctx, socket.(*tls.Conn)), socket.SetDeadline(time.Time{}))
-	}
-	cmd := new(client.Command).Reset("PING")
-	if c.opts.Password != "" {
-		cmd.Reset("AUTH")
+		err = prover.LogInAtPort(ctx, socket.(*tls.Conn))
+	} else if c.opts.Password != "" {
+		cmd := new(client.Command).Reset("AUTH")
 		if c.opts.Username != "" {
 			cmd.AddString(c.opts.Username)
 		}
-		cmd.AddString(c.opts.Password)
+		err = ask(socket, replies, cmd.AddString(c.opts.Password))
 	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(ask(socket, replies, new(client.Command).Reset("PING")), socket.SetDeadline(time.Time{}))
+}
+
+func ask(socket net.Conn, replies *client.ReplyReader, cmd *client.Command) error {
 	if _, err := socket.Write(cmd.AppendTo(nil)); err != nil {
 		return err
 	}
@@ -207,7 +213,7 @@ func (c *conn) greet(ctx context.Context, socket net.Conn, replies *client.Reply
 	if reply.Kind == client.Error {
 		return client.ServerError(reply.Bytes)
 	}
-	return socket.SetDeadline(time.Time{})
+	return nil
 }
 
 // receive reads one reply and gives it to the oldest request.
