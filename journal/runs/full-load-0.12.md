@@ -69,3 +69,6 @@ When the leader paused under 825,000, writes stalled for 775 to 806 ms in three 
 
 **The leader's way out no longer gave way, and no write timed out at an edge. What failed now was reads near a slow node.** A node that carries half as much as the median is left behind, as intended. But its readers were late with it until they had passed it by.
 It sent reads through the log, where they waited with the paced writes for 2 s. And edges stayed with it, so that every read behind those waited too.
+
+## The proof load: ddcc2f9f
+**The questions.** With 100 million keys in three shares, and memory for a quarter of them, what is the highest load that holds for 15 minutes by way of edges? What do faults cost there? And do reads still fail near a slow node, now that they do not wait with the writes?
