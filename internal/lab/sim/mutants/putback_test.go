@@ -19,7 +19,6 @@ func init() {
 		reserve   = "kv.TestHoldersThatHaveDiedStopNoOthersPops"
 		honest    = "kv.TestAReturnRestoresNoMoreThanItsUsersPopsHaveTaken"
 		full      = "kv.TestAFullEscrowRefusesItsUsersPopsAndForgetsOnlyOldOnes"
-		delivered = "server.TestAnElementThatAClientHasGotIsNotPutBack"
 		oldLevel  = "server.TestNothingIsPutBackBelowItsFeatureLevel"
 		outages   = "cluster.TestEveryJobIsAccountedFor/2"
 		cleared   = "kv.TestAPopIsPutBackUnlessItsKeyHasBeenClearedSince"
@@ -50,7 +49,7 @@ func init() {
 		{"an_edge_holds_the_floor", "server.TestAnEdgeCanStillAskAboutAPopAfterLaterWrites", patch{"edge.conn.doubt", `c.claims[claim].Abandon()`, ``}},
 		{"the_Go_client_follows_a_pop_in_doubt", goClient, patch{"client.call.endClaim", `errors.Is(err, ErrUnknown)`, `errors.Is(err, ErrClosed)`}},
 		{"the_Go_client_holds_the_floor", goClient, patch{"client.call.endClaim", `k.number.Abandon()`, ``}},
-		{"what_is_delivered_stays_delivered", delivered, patch{"putback.Claim.Deliver", `c.end(passed)`, ``}},
+		{"what_is_delivered_stays_delivered", "putback.TestAClaimEitherDeliversOrPutsBack", patch{"putback.Claim.Deliver", `c.end(passed)`, ``}},
 		{"a_push_is_judged", cleared, patch{"kv.op.callOnce", `o.stopped || !mayRun`, `o.stopped && !mayRun`}},
 		{"DEL_clears", cleared, patch{"kv.deleteKeys", `c.noteCleared(i)`, ``}},
 		{"RENAME_clears", cleared, patch{"kv.call.move", `c.noteWrittenWhole(1, overwrite)`, ``}},
