@@ -20,8 +20,8 @@ A first version took ticks for the commands of a second user, and so held back a
 `TestAUserWhoIsAloneIsNotHeldBackForASlowDisk` holds that.
 
 **The tests** are in `internal/lab/sim`: `TestASmallerFloodDoesNotOutrunAVerySlowDisk`, `TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk`, `TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk`
-and `TestAHungDiskHoldsBackAHeavyUserOnlyBriefly`. Each fails under a mutant `work/*`. In the first, the other user's slowest write now takes 151 ms.
-The mutant `work/floods_resume_slowly` now names that test, since the larger flood passes without its guard. No real slow disk was tried.
+and `TestAHungDiskHoldsBackAHeavyUserOnlyBriefly`. In the first, the other user's slowest write now takes 151 ms.
+Their mutants went with that rule, which [pacing by debt](../pacing-by-debt.md) has replaced, and the second and the fourth now have none. No real slow disk was tried.
 
 **The cost.** In a cluster with a light user, one slow disk now holds a heavy user to that disk's rate, down to 1 MiB a second, and a hung one does so for 5 s. A cluster with one user is as before.
 A disk that cannot take 1 MiB of log a second counts as a failed node, which its clients must leave. Some such line is needed, or one broken disk could stop a user altogether.

@@ -70,5 +70,70 @@ When the leader paused under 825,000, writes stalled for 775 to 806 ms in three 
 **The leader's way out no longer gave way, and no write timed out at an edge. What failed now was reads near a slow node.** A node that carries half as much as the median is left behind, as intended. But its readers were late with it until they had passed it by.
 It sent reads through the log, where they waited with the paced writes for 2 s. And edges stayed with it, so that every read behind those waited too.
 
-## The proof load: ddcc2f9f
-**The questions.** With 100 million keys in three shares, and memory for a quarter of them, what is the highest load that holds for 15 minutes by way of edges? What do faults cost there? And do reads still fail near a slow node, now that they do not wait with the writes?
+## With all of it: ddcc2f9f
+**The questions.** Do reads still fail near a slow node, now that they do not wait with the writes? With 100 million keys in three shares, and memory for a quarter of them, what is the highest load that holds for 15 minutes by way of edges, and what do faults cost there?
+
+This is the first table again, for whole nodes. These hosts were calmer than its own, with 0.2 cores taken from the median server, but one reader lost 3.3 to 4. So the two tables are not a controlled pair. No answer was wrong.
+
+| writes offered a second | limit | 100,000 | 275,000 | 825,000 |
+|---|---|---|---|---|
+| carried | all | all | 264,000 | 335,000 |
+| a read | 2 | 2.1; 32 | 2.7; ∞ | 16; 1,062 |
+| `PING` there | 2 | 2.1; 31 | 2.7; 43 | 3.4; 158 |
+| reads that failed | none | none | 22,000 | 16,000 |
+| a write | 267 | 301; 324 | 262; ∞ | ∞ |
+| received by half of the nodes | 40 | 47; 66 | 92; 215 | 94; 200 |
+| by 90% | 75 | 81; 88 | 207; 330 | 431; 647 |
+| by the last | 75 | 86; 98 | 412; 594 | 4,673; 4,723 |
+| released by half | 185 | 218; 224 | 292; 387 | 263; 278 |
+| by 90% | 205 | 222; 227 | 311; 394 | 448; 650 |
+| by the last | 205 | 227; 281 | 474; 691 | 4,718; 4,805 |
+| leases that lapsed | none | 0 | 2 | 10 |
+| slots a second | | 5,000 | 4,600 | 6,700 |
+| the leader: cores computing; in the kernel; idle | | 1.5; 2.0; 4.3 | 2.5; 2.5; 2.7 | 2.7; 2.4; 2.7 |
+| its loop; sending thread; applier; tunnel, each of one core | | 0.33; 0.24; 0.13; **0.87** | 0.42; 0.41; 0.49; **0.90** | 0.44; 0.59; 0.58; **0.91** |
+| it sends, MB a second | 45; 125 | 76 | 208 | 221 |
+| the median reader: cores computing; in the kernel; idle | | 1.0; 1.2; 5.5 | 1.9; 1.7; 4.1 | 2.0; 1.8; 3.6 |
+| it writes to disk, MB a second; its time spent saving the log | | 47; 8% | 149; 13% | 162; 12% |
+| reads that waited behind another on their connections | none | 0.2%, 4 | 4%, 188 | |
+| the last, and why | | no one node | the reader whose host took its cores | that reader |
+
+At 100,000 every phase is within 1.2 times its limit for 90% of the nodes, and reads are within 0.7 ms of `PING`.
+
+## Five nodes beside 0.11
+One idle machine of 32 AMD EPYC cores ran 09ef4bda and 4eb9a282 in turn, under the new build's generator. Data was in memory-backed folders. No answer was wrong, no lease lapsed, and no leader changed.
+
+    BINARY=NODES DURATION=15 NETWORK_CORES=2 TMPDIR=/dev/shm internal/lab/cases/writes.sh ./perch --keys 2000000 --writes RATE
+
+A star marks a void run. In the first of 0.11's runs, the host withheld a quarter of the processor time.
+
+| offered | | 0.11 | new |
+|---|---|---|---|
+| 275,000 | thousands carried | 191*, all, all | all |
+| | read p99 | 164*, 30, 43 | 3.4, 2.2, 3.5 |
+| | `PING`'s p99 | 46*, 11, 15 | 1.9, 1.4, 2.5 |
+| | write p99 | ∞*, 395, 365 | 297, 298, 299 |
+| | a follower's memory, MiB | 2,692*, 3,182, 3,188 | 2,166, 2,197, 2,251 |
+| 1.2 million, all void | thousands carried | 195, 223, 231 | 332, 318, 311 |
+| | read p99 | 254, 265, 183 | **169, 167, 228** |
+| | `PING`'s p99 | 129, 18, 119 | 6.7, 5.5, 8.0 |
+
+## What stands in the way
+- **In an overload, reads still wait 170 to 230 ms on real processes,** where the simulator has 2. The typical read takes under 1 ms, and `PING` is quick, so the slowest probably wait for a queue after the log. That was not traced.
+- **One slow node costs its region's reads.** The pace leaves behind a node that carries under two thirds of the median. Until it is passed by, the nodes that it feeds are late, and with shares their reads wait for it. Nodes that held their leases waited 100 to 450 ms for 2% of all reads, which was not traced either.
+- **The leader's way out is near its limit on these machines.** It sends six copies of 125 bytes a write, and 18,000 packets a second at any rate, through a tunnel of one thread that is 90% busy. At 275,000, half of the nodes get a slot 50 ms late.
+- **The applier takes 2.2 µs a write, and 2.9 with the window,** against the aim of 1.5. It is [still one goroutine](../short-path.md), and on a starved host it decides which nodes are slow.
+
+## Testers
+Each new mechanism had a tester before it merged, but for the short path for `SET`, which had one afterwards. They found no wrong answer in them, and eleven cases in which work was refused or slowed that the build before them carries. Ten are mended, and [one is open](../bugs/new-load-is-held-after-a-brief-delay.md).
+No tester has tried the separate line for reads that take a slot, the last mends of the pace, the wider standby link, or an edge's quicker notice of a lapse.
+
+A rolling upgrade from 0.11 under faults, to 4eb9a282 and then to shares, recorded 993,766 commands. No write was lost and no read was stale. One check of 5,740 put-backs failed: the job followed a `PEXPIRE` of its emptied key, as level 5 intends and the judge does not know. 47 of 184,881 requests at edges took over 3 s.
+
+A second reader found these tests weaker:
+- `TestAnOverloadIsRefusedPromptly`, which is new, judges from 11 s into the overload. It first did so from 7 s, and failed one run in four.
+- The simulator's new tests of the pace do not time writes that were sent before the measured period.
+- Two tests of slow disks lost their mutants with the old brakes. Four mutants now name unit tests, where they named whole nodes.
+
+Three more bugs that lose data with wrong clocks, and then two more, were found by testers of the fixes to held time. Each has [its page](../bugs/README.md).
+Unrepeated leads: three popped jobs were lost across a `perch recover`, and calm reads by an edge took 1.26 to 1.35 ms at p99, where 0.11's took 1.04 to 1.22.
