@@ -47,6 +47,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 
 ## What remains
 - If no running voter has seen a step, and the clocks are within a day of the log's last date, [a key can end up to a day early](bugs/clocks-that-start-hours-ahead-end-keys.md).
+- Below level 5 an idle log is not dated, so [the upgrade of a quiet cluster holds the time](bugs/upgrade-of-a-quiet-cluster-holds-the-time.md).
 - If an operator confirms a step back, a node that was paused throughout may go by the old time for a moment, and raise the log's clock again. This is by reading.
 - Steps of under 2 s, and slewing at up to 18%, are believed.
 - A hold's old time stands still while no leader runs. After an outage, keys that fell due in it are refused until the hold ends.

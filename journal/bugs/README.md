@@ -17,6 +17,7 @@ A title states the bug as it was found. For the open ones, [the known issues](..
 - [Large hashes and sets do not come in byte order](large-sets-are-not-in-byte-order.md)
 - [One large value holds up its node's writes for over a second](large-value-breaks-promise-5.md)
 - [Clocks that all start hours ahead end keys early](clocks-that-start-hours-ahead-end-keys.md)
+- [The upgrade of a quiet cluster holds the time](upgrade-of-a-quiet-cluster-holds-the-time.md)
 - [Lopsided links hide a small error of a clock](lopsided-links-hide-a-small-clock-error.md)
 - [A key that full disks have hidden returns](hidden-key-returns.md)
 - [Some answers come late](late-answers.md)

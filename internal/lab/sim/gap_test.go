@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	levels "github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // These are for starts after which no running node has seen the clocks step (R41).
@@ -192,6 +194,49 @@ func TestR41ClocksThatAllStartAnHourAheadEndNoKey(t *testing.T) {
 			w.pester(8 * time.Second)
 			setAllClocks(w, 0)
 			w.mustStillHaveBan()
+		})
+	})
+}
+
+// upgradeAfterQuietDays has a cluster of level 4 with a ban take no write for three days. It must give a lock just after its upgrade.
+func upgradeAfterQuietDays(t *testing.T, beforeRaise, afterRaise func(leader *Node)) {
+	options := newest(even(3, 0, replica.Tuning{}))
+	options.Build = Build{Newest: levels.Grown}
+	scenario(t, options, func(w *World) {
+		leader, _ := w.castWithExactClocks()
+		leader.mustRun(strings.Fields("SET ban cheating PX 2592000000"))
+		w.Run(time.Second)
+		w.restartWithClocks(time.Second, 3*day, 3*day, 3*day)
+		w.awaitTime(8 * time.Second)
+		w.roll(levels.Build, w.nodes...)
+		leader = w.AwaitLeader()
+		beforeRaise(leader)
+		w.raiseToNewest()
+		w.Run(5 * time.Second)
+		afterRaise(leader)
+		if r := leader.Send("SET lock x PX 500").Wait(); !r.OK() {
+			w.Failf("no progress: the upgrade has held the time: %v, %+v", r, leader.loggedHold())
+		}
+		leader.mustSeeBan(true)
+	})
+}
+
+func TestR41TheUpgradeOfAQuietClusterHoldsNothing(t *testing.T) {
+	nothing := func(*Node) {}
+	t.Run("by itself", func(t *testing.T) {
+		knownbug.Shows(t, "upgrade-of-a-quiet-cluster-holds-the-time", "the upgrade has held the time.*Verdict:1", func(t *testing.T) {
+			upgradeAfterQuietDays(t, nothing, nothing)
+		})
+	})
+	t.Run("after a write", func(t *testing.T) {
+		upgradeAfterQuietDays(t, func(leader *Node) { leader.mustRun(strings.Fields("SET other x")) }, nothing)
+	})
+	t.Run("once confirmed", func(t *testing.T) {
+		upgradeAfterQuietDays(t, nothing, func(leader *Node) {
+			if err := leader.confirmStep(leader.loggedHold().Step()); err != nil {
+				leader.world.Failf("%v", err)
+			}
+			leader.world.awaitTime(5 * time.Second)
 		})
 	})
 }
