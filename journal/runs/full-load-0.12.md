@@ -73,7 +73,7 @@ It sent reads through the log, where they waited with the paced writes for 2 s. 
 ## With all of it: ddcc2f9f
 **The questions.** Do reads still fail near a slow node, now that they do not wait with the writes? With 100 million keys in three shares, and memory for a quarter of them, what is the highest load that holds for 15 minutes by way of edges, and what do faults cost there?
 
-This is the first table again, for whole nodes. These hosts were calmer than its own, with 0.2 cores taken from the median server, but one reader lost 3.3 to 4. So the two tables are not a controlled pair. No answer was wrong.
+This page does not yet answer the second. Below is the first table again, for whole nodes. These hosts were calmer than its own, with 0.2 cores taken from the median server, but one reader lost 3.3 to 4. So the two tables are not a controlled pair. No answer was wrong.
 
 | writes offered a second | limit | 100,000 | 275,000 | 825,000 |
 |---|---|---|---|---|
